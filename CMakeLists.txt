@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(pset VERSION 0.1.0 LANGUAGES C CXX)
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+option(PSET_TESTS "Build the tests, tools and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+set(PSET_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
+
+include(GNUInstallDirs)
+include(cmake/Settings.cmake)
+include(cmake/Dependencies.cmake)
+include(cmake/Targets.cmake)
+
+# Each folder depends only on those before it.
+set(folders
+    src/base src/directory src/agreement src/overlay src/detector src/node src/wire src/storage
+    src/local src/client src/daemon src/cli bindings examples)
+if(PSET_TESTS)
+  enable_testing()
+  list(APPEND folders tools/sim tools/drill bench tests/unit tests/fuzz)
+endif()
+foreach(folder IN LISTS folders)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()

@@ -1,0 +1,1 @@
+pset_library(agreement pset_base)

@@ -1,0 +1,25 @@
+#include "agreement/entry.hpp"
+
+namespace pset {
+
+Result<> Settings::check() const {
+  using namespace std::chrono_literals;
+  const auto within = [](Duration value, Duration least) { return value >= least && value <= 24h; };
+  if (!within(election_timeout, 100ms)) {
+    return fail(PSET_BAD_ARGUMENT, "the election timeout must be from 100ms to 24h");
+  }
+  if (!within(node_timeout, 2 * election_timeout)) {
+    return fail(PSET_BAD_ARGUMENT,
+                "the node timeout must be from twice the election timeout to 24h");
+  }
+  if (!within(process_timeout, 100ms)) {
+    return fail(PSET_BAD_ARGUMENT, "the process timeout must be from 100ms to 24h");
+  }
+  if (!within(burst_quiet, 0s) || !within(burst_limit, burst_quiet)) {
+    return fail(PSET_BAD_ARGUMENT, "a burst's quiet time must be from 0 to its limit, at most 24h");
+  }
+  if (fanout < 2 || fanout > 64) return fail(PSET_BAD_ARGUMENT, "the fan-out must be from 2 to 64");
+  return {};
+}
+
+}  // namespace pset

@@ -1,0 +1,101 @@
+// What the replicated log holds, and what a daemon asks of its disk.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.hpp"
+#include "base/ids.hpp"
+
+namespace pset {
+
+// The same on every daemon: `pset init` puts them in the first entry.
+struct Settings {
+  Duration node_timeout = std::chrono::seconds(1);
+  Duration process_timeout = std::chrono::seconds(5);
+  Duration election_timeout = std::chrono::milliseconds(400);
+  Duration burst_quiet = std::chrono::milliseconds(300);  // 0 publishes each death at once
+  Duration burst_limit = std::chrono::seconds(3);
+  uint32_t fanout = 16;
+
+  // Names the first setting that is out of range.
+  [[nodiscard]] Result<> check() const;
+  [[nodiscard]] bool valid() const { return check().has_value(); }
+  [[nodiscard]] Duration beat_interval() const { return election_timeout / 4; }
+  PSET_FIELDS(node_timeout, process_timeout, election_timeout, burst_quiet, burst_limit, fanout)
+};
+
+struct Host {
+  Address address;
+  std::string name;
+  std::string rack;  // empty if unknown
+  PSET_FIELDS(address, name, rack)
+};
+
+// A new seat. Seats are numbered in the order in which the log adds them.
+struct NewSeat {
+  Host host;
+  Incarnation incarnation;  // 0 if its daemon was absent from `pset init`
+  PSET_FIELDS(host, incarnation)
+};
+
+// From this entry on, only this incarnation of the seat's daemon counts.
+struct Admission {
+  NodeId node;
+  Incarnation incarnation;
+  [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
+  PSET_FIELDS(node, incarnation)
+};
+
+struct RosterChange {
+  std::vector<NewSeat> added;
+  std::vector<NodeId> retired;
+  std::vector<Admission> admitted;
+  PSET_FIELDS(added, retired, admitted)
+};
+
+struct Genesis {
+  JobId job;
+  Settings settings;
+  PSET_FIELDS(job, settings)
+};
+
+struct Entry {
+  Term term;
+  Index committed;                 // the commit index when this entry was made
+  Duration time{};                 // since the Unix epoch, by its coordinator's clock
+  std::optional<Genesis> genesis;  // in entry 1 only
+  std::shared_ptr<const RosterChange> roster;
+  std::string batch;  // an encoded directory Batch
+  PSET_FIELDS(term, committed, time, genesis, roster, batch)
+};
+using EntryPointer = std::shared_ptr<const Entry>;
+
+// One record of the durable log: all of it or none must survive a crash.
+struct Write {
+  Term term;              // the highest that this daemon has seen or voted in
+  bool readable = false;  // false from an emptied or damaged disk until the daemon is admitted
+  Index commit;
+  Index first;  // the log is cut before this index, then `entries` are appended
+  std::vector<EntryPointer> entries;
+  PSET_FIELDS(term, readable, commit, first, entries)
+};
+
+// What a disk held at start-up: the last record's state. After damage, `readable` is false.
+struct Recovered {
+  Term term;
+  bool readable = false;
+  Index commit;
+  Index last;
+};
+
+// Reads entries whose write has finished. It is never asked for one that a write under way cuts.
+class LogReader {
+ public:
+  virtual ~LogReader() = default;
+  [[nodiscard]] virtual Result<EntryPointer> read(Index index) = 0;
+};
+
+}  // namespace pset

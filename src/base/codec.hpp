@@ -1,0 +1,209 @@
+// The one encoding, for messages, log records and the local socket: Protocol Buffers' wire format.
+//
+// A struct lists its members in PSET_FIELDS, and a member's position there is its field number. So
+// add members and variant alternatives only at the end. Unknown fields are skipped and absent ones
+// keep their defaults. If a struct has `bool valid() const`, decoding refuses one that is not.
+#pragma once
+
+#include <chrono>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/result.hpp"
+
+#define PSET_FIELDS(...)                          \
+  auto fields() { return std::tie(__VA_ARGS__); } \
+  auto fields() const { return std::tie(__VA_ARGS__); }
+
+namespace pset {
+namespace codec {
+
+template <class T, template <class...> class Template>
+inline constexpr bool kIs = false;
+template <template <class...> class Template, class... Arguments>
+inline constexpr bool kIs<Template<Arguments...>, Template> = true;
+
+template <class T>
+concept Scalar =
+    std::is_integral_v<T> || std::is_enum_v<T> || kIs<T, Tagged> || kIs<T, std::chrono::duration>;
+
+struct Writer {
+  const std::string& bytes;
+  protozero::pbf_writer fields;
+};
+
+struct Malformed : protozero::exception {};
+
+inline void require(bool condition) {
+  if (!condition) throw Malformed{};
+}
+
+template <Scalar T>
+uint64_t to_wire(T value) {
+  if constexpr (kIs<T, Tagged>) {
+    return value.value;
+  } else if constexpr (kIs<T, std::chrono::duration>) {
+    return to_wire(value.count());
+  } else if constexpr (std::is_signed_v<T>) {
+    return protozero::encode_zigzag64(value);
+  } else {
+    return static_cast<uint64_t>(value);
+  }
+}
+
+template <Scalar T>
+T from_wire(uint64_t wire) {
+  if constexpr (kIs<T, Tagged>) {
+    return T(from_wire<decltype(T::value)>(wire));
+  } else if constexpr (kIs<T, std::chrono::duration>) {
+    return T(from_wire<typename T::rep>(wire));
+  } else if constexpr (std::is_enum_v<T>) {
+    return static_cast<T>(static_cast<std::underlying_type_t<T>>(
+        from_wire<std::make_unsigned_t<std::underlying_type_t<T>>>(wire)));
+  } else if constexpr (std::is_signed_v<T>) {
+    const int64_t number = protozero::decode_zigzag64(wire);
+    require(number >= std::numeric_limits<T>::min() && number <= std::numeric_limits<T>::max());
+    return static_cast<T>(number);
+  } else {
+    require(wire <= std::numeric_limits<T>::max());
+    return static_cast<T>(wire);
+  }
+}
+
+template <class T>
+void write_body(Writer& out, const T& value);
+template <class T>
+void read_body(protozero::pbf_reader in, T& value);
+
+template <class T>
+void write_field(Writer& out, uint32_t number, const T& value) {
+  if constexpr (Scalar<T>) {
+    out.fields.add_uint64(number, to_wire(value));
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    out.fields.add_bytes(number, value);
+  } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
+    if (value) write_field(out, number, *value);
+  } else if constexpr (kIs<T, std::vector>) {
+    if constexpr (Scalar<typename T::value_type>) {
+      if (value.empty()) return;
+      protozero::packed_field_uint64 packed(out.fields, number);
+      for (const auto& element : value) packed.add_element(to_wire(element));
+    } else {
+      for (const auto& element : value) write_field(out, number, element);
+    }
+  } else {
+    const size_t before = out.bytes.size();
+    {
+      Writer nested{out.bytes, protozero::pbf_writer(out.fields, number)};
+      write_body(nested, value);
+    }
+    // protozero drops an empty nested message, but its presence can matter.
+    if (out.bytes.size() == before) out.fields.add_bytes(number, "", 0);
+  }
+}
+
+template <class T>
+void read_field(protozero::pbf_reader& in, T& value) {
+  if constexpr (Scalar<T>) {
+    require(in.wire_type() == protozero::pbf_wire_type::varint);
+    value = from_wire<T>(in.get_uint64());
+  } else if constexpr (kIs<T, std::optional>) {
+    read_field(in, value.emplace());
+  } else if constexpr (kIs<T, std::shared_ptr>) {
+    auto fresh = std::make_shared<std::remove_const_t<typename T::element_type>>();
+    read_field(in, *fresh);
+    value = std::move(fresh);
+  } else {
+    require(in.wire_type() == protozero::pbf_wire_type::length_delimited);
+    if constexpr (std::is_same_v<T, std::string>) {
+      value = in.get_bytes();
+    } else if constexpr (!kIs<T, std::vector>) {
+      read_body(in.get_message(), value);
+    } else if constexpr (Scalar<typename T::value_type>) {
+      for (const uint64_t wire : in.get_packed_uint64()) {
+        value.push_back(from_wire<typename T::value_type>(wire));
+      }
+    } else {
+      read_field(in, value.emplace_back());
+    }
+  }
+}
+
+template <class T>
+void write_body(Writer& out, const T& value) {
+  if constexpr (kIs<T, std::variant>) {
+    std::visit([&](const auto& held) { write_field(out, value.index() + 1, held); }, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    uint32_t number = 0;
+    std::apply([&](const auto&... member) { (write_field(out, ++number, member), ...); },
+               value.fields());
+  }
+}
+
+template <class Variant, size_t... Position>
+bool read_alternative(protozero::pbf_reader& in, Variant& value,
+                      std::index_sequence<Position...> /*positions*/) {
+  return (
+      (in.tag() == Position + 1 && (read_field(in, value.template emplace<Position>()), true)) ||
+      ...);
+}
+
+template <class T>
+void read_body(protozero::pbf_reader in, T& value) {
+  if constexpr (kIs<T, std::variant>) {
+    require(in.next() &&
+            read_alternative(in, value, std::make_index_sequence<std::variant_size_v<T>>()));
+  } else if constexpr (!std::is_empty_v<T>) {
+    while (in.next()) {
+      const uint32_t wanted = in.tag();
+      uint32_t number = 0;
+      const bool known = std::apply(
+          [&](auto&... member) {
+            return ((++number == wanted && (read_field(in, member), true)) || ...);
+          },
+          value.fields());
+      if (!known) in.skip();
+    }
+    if constexpr (requires { value.valid(); }) require(value.valid());
+  }
+}
+
+}  // namespace codec
+
+// Appends a struct or a variant to `bytes`.
+template <class T>
+void encode_to(std::string& bytes, const T& value) {
+  codec::Writer out{bytes, protozero::pbf_writer(bytes)};
+  codec::write_body(out, value);
+}
+
+template <class T>
+[[nodiscard]] std::string encode(const T& value) {
+  std::string bytes;
+  encode_to(bytes, value);
+  return bytes;
+}
+
+// Safe on any bytes. The caller bounds their length.
+template <class T>
+[[nodiscard]] Result<T> decode(std::string_view bytes) {
+  try {
+    T value{};
+    codec::read_body(protozero::pbf_reader(bytes.data(), bytes.size()), value);
+    return value;
+  } catch (const protozero::exception&) {
+    return fail(PSET_BAD_ARGUMENT, "malformed encoding in {} bytes", bytes.size());
+  }
+}
+
+}  // namespace pset

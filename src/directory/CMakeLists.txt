@@ -1,0 +1,1 @@
+pset_library(directory pset_base)

@@ -1,0 +1,88 @@
+// What a committed entry does. The coordinator has made every choice already, so applying a change
+// costs in proportion to its size, and a stored log means the same under any later repair policy.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runs.hpp"
+#include "directory/layout.hpp"
+#include "directory/request.hpp"
+
+namespace pset {
+
+struct Attached {
+  RequestId request;  // this record is that request's outcome
+  ProcessId process;
+  NodeId node;
+  Label label;
+  std::string contact;
+  bool spare = false;
+  PSET_FIELDS(request, process, node, label, contact, spare)
+};
+
+struct Departed {
+  Runs processes;
+  Cause cause = Cause::kCrashed;
+  PSET_FIELDS(processes, cause)
+};
+
+// At `rank`, takes out `removed` members and puts in `inserted`.
+struct Splice {
+  uint32_t rank = 0;
+  uint32_t removed = 0;
+  Runs inserted;
+  PSET_FIELDS(rank, removed, inserted)
+};
+
+// One new version of one set. Deleting a set uses up no version.
+struct SetChange {
+  SetName set;
+  bool deleted = false;
+  bool whole = false;           // the splices start from an empty list, not the previous version
+  std::vector<Splice> splices;  // applied in order
+  uint64_t digest = 0;          // of the resulting list
+  Index previous;               // the entry that made the version before
+  pset_repair repair = PSET_REPAIR_REPLACE;
+  std::vector<std::string> parents;  // a union's
+  PSET_FIELDS(set, deleted, whole, splices, digest, previous, repair, parents)
+};
+
+// Every member arrived. The meeting's view is the one at this point of the log.
+struct Met {
+  SetName set;
+  uint64_t meeting = 0;
+  int64_t value = PSET_NO_VALUE;
+  PSET_FIELDS(set, meeting, value)
+};
+
+struct Outcome {
+  RequestId request;
+  pset_status status = PSET_OK;
+  std::string message;
+  PSET_FIELDS(request, status, message)
+};
+
+// Its parts take effect together. It is a new epoch if it has any `sets`.
+struct Change {
+  std::optional<Layout> layout;  // in the job's first entry
+  std::vector<Attached> attached;
+  std::vector<Departed> departed;
+  std::vector<SetChange> sets;
+  std::vector<Met> met;
+  std::vector<Outcome> outcomes;
+  std::optional<End> end;
+  std::optional<Hold> hold;
+  std::optional<Drain> drain;
+  ProcessId author;  // of a publish or a renewal
+  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author)
+};
+
+// The directory's part of one log entry. Empty bytes decode to an empty batch.
+struct Batch {
+  std::vector<Change> changes;
+  PSET_FIELDS(changes)
+};
+
+}  // namespace pset

@@ -1,0 +1,41 @@
+// The coordinator's half of the directory: turns requests, arrivals and deaths into changes.
+#pragma once
+
+#include <vector>
+
+#include "base/bitmap.hpp"
+#include "directory/directory.hpp"
+
+namespace pset {
+
+// Lives for one term. It is made once the term's first entry has been applied, and only one of its
+// batches is under way at a time: plan() is called only when the last is applied to `directory`.
+// Any decodable input is safe, in any order and any number of times.
+class Planner {
+ public:
+  // `applied` is the index that `directory` has reached.
+  Planner(const Directory& directory, Index applied, Time now);
+
+  void submit(Request request);
+  void arrive(const Arrival& arrival, Time now);
+  // Deaths given between two plans go out as one epoch.
+  void evict(const Death& death);
+  void evict_node(NodeId node, Cause cause);
+
+  struct Moment {
+    Index index;  // of the entry that will hold the batch
+    Time now;
+    Duration wall_time;  // since the Unix epoch
+    Bitmap late;         // nodes whose spares are the last choice
+  };
+  // About 64 KiB at most, unless one change is larger; the rest waits for the next call. Empty, and
+  // quickly so, if there is nothing to do.
+  [[nodiscard]] Batch plan(const Moment& moment);
+  // When plan() may have work although nothing was submitted; kNever if not.
+  [[nodiscard]] Time deadline() const;
+
+  // The few oldest meetings that have been open for over 200 ms.
+  [[nodiscard]] std::vector<StuckMeeting> stuck_meetings(Time now) const;
+};
+
+}  // namespace pset

@@ -1,0 +1,1 @@
+pset_library(node pset_directory pset_agreement)

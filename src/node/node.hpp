@@ -1,0 +1,132 @@
+// One daemon's whole protocol as a pure machine: events in, effects out. It has no socket, clock,
+// thread or global randomness, so psetd and the simulator run the same code.
+//
+// Give it any number of events, then call flush() and carry out the effects. Call flush() again no
+// later than deadline(). Messages may be lost, repeated, delayed and reordered.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agreement/entry.hpp"
+#include "agreement/roster.hpp"
+#include "directory/directory.hpp"
+#include "node/message.hpp"
+
+namespace pset {
+
+struct NodeConfig {
+  Host self;
+  // The first roster, the same on every daemon at `pset init`. Later it only says whom to ask: a
+  // daemon that finds a running job without a seat for its address joins it.
+  std::vector<Host> hosts;
+  Incarnation incarnation;  // random, new at every start; also seeds the node's draws
+  Duration wall_offset{};   // time since the Unix epoch, less Time's own count
+};
+
+struct Send {
+  Address to;
+  Message message;
+};
+
+struct Applied {
+  Index index;
+  EntryPointer entry;
+  Batch batch;  // entry->batch, decoded
+};
+
+struct Effects {
+  std::vector<Send> sends;     // carry these out first: relays forward before they sync
+  std::optional<Write> write;  // make it durable, then call write_finished(); one at a time
+  // Committed entries, in order and each once from index 1, all now in directory(). After a restart
+  // the stored ones come again, some hundreds a flush.
+  std::vector<Applied> applied;
+  // Asks for 'latest' up to this one are answered: directory() is new enough for them.
+  std::optional<Ticket> confirmed;
+  // The way to the coordinator has changed: repeat requests, arrivals and deaths now.
+  bool rerouted = false;
+  // The daemon must exit: the job has ended (PSET_ENDED), or this seat is retired or taken
+  // (PSET_EVICTED). With PSET_SYSTEM_ERROR the log could not be read.
+  std::optional<Error> stop;
+  std::vector<std::string> notes;  // rare events, for the daemon's log
+};
+
+struct NodeStatus {
+  JobId job;  // 0 before `pset init`
+  std::optional<NodeId> self;
+  bool good_standing = false;
+  bool in_touch = false;
+  std::optional<NodeId> coordinator;  // if one has been heard lately
+  Term term;
+  Index last;  // above `commit` while a round is under way
+  Index commit;
+  Index applied;
+  uint32_t children = 0;  // daemons that this one forwards to, as a relay or the coordinator
+  Bitmap late;            // as the coordinator last said
+  std::vector<StuckMeeting> stuck;
+  // Who answered the last attempt to find a quorum that this daemon heard of, or `pset init`.
+  uint32_t answering = 0;
+  uint32_t standing = 0;
+  uint32_t readable = 0;
+  uint64_t elections_won = 0;  // by this incarnation
+  // The fate of this daemon's init(): nothing while it is under way.
+  std::optional<Result<>> init;
+};
+
+class Node {
+ public:
+  // `disk` must outlive the node.
+  Node(NodeConfig config, const Recovered& recovered, LogReader& disk, Time now);
+  ~Node();
+
+  // ---- From the network and the disk ----
+  void receive(Time now, Address from, const Message& message);
+  // A hint that messages to or from `peer` may have been lost: a link broke or could not be made.
+  void link_lost(Time now, Address peer);
+  // After a failed write, make no further call: start a new incarnation instead.
+  void write_finished(Time now);
+
+  // ---- For this node's processes. Each is sent once, if there is a coordinator to send it to; the
+  // caller repeats it when rerouted, and a few times a second, until the log shows its effect. ----
+  void submit(Time now, Request request);
+  void arrive(Time now, Arrival arrival);
+  void report(Time now, const Death& death);
+  // The node repeats this one itself, until Effects::confirmed reaches the ticket.
+  [[nodiscard]] Ticket ask_latest(Time now);
+
+  // ---- For operators ----
+  // Begins a job on empty daemons. It waits up to `patience` for all hosts, then goes on with a
+  // majority. status().init tells its fate.
+  [[nodiscard]] Result<> init(Time now, const Genesis& genesis, const Layout& layout,
+                              Duration patience);
+  // Sent once, like submit(); done when roster() lacks the seats.
+  void retire(Time now, const std::vector<NodeId>& nodes);
+  // For the next few seconds, takes any majority that answers as a quorum. It can lose commits.
+  void force_recovery(Time now);
+
+  [[nodiscard]] Effects flush(Time now);
+  [[nodiscard]] Time deadline() const;
+
+  [[nodiscard]] const Directory& directory() const;
+  [[nodiscard]] Index applied() const;
+  // An applied entry, from memory or the disk.
+  [[nodiscard]] Result<EntryPointer> entry(Index index);
+  [[nodiscard]] Result<SetPointer> history(const SetName& set);
+  // As committed. Before `pset init`, the host list.
+  [[nodiscard]] const Roster& roster() const;
+  [[nodiscard]] const Settings& settings() const;
+  [[nodiscard]] JobId job() const;
+  [[nodiscard]] std::optional<NodeId> self() const;
+  // Whether a coordinator that has a quorum was heard lately. Advice only.
+  [[nodiscard]] bool in_touch(Time now) const;
+  [[nodiscard]] const std::vector<StuckMeeting>& stuck_meetings() const;
+  [[nodiscard]] NodeStatus status(Time now) const;
+
+ private:
+  class Machine;
+  std::unique_ptr<Machine> machine_;
+};
+
+}  // namespace pset

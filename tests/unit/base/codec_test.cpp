@@ -1,0 +1,61 @@
+#include "base/codec.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/bitmap.hpp"
+#include "base/runs.hpp"
+
+namespace pset {
+namespace {
+
+struct Nothing {};
+
+struct Sample {
+  Term term;
+  int32_t signed_number = 0;
+  Duration duration{};
+  std::string text;
+  std::vector<NodeId> nodes;
+  Runs runs;
+  std::optional<Bitmap> bitmap;
+  std::variant<pset::Run, Nothing> choice;
+  PSET_FIELDS(term, signed_number, duration, text, nodes, runs, bitmap, choice)
+};
+
+struct OlderSample {
+  Term term;
+  PSET_FIELDS(term)
+};
+
+Sample sample() {
+  return {Term(7),      -3,       Duration(-9), std::string("a\0b", 3), {NodeId(0), NodeId(300)},
+          {{5, 2, -1}}, Bitmap{}, Nothing{}};
+}
+
+TEST(Codec, KeepsEveryKindOfMember) {
+  const auto copy = decode<Sample>(encode(sample()));
+  ASSERT_TRUE(copy);
+  EXPECT_EQ(copy->term, Term(7));
+  EXPECT_EQ(copy->signed_number, -3);
+  EXPECT_EQ(copy->duration, Duration(-9));
+  EXPECT_EQ(copy->text, sample().text);
+  EXPECT_EQ(copy->nodes, sample().nodes);
+  EXPECT_EQ(copy->runs, sample().runs);
+  EXPECT_TRUE(copy->bitmap);
+  EXPECT_TRUE(std::holds_alternative<Nothing>(copy->choice));
+}
+
+TEST(Codec, SkipsFieldsThatItDoesNotKnow) {
+  EXPECT_EQ(decode<OlderSample>(encode(sample())).value().term, Term(7));
+}
+
+TEST(Codec, RefusesAnInvalidValueAndACutOne) {
+  Sample wrong = sample();
+  wrong.runs[0].count = 7;  // counts down past zero
+  EXPECT_FALSE(decode<Sample>(encode(wrong)));
+  const std::string bytes = encode(sample());
+  EXPECT_FALSE(decode<Sample>(bytes.substr(0, bytes.size() - 1)));
+}
+
+}  // namespace
+}  // namespace pset
