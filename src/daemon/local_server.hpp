@@ -1,0 +1,36 @@
+// Serves this node's processes: client.sock and shared memory around a Desk.
+#pragma once
+
+#include <uv.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "node/node.hpp"
+
+namespace pset {
+
+// Once per loop iteration, before polling, the daemon runs before_flush(), Node::flush(), the
+// sends, and after_flush(). It does so again no later than deadline(). A new Node needs a new
+// server.
+class LocalServer {
+ public:
+  // `node` must outlive the server, and must not have been flushed yet.
+  [[nodiscard]] static Result<std::unique_ptr<LocalServer>> open(
+      uv_loop_t* loop, const std::filesystem::path& directory, Node& node);
+  // The loop must run once more, to finish closing handles.
+  ~LocalServer();
+
+  // Runs timers, and hands the node what processes have asked for.
+  void before_flush(Time now);
+  // Shows processes what has been committed, and wakes them.
+  void after_flush(Time now, const Effects& effects);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  class Server;
+  explicit LocalServer(std::unique_ptr<Server> server);
+  std::unique_ptr<Server> server_;
+};
+
+}  // namespace pset

@@ -1,0 +1,1 @@
+pset_library(local pset_directory)

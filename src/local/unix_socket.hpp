@@ -1,0 +1,26 @@
+// Stream sockets in a daemon's directory. All are non-blocking and closed on exec.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string_view>
+
+#include "local/descriptor.hpp"
+
+namespace pset {
+
+// Listens at `directory`/`name`, however long that path is, in place of any old socket there.
+[[nodiscard]] Result<Descriptor> listen_at(const std::filesystem::path& directory,
+                                           std::string_view name);
+
+// PSET_UNREACHABLE if nobody listens there, or the listener's backlog is full. PSET_BAD_ARGUMENT
+// if the listener is another user's.
+[[nodiscard]] Result<Descriptor> connect_at(const std::filesystem::path& directory,
+                                            std::string_view name);
+
+// The peer's OS process, or 0 if it is in an unrelated PID namespace. PSET_BAD_ARGUMENT if it runs
+// as another user.
+[[nodiscard]] Result<pid_t> same_user_peer(int socket);
+
+}  // namespace pset
