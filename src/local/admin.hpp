@@ -1,0 +1,135 @@
+// What operators ask of a daemon on DIR/admin.sock. A connection carries one encoded request, ended
+// by closing that direction, and then one encoded reply.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "agreement/entry.hpp"
+#include "base/bitmap.hpp"
+#include "directory/layout.hpp"
+#include "directory/request.hpp"
+
+namespace pset::admin {
+
+constexpr const char* kSocketName = "admin.sock";
+constexpr size_t kMaxMessageBytes = size_t{64} << 20;
+
+// Answered at once, from what this daemon knows.
+struct GetStatus {
+  bool roster = false;  // also fill in Status::roster
+  PSET_FIELDS(roster)
+};
+
+// Mints a job id and begins the job. Answered when its fate is known, which can take `patience`
+// and a few seconds more.
+struct Init {
+  Settings settings;
+  Layout layout;
+  Duration patience = std::chrono::seconds(60);  // for all hosts; then a majority will do
+  PSET_FIELDS(settings, layout, patience)
+};
+
+// Answered when the committed roster lacks the seats, or like Submit within 2 s.
+struct Retire {
+  std::vector<NodeId> nodes;
+  PSET_FIELDS(nodes)
+};
+
+// Answered at once; Status::in_touch later tells whether it worked. It can lose commits.
+struct ForceRecovery {};
+
+// Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
+struct Submit {
+  std::variant<Hold, Drain, End> action;
+  PSET_FIELDS(action)
+};
+
+// This daemon alone answers and exits, as on SIGTERM.
+struct Shutdown {};
+
+using Request = std::variant<GetStatus, Init, Retire, ForceRecovery, Submit, Shutdown>;
+
+struct Seat {
+  Host host;
+  bool retired = false;
+  uint32_t processes = 0;  // live ones, spares included
+  PSET_FIELDS(host, retired, processes)
+};
+
+// Since the daemon's OS process started.
+struct Counters {
+  uint64_t messages_sent = 0;
+  uint64_t messages_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  uint32_t peers = 0;  // with an established link now
+  uint32_t peak_peers = 0;
+  uint64_t links_lost = 0;
+  uint64_t links_refused = 0;  // for garbage or a wrong key
+  uint64_t syncs = 0;
+  uint64_t disk_failures = 0;
+  PSET_FIELDS(messages_sent, messages_received, bytes_sent, bytes_received, peers, peak_peers,
+              links_lost, links_refused, syncs, disk_failures)
+};
+
+struct Status {
+  // ---- The daemon ----
+  int32_t pid = 0;
+  Host host;
+  Counters counters;
+  std::string disk_error;  // while the log can't be written; everything below is then unset
+
+  // ---- As in NodeStatus ----
+  JobId job;  // 0 before `pset init`
+  std::optional<NodeId> self;
+  bool good_standing = false;
+  bool in_touch = false;
+  std::optional<NodeId> coordinator;
+  Term term;
+  Index last;
+  Index commit;
+  Index applied;
+  uint32_t children = 0;
+  Bitmap late;
+  std::vector<StuckMeeting> stuck;
+  uint32_t answering = 0;
+  uint32_t standing = 0;
+  uint32_t readable = 0;
+  uint64_t elections_won = 0;
+
+  // ---- As committed ----
+  Settings settings;
+  uint32_t roster_size = 0;  // seats that vote; before `pset init`, the host list's length
+  std::vector<Seat> roster;  // by NodeId, retired seats too; only if asked for
+  Epoch epoch;
+  uint32_t live = 0;  // processes, as Directory::live_count()
+  uint32_t spares = 0;
+  bool held = false;
+  Bitmap drained;
+  std::optional<End> ended;
+
+  PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
+              term, last, commit, applied, children, late, stuck, answering, standing, readable,
+              elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
+              ended)
+};
+
+struct Failure {
+  pset_status status = PSET_BAD_ARGUMENT;
+  std::string message;
+  PSET_FIELDS(status, message)
+};
+
+using Reply = std::variant<Failure, Status>;
+
+// One synchronous call to the daemon that owns `dir`; returns its status after the request. Fails
+// with the request's own error, with PSET_UNREACHABLE if no daemon is there or it hangs up, or with
+// PSET_TIMED_OUT.
+[[nodiscard]] Result<Status> call(const std::filesystem::path& dir, const Request& request,
+                                  Duration timeout = std::chrono::seconds(5));
+
+}  // namespace pset::admin
