@@ -1,0 +1,85 @@
+// A whole simulated job's daemons, their network, and the truth that they are checked against.
+#pragma once
+
+#include <deque>
+
+#include "sim/daemon.hpp"
+#include "sim/ledger.hpp"
+#include "sim/set_model.hpp"
+
+namespace pset::sim {
+
+struct Shape {
+  uint32_t nodes = 3;
+  uint32_t nodes_per_rack = 0;  // 0: racks are unknown
+  Settings settings;
+  Duration latency = 50us;    // of a link, one way; some take up to twice this
+  Duration sync_time = 1ms;   // from half to twice this
+  Duration loop_time = 30us;  // at most, from an event to the flush after it
+  Duration wall_skew{};       // at most, between wall clocks
+};
+
+class Cluster {
+ public:
+  // No daemon runs yet. `trace` may be null.
+  Cluster(uint64_t seed, const Shape& shape, std::ostream* trace);
+
+  // Runs `pset init` on a running daemon, to its end.
+  void init(Machine machine, const Layout& layout);
+  // A machine that is not in the host list. Its daemon joins when started.
+  Daemon& add_machine();
+  // Asks once, through a running daemon.
+  void retire(Machine through, const Machines& machines);
+
+  Network::CutId cut(const Machines& from, const Machines& to, bool both_ways = true);
+  Network::CutId isolate(const Machines& side) { return cut(side, all_but(side)); }
+  void mend(Network::CutId cut);
+  void mend_all();
+
+  [[nodiscard]] size_t size() const { return daemons_.size(); }
+  [[nodiscard]] Daemon& daemon(Machine machine) { return daemons_[machine]; }
+  [[nodiscard]] std::deque<Daemon>& daemons() { return daemons_; }
+  [[nodiscard]] Machines select(const std::function<bool(const Daemon&)>& wanted) const;
+  [[nodiscard]] Machines all_but(const Machines& excluded) const;
+  [[nodiscard]] const Machines& voters() const { return ledger_.electorates().back(); }
+  [[nodiscard]] bool was_retired(Machine machine) const;
+  // The running daemon that takes itself for coordinator in the highest term.
+  [[nodiscard]] std::optional<Machine> coordinator() const;
+  // Why the daemons have not all agreed on one coordinator and log; nothing if they have.
+  [[nodiscard]] std::optional<std::string> disagreement() const;
+  // Whether no path has led between `machine` and a majority at any time since `since`. It may say
+  // no when unsure.
+  [[nodiscard]] bool in_minority_since(Machine machine, Time since) const;
+
+  [[nodiscard]] const Shape& shape() const { return shape_; }
+  [[nodiscard]] const std::vector<Host>& first_hosts() const { return first_hosts_; }
+  [[nodiscard]] Random& random() { return random_; }
+  [[nodiscard]] Timeline& timeline() { return timeline_; }
+  [[nodiscard]] Network& network() { return network_; }
+  [[nodiscard]] Ledger& ledger() { return ledger_; }
+  [[nodiscard]] const SetModel& sets() const { return sets_; }
+
+  // Called in the middle of a daemon's step: they may look, and schedule, but not act.
+  std::function<void(Moment, Machine)> on_moment;
+  std::function<void(const Change&)> on_change;  // when it is first applied anywhere
+
+  // ---- For daemons ----
+  void applied(Machine machine, const Applied& applied);
+  void reached(Moment moment, Machine machine) const;
+  void reach_changed() { reach_changed_ = timeline_.now(); }
+
+ private:
+  [[nodiscard]] Host make_host(Machine machine) const;
+
+  Shape shape_;
+  Random random_;
+  Timeline timeline_;
+  Network network_;
+  Ledger ledger_;
+  SetModel sets_;
+  std::vector<Host> first_hosts_;
+  std::deque<Daemon> daemons_;
+  Time reach_changed_{};  // the last cut, mend, start, crash or change of voters
+};
+
+}  // namespace pset::sim

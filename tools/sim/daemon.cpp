@@ -1,0 +1,216 @@
+#include "sim/daemon.hpp"
+
+#include "sim/cluster.hpp"
+#include "sim/violation.hpp"
+
+namespace pset::sim {
+namespace {
+
+constexpr Duration kWallTimeAtStart = 24h * 365 * 57;
+constexpr double kShareEncoded = 1.0 / 32;
+constexpr uint32_t kMostHurriedSteps = 1000;
+
+Moment moment_of(const Write& write, const Recovered& stored) {
+  if (write.entries.empty()) return write.term > stored.term ? Moment::kElection : Moment::kRound;
+  return write.entries.back()->roster ? Moment::kRosterChange : Moment::kRound;
+}
+
+}  // namespace
+
+Daemon::Daemon(Cluster& cluster, Machine machine, Host host)
+    : cluster_(cluster),
+      timeline_(cluster.timeline()),
+      machine_(machine),
+      host_(std::move(host)),
+      clock_(cluster.random().between(1s, 1000h)),
+      alarm_(timeline_, [this] { step(); }),
+      sync_time_(cluster.shape().sync_time) {}
+
+Time Daemon::now() const { return clock_.read(timeline_.now()); }
+
+void Daemon::start() {
+  if (running()) return;
+  const Recovered stored = disk_.state();
+  timeline_.trace(name(), "starts: term {}, last {}, commit {}, {}", stored.term.value,
+                  stored.last.value, stored.commit.value,
+                  stored.readable ? "readable" : "unreadable");
+  incarnation_ = Incarnation(cluster_.random().next());
+  const Duration wall_time = kWallTimeAtStart + timeline_.now().time_since_epoch() +
+                             cluster_.random().between(0s, cluster_.shape().wall_skew);
+  NodeConfig config{host_, cluster_.first_hosts(), incarnation_,
+                    wall_time - now().time_since_epoch()};
+  node_ = std::make_unique<Node>(std::move(config), stored, disk_, now());
+  powered_ = true;
+  applied_ = Index();
+  if (tenant_) tenant_->daemon_started();
+  cluster_.reach_changed();
+  cluster_.reached(Moment::kStarted, machine_);
+  wake();
+}
+
+void Daemon::crash(Exit how) {
+  if (!running()) return;
+  powered_ = how == Exit::kKilled;
+  timeline_.trace(name(), "{}", powered_ ? "stops" : "loses power");
+  if (disk_.writing() && cluster_.random().chance(powered_ ? 0.7 : 0.2)) sync();
+  disk_.tear();
+  if (tenant_) tenant_->daemon_stopping();
+  node_.reset();
+  incarnation_ = Incarnation();
+  paused_ = false;
+  backlog_.clear();
+  reset_links();
+  cluster_.reach_changed();
+}
+
+void Daemon::pause() {
+  if (!awake()) return;
+  timeline_.trace(name(), "freezes");
+  paused_ = true;
+}
+
+void Daemon::resume() {
+  if (!paused_) return;
+  timeline_.trace(name(), "wakes");
+  paused_ = false;
+  // A real loop may look at its timers before its sockets, or after.
+  if (cluster_.random().chance(0.5)) step();
+  for (Timeline::Action& event : std::exchange(backlog_, {})) post(std::move(event));
+  wake();
+}
+
+void Daemon::skew_clock(int64_t rate, Duration jump) {
+  clock_.skew(timeline_.now(), rate, jump);
+  wake();
+}
+
+void Daemon::reset_links() {
+  for (const Machine peer : std::exchange(peers_, {})) {
+    lose_link(peer);
+    const std::optional<Duration> delay = cluster_.network().delay(machine_, peer);
+    if (!powered_ || !delay) continue;
+    timeline_.after(*delay, [this, peer] { cluster_.daemon(peer).lose_link(machine_); });
+  }
+}
+
+void Daemon::lose_link(Machine peer) {
+  post([this, peer] {
+    timeline_.trace(name(), "link to n{} lost", peer);
+    node_->link_lost(now(), address_of(peer));
+  });
+}
+
+// The delay lets several events share one flush, as they do in a real loop.
+void Daemon::wake() {
+  alarm_.ring_by(timeline_.now() + cluster_.random().between(1us, cluster_.shape().loop_time));
+}
+
+void Daemon::step() {
+  if (!awake()) return;
+  if (tenant_) tenant_->before_flush(now());
+  Effects effects = node_->flush(now());
+  for (const std::string& note : effects.notes) timeline_.trace(name(), "note: {}", note);
+  for (const Applied& applied : effects.applied) {
+    require(applied.index == applied_.next(), "{} applied entry {} after {}", name(),
+            applied.index.value, applied_.value);
+    applied_ = applied.index;
+    timeline_.trace(name(), "applies {}", applied_.value);
+    cluster_.applied(machine_, applied);
+  }
+  for (Send& message : effects.sends) send(std::move(message));
+  if (tenant_) tenant_->after_flush(now(), effects);
+  if (effects.write) begin_write(std::move(*effects.write));
+  if (effects.stop) return exit(*effects.stop);
+
+  if (disk_lost_ && !disk_.writing() && disk_.state().readable && disk_.state().last >= applied_) {
+    disk_lost_ = !status().good_standing;
+  }
+  const Time deadline = std::min(node_->deadline(), tenant_ ? tenant_->deadline() : kNever);
+  check_progress(deadline);
+  alarm_.ring_by(std::max(clock_.when(deadline), timeline_.now() + 1us));
+}
+
+void Daemon::check_progress(Time deadline) {
+  hurried_steps_ = deadline <= now() + 1us ? hurried_steps_ + 1 : 0;
+  require(hurried_steps_ < kMostHurriedSteps, "busy loop: {}'s deadline does not advance", name());
+}
+
+void Daemon::send(Send send) {
+  const Machine peer = machine_at(send.to);
+  require(peer < cluster_.size(), "{} sends to {}, which nobody named", name(), to_string(send.to));
+  ++messages_;
+  peers_.insert(peer);
+  if (cluster_.random().chance(kShareEncoded)) {
+    Result<Message> decoded = decode<Message>(encode(send.message));
+    require(decoded.has_value(), "{} sends a message that does not decode: {}", name(),
+            describe(send.message));
+    send.message = std::move(*decoded);
+  }
+  const auto transmit = [&](Message message) {
+    const std::optional<Duration> delay = cluster_.network().delay(machine_, peer);
+    if (timeline_.tracing()) {
+      timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");
+    }
+    if (!delay) return;
+    timeline_.after(*delay, [this, peer, message = std::move(message)] {
+      cluster_.daemon(peer).deliver(machine_, message);
+    });
+  };
+  while (cluster_.network().repeats()) transmit(send.message);
+  transmit(std::move(send.message));
+}
+
+void Daemon::deliver(Machine from, const Message& message) {
+  if (!cluster_.network().passes(from, machine_)) return;
+  if (!running()) {
+    peers_.insert(from);
+    return reset_links();
+  }
+  if (paused_) return post([this, from, message] { deliver(from, message); });
+  if (timeline_.tracing()) timeline_.trace(name(), "<- n{} {}", from, describe(message));
+  ++messages_;
+  peers_.insert(from);
+  node_->receive(now(), address_of(from), message);
+  wake();
+}
+
+void Daemon::begin_write(Write write) {
+  timeline_.trace(name(), "writes term {}, {} entries at {}, commit {}{}", write.term.value,
+                  write.entries.size(), write.first.value, write.commit.value,
+                  write.readable ? "" : ", unreadable");
+  cluster_.ledger().check_write(machine_, applied_, write);
+  cluster_.reached(moment_of(write, disk_.state()), machine_);
+  disk_.begin(std::move(write));
+  timeline_.after(cluster_.random().between(sync_time_ / 2, sync_time_ * 2),
+                  [this, writer = incarnation_] {
+                    if (writer == incarnation_) finish_write();
+                  });
+}
+
+void Daemon::finish_write() {
+  if (disk_full_) {
+    timeline_.trace(name(), "write fails");
+    return post([this] {
+      crash(Exit::kKilled);
+      timeline_.after(100ms, [this] { start(); });
+    });
+  }
+  sync();
+  cluster_.reached(Moment::kSynced, machine_);
+  post([this] { node_->write_finished(now()); });
+}
+
+void Daemon::sync() {
+  timeline_.trace(name(), "synced");
+  cluster_.ledger().synced(machine_, disk_.sync());
+}
+
+void Daemon::exit(const Error& reason) {
+  timeline_.trace(name(), "exits: {}", reason.message);
+  const bool ended = reason.status == PSET_ENDED && cluster_.sets().ended();
+  const bool retired = reason.status == PSET_EVICTED && cluster_.was_retired(machine_);
+  require(ended || retired, "{} exits for no good reason: {}", name(), reason.message);
+  crash(Exit::kKilled);
+}
+
+}  // namespace pset::sim

@@ -1,0 +1,114 @@
+// One machine's psetd: the real Node, with an event loop, a disk and a clock that are simulated.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "node/node.hpp"
+#include "sim/clock.hpp"
+#include "sim/disk.hpp"
+#include "sim/network.hpp"
+
+namespace pset::sim {
+
+class Cluster;
+
+// Instants in a daemon's work at which a fault can be aimed.
+enum class Moment : uint8_t { kRound, kRosterChange, kElection, kSynced, kApplied, kStarted };
+constexpr Moment kMoments[] = {Moment::kRound,  Moment::kRosterChange, Moment::kElection,
+                               Moment::kSynced, Moment::kApplied,      Moment::kStarted};
+
+// What serves the machine's processes from inside the daemon's loop.
+class Tenant {
+ public:
+  virtual ~Tenant() = default;
+  virtual void daemon_started() = 0;
+  virtual void daemon_stopping() = 0;
+  virtual void before_flush(Time now) = 0;
+  virtual void after_flush(Time now, const Effects& effects) = 0;
+  [[nodiscard]] virtual Time deadline() const = 0;
+};
+
+class Daemon {
+ public:
+  enum class Exit : uint8_t {
+    kKilled,    // peers see their links reset, and a write under way may survive
+    kPowerLost  // in silence
+  };
+
+  Daemon(Cluster& cluster, Machine machine, Host host);
+
+  void start();
+  void crash(Exit how);
+  void pause();
+  void resume();
+  void set_sync_time(Duration typical) { sync_time_ = typical; }
+  // While it is full, each write fails, and the daemon begins a new incarnation.
+  void set_disk_full(bool full) { disk_full_ = full; }
+  void skew_clock(int64_t rate, Duration jump);
+  void reset_links();
+  void host(Tenant& tenant) { tenant_ = &tenant; }
+
+  // Runs `event` in the daemon's loop: now, or after a pause. It is dropped if the daemon is down.
+  template <class Event>
+  void post(Event event) {
+    if (!running()) return;
+    if (paused_) return void(backlog_.emplace_back(std::move(event)));
+    event();
+    wake();
+  }
+
+  [[nodiscard]] Machine machine() const { return machine_; }
+  [[nodiscard]] const std::string& name() const { return host_.name; }
+  [[nodiscard]] bool running() const { return node_ != nullptr; }
+  [[nodiscard]] bool awake() const { return running() && !paused_; }
+  [[nodiscard]] Node& node() const { return *node_; }
+  [[nodiscard]] NodeStatus status() const { return node_->status(now()); }
+  [[nodiscard]] Disk& disk() { return disk_; }
+  [[nodiscard]] const Clock& clock() const { return clock_; }
+  [[nodiscard]] Time now() const;  // by this machine's clock
+  // Sent and received.
+  [[nodiscard]] uint64_t messages() const { return messages_; }
+
+  // Whether the disk counts against the bound on lost disks: it is new, or has been emptied, rolled
+  // back or damaged, and its daemon has not been in good standing since, with that synced.
+  [[nodiscard]] bool disk_lost() const { return disk_lost_; }
+  void mark_disk_lost() { disk_lost_ = true; }
+
+ private:
+  void wake();
+  void step();
+  void check_progress(Time deadline);
+  void send(Send send);
+  void deliver(Machine from, const Message& message);
+  void lose_link(Machine peer);
+  void begin_write(Write write);
+  void finish_write();
+  void sync();
+  void exit(const Error& reason);
+
+  Cluster& cluster_;
+  Timeline& timeline_;
+  Machine machine_;
+  Host host_;
+  Clock clock_;
+  Disk disk_;
+  Alarm alarm_;
+  Tenant* tenant_ = nullptr;
+  Duration sync_time_;
+  bool disk_full_ = false;
+  bool disk_lost_ = true;
+  bool powered_ = true;
+  uint64_t messages_ = 0;
+
+  // Of this incarnation.
+  Incarnation incarnation_;
+  std::unique_ptr<Node> node_;
+  bool paused_ = false;
+  std::vector<Timeline::Action> backlog_;
+  std::set<Machine> peers_;
+  Index applied_;
+  uint32_t hurried_steps_ = 0;
+};
+
+}  // namespace pset::sim

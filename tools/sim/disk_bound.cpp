@@ -1,0 +1,45 @@
+#include "sim/disk_bound.hpp"
+
+namespace pset::sim {
+namespace {
+
+// A recovery may go ahead without a tenth of the roster, and needs a majority that is readable.
+bool tolerates(size_t voters, size_t lost) {
+  const size_t majority = majority_of(voters);
+  return lost + voters / 10 < majority && lost + majority <= voters;
+}
+
+}  // namespace
+
+bool DiskBound::allow_retirement(const Machines& machines) {
+  std::set<Machine> leaving = leaving_;
+  leaving.insert(machines.begin(), machines.end());
+  if (!holds(std::nullopt, leaving)) return false;
+  leaving_ = std::move(leaving);
+  return true;
+}
+
+bool DiskBound::holds(std::optional<Machine> also_lost, const std::set<Machine>& leaving) const {
+  const auto lost = [&](Machine machine) {
+    return machine == also_lost || cluster_.daemon(machine).disk_lost();
+  };
+  for (const Machines& voters : cluster_.ledger().electorates()) {
+    if (!tolerates(voters.size(), std::ranges::count_if(voters, lost))) return false;
+  }
+  // The worst roster that may yet come: every sound leaver has gone, and every joiner with a lost
+  // disk is in.
+  size_t voters = 0;
+  size_t lost_voters = 0;
+  for (Machine machine = 0; machine < cluster_.size(); ++machine) {
+    const bool votes = std::ranges::count(cluster_.voters(), machine) > 0;
+    if (lost(machine)
+            ? votes || cluster_.daemon(machine).disk().records() > 0 || machine == also_lost
+            : votes && !leaving.contains(machine)) {
+      ++voters;
+      lost_voters += lost(machine);
+    }
+  }
+  return tolerates(voters, lost_voters);
+}
+
+}  // namespace pset::sim

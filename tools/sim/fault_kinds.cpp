@@ -1,0 +1,201 @@
+// What each kind of fault does, and how it ends.
+#include "sim/faults.hpp"
+
+namespace pset::sim {
+
+// ---- Processes and daemons ----
+
+void Faults::kill_process(const Machines& victims) {
+  for (const Machine machine : victims) {
+    workload_.kill_a_process(machine);
+    later(draw_length(), [this, machine] { workload_.refill(machine); });
+  }
+}
+
+void Faults::pause_process(const Machines& victims) {
+  for (const Machine machine : victims) {
+    workload_.pause_a_process(machine);
+    later(2 * draw_length(), [this, machine] { workload_.resume_processes(machine); });
+  }
+}
+
+void Faults::take_down(Machine machine, Daemon::Exit how) {
+  workload_.excuse(machine);
+  cluster_.daemon(machine).crash(how);
+  if (how == Daemon::Exit::kPowerLost) workload_.kill_processes(machine);
+  later(draw_length(), [this, machine] {
+    cluster_.daemon(machine).start();
+    workload_.refill(machine);
+  });
+}
+
+void Faults::kill_daemon(const Machines& victims) {
+  for (const Machine machine : victims) take_down(machine, Daemon::Exit::kKilled);
+}
+
+void Faults::power_off(const Machines& victims) {
+  const Duration window = random_.pick<Duration>({0s, 5ms, 2s});
+  for (const Machine machine : victims) {
+    later(random_.between(0s, window),
+          [this, machine] { take_down(machine, Daemon::Exit::kPowerLost); });
+  }
+}
+
+void Faults::black_out(const Machines& /*victims*/) {
+  const auto how = random_.pick({Daemon::Exit::kKilled, Daemon::Exit::kPowerLost});
+  for (const Machine machine : cluster_.all_but({})) take_down(machine, how);
+}
+
+// Up to half of the node timeout, which must evict nobody.
+void Faults::stall(const Machines& victims) {
+  const Duration timeout = cluster_.shape().settings.node_timeout;
+  const Time now = cluster_.timeline().now();
+  for (const Machine machine : victims) {
+    Time& until = stalled_until_.try_emplace(machine, now - timeout).first->second;
+    if (now < until + timeout) continue;
+    until = now + random_.pick({timeout / 2, random_.between(0s, timeout / 2)});
+    cluster_.daemon(machine).pause();
+    cluster_.timeline().at(until, [this, machine] { cluster_.daemon(machine).resume(); });
+  }
+}
+
+void Faults::pause(const Machines& victims) {
+  const bool whole_node = random_.chance(0.5);
+  const Duration length = draw_length();
+  for (const Machine machine : victims) {
+    workload_.excuse(machine);
+    cluster_.daemon(machine).pause();
+    if (whole_node) workload_.pause_processes(machine);
+    later(length, [this, machine] {
+      cluster_.daemon(machine).resume();
+      workload_.resume_processes(machine);
+    });
+  }
+}
+
+void Faults::skew_clock(const Machines& victims) {
+  for (const Machine machine : victims) {
+    const Duration jump = random_.chance(0.3) ? random_.spread(1ms, 60s) : 0s;
+    const auto rate = static_cast<int64_t>(random_.between(100, 3 * Clock::kTrueRate));
+    cluster_.daemon(machine).skew_clock(rate, jump);
+  }
+}
+
+// ---- The network ----
+
+void Faults::cut_for_a_while(const Machines& from, const Machines& to, bool both_ways) {
+  later(draw_length(), [this, cut = cluster_.cut(from, to, both_ways)] { cluster_.mend(cut); });
+}
+
+void Faults::partition(const Machines& victims) {
+  cut_for_a_while(victims, cluster_.all_but(victims), true);
+}
+
+void Faults::cut_one_way(const Machines& victims) {
+  const Machines others = cluster_.all_but(victims);
+  const bool outward = random_.chance(0.5);
+  cut_for_a_while(outward ? victims : others, outward ? others : victims, false);
+}
+
+void Faults::cut_some_links(const Machines& victims) {
+  const size_t count = random_.between(1, cluster_.size());
+  cut_for_a_while(victims, random_.sample(cluster_.all_but(victims), count), random_.chance(0.7));
+}
+
+void Faults::flap_links(const Machines& victims) {
+  flap(victims, random_.spread(2ms, 1s), random_.between(2, 12));
+}
+
+void Faults::flap(const Machines& victims, Duration period, uint64_t times) {
+  if (times == 0) return;
+  later(random_.between(0s, period),
+        [this, cut = cluster_.isolate(victims)] { cluster_.mend(cut); });
+  later(period, [=, this] { flap(victims, period, times - 1); });
+}
+
+void Faults::reset_links(const Machines& victims) {
+  for (const Machine machine : victims) cluster_.daemon(machine).reset_links();
+}
+
+void Faults::weather_for_a_while(const Weather& weather) {
+  cluster_.network().set_weather(weather);
+  later(3 * draw_length(), [this] { cluster_.network().set_weather({}); });
+}
+
+void Faults::drizzle(const Machines& /*victims*/) {
+  weather_for_a_while({.loss = 0.01, .repeats = 0.05, .jitter = random_.spread(10us, 5ms)});
+}
+
+void Faults::storm(const Machines& /*victims*/) {
+  weather_for_a_while({.loss = random_.pick({0.0, 0.05, 0.2, 0.5}),
+                       .repeats = random_.pick({0.0, 0.1, 0.3}),
+                       .jitter = random_.spread(100us, 200ms),
+                       .stragglers = random_.pick({0.0, 0.02, 0.2})});
+}
+
+// ---- Disks ----
+
+void Faults::slow_disk(const Machines& victims) {
+  const Duration sync_time = random_.spread(10ms, 1s);
+  for (const Machine machine : victims) {
+    workload_.excuse(machine);
+    cluster_.daemon(machine).set_sync_time(sync_time);
+    later(draw_length(),
+          [this, machine] { cluster_.daemon(machine).set_sync_time(cluster_.shape().sync_time); });
+  }
+}
+
+void Faults::fill_disk(const Machines& victims) {
+  for (const Machine machine : victims) {
+    workload_.excuse(machine);
+    cluster_.daemon(machine).set_disk_full(true);
+    later(draw_length(), [this, machine] { cluster_.daemon(machine).set_disk_full(false); });
+  }
+}
+
+void Faults::lose_disks(const Machines& victims, const std::function<void(Disk&)>& loss) {
+  for (const Machine machine : victims) {
+    if (!bound_.allows_loss(machine)) continue;
+    take_down(machine, random_.pick({Daemon::Exit::kKilled, Daemon::Exit::kPowerLost}));
+    Daemon& daemon = cluster_.daemon(machine);
+    loss(daemon.disk());
+    daemon.mark_disk_lost();
+  }
+}
+
+void Faults::empty_disk(const Machines& victims) {
+  lose_disks(victims, [](Disk& disk) { disk.roll_back(0); });
+}
+
+void Faults::roll_back_disk(const Machines& victims) {
+  lose_disks(victims, [&](Disk& disk) {
+    const size_t most = random_.chance(0.5) ? std::min<size_t>(disk.records(), 3) : disk.records();
+    disk.roll_back(disk.records() - random_.between(0, most));
+  });
+}
+
+void Faults::damage_disk(const Machines& victims) {
+  lose_disks(victims, [&](Disk& disk) { disk.damage(random_.between(0, disk.records())); });
+}
+
+// ---- The roster ----
+
+void Faults::join(const Machines& victims) {
+  for (size_t count = std::min<size_t>(victims.size(), 4); count > 0; --count) {
+    Daemon& daemon = cluster_.add_machine();
+    daemon.start();
+    workload_.refill(daemon.machine());
+  }
+}
+
+void Faults::retire(const Machines& victims) {
+  // A joiner finds the job through the host list, so one of those hosts stays.
+  Machines leavers = victims;
+  std::erase(leavers, 0);
+  const Machines awake = cluster_.select(&Daemon::awake);
+  if (awake.empty() || leavers.empty() || !bound_.allow_retirement(leavers)) return;
+  for (const Machine machine : leavers) workload_.excuse(machine);
+  cluster_.retire(random_.pick(awake), leavers);
+}
+
+}  // namespace pset::sim

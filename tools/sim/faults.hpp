@@ -1,0 +1,85 @@
+// Strikes a cluster at random. Each seed turns on only some kinds of fault, which finds more than
+// always mixing them all, and aims some at the coordinator and at moments in the protocol.
+#pragma once
+
+#include "sim/disk_bound.hpp"
+#include "sim/workload.hpp"
+
+namespace pset::sim {
+
+class Faults {
+ public:
+  Faults(Cluster& cluster, Workload& workload);
+
+  void begin();
+  // No new fault starts, and none ends by itself.
+  void stop() { active_ = false; }
+  // Ends what slows or disturbs `machines` and the network, but starts no daemon.
+  void calm(const Machines& machines);
+  [[nodiscard]] uint32_t count() const { return count_; }
+  // Whether the voters are sure to stay as they are.
+  [[nodiscard]] bool roster_settled() const;
+
+ private:
+  struct Kind {
+    const char* name;
+    void (Faults::*strike)(const Machines& victims);
+    bool gentle;  // excuses no eviction but its victims'
+  };
+  struct Trap {
+    Moment moment;
+    uint64_t skip;  // so many such moments pass first
+    const Kind* kind;
+  };
+  static const Kind kKinds[];
+
+  void next_fault();
+  void spring_traps(Moment moment, Machine machine);
+  void strike(const Kind& kind, const Machines& victims);
+  [[nodiscard]] Machines draw_victims();
+  [[nodiscard]] Duration draw_length();
+  void later(Duration delay, Timeline::Action action);
+  void take_down(Machine machine, Daemon::Exit how);
+  void lose_disks(const Machines& victims, const std::function<void(Disk&)>& loss);
+  void cut_for_a_while(const Machines& from, const Machines& to, bool both_ways);
+  void flap(const Machines& victims, Duration period, uint64_t times);
+  void weather_for_a_while(const Weather& weather);
+
+  void kill_process(const Machines& victims);
+  void pause_process(const Machines& victims);
+  void kill_daemon(const Machines& victims);
+  void power_off(const Machines& victims);
+  void black_out(const Machines& victims);
+  void stall(const Machines& victims);
+  void pause(const Machines& victims);
+  void partition(const Machines& victims);
+  void cut_one_way(const Machines& victims);
+  void cut_some_links(const Machines& victims);
+  void flap_links(const Machines& victims);
+  void reset_links(const Machines& victims);
+  void drizzle(const Machines& victims);
+  void storm(const Machines& victims);
+  void slow_disk(const Machines& victims);
+  void fill_disk(const Machines& victims);
+  void empty_disk(const Machines& victims);
+  void roll_back_disk(const Machines& victims);
+  void damage_disk(const Machines& victims);
+  void skew_clock(const Machines& victims);
+  void join(const Machines& victims);
+  void retire(const Machines& victims);
+
+  Cluster& cluster_;
+  Workload& workload_;
+  Random& random_;
+  DiskBound bound_;
+  std::vector<const Kind*> kinds_;
+  Duration longest_gap_;
+  Duration longest_fault_;
+  double share_aimed_;
+  bool active_ = false;
+  uint32_t count_ = 0;
+  std::vector<Trap> traps_;
+  std::map<Machine, Time> stalled_until_;
+};
+
+}  // namespace pset::sim

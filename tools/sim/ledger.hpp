@@ -1,0 +1,38 @@
+// The job's one true log, as first applied anywhere. Every daemon's log is checked against it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "node/node.hpp"
+#include "sim/network.hpp"
+
+namespace pset::sim {
+
+class Ledger {
+ public:
+  void synced(Machine machine, const Write& write);
+  // True if no daemon had applied this index before.
+  bool applied(Machine machine, const Applied& applied);
+  // A daemon that has applied an entry must never write another in its place.
+  void check_write(Machine machine, Index applied, const Write& write) const;
+
+  [[nodiscard]] Index last() const { return Index(entries_.size()); }
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+  // The voters' machines in each roster that the job has had; the current one is last.
+  [[nodiscard]] const std::vector<Machines>& electorates() const { return electorates_; }
+
+ private:
+  void check_same(Machine machine, Index index, const EntryPointer& entry) const;
+  void check_majority_synced(Machine machine, const Applied& applied) const;
+
+  std::vector<EntryPointer> entries_;
+  // Who has ever synced each entry. Losing a disk later does not undo a commit.
+  std::map<std::pair<Index, Term>, std::vector<bool>> holders_;
+  Roster roster_;
+  std::vector<Machines> electorates_;
+};
+
+constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }
+
+}  // namespace pset::sim

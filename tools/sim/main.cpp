@@ -1,0 +1,68 @@
+// pset-sim: runs the daemon's and the library's real state machines under simulated faults.
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "sim/batch.hpp"
+
+namespace {
+
+using namespace pset::sim;
+
+constexpr uint64_t kSeedsPerProgressLine = 10000;
+
+void print_seed(uint64_t seed, const RunReport& report, const Totals& totals) {
+  if (report.failure) {
+    std::cout << fmt::format("seed {} ({} nodes): {}", seed, report.nodes, *report.failure)
+              << std::endl;
+  }
+  if (totals.seeds % kSeedsPerProgressLine == 0) {
+    std::cerr << fmt::format("{} seeds so far, {} failed\n", totals.seeds, totals.failed);
+  }
+}
+
+int run_seeds(const BatchOptions& options) {
+  const Totals totals = run_batch(options, print_seed);
+  const auto mean = [&](double sum) { return sum / static_cast<double>(totals.seeds); };
+  std::cout << fmt::format(
+      "a seed had on average {:.1f} faults and {:.1f} commits, and took {:.1f} ms of CPU; "
+      "{:.2f}% had over 100 daemons\n{} passed, {} failed\n",
+      mean(totals.faults), mean(totals.commits), mean(1000.0 * std::clock() / CLOCKS_PER_SEC),
+      mean(100 * totals.large), totals.seeds - totals.failed, totals.failed);
+  return totals.failed == 0 ? 0 : 1;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs pset's real state machines under simulated faults, and checks the promises.");
+  BatchOptions batch{.jobs = std::max(1U, std::thread::hardware_concurrency())};
+  std::pair<uint64_t, uint64_t> seeds;
+  bool trace = false;
+
+  CLI::App* mode = app.add_option_group("What to run")->require_option(1);
+  CLI::Option* one = mode->add_option("--seed", batch.first, "One seed; it replays exactly")
+                         ->check(CLI::NonNegativeNumber);
+  mode->add_option("--seeds", seeds, "A range of seeds")->delimiter('-')->type_name("FIRST-LAST");
+  app.add_flag("--trace", trace, "Print every event")->needs(one);
+  app.add_option("--jobs", batch.jobs, "Threads")->check(CLI::Range(1, 1024));
+  app.add_option("--max-failures", batch.failure_limit, "Stop after so many seeds have failed")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--nodes", batch.run.nodes, "Daemons, instead of each seed's own number")
+      ->check(CLI::Range(1, 10000));
+  app.add_option("--fanout", batch.run.fanout, "Fan-out, instead of each seed's own")
+      ->check(CLI::Range(2, 64));
+  try {
+    app.parse(argc, argv);
+    if (seeds.first > seeds.second) throw CLI::ValidationError("--seeds", "FIRST is above LAST");
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+
+  if (*one) seeds = {batch.first, batch.first};
+  std::tie(batch.first, batch.last) = seeds;
+  if (trace) batch.run.trace = &std::cout;
+  return run_seeds(batch);
+}

@@ -1,0 +1,42 @@
+#include "sim/network.hpp"
+
+namespace pset::sim {
+namespace {
+
+std::vector<bool> flags(const Machines& machines) {
+  std::vector<bool> result;
+  for (const Machine machine : machines) {
+    if (machine >= result.size()) result.resize(machine + 1);
+    result[machine] = true;
+  }
+  return result;
+}
+
+bool has(const std::vector<bool>& flags, Machine machine) {
+  return machine < flags.size() && flags[machine];
+}
+
+}  // namespace
+
+std::optional<Duration> Network::delay(Machine from, Machine to) {
+  if (!passes(from, to) || random_.chance(weather_.loss)) return std::nullopt;
+  Duration delay = latency_ + Duration(hash_number(from, to) % latency_.count());
+  if (weather_.jitter > 0s) delay += random_.between(0s, weather_.jitter);
+  if (random_.chance(weather_.stragglers)) delay += random_.spread(10ms, 5s);
+  return delay;
+}
+
+Network::CutId Network::cut(const Machines& from, const Machines& to, bool both_ways) {
+  cuts_[++last_cut_] = {flags(from), flags(to), both_ways};
+  return last_cut_;
+}
+
+bool Network::passes(Machine from, Machine to) const {
+  return std::ranges::none_of(cuts_, [&](const auto& numbered) {
+    const Cut& cut = numbered.second;
+    return (has(cut.from, from) && has(cut.to, to)) ||
+           (cut.both_ways && has(cut.from, to) && has(cut.to, from));
+  });
+}
+
+}  // namespace pset::sim

@@ -1,0 +1,63 @@
+// Decides what becomes of each message between machines.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/address.hpp"
+#include "sim/random.hpp"
+#include "sim/timeline.hpp"
+
+namespace pset::sim {
+
+// Machines are numbered from 0. The first roster's seats have the same numbers.
+using Machine = uint32_t;
+using Machines = std::vector<Machine>;
+
+constexpr uint32_t kFirstIp = 0x7f010000;
+constexpr Address address_of(Machine machine) {
+  return make_address(kFirstIp + machine, kDefaultPort);
+}
+constexpr Machine machine_at(Address address) { return ip_of(address) - kFirstIp; }
+
+// With the defaults, each link delivers everything, once and in order.
+struct Weather {
+  double loss = 0;
+  double repeats = 0;
+  Duration jitter{};
+  double stragglers = 0;  // messages that take up to several seconds
+};
+
+class Network {
+ public:
+  using CutId = uint64_t;
+
+  Network(Random& random, Duration latency) : random_(random), latency_(latency) {}
+
+  void set_weather(const Weather& weather) { weather_ = weather; }
+  // How long one copy of a message takes; nothing if it is lost.
+  [[nodiscard]] std::optional<Duration> delay(Machine from, Machine to);
+  [[nodiscard]] bool repeats() { return random_.chance(weather_.repeats); }
+
+  // Loses what `from` send to `to`, and with `both_ways` the reverse too. Cuts add up.
+  CutId cut(const Machines& from, const Machines& to, bool both_ways);
+  void mend(CutId cut) { cuts_.erase(cut); }
+  void mend_all() { cuts_.clear(); }
+  [[nodiscard]] bool passes(Machine from, Machine to) const;
+
+ private:
+  struct Cut {
+    std::vector<bool> from;
+    std::vector<bool> to;
+    bool both_ways = false;
+  };
+
+  Random& random_;
+  Duration latency_;  // each link takes from one to two times this
+  Weather weather_;
+  std::map<CutId, Cut> cuts_;
+  CutId last_cut_ = 0;
+};
+
+}  // namespace pset::sim

@@ -1,0 +1,142 @@
+#include "sim/run.hpp"
+
+#include "sim/faults.hpp"
+#include "sim/violation.hpp"
+
+namespace pset::sim {
+namespace {
+
+constexpr Duration kHealingLimit = 10s;
+
+uint32_t draw_nodes(Random& random) {
+  const uint64_t per_mille = random.below(1000);
+  if (per_mille < 12) return random.between(101, 200);
+  if (per_mille < 30) return random.between(31, 100);
+  if (per_mille < 130) return random.between(10, 30);
+  return random.pick({1, 2, 3, 3, 3, 4, 5, 5, 5, 6, 7, 7, 8, 9});
+}
+
+Shape draw_shape(uint64_t seed, const RunOptions& options) {
+  Random random(~seed);
+  Shape shape;
+  shape.nodes = options.nodes.value_or(draw_nodes(random));
+  shape.settings.fanout = options.fanout.value_or(
+      shape.nodes < 10 ? random.pick({2, 2, 2, 3, 4, 16}) : random.pick({2, 3, 4, 8, 16}));
+  shape.nodes_per_rack = random.pick({0, 1, 2, 3, 13});
+  shape.settings.burst_quiet = random.pick<Duration>({0s, 300ms, 300ms});
+  shape.settings.process_timeout = random.pick<Duration>({1s, 5s});
+  shape.latency = random.spread(20us, 1ms);
+  shape.sync_time = random.spread(50us, 10ms);
+  shape.loop_time = random.spread(5us, 500us);
+  shape.wall_skew = random.pick<Duration>({0s, 50ms, 1h});
+  return shape;
+}
+
+class Run {
+ public:
+  Run(uint64_t seed, const Shape& shape, std::ostream* trace)
+      : cluster_(seed, shape, trace), workload_(cluster_), faults_(cluster_, workload_) {}
+
+  RunReport play() {
+    RunReport report{.nodes = cluster_.shape().nodes};
+    try {
+      begin_job();
+      suffer();
+      if (random_.chance(0.3)) leave_only_a_majority();
+      heal();
+    } catch (const std::exception& error) {
+      timeline_.trace("FAILED", "{}", error.what());
+      report.failure = fmt::format("{} (at {:.6f} s)", error.what(),
+                                   seconds(timeline_.now().time_since_epoch()));
+    }
+    report.faults = faults_.count();
+    report.commits = cluster_.ledger().last().value;
+    return report;
+  }
+
+ private:
+  // Some jobs begin without a few of their hosts, which come later.
+  void begin_job() {
+    const Shape& shape = cluster_.shape();
+    timeline_.trace("phase", "begin: {} nodes, fan-out {}", shape.nodes, shape.settings.fanout);
+    const size_t absent = random_.chance(0.1) ? random_.between(0, (shape.nodes - 1) / 3) : 0;
+    const Machines present = random_.sample(cluster_.all_but({}), shape.nodes - absent);
+    for (const Machine machine : present) cluster_.daemon(machine).start();
+    timeline_.run_for(random_.spread(100us, 500ms));
+    cluster_.init(present.front(), workload_.layout());
+    for (const Machine machine : cluster_.all_but(present)) {
+      timeline_.after(random_.between(0s, 1s), [=, this] { cluster_.daemon(machine).start(); });
+    }
+    workload_.begin();
+  }
+
+  void suffer() {
+    timeline_.trace("phase", "faults");
+    faults_.begin();
+    timeline_.run_for(random_.between(2s, 10s));
+    faults_.stop();
+  }
+
+  // A bare majority in good standing must go on by itself, wherever the relays are.
+  void leave_only_a_majority() {
+    Machines sound = cluster_.voters();
+    const size_t majority = majority_of(sound.size());
+    std::erase_if(sound, [&](Machine machine) {
+      const Daemon& daemon = cluster_.daemon(machine);
+      return !daemon.awake() || !daemon.status().good_standing;
+    });
+    if (sound.size() < majority || !faults_.roster_settled()) return;
+    sound = random_.sample(sound, sound.size());
+    std::ranges::stable_partition(
+        sound, [&](Machine machine) { return cluster_.daemon(machine).status().children == 0; });
+    sound.resize(majority);
+
+    timeline_.trace("phase", "only a majority");
+    workload_.excuse_all();
+    faults_.calm(sound);
+    cluster_.isolate(sound);
+    require(timeline_.run_until(workload_.probe(random_.pick(sound)), kHealingLimit),
+            "a connected majority in good standing does not serve");
+  }
+
+  void heal() {
+    timeline_.trace("phase", "healed");
+    workload_.stop();
+    faults_.calm(cluster_.all_but({}));
+    for (Daemon& daemon : cluster_.daemons()) daemon.start();
+    const Time limit = timeline_.now() + kHealingLimit;
+    converge(limit);
+    const Machine machine = random_.pick(cluster_.voters());
+    require(timeline_.run_until(workload_.probe(machine), limit - timeline_.now()),
+            "after the heal, n{} can't publish and read", machine);
+    converge(limit);
+    for (const Machine voter : cluster_.voters()) {
+      cluster_.sets().check(cluster_.daemon(voter).node().directory().view());
+    }
+  }
+
+  void converge(Time limit) {
+    std::optional<std::string> reason;
+    const auto agreed = [&] {
+      reason = cluster_.disagreement();
+      if (!reason) reason = workload_.disagreement();
+      return !reason;
+    };
+    const bool converged = timeline_.run_until(agreed, limit - timeline_.now(), 50ms);
+    require(converged, "no convergence after the heal: {}", reason.value_or(""));
+  }
+
+  Cluster cluster_;
+  Workload workload_;
+  Faults faults_;
+  Random& random_ = cluster_.random();
+  Timeline& timeline_ = cluster_.timeline();
+};
+
+}  // namespace
+
+RunReport run_seed(uint64_t seed, const RunOptions& options) {
+  return Run(seed, draw_shape(seed, options), options.trace).play();
+}
+
+}  // namespace pset::sim

@@ -1,0 +1,26 @@
+// One seed: a job begins, suffers faults under load, is healed, and must converge.
+#pragma once
+
+#include <optional>
+#include <ostream>
+#include <string>
+
+namespace pset::sim {
+
+struct RunOptions {
+  std::optional<uint32_t> nodes;  // instead of the seed's own draws
+  std::optional<uint32_t> fanout;
+  std::ostream* trace = nullptr;
+};
+
+struct RunReport {
+  std::optional<std::string> failure;
+  uint32_t nodes = 0;
+  uint32_t faults = 0;
+  uint64_t commits = 0;
+};
+
+// The same seed and options always give the same run.
+[[nodiscard]] RunReport run_seed(uint64_t seed, const RunOptions& options = {});
+
+}  // namespace pset::sim

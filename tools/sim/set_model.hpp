@@ -1,0 +1,62 @@
+// A naive twin of the directory, in plain lists that keep every version. It checks each committed
+// change against the repair rules, and is the truth against which processes' answers are checked.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "directory/view.hpp"
+
+namespace pset::sim {
+
+class SetModel {
+ public:
+  using List = std::vector<uint32_t>;
+  struct Meeting {
+    Epoch epoch;
+    int64_t value = PSET_NO_VALUE;
+  };
+  struct SetVersion {
+    List members;
+    Epoch made;
+    Epoch gone{UINT64_MAX};  // the first epoch without it
+    pset_repair repair = PSET_REPAIR_REPLACE;
+    std::vector<std::string> parents;
+    std::vector<Meeting> meetings;
+  };
+
+  void apply(const Change& change);
+
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] bool live(ProcessId process) const { return live_.contains(process); }
+  // The live processes, and their seats.
+  [[nodiscard]] const std::map<ProcessId, NodeId>& processes() const { return live_; }
+  // Fails the simulation if that version was never committed.
+  [[nodiscard]] const SetVersion& committed(const SetName& set) const;
+  // Null if there is no such set now.
+  [[nodiscard]] const SetVersion* current(const std::string& name) const;
+  [[nodiscard]] Version last_version(const std::string& name) const;
+
+  // Each fails the simulation unless what it is given is exactly what was committed.
+  void check(const Set& set) const;
+  void check(const View& view) const;
+
+ private:
+  void attach(const Attached& attached);
+  void change_set(const SetChange& change, bool repair);
+  void meet(const Met& met);
+  void settle(RequestId request);
+  void check_whole(const std::string& name, const SetVersion& set) const;
+
+  Epoch epoch_;
+  bool ended_ = false;
+  std::map<std::string, std::vector<SetVersion>> sets_;
+  std::map<ProcessId, NodeId> live_;
+  std::set<ProcessId> ever_attached_;
+  std::set<RequestId> settled_;
+};
+
+}  // namespace pset::sim
