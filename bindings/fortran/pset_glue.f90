@@ -1,0 +1,108 @@
+! Between Fortran's habits and C's: strings, optional arguments and ierr.
+module pset_glue
+  use, intrinsic :: iso_fortran_env, only: error_unit, int64
+  use pset_c
+  use pset_types
+  implicit none
+
+contains
+
+  pure function to_c(text)
+    character(*), intent(in) :: text
+    character(len_trim(text) + 1) :: to_c
+    to_c = trim(text)//c_null_char
+  end function
+
+  function from_c(pointer) result(text)
+    type(c_ptr), intent(in) :: pointer
+    character(:), allocatable :: text
+    character(kind=c_char), pointer :: letters(:)
+    text = ''
+    if (.not. c_associated(pointer)) return
+    call c_f_pointer(pointer, letters, [c_strlen(pointer)])
+    text = transfer(letters, repeat(' ', size(letters)))
+  end function
+
+  pure integer(int64) function or_else(given, default)
+    integer(int64), intent(in), optional :: given
+    integer(int64), intent(in) :: default
+    or_else = default
+    if (present(given)) or_else = given
+  end function
+
+  pure integer(int64) function c_timeout(timeout_ms)
+    integer, intent(in), optional :: timeout_ms
+    c_timeout = PSET_FOREVER
+    if (present(timeout_ms)) c_timeout = timeout_ms
+  end function
+
+  ! As with stat= and iostat=, a failure that the caller has not asked to see stops the program.
+  subroutine report(status, ierr)
+    integer(c_int), intent(in) :: status
+    integer, intent(out), optional :: ierr
+    character(:), allocatable :: message
+    if (present(ierr)) then
+      ierr = status
+    else if (status /= PSET_OK) then
+      message = from_c(c_error_message())
+      write (error_unit, '(4a)') 'pset: ', from_c(c_status_name(status)), ': ', message
+      error stop 1
+    end if
+  end subroutine
+
+  ! Hands over the parts of a result that the caller asked for, and frees the others.
+  subroutine deliver(status, result, ierr, view, set, least, meeting, skipped, job_status)
+    integer(c_int), intent(in) :: status
+    type(c_result), intent(in) :: result
+    integer, intent(out), optional :: ierr, job_status
+    type(pset_view), intent(out), optional :: view
+    type(pset_set), intent(out), optional :: set
+    integer(int64), intent(out), optional :: least, meeting, skipped
+    call report(status, ierr)
+    if (present(view)) then
+      view%handle = result%view
+    else if (c_associated(result%view)) then
+      call c_view_free(result%view)
+    end if
+    if (present(set)) then
+      set%handle = result%set
+    else if (c_associated(result%set)) then
+      call c_set_free(result%set)
+    end if
+    if (present(least)) least = merge(result%value, PSET_NO_VALUE, status == PSET_OK)
+    if (present(meeting)) meeting = result%meeting
+    if (present(skipped)) skipped = result%skipped
+    if (present(job_status)) job_status = int(merge(result%value, 0_int64, status == PSET_ENDED))
+  end subroutine
+
+  ! pset_attach, or pset_attach_start if there is a request.
+  subroutine attach(process, request, directory, launch, rank, contact, role, manual_heartbeat, &
+                    timeout_ms, ierr)
+    type(pset_process), intent(out) :: process
+    type(pset_request), intent(out), optional :: request
+    character(*), intent(in), optional :: directory, contact
+    integer, intent(in), optional :: launch, rank, role, timeout_ms
+    logical, intent(in), optional :: manual_heartbeat
+    integer, intent(out), optional :: ierr
+    character(:), allocatable, target :: c_directory, c_contact
+    type(c_options) :: options
+    if (present(directory)) then
+      c_directory = to_c(directory)
+      options%directory = c_loc(c_directory)
+    end if
+    if (present(contact)) then
+      c_contact = to_c(contact)
+      options%contact = c_loc(c_contact)
+    end if
+    if (present(launch)) options%launch = launch
+    if (present(rank)) options%rank = rank
+    if (present(role)) options%role = role
+    if (present(manual_heartbeat)) options%manual_heartbeat = merge(1, 0, manual_heartbeat)
+    if (present(request)) then
+      call report(c_attach_start(options, c_timeout(timeout_ms), process%handle, request%handle), &
+                  ierr)
+    else
+      call report(c_attach(options, c_timeout(timeout_ms), process%handle), ierr)
+    end if
+  end subroutine
+end module
