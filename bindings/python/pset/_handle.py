@@ -1,0 +1,35 @@
+"""Ownership of libpset's objects."""
+
+from typing import Callable, ClassVar, NoReturn
+
+
+class Handle:
+    """Frees its C object when it is collected."""
+
+    _free: ClassVar[Callable[..., None]]
+    _pointer: int | None = None
+
+    def __init__(self, pointer: int | None) -> None:
+        self._pointer = pointer
+
+    def __del__(self) -> None:
+        if self._pointer:
+            type(self)._free(self._pointer)
+
+    def __reduce__(self) -> NoReturn:
+        # A copy would free the same object again.
+        raise TypeError(f"a pset.{type(self).__name__} can't be copied or pickled")
+
+
+class Closable(Handle):
+    """A handle that can also be freed early."""
+
+    def close(self) -> None:
+        pointer, self._pointer = self._pointer, None
+        if pointer:
+            type(self)._free(pointer)
+
+    def _open(self) -> int:
+        if not self._pointer:
+            raise ValueError(f"the pset.{type(self).__name__} is closed")
+        return self._pointer

@@ -1,0 +1,219 @@
+"""One attachment to the job."""
+
+import contextlib
+import enum
+import os
+import weakref
+from ctypes import c_void_p
+from typing import Any, Callable, NamedTuple, TypeVar
+
+from . import _native, request
+from ._handle import Closable
+from .change import Change
+from .errors import Ended, Evicted, require
+from .request import Meeting, Request, Update
+from .views import Set, View
+
+T = TypeVar("T")
+
+
+class Role(enum.Enum):
+    LAYOUT = 0  # what the layout gives this rank
+    SPARE = 1
+    OBSERVER = 2  # a tool: it has no id and is in no set
+
+
+class State(enum.Enum):
+    UNCHANGED = 0
+    CHANGED = 1
+    EVICTED = 2
+    OUT_OF_TOUCH = 3
+
+
+class Member(NamedTuple):
+    node: int
+    launch: int
+    rank: int  # in its launch
+    contact: str
+
+
+class Process(Closable):
+    """Made by attach(). Threads may share it, but close it only when none is in a call.
+
+    A `with` block that ends normally leaves the job. After an exception, or close() alone, the job
+    treats the process as crashed and repairs its sets.
+    """
+
+    _free = _native.detach
+
+    def __init__(self, pointer: int | None) -> None:
+        super().__init__(pointer)
+        self._requests: weakref.WeakSet[Request[Any]] = weakref.WeakSet()
+
+    def __enter__(self) -> "Process":
+        return self
+
+    def __exit__(self, kind: object, *details: object) -> None:
+        with contextlib.closing(self), contextlib.suppress(Ended, Evicted):
+            if kind is None and self._pointer and self.id:
+                self.leave()
+
+    def close(self) -> None:
+        for started in list(self._requests):
+            started.close()
+        super().close()
+
+    @property
+    def id(self) -> int:
+        """Never reused, so rejoin() changes it."""
+        return _native.process_id(self._open())
+
+    @property
+    def job(self) -> int:
+        return _native.job(self._open())
+
+    def check(self, current: Set) -> State:
+        """For every time step. It is advice, never a 'latest'."""
+        return State(_native.check(self._open(), current._pointer))
+
+    def heartbeat(self) -> None:
+        _native.heartbeat(self._open())
+
+    def describe(self, member: int) -> Member:
+        info = _native.MemberInfo()
+        require(_native.describe(self._open(), _native.unsigned(member, 32), info))
+        return Member(info.node, info.launch, info.rank, info.contact.decode(errors="replace"))
+
+    def fileno(self) -> int:
+        """Readable when a request may be done or a view may have come. Then call acknowledge()."""
+        return _native.descriptor(self._open())
+
+    def acknowledge(self) -> None:
+        _native.acknowledge(self._open())
+
+    def leave(self, *, timeout: float | None = None) -> None:
+        """Gives up this process's ranks, and uses no spare."""
+        _finish(self.leave_start(timeout=timeout))
+
+    def rejoin(self, *, timeout: float | None = None) -> None:
+        """Comes back as a spare."""
+        _finish(self.rejoin_start(timeout=timeout))
+
+    def end(self, status: int = 0, reason: str = "", *, timeout: float | None = None) -> None:
+        """Ends the job: every wait raises Ended, and the daemons stop."""
+        _finish(self.end_start(status, reason, timeout=timeout))
+
+    def latest(self, *, timeout: float | None = None) -> View:
+        """A view no older than any change committed before this call."""
+        return _finish(self.latest_start(timeout=timeout))
+
+    def lookup(self, name: str, version: int, *, timeout: float | None = None) -> Set:
+        """A committed version, unless this process has been given a newer one."""
+        return _finish(self.lookup_start(name, version, timeout=timeout))
+
+    def history(self, name: str, version: int, *, timeout: float | None = None) -> Set:
+        """Any committed version. It can't be met on."""
+        return _finish(self.history_start(name, version, timeout=timeout))
+
+    def wait(self, *, timeout: float | None = None) -> Update:
+        """The next view."""
+        return _finish(self.wait_start(timeout=timeout))
+
+    def meet(self, current: Set, value: int | None = None, *,
+             timeout: float | None = None) -> Meeting:
+        """Waits for every member. Either all get the same Meeting, or all get Superseded."""
+        return _finish(self.meet_start(current, value, timeout=timeout))
+
+    def rebuild(self, name: str, value: int | None = None, *, newer_than: int = 0,
+                timeout: float | None = None) -> Meeting:
+        """Meets on the newest version until a meeting holds. Spares wait here."""
+        return _finish(self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
+
+    def publish(self, change: Change, *, timeout: float | None = None) -> View:
+        """Applies all edits in one epoch, or none; at most once, however often it is repeated."""
+        return _finish(self.publish_start(change, timeout=timeout))
+
+    def leave_start(self, *, timeout: float | None = None) -> Request[None]:
+        return self._start(_native.leave_start, request.take_nothing, timeout)
+
+    def rejoin_start(self, *, timeout: float | None = None) -> Request[None]:
+        return self._start(_native.rejoin_start, request.take_nothing, timeout)
+
+    def end_start(self, status: int = 0, reason: str = "", *,
+                  timeout: float | None = None) -> Request[None]:
+        return self._start(_native.end_start, request.take_nothing, timeout,
+                           _native.signed(status, 32), _native.text(reason))
+
+    def latest_start(self, *, timeout: float | None = None) -> Request[View]:
+        return self._start(_native.latest_start, request.take_view, timeout)
+
+    def lookup_start(self, name: str, version: int, *,
+                     timeout: float | None = None) -> Request[Set]:
+        return self._start(_native.lookup_start, request.take_set, timeout, _native.text(name),
+                           _native.unsigned(version, 64))
+
+    def history_start(self, name: str, version: int, *,
+                      timeout: float | None = None) -> Request[Set]:
+        return self._start(_native.history_start, request.take_set, timeout, _native.text(name),
+                           _native.unsigned(version, 64))
+
+    def wait_start(self, *, timeout: float | None = None) -> Request[Update]:
+        return self._start(_native.wait_start, request.take_update, timeout)
+
+    def meet_start(self, current: Set, value: int | None = None, *,
+                   timeout: float | None = None) -> Request[Meeting]:
+        return self._start(_native.meet_start, request.take_meeting, timeout, current._pointer,
+                           _native.value(value))
+
+    def rebuild_start(self, name: str, value: int | None = None, *, newer_than: int = 0,
+                      timeout: float | None = None) -> Request[Meeting]:
+        return self._start(_native.rebuild_start, request.take_meeting, timeout, _native.text(name),
+                           _native.value(value), _native.unsigned(newer_than, 64))
+
+    def publish_start(self, change: Change, *, timeout: float | None = None) -> Request[View]:
+        return self._start(_native.publish_start, request.take_view, timeout, change._pointer)
+
+    def _start(self, function: _native.Int, take: Callable[[_native.Result], T],
+               timeout: float | None, *arguments: object) -> Request[T]:
+        pointer = c_void_p()
+        require(function(self._open(), *arguments, _native.milliseconds(timeout), pointer))
+        return self._adopt(pointer, take)
+
+    def _adopt(self, pointer: c_void_p, take: Callable[[_native.Result], T]) -> Request[T]:
+        started = Request(self, pointer.value, take)
+        self._requests.add(started)
+        return started
+
+
+def _finish(started: Request[T]) -> T:
+    with started:
+        return started.result()
+
+
+def attach_start(directory: str | os.PathLike[str] | None = None, *, launch: int | None = None,
+                 rank: int | None = None, contact: str = "", role: Role = Role.LAYOUT,
+                 manual_heartbeat: bool = False,
+                 timeout: float | None = None) -> tuple[Process, Request[None]]:
+    """attach() without the wait."""
+    options = _native.Options(
+        None if directory is None else _native.text(os.fspath(directory)),
+        -1 if launch is None else _native.unsigned(launch, 32),
+        -1 if rank is None else _native.unsigned(rank, 32),
+        _native.text(contact), role.value, manual_heartbeat)
+    process_pointer, pointer = c_void_p(), c_void_p()
+    require(_native.attach_start(options, _native.milliseconds(timeout), process_pointer, pointer))
+    process = Process(process_pointer.value)
+    return process, process._adopt(pointer, request.take_nothing)
+
+
+def attach(directory: str | os.PathLike[str] | None = None, *, launch: int | None = None,
+           rank: int | None = None, contact: str = "", role: Role = Role.LAYOUT,
+           manual_heartbeat: bool = False, timeout: float | None = None) -> Process:
+    """Joins the job. The directory, launch and rank default to what the launcher has set."""
+    process, started = attach_start(directory, launch=launch, rank=rank, contact=contact, role=role,
+                                    manual_heartbeat=manual_heartbeat, timeout=timeout)
+    with contextlib.ExitStack() as on_failure:
+        on_failure.callback(process.close)
+        started.result()
+        on_failure.pop_all()
+    return process
