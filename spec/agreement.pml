@@ -1,0 +1,412 @@
+/* The protocol of docs/protocol.md. Each assertion is a promise; each DROP_ switch removes one
+ * condition, so that the search must then find a violation. */
+
+#include "state.pml"
+#include "quorum.pml"
+
+#define me daemon[_pid]
+#define coordinates(d) (daemon[d].role == APPENDING || daemon[d].role == IDLE)
+
+/* ---- Terms and the log ---- */
+
+inline step_down() {
+  me.role = FOLLOWING;
+  me.backers = 0;
+  clear(_pid);
+  if
+  :: reader == _pid -> reader = NONE; beat_change = 0; outdated = false; clear(BEAT)
+  :: else
+  fi
+}
+
+inline adopt(heard) {
+  if
+  :: heard > me.term -> me.term = heard; step_down()
+  :: else
+  fi
+}
+
+/* Takes `source` through `entry`, and cuts whatever conflicts with it. */
+inline take(source) {
+  prefix = source & through(entry);
+  if
+  :: !within(prefix, me.log) ->
+     assert(has(prefix, me.settled)); /* nothing committed is cut */
+     me.log = prefix;
+     step_down()
+  :: else
+  fi;
+  me.settled = (recorded[entry] > me.settled -> recorded[entry] : me.settled);
+  /* The flag was earned in a seat that turns out never to have existed. */
+  me.readable = me.readable && (me.settled_seat != NONE || has(me.log, me.change));
+  derive(_pid)
+}
+
+/* An Append, or a pull from a peer that has matched the coordinator of term t. */
+#define can_follow(t) (t < TERMS && t >= me.term && !within(sent[t], me.log))
+inline follow(t) {
+  printf("%d follows term %d\n", _pid, t);
+  adopt(t);
+  find_first((sent[t] & ~me.log), entry);
+  take(sent[t])
+}
+
+/* A Decision, or a pull of committed entries. Whoever passes them on has at least the term in which
+ * they were decided, so that term is the least that the puller can adopt. */
+#define unlearnt(t) (decided[t] & (~me.log | (changes & ~through(me.settled))))
+#define can_learn(t) (t < TERMS && unlearnt(t) != 0)
+inline learn(t) {
+  printf("%d learns a commit of term %d\n", _pid, t);
+#ifndef DROP_TERM_ADOPTION
+  adopt(t);
+#endif
+  find_first(unlearnt(t), entry);
+  me.settled = (has(changes, entry) -> entry : me.settled);
+  take(decided[t])
+}
+
+/* ---- Rounds ---- */
+
+/* Sets `entry` to the number of this coordinator's next one. */
+inline next_entry(c) {
+  find_last(daemon[c].log, entry);
+  entry = (term_of(entry) == daemon[c].term -> entry + 1 : daemon[c].term * PER_TERM)
+}
+
+inline append(c) {
+  printf("%d appends entry %d\n", c, entry);
+  recorded[entry] = daemon[c].settled;
+  daemon[c].log = daemon[c].log | bit(entry);
+  sent[daemon[c].term] = daemon[c].log;
+  daemon[c].role = APPENDING;
+  derive(c)
+}
+
+inline win(c) {
+  printf("%d wins term %d\n", c, daemon[c].term);
+  assert(sent[daemon[c].term] == 0); /* a term has one coordinator */
+  for (i : 0 .. daemon[c].term) {
+    assert(within(decided[i], daemon[c].log)) /* it holds every commit of an earlier term */
+  }
+  daemon[c].backers = 0;
+  clear(c);
+#ifdef DROP_OWN_TERM
+  /* Every other coordinator counts copies of what it inherited. */
+  if
+  :: daemon[c].term % 2 == 0 -> sent[daemon[c].term] = daemon[c].log; daemon[c].role = APPENDING
+  :: else -> next_entry(c); append(c)
+  fi
+#else
+  next_entry(c);
+  append(c)
+#endif
+}
+
+inline commit(c) {
+  printf("%d commits\n", c);
+  decided[daemon[c].term] = daemon[c].log;
+  for (i : daemon[c].term .. TERMS - 1) {
+    assert(sent[i] == 0 || within(daemon[c].log, sent[i])) /* later coordinators hold it */
+  }
+  daemon[c].settled = daemon[c].change;
+  daemon[c].role = IDLE;
+  clear(c);
+  derive(c)
+}
+
+/* A wave ends at its first quorum. A later end looks the same as a pause of its origin. */
+inline decide(c) {
+  weigh(c, c);
+  if
+  :: met && daemon[c].role == CAMPAIGNING -> win(c)
+  :: met && daemon[c].role == APPENDING -> commit(c)
+  :: else
+  fi
+}
+
+inline copy_roster() {
+  changes = changes | bit(entry);
+  roster[entry].voters = roster[me.change].voters;
+  for (i : 0 .. MACHINES - 1) { roster[entry].holder[i] = roster[me.change].holder[i] }
+  skip
+}
+
+/* Admits each of these daemons, or gives it the next seat if its machine has none. */
+inline enrol(daemons) {
+  copy_roster();
+  for (i : 0 .. DAEMONS - 1) {
+    if
+    :: has(daemons, i) ->
+       find_seat(entry, machine(i), place);
+       if
+       :: place == NONE ->
+          place = 0;
+          for (j : 0 .. MACHINES - 1) { place = place + (roster[entry].holder[j] != 0) }
+          roster[entry].voters = roster[entry].voters | bit(place)
+       :: else
+       fi;
+       printf("%d is listed for seat %d\n", i, place);
+       roster[entry].holder[place] = daemon[i].incarnation
+    :: else
+    fi
+  }
+  skip
+}
+
+/* Sets `members` to the daemons that the coordinator's roster does not list. */
+inline find_unlisted() {
+  members = 0;
+  for (i : 0 .. DAEMONS - 1) {
+    find_seat(me.change, machine(i), place);
+    if
+    :: daemon[i].incarnation != 0 && (place == NONE || !lists(me.change, place, i)) ->
+       members = members | bit(i)
+    :: else
+    fi
+  }
+  skip
+}
+
+inline say_yes(w) {
+  place = me.seat;
+  claims_standing = me.standing;
+  claims_readable = me.readable;
+  add_yes(w)
+}
+
+#define can_acknowledge(c) (c < DAEMONS && daemon[c].role == APPENDING && \
+  daemon[c].term >= me.term && within(daemon[c].log, me.log) && news(c, _pid))
+inline acknowledge(c) {
+  adopt(daemon[c].term);
+  say_yes(c)
+}
+
+/* ---- Elections ---- */
+
+#ifdef DROP_CANDIDATES_SEATS
+#define voting_seat_known(c) (me.seat != NONE)
+#else
+#define voting_seat_known(c) (me.settled_seat != NONE || has(daemon[c].pending, machine(_pid)))
+#endif
+
+#define can_vote(c) (c < DAEMONS && daemon[c].role == CAMPAIGNING && daemon[c].log >= me.log && \
+  (daemon[c].term > me.term || (daemon[c].term == me.term && has(daemon[c].backers, _pid))) && \
+  voting_seat_known(c))
+inline vote(c) {
+  adopt(daemon[c].term);
+  daemon[c].backers = daemon[c].backers | bit(_pid);
+  place = me.seat;
+  claims_standing = me.standing;
+  claims_readable = me.readable;
+#ifndef DROP_CANDIDATES_SEATS
+  /* An uncommitted seat number may be another's by now, so only the candidate's word counts. */
+  if
+  :: me.settled_seat == NONE ->
+     find_seat(daemon[c].change, machine(_pid), place);
+     claims_standing = true;
+     claims_readable = me.readable && has(me.log, daemon[c].change)
+  :: else
+  fi;
+#endif
+#ifndef DROP_VOTE_LIST
+  claims_standing = claims_standing && lists(daemon[c].change, place, _pid);
+#endif
+#ifdef DROP_STANDING
+  claims_standing = true;
+#endif
+  claims_readable = claims_readable || claims_standing;
+  add_yes(c)
+}
+
+#define can_stand(t) (t < TERMS && t > me.term && has(CANDIDATES, _pid) && me.seat != NONE && \
+  (owner[t] == NONE || owner[t] == me.seat))
+inline stand(t) {
+  printf("%d stands for term %d\n", _pid, t);
+#ifdef DROP_WAVE_NAME
+  /* Replies to the seat's earlier incarnation pass for replies to this one. */
+  me.term = t;
+#else
+  adopt(t);
+#endif
+  owner[t] = me.seat;
+  me.role = CAMPAIGNING;
+  vote(_pid)
+}
+
+/* ---- 'Latest' ---- */
+
+#ifdef DROP_FIRST_COMMIT
+#define may_answer coordinates(_pid)
+#else
+#define may_answer (coordinates(_pid) && decided[me.term] != 0)
+#endif
+
+/* A caller asks. Only an ask whose answer would be out of date is worth following. */
+inline ask() {
+  for (i : 0 .. TERMS - 1) { outdated = outdated || !within(decided[i], decided[me.term]) }
+  skip
+}
+
+inline begin_beat() {
+  printf("%d begins a Beat\n", _pid);
+  reader = _pid;
+  beat_change = me.change
+}
+
+#ifdef DROP_BEAT_ROSTER
+#define holds_beat_change true
+#else
+#define holds_beat_change has(me.log, beat_change)
+#endif
+/* The term is not stored: a Beat touches no disk, so the next restart may forget it. */
+#define can_confirm (reader != NONE && daemon[reader].term >= me.term && holds_beat_change && \
+  news(BEAT, _pid))
+
+/* ---- Restarts ---- */
+
+#define can_restart (restarts < RESTARTS && _pid < MACHINES && has(FAULTY, _pid))
+inline restart() {
+  printf("%d restarts\n", _pid);
+  restarts++;
+  me.incarnation = me.incarnation + NEXT_LIFE;
+  for (i : 0 .. DAEMONS - 1) { daemon[i].backers = daemon[i].backers & ~bit(_pid) }
+#ifdef DROP_WAVE_NAME
+  me.role = FOLLOWING;
+#else
+  step_down();
+#endif
+  find_last(me.log, entry);
+  me.settled = recorded[entry];
+  derive(_pid);
+  check_bound()
+}
+
+/* A coordinator sends an entry before it has synced it. */
+inline lose_unsynced() {
+  if
+  :: me.role == APPENDING && !has(tally[_pid].yes, me.seat) ->
+     find_last(me.log, entry);
+     me.log = me.log & ~bit(entry)
+  :: else
+  fi
+}
+
+/* The disk now ends at entry e, in the lowest term that goes with it. */
+inline lose_disk(e, is_readable) {
+  printf("%d goes back to entry %d, readable %d\n", _pid, e, is_readable);
+  me.term = term_of(e);
+  me.log = sent[me.term] & through(e);
+  me.readable = is_readable;
+#ifdef BOUNDED
+  lost = lost | bit(_pid)
+#endif
+}
+
+#ifdef SLEEPER
+#define sleeper daemon[MACHINES]
+/* The running incarnation lives on, with its disk and its role, beside the next. */
+inline leave_sleeper() {
+  sleeper.log = me.log;
+  sleeper.term = me.term;
+  sleeper.settled = me.settled;
+  sleeper.incarnation = me.incarnation;
+  sleeper.readable = me.readable;
+  sleeper.role = (coordinates(_pid) -> me.role : FOLLOWING);
+  derive(MACHINES)
+}
+#endif
+
+/* ---- Every step that a daemon can take ---- */
+
+#define pick(ok) \
+  if :: ok(0) -> x = 0 :: ok(1) -> x = 1 :: ok(2) -> x = 2 :: ok(3) -> x = 3 :: ok(4) -> x = 4 fi
+#define can_extend (me.role == IDLE && extras < EXTRAS)
+
+byte x; /* the choice made within one step */
+
+active [DAEMONS] proctype psetd() provided (me.incarnation != 0 && !beyond) {
+  do
+  :: atomic { pick(can_follow); d_step { follow(x); x = 0 } }
+  :: atomic { pick(can_learn); d_step { learn(x); decide(_pid); x = 0 } }
+  :: atomic { pick(can_acknowledge); d_step { acknowledge(x); decide(x); x = 0 } }
+  :: atomic { pick(can_stand); d_step { stand(x); decide(_pid); x = 0 } }
+  :: atomic { pick(can_vote); d_step { vote(x); decide(x); x = 0 } }
+#ifdef PLAIN
+  :: d_step { can_extend -> extras++; next_entry(_pid); append(_pid) }
+#endif
+  :: atomic {
+       can_extend -> select(x : 1 .. bit(DAEMONS) - 1);
+       d_step {
+         find_unlisted();
+         if
+         :: within(x, members) -> extras++; next_entry(_pid); enrol(x); append(_pid); check_bound()
+         :: else
+         fi;
+         x = 0
+       }
+     }
+#ifdef RETIRE
+  :: atomic {
+       can_extend -> select(x : 1 .. bit(MACHINES) - 1);
+       d_step {
+         if
+         :: within(x, roster[me.change].voters) && x != roster[me.change].voters ->
+            extras++;
+            next_entry(_pid);
+            copy_roster();
+            roster[entry].voters = roster[entry].voters & ~x;
+            append(_pid);
+            check_bound()
+         :: else
+         fi;
+         x = 0
+       }
+     }
+#endif
+#ifdef READS
+#ifdef DROP_FRESH_WAVE
+  :: d_step { may_answer && reader == NONE -> begin_beat() }
+  :: d_step { reader == _pid -> ask() }
+#else
+  :: d_step { may_answer && reader == NONE -> ask(); if :: outdated -> begin_beat() :: else fi }
+#endif
+  :: d_step { can_confirm -> say_yes(BEAT) }
+  :: d_step { reader == _pid && outdated -> weigh(BEAT, _pid); assert(!met) /* no stale answer */ }
+#endif
+#ifdef INTACT
+  :: d_step { can_restart -> lose_unsynced(); restart() }
+#endif
+#ifdef EMPTY
+  :: d_step { can_restart -> lose_disk(0, false); restart() }
+#endif
+#ifdef OLD
+  :: atomic {
+       can_restart -> select(x : 0 .. (me.term + 1) * PER_TERM - 1);
+       d_step { if :: has(sent[term_of(x)], x) -> lose_disk(x, true); restart() :: else fi; x = 0 }
+     }
+#endif
+#ifdef SLEEPER
+  :: d_step {
+       can_restart && sleeper.incarnation == 0 -> leave_sleeper(); lose_disk(0, false); restart()
+     }
+#endif
+  od
+}
+
+/* The job begins with its first entry everywhere, and daemon 0 as the coordinator of term 0. */
+init {
+  d_step {
+    changes = 1;
+    sent[0] = 1;
+    decided[0] = 1;
+    roster[0].voters = bit(SEATS) - 1;
+    for (i : 0 .. MACHINES - 1) {
+      daemon[i].incarnation = NEXT_LIFE + i;
+      daemon[i].log = 1;
+      daemon[i].role = (i == 0 -> IDLE : FOLLOWING);
+      roster[0].holder[i] = (i < SEATS -> daemon[i].incarnation : 0)
+    }
+    for (i : 0 .. MACHINES - 1) { derive(i) }
+    skip
+  }
+}

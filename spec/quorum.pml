@@ -1,0 +1,69 @@
+/* The quorum rule, and the bound on lost disks under which it is claimed. */
+
+#define majority(set, voters) (2 * count((set) & (voters)) > count(voters))
+#define nearly_all(set, voters) (100 * count((set) & (voters)) >= PERCENT * count(voters))
+
+#ifdef DROP_READABLE
+#define enough_readable(w, voters) true
+#else
+#define enough_readable(w, voters) majority(tally[w].readable, voters)
+#endif
+
+#define quorum(w, voters) (majority(tally[w].standing, voters) || \
+  (nearly_all(tally[w].yes, voters) && enough_readable(w, voters)))
+
+/* Sets `met`: whether tally w is a quorum of the rosters in force at daemon d. */
+inline weigh(w, d) {
+  members = roster[daemon[d].change].voters;
+  met = quorum(w, members);
+#ifndef DROP_OLD_ROSTER
+  members = roster[daemon[d].settled].voters;
+  met = met && quorum(w, members)
+#endif
+}
+
+inline clear(w) {
+  tally[w].yes = 0;
+  tally[w].standing = 0;
+  tally[w].readable = 0;
+  tally[w].mended = 0
+}
+
+/* Adds a yes from seat `place`. */
+inline add_yes(w) {
+  printf("%d says yes in tally %d as seat %d: standing %d, readable %d\n", _pid, w, place,
+         claims_standing, claims_readable);
+  tally[w].yes = tally[w].yes | bit(place);
+  tally[w].standing = tally[w].standing | claims_standing << place;
+  tally[w].readable = tally[w].readable | claims_readable << place
+}
+
+/* Whether a daemon's yes from its own seat could add to a tally. It only spares the search. */
+#define news(w, d) (daemon[d].seat != NONE && (!has(tally[w].yes, daemon[d].seat) || \
+  (daemon[d].standing && !has(tally[w].standing, daemon[d].seat)) || \
+  (daemon[d].readable && !has(tally[w].readable, daemon[d].seat))))
+
+#define may_be_missing(voters) (count(voters) * (100 - PERCENT) / 100)
+
+/* Ends the run if the missing, empty and old disks are a majority of some roster. Runs in which
+ * disks are only ever emptied have no bound: the readable bit alone must keep them safe. */
+inline check_bound() {
+#if defined(BOUNDED) && !defined(DROP_BOUND)
+  suspect = lost;
+#ifndef DROP_WAVE_SPAN
+  for (i : 0 .. BEAT) { suspect = suspect | tally[i].mended }
+#endif
+#ifdef SLEEPER
+  suspect = suspect | (daemon[MACHINES].incarnation != 0) << machine(MACHINES);
+#endif
+  for (i : 0 .. ENTRIES - 1) {
+    members = 0;
+    for (j : 0 .. MACHINES - 1) {
+      members = members +
+                (has(roster[i].voters, j) && has(suspect, machine_of(roster[i].holder[j])))
+    }
+    beyond = beyond || 2 * (members + may_be_missing(roster[i].voters)) > count(roster[i].voters)
+  }
+#endif
+  skip
+}
