@@ -18,6 +18,8 @@ constexpr Address make_address(uint32_t ip, uint16_t port) {
 constexpr uint32_t ip_of(Address address) { return static_cast<uint32_t>(address.value >> 16); }
 constexpr uint16_t port_of(Address address) { return static_cast<uint16_t>(address.value); }
 
+constexpr bool is_loopback(uint32_t ip) { return ip >> 24 == 127; }
+
 inline std::string to_string(Address address) {
   const uint32_t ip = ip_of(address);
   return fmt::format("{}.{}.{}.{}:{}", ip >> 24, ip >> 16 & 255, ip >> 8 & 255, ip & 255,

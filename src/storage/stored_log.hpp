@@ -4,7 +4,9 @@
 #include <filesystem>
 #include <memory>
 
-#include "agreement/entry.hpp"
+#include "storage/file_window.hpp"
+#include "storage/format.hpp"
+#include "storage/offset_table.hpp"
 
 namespace pset {
 
@@ -16,11 +18,38 @@ class StoredLog : public LogReader {
       const std::filesystem::path& dir);
 
   // Only entries through `commit` are known to be committed. It can lag a running daemon's.
-  [[nodiscard]] const Recovered& state() const;
+  [[nodiscard]] const Recovered& state() const { return state_; }
   // Empty, or where and how the file is damaged. A torn tail is no damage.
-  [[nodiscard]] const std::string& damage() const;
+  [[nodiscard]] const std::string& damage() const { return damage_; }
   // From 1 to state().last.
   [[nodiscard]] Result<EntryPointer> read(Index index) override;
+
+  // ---- For the log's writer ----
+  // Nothing if the file is empty, or its header is damaged.
+  [[nodiscard]] const std::optional<log_format::FileHeader>& header() const { return header_; }
+  // Where the record after the last intact one belongs.
+  [[nodiscard]] log_format::Place end() const { return end_; }
+  // Whether the record can come next: it leaves no hole in the log.
+  [[nodiscard]] bool fits(const log_format::Record& record) const;
+  // A record of `size` bytes has been made durable at end().
+  void extend(const log_format::Record& record, uint64_t size);
+
+ private:
+  explicit StoredLog(FileWindow file) : file_(std::move(file)) {}
+
+  [[nodiscard]] Result<> replay();
+  [[nodiscard]] Result<> replay_records();
+  [[nodiscard]] Result<bool> later_record_exists();
+  [[nodiscard]] Result<std::optional<uint64_t>> record_size_at(uint64_t offset);
+  [[nodiscard]] Result<Entry> read_entry(uint64_t offset);
+  void apply(const log_format::Record& record, uint64_t size);
+
+  FileWindow file_;
+  std::optional<log_format::FileHeader> header_;
+  log_format::Place end_;
+  Recovered state_;
+  OffsetTable entries_;
+  std::string damage_;
 };
 
 }  // namespace pset

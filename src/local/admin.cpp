@@ -1,0 +1,88 @@
+#include "local/admin.hpp"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/duration.hpp"
+#include "local/unix_socket.hpp"
+
+namespace pset::admin {
+namespace {
+
+class Call {
+ public:
+  Call(Descriptor socket, const std::filesystem::path& dir, Duration timeout)
+      : socket_(std::move(socket)), daemon_("the daemon on " + dir.string()), timeout_(timeout) {}
+
+  Result<> send(std::string_view bytes) {
+    while (!bytes.empty()) {
+      if (Result<> ready = wait_for(POLLOUT); !ready) return ready;
+      const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+      if (count < 0 && errno != EAGAIN) return hung_up();
+      if (count > 0) bytes.remove_prefix(count);
+    }
+    ::shutdown(socket_.get(), SHUT_WR);
+    return {};
+  }
+
+  Result<Reply> receive() {
+    std::string bytes;
+    std::array<char, 16 << 10> block;
+    while (bytes.size() <= kMaxMessageBytes) {
+      if (const Result<> ready = wait_for(POLLIN); !ready) return tl::unexpected(ready.error());
+      const ssize_t count = ::recv(socket_.get(), block.data(), block.size(), 0);
+      if (count == 0 || (count < 0 && errno != EAGAIN)) break;
+      if (count > 0) bytes.append(block.data(), count);
+    }
+    Result<Reply> reply = decode<Reply>(bytes);
+    if (!reply) return hung_up();
+    return reply;
+  }
+
+ private:
+  Result<> wait_for(short events) const {
+    pollfd watched{.fd = socket_.get(), .events = events};
+    while (true) {
+      const auto spent =
+          std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_);
+      if (spent >= timeout_) {
+        return fail(PSET_TIMED_OUT, "{} did not answer within {}", daemon_,
+                    format_duration(timeout_));
+      }
+      const Duration wait = std::min<Duration>(timeout_ - spent, std::chrono::hours(1));
+      if (::poll(&watched, 1, std::chrono::ceil<std::chrono::milliseconds>(wait).count()) > 0)
+        return {};
+    }
+  }
+
+  [[nodiscard]] tl::unexpected<Error> hung_up() const {
+    return fail(PSET_UNREACHABLE, "{} hung up without an answer", daemon_);
+  }
+
+  Descriptor socket_;
+  std::string daemon_;
+  Duration timeout_;
+  std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
+};
+
+Result<Status> unwrap(Reply reply) {
+  if (auto* failure = std::get_if<Failure>(&reply)) {
+    return tl::unexpected(Error{failure->status, std::move(failure->message)});
+  }
+  return std::get<Status>(std::move(reply));
+}
+
+}  // namespace
+
+Result<Status> call(const std::filesystem::path& dir, const Request& request, Duration timeout) {
+  return connect_at(dir, kSocketName).and_then([&](Descriptor socket) {
+    Call exchange(std::move(socket), dir, timeout);
+    return exchange.send(encode(request))
+        .and_then([&] { return exchange.receive(); })
+        .and_then(unwrap);
+  });
+}
+
+}  // namespace pset::admin

@@ -1,0 +1,1 @@
+pset_library(storage pset_agreement)

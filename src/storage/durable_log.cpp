@@ -1,0 +1,167 @@
+#include "storage/durable_log.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include "base/address.hpp"
+#include "storage/data_directory.hpp"
+
+namespace pset {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Writes `bytes` at `offset`, and syncs the file.
+Result<> write_durably(const Descriptor& file, const fs::path& path, uint64_t offset,
+                       std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::pwrite(file.get(), bytes.data(), bytes.size(), offset);
+    if (count < 0) return fail_errno("write " + path.string());
+    bytes.remove_prefix(count);
+    offset += count;
+  }
+  if (::fdatasync(file.get()) != 0) return fail_errno("sync " + path.string());
+  return {};
+}
+
+// Makes `bytes` the durable end of the file, from `offset` on.
+Result<Descriptor> replace_tail(const fs::path& path, uint64_t offset, std::string_view bytes) {
+  Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file || ::ftruncate(file.get(), offset) != 0) return fail_errno("write " + path.string());
+  return write_durably(file, path, offset, bytes).map([&] { return std::move(file); });
+}
+
+fs::path draft_path(const fs::path& dir) { return dir / "log.new"; }
+
+// The draft replaces the log in one step, so a crash leaves the old file or the whole new one.
+Result<> install_draft(const fs::path& dir, uint64_t offset, std::string_view tail) {
+  const fs::path draft = draft_path(dir);
+  return replace_tail(draft, offset, tail).and_then([&](const Descriptor&) -> Result<> {
+    if (::rename(draft.c_str(), (dir / log_format::kFileName).c_str()) != 0) {
+      return fail_errno("rename " + draft.string());
+    }
+    return sync_directory(dir);
+  });
+}
+
+Result<> create(const DurableLog::Options& options) {
+  return install_draft(options.dir, 0, log_format::make_file_header({options.owner, options.salt}));
+}
+
+// Gives the file a second name. A repair that failed earlier may have done so already.
+Result<fs::path> keep_aside(const fs::path& path) {
+  for (unsigned number = 1;; ++number) {
+    fs::path aside = fmt::format("{}.damaged.{}", path.string(), number);
+    if (::link(path.c_str(), aside.c_str()) == 0) return aside;
+    if (errno != EEXIST) return fail_errno("keep the damaged log as " + aside.string());
+    std::error_code ignored;
+    if (fs::equivalent(path, aside, ignored)) return aside;
+  }
+}
+
+Write restating(const Recovered& state) {
+  return {state.term, state.readable, state.commit, state.last.next()};
+}
+
+Result<> install_intact_part(const fs::path& dir, const StoredLog& damaged) {
+  const fs::path path = dir / log_format::kFileName;
+  std::error_code error;
+  fs::copy_file(path, draft_path(dir), fs::copy_options::overwrite_existing, error);
+  if (error) return fail(PSET_SYSTEM_ERROR, "cannot copy {}: {}", path.string(), error.message());
+  return install_draft(dir, damaged.end().offset,
+                       log_format::make_record(damaged.end(), restating(damaged.state())).bytes);
+}
+
+// Returns what it did, for a person.
+Result<std::string> repair(const DurableLog::Options& options, const StoredLog& damaged) {
+  const fs::path path = options.dir / log_format::kFileName;
+  return keep_aside(path).and_then([&](const fs::path& aside) {
+    return (damaged.header() ? install_intact_part(options.dir, damaged) : create(options))
+        .map([&] {
+          return fmt::format("{}: {}; kept the file as {} and went on with its first {} entries",
+                             path.string(), damaged.damage(), aside.string(),
+                             damaged.state().last.value);
+        });
+  });
+}
+
+// Reads the log, after making or repairing the file if need be.
+Result<std::unique_ptr<StoredLog>> recover(const DurableLog::Options& options, std::string& note) {
+  const auto reread = [&] { return StoredLog::open_read_only(options.dir); };
+  auto found = reread();
+  if (!found) {
+    if (found.error().status != PSET_NOT_FOUND) return found;
+    return create(options).and_then(reread);
+  }
+  const StoredLog& log = **found;
+  const std::optional<log_format::FileHeader>& header = log.header();
+  const bool ours = header && header->owner == options.owner;
+  if (header && !ours && log.end().offset > log_format::kFileHeaderBytes) {
+    return fail(PSET_BAD_ARGUMENT, "{} belongs to the daemon at {}, not to one at {}",
+                options.dir.string(), to_string(header->owner), to_string(options.owner));
+  }
+  if (log.damage().empty()) return ours ? std::move(found) : create(options).and_then(reread);
+  return repair(options, log).and_then([&](std::string done) {
+    note = std::move(done);
+    return recover(options, note);
+  });
+}
+
+// A failed sync can leave bytes that read well now, and are not on the disk.
+Result<> cut_back(const fs::path& path, uint64_t size) {
+  std::error_code missing;
+  if (fs::file_size(path, missing) <= size || missing) return {};
+  if (::truncate(path.c_str(), size) != 0) return fail_errno("cut back " + path.string());
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DurableLog>> DurableLog::open(const Options& options) {
+  const fs::path path = options.dir / log_format::kFileName;
+  std::string note;
+  auto stored = cut_back(path, options.resume_at.value_or(UINT64_MAX)).and_then([&] {
+    return recover(options, note);
+  });
+  if (!stored) return tl::unexpected(stored.error());
+
+  // This syncs even an intact file: its last writer may have died between a write and its sync.
+  Result<Descriptor> file = replace_tail(path, (*stored)->end().offset, {});
+  if (!file) return tl::unexpected(file.error());
+
+  std::unique_ptr<DurableLog> log(new DurableLog(path, std::move(*file), std::move(*stored)));
+  log->repair_note_ = std::move(note);
+  if (!options.resume_at) return log;
+  return log->append(restating(log->stored_->state())).map([&] { return std::move(log); });
+}
+
+bool DurableLog::in_memory() const {
+  struct statfs facts {};
+  return ::fstatfs(file_.get(), &facts) == 0 &&
+         (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
+}
+
+void DurableLog::prepare(const Write& write) {
+  prepared_ = log_format::make_record(stored_->end(), write);
+  PSET_ASSERT(stored_->fits(prepared_.record));
+}
+
+Result<> DurableLog::sync() {
+  Result<> written = write_durably(file_, path_, synced_bytes(), prepared_.bytes);
+  // In case this process ends before it opens the log again. The first error is the one to report.
+  if (!written) std::ignore = cut_back(path_, synced_bytes());
+  return written;
+}
+
+void DurableLog::finish() {
+  const log_format::EncodedRecord done = std::move(prepared_);
+  stored_->extend(done.record, done.bytes.size());
+}
+
+Result<> DurableLog::append(const Write& write) {
+  prepare(write);
+  return sync().map([&] { finish(); });
+}
+
+}  // namespace pset

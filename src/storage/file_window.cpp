@@ -1,0 +1,46 @@
+#include "storage/file_window.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+constexpr uint64_t kReadAheadBytes = 16 << 10;
+
+}  // namespace
+
+void FileWindow::resize(uint64_t size) {
+  if (size < size_) buffer_.clear();
+  size_ = size;
+}
+
+Result<std::string_view> FileWindow::view(uint64_t offset, uint64_t length) {
+  if (offset + length > size_) return fail(PSET_SYSTEM_ERROR, "it reaches past the file's end");
+  if (offset < start_ || offset + length > start_ + buffer_.size()) {
+    const Result<> filled =
+        fill(offset, std::max(length, std::min(kReadAheadBytes, size_ - offset)));
+    if (!filled) {
+      buffer_.clear();
+      return tl::unexpected(filled.error());
+    }
+  }
+  return std::string_view(buffer_).substr(offset - start_, length);
+}
+
+void FileWindow::trim() {
+  if (buffer_.capacity() > 2 * kReadAheadBytes) std::string().swap(buffer_);
+}
+
+Result<> FileWindow::fill(uint64_t offset, uint64_t length) {
+  start_ = offset;
+  buffer_.resize(length);
+  for (uint64_t done = 0; done < length;) {
+    const ssize_t count = ::pread(file_.get(), &buffer_[done], length - done, offset + done);
+    if (count < 0) return fail_errno("read it");
+    if (count == 0) return fail(PSET_SYSTEM_ERROR, "the file was cut short while it was open");
+    done += count;
+  }
+  return {};
+}
+
+}  // namespace pset

@@ -1,0 +1,60 @@
+// The bytes of DIR/log, as docs/disk-format.md describes them. No I/O.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "agreement/entry.hpp"
+
+namespace pset::log_format {
+
+constexpr const char* kFileName = "log";
+constexpr uint32_t kVersion = 1;
+constexpr size_t kFileHeaderBytes = 36;
+constexpr size_t kRecordHeaderBytes = 16;
+constexpr size_t kPieceHeaderBytes = 8;
+
+struct FileHeader {
+  Address owner;
+  uint64_t salt = 0;  // random, so that nothing but this file's own records passes for one
+};
+
+[[nodiscard]] std::string make_file_header(const FileHeader& header);
+// Nothing if the bytes are damaged or foreign. Fails if they are of a newer format.
+[[nodiscard]] Result<std::optional<FileHeader>> parse_file_header(std::string_view bytes);
+
+// A record is valid only in the file and at the offset for which it was made.
+struct Place {
+  uint64_t salt = 0;
+  uint64_t offset = 0;
+};
+
+// A Write whose entries have not been decoded.
+struct Record {
+  Term term;
+  bool readable = false;
+  Index commit;
+  Index first;
+  std::vector<uint64_t> entry_offsets;  // of their pieces, in the file
+  PSET_FIELDS(term, readable, commit, first)
+};
+
+struct EncodedRecord {
+  Record record;
+  std::string bytes;
+};
+
+[[nodiscard]] EncodedRecord make_record(Place place, const Write& write);
+// The whole record's size, if these kRecordHeaderBytes are an intact header.
+[[nodiscard]] std::optional<uint64_t> record_size(Place place, std::string_view header);
+// From all of a record's bytes; nothing if they are damaged.
+[[nodiscard]] std::optional<Record> parse_record(Place place, std::string_view bytes);
+
+// The whole piece's size, from its first kPieceHeaderBytes.
+[[nodiscard]] uint64_t piece_size(std::string_view header);
+// From all of a piece's bytes; nothing if they are damaged.
+[[nodiscard]] std::optional<std::string_view> piece_content(std::string_view bytes);
+
+}  // namespace pset::log_format

@@ -1,0 +1,1 @@
+pset_library(wire pset_agreement PkgConfig::uv PkgConfig::sodium)

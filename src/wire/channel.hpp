@@ -1,0 +1,51 @@
+// One end of a link as a pure machine: a handshake, then frames. Bytes in, messages and bytes out.
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "wire/frames.hpp"
+#include "wire/handshake.hpp"
+
+namespace pset {
+
+class Channel {
+ public:
+  // Dials `peer`, or without one accepts a call.
+  Channel(const Identity& self, std::optional<Address> peer, const Nonce& nonce);
+
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_established() = 0;
+    // `body` is valid during the call.
+    virtual void on_frame(std::string_view body) = 0;
+  };
+
+  // Takes any bytes, split anywhere. After a failure, send what output() holds and close.
+  [[nodiscard]] Result<> receive(std::string_view bytes, Listener& listener);
+  // Once established.
+  void send(std::string_view body);
+
+  [[nodiscard]] bool established() const { return std::holds_alternative<Frames>(phase_); }
+  // As Handshake::peer().
+  [[nodiscard]] Address peer() const { return peer_; }
+  // Bytes for the peer. The caller takes them out.
+  [[nodiscard]] std::string& output() { return output_; }
+  [[nodiscard]] const std::string& output() const { return output_; }
+
+ private:
+  struct Frames {
+    FrameWriter writer;
+    FrameReader reader;
+  };
+
+  [[nodiscard]] Result<> consume(std::string_view& input, Listener& listener);
+
+  std::string output_;
+  std::string partial_;  // the beginning of a message or frame
+  Address peer_;
+  std::variant<Handshake, Frames> phase_;
+};
+
+}  // namespace pset

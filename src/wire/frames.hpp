@@ -1,0 +1,37 @@
+// Authenticated frames, for one direction of a link: a length, a tag and a body. The tag covers the
+// frame's number, so none can be dropped, repeated or moved unnoticed. No I/O.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "wire/key.hpp"
+
+namespace pset {
+
+constexpr size_t kFrameHeaderBytes = 20;
+constexpr size_t kMaxFrameBytes = size_t{64} << 20;  // of a body
+
+class FrameWriter {
+ public:
+  explicit FrameWriter(const Key& key) : key_(key) {}
+  void append(std::string& output, std::string_view body);
+
+ private:
+  Key key_;
+  uint64_t count_ = 0;
+};
+
+class FrameReader {
+ public:
+  explicit FrameReader(const Key& key) : key_(key) {}
+  // Takes the next frame off `input`, if all of it is there. The body points into `input`.
+  [[nodiscard]] Result<std::optional<std::string_view>> take(std::string_view& input);
+
+ private:
+  Key key_;
+  uint64_t count_ = 0;
+};
+
+}  // namespace pset

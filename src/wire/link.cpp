@@ -1,0 +1,140 @@
+#include "wire/link.hpp"
+
+#include <netinet/tcp.h>
+
+#include "wire/sodium.hpp"
+
+namespace pset {
+namespace {
+
+// An empty frame says that its sender will send no more on this link.
+constexpr std::string_view kGoodbye;
+
+Nonce fresh_nonce() {
+  Nonce nonce;
+  randombytes_buf(nonce.data(), nonce.size());
+  return nonce;
+}
+
+void set_tcp_option(int socket, int option, int value) {
+  ::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof value);
+}
+
+}  // namespace
+
+Link::Link(Owner& owner, const Identity& self, std::optional<Address> peer, const LinkTimes& times,
+           Time now)
+    : owner_(owner),
+      times_(times),
+      channel_(self, peer, fresh_nonce()),
+      dialed_(peer.has_value()),
+      started_(now),
+      active_(now) {}
+
+void Link::dial(uv_loop_t* loop, Address self) {
+  if (connect(loop, self, peer()) != 0) return end(Ending::kRefused);
+  owner_.on_changed(*this);
+}
+
+void Link::answer(uv_stream_t* listener) {
+  if (accept(listener) != 0) return end(Ending::kRefused);
+  begin_handshake();
+}
+
+void Link::on_connected() {
+  active_ = current_time();
+  begin_handshake();
+}
+
+void Link::begin_handshake() {
+  phase_ = Phase::kHandshaking;
+  set_tcp_option(descriptor(), TCP_NODELAY, 1);
+  set_tcp_option(descriptor(), TCP_USER_TIMEOUT,
+                 times_.unacknowledged / std::chrono::milliseconds(1));
+  owner_.on_changed(*this);
+}
+
+void Link::on_bytes(std::string_view bytes) {
+  active_ = current_time();
+  const bool handshaking = opening();
+  const Result<> received = channel_.receive(bytes, *this);
+  if (ended()) return;
+  if (received) {
+    if (handshaking) owner_.on_changed(*this);
+    return;
+  }
+  owner_.on_bad_input(peer() != Address() ? peer() : remote(), received.error());
+  flush();
+  end(authenticated() ? Ending::kBroken : Ending::kRefused);
+}
+
+void Link::on_established() {
+  phase_ = Phase::kOpen;
+  established_ = active_;
+  owner_.on_established(*this);
+}
+
+void Link::on_frame(std::string_view body) {
+  if (ended()) return;
+  if (body != kGoodbye) return owner_.on_message(*this, body, active_);
+  // The peer reads until this end closes, so what the socket has taken will still arrive.
+  flush();
+  end(unwritten_bytes() == 0 ? Ending::kIdle : Ending::kBroken);
+}
+
+void Link::on_error(int error) {
+  if (phase_ == Phase::kLeaving) return end(Ending::kIdle);
+  if (authenticated()) return end(Ending::kBroken);
+  end(error == UV_ETIMEDOUT ? Ending::kUnanswered : Ending::kRefused);
+}
+
+void Link::send(std::string_view body, Time now) {
+  const bool had_output = !channel_.output().empty();
+  channel_.send(body);
+  active_ = now;
+  if (!had_output) owner_.on_changed(*this);
+}
+
+void Link::flush() {
+  if (phase_ == Phase::kConnecting || ended() || channel_.output().empty()) return;
+  if (const int error = write(channel_.output()); error != 0) on_error(error);
+}
+
+Time Link::deadline() const {
+  switch (phase_) {
+    case Phase::kConnecting:
+      return started_ + times_.connect;
+    case Phase::kHandshaking:
+      return std::min(started_ + times_.handshake, dialed_ ? active_ + times_.nudge : kNever);
+    case Phase::kOpen:
+      return active_ + times_.idle;
+    case Phase::kLeaving:
+      return active_ + times_.handshake;
+    case Phase::kEnded:
+      break;
+  }
+  return kNever;
+}
+
+void Link::tick(Time now) {
+  if (now < deadline()) return;
+  if (phase_ == Phase::kOpen) {
+    phase_ = Phase::kLeaving;
+    send(kGoodbye, now);
+  } else if (phase_ == Phase::kHandshaking && now < started_ + times_.handshake) {
+    Handshake::nudge(channel_.output());
+    active_ = now;
+    owner_.on_changed(*this);
+  } else {
+    end(phase_ == Phase::kLeaving ? Ending::kIdle : Ending::kUnanswered);
+  }
+}
+
+void Link::end(Ending ending) {
+  if (ended()) return;
+  phase_ = Phase::kEnded;
+  close();
+  owner_.on_ended(*this, ending);
+}
+
+}  // namespace pset

@@ -1,0 +1,89 @@
+// One TCP connection between two daemons, with its own time limits.
+#pragma once
+
+#include "wire/channel.hpp"
+#include "wire/stream.hpp"
+
+namespace pset {
+
+struct LinkTimes {
+  // Shorter than TCP's first retry of a SYN, which comes after 1 s and then ever later.
+  Duration connect = std::chrono::milliseconds(400);
+  // Long, since it waits for the peer's process and not only for its kernel.
+  Duration handshake = std::chrono::seconds(10);
+  Duration nudge = std::chrono::milliseconds(200);
+  Duration unacknowledged = std::chrono::seconds(1);
+  Duration idle = std::chrono::seconds(20);
+  Duration hold_down = std::chrono::milliseconds(50);  // between dials of a peer that refuses
+};
+
+class Link final : private Stream, private Channel::Listener {
+ public:
+  enum class Ending : uint8_t {
+    kIdle,        // by agreement; nothing was lost
+    kBroken,      // after it was established
+    kUnanswered,  // a time limit passed before that
+    kRefused      // the peer, or its kernel, turned it down
+  };
+
+  // It may be called from any of the link's methods, and must not destroy the link there.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_established(Link& link) = 0;
+    virtual void on_message(Link& link, std::string_view body, Time now) = 0;
+    // Garbage or a wrong key. on_ended() follows.
+    virtual void on_bad_input(Address from, const Error& error) = 0;
+    virtual void on_ended(Link& link, Ending ending) = 0;
+    // The link has output to flush, or an earlier deadline.
+    virtual void on_changed(Link& link) = 0;
+  };
+
+  // To be followed by dial() if there is a `peer`, and otherwise by answer().
+  Link(Owner& owner, const Identity& self, std::optional<Address> peer, const LinkTimes& times,
+       Time now);
+  void dial(uv_loop_t* loop, Address self);
+  void answer(uv_stream_t* listener);
+
+  // While open(). An empty body is reserved.
+  void send(std::string_view body, Time now);
+  void flush();
+  // Call it no later than deadline().
+  void tick(Time now);
+  void end(Ending ending);
+
+  [[nodiscard]] Time deadline() const;
+  [[nodiscard]] Address peer() const { return channel_.peer(); }
+  [[nodiscard]] bool dialed() const { return dialed_; }
+  [[nodiscard]] bool opening() const { return phase_ <= Phase::kHandshaking; }
+  [[nodiscard]] bool open() const { return phase_ == Phase::kOpen; }
+  [[nodiscard]] bool ended() const { return phase_ == Phase::kEnded; }
+  [[nodiscard]] bool authenticated() const { return channel_.established(); }
+  [[nodiscard]] Time started() const { return started_; }
+  [[nodiscard]] Time established() const { return established_; }
+  [[nodiscard]] size_t backlog_bytes() const {
+    return channel_.output().size() + unwritten_bytes();
+  }
+
+ private:
+  enum class Phase : uint8_t { kConnecting, kHandshaking, kOpen, kLeaving, kEnded };
+
+  void on_connected() override;
+  void on_bytes(std::string_view bytes) override;
+  void on_error(int error) override;
+  void on_established() override;
+  void on_frame(std::string_view body) override;
+
+  void begin_handshake();
+
+  Owner& owner_;
+  const LinkTimes& times_;
+  Channel channel_;
+  Phase phase_ = Phase::kConnecting;
+  bool dialed_;
+  Time started_;
+  Time established_;
+  Time active_;  // the last traffic
+};
+
+}  // namespace pset

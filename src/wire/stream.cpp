@@ -1,0 +1,145 @@
+#include "wire/stream.hpp"
+
+#include <unistd.h>
+
+#include <utility>
+
+#include "base/address.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kReadBufferBytes = 64 << 10;
+constexpr size_t kKeptCapacityBytes = 2 << 10;
+constexpr int kBacklog = 4096;
+
+struct PendingWrite {
+  uv_write_t request;
+  std::string bytes;
+};
+
+void lend_buffer(uv_handle_t* /*handle*/, size_t /*suggested*/, uv_buf_t* buffer) {
+  // Left uninitialized, so that only the pages that reads reach take memory.
+  thread_local const auto storage = std::make_unique_for_overwrite<char[]>(kReadBufferBytes);
+  *buffer = uv_buf_init(storage.get(), kReadBufferBytes);
+}
+
+sockaddr_in to_socket_address(Address address) {
+  return {.sin_family = AF_INET,
+          .sin_port = htons(port_of(address)),
+          .sin_addr = {htonl(ip_of(address))}};
+}
+
+const sockaddr* generic(const sockaddr_in& address) {
+  return reinterpret_cast<const sockaddr*>(&address);
+}
+
+}  // namespace
+
+void HandleCloser::operator()(uv_any_handle* handle) const {
+  handle->handle.data = nullptr;
+  uv_close(&handle->handle,
+           [](uv_handle_t* closed) { delete reinterpret_cast<uv_any_handle*>(closed); });
+}
+
+Result<Handle> listen_tcp(uv_loop_t* loop, Address address, void* data,
+                          uv_connection_cb on_connection) {
+  Handle listener = make_handle(loop, data, uv_tcp_init);
+  int error = uv_tcp_bind(&listener->tcp, generic(to_socket_address(address)), 0);
+  if (error == 0) error = uv_listen(&listener->stream, kBacklog, on_connection);
+  if (error == 0) return listener;
+  if (error == UV_EADDRNOTAVAIL) {
+    return fail(PSET_BAD_ARGUMENT, "cannot listen on {}: it is not an address of this machine",
+                to_string(address));
+  }
+  return fail(PSET_SYSTEM_ERROR, "cannot listen on {}: {}", to_string(address), uv_strerror(error));
+}
+
+int Stream::accept(uv_stream_t* listener) {
+  handle_ = listener->type == UV_TCP ? make_handle(listener->loop, this, uv_tcp_init)
+                                     : make_handle(listener->loop, this, uv_pipe_init, 0);
+  const int error = uv_accept(listener, &handle_->stream);
+  return error != 0 ? error : start_reading();
+}
+
+int Stream::connect(uv_loop_t* loop, Address from, Address to) {
+  handle_ = make_handle(loop, this, uv_tcp_init);
+  const int socket = ::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (socket < 0) return uv_translate_sys_error(errno);
+  if (const int error = uv_tcp_open(&handle_->tcp, socket); error != 0) {
+    ::close(socket);
+    return error;
+  }
+  // Leaves the choice of a port to connect(), which can give one port to many destinations.
+  const int on = 1;
+  ::setsockopt(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+  const sockaddr_in source = to_socket_address(make_address(ip_of(from), 0));
+  if (const int error = uv_tcp_bind(&handle_->tcp, generic(source), 0); error != 0) return error;
+
+  const auto connected = [](uv_connect_t* request, int status) {
+    const std::unique_ptr<uv_connect_t> owner(request);
+    auto* stream = static_cast<Stream*>(request->handle->data);
+    if (stream == nullptr) return;
+    if (status == 0) status = stream->start_reading();
+    status == 0 ? stream->on_connected() : stream->on_error(status);
+  };
+  auto* request = new uv_connect_t;
+  const int error =
+      uv_tcp_connect(request, &handle_->tcp, generic(to_socket_address(to)), connected);
+  if (error != 0) delete request;
+  return error;
+}
+
+int Stream::start_reading() {
+  return uv_read_start(&handle_->stream, lend_buffer,
+                       [](uv_stream_t* handle, ssize_t count, const uv_buf_t* buffer) {
+                         auto* stream = static_cast<Stream*>(handle->data);
+                         if (count > 0)
+                           stream->on_bytes({buffer->base, static_cast<size_t>(count)});
+                         if (count < 0) stream->on_error(static_cast<int>(count));
+                       });
+}
+
+int Stream::write(std::string& bytes) {
+  const uv_buf_t buffer = uv_buf_init(bytes.data(), bytes.size());
+  int result = uv_try_write(&handle_->stream, &buffer, 1);
+  if (result == UV_EAGAIN) result = 0;
+  if (result >= 0 && result < std::ssize(bytes))
+    return write_later(std::exchange(bytes, {}), result);
+  if (bytes.capacity() > kKeptCapacityBytes) std::string().swap(bytes);
+  bytes.clear();
+  return std::min(result, 0);
+}
+
+int Stream::write_later(std::string bytes, size_t offset) {
+  const auto written = [](uv_write_t* request, int status) {
+    const std::unique_ptr<PendingWrite> owner(static_cast<PendingWrite*>(request->data));
+    auto* stream = static_cast<Stream*>(request->handle->data);
+    if (stream != nullptr && status != 0) stream->on_error(status);
+  };
+  auto* pending = new PendingWrite{.bytes = std::move(bytes)};
+  pending->request.data = pending;
+  const uv_buf_t rest = uv_buf_init(&pending->bytes[offset], pending->bytes.size() - offset);
+  const int error = uv_write(&pending->request, &handle_->stream, &rest, 1, written);
+  if (error != 0) delete pending;
+  return error;
+}
+
+int Stream::descriptor() const {
+  uv_os_fd_t number = -1;
+  uv_fileno(&handle_->handle, &number);
+  return number;
+}
+
+Address Stream::remote() const {
+  sockaddr_in address{};
+  int size = sizeof address;
+  uv_tcp_getpeername(&handle_->tcp, reinterpret_cast<sockaddr*>(&address), &size);
+  return make_address(ntohl(address.sin_addr.s_addr), ntohs(address.sin_port));
+}
+
+size_t Stream::unwritten_bytes() const {
+  return handle_ ? uv_stream_get_write_queue_size(&handle_->stream) : 0;
+}
+
+}  // namespace pset

@@ -1,0 +1,167 @@
+#include "wire/transport.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+
+Transport::Transport(uv_loop_t* loop, const Identity& self, Receiver& receiver,
+                     TransportCounters& counters, const TransportLimits& limits)
+    : loop_(loop), self_(self), receiver_(receiver), counters_(counters), limits_(limits) {}
+
+Transport::~Transport() { counters_.peers = 0; }
+
+Result<std::unique_ptr<Transport>> Transport::open(uv_loop_t* loop, const Identity& self,
+                                                   Receiver& receiver, TransportCounters& counters,
+                                                   const TransportLimits& limits) {
+  std::unique_ptr<Transport> transport(new Transport(loop, self, receiver, counters, limits));
+  const auto on_connection = [](uv_stream_t* listener, int status) {
+    if (status == 0) static_cast<Transport*>(listener->data)->answer();
+  };
+  return listen_tcp(loop, self.address, transport.get(), on_connection).map([&](Handle listener) {
+    transport->listener_ = std::move(listener);
+    return std::move(transport);
+  });
+}
+
+// ---- Sending ----
+
+void Transport::send(Time now, Address to, std::string_view body) {
+  PSET_ASSERT(!body.empty() && body.size() <= kMaxFrameBytes);
+  Peer& peer = peers_[to];
+  const size_t backlog = peer.reachable() ? peer.current->backlog_bytes() : peer.waiting_bytes;
+  if (backlog > limits_.backlog_bytes) return note_loss(to);
+
+  ++counters_.messages_sent;
+  counters_.bytes_sent += body.size();
+  if (peer.reachable()) return peer.current->send(body, now);
+  peer.waiting.emplace_back(body);
+  peer.waiting_bytes += body.size();
+  dial_if_due(now, to, peer);
+}
+
+void Transport::dial_if_due(Time now, Address address, Peer& peer) {
+  if (peer.dialing != nullptr || peer.waiting.empty()) return;
+  if (now < peer.hold_until) return tick_by(peer.hold_until);
+  peer.dialing =
+      &links_.emplace_back(static_cast<Owner&>(*this), self_, address, limits_.times, now);
+  peer.dialing->dial(loop_, self_.address);
+}
+
+bool Transport::flush(Time now) {
+  if (now >= next_tick_) tick(now);
+  for (Link* link : unflushed_) link->flush();
+  unflushed_.clear();
+  if (std::exchange(any_ended_, false)) links_.remove_if(std::mem_fn(&Link::ended));
+
+  const std::vector<Address> lost = std::exchange(lost_, {});
+  counters_.links_lost += lost.size();
+  for (const Address peer : lost) receiver_.on_link_lost(now, peer);
+  return !lost.empty();
+}
+
+void Transport::tick(Time now) {
+  next_tick_ = kNever;
+  for (Link& link : links_) {
+    link.tick(now);
+    tick_by(link.deadline());
+  }
+  for (auto& [address, peer] : peers_) dial_if_due(now, address, peer);
+  std::erase_if(peers_, [&](const auto& known) {
+    const Peer& peer = known.second;
+    return peer.links == 0 && !peer.dialing && peer.waiting.empty() && now >= peer.hold_until;
+  });
+}
+
+bool Transport::drained() const {
+  return std::ranges::all_of(peers_, [](const auto& known) {
+    const Peer& peer = known.second;
+    return peer.waiting.empty() && (!peer.reachable() || peer.current->backlog_bytes() == 0);
+  });
+}
+
+void Transport::note_loss(Address peer) {
+  if (std::ranges::find(lost_, peer) == lost_.end()) lost_.push_back(peer);
+}
+
+// ---- Accepting ----
+
+void Transport::answer() {
+  Link& link = links_.emplace_back(static_cast<Owner&>(*this), self_, std::nullopt, limits_.times,
+                                   current_time());
+  ++strangers_;
+  link.answer(&listener_->stream);
+  if (strangers_ > limits_.strangers) evict_stranger();
+}
+
+// The oldest that has sent no valid Hello goes, which may be the newcomer. So silent connections
+// can't keep daemons out, and a crowd of daemons can't undo each other's handshakes.
+void Transport::evict_stranger() {
+  const auto silent = std::ranges::find_if(
+      links_, [](const Link& link) { return link.opening() && link.peer() == Address(); });
+  if (silent != links_.end()) silent->end(Link::Ending::kRefused);
+}
+
+// ---- News from links ----
+
+void Transport::on_established(Link& link) {
+  Peer& peer = peers_[link.peer()];
+  if (link.dialed()) {
+    peer.dialing = nullptr;
+  } else {
+    --strangers_;
+  }
+  if (peer.links++ == 0) counters_.peak_peers = std::max(counters_.peak_peers, ++counters_.peers);
+  if (!peer.reachable() || supersedes(link, *peer.current)) peer.current = &link;
+  for (const std::string& body : std::exchange(peer.waiting, {})) {
+    peer.current->send(body, link.established());
+  }
+  peer.waiting_bytes = 0;
+}
+
+// A peer that calls again has lost the old link, or has restarted. But if the two handshakes
+// overlapped, both links work: each end then picks the same one, and the other goes idle.
+bool Transport::supersedes(const Link& fresh, const Link& current) const {
+  const bool simultaneous =
+      fresh.dialed() != current.dialed() && fresh.started() <= current.established();
+  return !simultaneous || fresh.dialed() == (self_.address < fresh.peer());
+}
+
+void Transport::on_message(Link& link, std::string_view body, Time now) {
+  ++counters_.messages_received;
+  counters_.bytes_received += body.size();
+  receiver_.on_message(now, link.peer(), body);
+}
+
+void Transport::on_bad_input(Address from, const Error& error) {
+  ++counters_.links_refused;
+  receiver_.on_bad_input(from, error);
+}
+
+void Transport::on_ended(Link& link, Link::Ending ending) {
+  any_ended_ = true;
+  if (!link.authenticated() && !link.dialed()) {
+    --strangers_;
+    return;
+  }
+  Peer& peer = peers_.at(link.peer());
+  if (link.authenticated()) {
+    if (--peer.links == 0) --counters_.peers;
+    if (peer.current == &link) peer.current = nullptr;
+    if (ending == Link::Ending::kBroken) note_loss(link.peer());
+    return;
+  }
+  peer.dialing = nullptr;
+  if (peer.reachable()) return;
+  if (ending == Link::Ending::kRefused) peer.hold_until = current_time() + limits_.times.hold_down;
+  peer.waiting.clear();
+  peer.waiting_bytes = 0;
+  note_loss(link.peer());
+}
+
+void Transport::on_changed(Link& link) {
+  unflushed_.push_back(&link);
+  tick_by(link.deadline());
+}
+
+}  // namespace pset

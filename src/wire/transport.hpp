@@ -1,0 +1,104 @@
+// Messages between daemons, addressed by where the peer listens. A link is opened by the first
+// send, carries both directions, and is closed when it has been idle. Messages can be lost.
+#pragma once
+
+#include <list>
+#include <unordered_map>
+#include <vector>
+
+#include "wire/link.hpp"
+
+namespace pset {
+
+struct TransportCounters {
+  uint64_t messages_sent = 0;
+  uint64_t messages_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  uint32_t peers = 0;  // with an established link now
+  uint32_t peak_peers = 0;
+  uint64_t links_lost = 0;
+  uint64_t links_refused = 0;  // for garbage or a wrong key
+};
+
+struct TransportLimits {
+  LinkTimes times;
+  size_t backlog_bytes = size_t{4} << 20;  // for one peer; messages that find more are dropped
+  size_t strangers = 512;                  // accepted connections that have proved nothing yet
+};
+
+class Transport final : private Link::Owner {
+ public:
+  // It may call send(), but no other method of the transport.
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    // `body` is valid during the call.
+    virtual void on_message(Time now, Address from, std::string_view body) = 0;
+    // A link broke or could not be made, or a message was dropped. Called from flush().
+    virtual void on_link_lost(Time now, Address peer) = 0;
+    virtual void on_bad_input(Address from, const Error& error) = 0;
+  };
+
+  // `receiver` and `counters` must outlive the transport.
+  [[nodiscard]] static Result<std::unique_ptr<Transport>> open(uv_loop_t* loop,
+                                                               const Identity& self,
+                                                               Receiver& receiver,
+                                                               TransportCounters& counters,
+                                                               const TransportLimits& limits = {});
+  ~Transport() override;
+
+  // Only queues the message, which must have from 1 to kMaxFrameBytes bytes.
+  void send(Time now, Address to, std::string_view body);
+  // Runs timers, writes once to each link that has output, and reports losses. Call it before each
+  // poll, and no later than deadline(). Returns whether it reported any.
+  bool flush(Time now);
+  [[nodiscard]] Time deadline() const { return next_tick_; }
+  // Whether all that was sent has been handed to the kernel, or given up.
+  [[nodiscard]] bool drained() const;
+
+ private:
+  struct Peer {
+    Link* current = nullptr;  // for sending; a simultaneous open leaves a second link
+    Link* dialing = nullptr;
+    uint32_t links = 0;                // established ones
+    std::vector<std::string> waiting;  // for a link
+    size_t waiting_bytes = 0;
+    Time hold_until;
+
+    [[nodiscard]] bool reachable() const { return current != nullptr && current->open(); }
+  };
+
+  Transport(uv_loop_t* loop, const Identity& self, Receiver& receiver, TransportCounters& counters,
+            const TransportLimits& limits);
+
+  void on_established(Link& link) override;
+  void on_message(Link& link, std::string_view body, Time now) override;
+  void on_bad_input(Address from, const Error& error) override;
+  void on_ended(Link& link, Link::Ending ending) override;
+  void on_changed(Link& link) override;
+
+  void answer();
+  void evict_stranger();
+  void dial_if_due(Time now, Address address, Peer& peer);
+  [[nodiscard]] bool supersedes(const Link& fresh, const Link& current) const;
+  void note_loss(Address peer);
+  void tick(Time now);
+  void tick_by(Time time) { next_tick_ = std::min(next_tick_, time); }
+
+  uv_loop_t* loop_;
+  Identity self_;
+  Receiver& receiver_;
+  TransportCounters& counters_;
+  TransportLimits limits_;
+  Handle listener_;
+  std::list<Link> links_;  // oldest first
+  std::unordered_map<Address, Peer> peers_;
+  std::vector<Link*> unflushed_;
+  std::vector<Address> lost_;
+  size_t strangers_ = 0;
+  bool any_ended_ = false;
+  Time next_tick_ = kNever;
+};
+
+}  // namespace pset
