@@ -69,10 +69,7 @@ uint64_t length(const Runs& runs) {
 std::vector<uint32_t> expand(const Runs& runs) {
   std::vector<uint32_t> numbers;
   numbers.reserve(length(runs));
-  for (const Run& run : runs) {
-    for (uint32_t position = 0; position < run.count; ++position)
-      numbers.push_back(run.at(position));
-  }
+  for_each_number(runs, [&](uint32_t number) { numbers.push_back(number); });
   return numbers;
 }
 

@@ -27,6 +27,14 @@ struct Run {
 };
 using Runs = std::vector<Run>;
 
+// Calls `visit(uint32_t)` for each number, in order.
+template <class Visit>
+void for_each_number(std::span<const Run> runs, Visit visit) {
+  for (const Run run : runs) {
+    for (uint32_t position = 0; position < run.count; ++position) visit(run.at(position));
+  }
+}
+
 // Adds a number at the end, lengthening the last run if it can.
 void append(Runs& runs, uint32_t number);
 [[nodiscard]] Runs to_runs(std::span<const uint32_t> numbers);

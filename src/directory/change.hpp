@@ -28,7 +28,14 @@ struct Departed {
   PSET_FIELDS(processes, cause)
 };
 
-// At `rank`, takes out `removed` members and puts in `inserted`.
+// A spare stops being one.
+struct Enlisted {
+  ProcessId spare;
+  ProcessId predecessor;  // whose ranks it takes; 0 if a publish placed it
+  PSET_FIELDS(spare, predecessor)
+};
+
+// At `rank`, takes out `removed` members and puts in `inserted`, which are slots (see slot.hpp).
 struct Splice {
   uint32_t rank = 0;
   uint32_t removed = 0;
@@ -45,8 +52,9 @@ struct SetChange {
   uint64_t digest = 0;          // of the resulting list
   Index previous;               // the entry that made the version before
   pset_repair repair = PSET_REPAIR_REPLACE;
-  std::vector<std::string> parents;  // a union's
-  PSET_FIELDS(set, deleted, whole, splices, digest, previous, repair, parents)
+  std::vector<std::string> parents;  // a union's; given only with a whole list
+  Epoch epoch;                       // that this version belongs to
+  PSET_FIELDS(set, deleted, whole, splices, digest, previous, repair, parents, epoch)
 };
 
 // Every member arrived. The meeting's view is the one at this point of the log.
@@ -76,7 +84,8 @@ struct Change {
   std::optional<Hold> hold;
   std::optional<Drain> drain;
   ProcessId author;  // of a publish or a renewal
-  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author)
+  std::vector<Enlisted> enlisted;
+  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted)
 };
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.

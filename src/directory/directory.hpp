@@ -1,41 +1,76 @@
 // Everything that the committed log says about sets and processes. Every daemon keeps one.
 #pragma once
 
-#include <functional>
 #include <optional>
+#include <unordered_map>
 
 #include "base/bitmap.hpp"
+#include "directory/fault_memory.hpp"
+#include "directory/history.hpp"
+#include "directory/process_table.hpp"
 #include "directory/view.hpp"
 
 namespace pset {
 
-// Contacts are not kept here: only processes read them, from shared memory.
-struct ProcessRecord {
-  NodeId node;
-  Label label;
-  bool live = false;
-};
-
 class Directory {
  public:
-  // Applies the next committed change. `time` is its entry's, since the Unix epoch.
+  // Applies the next committed change. `time` is its entry's, since the Unix epoch. An error means
+  // that the log is not one that a Planner wrote, and leaves the change half applied.
   [[nodiscard]] Result<> apply(Index index, Duration time, const Change& change);
 
-  [[nodiscard]] const View& view() const;
+  [[nodiscard]] const View& view() const { return view_; }
   // Nothing if the id has not attached.
   [[nodiscard]] std::optional<ProcessRecord> process(ProcessId id) const;
   [[nodiscard]] std::vector<ProcessId> live_processes_on(NodeId node) const;
   [[nodiscard]] bool has_live_processes(NodeId node) const;
-  [[nodiscard]] uint32_t live_count() const;
-  [[nodiscard]] uint32_t spare_count() const;
-  [[nodiscard]] bool held() const;
-  [[nodiscard]] const Bitmap& drained() const;
-  [[nodiscard]] const std::optional<End>& ended() const;
+  // Spares included.
+  [[nodiscard]] uint32_t live_count() const { return processes_.live_count(); }
+  [[nodiscard]] uint32_t spare_count() const { return processes_.spare_count(); }
+  [[nodiscard]] bool held() const { return held_; }
+  [[nodiscard]] const Bitmap& drained() const { return drained_; }
+  [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
 
   // Any committed version, rebuilt from a bounded number of entries. PSET_NOT_YET if the version is
   // above the name's last, and PSET_NOT_FOUND if the name has never been used.
-  using ReadBatch = std::function<Result<Batch>(Index)>;
+  using ReadBatch = History::ReadBatch;
   [[nodiscard]] Result<SetPointer> history(const SetName& set, const ReadBatch& read) const;
+
+  // ---- What a new coordinator needs to plan as the last one would have ----
+  [[nodiscard]] const ProcessTable& processes() const { return processes_; }
+  [[nodiscard]] const FaultMemory& faults() const { return faults_; }
+  // Without its sets, once they all exist.
+  [[nodiscard]] const Layout& layout() const { return layout_; }
+  // Ids up to this one are kept for the layout's ranks.
+  [[nodiscard]] uint32_t layout_ranks() const { return layout_ranks_; }
+  [[nodiscard]] std::optional<Duration> first_attach_time() const { return first_attach_time_; }
+  // The last in the line of spares that took over from `process`, or else itself. It is known only
+  // while some of the layout's sets have yet to be made.
+  [[nodiscard]] ProcessId heir(ProcessId process) const;
+  // The last entry that holds the outcome of any request.
+  [[nodiscard]] Index last_outcome() const { return last_outcome_; }
+
+ private:
+  [[nodiscard]] Result<> apply_layout(const Layout& layout);
+  [[nodiscard]] Result<> apply_departed(const Departed& departed, Duration time);
+  [[nodiscard]] Result<> apply_processes(const Change& change, Duration time);
+  [[nodiscard]] Result<> apply_sets(const Change& change, Index index);
+  [[nodiscard]] Result<> apply_controls(const Change& change);
+
+  View view_;
+  History history_;
+  ProcessTable processes_;
+  FaultMemory faults_;
+
+  Layout layout_;
+  uint32_t layout_ranks_ = 0;
+  size_t layout_sets_made_ = 0;  // so many of the first all exist, or have existed
+  std::unordered_map<ProcessId, ProcessId> successors_;
+  std::optional<Duration> first_attach_time_;
+
+  Index last_outcome_;
+  bool held_ = false;
+  Bitmap drained_;
+  std::optional<End> ended_;
 };
 
 }  // namespace pset

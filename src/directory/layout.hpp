@@ -1,6 +1,7 @@
 // The first sets of a job, named by rank in launch 0.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,12 +21,25 @@ struct LayoutSet {
 struct Layout {
   std::vector<LayoutSet> sets;
   Runs spares;  // ranks in no set that wait as spares, as do all ranks above the highest named
-  Duration startup_limit = std::chrono::seconds(60);  // then ranks that never came are replaced
+  Duration startup_limit = std::chrono::seconds(60);  // counted from the first attach
   PSET_FIELDS(sets, spares, startup_limit)
 };
 
 // Names the first thing wrong with it.
 [[nodiscard]] Result<> check_layout(const Layout& layout);
 [[nodiscard]] Result<> check_name(std::string_view name);
+[[nodiscard]] Result<> check_repair(pset_repair repair);
+// The names in a union, intersection or difference: valid, different, and not too many.
+[[nodiscard]] Result<> check_parents(std::span<const std::string> parents);
+// One more than the highest rank that it names; 0 if it names none.
+[[nodiscard]] uint32_t named_ranks(const Layout& layout);
+
+// check_layout's finding, with its place.
+struct LayoutFault {
+  std::optional<size_t> set;  // a position in Layout::sets
+  std::string_view key;       // as in the layout file
+  std::string message;
+};
+[[nodiscard]] std::optional<LayoutFault> find_fault(const Layout& layout);
 
 }  // namespace pset

@@ -1,25 +1,46 @@
-// An ordered list of processes that never changes. Copies share their storage.
+// An ordered list of processes that never changes. Copies share their storage, and any number of
+// threads may read one at once.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 
 #include "directory/change.hpp"
+#include "directory/run_tree.hpp"
 
 namespace pset {
 
 class Members {
  public:
   Members() = default;
+  // From valid runs of at most kMaxProcesses slots. For received runs, use spliced().
   explicit Members(const Runs& runs);
 
   [[nodiscard]] uint32_t size() const;
   [[nodiscard]] uint32_t vacancies() const;
+  // 0 if the rank is vacant or out of range.
   [[nodiscard]] ProcessId at(uint32_t rank) const;
+  // Scans the runs. A long, irregular list that is asked often builds an index.
   [[nodiscard]] std::optional<uint32_t> rank_of(ProcessId process) const;
+  // As users see the list: a vacant rank is 0.
   [[nodiscard]] Runs runs() const;
   // Costs in proportion to the splices, not to the list. Fails if one is out of range.
   [[nodiscard]] Result<Members> spliced(std::span<const Splice> splices) const;
+
+  // As stored: a vacant rank says whose it was.
+  [[nodiscard]] const RunTree& tree() const;
+  [[nodiscard]] Runs slot_runs() const;
+  [[nodiscard]] Slots slots() const;
+
+ private:
+  struct Storage;
+  explicit Members(RunTree tree);
+
+  std::shared_ptr<const Storage> storage_;
 };
+
+// SetChange::digest: of the list as users see it, however it came about.
+[[nodiscard]] uint64_t digest_of(Slots slots);
 
 }  // namespace pset

@@ -113,8 +113,14 @@ enum class Cause : uint8_t {
   kNodeRetired,
   kDrained,
   kLeft,
-  kNeverCame
+  kNeverCame,
+  kRejoined  // it left to come back as a spare, so its ranks are refilled
 };
+
+// A few words for a log, such as "node silent".
+[[nodiscard]] std::string_view to_string(Cause cause);
+// "ocean@7".
+[[nodiscard]] std::string to_string(const SetName& set);
 
 // A daemon's word on one of its own processes, repeated until the log shows it.
 struct Death {

@@ -1,44 +1,78 @@
 // The sets at one epoch. The daemon and libpset keep theirs by applying the same changes.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string_view>
 #include <vector>
 
-#include "directory/members.hpp"
+#include "directory/set.hpp"
 
 namespace pset {
 
-struct Set {
-  SetName id;
-  Epoch epoch;  // that made this version
-  Index index;  // of the entry that made it
-  Members members;
-  uint64_t digest = 0;
-  pset_repair repair = PSET_REPAIR_REPLACE;
-  std::vector<std::string> parents;
-};
-using SetPointer = std::shared_ptr<const Set>;
-
-// A copy is cheap, and is not affected by changes to the original.
+// A copy is cheap, and is not affected by changes to the original, even in another thread.
 class View {
  public:
-  [[nodiscard]] Epoch epoch() const;
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
   // Null if there is no such set now.
   [[nodiscard]] SetPointer find(std::string_view name) const;
   // The highest version that the name has had, deleted or not; 0 if none.
   [[nodiscard]] Version last_version(std::string_view name) const;
+  // The entry that made that version.
+  [[nodiscard]] Index last_index(std::string_view name) const;
   // How many meetings have held on the set's current version.
   [[nodiscard]] uint64_t meetings(std::string_view name) const;
-  // In byte order of their names.
+  // In byte order of their names. It sorts them on each call.
   [[nodiscard]] std::vector<SetPointer> sets() const;
+  // Calls `visit(const SetPointer&)` for each set, in an order that is the same on every replica.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for_each_name([&](const Name& name) {
+      if (!name.deleted) visit(name.last);
+    });
+  }
+  // How many names have ever been used.
+  [[nodiscard]] size_t name_count() const { return name_count_; }
 
-  // Takes the change's `sets` and `met`.
+  // Takes the change's `sets` and `met`. After an error the view is as it was.
   [[nodiscard]] Result<> apply(Index index, const Change& change);
 
   // The whole view as bytes, for a process that has just come.
   [[nodiscard]] std::string snapshot() const;
   [[nodiscard]] static Result<View> from_snapshot(std::string_view bytes);
+
+ private:
+  struct Name {
+    uint64_t hash = 0;
+    SetPointer last;  // without its members, if deleted
+    uint64_t meetings = 0;
+    bool deleted = false;
+  };
+  // A hash table cut into shared pieces, so that changing a copied view copies just three of them.
+  static constexpr size_t kFanout = 32;
+  using Bucket = std::vector<Name>;  // in order of hash
+  using Branch = std::array<std::shared_ptr<Bucket>, kFanout>;
+  using Root = std::array<std::shared_ptr<Branch>, kFanout>;
+
+  [[nodiscard]] const Name* look_up(std::string_view name) const;
+  [[nodiscard]] Result<Name> changed(const SetChange& change, Index index) const;
+  void store(Name name);
+
+  template <class Visit>
+  void for_each_name(Visit visit) const {
+    if (!root_) return;
+    for (const auto& branch : *root_) {
+      if (!branch) continue;
+      for (const auto& bucket : *branch) {
+        if (!bucket) continue;
+        for (const Name& name : *bucket) visit(name);
+      }
+    }
+  }
+
+  Epoch epoch_;
+  std::shared_ptr<Root> root_;
+  size_t name_count_ = 0;
 };
 
 }  // namespace pset

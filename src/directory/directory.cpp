@@ -1,0 +1,101 @@
+#include "directory/directory.hpp"
+
+namespace pset {
+
+Result<> Directory::apply(Index index, Duration time, const Change& change) {
+  if (!change.attached.empty() || !change.outcomes.empty()) last_outcome_ = index;
+  return (change.layout ? apply_layout(*change.layout) : Result<>())
+      .and_then([&] { return apply_processes(change, time); })
+      .and_then([&] { return apply_sets(change, index); })
+      .and_then([&] { return apply_controls(change); });
+}
+
+Result<> Directory::apply_layout(const Layout& layout) {
+  if (Result<> checked = check_layout(layout); !checked) return checked;
+  layout_ = layout;
+  layout_ranks_ = named_ranks(layout);
+  layout_sets_made_ = 0;
+  return {};
+}
+
+Result<> Directory::apply_departed(const Departed& departed, Duration time) {
+  for (const Run& run : departed.processes) {
+    for (uint32_t position = 0; position < run.count; ++position) {
+      const ProcessId id(run.at(position));
+      const std::optional<ProcessRecord> record = processes_.find(id);
+      if (Result<> done = processes_.depart(id, departed.cause); !done) return done;
+      if (!record) continue;
+      if (departed.cause == Cause::kCrashed && !record->spare) faults_.crashed(id, time);
+      if (departed.cause == Cause::kNodeSilent) faults_.fell_silent(record->node, time);
+    }
+  }
+  return {};
+}
+
+Result<> Directory::apply_processes(const Change& change, Duration time) {
+  for (const Attached& attached : change.attached) {
+    if (Result<> done = processes_.attach(attached); !done) return done;
+    if (!first_attach_time_) first_attach_time_ = time;
+  }
+  for (const Departed& departed : change.departed) {
+    if (Result<> done = apply_departed(departed, time); !done) return done;
+  }
+  for (const auto& [spare, predecessor] : change.enlisted) {
+    if (Result<> done = processes_.enlist(spare); !done) return done;
+    // Only the dead have successors, so no line of them is a circle.
+    if (!processes_.departure(predecessor)) continue;
+    faults_.succeeded(predecessor, spare);
+    if (!layout_.sets.empty()) successors_[predecessor] = spare;
+  }
+  return {};
+}
+
+Result<> Directory::apply_sets(const Change& change, Index index) {
+  if (Result<> done = view_.apply(index, change); !done) return done;
+  for (const SetChange& made : change.sets) {
+    if (!made.deleted) history_.record(made.set, index);
+  }
+  if (change.sets.empty() || layout_.sets.empty()) return {};
+  for (; layout_sets_made_ < layout_.sets.size(); ++layout_sets_made_) {
+    if (view_.last_version(layout_.sets[layout_sets_made_].name) == Version()) return {};
+  }
+  layout_.sets = std::vector<LayoutSet>();
+  successors_.clear();
+  return {};
+}
+
+Result<> Directory::apply_controls(const Change& change) {
+  if (change.end && !ended_) ended_ = change.end;
+  if (change.hold) held_ = change.hold->held;
+  if (!change.drain) return {};
+  const auto [node, drained] = *change.drain;
+  if (node.value >= kMaxNodes) return fail(PSET_BAD_ARGUMENT, "there is no node {}", node.value);
+  if (drained) {
+    drained_.set(node);
+  } else {
+    drained_.clear(node);
+  }
+  return {};
+}
+
+std::optional<ProcessRecord> Directory::process(ProcessId id) const { return processes_.find(id); }
+
+std::vector<ProcessId> Directory::live_processes_on(NodeId node) const {
+  return processes_.live_on(node);
+}
+
+bool Directory::has_live_processes(NodeId node) const { return processes_.live_count_on(node) > 0; }
+
+Result<SetPointer> Directory::history(const SetName& set, const ReadBatch& read) const {
+  return history_.find(set, view_, read);
+}
+
+ProcessId Directory::heir(ProcessId process) const {
+  for (auto next = successors_.find(process); next != successors_.end();
+       next = successors_.find(process)) {
+    process = next->second;
+  }
+  return process;
+}
+
+}  // namespace pset

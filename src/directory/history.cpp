@@ -1,0 +1,77 @@
+#include "directory/history.hpp"
+
+#include <ranges>
+
+namespace pset {
+namespace {
+
+constexpr uint64_t kMarkEvery = 32;
+constexpr size_t kIrregularRuns = 1024;
+
+struct Step {
+  Index index;
+  SetChange change;
+};
+
+// The changes from `set` back to a whole list, newest first. `index` made `set` or a later version.
+Result<std::vector<Step>> trace_back(const SetName& set, Index index,
+                                     const History::ReadBatch& read) {
+  std::vector<Step> steps;
+  for (;;) {
+    Result<Batch> batch = read(index);
+    if (!batch) return tl::unexpected(batch.error());
+    Index previous = index;
+    for (Change& change : batch->changes | std::views::reverse) {
+      for (SetChange& made : change.sets) {
+        if (made.set.name != set.name || made.deleted) continue;
+        previous = made.previous;
+        if (made.set.version > set.version) continue;
+        const bool first = made.whole || made.set.version == Version(1);
+        steps.push_back({index, std::move(made)});
+        if (first) return steps;
+      }
+    }
+    if (previous >= index) {
+      return fail(PSET_SYSTEM_ERROR, "the history of {} breaks at entry {}", to_string(set),
+                  index.value);
+    }
+    index = previous;
+  }
+}
+
+}  // namespace
+
+bool is_due_whole(Version version, size_t run_count) {
+  return version.value % (run_count < kIrregularRuns ? kMarkEvery : 3 * kMarkEvery) == 1;
+}
+
+void History::record(const SetName& set, Index index) {
+  if (set.version.value % kMarkEvery == 0) marks_[set.name].push_back(index);
+}
+
+Result<SetPointer> History::find(const SetName& set, const View& view,
+                                 const ReadBatch& read) const {
+  const Version last = view.last_version(set.name);
+  if (set.version == Version()) return fail(PSET_BAD_ARGUMENT, "versions count from 1, not 0");
+  if (last == Version()) return fail(PSET_NOT_FOUND, "no set has been named {:?}", set.name);
+  if (set.version > last) {
+    return fail(PSET_NOT_YET, "{} is not known here; the newest is version {}", to_string(set),
+                last.value);
+  }
+  if (SetPointer current = view.find(set.name); current && current->id == set) return current;
+
+  const size_t mark = (set.version.value - 1) / kMarkEvery;
+  const bool marked = mark < last.value / kMarkEvery;
+  const Result<std::vector<Step>> steps =
+      trace_back(set, marked ? marks_.at(set.name)[mark] : view.last_index(set.name), read);
+  if (!steps) return tl::unexpected(steps.error());
+
+  Result<SetPointer> version;
+  for (const auto& [index, change] : *steps | std::views::reverse) {
+    version = next_version(version->get(), change, index, change.epoch);
+    if (!version) break;
+  }
+  return version;
+}
+
+}  // namespace pset

@@ -1,0 +1,31 @@
+#include "directory/request.hpp"
+
+namespace pset {
+
+std::string_view to_string(Cause cause) {
+  switch (cause) {
+    case Cause::kCrashed:
+      return "crashed";
+    case Cause::kFrozen:
+      return "frozen";
+    case Cause::kNodeSilent:
+      return "node silent";
+    case Cause::kNodeRetired:
+      return "node retired";
+    case Cause::kDrained:
+      return "drained";
+    case Cause::kLeft:
+      return "left";
+    case Cause::kNeverCame:
+      return "never came";
+    case Cause::kRejoined:
+      return "rejoined";
+  }
+  return "unknown cause";
+}
+
+std::string to_string(const SetName& set) {
+  return fmt::format("{}@{}", set.name, set.version.value);
+}
+
+}  // namespace pset

@@ -1,0 +1,142 @@
+#include "directory/view.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "directory/unshare.hpp"
+
+namespace pset {
+namespace {
+
+struct PackedName {
+  PackedSet last;
+  uint64_t meetings = 0;
+  bool deleted = false;
+  PSET_FIELDS(last, meetings, deleted)
+};
+
+struct Snapshot {
+  Epoch epoch;
+  std::vector<PackedName> names;
+  PSET_FIELDS(epoch, names)
+};
+
+}  // namespace
+
+const View::Name* View::look_up(std::string_view name) const {
+  const uint64_t hash = hash_bytes(name);
+  const Branch* branch = root_ ? (*root_)[hash % kFanout].get() : nullptr;
+  const Bucket* bucket = branch ? (*branch)[hash / kFanout % kFanout].get() : nullptr;
+  if (bucket == nullptr) return nullptr;
+  for (const Name& candidate : *bucket) {
+    if (candidate.hash == hash && candidate.last->id.name == name) return &candidate;
+  }
+  return nullptr;
+}
+
+void View::store(Name name) {
+  const std::string& text = name.last->id.name;
+  name.hash = hash_bytes(text);
+  Branch& branch = unshare(unshare(root_)[name.hash % kFanout]);
+  Bucket& bucket = unshare(branch[name.hash / kFanout % kFanout]);
+  auto place = std::ranges::lower_bound(bucket, name.hash, {}, &Name::hash);
+  for (; place != bucket.end() && place->hash == name.hash; ++place) {
+    if (place->last->id.name == text) {
+      *place = std::move(name);
+      return;
+    }
+  }
+  bucket.insert(place, std::move(name));
+  ++name_count_;
+}
+
+SetPointer View::find(std::string_view name) const {
+  const Name* found = look_up(name);
+  return found && !found->deleted ? found->last : nullptr;
+}
+
+Version View::last_version(std::string_view name) const {
+  const Name* found = look_up(name);
+  return found ? found->last->id.version : Version();
+}
+
+Index View::last_index(std::string_view name) const {
+  const Name* found = look_up(name);
+  return found ? found->last->index : Index();
+}
+
+uint64_t View::meetings(std::string_view name) const {
+  const Name* found = look_up(name);
+  return found ? found->meetings : 0;
+}
+
+std::vector<SetPointer> View::sets() const {
+  std::vector<SetPointer> all;
+  for_each([&](const SetPointer& set) { all.push_back(set); });
+  std::ranges::sort(
+      all, {}, [](const SetPointer& set) -> auto& { return set->id.name; });
+  return all;
+}
+
+Result<View::Name> View::changed(const SetChange& change, Index index) const {
+  const Name* before = look_up(change.set.name);
+  const Set* last = before ? before->last.get() : nullptr;
+  if (change.deleted) {
+    if (last == nullptr) {
+      return fail(PSET_BAD_ARGUMENT, "an entry deletes the unknown set {:?}", change.set.name);
+    }
+    return Name{.last = std::make_shared<Set>(Set{last->id, last->epoch, last->index}),
+                .deleted = true};
+  }
+  const Version version = last ? last->id.version : Version();
+  if (change.set.version != version.next()) {
+    return fail(PSET_BAD_ARGUMENT, "{} can't follow version {}", to_string(change.set),
+                version.value);
+  }
+  return next_version(last, change, index, epoch_.next()).map([](SetPointer set) {
+    return Name{.last = std::move(set)};
+  });
+}
+
+Result<> View::apply(Index index, const Change& change) {
+  std::vector<Name> names;
+  names.reserve(change.sets.size());
+  for (const SetChange& set : change.sets) {
+    Result<Name> name = changed(set, index);
+    if (!name) return tl::unexpected(name.error());
+    names.push_back(*std::move(name));
+  }
+  for (Name& name : names) store(std::move(name));
+  if (!names.empty()) epoch_ = epoch_.next();
+
+  for (const Met& met : change.met) {
+    const Name* name = look_up(met.set.name);
+    if (name && !name->deleted && name->last->id.version == met.set.version) {
+      store({.last = name->last, .meetings = met.meeting});
+    }
+  }
+  return {};
+}
+
+std::string View::snapshot() const {
+  Snapshot snapshot{epoch_};
+  for_each_name([&](const Name& name) {
+    snapshot.names.push_back({pack(*name.last), name.meetings, name.deleted});
+  });
+  return encode(snapshot);
+}
+
+Result<View> View::from_snapshot(std::string_view bytes) {
+  const Result<Snapshot> snapshot = decode<Snapshot>(bytes);
+  if (!snapshot) return tl::unexpected(snapshot.error());
+  View view;
+  view.epoch_ = snapshot->epoch;
+  for (const PackedName& name : snapshot->names) {
+    Result<SetPointer> set = unpack(name.last);
+    if (!set) return tl::unexpected(set.error());
+    view.store({.last = *std::move(set), .meetings = name.meetings, .deleted = name.deleted});
+  }
+  return view;
+}
+
+}  // namespace pset
