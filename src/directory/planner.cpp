@@ -1,1 +1,306 @@
 #include "directory/planner.hpp"
+
+#include <map>
+#include <utility>
+
+#include "directory/batch_writer.hpp"
+#include "directory/inbox.hpp"
+#include "directory/meetings.hpp"
+#include "directory/publish.hpp"
+#include "directory/repair.hpp"
+
+namespace pset {
+namespace {
+
+// Ranks that waited out an election get this long to reach the new coordinator.
+constexpr Duration kStartupGrace = std::chrono::seconds(1);
+// Each may cost a pass over long lists, and a death that comes meanwhile has to wait for them all.
+constexpr size_t kMaxEpochsPerBatch = 64;
+
+Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
+
+bool is_coming_or_going(const Request& request) {
+  return std::holds_alternative<Attach>(request.action) ||
+         std::holds_alternative<Leave>(request.action);
+}
+
+}  // namespace
+
+// What the planner keeps from batch to batch.
+struct Planner::State {
+  State(const Directory& directory, Time now)
+      : ahead(directory),
+        startup(ahead),
+        inbox(directory.last_outcome()),
+        began(now),
+        review_at(now) {
+    for (ProcessId id = ahead.processes().highest(); id != ProcessId(); id = id.previous()) {
+      if (ahead.processes().is_spare(id)) spares.push_back(id);
+    }
+  }
+
+  [[nodiscard]] bool has_work() const {
+    return inbox.front() != nullptr || !deaths.empty() || !renewals.empty() ||
+           meetings.any_complete();
+  }
+  [[nodiscard]] bool is_current(const SetName& set) const {
+    const SetPointer current = ahead.view().find(set.name);
+    return current && current->id == set;
+  }
+
+  Directory ahead;  // with every planned batch applied
+  Startup startup;
+  Inbox inbox;
+  Meetings meetings;
+  std::vector<ProcessId> spares;
+  std::map<ProcessId, Cause> deaths;
+  std::map<SetName, ProcessId> renewals;  // with the first who asked
+  Time began;
+  Time review_at;  // when the passing of time alone may change a set
+};
+
+// Plans one batch.
+class Planner::Round {
+ public:
+  Round(State& state, const Moment& moment)
+      : state_(state),
+        directory_(state.ahead),
+        moment_(moment),
+        writer_(state.ahead, moment.index, moment.wall_time),
+        unsettled_(moment.now >= state.review_at) {}
+
+  Batch run() && {
+    const uint64_t last_epoch = directory_.view().epoch().value + kMaxEpochsPerBatch;
+    const auto has_room = [&] {
+      return !writer_.full() && directory_.view().epoch().value < last_epoch;
+    };
+    take_deaths();
+    take_comings_and_goings();
+    hold_meetings();
+    while (has_room() && !state_.renewals.empty()) renew_one();
+    while (has_room() && state_.inbox.front() != nullptr) {
+      if (!is_coming_or_going(*state_.inbox.front())) {
+        serve(state_.inbox.pop(moment_.index));
+        settle();
+      }
+      take_comings_and_goings();
+    }
+    return std::move(writer_).finish();
+  }
+
+ private:
+  void take_deaths() {
+    for (const auto& [process, cause] : std::exchange(state_.deaths, {})) {
+      const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;
+      if (!directory_.ended() && !(for_silence && directory_.held())) depart(process, cause);
+    }
+  }
+
+  // They share one change, and so one epoch, with any deaths before them.
+  void take_comings_and_goings() {
+    while (!writer_.full() && state_.inbox.front() && is_coming_or_going(*state_.inbox.front())) {
+      serve(state_.inbox.pop(moment_.index));
+    }
+    settle();
+  }
+
+  void hold_meetings() {
+    std::vector<Met> met = state_.meetings.take_complete();
+    if (met.empty() || directory_.ended()) return;
+    writer_.add({.met = std::move(met)});
+    writer_.close();
+  }
+
+  void renew_one() {
+    const auto renewal = state_.renewals.extract(state_.renewals.begin());
+    if (directory_.ended() || !state_.is_current(renewal.key())) return;
+    Draft draft(directory_.view());
+    draft.edit(renewal.key().name);
+    draft.follow_unions();
+    add_epoch({.sets = std::move(draft).finish(), .author = renewal.mapped()});
+    writer_.close();
+  }
+
+  void serve(const Request& request) {
+    const Result<> done = check_author(request).and_then([&] {
+      return std::visit([&](const auto& action) { return carry_out(request, action); },
+                        request.action);
+    });
+    if (done && std::holds_alternative<Attach>(request.action)) return;
+    Outcome outcome{request.id};
+    if (!done) outcome = {request.id, done.error().status, done.error().message};
+    writer_.add({.outcomes = {std::move(outcome)}});
+  }
+
+  [[nodiscard]] Result<> check_author(const Request& request) const {
+    if (directory_.ended()) return fail(PSET_ENDED, "the job has ended");
+    const ProcessId author = request.author;
+    if (author == ProcessId() || directory_.processes().is_live(author) ||
+        std::holds_alternative<Attach>(request.action)) {
+      return {};
+    }
+    return fail(PSET_EVICTED, "process {} is no longer in the job", author.value);
+  }
+
+  Result<> carry_out(const Request& request, const Attach& attach) {
+    return state_.startup.admit(request, attach).map([&](const Attached& attached) {
+      depart(attach.previous, Cause::kRejoined);
+      writer_.add({.attached = {attached}});
+      if (attached.spare) state_.spares.push_back(attached.process);
+      unsettled_ = true;
+    });
+  }
+
+  Result<> carry_out(const Request& request, const Leave& /*leave*/) {
+    if (request.author == ProcessId()) return fail(PSET_BAD_ARGUMENT, "only a process can leave");
+    depart(request.author, Cause::kLeft);
+    return {};
+  }
+
+  Result<> carry_out(const Request& request, const Publish& publish) {
+    SparePicker spares = spare_picker();
+    return plan_publish(publish, directory_, state_.startup, spares).map([&](Change change) {
+      change.author = request.author;
+      add_epoch(std::move(change));
+    });
+  }
+
+  static Result<> carry_out(const Request& /*request*/, const Renew& /*renew*/) {
+    broken_invariant("renewals bypass the inbox", __FILE__, __LINE__);
+  }
+
+  Result<> carry_out(const Request& request, const End& end) {
+    if (end.reason.size() > kMaxReasonBytes) {
+      return fail(PSET_BAD_ARGUMENT, "a reason has {} bytes at most, not {}", kMaxReasonBytes,
+                  end.reason.size());
+    }
+    writer_.add({.end = end, .author = request.author});
+    return {};
+  }
+
+  Result<> carry_out(const Request& /*request*/, const Hold& hold) {
+    writer_.add({.hold = hold});
+    return {};
+  }
+
+  Result<> carry_out(const Request& /*request*/, const Drain& drain) {
+    if (drain.node.value >= kMaxNodes) {
+      return fail(PSET_BAD_ARGUMENT, "there is no node {}", drain.node.value);
+    }
+    writer_.add({.drain = drain});
+    unsettled_ = true;
+    if (!drain.drained) return {};
+    for (const ProcessId process : directory_.live_processes_on(drain.node)) {
+      if (!directory_.processes().is_spare(process)) depart(process, Cause::kDrained);
+    }
+    return {};
+  }
+
+  void depart(ProcessId process, Cause cause) {
+    if (!directory_.processes().is_live(process)) return;
+    if (!directory_.processes().is_spare(process)) {
+      departed_.insert(process);
+      unsettled_ = true;
+    }
+    writer_.add({.departed = {departure_of(process, cause)}});
+  }
+
+  // Closes the open change, with the epoch that its comings and goings call for.
+  void settle() {
+    if (std::exchange(unsettled_, false) && !directory_.ended()) {
+      const Time startup_due = give_up_on_missing_ranks();
+      Draft draft(directory_.view());
+      state_.startup.make_ready_sets(draft);
+      SparePicker spares = spare_picker();
+      Repair::Verdict verdict = Repair(directory_, draft, std::exchange(departed_, {}))
+                                    .run(spares, state_.startup, moment_.wall_time);
+      draft.follow_unions();
+      if (!draft.working().empty()) {
+        add_epoch({.sets = std::move(draft).finish(), .enlisted = std::move(verdict.enlisted)});
+      }
+      state_.review_at =
+          std::min(state_.startup.due() ? startup_due : kNever, steady_time(verdict.next_chance));
+    }
+    if (directory_.ended()) state_.review_at = kNever;
+    writer_.close();
+  }
+
+  // Returns when it would, if that is still to come.
+  Time give_up_on_missing_ranks() {
+    const Duration grace = std::min(kStartupGrace, directory_.layout().startup_limit);
+    const Time due = std::max(steady_time(state_.startup.due()), state_.began + grace);
+    if (moment_.now < due) return due;
+    if (Runs missing = state_.startup.missing(); !missing.empty()) {
+      writer_.add({.departed = {{std::move(missing), Cause::kNeverCame}}});
+    }
+    return kNever;
+  }
+
+  void add_epoch(Change change) {
+    for (const SetChange& changed : change.sets) state_.meetings.cancel(changed.set.name);
+    writer_.add(std::move(change));
+  }
+
+  [[nodiscard]] SparePicker spare_picker() {
+    return {state_.spares, directory_, moment_.late, moment_.wall_time};
+  }
+
+  [[nodiscard]] Time steady_time(std::optional<Duration> wall_time) const {
+    return wall_time ? moment_.now + (*wall_time - moment_.wall_time) : kNever;
+  }
+
+  State& state_;
+  const Directory& directory_;
+  const Moment& moment_;
+  BatchWriter writer_;
+  bool unsettled_;  // the open change may call for an epoch
+  IdSet departed_;  // in the open change
+};
+
+// The floor is the last outcome rather than `applied`, so that a request repeated as soon as the
+// new coordinator is known need not wait for its sender to see this term's first entry.
+Planner::Planner(const Directory& directory, Index applied, Time now)
+    : state_(std::make_unique<State>(directory, now)) {
+  PSET_ASSERT(directory.last_outcome() <= applied);
+}
+
+Planner::Planner(Planner&& other) noexcept = default;
+Planner& Planner::operator=(Planner&& other) noexcept = default;
+Planner::~Planner() = default;
+
+void Planner::submit(Request request) {
+  const Renew* renew = std::get_if<Renew>(&request.action);
+  if (renew == nullptr) {
+    state_->inbox.push(std::move(request));
+  } else if (state_->is_current(renew->set)) {
+    state_->renewals.try_emplace(renew->set, request.author);
+  }
+}
+
+void Planner::arrive(const Arrival& arrival, Time now) {
+  state_->meetings.arrive(arrival, state_->ahead.view(), now);
+}
+
+void Planner::evict(const Death& death) {
+  if (death.cause > Cause::kRejoined || !state_->ahead.processes().is_live(death.process)) return;
+  // The newest word stands: a process that was frozen during a hold may since have crashed.
+  state_->deaths[death.process] = death.cause;
+}
+
+void Planner::evict_node(NodeId node, Cause cause) {
+  state_->inbox.drop_attaches(node);
+  for (const ProcessId process : state_->ahead.live_processes_on(node)) evict({process, cause});
+}
+
+Batch Planner::plan(const Moment& moment) {
+  if (moment.now < state_->review_at && !state_->has_work()) return {};
+  return Round(*state_, moment).run();
+}
+
+Time Planner::deadline() const { return state_->has_work() ? state_->began : state_->review_at; }
+
+std::vector<StuckMeeting> Planner::stuck_meetings(Time now) const {
+  return state_->meetings.stuck(now);
+}
+
+}  // namespace pset

@@ -1,0 +1,44 @@
+#include "directory/batch_writer.hpp"
+
+#include <algorithm>
+#include <iterator>
+
+namespace pset {
+namespace {
+
+template <class T>
+void move_onto(std::vector<T>& target, std::vector<T>& source) {
+  std::ranges::move(source, std::back_inserter(target));
+}
+
+void merge_departed(std::vector<Departed>& groups, const Departed& departed) {
+  auto group = std::ranges::find(groups, departed.cause, &Departed::cause);
+  if (group == groups.end()) group = groups.insert(group, {{}, departed.cause});
+  for_each_number(departed.processes, [&](uint32_t id) { append(group->processes, id); });
+}
+
+void merge(Change& change, Change& part) {
+  move_onto(change.attached, part.attached);
+  for (const Departed& departed : part.departed) merge_departed(change.departed, departed);
+  move_onto(change.enlisted, part.enlisted);
+  move_onto(change.sets, part.sets);
+  move_onto(change.met, part.met);
+  move_onto(change.outcomes, part.outcomes);
+  if (part.end) change.end = std::move(part.end);
+  if (part.hold) change.hold = part.hold;
+  if (part.drain) change.drain = part.drain;
+  if (part.author != ProcessId()) change.author = part.author;
+}
+
+}  // namespace
+
+void BatchWriter::add(Change part) {
+  const Result<> applied = ahead_.apply(index_, wall_time_, part);
+  PSET_ASSERT(applied.has_value());
+  bytes_ += encode(part).size();
+  if (!open_) batch_.changes.emplace_back();
+  open_ = true;
+  merge(batch_.changes.back(), part);
+}
+
+}  // namespace pset

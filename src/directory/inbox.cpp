@@ -1,0 +1,48 @@
+#include "directory/inbox.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kMaxWaiting = 1U << 17;
+constexpr size_t kMaxWaitingBytes = 16U << 20;  // of publishes and the like, as encoded
+constexpr size_t kMaxAnswered = 1U << 15;       // some twenty full batches
+
+}  // namespace
+
+void Inbox::push(Request request) {
+  if (request.base < floor_ || waiting_.size() >= kMaxWaiting) return;
+  if (waiting_bytes_ >= kMaxWaitingBytes || !known_.insert(request.id).second) return;
+  const size_t bytes = encode(request.action).size();
+  waiting_bytes_ += bytes;
+  waiting_.push_back({std::move(request), bytes});
+}
+
+const Request* Inbox::front() const {
+  return waiting_.empty() ? nullptr : &waiting_.front().request;
+}
+
+Request Inbox::pop(Index index) {
+  Waiting oldest = std::move(waiting_.front());
+  waiting_.pop_front();
+  waiting_bytes_ -= oldest.bytes;
+  answered_.push_back({oldest.request.id, index});
+  if (answered_.size() > kMaxAnswered) {
+    // Whoever has seen that entry without finding an outcome in it is not repeating this request.
+    floor_ = answered_.front().index;
+    known_.erase(answered_.front().id);
+    answered_.pop_front();
+  }
+  return std::move(oldest.request);
+}
+
+void Inbox::drop_attaches(NodeId node) {
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    const Request& request = waiting.request;
+    if (request.node != node || !std::holds_alternative<Attach>(request.action)) return false;
+    known_.erase(request.id);
+    waiting_bytes_ -= waiting.bytes;
+    return true;
+  });
+}
+
+}  // namespace pset

@@ -1,0 +1,80 @@
+#include "directory/meetings.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+namespace {
+
+constexpr std::chrono::milliseconds kStuckAfter{200};
+constexpr size_t kMaxStuckMeetings = 4;
+constexpr size_t kMaxMissingRuns = 32;
+
+}  // namespace
+
+Meetings::Open::Open(SetPointer version, uint64_t number, Time now)
+    : set(std::move(version)), meeting(number), opened(now), missing(set->members.size()) {
+  for (const Slot slot : set->members.slots()) {
+    if (!is_vacant(slot)) members.insert(holder(slot));
+  }
+}
+
+StuckMeeting Meetings::Open::describe() const {
+  StuckMeeting stuck{set->id, meeting, missing};
+  const Slots slots = set->members.slots();
+  for (uint32_t rank = 0; rank < slots.size(); ++rank) {
+    if (arrived.contains(holder(slots[rank]))) continue;
+    append(stuck.missing_ranks, rank);
+    if (stuck.missing_ranks.size() > kMaxMissingRuns) {
+      stuck.missing_ranks.pop_back();
+      break;
+    }
+  }
+  return stuck;
+}
+
+void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
+  const std::string& name = arrival.set.name;
+  const SetPointer set = view.find(name);
+  if (!set || set->id != arrival.set || arrival.meeting != view.meetings(name) + 1) return;
+  if (length(arrival.processes) > kMaxProcesses) return;
+
+  const auto place = open_.try_emplace(name, set, arrival.meeting, now).first;
+  Open& open = place->second;
+  const uint32_t missing_before = open.missing;
+  bool any_member = false;
+  for_each_number(arrival.processes, [&](uint32_t number) {
+    if (!open.members.contains(ProcessId(number))) return;
+    any_member = true;
+    if (open.arrived.insert(ProcessId(number))) --open.missing;
+  });
+  if (any_member) open.value = std::min(open.value, arrival.value);
+  if (open.missing == 0 && missing_before > 0) complete_.push_back(name);
+  if (open.arrived.empty()) open_.erase(place);
+}
+
+std::vector<Met> Meetings::take_complete() {
+  std::vector<Met> held;
+  for (const std::string& name : std::exchange(complete_, {})) {
+    const auto place = open_.find(name);
+    if (place == open_.end() || place->second.missing > 0) continue;
+    held.push_back({place->second.set->id, place->second.meeting, place->second.value});
+    open_.erase(place);
+  }
+  return held;
+}
+
+std::vector<StuckMeeting> Meetings::stuck(Time now) const {
+  std::vector<const Open*> old;
+  for (const auto& [name, open] : open_) {
+    if (open.missing > 0 && now - open.opened > kStuckAfter) old.push_back(&open);
+  }
+  std::ranges::stable_sort(old, {}, &Open::opened);
+  std::vector<StuckMeeting> oldest;
+  for (size_t position = 0; position < std::min(old.size(), kMaxStuckMeetings); ++position) {
+    oldest.push_back(old[position]->describe());
+  }
+  return oldest;
+}
+
+}  // namespace pset

@@ -1,0 +1,90 @@
+#include "directory/repair.hpp"
+
+#include <algorithm>
+
+namespace pset {
+
+Repair::Repair(const Directory& directory, Draft& draft, const IdSet& departed)
+    : directory_(directory), draft_(draft) {
+  draft.view().for_each([&](const SetPointer& set) { inspect(*set, departed); });
+  for (const auto& [name, created] : draft.working()) inspect(name, created);
+}
+
+void Repair::inspect(const Set& set, const IdSet& departed) {
+  if (!set.parents.empty() || (departed.empty() && set.members.vacancies() == 0)) return;
+  Damage damage{set.id.name, set.repair};
+  set.members.tree().for_each_leaf([&](std::span<const Run> runs, uint32_t rank) {
+    for_each_number(runs, [&](Slot slot) {
+      const bool hole = is_vacant(slot)
+                            ? directory_.processes().departure(owner(slot)) != Cause::kLeft
+                            : departed.contains(ProcessId(slot));
+      if (hole) damage.holes.emplace_back(rank, slot);
+      ++rank;
+    });
+  });
+  note(std::move(damage));
+}
+
+void Repair::inspect(std::string_view name, const Draft::Working& created) {
+  Damage damage{name, created.repair};
+  for (uint32_t rank = 0; rank < created.slots.size(); ++rank) {
+    const Slot slot = created.slots[rank];
+    if (!directory_.processes().is_live(holder(slot))) damage.holes.emplace_back(rank, slot);
+  }
+  note(std::move(damage));
+}
+
+void Repair::note(Damage damage) {
+  if (damage.holes.empty()) return;
+  if (damage.repair != PSET_REPAIR_SHRINK) {
+    for (const auto& [rank, slot] : damage.holes) {
+      Place& place = places_[owner(slot)];
+      place.filling = vacancy_of(owner(slot));
+      place.same_launch = place.same_launch || damage.repair == PSET_REPAIR_REPLACE_LAUNCH;
+    }
+  }
+  damage_.push_back(std::move(damage));
+}
+
+void Repair::fill(ProcessId former, Place& place, SparePicker& spares, Duration wall_time) {
+  if (directory_.processes().departure(former) == Cause::kLeft) return;
+  if (const Duration until = directory_.faults().vacant_until(former); wall_time < until) {
+    verdict_.next_chance = std::min(until, verdict_.next_chance.value_or(until));
+    return;
+  }
+  // A rank that never came has no record, and is of launch 0.
+  const uint32_t launch = directory_.process(former).value_or(ProcessRecord()).label.launch;
+  if (const auto spare = spares.take(place.same_launch ? std::optional(launch) : std::nullopt)) {
+    place.filling = spare->value;
+    verdict_.enlisted.push_back({*spare, former});
+  }
+}
+
+void Repair::mend(const Damage& damage) {
+  if (damage.repair == PSET_REPAIR_SHRINK) {
+    Slots& slots = draft_.edit(damage.name).slots;
+    for (const auto& [rank, slot] : damage.holes) slots[rank] = 0;
+    std::erase(slots, 0);
+    return;
+  }
+  for (const auto& [rank, slot] : damage.holes) {
+    const Slot filling = places_.at(owner(slot)).filling;
+    if (filling != slot) draft_.edit(damage.name).slots[rank] = filling;
+  }
+}
+
+Repair::Verdict Repair::run(SparePicker& spares, const Startup& startup, Duration wall_time) && {
+  const IdSet bound = places_.empty() ? IdSet() : startup.bound_to_launch();
+  // Places that only some spares can take choose first.
+  for (auto& [former, place] : places_) {
+    place.same_launch = place.same_launch || bound.contains(former);
+    if (place.same_launch) fill(former, place, spares, wall_time);
+  }
+  for (auto& [former, place] : places_) {
+    if (!place.same_launch) fill(former, place, spares, wall_time);
+  }
+  for (const Damage& damage : damage_) mend(damage);
+  return std::move(verdict_);
+}
+
+}  // namespace pset

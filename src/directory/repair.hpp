@@ -1,0 +1,55 @@
+// Takes the dead out of every set, and gives their ranks, and vacant ones, to spares.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "directory/draft.hpp"
+#include "directory/spares.hpp"
+#include "directory/startup.hpp"
+
+namespace pset {
+
+// Plans one epoch's repairs. Unions are left to follow their parents.
+class Repair {
+ public:
+  struct Verdict {
+    std::vector<Enlisted> enlisted;
+    // The wall time at which a rank that has crashed too often may be filled again.
+    std::optional<Duration> next_chance;
+  };
+
+  // `departed` are those who have left since the view's sets were last repaired. The draft may have
+  // created sets, with any of the dead in them, but has edited none.
+  Repair(const Directory& directory, Draft& draft, const IdSet& departed);
+
+  [[nodiscard]] Verdict run(SparePicker& spares, const Startup& startup, Duration wall_time) &&;
+
+ private:
+  // A set's ranks that are vacant or held by the dead.
+  struct Damage {
+    std::string_view name;
+    pset_repair repair;
+    std::vector<std::pair<uint32_t, Slot>> holes;
+  };
+  // All the ranks that one process held in sets that replace.
+  struct Place {
+    bool same_launch = false;
+    Slot filling = 0;
+  };
+
+  void inspect(const Set& set, const IdSet& departed);
+  void inspect(std::string_view name, const Draft::Working& created);
+  void note(Damage damage);
+  void fill(ProcessId former, Place& place, SparePicker& spares, Duration wall_time);
+  void mend(const Damage& damage);
+
+  const Directory& directory_;
+  Draft& draft_;
+  std::vector<Damage> damage_;
+  std::map<ProcessId, Place> places_;
+  Verdict verdict_;
+};
+
+}  // namespace pset
