@@ -48,7 +48,7 @@ void Transport::dial_if_due(Time now, Address address, Peer& peer) {
   peer.dialing->dial(loop_, self_.address);
 }
 
-bool Transport::flush(Time now) {
+void Transport::flush(Time now) {
   if (now >= next_tick_) tick(now);
   for (Link* link : unflushed_) link->flush();
   unflushed_.clear();
@@ -57,7 +57,6 @@ bool Transport::flush(Time now) {
   const std::vector<Address> lost = std::exchange(lost_, {});
   counters_.links_lost += lost.size();
   for (const Address peer : lost) receiver_.on_link_lost(now, peer);
-  return !lost.empty();
 }
 
 void Transport::tick(Time now) {

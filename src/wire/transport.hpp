@@ -51,8 +51,8 @@ class Transport final : private Link::Owner {
   // Only queues the message, which must have from 1 to kMaxFrameBytes bytes.
   void send(Time now, Address to, std::string_view body);
   // Runs timers, writes once to each link that has output, and reports losses. Call it before each
-  // poll, and no later than deadline(). Returns whether it reported any.
-  bool flush(Time now);
+  // poll, and no later than deadline().
+  void flush(Time now);
   [[nodiscard]] Time deadline() const { return next_tick_; }
   // Whether all that was sent has been handed to the kernel, or given up.
   [[nodiscard]] bool drained() const;

@@ -1,0 +1,182 @@
+#include "daemon/daemon.hpp"
+
+#include <csignal>
+
+#include "base/overloaded.hpp"
+#include "daemon/metrics.hpp"
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kDiskRetryInterval = 500ms;
+constexpr Duration kExitPatience = 1s;  // for the last sends and the last write
+constexpr Duration kStall = 5ms;
+
+}  // namespace
+
+Daemon::Daemon(uv_loop_t* loop, DaemonOptions options)
+    : loop_(loop),
+      options_(std::move(options)),
+      logger_(STDERR_FILENO),
+      prepare_(make_handle(loop, this, uv_prepare_init)),
+      timer_(make_handle(loop, this, uv_timer_init)),
+      admin_(loop, {.max_request_bytes = admin::kMaxMessageBytes,
+                    .on_request = std::bind_front(&Daemon::serve_admin, this)}),
+      metrics_(loop, {.max_request_bytes = kMaxHttpRequestBytes,
+                      .terminator = "\r\n\r\n",
+                      .on_request = [this](ExchangeId id, std::string_view request) {
+                        metrics_.reply(id, metrics_response(request, status(false)));
+                      }}) {}
+
+Result<> Daemon::run() {
+  if (Result<> started = start(); !started) return started;
+  uv_prepare_start(&prepare_->prepare,
+                   [](uv_prepare_t* handle) { static_cast<Daemon*>(handle->data)->before_poll(); });
+  uv_run(loop_, UV_RUN_DEFAULT);
+  return outcome_;
+}
+
+// The admin socket comes last, so a daemon that answers there is ready.
+Result<> Daemon::start() {
+  for (const int signal : {SIGTERM, SIGINT}) signals_.push_back(stop_on_signal(signal));
+  return begin_life()
+      .and_then(
+          [&] { return options_.metrics ? metrics_.listen_on(*options_.metrics) : Result<>(); })
+      .and_then([&] { return admin_.listen_locally(options_.dir, admin::kSocketName); });
+}
+
+Handle Daemon::stop_on_signal(int signal) {
+  Handle watcher = make_handle(loop_, this, uv_signal_init);
+  const auto on_signal = [](uv_signal_t* handle, int number) {
+    static_cast<Daemon*>(handle->data)->stop(number == SIGINT ? "got SIGINT" : "got SIGTERM");
+  };
+  uv_signal_start(&watcher->signal, on_signal, signal);
+  return watcher;
+}
+
+Result<> Daemon::begin_life() {
+  return Life::begin({loop_, options_, logger_, counters_}, resume_at_)
+      .map([&](std::unique_ptr<Life> life) {
+        life_ = std::move(life);
+        disk_error_.clear();
+      });
+}
+
+// ---- The loop ----
+
+// A process that was stopped or starved comes back from its poll with nothing, although input is
+// waiting. That input must be read before any timer runs, or the daemon would blame its peers for
+// its own silence.
+void Daemon::before_poll() {
+  const Time now = current_time();
+  polled_again_ = !polled_again_ && now - kStall > wake_at_;
+  if (polled_again_) return wake_by(now);
+
+  step(now);
+  if (exit_by_ != kNever && (now >= exit_by_ || !life_ || life_->quiet())) uv_stop(loop_);
+  wake_by(deadline());
+}
+
+void Daemon::step(Time now) {
+  if (!life_) recover(now);
+  if (life_) {
+    if (const Result<> stepped = life_->step(now); !stepped) {
+      note_disk_error(now, stepped.error());
+      life_->halt();
+    }
+    if (const std::optional<Error>& verdict = life_->verdict()) {
+      if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
+      stop(verdict->message);
+    }
+    if (!disk_error_.empty()) resume_at_ = std::exchange(life_, nullptr)->synced_bytes();
+  }
+  admin_.tick(now);
+  metrics_.tick(now);
+}
+
+void Daemon::recover(Time now) {
+  if (now < retry_at_ || exit_by_ != kNever) return;
+  if (const Result<> begun = begin_life(); !begun) note_disk_error(now, begun.error());
+}
+
+void Daemon::note_disk_error(Time now, const Error& error) {
+  ++counters_.disk_failures;
+  disk_error_ = error.message;
+  retry_at_ = now + kDiskRetryInterval;
+  logger_.complain(now, "out of the job until the log can be written", error.message);
+}
+
+void Daemon::stop(std::string_view reason) {
+  if (exit_by_ != kNever) return;
+  logger_.say(fmt::format("stopping: {}", reason));
+  exit_by_ = current_time() + kExitPatience;
+  if (life_) life_->halt();
+}
+
+Time Daemon::deadline() const {
+  return std::min(
+      {life_ ? life_->deadline() : retry_at_, admin_.deadline(), metrics_.deadline(), exit_by_});
+}
+
+// libuv turns the timer into the poll's timeout, so it costs no system call.
+void Daemon::wake_by(Time deadline) {
+  const Time now = current_time();
+  wake_at_ = std::clamp(deadline, now, now + 1h);
+  uv_update_time(loop_);
+  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(wake_at_ - now);
+  uv_timer_start(
+      &timer_->timer, [](uv_timer_t*) {}, wait.count(), 0);
+}
+
+// ---- Operators ----
+
+void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
+  const Result<admin::Request> request = decode<admin::Request>(bytes);
+  const auto* get = request ? std::get_if<admin::GetStatus>(&*request) : nullptr;
+  const auto answer = [this, id,
+                       with_roster = get != nullptr && get->roster](const Result<>& fate) {
+    admin_.reply(id, encode(fate ? admin::Reply(status(with_roster))
+                                 : admin::Failure{fate.error().status, fate.error().message}));
+  };
+  if (!request) {
+    return answer(
+        fail(PSET_BAD_ARGUMENT, "the request is malformed, or has a setting out of range"));
+  }
+  dispatch(*request, answer);
+}
+
+void Daemon::dispatch(const admin::Request& request, const Operations::Answer& answer) {
+  const auto serving = [&] {
+    if (exit_by_ != kNever) {
+      answer(fail(PSET_UNREACHABLE, "the daemon is stopping"));
+    } else if (!life_) {
+      answer(fail(PSET_SYSTEM_ERROR, "the daemon is out of the job: {}", disk_error_));
+    }
+    return exit_by_ == kNever && life_;
+  };
+  std::visit(Overloaded{[&](const admin::GetStatus&) { answer({}); },
+                        [&](const admin::Shutdown&) {
+                          stop("an operator asked");
+                          answer({});
+                        },
+                        [&](const admin::ForceRecovery&) {
+                          if (!serving()) return;
+                          life_->node().force_recovery(current_time());
+                          answer({});
+                        },
+                        [&](const auto& agreed) {
+                          if (serving()) life_->operations().start(current_time(), agreed, answer);
+                        }},
+             request);
+}
+
+admin::Status Daemon::status(bool with_roster) const {
+  admin::Status status = daemon_status(options_.self, counters_);
+  status.disk_error = disk_error_;
+  if (life_) add_node_status(status, life_->node(), current_time(), with_roster);
+  return status;
+}
+
+}  // namespace pset

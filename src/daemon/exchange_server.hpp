@@ -1,0 +1,50 @@
+// Serves connections that each carry one request and one reply: the admin socket, and metrics.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+
+#include "wire/stream.hpp"
+
+namespace pset {
+
+using ExchangeId = Tagged<struct ExchangeTag, uint64_t>;
+
+class ExchangeServer {
+ public:
+  struct Protocol {
+    size_t max_request_bytes = 0;
+    std::string terminator;  // empty if a request ends with its stream
+    // The reply may be given during the call, or at any later time.
+    std::function<void(ExchangeId, std::string_view request)> on_request;
+  };
+
+  ExchangeServer(uv_loop_t* loop, Protocol protocol);
+  // Removes the socket's file.
+  ~ExchangeServer();
+
+  // Call one of these two, once. The first serves only this process's user.
+  [[nodiscard]] Result<> listen_locally(const std::filesystem::path& dir, std::string_view name);
+  [[nodiscard]] Result<> listen_on(Address address);
+
+  // Does nothing if the caller has gone.
+  void reply(ExchangeId id, std::string bytes);
+  // Closes connections that are finished, or too slow. Call it before each poll.
+  void tick(Time now);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  class Exchange;
+
+  static void on_connection(uv_stream_t* listener, int status);
+
+  uv_loop_t* loop_;
+  Protocol protocol_;
+  Handle listener_;
+  std::filesystem::path socket_path_;
+  ExchangeId last_id_;
+  std::map<ExchangeId, std::unique_ptr<Exchange>> exchanges_;
+};
+
+}  // namespace pset

@@ -1,0 +1,59 @@
+// psetd: one runs on each node of a job.
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "daemon/daemon.hpp"
+#include "storage/data_directory.hpp"
+
+namespace pset {
+namespace {
+
+int report(const Result<>& outcome) {
+  if (outcome) return 0;
+  Logger(STDERR_FILENO).say("psetd: " + outcome.error().message);
+  return outcome.error().status == PSET_BAD_ARGUMENT ? 2 : 1;
+}
+
+void prepare_process() {
+  // A file opened later must not become stderr, if the launcher has closed that.
+  for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
+    if (::fcntl(standard, F_GETFD) < 0) ::open("/dev/null", O_RDWR);
+  }
+  // Each would end the process, where a failed call can be handled.
+  for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  if (rlimit files{}; ::getrlimit(RLIMIT_NOFILE, &files) == 0) {
+    files.rlim_cur = files.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &files);
+  }
+  ::setenv("UV_THREADPOOL_SIZE", "1", 1);
+}
+
+int serve(DaemonOptions options) {
+  const Result<Descriptor> lock = lock_directory(options.dir);
+  if (!lock) return report(tl::unexpected(lock.error()));
+  uv_loop_t loop;
+  if (const int error = uv_loop_init(&loop); error != 0) {
+    return report(fail(PSET_SYSTEM_ERROR, "cannot make an event loop: {}", uv_strerror(error)));
+  }
+  const int exit_status = report(Daemon(&loop, std::move(options)).run());
+  uv_run(&loop, UV_RUN_NOWAIT);
+  // Only a sync that hangs keeps the loop busy now, and a normal exit would wait for its thread.
+  if (uv_loop_close(&loop) != 0) std::_Exit(exit_status);
+  return exit_status;
+}
+
+}  // namespace
+}  // namespace pset
+
+int main(int count, char** arguments) {
+  using namespace pset;
+  prepare_process();
+  auto parsed = parse_daemon_options({arguments, static_cast<size_t>(count)});
+  if (!parsed) return report(tl::unexpected(parsed.error()));
+  if (auto* options = std::get_if<DaemonOptions>(&*parsed)) return serve(std::move(*options));
+  fmt::print("{}", std::get<Printout>(*parsed).text);
+  return 0;
+}

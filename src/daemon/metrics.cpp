@@ -1,0 +1,86 @@
+#include "daemon/metrics.hpp"
+
+namespace pset {
+namespace {
+
+class Page {
+ public:
+  void gauge(std::string_view name, uint64_t value, std::string_view help) {
+    add(name, "gauge", value, help);
+  }
+  void counter(std::string_view name, uint64_t value, std::string_view help) {
+    add(fmt::format("{}_total", name), "counter", value, help);
+  }
+  [[nodiscard]] const std::string& text() const { return text_; }
+
+ private:
+  void add(std::string_view name, std::string_view type, uint64_t value, std::string_view help) {
+    text_ += fmt::format("# HELP pset_{0} {1}\n# TYPE pset_{0} {2}\npset_{0} {3}\n", name, help,
+                         type, value);
+  }
+
+  std::string text_;
+};
+
+void add_daemon(Page& page, const admin::Status& status) {
+  const admin::Counters& counters = status.counters;
+  page.gauge("disk_failing", !status.disk_error.empty(), "1 while the log can't be written.");
+  page.counter("disk_failures", counters.disk_failures, "Failed writes and syncs of the log.");
+  page.counter("syncs", counters.syncs, "Records made durable.");
+  page.counter("sent_messages", counters.messages_sent, "Messages to other daemons.");
+  page.counter("received_messages", counters.messages_received, "Messages from other daemons.");
+  page.counter("sent_bytes", counters.bytes_sent, "Size of the messages sent.");
+  page.counter("received_bytes", counters.bytes_received, "Size of the messages received.");
+  page.gauge("peers", counters.peers, "Daemons with a link to this one.");
+  page.gauge("peak_peers", counters.peak_peers, "The most peers at one time.");
+  page.counter("lost_links", counters.links_lost, "Links that broke or could not be made.");
+  page.counter("refused_links", counters.links_refused, "Links closed for garbage or a wrong key.");
+}
+
+void add_agreement(Page& page, const admin::Status& status) {
+  page.gauge("in_touch", status.in_touch, "1 if a coordinator with a quorum was heard lately.");
+  page.gauge("good_standing", status.good_standing, "1 once this start has been admitted.");
+  page.gauge("is_coordinator", status.self && status.self == status.coordinator,
+             "1 on the coordinator.");
+  page.gauge("term", status.term.value, "The highest term seen.");
+  page.gauge("last_index", status.last.value, "The last entry in the log.");
+  page.gauge("commit_index", status.commit.value, "The last entry known to be committed.");
+  page.gauge("applied_index", status.applied.value, "The last entry shown to processes.");
+  page.counter("elections_won", status.elections_won, "Elections that this daemon has won.");
+  page.gauge("children", status.children, "Daemons that this one forwards to.");
+  page.gauge("roster_nodes", status.roster_size, "Seats that vote.");
+  page.gauge("late_nodes", status.late.count(), "Nodes that the coordinator finds late.");
+}
+
+void add_directory(Page& page, const admin::Status& status) {
+  page.gauge("epoch", status.epoch.value, "Changes to the sets so far.");
+  page.gauge("live_processes", status.live, "Processes in the job.");
+  page.gauge("spare_processes", status.spares, "Spares left.");
+  page.gauge("drained_nodes", status.drained.count(), "Nodes that are drained.");
+  page.gauge("evictions_held", status.held, "1 while evictions for silence are on hold.");
+  page.gauge("stuck_meetings", status.stuck.size(), "Meetings that have been open for a while.");
+}
+
+std::string response(std::string_view status, std::string_view body) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "Content-Length: {}\r\nConnection: close\r\n\r\n{}",
+      status, body.size(), body);
+}
+
+}  // namespace
+
+std::string metrics_response(std::string_view request, const admin::Status& status) {
+  if (!request.starts_with("GET /metrics ") && !request.starts_with("GET /metrics?")) {
+    return response("404 Not Found", "The only request served here is GET /metrics.\n");
+  }
+  Page page;
+  add_daemon(page, status);
+  if (status.disk_error.empty()) {
+    add_agreement(page, status);
+    add_directory(page, status);
+  }
+  return response("200 OK", page.text());
+}
+
+}  // namespace pset

@@ -1,0 +1,155 @@
+#include "daemon/operations.hpp"
+
+#include <algorithm>
+
+#include "wire/key.hpp"
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPatience = 1800ms;  // operators are promised an answer within 2 s
+constexpr Duration kRepeatInterval = 250ms;
+
+std::optional<Result<>> find_outcome(RequestId id, const Effects& effects) {
+  for (const Applied& applied : effects.applied) {
+    for (const Change& change : applied.batch.changes) {
+      const auto found = std::ranges::find(change.outcomes, id, &Outcome::request);
+      if (found == change.outcomes.end()) continue;
+      if (found->status == PSET_OK) return Result<>();
+      return tl::unexpected(Error{found->status, found->message});
+    }
+  }
+  return std::nullopt;
+}
+
+Result<> check_seat(const Roster& roster, NodeId node) {
+  if (node.value < roster.seats()) return {};
+  return fail(PSET_BAD_ARGUMENT, "there is no node {}: the job has had {}, numbered from 0",
+              node.value, roster.seats());
+}
+
+Result<> check_retirement(const Roster& roster, const std::vector<NodeId>& nodes) {
+  Bitmap remaining = roster.voters();
+  for (const NodeId node : nodes) {
+    if (Result<> known = check_seat(roster, node); !known) return known;
+    remaining.clear(node);
+  }
+  if (remaining.empty()) return fail(PSET_BAD_ARGUMENT, "at least one node must stay in the job");
+  return {};
+}
+
+}  // namespace
+
+void Operations::start(Time now, const admin::Init& init, Answer answer) {
+  if (init_) return answer(fail(PSET_CONFLICT, "another `pset init` is under way on this daemon"));
+  if (init.patience < 0s || init.patience > 24h) {
+    return answer(fail(PSET_BAD_ARGUMENT, "the time to wait for hosts must be from 0 to 24h"));
+  }
+  const Result<> begun = check_layout(init.layout).and_then([&] {
+    return node_.init(now, {JobId(random_id()), init.settings}, init.layout, init.patience);
+  });
+  if (!begun) return answer(begun);
+  init_ = std::move(answer);
+}
+
+void Operations::start(Time now, const admin::Retire& retire, Answer answer) {
+  enqueue(now, retire, std::move(answer));
+}
+
+void Operations::start(Time now, const admin::Submit& submit, Answer answer) {
+  Request request{.id = RequestId(random_id())};
+  std::visit([&](const auto& action) { request.action = action; }, submit.action);
+  enqueue(now, std::move(request), std::move(answer));
+}
+
+void Operations::enqueue(Time now, Action action, Answer answer) {
+  pending_.push_back(
+      {std::move(action), std::move(answer), node_.ask_latest(now), now + kPatience});
+}
+
+void Operations::before_flush(Time now) {
+  for (Pending& pending : pending_) {
+    if (now >= pending.next_send) send(now, pending);
+  }
+}
+
+void Operations::send(Time now, Pending& pending) {
+  pending.sent = true;
+  pending.next_send = now + kRepeatInterval;
+  if (auto* request = std::get_if<Request>(&pending.action)) {
+    request->base = node_.applied();
+    node_.submit(now, *request);
+  } else {
+    node_.retire(now, std::get<admin::Retire>(pending.action).nodes);
+  }
+}
+
+void Operations::after_flush(Time now, const Effects& effects) {
+  if (init_) {
+    if (const auto fate = node_.status(now).init) std::exchange(init_, nullptr)(*fate);
+  }
+  pending_.remove_if([&](Pending& pending) {
+    const std::optional<Result<>> fate = advance(now, pending, effects);
+    if (fate) pending.answer(*fate);
+    return fate.has_value();
+  });
+}
+
+std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Effects& effects) {
+  if (pending.sent) {
+    if (auto fate = outcome(pending.action, effects)) return fate;
+    if (effects.rerouted) pending.next_send = now;
+  } else if (effects.confirmed && *effects.confirmed >= pending.ticket) {
+    if (Result<> checked = check(pending.action); !checked) return checked;
+    pending.next_send = now;
+  }
+  if (node_.directory().ended()) return fail(PSET_ENDED, "the job has ended");
+  if (now >= pending.give_up) return unanswered(pending);
+  return std::nullopt;
+}
+
+Result<> Operations::check(const Action& action) const {
+  if (const auto* retire = std::get_if<admin::Retire>(&action)) {
+    return check_retirement(node_.roster(), retire->nodes);
+  }
+  const auto* drain = std::get_if<Drain>(&std::get<Request>(action).action);
+  return drain != nullptr ? check_seat(node_.roster(), drain->node) : Result<>();
+}
+
+std::optional<Result<>> Operations::outcome(const Action& action, const Effects& effects) const {
+  if (const auto* request = std::get_if<Request>(&action))
+    return find_outcome(request->id, effects);
+  const auto seated = [&](NodeId node) { return node_.roster().voters().test(node); };
+  if (std::ranges::any_of(std::get<admin::Retire>(action).nodes, seated)) return std::nullopt;
+  return Result<>();
+}
+
+Result<> Operations::unanswered(const Pending& pending) const {
+  if (pending.sent) {
+    return fail(PSET_UNKNOWN, "the request was sent, but its outcome is not known; repeat it");
+  }
+  if (node_.job() == JobId()) {
+    return fail(PSET_NO_QUORUM, "this daemon knows of no job; `pset init` begins one");
+  }
+  return fail(PSET_NO_QUORUM, "no majority of the {} daemons is in reach; nothing was sent",
+              node_.roster().voters().count());
+}
+
+Time Operations::deadline() const {
+  Time earliest = kNever;
+  for (const Pending& pending : pending_) {
+    earliest = std::min({earliest, pending.give_up, pending.next_send});
+  }
+  return earliest;
+}
+
+void Operations::abandon() {
+  if (init_) {
+    std::exchange(init_, nullptr)(fail(PSET_UNKNOWN, "the daemon stopped during `pset init`"));
+  }
+  for (const Pending& pending : std::exchange(pending_, {})) pending.answer(unanswered(pending));
+}
+
+}  // namespace pset

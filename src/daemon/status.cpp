@@ -1,0 +1,72 @@
+#include "daemon/status.hpp"
+
+#include <unistd.h>
+
+namespace pset {
+namespace {
+
+void add_agreement(admin::Status& status, NodeStatus node) {
+  status.job = node.job;
+  status.self = node.self;
+  status.good_standing = node.good_standing;
+  status.in_touch = node.in_touch;
+  status.coordinator = node.coordinator;
+  status.term = node.term;
+  status.last = node.last;
+  status.commit = node.commit;
+  status.applied = node.applied;
+  status.children = node.children;
+  status.late = std::move(node.late);
+  status.stuck = std::move(node.stuck);
+  status.answering = node.answering;
+  status.standing = node.standing;
+  status.readable = node.readable;
+  status.elections_won = node.elections_won;
+}
+
+void add_directory(admin::Status& status, const Directory& directory) {
+  status.epoch = directory.view().epoch();
+  status.live = directory.live_count();
+  status.spares = directory.spare_count();
+  status.held = directory.held();
+  status.drained = directory.drained();
+  status.ended = directory.ended();
+}
+
+std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& directory) {
+  std::vector<admin::Seat> seats;
+  for (NodeId node; node.value < roster.seats(); node = node.next()) {
+    seats.push_back({.host = roster.host(node),
+                     .retired = !roster.voters().test(node),
+                     .processes = static_cast<uint32_t>(directory.live_processes_on(node).size())});
+  }
+  return seats;
+}
+
+}  // namespace
+
+admin::Status daemon_status(const Host& self, const DaemonCounters& counters) {
+  const TransportCounters& transport = counters.transport;
+  return {.pid = ::getpid(),
+          .host = self,
+          .counters = {.messages_sent = transport.messages_sent,
+                       .messages_received = transport.messages_received,
+                       .bytes_sent = transport.bytes_sent,
+                       .bytes_received = transport.bytes_received,
+                       .peers = transport.peers,
+                       .peak_peers = transport.peak_peers,
+                       .links_lost = transport.links_lost,
+                       .links_refused = transport.links_refused,
+                       .syncs = counters.syncs,
+                       .disk_failures = counters.disk_failures}};
+}
+
+void add_node_status(admin::Status& status, const Node& node, Time now, bool with_roster) {
+  add_agreement(status, node.status(now));
+  add_directory(status, node.directory());
+  status.settings = node.settings();
+  status.roster_size = node.roster().voters().count();
+  if (with_roster) status.roster = list_seats(node.roster(), node.directory());
+}
+
+}  // namespace pset
