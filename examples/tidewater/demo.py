@@ -2,7 +2,6 @@
 """Runs Tidewater without faults and with them, and compares the results."""
 
 import argparse
-import os
 import signal
 import sys
 import tempfile
@@ -52,7 +51,7 @@ def strike(job: LocalJob) -> None:
     job.await_line(CHECKPOINT)
 
     say("Killing ocean's rank 2")
-    os.kill(job.pid_of("ocean", 2), signal.SIGKILL)
+    job.send(job.pid_of("ocean", 2), signal.SIGKILL)
     await_recovery(job)
 
     say(f"Killing node {coordinator}, the coordinator's, with all its processes")
@@ -61,11 +60,11 @@ def strike(job: LocalJob) -> None:
 
     say("Freezing atmosphere's rank 1; the job gives it 5 s")
     sleeper = job.pid_of("atmosphere", 1)
-    os.kill(sleeper, signal.SIGSTOP)
+    job.send(sleeper, signal.SIGSTOP)
     await_recovery(job)
 
     say("Waking it, with the old version in its hands")
-    os.kill(sleeper, signal.SIGCONT)
+    job.send(sleeper, signal.SIGCONT)
 
 
 def demonstrate(programs: Path, folder: Path) -> bool:

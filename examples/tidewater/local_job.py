@@ -1,5 +1,6 @@
 """A job under `pset run`, with the means to follow its output and to break its parts."""
 
+import contextlib
 import json
 import os
 import queue
@@ -27,7 +28,7 @@ class LocalJob:
         """`arguments` follow `pset run`. `show` gets each line of output as it comes."""
         self.lines: list[str] = []
         self._pset = pset
-        self._state = state
+        self.state = state
         self._show = show
         self._showing = threading.Lock()
         self._unread: queue.SimpleQueue[str | None] = queue.SimpleQueue()
@@ -45,24 +46,20 @@ class LocalJob:
 
     def watch(self, node: int) -> None:
         """Also shows each new version, as that node learns of it."""
-        self._start(["watch"], queue.SimpleQueue(), self._state / f"node{node}")
+        self._start(["watch"], queue.SimpleQueue(), self.state / f"node{node}")
 
     def await_line(self, pattern: str) -> re.Match[str]:
         """Reads on until a line matches."""
         deadline = time.monotonic() + PATIENCE_S
-        try:
-            while (line := self._unread.get(timeout=max(0, deadline - time.monotonic()))) is not None:
-                if match := re.search(pattern, line):
-                    return match
-        except queue.Empty:
-            raise JobError(f"no line like {pattern!r} came in {PATIENCE_S} s") from None
-        raise JobError(f"the job ended with no line like {pattern!r}")
-
-    def skip_output(self) -> None:
-        """Makes await_line() look only at what comes from now on."""
-        while not self._unread.empty():
-            if self._unread.get() is None:
-                raise JobError("the job has ended")
+        while True:
+            try:
+                line = self._unread.get(timeout=max(0, deadline - time.monotonic()))
+            except queue.Empty:
+                raise JobError(f"no line like {pattern!r} came in {PATIENCE_S} s") from None
+            if line is None:
+                raise JobError(f"the job ended with no line like {pattern!r}")
+            if match := re.search(pattern, line):
+                return match
 
     def finish(self) -> int:
         """Waits for the job's status."""
@@ -73,7 +70,7 @@ class LocalJob:
 
     def ask(self, *command: str) -> Any:
         """What a `pset` command says, as JSON."""
-        answer = subprocess.run([self._pset, *command, "--json", "--dir", self._state],
+        answer = subprocess.run([self._pset, *command, "--json", "--dir", self.state],
                                 capture_output=True, text=True)
         if answer.returncode != 0:
             raise JobError(f"pset {' '.join(command)}: {answer.stderr or answer.stdout}")
@@ -85,27 +82,26 @@ class LocalJob:
         return self.launched_pid(int(label.split(":")[1]))
 
     def launched_pid(self, rank: int) -> int:
-        return int((self._state / f"rank{rank}.pid").read_text())
+        return int((self.state / f"rank{rank}.pid").read_text())
 
     def kill_node(self, node: int) -> None:
         """Kills a daemon and the processes on its node."""
-        nodes = len(list(self._state.glob("node*")))
-        ranks = range(node, len(list(self._state.glob("rank*.pid"))), nodes)
-        daemon = int((self._state / f"node{node}" / "pid").read_text())
-        alive = self._running_pids()
+        nodes = len(list(self.state.glob("node*")))
+        ranks = range(node, len(list(self.state.glob("rank*.pid"))), nodes)
+        daemon = int((self.state / f"node{node}" / "pid").read_text())
         for pid in [daemon, *map(self.launched_pid, ranks)]:
-            if pid in alive:
-                os.kill(pid, signal.SIGKILL)
+            self.send(pid, signal.SIGKILL)
 
-    def _running_pids(self) -> set[int]:
-        """A pid file outlives its process, whose number may be another program's by now."""
-        tasks = Path(f"/proc/{self._children[0][0].pid}/task")
-        return {int(pid) for file in tasks.glob("*/children") for pid in file.read_text().split()}
+    def send(self, pid: int, number: signal.Signals) -> None:
+        """Signals a part of this job, unless it has gone: its pid may be another's by now."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if f"\nPPid:\t{self._children[0][0].pid}\n" in Path(f"/proc/{pid}/status").read_text():
+                os.kill(pid, number)
 
     def _start(self, command: Sequence[str | Path], unread: "queue.SimpleQueue[str | None]",
                directory: Path | None = None) -> None:
         child = subprocess.Popen(
-            [self._pset, command[0], "--dir", directory or self._state, *command[1:]], text=True,
+            [self._pset, command[0], "--dir", directory or self.state, *command[1:]], text=True,
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         reader = threading.Thread(target=self._read, args=(child.stdout, unread), daemon=True)
         reader.start()
