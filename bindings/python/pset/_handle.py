@@ -16,6 +16,13 @@ class Handle:
         if self._pointer:
             type(self)._free(self._pointer)
 
+    @classmethod
+    def _pointer_of(cls, handle: "Handle") -> int | None:
+        """C would take any kind of handle, and crash."""
+        if not isinstance(handle, cls):
+            raise TypeError(f"expected a pset.{cls.__name__}, not {handle!r}")
+        return handle._pointer
+
     def __reduce__(self) -> NoReturn:
         # A copy would free the same object again.
         raise TypeError(f"a pset.{type(self).__name__} can't be copied or pickled")

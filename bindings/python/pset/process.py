@@ -74,7 +74,7 @@ class Process(Closable):
 
     def check(self, current: Set) -> State:
         """For every time step. It is advice, never a 'latest'."""
-        return State(_native.check(self._open(), current._pointer))
+        return State(_native.check(self._open(), Set._pointer_of(current)))
 
     def heartbeat(self) -> None:
         _native.heartbeat(self._open())
@@ -162,8 +162,8 @@ class Process(Closable):
 
     def meet_start(self, current: Set, value: int | None = None, *,
                    timeout: float | None = None) -> Request[Meeting]:
-        return self._start(_native.meet_start, request.take_meeting, timeout, current._pointer,
-                           _native.value(value))
+        return self._start(_native.meet_start, request.take_meeting, timeout,
+                           Set._pointer_of(current), _native.value(value))
 
     def rebuild_start(self, name: str, value: int | None = None, *, newer_than: int = 0,
                       timeout: float | None = None) -> Request[Meeting]:
@@ -171,7 +171,8 @@ class Process(Closable):
                            _native.value(value), _native.unsigned(newer_than, 64))
 
     def publish_start(self, change: Change, *, timeout: float | None = None) -> Request[View]:
-        return self._start(_native.publish_start, request.take_view, timeout, change._pointer)
+        return self._start(_native.publish_start, request.take_view, timeout,
+                           Change._pointer_of(change))
 
     def _start(self, function: _native.Int, take: Callable[[_native.Result], T],
                timeout: float | None, *arguments: object) -> Request[T]:

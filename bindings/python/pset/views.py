@@ -48,13 +48,14 @@ class Set(Handle, Sequence[int]):
 
     def translate(self, rank: int, to: "Set") -> int | None:
         """The rank in `to` of the process that has `rank` here."""
-        there = _native.set_translate(self._pointer, _native.unsigned(rank, 32), to._pointer)
+        there = _native.set_translate(self._pointer, _native.unsigned(rank, 32),
+                                      Set._pointer_of(to))
         return None if there < 0 else there
 
     def diff(self, to: "Set") -> list[int]:
         """The ranks of `to` whose holder differs here."""
         ranks = (c_uint32 * len(to))()
-        return ranks[:_native.set_diff(self._pointer, to._pointer, ranks, len(ranks))]
+        return ranks[:_native.set_diff(self._pointer, Set._pointer_of(to), ranks, len(ranks))]
 
     def __len__(self) -> int:
         return _native.set_size(self._pointer)
