@@ -1,1 +1,1 @@
-pset_library(agreement pset_base)
+pset_library(agreement pset_directory)

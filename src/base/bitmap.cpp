@@ -52,10 +52,14 @@ uint32_t Bitmap::count() const {
   return total;
 }
 
-Bitmap& Bitmap::operator|=(const Bitmap& other) {
+bool Bitmap::merge(const Bitmap& other) {
   if (other.bytes_.size() > bytes_.size()) bytes_.resize(other.bytes_.size());
-  combine_words(bytes_, other.bytes_, [](auto left, auto right) { return left | right; });
-  return *this;
+  bool news = false;
+  combine_words(bytes_, other.bytes_, [&](auto left, auto right) {
+    news |= (right & ~left) != 0;
+    return left | right;
+  });
+  return news;
 }
 
 Bitmap Bitmap::operator&(const Bitmap& other) const {

@@ -17,7 +17,12 @@ class Bitmap {
   [[nodiscard]] uint32_t count() const;
   [[nodiscard]] bool empty() const { return bytes_.empty(); }
 
-  Bitmap& operator|=(const Bitmap& other);
+  // ORs `other` in. True if that set any bit.
+  bool merge(const Bitmap& other);
+  Bitmap& operator|=(const Bitmap& other) {
+    merge(other);
+    return *this;
+  }
   [[nodiscard]] Bitmap operator&(const Bitmap& other) const;
   [[nodiscard]] Bitmap operator-(const Bitmap& other) const;
   bool operator==(const Bitmap&) const = default;

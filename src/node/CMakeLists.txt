@@ -1,1 +1,1 @@
-pset_library(node pset_directory pset_agreement)
+pset_library(node pset_overlay pset_detector)

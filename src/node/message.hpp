@@ -1,13 +1,12 @@
-// What daemons send each other.
 #pragma once
 
-#include "base/codec.hpp"
+#include <string>
+
+#include "overlay/message.hpp"
 
 namespace pset {
 
-struct Message {
-  JobId job;  // 0 before `pset init`
-  PSET_FIELDS(job)
-};
+// One line, for traces.
+[[nodiscard]] std::string describe(const Message& message);
 
 }  // namespace pset

@@ -1,1 +1,83 @@
 #include "node/node.hpp"
+
+#include "node/machine.hpp"
+
+namespace pset {
+
+Node::Node(NodeConfig config, const Recovered& recovered, LogReader& disk, Time now)
+    : machine_(std::make_unique<Machine>(std::move(config), recovered, disk, now)) {}
+
+Node::~Node() = default;
+
+void Node::receive(Time now, Address from, const Message& message) {
+  machine_->receive(now, from, message);
+}
+
+void Node::link_lost(Time now, Address peer) { machine_->link_lost(now, peer); }
+
+void Node::write_finished(Time /*now*/) { machine_->log_.write_finished(); }
+
+void Node::submit(Time now, Request request) {
+  const auto seat = self();
+  if (!seat) return;
+  request.node = *seat;
+  Upward upward;
+  upward.requests.push_back(std::move(request));
+  machine_->upstream_.add(now, std::move(upward));
+}
+
+void Node::arrive(Time now, Arrival arrival) {
+  Upward upward;
+  upward.arrivals.push_back(std::move(arrival));
+  machine_->upstream_.add(now, std::move(upward));
+}
+
+void Node::report(Time now, const Death& death) {
+  machine_->upstream_.add(now, {.deaths = {death}});
+}
+
+Ticket Node::ask_latest(Time now) { return machine_->upstream_.ask(now); }
+
+Result<> Node::init(Time now, const Genesis& genesis, const Layout& layout, Duration patience) {
+  return machine_->init(now, genesis, layout, patience);
+}
+
+void Node::retire(Time now, const std::vector<NodeId>& nodes) {
+  machine_->upstream_.add(now, {.roster = {.retire = nodes}});
+}
+
+void Node::force_recovery(Time now) { machine_->force_recovery(now); }
+
+Effects Node::flush(Time now) { return machine_->flush(now); }
+
+Time Node::deadline() const { return machine_->deadline_; }
+
+const Directory& Node::directory() const { return machine_->applier_.directory(); }
+
+Index Node::applied() const { return machine_->applier_.index(); }
+
+Result<EntryPointer> Node::entry(Index index) {
+  if (index > applied()) return fail(PSET_NOT_YET, "entry {} is not applied yet", index.value);
+  return machine_->log_.read(index);
+}
+
+Result<SetPointer> Node::history(const SetName& set) { return machine_->applier_.history(set); }
+
+const Roster& Node::roster() const { return machine_->log_.membership().committed(); }
+
+const Settings& Node::settings() const { return machine_->log_.settings(); }
+
+JobId Node::job() const { return machine_->log_.genesis().job; }
+
+std::optional<NodeId> Node::self() const {
+  const Membership& membership = machine_->log_.membership();
+  return job() == JobId() || membership.seat_is_new() ? std::nullopt : membership.self();
+}
+
+bool Node::in_touch(Time now) const { return machine_->in_touch(now); }
+
+const std::vector<StuckMeeting>& Node::stuck_meetings() const { return machine_->bulletin_.stuck; }
+
+NodeStatus Node::status(Time now) const { return machine_->status(now); }
+
+}  // namespace pset

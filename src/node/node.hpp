@@ -26,11 +26,6 @@ struct NodeConfig {
   Duration wall_offset{};   // time since the Unix epoch, less Time's own count
 };
 
-struct Send {
-  Address to;
-  Message message;
-};
-
 struct Applied {
   Index index;
   EntryPointer entry;
@@ -118,6 +113,7 @@ class Node {
   [[nodiscard]] const Roster& roster() const;
   [[nodiscard]] const Settings& settings() const;
   [[nodiscard]] JobId job() const;
+  // This daemon's seat, once that is committed.
   [[nodiscard]] std::optional<NodeId> self() const;
   // Whether a coordinator that has a quorum was heard lately. Advice only.
   [[nodiscard]] bool in_touch(Time now) const;

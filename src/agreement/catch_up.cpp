@@ -1,0 +1,132 @@
+#include "agreement/catch_up.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kReplyBytes = size_t{256} * 1024;
+constexpr size_t kReplyEntries = 4096;
+constexpr size_t kMaxWaiters = 256;
+// A seated daemon asks the same few peers over and over, so that a long cut opens few links.
+constexpr uint32_t kUsualPeers = 12;
+
+}  // namespace
+
+CatchUp::CatchUp(Log& log, Address self, Time now) : log_(log), self_(self), pull_at_(now) {}
+
+bool CatchUp::behind() const {
+  return more_ || log_.commit() < wanted_commit_ ||
+         (wanted_term_ == log_.term() && log_.matched() < wanted_last_);
+}
+
+void CatchUp::want(Time now, Address source, Index last, Index commit) {
+  const bool was_behind = behind();
+  if (wanted_term_ != log_.term()) wanted_last_ = Index();
+  wanted_term_ = log_.term();
+  wanted_last_ = std::max(wanted_last_, last);
+  wanted_commit_ = std::max(wanted_commit_, commit);
+  if (!behind()) return;
+  // A source that has failed us gets every other turn, no more.
+  if (!was_behind || attempts_ % 2 == 0) source_ = source;
+  if (!was_behind) {
+    pull_at_ = now;
+    attempts_ = 0;
+  }
+}
+
+void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
+  const auto before = std::pair(log_.matched(), log_.commit());
+  const bool joined = log_.accept(pulled.log);
+  if (joined && pulled.unmatched) log_.speculate(*pulled.unmatched);
+  const bool useful = before != std::pair(log_.matched(), log_.commit());
+  if (joined && !pulled.more) {
+    caught_up_with_ = from;
+    caught_up_until_ = now + 2 * log_.settings().election_timeout;
+    more_ = false;
+  }
+  if (!useful) return;
+  more_ = pulled.more;
+  attempts_ = 0;
+  source_ = from;
+  if (behind()) pull_at_ = now;
+}
+
+std::optional<Address> CatchUp::caught_up_with(Time now) const {
+  return now < caught_up_until_ ? std::optional(caught_up_with_) : std::nullopt;
+}
+
+std::optional<Address> CatchUp::next_peer() {
+  const Membership& membership = log_.membership();
+  const Roster& roster = membership.latest();
+  const bool seated = log_.last() != Index(0) && membership.self();
+  if (seated && !behind() && turn_ >= kUsualPeers) turn_ = 0;
+  for (uint32_t tried = 0; tried < roster.seats(); ++tried) {
+    const NodeId peer((hash_number(self_.value) + turn_++) % roster.seats());
+    const Address address = roster.host(peer).address;
+    if (address != self_ && roster.voters().test(peer)) return address;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
+  if (in_touch && !behind()) {
+    pull_at_ = now + 2 * log_.settings().election_timeout;
+    attempts_ = 0;
+    return std::nullopt;
+  }
+  if (now < pull_at_) return std::nullopt;
+
+  const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer();
+  const Duration interval = 2 * log_.settings().beat_interval();
+  pull_at_ = now + interval * (behind() ? 1 : std::min(attempts_ + 1, 4U));
+  if (++attempts_ > 2) more_ = false;
+  if (!peer) return std::nullopt;
+  const bool seatless = log_.last() != Index(0) && !log_.membership().self();
+  return std::pair(*peer, Pull{log_.matched(), log_.commit(), log_.term(), seatless});
+}
+
+void CatchUp::serve(Time now, Address from, const Pull& pull) {
+  std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.peer == from; });
+  if (waiters_.size() < kMaxWaiters) {
+    waiters_.push_back({from, pull, now + 2 * log_.settings().beat_interval()});
+  }
+}
+
+std::vector<std::pair<Address, Pulled>> CatchUp::take_replies(Time now) {
+  std::vector<std::pair<Address, Pulled>> replies;
+  std::erase_if(waiters_, [&](const Waiter& waiter) {
+    // Across terms, only the committed part of two logs is sure to be the same.
+    const Pull& pull = waiter.pull;
+    const Index after = pull.term == log_.term() ? pull.after : pull.commit;
+    const Index usable = pull.term > log_.term() ? log_.commit() : log_.matched();
+    const bool news = usable > after || log_.commit() > pull.commit;
+    if (!news && !pull.seatless && now < waiter.until) return false;
+    if (log_.last() == Index(0)) return true;
+    Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
+    pulled.more = pulled.log.last() < usable;
+    if (pull.seatless && log_.matched() < log_.last()) {
+      pulled.unmatched = read(log_.matched(), log_.last());
+    }
+    replies.emplace_back(waiter.peer, std::move(pulled));
+    return true;
+  });
+  return replies;
+}
+
+Segment CatchUp::read(Index after, Index through) {
+  Segment segment{log_.term(), log_.position(after), {}, log_.commit()};
+  size_t bytes = 0;
+  while (segment.last() < through && bytes < kReplyBytes &&
+         segment.entries.size() < kReplyEntries) {
+    auto entry = log_.read(segment.last().next());
+    if (!entry) break;
+    bytes += (*entry)->batch.size();
+    segment.entries.push_back(std::move(*entry));
+  }
+  return segment;
+}
+
+}  // namespace pset

@@ -1,0 +1,72 @@
+// Fills gaps in the log from any peer, and serves peers that do the same.
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "agreement/log.hpp"
+
+namespace pset {
+
+struct Pull {
+  Index after;
+  Index commit;
+  Term term;
+  bool seatless = false;
+  [[nodiscard]] bool valid() const { return commit <= after && term.value < kMaxCounter; }
+  PSET_FIELDS(after, commit, term, seatless)
+};
+
+struct Pulled {
+  Segment log;
+  bool more = false;
+  std::optional<Segment> unmatched;  // the rest of the sender's log, for a daemon without a seat
+  PSET_FIELDS(log, more, unmatched)
+};
+
+class CatchUp {
+ public:
+  CatchUp(Log& log, Address self, Time now);
+
+  // `source` has, or will soon have, the log through `last`, committed through `commit`.
+  void want(Time now, Address source, Index last, Index commit);
+  void receive(Time now, Address from, const Pulled& pulled);
+  // A daemon that hears no coordinator also pulls now and then, to find the job, or its own end.
+  [[nodiscard]] std::optional<std::pair<Address, Pull>> take_pull(Time now, bool in_touch);
+  // A peer that has lately sent all that it had.
+  [[nodiscard]] std::optional<Address> caught_up_with(Time now) const;
+
+  // A pull that finds nothing new waits a while, since a relay is often just ahead of its children.
+  void serve(Time now, Address from, const Pull& pull);
+  [[nodiscard]] std::vector<std::pair<Address, Pulled>> take_replies(Time now);
+
+  [[nodiscard]] Time deadline() const { return pull_at_; }
+
+ private:
+  struct Waiter {
+    Address peer;
+    Pull pull;
+    Time until;
+  };
+
+  [[nodiscard]] bool behind() const;
+  [[nodiscard]] std::optional<Address> next_peer();
+  [[nodiscard]] Segment read(Index after, Index through);
+
+  Log& log_;
+  Address self_;
+  Term wanted_term_;
+  Index wanted_last_;
+  Index wanted_commit_;
+  bool more_ = false;
+  std::optional<Address> source_;  // for the next pull
+  Time pull_at_;
+  uint32_t attempts_ = 0;  // since the last useful reply
+  uint32_t turn_ = 0;
+  Address caught_up_with_;
+  Time caught_up_until_{};
+  std::vector<Waiter> waiters_;
+};
+
+}  // namespace pset

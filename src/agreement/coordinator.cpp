@@ -1,0 +1,103 @@
+#include "agreement/coordinator.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A beat wakes every daemon, so under steady asks the beats take at most one part of the time in
+// this many. A few may come back to back.
+constexpr int kRestFactor = 5;
+constexpr Duration kRestCredit = 100ms;
+
+}  // namespace
+
+Coordinator::Coordinator(Log& log, Time now, Duration wall_time)
+    : log_(log), term_(log.term()), first_(log.last().next()), quorum_at_(now) {
+  propose(wall_time, nullptr, {});
+}
+
+void Coordinator::propose(Duration wall_time, std::shared_ptr<const RosterChange> roster,
+                          std::string batch) {
+  PSET_ASSERT(log_.term() == term_ && !unsent_);
+  unsent_ = std::make_shared<const Entry>(
+      Entry{term_, log_.commit(), wall_time, std::nullopt, std::move(roster), std::move(batch)});
+  log_.append(unsent_);
+}
+
+void Coordinator::ask(Time now, Ticket ticket) {
+  if (asked_ == in_beat_) first_ask_at_ = now;
+  last_ask_at_ = now;
+  asked_ = std::max(asked_, ticket);
+}
+
+std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
+  const Segment* sent = wave.segment();
+  if (!sent || sent->term != term_ || log_.term() != term_) return std::nullopt;
+  const auto* beat = std::get_if<Beat>(&wave.question);
+  if (!beat) {
+    // Every append ends in an entry of this term.
+    if (sent->last() > log_.commit()) quorum_at_ = now;
+    log_.commit_through(sent->last());
+    return std::nullopt;
+  }
+  if (wave.id.number > last_timed_beat_) {
+    last_timed_beat_ = wave.id.number;
+    quorum_at_ = now;
+    beat_time_ = now - Time(wave.started);
+  }
+  if (beat->ticket <= confirmed_) return std::nullopt;
+  confirmed_ = beat->ticket;
+  const Duration cost = kRestFactor * std::min(beat_time_, kRestCredit);
+  rested_at_ = std::max(rested_at_, now - kRestCredit) + cost;
+  return Confirmation{beat->ticket, sent->commit};
+}
+
+Time Coordinator::beat_due() const {
+  const Time routine = beat_at_ + log_.settings().beat_interval();
+  if (asked_ == in_beat_ || in_beat_ > confirmed_ || log_.commit() < first_) return routine;
+  // While asks keep coming, as in a storm, one beat can serve them all.
+  const Duration gather = std::min<Duration>(beat_time_, 10ms);
+  const Time gathered = std::min(last_ask_at_ + gather / 2, first_ask_at_ + 2 * gather);
+  return std::min(routine, std::max(gathered, rested_at_));
+}
+
+void Coordinator::tick(Time now, const std::function<Bulletin()>& bulletin, Questions& questions) {
+  if (!idle() && (unsent_ || now >= repeat_round_at_)) {
+    // A repeat has no entry: whoever lacks it pulls it.
+    Segment round = segment();
+    if (unsent_) {
+      round.after = log_.position(log_.last().previous());
+      round.entries.push_back(std::exchange(unsent_, nullptr));
+    }
+    questions.emplace_back(Append{std::move(round)});
+    repeat_round_at_ = now + 2 * log_.settings().beat_interval();
+  } else if (log_.commit() > announced_) {
+    questions.emplace_back(Decision{segment()});
+  }
+  announced_ = log_.commit();
+
+  if (now >= beat_due()) {
+    beat_at_ = now;
+    if (log_.commit() >= first_) in_beat_ = asked_;
+    questions.emplace_back(Beat{segment(), log_.membership().index(), in_beat_, bulletin()});
+  }
+}
+
+Duration Coordinator::patience() const {
+  const Duration timeout = log_.settings().election_timeout;
+  return 3 * timeout / 2 + std::min(2 * beat_time_, timeout);
+}
+
+bool Coordinator::must_step_down(Time now) const {
+  return log_.term() != term_ || !has_quorum(now, patience()) || !log_.membership().self();
+}
+
+Time Coordinator::deadline() const {
+  return std::min({beat_due(), quorum_at_ + patience(), idle() ? kNever : repeat_round_at_});
+}
+
+}  // namespace pset

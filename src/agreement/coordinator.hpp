@@ -1,0 +1,63 @@
+// One term's rounds, beats and answers to 'latest'.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "agreement/log.hpp"
+#include "agreement/quorum.hpp"
+
+namespace pset {
+
+// No change above `index` was committed when the ask with this ticket, or an earlier one, was made.
+struct Confirmation {
+  Ticket ticket;
+  Index index;
+};
+
+class Coordinator {
+ public:
+  // Proposes the term's first, empty entry.
+  Coordinator(Log& log, Time now, Duration wall_time);
+
+  [[nodiscard]] Term term() const { return term_; }
+  // No round is under way, so the whole log is committed, an entry of this term included.
+  [[nodiscard]] bool idle() const { return log_.commit() == log_.last(); }
+  [[nodiscard]] bool has_quorum(Time now, Duration span) const { return now < quorum_at_ + span; }
+  [[nodiscard]] bool must_step_down(Time now) const;
+  // How long the last beat took to find its quorum.
+  [[nodiscard]] Duration beat_time() const { return beat_time_; }
+
+  // Only when idle.
+  void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
+  void ask(Time now, Ticket ticket);
+  // Takes the tally so far of one of this daemon's waves, which has a quorum.
+  [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave);
+  void tick(Time now, const std::function<Bulletin()>& bulletin, Questions& questions);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  [[nodiscard]] Segment segment() const { return {term_, log_.end(), {}, log_.commit()}; }
+  [[nodiscard]] Time beat_due() const;
+  [[nodiscard]] Duration patience() const;
+
+  Log& log_;
+  Term term_;
+  Index first_;          // this term's first entry
+  EntryPointer unsent_;  // proposed, and not yet in a wave
+  Time repeat_round_at_{};
+  Index announced_;  // the commit index that the roster has been told
+  Time quorum_at_;
+  Time beat_at_{};
+  Duration beat_time_{};
+  uint64_t last_timed_beat_ = 0;
+
+  Ticket asked_;
+  Ticket in_beat_;  // the newest ticket that a beat carries
+  Ticket confirmed_;
+  Time first_ask_at_{};  // of those that no beat carries yet
+  Time last_ask_at_{};
+  Time rested_at_{};  // when the roster has had its rest from earlier beats for 'latest'
+};
+
+}  // namespace pset

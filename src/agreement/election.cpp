@@ -1,0 +1,130 @@
+#include "agreement/election.hpp"
+
+#include <bit>
+
+#include "base/hash.hpp"
+
+namespace pset {
+namespace {
+
+constexpr int kLongestVoteInTimeouts = 25;
+
+Term next_term_of(NodeId seat, Term current) {
+  return Term((current.value / kMaxNodes + 1) * kMaxNodes + seat.value);
+}
+
+}  // namespace
+
+Election::Election(const Log& log, Time now) : log_(log), phase_(Waiting{now}) { postpone(now); }
+
+void Election::postpone(Time now) {
+  wait(now, after_);
+  draw_patience(now);
+}
+
+void Election::excuse_stall(Time now) {
+  if (std::holds_alternative<Waiting>(phase_)) postpone(now);
+}
+
+void Election::wait(Time now, NodeId after) {
+  phase_ = Waiting{now + timeout()};
+  after_ = after;
+}
+
+// Spread so that the whole roster adds about two candidates to each timeout.
+void Election::draw_patience(Time now) {
+  const Membership& membership = log_.membership();
+  const uint64_t spread = uint64_t{membership.latest().seats() + 1} * timeout().count();
+  const uint64_t draw = hash_number(now.time_since_epoch().count(), membership.incarnation().value);
+  patient_until_ = now + 5 * timeout() + Duration(draw % spread);
+}
+
+void Election::heard(Time now, const Wave& wave) {
+  const auto* vote = std::get_if<Vote>(&wave.question);
+  const auto* pre_vote = std::get_if<PreVote>(&wave.question);
+  const Segment* segment = wave.segment();
+  if ((segment && segment->term >= log_.term()) ||
+      (vote && vote->term >= log_.term() && vote->last >= log_.end())) {
+    after_ = wave.origin;
+    postpone(now);
+  } else if (pre_vote && pre_vote->last >= log_.end() && std::holds_alternative<Waiting>(phase_)) {
+    wait(now, wave.origin);
+  }
+}
+
+void Election::stand(Time now, bool forced, Questions& questions) {
+  if (log_.last() == Index(0) || !log_.membership().self()) return postpone(now);
+  phase_ = PreVoting{now};
+  draw_patience(now);
+  questions.emplace_back(PreVote{log_.end(), forced});
+}
+
+Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
+  const auto distance = [&](NodeId node) { return ring_key(node) - ring_key(after_) - 1; };
+  uint32_t rank = 0;
+  (log_.membership().audience() - late).for_each([&](NodeId other) {
+    rank += distance(other) < distance(self) ? 1 : 0;
+  });
+  return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1);
+}
+
+Vote Election::vote(Term term) const {
+  return {term, log_.end(), log_.membership().latest().incarnations()};
+}
+
+void Election::tick(Time now, const Bitmap& late, Questions& questions) {
+  if (now < deadline()) return;
+  const auto self = log_.membership().self();
+  if (!self || log_.last() == Index(0)) return postpone(now);
+
+  if (auto* waiting = std::get_if<Waiting>(&phase_)) {
+    if (!waiting->ranked) *waiting = {waiting->until + delay_for_rank(*self, late), true};
+    if (now >= deadline()) stand(now, false, questions);
+  } else if (const auto* pre_voting = std::get_if<PreVoting>(&phase_)) {
+    questions.emplace_back(Shortfall{pre_voting->turnout});
+    wait(now, *self);
+  } else {
+    auto& voting = std::get<Voting>(phase_);
+    const bool young = now < voting.since + timeout();
+    const bool old = now >= voting.since + kLongestVoteInTimeouts * timeout();
+    if (voting.term != log_.term() || old || !(young || voting.hopeful)) return wait(now, *self);
+    voting.hopeful = false;
+    voting.repeat_at = now + timeout() / 2;
+    questions.emplace_back(vote(voting.term));
+  }
+}
+
+bool Election::count(Time now, const Wave& wave, const Tally& tally, bool quorum,
+                     Questions& questions) {
+  const auto self = log_.membership().self();
+  if (self != wave.origin) return false;
+
+  auto* pre_voting = std::get_if<PreVoting>(&phase_);
+  if (pre_voting && std::holds_alternative<PreVote>(wave.question) &&
+      Time(wave.started) >= pre_voting->since) {
+    pre_voting->turnout = tally.turnout();
+    if (!quorum) return false;
+    const Term term = next_term_of(*self, log_.term());
+    phase_ = Voting{term, now, now + timeout() / 2};
+    questions.emplace_back(vote(term));
+    return false;
+  }
+
+  auto* voting = std::get_if<Voting>(&phase_);
+  const auto* asked = std::get_if<Vote>(&wave.question);
+  if (!voting || !asked || asked->term != voting->term || asked->term != log_.term()) return false;
+  // The votes were for this log and its roster; a pull may have changed both since.
+  if (asked->last != log_.end()) return false;
+  voting->hopeful |= is_majority(tally.alive - tally.no, log_.membership().latest().voters());
+  return quorum;
+}
+
+Time Election::deadline() const {
+  if (const auto* waiting = std::get_if<Waiting>(&phase_)) {
+    return std::min(waiting->until, patient_until_);
+  }
+  if (const auto* voting = std::get_if<Voting>(&phase_)) return voting->repeat_at;
+  return std::get<PreVoting>(phase_).since + 3 * timeout() / 2;
+}
+
+}  // namespace pset

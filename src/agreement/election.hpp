@@ -1,0 +1,62 @@
+// When and how a daemon that hears no coordinator tries to become one.
+//
+// Daemons stand in ring order after the last coordinator or candidate, in groups that double. One
+// that hears a candidate with a log as good as its own starts its wait again, so there is about one
+// candidate at a time, and the better logs come forward by themselves.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "agreement/log.hpp"
+#include "agreement/quorum.hpp"
+
+namespace pset {
+
+class Election {
+ public:
+  Election(const Log& log, Time now);
+
+  // Another daemon's wave has come for the first time, and the voter has considered it.
+  void heard(Time now, const Wave& wave);
+  // Starts a wait again: this daemon's own stall says nothing of the coordinator.
+  void excuse_stall(Time now);
+  void stand(Time now, bool forced, Questions& questions);
+  // `late` daemons are passed over in the order.
+  void tick(Time now, const Bitmap& late, Questions& questions);
+  // Takes the tally so far of one of this daemon's waves. True if it is elected.
+  [[nodiscard]] bool count(Time now, const Wave& wave, const Tally& tally, bool quorum,
+                           Questions& questions);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  struct Waiting {
+    Time until;
+    bool ranked = false;  // `until` includes this daemon's place in the order
+  };
+  struct PreVoting {
+    Time since;
+    Turnout turnout;
+  };
+  struct Voting {
+    Term term;
+    Time since;
+    Time repeat_at;
+    bool hopeful = false;  // a majority has answered without refusing: their disks may be slow
+  };
+
+  void postpone(Time now);
+  void wait(Time now, NodeId after);
+  void draw_patience(Time now);
+  [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
+  [[nodiscard]] Vote vote(Term term) const;
+  [[nodiscard]] Duration timeout() const { return log_.settings().election_timeout; }
+
+  const Log& log_;
+  std::variant<Waiting, PreVoting, Voting> phase_;
+  NodeId after_;
+  // Candidates that can't win may take turns for ever, so at this time a daemon stops giving way.
+  Time patient_until_;
+};
+
+}  // namespace pset

@@ -1,0 +1,82 @@
+#include "agreement/founding.hpp"
+
+#include "base/hash.hpp"
+
+namespace pset {
+namespace {
+
+constexpr Duration kLongestFirstCommit = std::chrono::seconds(30);
+
+}  // namespace
+
+uint64_t digest_of(const std::vector<Host>& hosts) {
+  uint64_t digest = 0;
+  for (const Host& host : hosts) digest = hash_number(host.address.value, digest);
+  return digest;
+}
+
+Founding::Founding(Log& log, Entry first, uint64_t hosts_digest, Time now, Duration patience)
+    : log_(log),
+      first_(std::move(first)),
+      hosts_digest_(hosts_digest),
+      repeat_at_(now),
+      give_up_at_(now + patience) {}
+
+void Founding::count(const Tally& tally) {
+  if (founded_ || fate_) return;
+  if (!tally.no.empty()) {
+    const Roster& hosts = log_.membership().latest();
+    std::string name = "a daemon";
+    (tally.no & hosts.voters()).for_each([&](NodeId node) { name = hosts.host(node).name; });
+    fate_ = fail(PSET_CONFLICT, "{} already belongs to a job, or has another host list", name);
+  } else if (tally.yes.count() >= census_.yes.count()) {
+    census_ = tally;
+  }
+}
+
+bool Founding::tick(Time now, Questions& questions) {
+  if (fate_) return false;
+  if (founded_) {
+    if (log_.commit() > Index(1)) {
+      fate_ = Result<>();
+    } else if (now >= give_up_at_) {
+      fate_ = fail(PSET_UNKNOWN, "the job was begun, but no majority has recorded it yet");
+    }
+    return false;
+  }
+
+  const Bitmap& hosts = log_.membership().latest().voters();
+  const bool impatient = now >= give_up_at_;
+  if (log_.last() != Index(0)) {
+    fate_ = fail(PSET_CONFLICT, "these daemons already belong to a job");
+  } else if ((hosts - census_.yes).empty() || (impatient && is_majority(census_.yes, hosts))) {
+    append_first_entry();
+    founded_ = true;
+    give_up_at_ = now + kLongestFirstCommit;
+  } else if (impatient) {
+    fate_ =
+        fail(PSET_NO_QUORUM, "only {} of {} daemons answer", census_.yes.count(), hosts.count());
+  } else if (now >= repeat_at_) {
+    repeat_at_ = now + 2 * log_.settings().beat_interval();
+    questions.emplace_back(Census{hosts_digest_});
+  }
+  return founded_;
+}
+
+void Founding::append_first_entry() {
+  const Roster& hosts = log_.membership().latest();
+  auto roster = std::make_shared<RosterChange>();
+  hosts.voters().for_each([&](NodeId node) { roster->added.push_back({hosts.host(node), {}}); });
+  for (const auto& [node, incarnation] : census_.incarnations) {
+    if (node.value < roster->added.size()) roster->added[node.value].incarnation = incarnation;
+  }
+  first_.roster = std::move(roster);
+  log_.append(std::make_shared<const Entry>(std::move(first_)));
+}
+
+Time Founding::deadline() const {
+  if (fate_) return kNever;
+  return founded_ ? give_up_at_ : std::min(repeat_at_, give_up_at_);
+}
+
+}  // namespace pset

@@ -1,0 +1,42 @@
+// `pset init`: a census of the host list, which gives the job's first entry.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "agreement/log.hpp"
+#include "agreement/quorum.hpp"
+
+namespace pset {
+
+// Equal for lists of the same addresses in the same order.
+[[nodiscard]] uint64_t digest_of(const std::vector<Host>& hosts);
+
+class Founding {
+ public:
+  // `first` lacks only its roster.
+  Founding(Log& log, Entry first, uint64_t hosts_digest, Time now, Duration patience);
+
+  // Takes the tally so far of one of this daemon's censuses.
+  void count(const Tally& tally);
+  // True when it has just appended the first entry: this daemon should now stand for election.
+  [[nodiscard]] bool tick(Time now, Questions& questions);
+  [[nodiscard]] Time deadline() const;
+
+  [[nodiscard]] const std::optional<Result<>>& fate() const { return fate_; }
+  [[nodiscard]] Turnout turnout() const { return census_.turnout(); }
+
+ private:
+  void append_first_entry();
+
+  Log& log_;
+  Entry first_;
+  uint64_t hosts_digest_;
+  Time repeat_at_;
+  Time give_up_at_;
+  Tally census_;  // the fullest one
+  bool founded_ = false;
+  std::optional<Result<>> fate_;
+};
+
+}  // namespace pset

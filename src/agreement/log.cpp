@@ -1,0 +1,164 @@
+#include "agreement/log.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+constexpr size_t kTailEntries = 64;
+constexpr size_t kTailBytes = size_t{256} * 1024;
+constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+Log::Log(Membership membership, const Recovered& recovered, LogReader& disk)
+    : disk_(disk),
+      membership_(std::move(membership)),
+      term_(recovered.term),
+      readable_(recovered.readable),
+      durable_{recovered.term, recovered.last},
+      handed_(durable_),
+      handed_commit_(recovered.commit),
+      handed_readable_(recovered.readable) {
+  while (last_ < recovered.last) {
+    const auto entry = disk_.read(last_.next());
+    if (!entry) {
+      failure_ = entry.error();
+      return;
+    }
+    index_entry(**entry);
+  }
+  commit_through(recovered.commit);
+  // A log that ends in an entry of some term is a prefix of the log of that term's coordinator.
+  if (end().term != term_) matched_ = commit_;
+}
+
+LogPosition Log::position(Index index) const {
+  PSET_ASSERT(index <= last_);
+  const auto next = std::ranges::upper_bound(term_starts_, index, {}, &LogPosition::index);
+  return {next == term_starts_.begin() ? Term() : std::prev(next)->term, index};
+}
+
+Result<EntryPointer> Log::read(Index index) {
+  if (index == Index(0) || index > last_) return fail(PSET_NOT_FOUND, "no entry {}", index.value);
+  if (index >= tail_first()) return tail_[index.value - tail_first().value];
+  auto entry = disk_.read(index);
+  if (!entry) failure_ = entry.error();
+  return entry;
+}
+
+void Log::adopt(Term term) {
+  if (term <= term_) return;
+  term_ = term;
+  matched_ = commit_;
+}
+
+void Log::append(EntryPointer entry) {
+  index_entry(*entry);
+  tail_bytes_ += entry->batch.size();
+  tail_.push_back(std::move(entry));
+}
+
+void Log::index_entry(const Entry& entry) {
+  matched_ = last_ = last_.next();
+  if (term_starts_.empty() || term_starts_.back().term != entry.term) {
+    term_starts_.push_back({entry.term, last_});
+  }
+  commit_through(entry.committed);
+  if (entry.roster) membership_.appended(last_, *entry.roster);
+  if (entry.genesis) {
+    // All copies of a job's first entry are equal, so nothing can ever replace it.
+    genesis_ = *entry.genesis;
+    commit_through(last_);
+  }
+}
+
+bool Log::accept(const Segment& segment) {
+  // An empty log belongs to no job yet, so a term means nothing to it.
+  if (last_ == Index(0) && (segment.after.index != Index(0) || segment.entries.empty()))
+    return false;
+  adopt(segment.term);
+  // From an older term, only what is committed is sure to be in this term's log.
+  const Index through =
+      segment.term == term_ ? segment.last() : std::min(segment.last(), segment.commit);
+  if (!splice(segment, through)) return false;
+  matched_ = std::max(matched_, through);
+  commit_through(std::min(segment.commit, through));
+  return true;
+}
+
+void Log::speculate(const Segment& segment) {
+  if (last_ == Index(0) || membership_.self() || segment.term > term_) return;
+  const Index matched = matched_;
+  if (splice(segment, segment.last())) matched_ = std::max(matched, commit_);
+}
+
+bool Log::splice(const Segment& segment, Index through) {
+  if (segment.after.index > last_ || position(segment.after.index) != segment.after) return false;
+  for (Index index = segment.after.index.next(); index <= through; index = index.next()) {
+    const EntryPointer& entry = segment.entries[index.value - segment.after.index.value - 1];
+    if (index <= last_) {
+      if (position(index).term == entry->term) continue;
+      if (index <= matched_) return false;
+      cut_from(index);
+    }
+    append(entry);
+  }
+  return true;
+}
+
+void Log::cut_from(Index index) {
+  for (; last_ >= index; last_ = last_.previous()) {
+    if (tail_.empty()) continue;
+    tail_bytes_ -= tail_.back()->batch.size();
+    tail_.pop_back();
+  }
+  std::erase_if(term_starts_, [&](LogPosition start) { return start.index >= index; });
+  // Standing in a seat that never came to be says nothing of a seat that this disk may have lost.
+  if (membership_.seat_is_new() && membership_.index() >= index) readable_ = false;
+  membership_.cut_from(index);
+  durable_.index = std::min(durable_.index, last_);
+  handed_.index = std::min(handed_.index, last_);
+}
+
+void Log::commit_through(Index index) {
+  commit_ = std::max(commit_, std::min(index, matched_));
+  membership_.committed_through(commit_);
+}
+
+std::optional<Write> Log::take_write(Time now) {
+  if (writing_) return std::nullopt;
+  // The flag goes out with every entry that earned it, or after them.
+  readable_ = readable_ || membership_.good_standing();
+  const bool changed = handed_ != LogPosition{term_, last_} || handed_readable_ != readable_;
+  if (!changed && now < deadline()) return std::nullopt;
+
+  Write write{term_, readable_, commit_, handed_.index.next(), {}};
+  write.entries.assign(tail_.end() - static_cast<ptrdiff_t>(last_.value - handed_.index.value),
+                       tail_.end());
+  handed_ = {term_, last_};
+  handed_commit_ = commit_;
+  handed_readable_ = readable_;
+  handed_at_ = now;
+  writing_ = true;
+  return write;
+}
+
+void Log::write_finished() {
+  PSET_ASSERT(writing_);
+  writing_ = false;
+  durable_ = handed_;
+  while (tail_first() < durable_.index &&
+         (tail_.size() > kTailEntries || tail_bytes_ > kTailBytes)) {
+    tail_bytes_ -= tail_.front()->batch.size();
+    tail_.pop_front();
+  }
+}
+
+Time Log::deadline() const {
+  if (writing_ || commit_ <= handed_commit_) return kNever;
+  return membership_.committed_index() > handed_commit_ ? handed_at_
+                                                        : handed_at_ + kCommitRecordDelay;
+}
+
+}  // namespace pset

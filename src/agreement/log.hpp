@@ -1,0 +1,82 @@
+// One daemon's copy of the replicated log, and how much of it is on disk. Only a short tail is kept
+// in memory.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "agreement/membership.hpp"
+#include "agreement/wave.hpp"
+
+namespace pset {
+
+class Log {
+ public:
+  Log(Membership membership, const Recovered& recovered, LogReader& disk);
+
+  [[nodiscard]] Term term() const { return term_; }
+  [[nodiscard]] Index last() const { return last_; }
+  [[nodiscard]] Index commit() const { return commit_; }
+  // Through here, this log is known to equal that of the current term's coordinator.
+  [[nodiscard]] Index matched() const { return matched_; }
+  [[nodiscard]] LogPosition position(Index index) const;
+  [[nodiscard]] LogPosition end() const { return position(last_); }
+  [[nodiscard]] const Membership& membership() const { return membership_; }
+  // Before `pset init`: job 0 and the default settings.
+  [[nodiscard]] const Genesis& genesis() const { return genesis_; }
+  [[nodiscard]] const Settings& settings() const { return genesis_.settings; }
+  [[nodiscard]] Result<EntryPointer> read(Index index);
+  // Set once the disk has failed a read.
+  [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
+
+  // Does nothing unless the term is higher.
+  void adopt(Term term);
+  // For the coordinator of the current term, and for `pset init`.
+  void append(EntryPointer entry);
+  // Takes what it can of a segment of any term, and adopts that term. False if there is a gap.
+  bool accept(const Segment& segment);
+  // For a daemon without a seat: takes entries that a peer holds but can't vouch for. A candidate
+  // whose log adds this daemon may need its vote, and until then it has nothing to lose.
+  void speculate(const Segment& segment);
+  // Stops at matched().
+  void commit_through(Index index);
+
+  [[nodiscard]] Term durable_term() const { return durable_.term; }
+  [[nodiscard]] Index durable() const { return durable_.index; }
+  [[nodiscard]] bool readable() const { return readable_; }
+  // The next record for the disk, unless one is under way. A new commit index alone makes a record
+  // only after a quiet second, since no promise rests on it; but at once if it ends a roster
+  // change, so that a total restart won't need the old roster.
+  [[nodiscard]] std::optional<Write> take_write(Time now);
+  void write_finished();
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  void index_entry(const Entry& entry);
+  [[nodiscard]] bool splice(const Segment& segment, Index through);
+  void cut_from(Index index);
+  [[nodiscard]] Index tail_first() const { return Index(last_.value + 1 - tail_.size()); }
+
+  LogReader& disk_;
+  Membership membership_;
+  Genesis genesis_;
+  Term term_;
+  Index last_;
+  Index commit_;
+  Index matched_;
+  bool readable_;
+  std::vector<LogPosition> term_starts_;
+  std::deque<EntryPointer> tail_;  // ends at last_, and holds all that is not durable
+  size_t tail_bytes_ = 0;
+  std::optional<Error> failure_;
+
+  LogPosition durable_;  // the term and the last index that are on disk
+  LogPosition handed_;   // the same, counting the write under way
+  Index handed_commit_;
+  bool handed_readable_;
+  bool writing_ = false;
+  Time handed_at_{};
+};
+
+}  // namespace pset

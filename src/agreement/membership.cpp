@@ -1,0 +1,65 @@
+#include "agreement/membership.hpp"
+
+namespace pset {
+
+Membership::Membership(Address self, Incarnation incarnation, const std::vector<Host>& hosts)
+    : address_(self), incarnation_(incarnation) {
+  RosterChange listed;
+  listed.added.reserve(hosts.size());
+  for (const Host& host : hosts) listed.added.push_back({host, Incarnation()});
+  committed_ = committed_.changed(listed);
+  refresh();
+}
+
+void Membership::appended(Index index, const RosterChange& change) {
+  if (this->index() == Index(0)) committed_ = Roster();
+  // A coordinator makes a change only once the one before is committed.
+  committed_through(pending_index_);
+  pending_ = committed_.changed(change);
+  pending_index_ = index;
+  refresh();
+}
+
+void Membership::committed_through(Index index) {
+  if (!pending_ || index < pending_index_) return;
+  committed_ = std::move(*pending_);
+  committed_index_ = pending_index_;
+  pending_.reset();
+  refresh();
+  if (!seat_) return;
+  const bool mine = committed_.incarnation(*seat_) == incarnation_;
+  replaced_ = admitted_ && !mine;
+  admitted_ = admitted_ || mine;
+}
+
+void Membership::cut_from(Index index) {
+  if (!pending_ || pending_index_ < index) return;
+  pending_.reset();
+  refresh();
+}
+
+void Membership::refresh() {
+  audience_ = committed_.voters();
+  audience_.merge(latest().voters());
+  seat_ = latest().seat_at(address_);
+}
+
+std::optional<NodeId> Membership::self() const {
+  return seat_ && audience_.test(*seat_) ? seat_ : std::nullopt;
+}
+
+bool Membership::good_standing() const {
+  const auto seat = self();
+  if (!seat || latest().incarnation(*seat) != incarnation_) return false;
+  // A seat that is only now being made has no past that this incarnation could have forgotten.
+  return seat_is_new() || committed_.incarnation(*seat) == incarnation_;
+}
+
+bool Membership::quorum(const Tally& tally, bool forced) const {
+  const auto holds = [&](const Roster& roster) {
+    return forced ? is_majority(tally.yes, roster.voters()) : is_quorum(tally, roster.voters());
+  };
+  return holds(committed_) && (!pending_ || holds(*pending_));
+}
+
+}  // namespace pset

@@ -1,0 +1,59 @@
+// The rosters that a log puts in force, and this daemon's place in them.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "agreement/quorum.hpp"
+#include "agreement/roster.hpp"
+
+namespace pset {
+
+class Membership {
+ public:
+  // `hosts` stands in for the roster until the log has one.
+  Membership(Address self, Incarnation incarnation, const std::vector<Host>& hosts);
+
+  void appended(Index index, const RosterChange& change);
+  void committed_through(Index index);
+  void cut_from(Index index);
+
+  [[nodiscard]] const Roster& committed() const { return committed_; }
+  [[nodiscard]] const Roster& latest() const { return pending_ ? *pending_ : committed_; }
+  // Of the entry that made latest(); 0 while that is the host list.
+  [[nodiscard]] Index index() const { return pending_ ? pending_index_ : committed_index_; }
+  [[nodiscard]] Index committed_index() const { return committed_index_; }
+  // The voters of either roster: whom a wave must reach.
+  [[nodiscard]] const Bitmap& audience() const { return audience_; }
+
+  [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
+  // This daemon's seat in the audience.
+  [[nodiscard]] std::optional<NodeId> self() const;
+  [[nodiscard]] bool retired() const { return seat_ && !self(); }
+  // The entry that makes this daemon's seat is not yet known to be committed.
+  [[nodiscard]] bool seat_is_new() const { return seat_ && seat_->value >= committed_.seats(); }
+  [[nodiscard]] bool good_standing() const;
+  // This incarnation is, or was, in the committed roster.
+  [[nodiscard]] bool admitted() const { return admitted_; }
+  // A later incarnation of this seat has been admitted.
+  [[nodiscard]] bool replaced() const { return replaced_; }
+
+  // Of both rosters while a change is under way. If `forced`, any majority will do.
+  [[nodiscard]] bool quorum(const Tally& tally, bool forced) const;
+
+ private:
+  void refresh();
+
+  Address address_;
+  Incarnation incarnation_;
+  Roster committed_;
+  Index committed_index_;
+  std::optional<Roster> pending_;
+  Index pending_index_;
+  Bitmap audience_;
+  std::optional<NodeId> seat_;
+  bool admitted_ = false;
+  bool replaced_ = false;
+};
+
+}  // namespace pset

@@ -1,0 +1,117 @@
+#include "agreement/voter.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace pset {
+namespace {
+
+bool lists(const Vote& vote, NodeId seat, Incarnation incarnation) {
+  return seat.value < vote.incarnations.size() && vote.incarnations[seat.value] == incarnation;
+}
+
+}  // namespace
+
+Reply Voter::consider(Time now, const Wave& wave) {
+  const Answer given = answer(now, wave);
+  Reply reply{.settled = given != Answer::kNotYet};
+  const Membership& membership = log_.membership();
+  const auto self = membership.self();
+  if (!wave.wants_reply()) return reply;
+  reply.tally.term = log_.term();
+  if (!self || !counts_in(wave, *self)) return reply;
+
+  Tally& tally = reply.tally;
+  tally.alive.set(*self);
+  if (given == Answer::kNo) tally.no = tally.alive;
+  if (given != Answer::kYes) return reply;
+
+  tally.yes = tally.alive;
+  if (log_.readable()) tally.readable = tally.alive;
+  const auto* vote = std::get_if<Vote>(&wave.question);
+  if (membership.good_standing() && (!vote || lists(*vote, *self, membership.incarnation()))) {
+    tally.standing = tally.alive;
+  }
+  if (std::holds_alternative<Census>(wave.question)) {
+    tally.incarnations.push_back({*self, membership.incarnation()});
+  }
+  return reply;
+}
+
+// Whether the origin means this daemon by this seat. The host list is only a guess at the seats,
+// and an uncommitted seat may be another's in the origin's log.
+bool Voter::counts_in(const Wave& wave, NodeId self) const {
+  if (std::holds_alternative<Census>(wave.question)) return true;
+  if (wave.job != log_.genesis().job) return false;
+  const Membership& membership = log_.membership();
+  if (!membership.seat_is_new()) return true;
+  if (wave.segment()) return log_.matched() >= membership.index();
+  const auto* vote = std::get_if<Vote>(&wave.question);
+  return !vote || lists(*vote, self, membership.latest().incarnation(self));
+}
+
+Voter::Answer Voter::answer(Time now, const Wave& wave) {
+  const auto yes_if = [](bool condition) { return condition ? Answer::kYes : Answer::kNo; };
+  const bool empty = log_.last() == Index(0);
+  if (const auto* census = std::get_if<Census>(&wave.question)) {
+    return yes_if(empty && census->hosts_digest == hosts_digest_);
+  }
+  if (empty) return Answer::kNotYet;
+  if (wave.job != log_.genesis().job) return Answer::kAbstain;
+
+  if (const Segment* segment = wave.segment()) {
+    if (segment->term < log_.term()) return Answer::kNo;
+    log_.accept(*segment);
+  }
+  return std::visit(
+      Overloaded{
+          [&](const PreVote& asked) {
+            return yes_if(!loyal(now, wave.origin) && asked.last >= log_.end());
+          },
+          [&](const Vote& asked) { return vote(asked, wave.id.origin); },
+          [&](const Append& asked) {
+            const bool synced = log_.durable() >= asked.log.last();
+            return log_.matched() >= asked.log.last() && synced ? Answer::kYes : Answer::kNotYet;
+          },
+          [&](const Beat& asked) {
+            return log_.matched() >= asked.roster_index ? Answer::kYes : Answer::kAbstain;
+          },
+          [](const auto&) { return Answer::kAbstain; },
+      },
+      wave.question);
+}
+
+Voter::Answer Voter::vote(const Vote& vote, Incarnation candidate) {
+  if (vote.term > log_.term()) {
+    log_.adopt(vote.term);
+    voted_in_ = vote.term;
+    voted_for_ = candidate;
+  }
+  const bool promised =
+      vote.term == log_.term() && vote.term == voted_in_ && candidate == voted_for_;
+  if (!promised || vote.last < log_.end()) return Answer::kNo;
+  return log_.durable_term() >= vote.term ? Answer::kYes : Answer::kNotYet;
+}
+
+void Voter::heard_coordinator(Time now, NodeId coordinator) {
+  coordinator_ = coordinator;
+  coordinator_heard_ = now;
+}
+
+std::optional<NodeId> Voter::coordinator(Time now, Duration span) const {
+  return now < coordinator_heard_ + span ? coordinator_ : std::nullopt;
+}
+
+// A little under the election timeout, since the candidate may have had the last beat sooner.
+bool Voter::loyal(Time now, NodeId candidate) const {
+  const auto working = coordinator(now, log_.settings().election_timeout * 3 / 4);
+  return working && *working != candidate;
+}
+
+bool Voter::worth_relaying(Time now, const Wave& wave) const {
+  if (const Segment* segment = wave.segment()) return segment->term >= log_.term();
+  if (const auto* vote = std::get_if<Vote>(&wave.question)) return vote->term >= log_.term();
+  if (std::holds_alternative<Census>(wave.question)) return log_.last() == Index(0);
+  return !loyal(now, wave.origin);
+}
+
+}  // namespace pset

@@ -1,0 +1,48 @@
+// How one daemon answers waves, its own included.
+#pragma once
+
+#include <optional>
+
+#include "agreement/log.hpp"
+#include "agreement/quorum.hpp"
+
+namespace pset {
+
+struct Reply {
+  Tally tally;          // with this daemon's bit alone
+  bool settled = true;  // if not, ask again once the log has changed or been synced
+};
+
+class Voter {
+ public:
+  // `hosts_digest` stands for this daemon's host list, in a census.
+  Voter(Log& log, uint64_t hosts_digest) : log_(log), hosts_digest_(hosts_digest) {}
+
+  // Takes in what the wave brings, and answers it. It may be given one wave many times.
+  Reply consider(Time now, const Wave& wave);
+  // For a wave that has just come from the coordinator of the current term.
+  void heard_coordinator(Time now, NodeId coordinator);
+
+  // A wave of a past term, or a challenge to a working coordinator, need go no further.
+  [[nodiscard]] bool worth_relaying(Time now, const Wave& wave) const;
+  // The coordinator, if it was heard within `span`.
+  [[nodiscard]] std::optional<NodeId> coordinator(Time now, Duration span) const;
+
+ private:
+  enum class Answer { kYes, kNo, kNotYet, kAbstain };
+
+  Answer answer(Time now, const Wave& wave);
+  Answer vote(const Vote& vote, Incarnation candidate);
+  [[nodiscard]] bool loyal(Time now, NodeId candidate) const;
+  [[nodiscard]] bool counts_in(const Wave& wave, NodeId self) const;
+
+  Log& log_;
+  uint64_t hosts_digest_;
+  // The last vote. It is not stored: a restarted daemon gives none in its stored term.
+  Term voted_in_;
+  Incarnation voted_for_;
+  std::optional<NodeId> coordinator_;
+  Time coordinator_heard_{};
+};
+
+}  // namespace pset

@@ -1,0 +1,122 @@
+// The questions that an origin puts to the whole roster. docs/protocol.md says who answers yes.
+#pragma once
+
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "agreement/entry.hpp"
+#include "base/bitmap.hpp"
+#include "directory/request.hpp"
+
+namespace pset {
+
+// Terms and indexes from the wire stay below this, so that arithmetic on them can't wrap.
+constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
+
+// Ordered as Raft orders logs by their last entries.
+struct LogPosition {
+  Term term;
+  Index index;
+  auto operator<=>(const LogPosition&) const = default;
+  PSET_FIELDS(term, index)
+};
+
+// A stretch of the log as the coordinator of `term` has it. It may have no entries.
+struct Segment {
+  Term term;
+  LogPosition after;
+  std::vector<EntryPointer> entries;
+  Index commit;
+
+  [[nodiscard]] Index last() const { return Index(after.index.value + entries.size()); }
+  [[nodiscard]] bool valid() const;
+  PSET_FIELDS(term, after, entries, commit)
+};
+
+// How many daemons answered a wave.
+struct Turnout {
+  uint32_t answering = 0;
+  uint32_t standing = 0;
+  uint32_t readable = 0;
+  PSET_FIELDS(answering, standing, readable)
+};
+
+// What the coordinator tells every daemon with each beat.
+struct Bulletin {
+  Bitmap late;
+  std::vector<StuckMeeting> stuck;
+  Turnout turnout;
+  PSET_FIELDS(late, stuck, turnout)
+};
+
+struct Census {
+  uint64_t hosts_digest = 0;
+  PSET_FIELDS(hosts_digest)
+};
+
+struct PreVote {
+  LogPosition last;
+  bool forced = false;  // an operator has accepted the risk of going on with any majority
+  PSET_FIELDS(last, forced)
+};
+
+struct Vote {
+  Term term;
+  LogPosition last;
+  std::vector<Incarnation> incarnations;  // of each seat, in the candidate's log
+  [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
+  PSET_FIELDS(term, last, incarnations)
+};
+
+struct Append {
+  Segment log;
+  PSET_FIELDS(log)
+};
+
+struct Beat {
+  Segment log;
+  Index roster_index;  // of the coordinator's last roster change
+  Ticket ticket;       // the coordinator's last ask for 'latest' before this beat began
+  Bulletin bulletin;
+  PSET_FIELDS(log, roster_index, ticket, bulletin)
+};
+
+struct Decision {
+  Segment log;
+  PSET_FIELDS(log)
+};
+
+// A candidate's report that it found no quorum, for `pset status`.
+struct Shortfall {
+  Turnout turnout;
+  PSET_FIELDS(turnout)
+};
+
+using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall>;
+using Questions = std::vector<Question>;
+
+// Never reused: the incarnation is random, and its numbers only rise.
+struct WaveId {
+  Incarnation origin;
+  uint64_t number = 0;
+  bool operator==(const WaveId&) const = default;
+  PSET_FIELDS(origin, number)
+};
+
+struct Wave {
+  WaveId id;
+  JobId job;
+  NodeId origin;
+  Duration started{};  // by the origin's clock, which alone reads it
+  Question question;
+
+  [[nodiscard]] bool wants_reply() const;
+  // Null unless the origin is a coordinator.
+  [[nodiscard]] const Segment* segment() const;
+  [[nodiscard]] bool valid() const { return origin.value < kMaxNodes; }
+  PSET_FIELDS(id, job, origin, started, question)
+};
+using WavePointer = std::shared_ptr<const Wave>;
+
+}  // namespace pset

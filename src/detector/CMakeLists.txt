@@ -1,0 +1,1 @@
+pset_library(detector pset_agreement)

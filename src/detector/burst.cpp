@@ -1,0 +1,36 @@
+#include "detector/burst.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+
+void Burst::add(Time now, const Death& death) {
+  if (!seen_.insert(death.process).second) return;
+  if (held_.empty()) lone_ = now >= quiet_at_ && limit_at_ == kNever;
+  held_.push_back(death);
+  quiet_at_ = now + quiet_;
+}
+
+bool Burst::due(Time now, bool judged, bool suspects) {
+  if (held_.empty() && !judged) {
+    limit_at_ = kNever;
+    return false;
+  }
+  if (limit_at_ == kNever) limit_at_ = now + limit_;
+  // A verdict needs no quiet time: a node that failed with it would have been late for a while.
+  const bool calm = !suspects && (held_.empty() || now >= quiet_at_);
+  return lone_ || calm || now >= limit_at_ || quiet_ == Duration();
+}
+
+std::vector<Death> Burst::take() {
+  lone_ = false;
+  limit_at_ = kNever;
+  return std::exchange(held_, {});
+}
+
+Time Burst::deadline(Time now) const {
+  return std::min(limit_at_, !held_.empty() && now < quiet_at_ ? quiet_at_ : kNever);
+}
+
+}  // namespace pset

@@ -1,0 +1,38 @@
+// When to publish deaths. A lone one goes out at once. Further ones wait while more seem to be
+// coming, so that the loss of a rack is one epoch and one rebuild.
+#pragma once
+
+#include <unordered_set>
+#include <vector>
+
+#include "agreement/entry.hpp"
+#include "directory/request.hpp"
+
+namespace pset {
+
+class Burst {
+ public:
+  explicit Burst(const Settings& settings)
+      : quiet_(settings.burst_quiet), limit_(settings.burst_limit) {}
+
+  // Repeats are ignored.
+  void add(Time now, const Death& death);
+
+  // Whether to publish now. `judged`: some nodes' members are to be evicted. `suspects`: other
+  // nodes with members are late. If so, take() the processes that have died.
+  [[nodiscard]] bool due(Time now, bool judged, bool suspects);
+  [[nodiscard]] std::vector<Death> take();
+  // Lateness is not foreseen here: ask due() again whenever it changes.
+  [[nodiscard]] Time deadline(Time now) const;
+
+ private:
+  Duration quiet_;
+  Duration limit_;
+  std::unordered_set<ProcessId> seen_;
+  std::vector<Death> held_;
+  bool lone_ = false;
+  Time quiet_at_{};
+  Time limit_at_ = kNever;
+};
+
+}  // namespace pset

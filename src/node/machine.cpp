@@ -1,0 +1,258 @@
+#include "node/machine.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kForcedFor = 5s;
+// Before it exits, a daemon goes on relaying, so that the last decision reaches every process and
+// every disk.
+constexpr Duration kFarewell = 1500ms;
+constexpr int kStepsInAFlush = 8;
+
+}  // namespace
+
+Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader& disk, Time now)
+    : self_(std::move(config.self)),
+      wall_offset_(config.wall_offset),
+      hosts_digest_(digest_of(config.hosts)),
+      had_past_(recovered.readable),
+      log_(Membership(self_.address, config.incarnation, config.hosts), recovered, disk),
+      voter_(log_, hosts_digest_),
+      catch_up_(log_, self_.address, now),
+      election_(log_, now),
+      tree_(log_, outbox_),
+      relay_(log_, voter_, tree_, outbox_),
+      upstream_(log_, self_.address, outbox_),
+      applier_(log_),
+      deadline_(now) {}
+
+void Node::Machine::receive(Time now, Address from, const Message& message) {
+  const JobId job = log_.genesis().job;
+  if (job != JobId() && message.job != JobId() && message.job != job) return;
+  tree_.heard(from);
+  std::visit(Overloaded{
+                 [&](const Down& down) { receive_wave(now, from, down); },
+                 [&](const Up& up) { relay_.receive(now, from, up); },
+                 [&](const Ping&) { outbox_.send(from, Pong{}); },
+                 [&](const Pong&) { relay_.receive_pong(now, from); },
+                 [&](const Upward& upward) { upstream_.add(now, from, upward); },
+                 [&](const Answer& answer) { upstream_.answer(answer); },
+                 [&](const Pull& pull) { catch_up_.serve(now, from, pull); },
+                 [&](const Pulled& pulled) { catch_up_.receive(now, from, pulled); },
+             },
+             message.body);
+}
+
+void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
+  const Wave& wave = *down.wave;
+  if (!relay_.receive(now, from, down) || wave.job == JobId()) return;
+  if (log_.last() == Index(0)) return catch_up_.want(now, from, Index(1), Index(1));
+  if (wave.job != log_.genesis().job) return;
+
+  election_.heard(now, wave);
+  if (const Segment* segment = wave.segment()) {
+    if (segment->term != log_.term()) return;
+    catch_up_.want(now, from, segment->last(), segment->commit);
+    follow_coordinator(now, from, wave, down.route);
+  } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
+    if (!in_touch(now)) bulletin_.turnout = shortfall->turnout;
+  } else if (const auto* pre_vote = std::get_if<PreVote>(&wave.question)) {
+    if (pre_vote->forced) forced_until_ = now + kForcedFor;
+  }
+}
+
+void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave, uint64_t route) {
+  if (wave.id.origin == newest_.origin && wave.id.number < newest_.number) return;
+  newest_ = wave.id;
+  voter_.heard_coordinator(now, wave.origin);
+  upstream_.follow(now, from, route);
+  if (const auto* beat = std::get_if<Beat>(&wave.question)) {
+    bulletin_ = beat->bulletin;
+    // If another daemon ever sends a wave, this coordinator has probably failed.
+    Bitmap doubtful = bulletin_.late;
+    doubtful.set(wave.origin);
+    tree_.avoid(std::move(doubtful));
+  }
+}
+
+void Node::Machine::link_lost(Time now, Address peer) {
+  tree_.lost(now, peer);
+  if (upstream_.lost(peer)) relay_.break_route();
+}
+
+Result<> Node::Machine::init(Time now, const Genesis& genesis, const Layout& layout,
+                             Duration patience) {
+  if (log_.last() != Index(0)) {
+    return fail(PSET_CONFLICT, "this daemon already belongs to job {:016x}",
+                log_.genesis().job.value);
+  }
+  if (founding_ && !founding_->fate()) return fail(PSET_CONFLICT, "another init is under way");
+  if (!log_.membership().self()) {
+    return fail(PSET_BAD_ARGUMENT, "this daemon's own address is not in its host list");
+  }
+  return genesis.settings.check().and_then([&] { return check_layout(layout); }).map([&] {
+    Entry first{.time = now.time_since_epoch() + wall_offset_,
+                .genesis = genesis,
+                .batch = encode(Batch{{Change{.layout = layout}}})};
+    founding_.emplace(log_, std::move(first), hosts_digest_, now, patience);
+  });
+}
+
+void Node::Machine::force_recovery(Time now) {
+  forced_until_ = now + kForcedFor;
+  if (!steward_) election_.stand(now, true, questions_);
+}
+
+Effects Node::Machine::flush(Time now) {
+  notice_stall(now);
+  ask_for_seat(now);
+  bool unfinished = true;
+  for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
+
+  if (auto pull = catch_up_.take_pull(now, in_touch(now))) outbox_.send(pull->first, pull->second);
+  for (auto& [peer, pulled] : catch_up_.take_replies(now)) outbox_.send(peer, std::move(pulled));
+  consider_stopping(now);
+
+  effects_.sends = outbox_.take(log_.genesis().job);
+  effects_.write = log_.take_write(now);
+  effects_.confirmed = upstream_.take_confirmed(applier_.index());
+  effects_.rerouted = upstream_.take_rerouted();
+  deadline_ = unfinished || applier_.behind() ? now : next_deadline(now);
+  return std::exchange(effects_, {});
+}
+
+void Node::Machine::notice_stall(Time now) {
+  if (now - deadline_ > log_.settings().beat_interval()) election_.excuse_stall(now);
+}
+
+// One pass over the parts. True if it gave them more to do.
+bool Node::Machine::step(Time now) {
+  tree_.tick(now);
+  relay_.flush(now);
+  relay_.collect([&](const Wave& wave, const Tally& tally) { count(now, wave, tally); });
+  if (auto applied = applier_.advance(effects_.applied); !applied) effects_.stop = applied.error();
+  auto upward = upstream_.flush(now, tree_.working_children(now));
+  if (upward && steward_) steward_->receive(now, std::move(*upward));
+  run_role(now);
+
+  const bool launching = !questions_.empty();
+  for (Question& question : std::exchange(questions_, {})) {
+    const Wave& wave = relay_.launch(now, std::move(question));
+    if (wave.segment()) follow_coordinator(now, self_.address, wave, log_.term().value);
+  }
+  return launching;
+}
+
+void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
+  if (std::holds_alternative<Census>(wave.question)) {
+    if (founding_) founding_->count(tally);
+    return;
+  }
+  log_.adopt(tally.term);
+  const bool quorum = log_.membership().quorum(tally, now < forced_until_);
+  if (steward_) {
+    if (const auto confirmed = steward_->count(now, wave, tally, quorum)) {
+      upstream_.answer({{wave.id.origin, confirmed->ticket}, confirmed->index});
+    }
+  } else if (election_.count(now, wave, tally, quorum, questions_)) {
+    const bool unbroken = voter_.coordinator(now, 2 * log_.settings().election_timeout).has_value();
+    steward_.emplace(log_, applier_, now, wall_offset_, unbroken);
+    ++elections_won_;
+    effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
+  }
+}
+
+void Node::Machine::run_role(Time now) {
+  if (founding_ && founding_->tick(now, questions_)) election_.stand(now, false, questions_);
+  if (steward_ && steward_->must_step_down(now)) {
+    steward_.reset();
+    effects_.notes.emplace_back("no longer the coordinator");
+    // If only a failed candidate's term deposed it, the others will have it back at once.
+    election_.stand(now, false, questions_);
+  }
+  if (steward_) {
+    steward_->tick(now, questions_);
+    return;
+  }
+  election_.tick(now, bulletin_.late, questions_);
+  for (const Question& question : questions_) {
+    if (const auto* shortfall = std::get_if<Shortfall>(&question))
+      bulletin_.turnout = shortfall->turnout;
+  }
+}
+
+void Node::Machine::ask_for_seat(Time now) {
+  const Membership& membership = log_.membership();
+  if (log_.last() == Index(0) || now < seat_request_at_ || stop_at_ != kNever) return;
+  const Roster& roster = membership.latest();
+  const Incarnation incarnation = membership.incarnation();
+  if (const auto self = membership.self()) {
+    if (roster.incarnation(*self) == incarnation || membership.admitted() || !in_touch(now)) return;
+    upstream_.add(now, {.roster = {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}}});
+  } else {
+    const auto sponsor = catch_up_.caught_up_with(now);
+    if (!sponsor || (membership.retired() && (had_past_ || membership.admitted()))) return;
+    outbox_.send(*sponsor, Upward{.roster = {.join = {{{self_, incarnation}, roster.seats()}}}});
+  }
+  seat_request_at_ = now + log_.settings().beat_interval() / 2;
+}
+
+void Node::Machine::consider_stopping(Time now) {
+  const Membership& membership = log_.membership();
+  if (log_.failure()) effects_.stop = Error{PSET_SYSTEM_ERROR, log_.failure()->message};
+  if (membership.replaced()) {
+    effects_.stop = Error{PSET_EVICTED, "a daemon that started later has taken this seat"};
+  }
+  // An empty daemon at a retired address is a repaired node, and joins anew.
+  const bool retired = membership.retired() && (had_past_ || membership.admitted());
+  const auto& ended = applier_.directory().ended();
+  if (!retired && !ended) {
+    stop_at_ = kNever;
+    return;
+  }
+  stop_at_ = std::min(stop_at_, now + kFarewell);
+  if (now < stop_at_) return;
+  effects_.stop =
+      ended ? Error{PSET_ENDED, fmt::format("the job has ended with status {}", ended->status)}
+            : Error{PSET_EVICTED, "this node has been retired"};
+}
+
+Time Node::Machine::next_deadline(Time now) const {
+  return std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
+                   upstream_.deadline(), steward_ ? steward_->deadline(now) : election_.deadline(),
+                   founding_ ? founding_->deadline() : kNever, stop_at_});
+}
+
+bool Node::Machine::in_touch(Time now) const {
+  return voter_.coordinator(now, 3 * log_.settings().election_timeout / 2).has_value();
+}
+
+NodeStatus Node::Machine::status(Time now) const {
+  const bool founding = founding_ && log_.last() == Index(0);
+  const Turnout turnout = founding ? founding_->turnout() : bulletin_.turnout;
+  return {.job = log_.genesis().job,
+          .self = log_.membership().self(),
+          .good_standing = log_.membership().good_standing(),
+          .in_touch = in_touch(now),
+          .coordinator = voter_.coordinator(now, log_.settings().election_timeout),
+          .term = log_.term(),
+          .last = log_.last(),
+          .commit = log_.commit(),
+          .applied = applier_.index(),
+          .children = tree_.working_children(now),
+          .late = bulletin_.late,
+          .stuck = bulletin_.stuck,
+          .answering = turnout.answering,
+          .standing = turnout.standing,
+          .readable = turnout.readable,
+          .elections_won = elections_won_,
+          .init = founding_ ? founding_->fate() : std::nullopt};
+}
+
+}  // namespace pset

@@ -1,0 +1,83 @@
+#include "node/message.hpp"
+
+#include "base/overloaded.hpp"
+#include "base/runs.hpp"
+
+namespace pset {
+namespace {
+
+std::string text(const Bitmap& nodes) {
+  Runs runs;
+  nodes.for_each([&](NodeId node) { append(runs, node.value); });
+  return "{" + format_ranges(runs) + "}";
+}
+
+std::string text(Term term) {
+  return fmt::format("{}.{}", term.value / kMaxNodes, term.value % kMaxNodes);
+}
+
+std::string text(LogPosition position) {
+  return fmt::format("{}@{}", position.index.value, text(position.term));
+}
+
+std::string text(const Segment& log) {
+  return fmt::format("term {} after {} +{} commit {}", text(log.term), text(log.after),
+                     log.entries.size(), log.commit.value);
+}
+
+std::string text(WaveId id) {
+  return fmt::format("{:04x}#{}", id.origin.value & 0xffff, id.number);
+}
+
+std::string text(const Question& question) {
+  return std::visit(Overloaded{
+                        [](const Census&) -> std::string { return "census"; },
+                        [](const PreVote& asked) { return "pre-vote last " + text(asked.last); },
+                        [](const Vote& asked) {
+                          return "vote " + text(asked.term) + " last " + text(asked.last);
+                        },
+                        [](const Append& asked) { return "append " + text(asked.log); },
+                        [](const Beat& asked) {
+                          return fmt::format("beat {} ticket {} late {}", text(asked.log),
+                                             asked.ticket.value, text(asked.bulletin.late));
+                        },
+                        [](const Decision& asked) { return "decision " + text(asked.log); },
+                        [](const Shortfall&) -> std::string { return "shortfall"; },
+                    },
+                    question);
+}
+
+}  // namespace
+
+std::string describe(const Message& message) {
+  return std::visit(
+      Overloaded{
+          [](const Down& down) {
+            return fmt::format("down {} of {} arc {:x}-{:x} {}", text(down.wave->id),
+                               down.wave->origin.value, down.arc.begin, down.arc.end,
+                               text(down.wave->question));
+          },
+          [](const Up& up) {
+            const Tally& tally = up.tally;
+            return fmt::format("up {} alive {} yes {} standing {} readable {} term {}{}",
+                               text(up.wave), text(tally.alive), text(tally.yes),
+                               text(tally.standing), text(tally.readable), text(tally.term),
+                               up.complete ? "" : " partial");
+          },
+          [](const Ping&) -> std::string { return "ping"; },
+          [](const Pong&) -> std::string { return "pong"; },
+          [](const Upward& upward) {
+            return fmt::format("upward requests {} arrivals {} deaths {} roster {} ask {}",
+                               upward.requests.size(), upward.arrivals.size(), upward.deaths.size(),
+                               upward.roster.size(), upward.ask.value_or(Ask{}).ticket.value);
+          },
+          [](const Answer& answer) {
+            return fmt::format("answer {} index {}", answer.ask.ticket.value, answer.index.value);
+          },
+          [](const Pull& pull) { return fmt::format("pull after {}", pull.after.value); },
+          [](const Pulled& pulled) { return "pulled " + text(pulled.log); },
+      },
+      message.body);
+}
+
+}  // namespace pset

@@ -1,0 +1,119 @@
+#include "node/steward.hpp"
+
+#include <iterator>
+
+namespace pset {
+namespace {
+
+template <class T>
+void move_all(std::vector<T>& from, std::vector<T>& to) {
+  to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
+}
+
+}  // namespace
+
+Steward::Steward(Log& log, const Applier& applier, Time now, Duration wall_offset, bool unbroken)
+    : log_(log),
+      applier_(applier),
+      wall_offset_(wall_offset),
+      coordinator_(log, now, now.time_since_epoch() + wall_offset),
+      silence_(log.settings(), now, unbroken ? log.settings().election_timeout / 2 : Duration()),
+      burst_(log.settings()) {}
+
+void Steward::receive(Time now, Upward upward) {
+  if (upward.ask) coordinator_.ask(now, upward.ask->ticket);
+  roster_requests_.merge(upward.roster);
+  move_all(upward.requests, inbox_.requests);
+  move_all(upward.arrivals, inbox_.arrivals);
+  move_all(upward.deaths, inbox_.deaths);
+}
+
+std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tally& tally,
+                                           bool quorum) {
+  const Segment* segment = wave.segment();
+  if (!segment || segment->term != coordinator_.term()) return std::nullopt;
+  silence_.heard(tally);
+  if (std::holds_alternative<Beat>(wave.question) && wave.id.number >= turnout_wave_) {
+    turnout_wave_ = wave.id.number;
+    turnout_ = tally.turnout();
+  }
+  return quorum ? coordinator_.count(now, wave) : std::nullopt;
+}
+
+void Steward::tick(Time now, Questions& questions) {
+  const bool has_quorum = coordinator_.has_quorum(now, 2 * log_.settings().beat_interval());
+  silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time());
+  if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
+  if (planner_) hand_over(now);
+  if (can_propose()) propose(now);
+  const auto bulletin = [&] {
+    return Bulletin{silence_.late(),
+                    planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
+                    turnout_};
+  };
+  coordinator_.tick(now, bulletin, questions);
+}
+
+void Steward::hand_over(Time now) {
+  Upward inbox = std::exchange(inbox_, {});
+  for (Request& request : inbox.requests) {
+    if (log_.membership().latest().voters().test(request.node))
+      planner_->submit(std::move(request));
+  }
+  for (const Arrival& arrival : inbox.arrivals) planner_->arrive(arrival, now);
+  for (const Death& death : inbox.deaths) {
+    const auto process = applier_.directory().process(death.process);
+    if (process && process->live) burst_.add(now, death);
+  }
+}
+
+void Steward::propose(Time now) {
+  release_deaths(now);
+  evict_retired();
+  const Duration wall_time = now.time_since_epoch() + wall_offset_;
+  auto roster = plan_roster_change(log_.membership().committed(),
+                                   std::exchange(roster_requests_, {}), silence_.standing());
+  const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
+  if (roster || !batch.changes.empty()) {
+    coordinator_.propose(wall_time, std::move(roster), encode(batch));
+  }
+}
+
+void Steward::release_deaths(Time now) {
+  const Directory& directory = applier_.directory();
+  std::vector<NodeId> judged;
+  bool suspects = false;
+  if (!directory.held() && !directory.ended()) {
+    silence_.late().for_each([&](NodeId node) {
+      if (!directory.has_live_processes(node)) return;
+      if (silence_.judged().test(node)) {
+        judged.push_back(node);
+      } else {
+        suspects = true;
+      }
+    });
+  }
+  if (!burst_.due(now, !judged.empty(), suspects)) return;
+  for (const Death& death : burst_.take()) planner_->evict(death);
+  for (const NodeId node : judged) planner_->evict_node(node, Cause::kNodeSilent);
+}
+
+// Looked at after every round, since an attach may have been waiting when its node was retired.
+void Steward::evict_retired() {
+  if (std::exchange(retired_seen_at_, applier_.index()) == applier_.index()) return;
+  const Roster& roster = log_.membership().committed();
+  if (roster.voters().count() == roster.seats()) return;
+  for (NodeId node; node.value < roster.seats(); node = node.next()) {
+    if (!roster.voters().test(node) && applier_.directory().has_live_processes(node)) {
+      planner_->evict_node(node, Cause::kNodeRetired);
+    }
+  }
+}
+
+Time Steward::deadline(Time now) const {
+  const Time routine = std::min(coordinator_.deadline(), silence_.deadline());
+  if (!planner_ || !can_propose()) return routine;
+  return std::min({routine, burst_.deadline(now), planner_->deadline()});
+}
+
+}  // namespace pset

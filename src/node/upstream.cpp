@@ -1,0 +1,58 @@
+#include "node/upstream.hpp"
+
+namespace pset {
+
+Upstream::Upstream(const Log& log, Address self, Outbox& outbox)
+    : log_(log),
+      self_(self),
+      outbox_(outbox),
+      tickets_(self, log.membership().incarnation(), outbox),
+      uplink_(tickets_) {}
+
+void Upstream::follow(Time now, Address parent, uint64_t route) {
+  if (parent_ == parent && route_ == route) return;
+  parent_ = parent;
+  route_ = route;
+  rerouted_ = true;
+  if (asked_ > answered_) ask_at_ = now;
+}
+
+bool Upstream::lost(Address peer) {
+  if (parent_ != peer) return false;
+  parent_.reset();
+  return true;
+}
+
+std::optional<Upward> Upstream::flush(Time now, uint32_t children) {
+  if (now >= ask_at_) {
+    add(now, {.ask = Ask{log_.membership().incarnation(), asked_}});
+    ask_at_ = now + 3 * log_.settings().beat_interval();
+  }
+  auto upward = uplink_.take(now, children);
+  if (parent_ == self_) return upward;
+  if (upward && parent_) outbox_.send(*parent_, std::move(*upward));
+  return std::nullopt;
+}
+
+Ticket Upstream::ask(Time now) {
+  ask_at_ = now;
+  return asked_ = asked_.next();
+}
+
+void Upstream::answer(const Answer& answer) {
+  const auto own = tickets_.answer(answer);
+  if (!own || *own <= answered_) return;
+  answered_ = *own;
+  if (answered_ == asked_) ask_at_ = kNever;
+  unapplied_.push_back({*own, answer.index});
+}
+
+std::optional<Ticket> Upstream::take_confirmed(Index applied) {
+  std::optional<Ticket> confirmed;
+  for (; !unapplied_.empty() && unapplied_.front().index <= applied; unapplied_.pop_front()) {
+    confirmed = unapplied_.front().ticket;
+  }
+  return confirmed;
+}
+
+}  // namespace pset

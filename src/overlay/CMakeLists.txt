@@ -1,0 +1,1 @@
+pset_library(overlay pset_agreement)

@@ -1,0 +1,50 @@
+#include "overlay/observers.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace pset {
+namespace {
+
+constexpr size_t kObservers = 3;
+constexpr uint32_t kCandidates = 24;
+
+// The seats a whole number of strides from `node`. The stride is unrelated to the ring's, so the
+// daemons below one dead relay have their observers all over the tree.
+std::vector<NodeId> at_strides(const Roster& roster, NodeId node, bool forward) {
+  const uint32_t seats = roster.seats();
+  uint32_t stride = std::max(1U, seats * 408 / 985);  // the square root of two, less one
+  while (std::gcd(stride, seats) != 1) ++stride;
+  if (!forward) stride = seats - stride % seats;
+  std::vector<NodeId> found;
+  for (uint32_t step = 1; step < seats && found.size() < kCandidates; ++step) {
+    const NodeId other((node.value + uint64_t{step} * stride) % seats);
+    if (roster.voters().test(other)) found.push_back(other);
+  }
+  return found;
+}
+
+}  // namespace
+
+std::vector<NodeId> observers_of(const Roster& roster, const Bitmap& late, NodeId coordinator,
+                                 NodeId node) {
+  std::vector<NodeId> observers = at_strides(roster, node, true);
+  std::erase_if(observers, [&](NodeId other) { return other == coordinator || late.test(other); });
+  std::ranges::stable_partition(
+      observers, [&](NodeId other) { return roster.host(other).rack != roster.host(node).rack; });
+  observers.resize(std::min(observers.size(), kObservers));
+  return observers;
+}
+
+std::vector<NodeId> observed_by(const Roster& roster, const Bitmap& late, NodeId coordinator,
+                                NodeId observer) {
+  if (late.empty()) return {};
+  std::vector<NodeId> observed = at_strides(roster, observer, false);
+  std::erase_if(observed, [&](NodeId node) {
+    return !late.test(node) ||
+           std::ranges::count(observers_of(roster, late, coordinator, node), observer) == 0;
+  });
+  return observed;
+}
+
+}  // namespace pset

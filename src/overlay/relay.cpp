@@ -1,0 +1,188 @@
+#include "overlay/relay.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "overlay/observers.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kRememberedOfAKind = 6;
+constexpr size_t kMaxParents = 8;
+constexpr Duration kPartialWait = std::chrono::milliseconds(20);
+
+template <class T>
+bool add_once(std::vector<T>& list, const T& item) {
+  if (std::ranges::count(list, item) != 0 || list.size() == kMaxParents) return false;
+  list.push_back(item);
+  return true;
+}
+
+}  // namespace
+
+Relay::Passage* Relay::find(WaveId id) {
+  const auto found = std::find_if(passages_.rbegin(), passages_.rend(),
+                                  [&](const Passage& passage) { return passage.wave->id == id; });
+  return found == passages_.rend() ? nullptr : &*found;
+}
+
+Relay::Passage& Relay::remember(Time now, WavePointer wave, uint64_t route) {
+  const auto same_kind = [&](const Passage& passage) {
+    return passage.wave->question.index() == wave->question.index();
+  };
+  if (static_cast<size_t>(std::ranges::count_if(passages_, same_kind)) == kRememberedOfAKind) {
+    passages_.erase(std::ranges::find_if(passages_, same_kind));
+  }
+  const uint64_t hop = log_.membership().incarnation().value + route_breaks_;
+  Passage& passage = passages_.emplace_back(Passage{std::move(wave), now, hash_number(hop, route)});
+  // First, so that a roster change in the wave already shapes its way down.
+  consult_voter(now, passage);
+  return passage;
+}
+
+const Wave& Relay::launch(Time now, Question question) {
+  const Membership& membership = log_.membership();
+  Wave wave{{membership.incarnation(), ++launched_},
+            log_.genesis().job,
+            membership.self().value_or(NodeId(kMaxNodes - 1)),
+            now.time_since_epoch(),
+            std::move(question)};
+  Passage& passage =
+      remember(now, std::make_shared<const Wave>(std::move(wave)), log_.term().value);
+  spread(now, passage, kWholeRing);
+  return *passage.wave;
+}
+
+bool Relay::receive(Time now, Address from, const Down& down) {
+  const Wave& wave = *down.wave;
+  if (wave.id.origin == log_.membership().incarnation()) return false;
+  Passage* passage = find(wave.id);
+  const bool fresh = passage == nullptr;
+  if (fresh) passage = &remember(now, down.wave, down.route);
+
+  add_once(passage->parents, from);
+  passage->news = true;
+  passage->partial_at = std::min(passage->partial_at, now + kPartialWait);
+  if (!voter_.worth_relaying(now, wave)) return fresh;
+  if (wave.segment() && down.arc != Arc()) in_tree_at_ = now;
+  spread(now, *passage, down.arc);
+  if (fresh && wave.segment()) observe(now, *passage);
+  return fresh;
+}
+
+void Relay::spread(Time now, Passage& passage, Arc arc) {
+  if (arc.end - arc.begin <= 1 || !add_once(passage.served, arc)) return;
+  for (const Child& child : tree_.children(now, arc, passage.wave->origin)) {
+    if (std::ranges::count(passage.branches, child.arc) != 0) continue;
+    passage.branches.push_back(child.arc);
+    send_down(now, passage, child);
+  }
+}
+
+void Relay::send_down(Time now, Passage& passage, const Child& child) {
+  outbox_.send(child.address, Down{passage.wave, child.arc, passage.route});
+  if (!passage.wave->wants_reply()) return;
+  tree_.await(now, child.arc);
+  std::erase_if(passage.awaited, [&](const Child& other) { return other.arc == child.arc; });
+  passage.awaited.push_back(child);
+}
+
+void Relay::observe(Time now, const Passage& passage) {
+  const Membership& membership = log_.membership();
+  const auto* beat = std::get_if<Beat>(&passage.wave->question);
+  if (const auto self = membership.self(); beat && self) {
+    std::erase_if(wards_, [&](const Ward& ward) { return ward.until <= now; });
+    for (const NodeId node :
+         observed_by(membership.latest(), beat->bulletin.late, passage.wave->origin, *self)) {
+      const Address address = membership.latest().host(node).address;
+      if (std::ranges::count(wards_, address, &Ward::address) == 0)
+        wards_.push_back({address, now});
+    }
+  }
+  for (const Ward& ward : wards_) outbox_.send(ward.address, Down{passage.wave, {}, passage.route});
+}
+
+void Relay::receive(Time now, Address from, const Up& up) {
+  const auto ward = std::ranges::find(wards_, from, &Ward::address);
+  if (up.orphan && ward != wards_.end()) ward->until = now + log_.settings().election_timeout;
+  Passage* passage = find(up.wave);
+  if (!passage) return;
+  add(now, *passage, up.tally);
+  if (up.complete) {
+    std::erase_if(passage->awaited, [&](const Child& child) { return child.address == from; });
+  }
+}
+
+void Relay::receive_pong(Time now, Address from) {
+  for (const Child& child : tree_.adopt(from)) {
+    // The newest wave of each kind says all that the older ones did.
+    std::vector<Passage*> newest;
+    for (Passage& passage : passages_) {
+      const bool recent = now < passage.arrived + 2 * log_.settings().election_timeout;
+      if (!recent || std::ranges::count(passage.branches, child.arc) == 0) continue;
+      std::erase_if(newest, [&](const Passage* other) {
+        return other->wave->question.index() == passage.wave->question.index();
+      });
+      newest.push_back(&passage);
+    }
+    for (Passage* passage : newest) send_down(now, *passage, child);
+  }
+}
+
+void Relay::consult_voter(Time now, Passage& passage) {
+  const Reply reply = voter_.consider(now, *passage.wave);
+  passage.settled = reply.settled;
+  add(now, passage, reply.tally);
+}
+
+void Relay::add(Time now, Passage& passage, const Tally& tally) {
+  if (!passage.tally.merge(tally)) return;
+  passage.news = true;
+  passage.partial_at = std::min(passage.partial_at, now + kPartialWait);
+}
+
+void Relay::flush(Time now) {
+  for (Passage& passage : passages_) {
+    if (!passage.settled) consult_voter(now, passage);
+    if (passage.news || !passage.complete) report(now, passage);
+  }
+}
+
+void Relay::report(Time now, Passage& passage) {
+  const bool reporting = !passage.parents.empty() && passage.wave->wants_reply();
+  // A leaf that waits for its disk has nothing to say meanwhile.
+  const bool leaf = passage.served.empty();
+  if (!reporting || leaf) passage.partial_at = kNever;
+  if (!reporting) return;
+
+  const bool complete =
+      passage.settled && std::ranges::all_of(passage.awaited, [&](const Child& child) {
+        return tree_.late(child.arc);
+      });
+  if (!complete && now < passage.partial_at) return;
+  const bool orphan = now >= in_tree_at_ + 3 * log_.settings().beat_interval() / 2;
+  for (const Address parent : passage.parents) {
+    outbox_.send(parent, Up{passage.wave->id, passage.tally, complete, orphan});
+  }
+  passage.news = false;
+  passage.complete = complete;
+  passage.partial_at = kNever;
+}
+
+void Relay::collect(const std::function<void(const Wave&, const Tally&)>& visit) {
+  for (Passage& passage : passages_) {
+    if (!passage.parents.empty() || !std::exchange(passage.news, false)) continue;
+    if (passage.wave->wants_reply()) visit(*passage.wave, passage.tally);
+  }
+}
+
+Time Relay::deadline() const {
+  Time earliest = kNever;
+  for (const Passage& passage : passages_) {
+    if (!passage.parents.empty()) earliest = std::min(earliest, passage.partial_at);
+  }
+  return earliest;
+}
+
+}  // namespace pset

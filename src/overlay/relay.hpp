@@ -1,0 +1,74 @@
+// Passes waves down the tree and their tallies up. The last few waves are remembered, so that a
+// relay that takes over in mid-round is given them and no round has to start again.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "agreement/voter.hpp"
+#include "overlay/tree.hpp"
+
+namespace pset {
+
+class Relay {
+ public:
+  Relay(const Log& log, Voter& voter, Tree& tree, Outbox& outbox)
+      : log_(log), voter_(voter), tree_(tree), outbox_(outbox) {}
+
+  // Sends a question to the whole roster, this daemon included.
+  const Wave& launch(Time now, Question question);
+  // True if the wave had not come before.
+  bool receive(Time now, Address from, const Down& down);
+  void receive(Time now, Address from, const Up& up);
+  void receive_pong(Time now, Address from);
+  // Tells the daemons below that what they sent up may have been lost.
+  void break_route() { ++route_breaks_; }
+
+  // Lets the voter answer what it could not before, and sends what is due.
+  void flush(Time now);
+  // Visits this daemon's own waves whose tallies have grown. `visit` must not launch.
+  void collect(const std::function<void(const Wave&, const Tally&)>& visit);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  struct Passage {
+    WavePointer wave;
+    Time arrived;
+    uint64_t route = 0;
+    std::vector<Address> parents;  // none for this daemon's own wave
+    std::vector<Arc> served;
+    std::vector<Arc> branches;
+    std::vector<Child> awaited;
+    Tally tally;
+    bool settled = false;   // the voter has answered
+    bool news = false;      // in the tally, since it was last passed on
+    bool complete = false;  // as last said to the parents
+    Time partial_at = kNever;
+  };
+  struct Ward {
+    Address address;
+    Time until;
+  };
+
+  Passage& remember(Time now, WavePointer wave, uint64_t route);
+  void spread(Time now, Passage& passage, Arc arc);
+  void send_down(Time now, Passage& passage, const Child& child);
+  void observe(Time now, const Passage& passage);
+  void consult_voter(Time now, Passage& passage);
+  void add(Time now, Passage& passage, const Tally& tally);
+  void report(Time now, Passage& passage);
+  [[nodiscard]] Passage* find(WaveId id);
+
+  const Log& log_;
+  Voter& voter_;
+  Tree& tree_;
+  Outbox& outbox_;
+  std::deque<Passage> passages_;  // oldest first
+  std::vector<Ward> wards_;       // the daemons that this one observes
+  uint64_t launched_ = 0;
+  uint64_t route_breaks_ = 0;
+  Time in_tree_at_{};  // when a coordinator's wave last came from a parent that is no observer
+};
+
+}  // namespace pset

@@ -1,0 +1,49 @@
+#include "overlay/tickets.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+// Askers repeat themselves, so an old ask can be dropped.
+constexpr Duration kLongestHold = std::chrono::seconds(2);
+
+}  // namespace
+
+void Tickets::hold(Time now, Address from, Ask ask) {
+  const auto recent = [&](const Held& held) { return now < held.since + kLongestHold; };
+  held_.erase(held_.begin(), std::ranges::find_if(held_, recent));
+  held_.push_back({from, ask, now, Ticket()});
+}
+
+std::optional<Ask> Tickets::cover() {
+  if (held_.empty() || held_.back().covered_by != Ticket()) return std::nullopt;
+  last_ = last_.next();
+  for (auto held = held_.rbegin(); held != held_.rend() && held->covered_by == Ticket(); ++held) {
+    held->covered_by = last_;
+  }
+  return Ask{incarnation_, last_};
+}
+
+std::optional<Ticket> Tickets::answer(const Answer& answer) {
+  if (answer.ask.asker != incarnation_) return std::nullopt;
+  const auto unserved = std::ranges::find_if(held_, [&](const Held& held) {
+    return held.covered_by == Ticket() || held.covered_by > answer.ask.ticket;
+  });
+  std::optional<Ticket> own;
+  for (auto held = held_.begin(); held != unserved; ++held) {
+    const bool has_later = std::any_of(std::next(held), unserved, [&](const Held& other) {
+      return other.from == held->from && other.ask.ticket >= held->ask.ticket;
+    });
+    if (has_later) continue;
+    if (held->from == self_) {
+      own = held->ask.ticket;
+    } else {
+      outbox_.send(held->from, Answer{held->ask, answer.index});
+    }
+  }
+  held_.erase(held_.begin(), unserved);
+  return own;
+}
+
+}  // namespace pset

@@ -1,0 +1,41 @@
+// Asks for 'latest' on their way up, and answers on their way down.
+//
+// An ask may use only a beat that began after it. So a daemon takes a new ticket for the asks that
+// it holds at that moment, and an answer to that ticket, or a later one, serves just those.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "overlay/message.hpp"
+
+namespace pset {
+
+class Tickets {
+ public:
+  Tickets(Address self, Incarnation incarnation, Outbox& outbox)
+      : self_(self), incarnation_(incarnation), outbox_(outbox) {}
+
+  // `from` is a child, or this daemon itself.
+  void hold(Time now, Address from, Ask ask);
+  // One ask that stands for all that are held and not yet covered.
+  [[nodiscard]] std::optional<Ask> cover();
+  // Passes the answer on to children. Returns the newest of this daemon's own asks that it serves.
+  std::optional<Ticket> answer(const Answer& answer);
+
+ private:
+  struct Held {
+    Address from;
+    Ask ask;
+    Time since;
+    Ticket covered_by;
+  };
+
+  Address self_;
+  Incarnation incarnation_;
+  Outbox& outbox_;
+  std::vector<Held> held_;  // oldest first
+  Ticket last_;
+};
+
+}  // namespace pset

@@ -1,0 +1,164 @@
+#include "overlay/tree.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+constexpr uint32_t kPingsAtOnce = 3;
+// Above any arc's size, and prime: stepping by it visits every member, in a scattered order.
+constexpr uint64_t kScatter = 65537;
+constexpr int kSearchInPatiences = 8;
+constexpr int kForgetInPatiences = 200;
+
+}  // namespace
+
+std::span<const NodeId> Tree::members(Arc arc) {
+  if (audience_ != log_.membership().audience()) {
+    audience_ = log_.membership().audience();
+    ring_.clear();
+    audience_.for_each([&](NodeId node) { ring_.push_back(node); });
+    std::ranges::sort(ring_, {}, ring_key);
+  }
+  return {std::ranges::lower_bound(ring_, arc.begin, std::less<>(), ring_key),
+          std::ranges::lower_bound(ring_, arc.end, std::less<>(), ring_key)};
+}
+
+Address Tree::address_of(NodeId node) const {
+  const Membership& membership = log_.membership();
+  return membership.audience().test(node) ? membership.latest().host(node).address : Address();
+}
+
+std::vector<Child> Tree::children(Time now, Arc arc, NodeId origin) {
+  std::vector<Child> children;
+  if (arc.end - arc.begin > 1) split(now, arc, origin, children);
+  return children;
+}
+
+void Tree::split(Time now, Arc arc, NodeId origin, std::vector<Child>& children) {
+  const auto self = log_.membership().self();
+  const uint32_t fanout = log_.settings().fanout;
+  const auto seats = members(arc);
+  if (seats.size() <= fanout + fanout / 2) {
+    for (const NodeId leaf : seats) {
+      if (leaf != self) delegate(now, {ring_key(leaf), ring_key(leaf) + 1ULL}, origin, children);
+    }
+    return;
+  }
+  const auto boundary = [&](uint32_t part) {
+    return arc.begin + (arc.end - arc.begin) * part / fanout;
+  };
+  std::optional<Arc> own;
+  for (uint32_t part = 0; part < fanout; ++part) {
+    const Arc piece{boundary(part), boundary(part + 1)};
+    // The origin hands over its own part too, so that the links below it outlive it.
+    if (self && *self != origin && piece.holds(*self)) {
+      own = piece;
+    } else {
+      delegate(now, piece, origin, children);
+    }
+  }
+  if (own) split(now, *own, origin, children);  // last, since the others have further to go
+}
+
+void Tree::delegate(Time now, Arc arc, NodeId origin, std::vector<Child>& children) {
+  auto branch = std::ranges::find(branches_, arc, &Branch::arc);
+  const bool known = branch != branches_.end();
+  if (!known || branch->relay == origin || branch->address != address_of(branch->relay)) {
+    std::optional<NodeId> choice;
+    for (const NodeId member : members(arc)) {
+      if (member == origin) continue;
+      if (!choice || !avoided_.test(member)) choice = member;
+      if (!avoided_.test(member)) break;
+    }
+    if (!choice) return;
+    if (!known) branch = branches_.emplace(branches_.end());
+    *branch = {arc, *choice, address_of(*choice)};
+  }
+  branch->origin = origin;
+  branch->used_at = now;
+  if (branch->late && branch->due == kNever && arc.end - arc.begin > 1) branch->due = now;
+  children.push_back({arc, branch->address});
+}
+
+void Tree::await(Time now, Arc arc) {
+  const auto branch = std::ranges::find(branches_, arc, &Branch::arc);
+  if (branch != branches_.end() && !branch->late) {
+    branch->due = std::min(branch->due, now + patience());
+  }
+}
+
+void Tree::heard(Address peer) {
+  for (Branch& branch : branches_) {
+    if (branch.address != peer) continue;
+    branch.late = false;
+    branch.due = kNever;
+    branch.pinged = 0;
+  }
+}
+
+void Tree::lost(Time now, Address peer) {
+  for (Branch& branch : branches_) {
+    if (branch.address == peer && !branch.late) branch.due = now;
+  }
+}
+
+std::vector<Child> Tree::adopt(Address peer) {
+  std::vector<Child> adopted;
+  for (Branch& branch : branches_) {
+    if (!branch.late) continue;
+    for (const NodeId member : members(branch.arc)) {
+      if (member == branch.origin || address_of(member) != peer) continue;
+      branch = {branch.arc, member, peer, branch.origin, branch.used_at};
+      adopted.push_back({branch.arc, peer});
+    }
+  }
+  return adopted;
+}
+
+bool Tree::late(Arc arc) const {
+  const auto branch = std::ranges::find(branches_, arc, &Branch::arc);
+  return branch == branches_.end() || branch->late;
+}
+
+uint32_t Tree::working_children(Time now) const {
+  return std::ranges::count_if(branches_, [&](const Branch& branch) {
+    return !branch.late && now < branch.used_at + 2 * patience();
+  });
+}
+
+void Tree::tick(Time now) {
+  std::erase_if(branches_, [&](const Branch& branch) {
+    return now >= branch.used_at + kForgetInPatiences * patience();
+  });
+  for (Branch& branch : branches_) {
+    if (now < branch.due) continue;
+    branch.late = true;
+    look_for_relay(now, branch);
+  }
+}
+
+void Tree::look_for_relay(Time now, Branch& branch) {
+  branch.due = kNever;
+  const auto seats = members(branch.arc);
+  if (seats.size() < 2 || now >= branch.used_at + kSearchInPatiences * patience()) return;
+  branch.due = now + patience();
+  // Successive roots try the same members first, and so tend to find the links already open.
+  const bool picky = branch.pinged < seats.size();
+  uint32_t sent = 0;
+  for (size_t tried = 0; tried < seats.size() && sent < kPingsAtOnce; ++tried) {
+    const NodeId member = seats[++branch.pinged * kScatter % seats.size()];
+    if (member == branch.relay || member == branch.origin) continue;
+    if (picky && avoided_.test(member)) continue;
+    outbox_.send(address_of(member), Ping{});
+    ++sent;
+  }
+}
+
+Time Tree::deadline() const {
+  Time earliest = kNever;
+  for (const Branch& branch : branches_) earliest = std::min(earliest, branch.due);
+  return earliest;
+}
+
+}  // namespace pset

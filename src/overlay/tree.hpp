@@ -1,0 +1,70 @@
+// This daemon's part of the tree, and its mending.
+//
+// There is no agreed shape. Whoever is given an arc of the ring splits it, serves its own part in
+// the same way, and hands each other part to one member of that part. When that relay is late, any
+// other member that answers a ping takes its place. So the fan-out stays bounded however many die,
+// and any daemon can be the root of the same links.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "agreement/log.hpp"
+#include "overlay/message.hpp"
+
+namespace pset {
+
+struct Child {
+  Arc arc;
+  Address address;
+};
+
+class Tree {
+ public:
+  Tree(const Log& log, Outbox& outbox) : log_(log), outbox_(outbox) {}
+
+  // Whom to send a wave that this daemon must spread over `arc`. The origin is left out.
+  [[nodiscard]] std::vector<Child> children(Time now, Arc arc, NodeId origin);
+  // Daemons to pass over when a relay is first chosen.
+  void avoid(Bitmap nodes) { avoided_ = std::move(nodes); }
+
+  void await(Time now, Arc arc);
+  void heard(Address peer);
+  void lost(Time now, Address peer);
+  // The arcs that `peer` takes over by answering a ping.
+  [[nodiscard]] std::vector<Child> adopt(Address peer);
+  [[nodiscard]] bool late(Arc arc) const;
+  // How many children have been sent a wave lately, and are not late.
+  [[nodiscard]] uint32_t working_children(Time now) const;
+
+  void tick(Time now);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  struct Branch {
+    Arc arc;
+    NodeId relay;
+    Address address;
+    NodeId origin;  // of the last wave
+    Time used_at;
+    Time due = kNever;  // when the relay is late or, if it already is, the next pings go out
+    bool late = false;
+    uint32_t pinged = 0;
+  };
+
+  void split(Time now, Arc arc, NodeId origin, std::vector<Child>& children);
+  void delegate(Time now, Arc arc, NodeId origin, std::vector<Child>& children);
+  void look_for_relay(Time now, Branch& branch);
+  [[nodiscard]] std::span<const NodeId> members(Arc arc);
+  [[nodiscard]] Address address_of(NodeId node) const;
+  [[nodiscard]] Duration patience() const { return log_.settings().beat_interval(); }
+
+  const Log& log_;
+  Outbox& outbox_;
+  Bitmap audience_;
+  std::vector<NodeId> ring_;  // audience_ in key order; a leaf never needs it
+  Bitmap avoided_;
+  std::vector<Branch> branches_;
+};
+
+}  // namespace pset
