@@ -1,0 +1,63 @@
+// Starting and stopping other programs.
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <filesystem>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace pset::cli {
+
+struct Launch {
+  std::vector<std::string> arguments;            // the first is looked up in PATH
+  std::map<std::string, std::string> variables;  // on top of our own environment
+  std::filesystem::path output;                  // for stdout and stderr; empty to share ours
+  bool outlives_us = false;                      // if not, the kernel kills it when we die
+};
+
+struct Exit {
+  pid_t pid = 0;
+  int status = 0;  // as a shell gives it: 128 + the signal, if one killed it
+};
+
+// Our child processes. Each leads a session of its own, so that a terminal's signals reach only us,
+// and whatever it has started ends with it.
+//
+// While this exists, SIGINT, SIGTERM and SIGHUP are held back for pause(). Make it before any
+// thread.
+class Children {
+ public:
+  Children();
+  Children(const Children&) = delete;
+  Children& operator=(const Children&) = delete;
+  // Ends those that remain, stopped ones too: SIGTERM, then SIGKILL after 2 s.
+  ~Children();
+
+  // Writes its id to `pid_file`.
+  pid_t start(const Launch& launch, const std::filesystem::path& pid_file);
+  // Those that have exited since the last call.
+  [[nodiscard]] std::vector<Exit> reap();
+  void signal_all(int signal) const;
+  // Lets all of them run on after us.
+  void release() { running_.clear(); }
+
+  // Sleeps until a child exits, or for `limit`. Throws Interrupted if we are asked to stop.
+  void pause(Duration limit) const;
+
+ private:
+  sigset_t held_{};
+  std::set<pid_t> running_;
+};
+
+struct Interrupted {
+  int signal = 0;
+  [[nodiscard]] int exit_code() const { return 128 + signal; }
+};
+
+}  // namespace pset::cli

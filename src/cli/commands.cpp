@@ -1,0 +1,108 @@
+#include "cli/commands.hpp"
+
+#include <cstdlib>
+#include <span>
+
+#include "base/duration.hpp"
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+std::filesystem::path chosen_directory(const std::string& flag) {
+  if (!flag.empty()) return flag;
+  if (const char* dir = std::getenv("PSET_DIR"); dir != nullptr && *dir != '\0') return dir;
+  if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') {
+    return std::filesystem::path(home) / ".pset/local";
+  }
+  throw Failure(PSET_BAD_ARGUMENT, "give --dir, since neither PSET_DIR nor HOME is set");
+}
+
+// Known before parsing, so that a mistake on the command line is reported in JSON too.
+bool asks_for_json(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") break;
+    if (argument == "--json") return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Commands::Commands() : app_("Agreed, versioned process sets for a parallel job.", "pset") {
+  app_.set_version_flag("--version", "pset " PSET_VERSION);
+  app_.require_subcommand(0, 1);
+  app_.get_formatter()->label("SUBCOMMAND", "COMMAND");
+  app_.footer("Exit codes: 0 ok, 1 failure, 2 bad input, 3 no quorum. See also pset(1).");
+}
+
+CLI::App& Commands::declare(const std::string& name, const std::string& summary, Action action) {
+  CLI::App& command = *app_.add_subcommand(name, summary);
+  command.group(group_);
+  command
+      .add_option("--dir", dir_,
+                  "A daemon's directory or a local cluster's [$PSET_DIR, else ~/.pset/local]")
+      ->type_name("DIR");
+  command.add_flag("--json", json_, "Print the result as JSON");
+  command.callback([this, action = std::move(action)] { chosen_ = action; });
+  return command;
+}
+
+int Commands::run(int argc, char** argv) {
+  json_ = asks_for_json({argv, static_cast<size_t>(argc)});
+  try {
+    return parse_and_run(argc, argv);
+  } catch (const Failure& failure) {
+    Output(json_).print(failure);
+    return failure.exit_code();
+  } catch (const std::exception& error) {
+    Output(json_).print(Failure(Error{PSET_SYSTEM_ERROR, error.what()}));
+    return kExitFailure;
+  }
+}
+
+int Commands::parse_and_run(int argc, char** argv) {
+  try {
+    app_.parse(argc, argv);
+  } catch (const CLI::Success& help) {
+    return app_.exit(help);
+  } catch (const CLI::ParseError& error) {
+    throw explain(error);
+  }
+  if (!chosen_) {
+    fmt::print(stderr, "{}", app_.help());
+    return kExitBadInput;
+  }
+  return chosen_(
+      {std::filesystem::weakly_canonical(std::filesystem::absolute(chosen_directory(dir_))),
+       Output(json_)});
+}
+
+Failure Commands::explain(const CLI::ParseError& error) const {
+  const std::vector<std::string> unused = app_.remaining();
+  if (!unused.empty() && unused[0].starts_with('-')) {
+    return {PSET_BAD_ARGUMENT, "give the command first, then {}; see pset --help", unused[0]};
+  }
+  if (!unused.empty() && app_.get_subcommands().empty()) {
+    std::vector<std::string> names;
+    for (const CLI::App* command : app_.get_subcommands({})) names.push_back(command->get_name());
+    return unknown_name("command", unused[0], names);
+  }
+  const auto given = app_.get_subcommands();
+  return {PSET_BAD_ARGUMENT, "{}; see pset {}--help", error.what(),
+          given.empty() ? "" : given[0]->get_name() + ' '};
+}
+
+CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,
+                          const std::string& help) {
+  const auto store = [flag, &variable](const std::string& text) {
+    const Result<Duration> parsed = parse_duration(text);
+    if (!parsed) throw CLI::ValidationError(flag, parsed.error().message);
+    variable = *parsed;
+  };
+  return app.add_option_function<std::string>(flag, store, help)
+      ->type_name("TIME")
+      ->default_str(format_duration(variable));
+}
+
+}  // namespace pset::cli

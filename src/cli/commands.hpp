@@ -1,0 +1,78 @@
+// The command line: how a command is declared, and the list of them.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cli/output.hpp"
+
+namespace pset::cli {
+
+// What every command is given.
+struct Context {
+  std::filesystem::path dir;  // absolute: a daemon's directory, or a local cluster's
+  Output out;
+};
+
+struct NoOptions {};
+
+class Commands {
+ public:
+  template <class Options>
+  struct Declared {
+    CLI::App& app;     // to add flags to
+    Options& options;  // for them to fill in
+  };
+
+  Commands();
+
+  // Commands declared from now on are listed under this heading.
+  void begin_group(std::string heading) { group_ = std::move(heading); }
+  // `action` returns the exit code, or throws a Failure.
+  template <class Options>
+  Declared<Options> add(const std::string& name, const std::string& summary,
+                        int (*action)(const Context&, const Options&)) {
+    auto options = std::make_shared<Options>();
+    return {declare(name, summary, [=](const Context& given) { return action(given, *options); }),
+            *options};
+  }
+
+  // Runs the command that the arguments name, and returns the exit code.
+  [[nodiscard]] int run(int argc, char** argv);
+
+ private:
+  using Action = std::function<int(const Context&)>;
+
+  CLI::App& declare(const std::string& name, const std::string& summary, Action action);
+  int parse_and_run(int argc, char** argv);
+  [[nodiscard]] Failure explain(const CLI::ParseError& error) const;
+
+  CLI::App app_;
+  std::string group_;
+  std::string dir_;
+  bool json_ = false;
+  Action chosen_;
+};
+
+// A flag that takes "400ms" or "2m". The variable's present value is shown as the default.
+CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,
+                          const std::string& help);
+
+// Each is defined in the file of its name.
+void add_run(Commands& commands);
+void add_up_down(Commands& commands);
+void add_init(Commands& commands);
+void add_wait(Commands& commands);
+void add_reads(Commands& commands);
+void add_publish(Commands& commands);
+void add_status(Commands& commands);
+void add_top(Commands& commands);
+void add_controls(Commands& commands);
+void add_log(Commands& commands);
+void add_diff(Commands& commands);
+void add_report(Commands& commands);
+
+}  // namespace pset::cli

@@ -1,0 +1,40 @@
+// Finding the daemon that --dir means, and asking it things.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "local/admin.hpp"
+
+namespace pset::cli {
+
+// How often a command that waits for something looks again.
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+
+[[nodiscard]] Time now();
+
+// STATE/node<i>.
+[[nodiscard]] std::filesystem::path node_directory(const std::filesystem::path& state,
+                                                   uint32_t node);
+// A local cluster's daemon directories, in order; for any other directory, just itself.
+[[nodiscard]] std::vector<std::filesystem::path> daemon_directories(
+    const std::filesystem::path& dir);
+
+struct Daemon {
+  std::filesystem::path dir;
+  admin::Status status;  // when it was found
+};
+
+// Of a local cluster, a daemon that answers, and if it can one that hears a quorum.
+[[nodiscard]] Result<Daemon> find_daemon(const std::filesystem::path& dir,
+                                         admin::GetStatus request = {});
+// The same, but the command fails unless the daemon has a job.
+[[nodiscard]] Daemon find_job(const std::filesystem::path& dir, admin::GetStatus request = {});
+
+// Seats named by number ("3", "0-15") or by host ("nid[001-004]"). Needs Status::roster.
+[[nodiscard]] std::vector<NodeId> find_nodes(const admin::Status& status,
+                                             const std::vector<std::string>& words);
+
+}  // namespace pset::cli

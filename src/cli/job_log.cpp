@@ -1,0 +1,91 @@
+#include "cli/job_log.hpp"
+
+#include <algorithm>
+
+#include "cli/daemons.hpp"
+
+namespace pset::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The few that were written last: reading all of a large cluster's logs would take too long.
+std::vector<fs::path> newest_logs(const fs::path& dir) {
+  constexpr size_t kMost = 3;
+  std::vector<std::pair<fs::file_time_type, fs::path>> logs;
+  for (const fs::path& candidate : daemon_directories(dir)) {
+    std::error_code missing;
+    logs.emplace_back(fs::last_write_time(candidate / "log", missing), candidate);
+  }
+  std::ranges::sort(logs, std::greater());
+  logs.resize(std::min(logs.size(), kMost));
+  std::vector<fs::path> dirs;
+  dirs.reserve(logs.size());
+  for (auto& [time, path] : logs) dirs.push_back(std::move(path));
+  return dirs;
+}
+
+// The disk's commit index lags the daemon's. An entry of the daemon's own term is its
+// coordinator's, and so are all before it; those up to the daemon's commit index are committed.
+// Without that check, the disk might still hold an entry that is about to be cut.
+Index committed_through(StoredLog& log, const admin::Status& status) {
+  const Index claimed = std::min(status.commit, log.state().last);
+  if (claimed <= log.state().commit) return log.state().commit;
+  const bool current = must(log.read(log.state().last))->term == status.term;
+  return current ? claimed : log.state().commit;
+}
+
+}  // namespace
+
+JobLog::JobLog(const fs::path& dir) {
+  if (const Result<Daemon> daemon = find_daemon(dir)) {
+    log_ = must(StoredLog::open_read_only(daemon->dir));
+    last_ = committed_through(*log_, daemon->status);
+  } else {
+    for (const fs::path& candidate : newest_logs(dir)) {
+      auto log = StoredLog::open_read_only(candidate);
+      if (log_ && (!log || (*log)->state().commit <= last_)) continue;
+      log_ = must(std::move(log));
+      last_ = log_->state().commit;
+      if (end()) break;
+    }
+  }
+  last_ = std::min(last_, log_->state().last);
+  if (!log_->damage().empty()) progress("showing the log up to its damage: " + log_->damage());
+}
+
+std::optional<End> JobLog::end() {
+  // Only a late election or a daemon's admission can follow the end.
+  constexpr int kMostAfterEnd = 64;
+  Index index = last_;
+  for (int looked = 0; looked < kMostAfterEnd && index != Index(); ++looked) {
+    for (const Change& change : batch_of(*entry(index)).changes) {
+      if (change.end) return change.end;
+    }
+    index = index.previous();
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<End>> find_end(const fs::path& dir) {
+  const Result<Daemon> daemon = find_daemon(dir);
+  if (daemon && (daemon->status.in_touch || daemon->status.ended)) return daemon->status.ended;
+  // In a local cluster, the daemon that answers may be one that missed the end.
+  if (daemon && daemon->dir == dir) return std::nullopt;
+  for (const fs::path& candidate : newest_logs(dir)) {
+    if (!fs::exists(candidate / "log")) continue;
+    if (std::optional<End> end = JobLog(candidate).end()) return end;
+  }
+  if (daemon) return std::nullopt;
+  return fail(PSET_UNREACHABLE, "no daemon answers in {}, and no log there shows the job's end",
+              dir.string());
+}
+
+int conclude(const Output& out, const End& end) {
+  out.say({{"status", end.status}, {"reason", end.reason}},
+          fmt::format("the job has ended with status {}{}{}", end.status,
+                      end.reason.empty() ? "" : ": ", end.reason));
+  return end.status >= 0 && end.status <= 255 ? end.status : kExitFailure;
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,39 @@
+// The committed part of a job's log, read from a daemon's directory with or without the daemon.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "cli/output.hpp"
+#include "directory/change.hpp"
+#include "storage/stored_log.hpp"
+
+namespace pset::cli {
+
+class JobLog {
+ public:
+  // Of a local cluster, the log that is known to be committed furthest.
+  explicit JobLog(const std::filesystem::path& dir);
+
+  // The last entry that is known to be committed.
+  [[nodiscard]] Index last() const { return last_; }
+  [[nodiscard]] EntryPointer entry(Index index) { return must(log_->read(index)); }
+  [[nodiscard]] static Batch batch_of(const Entry& entry) {
+    return must(decode<Batch>(entry.batch));
+  }
+  [[nodiscard]] std::optional<End> end();
+
+ private:
+  std::unique_ptr<StoredLog> log_;
+  Index last_;
+};
+
+// The job's end if it has come: from a daemon, or else from what the daemons left on disk.
+// PSET_UNREACHABLE if no daemon answers and no log shows an end.
+[[nodiscard]] Result<std::optional<End>> find_end(const std::filesystem::path& dir);
+
+// Prints the end, and returns its status as an exit code that is 0 only for 0.
+[[nodiscard]] int conclude(const Output& out, const End& end);
+
+}  // namespace pset::cli

@@ -1,0 +1,36 @@
+#include "cli/job_plan.hpp"
+
+#include "base/files.hpp"
+#include "cli/commands.hpp"
+#include "directory/layout_file.hpp"
+
+namespace pset::cli {
+
+void JobPlan::add_flags(CLI::App& app) {
+  app.add_option("--layout", layout_file, "The job's first sets, in TOML")->type_name("FILE");
+  add_duration(app, "--node-timeout", settings.node_timeout, "Silence after which a node is dead");
+  add_duration(app, "--process-timeout", settings.process_timeout,
+               "Silence after which a process is frozen");
+  add_duration(app, "--election-timeout", settings.election_timeout,
+               "Silence after which the coordinator is replaced");
+  add_duration(app, "--burst-quiet", settings.burst_quiet, "Quiet that ends a burst of deaths");
+  app.add_option("--fanout", settings.fanout, "Children of each relay")->capture_default_str();
+  add_duration(app, "--wait", wait, "How long to wait for all daemons; then a majority will do");
+}
+
+admin::Init JobPlan::request() const {
+  admin::Init init{.settings = settings, .patience = wait};
+  init.settings.burst_limit = std::max(settings.burst_limit, settings.burst_quiet);
+  must(init.settings.check());
+  if (!layout_file.empty()) {
+    init.layout = must(parse_layout(must(read_text_file(layout_file)), layout_file));
+  }
+  return init;
+}
+
+Result<admin::Status> begin_job(const std::filesystem::path& dir, const admin::Init& request) {
+  constexpr Duration kTimeToCommit = std::chrono::seconds(30);
+  return admin::call(dir, request, request.patience + kTimeToCommit);
+}
+
+}  // namespace pset::cli

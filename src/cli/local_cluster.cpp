@@ -1,0 +1,212 @@
+#include "cli/local_cluster.hpp"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <random>
+#include <regex>
+
+#include "base/address.hpp"
+#include "cli/daemons.hpp"
+#include "cli/output.hpp"
+
+namespace pset::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kMaxLocalNodes = 4000;
+constexpr const char* kLockName = "cluster.lock";
+
+bool is_free(Address address) {
+  const sockaddr_in name{.sin_family = AF_INET,
+                         .sin_port = htons(port_of(address)),
+                         .sin_addr = {htonl(ip_of(address))}};
+  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const bool bound = bind(probe, reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+  close(probe);
+  return bound;
+}
+
+// A block of 127.128.0.0/9 and a port below the ephemeral range, both at random, so that even
+// clusters that start at the same moment don't collide.
+std::vector<Address> free_addresses(uint32_t count) {
+  constexpr uint32_t kFirstBlock = 0x7f800000;
+  std::random_device random;
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const uint32_t block = kFirstBlock + (random() % 2048 << 12);
+    const auto port = static_cast<uint16_t>(10000 + random() % 20000);
+    std::vector<Address> addresses;
+    for (uint32_t node = 0; node < count; ++node) {
+      addresses.push_back(make_address(block + 1 + node, port));
+    }
+    if (std::ranges::all_of(addresses, is_free)) return addresses;
+  }
+  throw Failure(PSET_SYSTEM_ERROR, "found no free loopback addresses: {}", std::strerror(errno));
+}
+
+void write_hosts(const fs::path& path, const std::vector<Address>& addresses, uint32_t per_rack) {
+  std::ofstream file(path);
+  for (size_t node = 0; node < addresses.size(); ++node) {
+    file << to_string(addresses[node]);
+    if (per_rack != 0) file << " rack" << node / per_rack;
+    file << '\n';
+  }
+  if (!file.flush()) {
+    throw Failure(PSET_SYSTEM_ERROR, "can't write {}: {}", path.string(), std::strerror(errno));
+  }
+}
+
+// The entries of a state directory that belong to one job. Users may keep their own beside them.
+std::vector<fs::path> job_files(const fs::path& state) {
+  static const std::regex kOurs(R"(hosts|key|node\d+|rank\d+\.pid)");
+  std::vector<fs::path> found;
+  for (const fs::path& path : fs::directory_iterator(state)) {
+    if (std::regex_match(path.filename().string(), kOurs)) found.push_back(path);
+  }
+  return found;
+}
+
+// So that we never move or overwrite what is not ours.
+void require_no_foreign_files(const fs::path& state) {
+  std::vector<fs::path> foreign = job_files(state);
+  for (const char* name : {"previous", admin::kSocketName}) {
+    if (fs::exists(state / name)) foreign.push_back(state / name);
+  }
+  if (!foreign.empty()) {
+    throw Failure(PSET_BAD_ARGUMENT, "{} is in the way of a local cluster; choose another --dir",
+                  foreign[0].string());
+  }
+}
+
+std::string last_line(const fs::path& path) {
+  std::ifstream file(path);
+  std::string last;
+  for (std::string line; std::getline(file, line);) last = line;
+  return last;
+}
+
+// A pid file may be stale, and its number another program's by now.
+bool is_daemon_of(pid_t pid, const fs::path& dir) {
+  std::ifstream command_line(fmt::format("/proc/{}/cmdline", pid));
+  std::string before;
+  std::error_code missing;
+  for (std::string word; std::getline(command_line, word, '\0'); before = word) {
+    if (before == "--dir" && fs::equivalent(word, dir, missing)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void ClusterPlan::add_flags(CLI::App& app) {
+  app.add_option("-n,--nodes", nodes, "How many daemons to start")
+      ->check(CLI::Range(1U, kMaxLocalNodes))
+      ->capture_default_str();
+  app.add_option("--nodes-per-rack", nodes_per_rack, "Group the nodes into racks of this size");
+  job.add_flags(app);
+}
+
+LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
+  const mode_t mask = umask(077);
+  fs::create_directories(state_);
+  umask(mask);
+  if (!is_local_cluster(state_)) require_no_foreign_files(state_);
+  lock_ = open((state_ / kLockName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (lock_ < 0) {
+    throw Failure(PSET_SYSTEM_ERROR, "can't write in {}: {}", state_.string(),
+                  std::strerror(errno));
+  }
+  if (flock(lock_, LOCK_EX | LOCK_NB) != 0 || !running_daemons(state_).empty()) {
+    close(lock_);
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "a cluster is already running in {}; end it with pset down, or choose another "
+                  "--dir",
+                  state_.string());
+  }
+}
+
+LocalCluster::~LocalCluster() { close(lock_); }
+
+JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Children& children,
+                          bool outlive_us) {
+  const fs::path psetd = fs::read_symlink("/proc/self/exe").replace_filename("psetd");
+  const std::vector<Address> addresses = free_addresses(plan.nodes);
+  set_last_job_aside();
+  write_hosts(state_ / "hosts", addresses, plan.nodes_per_rack);
+  for (uint32_t node = 0; node < plan.nodes; ++node) {
+    const fs::path dir = node_directory(state_, node);
+    fs::create_directory(dir, state_);
+    const Launch launch{.arguments = {psetd, "--dir", dir, "--listen", to_string(addresses[node]),
+                                      "--hosts-file", state_ / "hosts", "--key", state_ / "key"},
+                        .output = dir / "psetd.log",
+                        .outlives_us = outlive_us};
+    daemons_.push_back(children.start(launch, dir / "pid"));
+    children.pause(Duration::zero());
+  }
+  await_daemons(children, init.patience, false);
+  const JobId job = must(begin_job(node_directory(state_, 0), init)).job;
+  await_daemons(children, init.patience, true);
+  return job;
+}
+
+std::optional<uint32_t> LocalCluster::node_of(pid_t pid) const {
+  const auto found = std::ranges::find(daemons_, pid);
+  if (found == daemons_.end()) return std::nullopt;
+  return found - daemons_.begin();
+}
+
+void LocalCluster::set_last_job_aside() const {
+  const std::vector<fs::path> files = job_files(state_);
+  if (files.empty()) return;
+  const fs::path previous = state_ / "previous";
+  fs::remove_all(previous);
+  fs::create_directory(previous, state_);
+  for (const fs::path& file : files) fs::rename(file, previous / file.filename());
+}
+
+void LocalCluster::await_daemons(Children& children, Duration patience, bool with_job) const {
+  const Time deadline = now() + patience;
+  Time next_word = now() + std::chrono::seconds(2);
+  for (uint32_t ready = 0; ready < daemons_.size();) {
+    const auto status = admin::call(node_directory(state_, ready), admin::GetStatus{});
+    if (status && (!with_job || (status->in_touch && status->job != JobId()))) {
+      ++ready;
+      continue;
+    }
+    for (const Exit& exit : children.reap()) {
+      const uint32_t node = node_of(exit.pid).value_or(0);
+      throw Failure(PSET_SYSTEM_ERROR, "node {}'s daemon exited with status {}: {}", node,
+                    exit.status, last_line(node_directory(state_, node) / "psetd.log"));
+    }
+    if (now() > deadline) {
+      throw Failure(PSET_TIMED_OUT, "node {}'s daemon is not ready; see {}/psetd.log", ready,
+                    node_directory(state_, ready).string());
+    }
+    if (now() > next_word) {
+      progress(fmt::format("{} of {} daemons {}", ready, daemons_.size(),
+                           with_job ? "have the job" : "are up"));
+      next_word += std::chrono::seconds(2);
+    }
+    children.pause(kPollInterval);
+  }
+}
+
+bool is_local_cluster(const fs::path& state) { return fs::exists(state / kLockName); }
+
+std::vector<pid_t> running_daemons(const fs::path& state) {
+  std::vector<pid_t> running;
+  for (const fs::path& dir : daemon_directories(state)) {
+    pid_t pid = 0;
+    if (std::ifstream(dir / "pid") >> pid && is_daemon_of(pid, dir)) running.push_back(pid);
+  }
+  return running;
+}
+
+}  // namespace pset::cli

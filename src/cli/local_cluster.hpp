@@ -1,0 +1,52 @@
+// A whole cluster on this machine's loopback addresses, for `pset up` and `pset run`.
+//
+// Its state directory holds `hosts`, `key`, `cluster.lock`, and node<i>/ for each daemon, with
+// `pid` and `psetd.log` beside the daemon's own files. The job before is kept in previous/.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <vector>
+
+#include "cli/child.hpp"
+#include "cli/job_plan.hpp"
+
+namespace pset::cli {
+
+struct ClusterPlan {
+  uint32_t nodes = 3;
+  uint32_t nodes_per_rack = 0;  // 0 names no racks
+  JobPlan job;
+
+  void add_flags(CLI::App& app);
+};
+
+class LocalCluster {
+ public:
+  // Claims the directory. Fails, and changes nothing, if a cluster is running there.
+  explicit LocalCluster(std::filesystem::path state);
+  LocalCluster(const LocalCluster&) = delete;
+  LocalCluster& operator=(const LocalCluster&) = delete;
+  ~LocalCluster();
+
+  // Starts the daemons and begins the job. Returns once every daemon has it.
+  JobId start(const ClusterPlan& plan, const admin::Init& init, Children& children,
+              bool outlive_us);
+  // The number of the node whose daemon this process is, if it is one.
+  [[nodiscard]] std::optional<uint32_t> node_of(pid_t pid) const;
+
+ private:
+  void set_last_job_aside() const;
+  void await_daemons(Children& children, Duration patience, bool with_job) const;
+
+  std::filesystem::path state_;
+  int lock_ = -1;
+  std::vector<pid_t> daemons_;
+};
+
+// Whether `pset up` or `pset run` has used this directory.
+[[nodiscard]] bool is_local_cluster(const std::filesystem::path& state);
+// The cluster's daemons that are running now, frozen or not, by their pid files.
+[[nodiscard]] std::vector<pid_t> running_daemons(const std::filesystem::path& state);
+
+}  // namespace pset::cli

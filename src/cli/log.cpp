@@ -1,0 +1,88 @@
+// pset log
+#include <algorithm>
+#include <deque>
+
+#include "cli/commands.hpp"
+#include "cli/replay.hpp"
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+struct LogOptions {
+  std::string set;
+  bool all = false;
+  size_t last = 0;  // 0 for no limit
+};
+
+// With no version, any version of that name.
+bool matches(const SetName& wanted, const SetName& set) {
+  return set.name == wanted.name && (wanted.version == Version() || set.version == wanted.version);
+}
+
+bool concerns(const Event& event, const SetName& wanted) {
+  if (event.kind == EventKind::kMeeting) {
+    return std::ranges::any_of(event.change->met,
+                               [&](const Met& met) { return matches(wanted, met.set); });
+  }
+  return event.kind == EventKind::kVersion &&
+         std::ranges::any_of(event.change->sets,
+                             [&](const SetChange& set) { return matches(wanted, set.set); });
+}
+
+Json describe(const Event& event, const Replay& replay) {
+  Json versions = Json::array();
+  if (event.kind == EventKind::kVersion) {
+    for (const SetChange& set : event.change->sets) versions.push_back(to_text(set));
+  }
+  Json described = Json::object();
+  described["time"] = format_time(event.time);
+  described["index"] = event.index.value;
+  described["epoch"] = replay.directory().view().epoch().value;
+  described["kind"] = to_text(event.kind);
+  described["versions"] = std::move(versions);
+  described["why"] = event.why;
+  described["by"] = event.by;
+  return described;
+}
+
+std::string render_event(const Json& event) {
+  std::string what;
+  if (!event["versions"].empty()) what = fmt::format("epoch {}: ", text_of(event["epoch"]));
+  for (const Json& version : event["versions"]) {
+    what += text_of(version) + (&version == &event["versions"].back() ? ": " : ", ");
+  }
+  const std::string by = text_of(event["by"]);
+  const bool asked = by == "operator" || by.starts_with("process");
+  return fmt::format("{}  {}{}{}\n", text_of(event["time"]), what, text_of(event["why"]),
+                     asked ? " (by " + by + ")" : "");
+}
+
+int log(const Context& context, const LogOptions& options) {
+  const SetName wanted = options.set.empty() ? SetName() : parse_set_name(options.set);
+  Replay replay(context.dir);
+  std::deque<Json> tail;
+  replay.run([&](const Event& event) {
+    const bool routine = event.kind == EventKind::kAttach || event.kind == EventKind::kMeeting;
+    if ((routine && !options.all) || (!wanted.name.empty() && !concerns(event, wanted))) return;
+    if (options.last == 0) return context.out.print(describe(event, replay), render_event);
+    tail.push_back(describe(event, replay));
+    if (tail.size() > options.last) tail.pop_front();
+  });
+  if (!wanted.name.empty()) replay.require_name(wanted.name);
+  if (wanted.version != Version()) std::ignore = replay.history(wanted);
+  for (const Json& event : tail) context.out.print(event, render_event);
+  return kExitOk;
+}
+
+}  // namespace
+
+void add_log(Commands& commands) {
+  auto [app, options] = commands.add("log", "Say when and why each version came to be", log);
+  app.add_option("set", options.set, "Only NAME or NAME@VERSION");
+  app.add_flag("-a,--all", options.all, "Meetings and attachments too");
+  app.add_option("--last", options.last, "Only this many events, from the end")
+      ->check(CLI::PositiveNumber);
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,23 @@
+#include "cli/commands.hpp"
+
+int main(int argc, char** argv) {
+  using namespace pset::cli;
+  Commands commands;
+  commands.begin_group("Starting and ending");
+  add_run(commands);
+  add_up_down(commands);
+  add_init(commands);
+  add_wait(commands);
+  commands.begin_group("Sets");
+  add_reads(commands);
+  add_publish(commands);
+  commands.begin_group("Operating");
+  add_status(commands);
+  add_top(commands);
+  add_controls(commands);
+  commands.begin_group("History, also after the job");
+  add_log(commands);
+  add_diff(commands);
+  add_report(commands);
+  return commands.run(argc, argv);
+}

@@ -1,0 +1,64 @@
+// The command's attachment to a job: libpset as an observer, with owned handles and Failures.
+#pragma once
+
+#include <pset.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/output.hpp"
+#include "directory/request.hpp"
+
+namespace pset::cli {
+
+template <auto Free>
+struct FreeWith {
+  void operator()(auto* handle) const { Free(handle); }
+};
+using ViewHandle = std::unique_ptr<pset_view, FreeWith<pset_view_free>>;
+using SetHandle = std::unique_ptr<pset_set, FreeWith<pset_set_free>>;
+using ChangeHandle = std::unique_ptr<pset_change, FreeWith<pset_change_free>>;
+
+// Unless it is PSET_OK, the command fails with libpset's message.
+void check(pset_status status);
+
+class Observer {
+ public:
+  // `dir` is a daemon's own directory.
+  explicit Observer(const std::filesystem::path& dir);
+
+  // Needs a quorum.
+  [[nodiscard]] ViewHandle latest();
+  // Any committed version that this node has.
+  [[nodiscard]] SetHandle history(const SetName& set);
+  // Repeats the change for a while if its outcome is unknown.
+  [[nodiscard]] ViewHandle publish(pset_change& change);
+  [[nodiscard]] pset_member_info describe(uint32_t member);
+
+  struct Next {
+    ViewHandle view;  // null if none came in time, or the job has ended
+    uint64_t skipped = 0;
+    std::optional<int64_t> ended;  // the job's status
+  };
+  // The first call gives this node's present view, with or without a quorum.
+  [[nodiscard]] Next next(int64_t timeout_ms);
+
+ private:
+  std::unique_ptr<pset_process, FreeWith<pset_detach>> process_;
+};
+
+[[nodiscard]] std::vector<std::string> names_in(const pset_view& view);
+// Fails with a suggestion if the view has no such set.
+[[nodiscard]] SetHandle set_in(const pset_view& view, const std::string& name);
+[[nodiscard]] std::vector<uint32_t> members_of(const pset_set& set);
+
+// {name, version, epoch, size, vacant}, the last as ranges.
+[[nodiscard]] Json summary_of(const pset_set& set);
+// An array of them, one for each set.
+[[nodiscard]] Json summaries_of(const pset_view& view);
+[[nodiscard]] std::string table_of_sets(const Json& summaries);
+
+}  // namespace pset::cli

@@ -1,0 +1,223 @@
+#include "cli/replay.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+constexpr const char* kOperator = "operator";
+constexpr const char* kCoordinator = "coordinator";
+
+const char* word_for(Cause cause) {
+  switch (cause) {
+    case Cause::kCrashed:
+      return "crashed";
+    case Cause::kFrozen:
+      return "froze";
+    case Cause::kNodeSilent:
+      return "went silent with the node";
+    case Cause::kNodeRetired:
+      return "went with the retired node";
+    case Cause::kDrained:
+      return "made way for a drain";
+    case Cause::kLeft:
+      return "left";
+    case Cause::kNeverCame:
+      return "never came";
+  }
+  return "departed";
+}
+
+// "node 3", "nodes 3-5".
+std::string named(const char* one, const char* many, uint64_t count, std::string ranges) {
+  return fmt::format("{} {}", count == 1 ? one : many, abridged(std::move(ranges)));
+}
+
+std::string name_nodes(const Bitmap& nodes) {
+  return named("node", "nodes", nodes.count(), ranges_of(nodes));
+}
+
+std::string name_processes(const Runs& ids) {
+  return named("process", "processes", length(ids), format_ranges(ids));
+}
+
+std::string explain_attachments(const Change& change) {
+  std::vector<uint32_t> ids;
+  bool spares = true;
+  for (const Attached& attached : change.attached) {
+    ids.push_back(attached.process.value);
+    spares = spares && attached.spare;
+  }
+  std::ranges::sort(ids);
+  return fmt::format("{} attached{}", name_processes(to_runs(ids)), spares ? " as spare" : "");
+}
+
+std::string explain_meeting(const Met& met) {
+  const std::string value =
+      met.value == PSET_NO_VALUE ? "" : fmt::format(" on value {}", met.value);
+  return fmt::format("meeting {} of {} held{}", met.meeting, to_text(met.set), value);
+}
+
+std::string author_of(const Change& change) {
+  return change.author == ProcessId() ? kOperator : fmt::format("process {}", change.author.value);
+}
+
+// A set of the layout begins with the ids that its ranks were promised, and no request.
+const char* explain_unasked(const Change& change) {
+  const auto is_first = [](const SetChange& set) { return set.set.version == Version(1); };
+  if (std::ranges::all_of(change.sets, is_first)) return "formed from the layout";
+  const auto is_same = [](const SetChange& set) { return !set.whole && set.splices.empty(); };
+  if (std::ranges::all_of(change.sets, is_same)) return "renewed on request";
+  return "spares filled vacant ranks";
+}
+
+}  // namespace
+
+const char* to_text(EventKind kind) {
+  constexpr std::array kWords{"begin",    "version", "departure", "attach", "meeting",
+                              "election", "roster",  "control",   "end"};
+  return kWords.at(static_cast<size_t>(kind));
+}
+
+std::string to_text(const SetChange& change) {
+  return change.deleted ? change.set.name + " deleted" : to_text(change.set);
+}
+
+bool is_fault(Cause cause) {
+  return cause == Cause::kCrashed || cause == Cause::kFrozen || cause == Cause::kNodeSilent ||
+         cause == Cause::kNeverCame;
+}
+
+void Replay::run(const std::function<void(const Event&)>& visit) {
+  for (Index index(1); index <= log_.last(); index = index.next()) {
+    const EntryPointer entry = log_.entry(index);
+    const auto tell = [&](std::vector<Event> events, const Change* change) {
+      for (Event& event : events) {
+        event.time = entry->time;
+        event.index = index;
+        event.change = change;
+        visit(event);
+      }
+    };
+    tell(apply_to_roster(*entry), nullptr);
+    for (const Change& change : JobLog::batch_of(*entry).changes) {
+      must(directory_.apply(index, entry->time, change));
+      tell(explain(change), &change);
+    }
+  }
+}
+
+std::optional<NodeId> Replay::coordinator() const {
+  if (term_ == Term()) return std::nullopt;
+  return NodeId(term_.value % kMaxNodes);
+}
+
+void Replay::require_name(const std::string& name) const {
+  if (directory_.view().last_version(name) != Version()) return;
+  std::vector<std::string> known;
+  for (const SetPointer& set : directory_.view().sets()) known.push_back(set->id.name);
+  throw unknown_name("set", name, known);
+}
+
+SetPointer Replay::history(const SetName& set) {
+  require_name(set.name);
+  return must(directory_.history(
+      set, [this](Index index) -> Result<Batch> { return JobLog::batch_of(*log_.entry(index)); }));
+}
+
+Bitmap Replay::nodes_of(const Runs& processes) const {
+  Bitmap nodes;
+  for (const uint32_t id : expand(processes)) {
+    if (const auto record = directory_.process(ProcessId(id))) nodes.set(record->node);
+  }
+  return nodes;
+}
+
+std::vector<Event> Replay::apply_to_roster(const Entry& entry) {
+  const Roster before = roster_;
+  if (entry.roster) roster_ = roster_.changed(*entry.roster);
+  if (entry.genesis) {
+    job_ = entry.genesis->job;
+    return {
+        {.kind = EventKind::kBegin,
+         .why = fmt::format("job {} began on {}", to_text(job_), counted(roster_.seats(), "node")),
+         .by = kOperator}};
+  }
+  std::vector<Event> events;
+  if (std::exchange(term_, entry.term) != entry.term) {
+    events.push_back({.kind = EventKind::kElection,
+                      .why = fmt::format("node {} became the coordinator", coordinator()->value),
+                      .by = "daemons"});
+  }
+  if (!entry.roster) return events;
+  Bitmap restarted;
+  for (const Admission& admission : entry.roster->admitted) restarted.set(admission.node);
+  const auto note = [&](const Bitmap& nodes, const char* what, const char* by) {
+    if (nodes.empty()) return;
+    events.push_back({.kind = EventKind::kRoster, .why = name_nodes(nodes) + what, .by = by});
+  };
+  note(roster_.voters() - before.voters(), " joined", kCoordinator);
+  note(before.voters() - roster_.voters(), " retired", kOperator);
+  note(restarted, " admitted after a new start", kCoordinator);
+  return events;
+}
+
+std::vector<Event> Replay::explain(const Change& change) const {
+  std::vector<Event> events;
+  const auto note = [&](EventKind kind, std::string why, std::string by) {
+    events.push_back({.kind = kind, .why = std::move(why), .by = std::move(by)});
+  };
+  if (!change.attached.empty()) note(EventKind::kAttach, explain_attachments(change), kCoordinator);
+  if (change.hold) {
+    note(EventKind::kControl, change.hold->held ? "evictions held" : "evictions resumed",
+         kOperator);
+  }
+  if (const std::optional<Drain>& drain = change.drain) {
+    note(EventKind::kControl,
+         fmt::format("node {} {}", drain->node.value, drain->drained ? "drained" : "undrained"),
+         kOperator);
+  }
+  if (!change.sets.empty()) {
+    events.push_back(explain_versions(change));
+  } else if (!change.departed.empty()) {
+    note(EventKind::kDeparture, explain_departures(change), kCoordinator);
+  }
+  for (const Met& met : change.met) note(EventKind::kMeeting, explain_meeting(met), "members");
+  if (const std::optional<End>& end = change.end) {
+    note(EventKind::kEnd, fmt::format("the job ended with status {}: {}", end->status, end->reason),
+         author_of(change));
+  }
+  return events;
+}
+
+Event Replay::explain_versions(const Change& change) const {
+  Event event{.kind = EventKind::kVersion, .by = kCoordinator};
+  if (!change.departed.empty()) {
+    event.why = explain_departures(change);
+  } else if (change.drain) {
+    event.why = fmt::format("node {}'s drain changed", change.drain->node.value);
+  } else if (!change.outcomes.empty()) {
+    event.why = "published";
+    event.by = author_of(change);
+  } else {
+    event.why = explain_unasked(change);
+    if (change.author != ProcessId()) event.by = author_of(change);
+  }
+  return event;
+}
+
+std::string Replay::explain_departures(const Change& change) const {
+  std::vector<std::string> causes;
+  for (const Departed& departed : change.departed) {
+    const Bitmap nodes = nodes_of(departed.processes);
+    causes.push_back(fmt::format("{}{} {}", name_processes(departed.processes),
+                                 nodes.empty() ? "" : " on " + name_nodes(nodes),
+                                 word_for(departed.cause)));
+  }
+  return fmt::format("{}", fmt::join(causes, "; "));
+}
+
+}  // namespace pset::cli

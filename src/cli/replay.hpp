@@ -1,0 +1,75 @@
+// A job's history, told by applying its log to a directory and a roster from the start.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "agreement/roster.hpp"
+#include "cli/job_log.hpp"
+#include "directory/directory.hpp"
+
+namespace pset::cli {
+
+enum class EventKind {
+  kBegin,
+  kVersion,    // one epoch
+  kDeparture,  // of processes that were in no set
+  kAttach,
+  kMeeting,
+  kElection,
+  kRoster,
+  kControl,  // hold, release, drain
+  kEnd
+};
+[[nodiscard]] const char* to_text(EventKind kind);
+
+// Whether a process that departs for this cause has failed, as against leaving or being moved.
+[[nodiscard]] bool is_fault(Cause cause);
+
+struct Event {
+  EventKind kind = EventKind::kBegin;
+  Duration time{};  // since the Unix epoch
+  Index index;
+  const Change* change = nullptr;  // null for an event of the roster or of an election
+  std::string why;
+  std::string by;  // "process 7", "operator" or "coordinator"
+};
+
+class Replay {
+ public:
+  explicit Replay(const std::filesystem::path& dir) : log_(dir) {}
+
+  // Calls `visit` for each event in order, with its change already applied. Call it once.
+  void run(const std::function<void(const Event&)>& visit);
+
+  // As of the event that is being visited, or else of the log's end.
+  [[nodiscard]] const Directory& directory() const { return directory_; }
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] JobId job() const { return job_; }
+  [[nodiscard]] std::optional<NodeId> coordinator() const;
+
+  // Fails with a suggestion unless some version has had this name.
+  void require_name(const std::string& name) const;
+  // Any committed version.
+  [[nodiscard]] SetPointer history(const SetName& set);
+  // The nodes of these processes, of those that ever attached.
+  [[nodiscard]] Bitmap nodes_of(const Runs& processes) const;
+
+ private:
+  [[nodiscard]] std::vector<Event> apply_to_roster(const Entry& entry);
+  [[nodiscard]] std::vector<Event> explain(const Change& change) const;
+  [[nodiscard]] Event explain_versions(const Change& change) const;
+  [[nodiscard]] std::string explain_departures(const Change& change) const;
+
+  JobLog log_;
+  Directory directory_;
+  Roster roster_;
+  JobId job_;
+  Term term_;
+};
+
+// "ocean@7", or "ocean deleted".
+[[nodiscard]] std::string to_text(const SetChange& change);
+
+}  // namespace pset::cli

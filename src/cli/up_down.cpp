@@ -1,0 +1,75 @@
+// pset up, pset down
+#include <thread>
+
+#include "cli/commands.hpp"
+#include "cli/daemons.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+int up(const Context& context, const ClusterPlan& plan) {
+  const admin::Init init = plan.job.request();
+  LocalCluster cluster(context.dir);
+  Children daemons;
+  try {
+    const JobId job = cluster.start(plan, init, daemons, true);
+    daemons.release();
+    context.out.say(
+        {{"job", to_text(job)}, {"nodes", plan.nodes}, {"dir", context.dir}},
+        fmt::format("job {} is up on {}; processes attach with PSET_DIR={}", to_text(job),
+                    counted(plan.nodes, "node"), node_directory(context.dir, 0).string()));
+    return kExitOk;
+  } catch (const Interrupted& interrupted) {
+    return interrupted.exit_code();
+  }
+}
+
+bool await_exits(const std::filesystem::path& state, Duration limit) {
+  const Time deadline = now() + limit;
+  while (!running_daemons(state).empty()) {
+    if (now() > deadline) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+void signal_daemons(const std::filesystem::path& state, int signal) {
+  for (const pid_t pid : running_daemons(state)) kill(pid, signal);
+}
+
+int down(const Context& context, const NoOptions& /*options*/) {
+  if (!is_local_cluster(context.dir)) {
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "{} is not a directory of pset up or pset run; pset end ends any job",
+                  context.dir.string());
+  }
+  const size_t running = running_daemons(context.dir).size();
+  signal_daemons(context.dir, SIGCONT);
+  // Ending the job first tells its processes, and leaves its log complete.
+  if (const auto daemon = find_daemon(context.dir); daemon && daemon->status.in_touch) {
+    if (admin::call(daemon->dir, admin::Submit{End{0, "pset down"}})) {
+      await_exits(context.dir, std::chrono::seconds(3));
+    }
+  }
+  for (const int signal : {SIGTERM, SIGKILL}) {
+    signal_daemons(context.dir, signal);
+    if (await_exits(context.dir, std::chrono::seconds(5))) {
+      context.out.say({{"stopped", running}}, "stopped " + counted(running, "daemon"));
+      return kExitOk;
+    }
+  }
+  throw Failure(PSET_TIMED_OUT, "processes {} will not stop",
+                fmt::join(running_daemons(context.dir), ", "));
+}
+
+}  // namespace
+
+void add_up_down(Commands& commands) {
+  auto [app, plan] = commands.add("up", "Start a cluster on this machine, and begin a job", up);
+  plan.add_flags(app);
+  commands.add("down", "End a local cluster's job and stop its daemons; its logs stay", down);
+}
+
+}  // namespace pset::cli

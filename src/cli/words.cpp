@@ -1,0 +1,109 @@
+#include "cli/words.hpp"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <numeric>
+
+#include "directory/layout.hpp"
+
+namespace pset::cli {
+namespace {
+
+// Levenshtein's distance, blind to case.
+size_t edit_distance(std::string_view from, std::string_view to) {
+  std::vector<size_t> row(to.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const unsigned char letter : from) {
+    size_t diagonal = row[0]++;
+    for (size_t at = 1; at < row.size(); ++at) {
+      const bool same = std::tolower(letter) == std::tolower(static_cast<uint8_t>(to[at - 1]));
+      const size_t best = std::min({row[at] + 1, row[at - 1] + 1, diagonal + (same ? 0 : 1)});
+      diagonal = std::exchange(row[at], best);
+    }
+  }
+  return row.back();
+}
+
+}  // namespace
+
+SetName parse_set_name(std::string_view text) {
+  const size_t at = text.find('@');
+  SetName set{std::string(text.substr(0, at))};
+  must(check_name(set.name));
+  if (at == std::string_view::npos) return set;
+  set.version = Version(parse_number(text.substr(at + 1), "version"));
+  if (set.version == Version()) {
+    throw Failure(PSET_BAD_ARGUMENT, "{}: versions count from 1", text);
+  }
+  return set;
+}
+
+std::string to_text(const SetName& set) {
+  return fmt::format("{}@{}", set.name, set.version.value);
+}
+
+uint64_t parse_number(std::string_view text, std::string_view what, uint64_t most) {
+  uint64_t number = 0;
+  const char* const last = text.data() + text.size();
+  const auto [end, error] = std::from_chars(text.data(), last, number);
+  if (error != std::errc{} || end != last || number > most) {
+    throw Failure(PSET_BAD_ARGUMENT, "{:?} is not a {}", text, what);
+  }
+  return number;
+}
+
+std::vector<std::string> split_at_commas(std::string_view text) {
+  std::vector<std::string> parts(1);
+  for (const char c : text) {
+    if (c == ',') {
+      parts.emplace_back();
+    } else {
+      parts.back() += c;
+    }
+  }
+  return parts;
+}
+
+Failure unknown_name(std::string_view kind, std::string_view name,
+                     std::span<const std::string> known) {
+  const auto distance = [&](const std::string& other) { return edit_distance(name, other); };
+  const auto nearest = std::ranges::min_element(known, {}, distance);
+  const bool likely =
+      nearest != known.end() && (distance(*nearest) <= std::max<size_t>(2, name.size() / 3) ||
+                                 (!name.empty() && nearest->starts_with(name)));
+  return {PSET_NOT_FOUND, "no {} named {:?}{}", kind, name,
+          likely ? fmt::format("; did you mean {:?}?", *nearest) : ""};
+}
+
+std::string ranges_of(std::span<const uint32_t> numbers) { return format_ranges(to_runs(numbers)); }
+
+std::string ranges_of(const Bitmap& nodes) {
+  Runs runs;
+  nodes.for_each([&](NodeId node) { append(runs, node.value); });
+  return format_ranges(runs);
+}
+
+std::string abridged(std::string ranges) {
+  constexpr size_t kWidth = 60;
+  if (ranges.size() <= kWidth) return ranges;
+  ranges.resize(ranges.rfind(',', kWidth) + 1);
+  return ranges + "...";
+}
+
+std::string counted(uint64_t count, std::string_view noun) {
+  const char* const plural = noun.ends_with('s') ? "es" : "s";
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : plural);
+}
+
+std::string to_text(JobId job) { return fmt::format("{:016x}", job.value); }
+
+std::string format_time(Duration time) {
+  const int64_t milliseconds = std::chrono::floor<std::chrono::milliseconds>(time).count();
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(milliseconds / 1000),
+                     milliseconds % 1000);
+}
+
+}  // namespace pset::cli
