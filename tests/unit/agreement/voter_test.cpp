@@ -1,0 +1,108 @@
+#include "agreement/voter.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fixtures.hpp"
+
+namespace pset::test {
+namespace {
+
+constexpr NodeId kSelf(1);
+constexpr LogPosition kGenesis{Term(0), Index(1)};
+
+Wave wave(Question question, uint64_t origin_incarnation = 1) {
+  return {{Incarnation(origin_incarnation), 1}, kJob, NodeId(0), {}, std::move(question)};
+}
+
+Vote vote_in(uint64_t term, const Log& log) {
+  return {Term(term), log.end(), log.membership().latest().incarnations()};
+}
+
+class VoterTest : public testing::Test {
+ protected:
+  // The answer once the disk has caught up.
+  Tally answer(Log& log, const Wave& asked) {
+    Voter voter(log, 0);
+    voter.consider(kStart, asked);
+    disk_.sync(log);
+    return voter.consider(kStart, asked).tally;
+  }
+
+  MemoryDisk disk_;
+  Log log_ = disk_.found(kSelf.value, genesis(3));
+};
+
+TEST_F(VoterTest, AcknowledgesAnEntryOnlyAfterItsSync) {
+  Voter voter(log_, 0);
+  const Wave append = wave(Append{{Term(5), kGenesis, {entry(5)}}});
+  const Reply early = voter.consider(kStart, append);
+  EXPECT_FALSE(early.settled);
+  EXPECT_TRUE(early.tally.yes.empty());
+  disk_.sync(log_);
+  EXPECT_EQ(voter.consider(kStart, append).tally.standing, seats({1}));
+}
+
+TEST_F(VoterTest, ARestartedDaemonGivesNoVoteInItsStoredTerm) {
+  const Wave asked = wave(vote_in(5, log_));
+  EXPECT_EQ(answer(log_, asked).yes, seats({1}));
+  Log restarted = disk_.open(kSelf.value, Incarnation(9));
+  EXPECT_EQ(answer(restarted, asked).no, seats({1}));
+}
+
+TEST_F(VoterTest, RefusesAnotherIncarnationOfTheCandidateInTheSameTerm) {
+  Voter voter(log_, 0);
+  voter.consider(kStart, wave(vote_in(5, log_), 1));
+  EXPECT_EQ(voter.consider(kStart, wave(vote_in(5, log_), 2)).tally.no, seats({1}));
+}
+
+TEST_F(VoterTest, ARestartedDaemonStandsOnlyOnceItsAdmissionIsCommitted) {
+  Log log = disk_.open(kSelf.value, Incarnation(9));
+  const auto admission = entry(5, RosterChange{.admitted = {{kSelf, Incarnation(9)}}});
+  const Tally before = answer(log, wave(Append{{Term(5), kGenesis, {admission}}}));
+  EXPECT_EQ(before.readable, seats({1}));
+  EXPECT_TRUE(before.standing.empty());
+  EXPECT_EQ(answer(log, wave(Beat{{Term(5), log.end(), {}, Index(2)}})).standing, seats({1}));
+}
+
+TEST_F(VoterTest, AnEmptiedDiskStaysUnreadableAcrossRestartsUntilAdmitted) {
+  MemoryDisk emptied;
+  Log log = emptied.open(kSelf.value, Incarnation(9));
+  ASSERT_TRUE(log.accept({Term(5), {}, {genesis(3), entry(5)}, Index(2)}));
+  emptied.sync(log);
+  EXPECT_FALSE(emptied.open(kSelf.value, Incarnation(10)).readable());
+}
+
+TEST_F(VoterTest, AnIncarnationThatTheCandidateHasReplacedHasNoStanding) {
+  Vote asked = vote_in(5, log_);
+  asked.incarnations[kSelf.value] = Incarnation(9);
+  EXPECT_TRUE(answer(log_, wave(asked)).standing.empty());
+}
+
+TEST_F(VoterTest, TakesOnlyCommittedEntriesFromAnOlderTerm) {
+  log_.adopt(Term(9));
+  ASSERT_TRUE(log_.accept({Term(5), kGenesis, {entry(5), entry(5)}, Index(2)}));
+  EXPECT_EQ(log_.last(), Index(2));
+}
+
+TEST_F(VoterTest, ReplacesAConflictingTailOnDiskToo) {
+  ASSERT_TRUE(log_.accept({Term(5), kGenesis, {entry(5), entry(5)}}));
+  disk_.sync(log_);
+  ASSERT_TRUE(log_.accept({Term(6), kGenesis, {entry(6)}}));
+  EXPECT_EQ(log_.durable(), Index(1));
+  disk_.sync(log_);
+  EXPECT_EQ(disk_.open(kSelf.value, Incarnation(9)).end(), (LogPosition{Term(6), Index(2)}));
+}
+
+TEST_F(VoterTest, ASeatThatWasOverwrittenDoesNotVoteForItsNextHolder) {
+  MemoryDisk disk;
+  Log joiner = disk.open(3, first_incarnation_of(3));
+  ASSERT_TRUE(
+      joiner.accept({Term(5), {}, {genesis(3), entry(5, RosterChange{.added = {new_seat(3)}})}}));
+  Vote asked = vote_in(7, joiner);
+  asked.last.term = Term(6);
+  asked.incarnations[3] = Incarnation(9);
+  EXPECT_TRUE(Voter(joiner, 0).consider(kStart, wave(asked)).tally.alive.empty());
+}
+
+}  // namespace
+}  // namespace pset::test

@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include "../agreement/fixtures.hpp"
+#include "detector/burst.hpp"
+#include "detector/silence.hpp"
+
+namespace pset::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SilenceTest : public testing::Test {
+ protected:
+  void pass(Duration span, const Bitmap& alive, const Bitmap& standing, bool has_quorum = true) {
+    for (const Time end = now_ + span; now_ < end;) {
+      silence_.heard({.alive = alive, .standing = standing});
+      now_ += 50ms;
+      silence_.tick(now_, all_, has_quorum, 1ms);
+    }
+  }
+
+  Bitmap all_ = seats({0, 1, 2});
+  Bitmap most_ = seats({0, 1});
+  Time now_ = kStart;
+  Silence silence_{Settings(), now_, {}};
+};
+
+TEST_F(SilenceTest, IsLateFirstAndJudgedAtTheTimeout) {
+  pass(950ms, most_, most_);
+  EXPECT_EQ(silence_.late(), seats({2}));
+  EXPECT_TRUE(silence_.judged().empty());
+  pass(50ms, most_, most_);
+  EXPECT_EQ(silence_.judged(), seats({2}));
+  pass(50ms, all_, all_);
+  EXPECT_TRUE(silence_.late().empty());
+}
+
+TEST_F(SilenceTest, DoesNotCountWithoutAQuorumOrAcrossItsOwnStall) {
+  pass(10s, most_, most_, false);
+  pass(700ms, most_, most_);
+  now_ += 30s;
+  pass(700ms, most_, most_);
+  EXPECT_TRUE(silence_.judged().empty());
+}
+
+TEST_F(SilenceTest, StretchesAfterADaemonComesBackFromALongSilence) {
+  pass(50ms, all_, all_);
+  pass(800ms, most_, most_);
+  pass(50ms, all_, all_);
+  pass(1500ms, most_, most_);
+  EXPECT_TRUE(silence_.judged().empty());
+  pass(100ms, most_, most_);
+  EXPECT_EQ(silence_.judged(), seats({2}));
+}
+
+TEST_F(SilenceTest, JudgesADaemonThatAnswersButIsNeverAdmitted) {
+  pass(4950ms, all_, most_);
+  EXPECT_TRUE(silence_.judged().empty());
+  pass(50ms, all_, most_);
+  EXPECT_EQ(silence_.judged(), seats({2}));
+}
+
+TEST(Burst, PublishesALoneDeathAtOnceAndHoldsTheNextUntilQuiet) {
+  Burst burst((Settings()));
+  burst.add(kStart, {ProcessId(1)});
+  ASSERT_TRUE(burst.due(kStart, false, false));
+  EXPECT_EQ(burst.take().size(), 1U);
+  burst.add(kStart + 10ms, {ProcessId(1)});
+  burst.add(kStart + 100ms, {ProcessId(2)});
+  burst.add(kStart + 200ms, {ProcessId(3)});
+  EXPECT_FALSE(burst.due(kStart + 499ms, false, false));
+  ASSERT_TRUE(burst.due(kStart + 500ms, false, false));
+  EXPECT_EQ(burst.take().size(), 2U);
+}
+
+TEST(Burst, HoldsAVerdictWhileOtherNodesAreLateButNotPastTheLimit) {
+  Burst burst((Settings()));
+  EXPECT_FALSE(burst.due(kStart, true, true));
+  EXPECT_FALSE(burst.due(kStart + 2999ms, true, true));
+  EXPECT_TRUE(burst.due(kStart + 3s, true, true));
+  EXPECT_TRUE(Burst(Settings()).due(kStart, true, false));
+}
+
+}  // namespace
+}  // namespace pset::test

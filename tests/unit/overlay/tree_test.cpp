@@ -1,0 +1,87 @@
+#include "overlay/tree.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "../agreement/fixtures.hpp"
+#include "overlay/observers.hpp"
+
+namespace pset::test {
+namespace {
+
+struct Shape {
+  std::multiset<Address> reached;
+  size_t widest = 0;
+  int depth = 0;
+};
+
+void walk(const EntryPointer& first, uint32_t seat, Arc arc, NodeId origin, int depth,
+          Shape& shape) {
+  shape.reached.insert(address_of(seat));
+  shape.depth = std::max(shape.depth, depth);
+  if (arc.end - arc.begin == 1) return;
+  MemoryDisk disk;
+  const Log log = disk.found(seat, first);
+  Outbox outbox;
+  const auto children = Tree(log, outbox).children(kStart, arc, origin);
+  shape.widest = std::max(shape.widest, children.size());
+  for (const Child& child : children) {
+    walk(first, child.address.value - address_of(0).value, child.arc, origin, depth + 1, shape);
+  }
+}
+
+Shape shape_of(uint32_t size, uint32_t fanout, uint32_t origin) {
+  Shape shape;
+  walk(genesis(size, fanout), origin, kWholeRing, NodeId(origin), 0, shape);
+  return shape;
+}
+
+TEST(Tree, ReachesEverySeatOnceFromAnyRoot) {
+  for (const uint32_t size : {1, 2, 5, 24, 25, 100}) {
+    for (const uint32_t fanout : {2, 3, 16}) {
+      const Shape shape = shape_of(size, fanout, size * 2 / 3);
+      EXPECT_EQ(shape.reached.size(), size);
+      EXPECT_EQ(std::set(shape.reached.begin(), shape.reached.end()).size(), size);
+    }
+  }
+}
+
+TEST(Tree, IsThreeDeepAndNarrowAtFullSize) {
+  const Shape shape = shape_of(2550, 16, 40);
+  EXPECT_EQ(shape.reached.size(), 2550U);
+  EXPECT_EQ(shape.depth, 3);
+  EXPECT_LE(shape.widest, 26U);
+}
+
+TEST(Tree, HandsALateRelaysArcToTheMemberThatAnswers) {
+  MemoryDisk disk;
+  const Log log = disk.found(0, genesis(100));
+  Outbox outbox;
+  Tree tree(log, outbox);
+  const Child first = tree.children(kStart, kWholeRing, NodeId(0)).at(3);
+  tree.await(kStart, first.arc);
+  tree.tick(tree.deadline());
+  const Address standby = outbox.take(kJob).at(0).to;
+  ASSERT_EQ(tree.adopt(standby).size(), 1U);
+  EXPECT_NE(standby, first.address);
+  EXPECT_EQ(tree.children(kStart, kWholeRing, NodeId(0)).at(3).address, standby);
+}
+
+TEST(Observers, EachLateDaemonHasThreeInOtherRacksWhoKnowIt) {
+  const Roster roster = Roster().changed(*genesis(2550)->roster);
+  Bitmap late;
+  for (uint32_t seat = 100; seat < 865; ++seat) late.set(NodeId(seat));
+  late.for_each([&](NodeId node) {
+    const auto observers = observers_of(roster, late, NodeId(0), node);
+    ASSERT_EQ(observers.size(), 3U);
+    for (const NodeId observer : observers) {
+      EXPECT_FALSE(late.test(observer));
+      EXPECT_NE(roster.host(observer).rack, roster.host(node).rack);
+      EXPECT_EQ(std::ranges::count(observed_by(roster, late, NodeId(0), observer), node), 1);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace pset::test
