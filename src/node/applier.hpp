@@ -16,7 +16,8 @@ class Applier {
   [[nodiscard]] Result<> advance(std::vector<Applied>& applied);
 
   [[nodiscard]] Index index() const { return index_; }
-  [[nodiscard]] bool behind() const { return index_ < log_.commit(); }
+  // The log trusts entry 1 on sight, but only the next commit shows that a majority has it.
+  [[nodiscard]] bool behind() const { return std::max(index_, Index(1)) < log_.commit(); }
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] Result<SetPointer> history(const SetName& set);
 
