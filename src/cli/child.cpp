@@ -63,7 +63,7 @@ pid_t spawn(const Launch& launch) {
   std::vector<char*> environment = pointers_to(variables);
   const pid_t parent = getpid();
   std::array<int, 2> report{};  // closed by a successful exec; otherwise it carries errno
-  if (pipe2(report.data(), O_CLOEXEC) != 0) throw std::system_error(errno, std::system_category());
+  if (pipe2(report.data(), O_CLOEXEC) != 0) throw system_failure("make a pipe");
 
   const pid_t pid = fork();
   int error = errno;
@@ -78,7 +78,7 @@ pid_t spawn(const Launch& launch) {
   if (!failed) return pid;
   if (pid > 0) waitpid(pid, nullptr, 0);
   throw Failure(error == ENOENT || error == EACCES ? PSET_BAD_ARGUMENT : PSET_SYSTEM_ERROR,
-                "can't run {}: {}", launch.arguments[0], std::strerror(error));
+                "cannot run {}: {}", launch.arguments[0], std::strerror(error));
 }
 
 }  // namespace
@@ -98,9 +98,9 @@ Children::Children() {
 Children::~Children() {
   signal_all(SIGTERM);
   signal_all(SIGCONT);
-  const Time deadline = now() + kTimeToTerminate;
+  const Time deadline = current_time() + kTimeToTerminate;
   while (!running_.empty()) {
-    if (now() > deadline) signal_all(SIGKILL);
+    if (current_time() > deadline) signal_all(SIGKILL);
     if (reap().empty()) std::this_thread::sleep_for(kPollInterval);
   }
 }

@@ -87,8 +87,8 @@ int recover(const Context& context, const bool& risk_accepted) {
     return kExitOk;
   }
   admin::Status status = must(admin::call(daemon.dir, admin::ForceRecovery{}));
-  for (const Time deadline = now() + std::chrono::seconds(10); !status.in_touch;) {
-    if (now() > deadline) {
+  for (const Time deadline = current_time() + std::chrono::seconds(10); !status.in_touch;) {
+    if (current_time() > deadline) {
       throw Failure(PSET_NO_QUORUM, "even a forced recovery needs a majority, and {} of {} answer",
                     status.answering, status.roster_size);
     }

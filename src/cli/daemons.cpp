@@ -39,8 +39,6 @@ NodeId seat_named(const admin::Status& status, const std::string& name) {
 
 }  // namespace
 
-Time now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
-
 fs::path node_directory(const fs::path& state, uint32_t node) {
   return state / fmt::format("node{}", node);
 }

@@ -7,13 +7,12 @@
 #include <vector>
 
 #include "local/admin.hpp"
+#include "wire/stream.hpp"
 
 namespace pset::cli {
 
 // How often a command that waits for something looks again.
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
-
-[[nodiscard]] Time now();
 
 // STATE/node<i>.
 [[nodiscard]] std::filesystem::path node_directory(const std::filesystem::path& state,

@@ -5,6 +5,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/descriptor.hpp"
 #include "base/result.hpp"
 
 namespace pset::cli {
@@ -28,6 +29,12 @@ class Failure : public std::runtime_error {
  private:
   pset_status status_;
 };
+
+// "cannot <action>: <what errno says>".
+[[nodiscard]] inline Failure system_failure(std::string_view action,
+                                            pset_status status = PSET_SYSTEM_ERROR) {
+  return Failure(fail_errno(action, status).value());
+}
 
 // The value, or else the command fails with the error.
 template <class T>

@@ -14,12 +14,12 @@ constexpr Duration kProgressInterval = std::chrono::seconds(2);
 
 // A batch script starts the daemons and this command at the same moment.
 Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
-  const Time start = now();
+  const Time start = current_time();
   bool told = false;
   while (true) {
     Result<Daemon> daemon = find_daemon(dir);
-    if (daemon || now() > start + patience) return must(std::move(daemon));
-    if (now() > start + kProgressInterval && !std::exchange(told, true)) {
+    if (daemon || current_time() > start + patience) return must(std::move(daemon));
+    if (current_time() > start + kProgressInterval && !std::exchange(told, true)) {
       progress(fmt::format("waiting for a daemon to start in {}", dir.string()));
     }
     std::this_thread::sleep_for(kPollInterval);

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
 #include <fstream>
 #include <random>
 #include <regex>
@@ -28,10 +27,8 @@ bool is_free(Address address) {
   const sockaddr_in name{.sin_family = AF_INET,
                          .sin_port = htons(port_of(address)),
                          .sin_addr = {htonl(ip_of(address))}};
-  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool bound = bind(probe, reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
-  close(probe);
-  return bound;
+  const Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
 }
 
 // A block of 127.128.0.0/9 and a port below the ephemeral range, both at random, so that even
@@ -48,7 +45,7 @@ std::vector<Address> free_addresses(uint32_t count) {
     }
     if (std::ranges::all_of(addresses, is_free)) return addresses;
   }
-  throw Failure(PSET_SYSTEM_ERROR, "found no free loopback addresses: {}", std::strerror(errno));
+  throw system_failure("find free loopback addresses");
 }
 
 void write_hosts(const fs::path& path, const std::vector<Address>& addresses, uint32_t per_rack) {
@@ -58,9 +55,7 @@ void write_hosts(const fs::path& path, const std::vector<Address>& addresses, ui
     if (per_rack != 0) file << " rack" << node / per_rack;
     file << '\n';
   }
-  if (!file.flush()) {
-    throw Failure(PSET_SYSTEM_ERROR, "can't write {}: {}", path.string(), std::strerror(errno));
-  }
+  if (!file.flush()) throw system_failure("write " + path.string());
 }
 
 // The entries of a state directory that belong to one job. Users may keep their own beside them.
@@ -118,21 +113,15 @@ LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
   fs::create_directories(state_);
   umask(mask);
   if (!is_local_cluster(state_)) require_no_foreign_files(state_);
-  lock_ = open((state_ / kLockName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
-  if (lock_ < 0) {
-    throw Failure(PSET_SYSTEM_ERROR, "can't write in {}: {}", state_.string(),
-                  std::strerror(errno));
-  }
-  if (flock(lock_, LOCK_EX | LOCK_NB) != 0 || !running_daemons(state_).empty()) {
-    close(lock_);
+  lock_ = Descriptor(open((state_ / kLockName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock_) throw system_failure("write in " + state_.string());
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 || !running_daemons(state_).empty()) {
     throw Failure(PSET_BAD_ARGUMENT,
                   "a cluster is already running in {}; end it with pset down, or choose another "
                   "--dir",
                   state_.string());
   }
 }
-
-LocalCluster::~LocalCluster() { close(lock_); }
 
 JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Children& children,
                           bool outlive_us) {
@@ -172,8 +161,8 @@ void LocalCluster::set_last_job_aside() const {
 }
 
 void LocalCluster::await_daemons(Children& children, Duration patience, bool with_job) const {
-  const Time deadline = now() + patience;
-  Time next_word = now() + std::chrono::seconds(2);
+  const Time deadline = current_time() + patience;
+  Time next_word = current_time() + std::chrono::seconds(2);
   for (uint32_t ready = 0; ready < daemons_.size();) {
     const auto status = admin::call(node_directory(state_, ready), admin::GetStatus{});
     if (status && (!with_job || (status->in_touch && status->job != JobId()))) {
@@ -185,11 +174,11 @@ void LocalCluster::await_daemons(Children& children, Duration patience, bool wit
       throw Failure(PSET_SYSTEM_ERROR, "node {}'s daemon exited with status {}: {}", node,
                     exit.status, last_line(node_directory(state_, node) / "psetd.log"));
     }
-    if (now() > deadline) {
+    if (current_time() > deadline) {
       throw Failure(PSET_TIMED_OUT, "node {}'s daemon is not ready; see {}/psetd.log", ready,
                     node_directory(state_, ready).string());
     }
-    if (now() > next_word) {
+    if (current_time() > next_word) {
       progress(fmt::format("{} of {} daemons {}", ready, daemons_.size(),
                            with_job ? "have the job" : "are up"));
       next_word += std::chrono::seconds(2);

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "cli/child.hpp"
 #include "cli/job_plan.hpp"
 
@@ -25,9 +26,6 @@ class LocalCluster {
  public:
   // Claims the directory. Fails, and changes nothing, if a cluster is running there.
   explicit LocalCluster(std::filesystem::path state);
-  LocalCluster(const LocalCluster&) = delete;
-  LocalCluster& operator=(const LocalCluster&) = delete;
-  ~LocalCluster();
 
   // Starts the daemons and begins the job. Returns once every daemon has it.
   JobId start(const ClusterPlan& plan, const admin::Init& init, Children& children,
@@ -40,7 +38,7 @@ class LocalCluster {
   void await_daemons(Children& children, Duration patience, bool with_job) const;
 
   std::filesystem::path state_;
-  int lock_ = -1;
+  Descriptor lock_;
   std::vector<pid_t> daemons_;
 };
 

@@ -64,10 +64,10 @@ SetHandle Observer::history(const SetName& set) {
 }
 
 ViewHandle Observer::publish(pset_change& change) {
-  const Time deadline = now() + std::chrono::milliseconds(kTimeoutMs);
+  const Time deadline = current_time() + std::chrono::milliseconds(kTimeoutMs);
   Answer answer;
   pset_status status = PSET_UNKNOWN;
-  while (status == PSET_UNKNOWN && now() < deadline) {
+  while (status == PSET_UNKNOWN && current_time() < deadline) {
     status = pset_publish(process_.get(), &change, kTimeoutMs, &answer);
   }
   check(status);

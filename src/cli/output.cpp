@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
-#include <cerrno>
 #include <cstdio>
-#include <cstring>
 
 namespace pset::cli {
 namespace {
@@ -27,7 +25,7 @@ std::string upper_case(std::string text) {
 
 void Output::print(const Json& result, const Render& render) const {
   if (!write_now(stdout, json_ ? json_line(result) : render(result))) {
-    throw Failure(PSET_SYSTEM_ERROR, "can't write the output: {}", std::strerror(errno));
+    throw system_failure("write the output");
   }
 }
 

@@ -25,6 +25,8 @@ const char* word_for(Cause cause) {
       return "made way for a drain";
     case Cause::kLeft:
       return "left";
+    case Cause::kRejoined:
+      return "left to rejoin";
     case Cause::kNeverCame:
       return "never came";
   }
@@ -65,10 +67,10 @@ std::string author_of(const Change& change) {
   return change.author == ProcessId() ? kOperator : fmt::format("process {}", change.author.value);
 }
 
-// A set of the layout begins with the ids that its ranks were promised, and no request.
+// For an epoch with no departure and no publish.
 const char* explain_unasked(const Change& change) {
   const auto is_first = [](const SetChange& set) { return set.set.version == Version(1); };
-  if (std::ranges::all_of(change.sets, is_first)) return "formed from the layout";
+  if (std::ranges::any_of(change.sets, is_first)) return "formed from the layout";
   const auto is_same = [](const SetChange& set) { return !set.whole && set.splices.empty(); };
   if (std::ranges::all_of(change.sets, is_same)) return "renewed on request";
   return "spares filled vacant ranks";
@@ -199,7 +201,7 @@ Event Replay::explain_versions(const Change& change) const {
     event.why = explain_departures(change);
   } else if (change.drain) {
     event.why = fmt::format("node {}'s drain changed", change.drain->node.value);
-  } else if (!change.outcomes.empty()) {
+  } else if (!change.outcomes.empty() && change.attached.empty()) {
     event.why = "published";
     event.by = author_of(change);
   } else {

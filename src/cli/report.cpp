@@ -1,6 +1,4 @@
 // pset report
-#include <cerrno>
-#include <cstring>
 #include <fstream>
 
 #include "cli/commands.hpp"
@@ -36,10 +34,8 @@ int report(const Context& context, const std::string& file) {
   const Chronicle story = read_chronicle(context.dir);
   const std::string html = render_page(story);
   std::ofstream page(file);
-  if (!page.is_open() || !(page << html).flush()) {
-    throw Failure(page.is_open() ? PSET_SYSTEM_ERROR : PSET_BAD_ARGUMENT, "can't write {}: {}",
-                  file, std::strerror(errno));
-  }
+  if (!page) throw system_failure("write " + file, PSET_BAD_ARGUMENT);
+  if (!(page << html).flush()) throw system_failure("write " + file);
   context.out.say(
       summarize(story, file),
       fmt::format("wrote {}: {}, {}, {}", file, counted(story.nodes.size(), "node"),

@@ -100,7 +100,7 @@ class Supervisor {
       running_[children_.start(launch, state_ / fmt::format("rank{}.pid", rank))] = rank;
       children_.pause(Duration::zero());
     }
-    launched_ = unhindered_ = working_ = now();
+    launched_ = unhindered_ = working_ = current_time();
   }
 
   End await_end() {
@@ -129,17 +129,19 @@ class Supervisor {
     const int status = finished_ >= ranks_.needed ? 0 : std::max(first_failure_, 1);
     if (running_.empty()) return End{status, "every process has exited"};
     const Result<Daemon> daemon = find_daemon(state_);
-    const std::string why = obstacle(daemon, now() - launched_ < init_.layout.startup_limit);
-    if (why.empty()) unhindered_ = now();
-    if (now() - unhindered_ > options_.patience) {
+    const std::string why =
+        obstacle(daemon, current_time() - launched_ < init_.layout.startup_limit);
+    if (why.empty()) unhindered_ = current_time();
+    if (current_time() - unhindered_ > options_.patience) {
       return End{status, fmt::format("for {}, {}", format_duration(options_.patience), why)};
     }
     if (!daemon || daemon->status.live > daemon->status.spares ||
         running_.size() > daemon->status.spares) {
-      working_ = now();
+      working_ = current_time();
     }
     // A spare that has just been given a rank may not show as a member yet.
-    if (now() - working_ > std::chrono::seconds(1)) return End{status, "only idle spares are left"};
+    if (current_time() - working_ > std::chrono::seconds(1))
+      return End{status, "only idle spares are left"};
     return std::nullopt;
   }
 
@@ -155,8 +157,8 @@ class Supervisor {
   void await_exits() {
     children_.signal_all(SIGCONT);
     if (!find_end(state_).value_or(std::nullopt)) return;
-    const Time deadline = now() + options_.grace;
-    while (!running_.empty() && now() < deadline) {
+    const Time deadline = current_time() + options_.grace;
+    while (!running_.empty() && current_time() < deadline) {
       children_.pause(kLookInterval);
       for (const Exit& exit : children_.reap()) note(exit, false);
     }

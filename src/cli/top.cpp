@@ -35,7 +35,7 @@ class Screen {
       sigaddset(&signals, signal);
     }
     sigprocmask(SIG_BLOCK, &signals, nullptr);
-    signals_ = signalfd(-1, &signals, SFD_CLOEXEC);
+    signals_ = Descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
     tcgetattr(STDIN_FILENO, &saved_);
     termios keys = saved_;
     keys.c_lflag &= ~(ICANON | ECHO);
@@ -47,7 +47,6 @@ class Screen {
   ~Screen() {
     show("\x1b[?25h\x1b[?1049l");
     tcsetattr(STDIN_FILENO, TCSANOW, &saved_);
-    close(signals_);
   }
 
   // Draws as much of the text as fits.
@@ -66,7 +65,7 @@ class Screen {
 
   // Waits for a key, a signal or the limit. False if it is time to quit.
   [[nodiscard]] bool pause(Duration limit) const {
-    std::array<pollfd, 2> sources{{{STDIN_FILENO, POLLIN}, {signals_, POLLIN}}};
+    std::array<pollfd, 2> sources{{{STDIN_FILENO, POLLIN}, {signals_.get(), POLLIN}}};
     poll(sources.data(), sources.size(), std::min<int64_t>(limit.count() / 1000, INT32_MAX));
     if (sources[0].revents != 0) {
       char key = 0;
@@ -74,7 +73,7 @@ class Screen {
     }
     signalfd_siginfo signal{};
     return sources[1].revents == 0 ||
-           (read(signals_, &signal, sizeof signal) > 0 && signal.ssi_signo == SIGWINCH);
+           (read(signals_.get(), &signal, sizeof signal) > 0 && signal.ssi_signo == SIGWINCH);
   }
 
  private:
@@ -84,7 +83,7 @@ class Screen {
   }
 
   termios saved_{};
-  int signals_ = -1;
+  Descriptor signals_;
 };
 
 std::string render_frame(const Json& job) {

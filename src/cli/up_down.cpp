@@ -27,9 +27,9 @@ int up(const Context& context, const ClusterPlan& plan) {
 }
 
 bool await_exits(const std::filesystem::path& state, Duration limit) {
-  const Time deadline = now() + limit;
+  const Time deadline = current_time() + limit;
   while (!running_daemons(state).empty()) {
-    if (now() > deadline) return false;
+    if (current_time() > deadline) return false;
     std::this_thread::sleep_for(kPollInterval);
   }
   return true;

@@ -15,19 +15,19 @@ struct WaitOptions {
 };
 
 int wait(const Context& context, const WaitOptions& options) {
-  const Time start = now();
+  const Time start = current_time();
   Time heard = start;
   bool told = false;
   while (true) {
     const Result<std::optional<End>> end = find_end(context.dir);
     if (end && end->has_value()) return conclude(context.out, end->value());
-    if (end) heard = now();
-    if (!end && now() - heard >= options.patience) throw Failure(end.error());
+    if (end) heard = current_time();
+    if (!end && current_time() - heard >= options.patience) throw Failure(end.error());
     if (!end && !std::exchange(told, true)) {
       progress(fmt::format("{}; waiting up to {} for one", end.error().message,
                            format_duration(options.patience)));
     }
-    if (options.timeout != Duration::zero() && now() - start >= options.timeout) {
+    if (options.timeout != Duration::zero() && current_time() - start >= options.timeout) {
       throw Failure(PSET_TIMED_OUT, "the job has not ended after {}",
                     format_duration(options.timeout));
     }

@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from conftest import BIN, LAYOUT, PATIENCE_S, WORKER, eventually, is_running, run_pset
+from harness import BIN, LAYOUT, PATIENCE_S, WORKER, eventually, is_running, run_pset
 
 
 def pids_in(cluster):

@@ -6,7 +6,7 @@ import re
 import signal
 import termios
 
-from conftest import BIN, PATIENCE_S, ROOT, eventually, is_running, run_pset
+from harness import BIN, PATIENCE_S, ROOT, eventually, is_running, run_pset
 
 
 def has_met(job, version):
@@ -37,7 +37,7 @@ def test_status_names_vacancies_and_whom_a_meeting_waits_for(job):
     assert status["coordinator"] in range(3)
     for rank in (0, 1, 5):
         crash(job, rank)
-    eventually(lambda: re.search("meeting 1 of coupled@4 lacks 1 rank: 5", job.pset("status").stdout))
+    eventually(lambda: "meeting 1 of coupled@4 lacks 1 rank: 5" in job.pset("status").stdout)
     text = job.pset("status").stdout
     assert "atmosphere@2 ranks 1" in text and "spares left  0" in text
 

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from conftest import PATIENCE_S, eventually
+from harness import PATIENCE_S, eventually
 
 
 def members(job, name):
