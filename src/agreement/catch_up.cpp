@@ -39,7 +39,10 @@ void CatchUp::want(Time now, Address source, Index last, Index commit) {
 
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   const auto before = std::pair(log_.matched(), log_.commit());
-  const bool joined = log_.accept(pulled.log);
+  // A term picked up for nothing would cost that term's candidate this daemon's vote.
+  const bool idle =
+      pulled.log.entries.empty() && pulled.log.commit <= log_.commit() && !pulled.unmatched;
+  const bool joined = idle || log_.accept(pulled.log);
   if (joined && pulled.unmatched) log_.speculate(*pulled.unmatched);
   const bool useful = before != std::pair(log_.matched(), log_.commit());
   if (joined && !pulled.more) {
@@ -66,7 +69,7 @@ std::optional<Address> CatchUp::next_peer() {
   for (uint32_t tried = 0; tried < roster.seats(); ++tried) {
     const NodeId peer((hash_number(self_.value) + turn_++) % roster.seats());
     const Address address = roster.host(peer).address;
-    if (address != self_ && roster.voters().test(peer)) return address;
+    if (address != self_ && membership.audience().test(peer)) return address;
   }
   return std::nullopt;
 }

@@ -92,8 +92,10 @@ Duration Coordinator::patience() const {
   return 3 * timeout / 2 + std::min(2 * beat_time_, timeout);
 }
 
+// One that has retired itself first tells the others so.
 bool Coordinator::must_step_down(Time now) const {
-  return log_.term() != term_ || !has_quorum(now, patience()) || !log_.membership().self();
+  return log_.term() != term_ || !has_quorum(now, patience()) ||
+         (!log_.membership().self() && announced_ == log_.commit());
 }
 
 Time Coordinator::deadline() const {

@@ -22,6 +22,7 @@ void Membership::appended(Index index, const RosterChange& change) {
 
 void Membership::committed_through(Index index) {
   if (!pending_ || index < pending_index_) return;
+  if (self() && !pending_->voters().test(*seat_)) retired_at_ = pending_index_;
   committed_ = std::move(*pending_);
   committed_index_ = pending_index_;
   pending_.reset();

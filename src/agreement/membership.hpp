@@ -30,6 +30,8 @@ class Membership {
   // This daemon's seat in the audience.
   [[nodiscard]] std::optional<NodeId> self() const;
   [[nodiscard]] bool retired() const { return seat_ && !self(); }
+  // Of the committed entry that retired it.
+  [[nodiscard]] Index retired_at() const { return retired_at_; }
   // The entry that makes this daemon's seat is not yet known to be committed.
   [[nodiscard]] bool seat_is_new() const { return seat_ && seat_->value >= committed_.seats(); }
   [[nodiscard]] bool good_standing() const;
@@ -52,6 +54,7 @@ class Membership {
   Index pending_index_;
   Bitmap audience_;
   std::optional<NodeId> seat_;
+  Index retired_at_;
   bool admitted_ = false;
   bool replaced_ = false;
 };

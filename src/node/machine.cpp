@@ -187,6 +187,11 @@ void Node::Machine::run_role(Time now) {
   }
 }
 
+// An empty daemon at a retired address is not: it is a repaired node, and joins anew.
+bool Node::Machine::is_retired() const {
+  return log_.membership().retired() && (had_past_ || log_.membership().admitted());
+}
+
 void Node::Machine::ask_for_seat(Time now) {
   const Membership& membership = log_.membership();
   if (log_.last() == Index(0) || now < seat_request_at_ || stop_at_ != kNever) return;
@@ -197,7 +202,7 @@ void Node::Machine::ask_for_seat(Time now) {
     upstream_.add(now, {.roster = {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}}});
   } else {
     const auto sponsor = catch_up_.caught_up_with(now);
-    if (!sponsor || (membership.retired() && (had_past_ || membership.admitted()))) return;
+    if (!sponsor || is_retired()) return;
     outbox_.send(*sponsor, Upward{.roster = {.join = {{{self_, incarnation}, roster.seats()}}}});
   }
   seat_request_at_ = now + log_.settings().beat_interval() / 2;
@@ -209,8 +214,8 @@ void Node::Machine::consider_stopping(Time now) {
   if (membership.replaced()) {
     effects_.stop = Error{PSET_EVICTED, "a daemon that started later has taken this seat"};
   }
-  // An empty daemon at a retired address is a repaired node, and joins anew.
-  const bool retired = membership.retired() && (had_past_ || membership.admitted());
+  // It stays until the others no longer need it to tell them that it is retired.
+  const bool retired = is_retired() && log_.commit() > membership.retired_at();
   const auto& ended = applier_.directory().ended();
   if (!retired && !ended) {
     stop_at_ = kNever;

@@ -37,6 +37,7 @@ class Node::Machine {
   bool step(Time now);
   void count(Time now, const Wave& wave, const Tally& tally);
   void run_role(Time now);
+  [[nodiscard]] bool is_retired() const;
   void ask_for_seat(Time now);
   void consider_stopping(Time now);
   [[nodiscard]] Time next_deadline(Time now) const;

@@ -74,7 +74,9 @@ void Steward::propose(Time now) {
   auto roster = plan_roster_change(log_.membership().committed(),
                                    std::exchange(roster_requests_, {}), silence_.standing());
   const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
-  if (roster || !batch.changes.empty()) {
+  // Until a later entry records that a retirement is committed, a restart needs the old roster.
+  const bool after_retirement = std::exchange(retiring_, roster && !roster->retired.empty());
+  if (roster || after_retirement || !batch.changes.empty()) {
     coordinator_.propose(wall_time, std::move(roster), encode(batch));
   }
 }

@@ -30,7 +30,9 @@ class Steward {
   void propose(Time now);
   void release_deaths(Time now);
   void evict_retired();
-  [[nodiscard]] bool can_propose() const { return coordinator_.idle() && !applier_.behind(); }
+  [[nodiscard]] bool can_propose() const {
+    return coordinator_.idle() && !applier_.behind() && log_.membership().self();
+  }
 
   Log& log_;
   const Applier& applier_;
@@ -41,6 +43,7 @@ class Steward {
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;
+  bool retiring_ = false;  // the last entry retires a seat
   Index retired_seen_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
