@@ -1,0 +1,32 @@
+// A Channel that remembers what it has received.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "wire/channel.hpp"
+
+namespace pset {
+
+struct ChannelEnd : Channel::Listener {
+  ChannelEnd(const Identity& self, std::optional<Address> peer, char nonce)
+      : channel(self, peer, Nonce{nonce}) {}
+
+  void on_established() override {}
+  void on_frame(std::string_view body) override { frames.emplace_back(body); }
+
+  Result<> receive(std::string_view bytes) { return channel.receive(bytes, *this); }
+  std::string take_output() { return std::exchange(channel.output(), {}); }
+  Result<> hear(ChannelEnd& other) { return receive(other.take_output()); }
+
+  Result<> shake_hands(ChannelEnd& acceptor) {
+    return acceptor.hear(*this).and_then([&] { return hear(acceptor); }).and_then([&] {
+      return acceptor.hear(*this);
+    });
+  }
+
+  Channel channel;
+  std::vector<std::string> frames;
+};
+
+}  // namespace pset

@@ -1,0 +1,203 @@
+#include "wire/transport.hpp"
+
+#include "support/loop.hpp"
+#include "support/results.hpp"
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// A busy machine must not trip a limit that a test is not about.
+TransportLimits patient() {
+  return {.times = {.connect = 1h, .handshake = 1h, .unacknowledged = 1h, .idle = 1h}};
+}
+
+struct Station : Transport::Receiver {
+  void on_message(Time /*now*/, Address /*from*/, std::string_view body) override {
+    got.emplace_back(body);
+  }
+  void on_link_lost(Time /*now*/, Address peer) override { lost.push_back(peer); }
+  void on_bad_input(Address /*from*/, const Error& error) override { complaint = error.message; }
+  void send(const Station& to, std::string_view body) const {
+    transport->send(current_time(), to.address, body);
+  }
+
+  Address address;
+  TransportCounters counters;
+  std::unique_ptr<Transport> transport;
+  std::vector<std::string> got;
+  std::vector<Address> lost;
+  std::string complaint;
+};
+
+// A connection that says only what it is given, and notes when it is closed.
+class Stranger : Stream {
+ public:
+  Stranger(uv_loop_t* loop, Address to, std::string words) : words_(std::move(words)) {
+    EXPECT_EQ(connect(loop, to, to), 0);
+  }
+  bool connected = false;
+  bool hung_up = false;
+
+ private:
+  void on_connected() override { connected = words_.empty() || write(words_) == 0; }
+  void on_bytes(std::string_view /*bytes*/) override {}
+  void on_error(int /*error*/) override { hung_up = true; }
+
+  std::string words_;
+};
+
+class Transports : public testing::Test {
+ protected:
+  Transports() {
+    a_.address = test_address(1);
+    b_.address = test_address(2);
+    start(a_);
+    start(b_);
+  }
+
+  void start(Station& station, const TransportLimits& limits = patient(),
+             const char* secret = "secret", uv_loop_t* loop = nullptr) {
+    station.transport.reset();
+    station.transport = must(Transport::open(loop != nullptr ? loop : loop_.get(),
+                                             {station.address, derive_key(secret)}, station,
+                                             station.counters, limits));
+  }
+
+  void run_until(const std::function<bool()>& done) {
+    loop_.run_until([&] {
+      for (const Station* station : {&a_, &b_}) {
+        if (station->transport) station->transport->flush(current_time());
+      }
+      return done();
+    });
+  }
+
+  void deliver(const Station& from, Station& to, const std::string& body) {
+    from.send(to, body);
+    run_until([&] { return !to.got.empty() && to.got.back() == body; });
+  }
+
+  TestLoop loop_;
+  TestLoop frozen_;  // never runs, like a stopped process
+  Station a_;
+  Station b_;
+};
+
+TEST_F(Transports, OneLinkCarriesBothDirectionsInOrder) {
+  a_.send(b_, "1");
+  a_.send(b_, "2");
+  deliver(a_, b_, "3");
+  deliver(b_, a_, "back");
+  EXPECT_THAT(b_.got, ElementsAre("1", "2", "3"));
+  EXPECT_EQ(a_.counters.messages_sent, 3);
+  EXPECT_EQ(b_.counters.peak_peers, 1);
+  EXPECT_TRUE(a_.transport->drained());
+}
+
+TEST_F(Transports, TheLargestMessageGetsThrough) {
+  deliver(a_, b_, std::string(kMaxFrameBytes, 'x'));
+  deliver(a_, b_, "and the next");
+  EXPECT_THAT(a_.lost, IsEmpty());
+}
+
+TEST_F(Transports, ASimultaneousOpenLosesNothing) {
+  for (size_t count = 1; count <= 20; ++count) {
+    a_.send(b_, "to b");
+    b_.send(a_, "to a");
+    run_until([&] { return a_.got.size() == count && b_.got.size() == count; });
+  }
+  EXPECT_EQ(a_.counters.links_lost + b_.counters.links_lost, 0);
+  EXPECT_EQ(a_.counters.peers, 1);
+}
+
+TEST_F(Transports, ADeadPeerIsReportedAndReachedAgainAfterItsRestart) {
+  deliver(a_, b_, "before");
+  b_.transport.reset();
+  run_until([&] { return a_.lost.size() == 1; });
+  a_.send(b_, "refused");
+  run_until([&] { return a_.lost.size() == 2; });
+  start(b_);
+  deliver(a_, b_, "after");
+  EXPECT_THAT(b_.got, ElementsAre("before", "after"));
+  EXPECT_THAT(a_.lost, ElementsAre(b_.address, b_.address));
+}
+
+TEST_F(Transports, AnIdleLinkClosesWithoutALossAndOpensAgain) {
+  TransportLimits limits = patient();
+  limits.times.idle = 5ms;
+  start(a_, limits);
+  for (const char* body : {"first", "second"}) {
+    deliver(b_, a_, body);
+    run_until([&] { return a_.counters.peers + b_.counters.peers == 0; });
+  }
+  EXPECT_EQ(a_.counters.links_lost + b_.counters.links_lost, 0);
+}
+
+TEST_F(Transports, AHandshakeWithAFrozenPeerIsGivenUp) {
+  TransportLimits limits = patient();
+  limits.times.handshake = 50ms;
+  start(a_, limits);
+  start(b_, patient(), "secret", frozen_.get());
+  a_.send(b_, "hello?");
+  run_until([&] { return !a_.lost.empty(); });
+  EXPECT_TRUE(a_.transport->drained());
+}
+
+TEST_F(Transports, AQueueIsBounded) {
+  const std::string body(1 << 20, 'x');
+  for (int count = 0; count < 20; ++count) a_.send(b_, body);
+  EXPECT_EQ(a_.counters.messages_sent, 5);
+  run_until([&] { return b_.got.size() == 5; });
+  EXPECT_THAT(a_.lost, ElementsAre(b_.address));
+}
+
+TEST_F(Transports, AWrongKeyIsNamedAtBothEnds) {
+  start(b_, patient(), "another secret");
+  a_.send(b_, "hello");
+  run_until([&] { return !a_.lost.empty(); });
+  EXPECT_THAT(a_.complaint, HasSubstr("different key"));
+  EXPECT_THAT(b_.complaint, HasSubstr("different key"));
+  EXPECT_THAT(b_.got, IsEmpty());
+}
+
+TEST_F(Transports, GarbageStopsNothing) {
+  deliver(a_, b_, "before");
+  const Stranger browser(loop_.get(), b_.address, "GET / HTTP/1.1\r\n\r\n");
+  run_until([&] { return browser.hung_up; });
+  EXPECT_THAT(b_.complaint, HasSubstr("does not speak"));
+  deliver(a_, b_, "after");
+  EXPECT_THAT(b_.lost, IsEmpty());
+}
+
+TEST_F(Transports, SilentConnectionsMakeRoomForADaemon) {
+  TransportLimits limits = patient();
+  limits.strangers = 1;
+  start(b_, limits);
+  const Stranger silent(loop_.get(), b_.address, "");
+  run_until([&] { return silent.connected; });
+  deliver(a_, b_, "let me in");
+  run_until([&] { return silent.hung_up; });
+  EXPECT_THAT(a_.lost, IsEmpty());
+}
+
+TEST_F(Transports, ASilentConnectionHasADeadline) {
+  TransportLimits limits = patient();
+  limits.times.handshake = 5ms;
+  start(b_, limits);
+  const Stranger silent(loop_.get(), b_.address, "");
+  run_until([&] { return silent.hung_up; });
+  EXPECT_THAT(b_.lost, IsEmpty());
+}
+
+TEST_F(Transports, APortInUseIsNamed) {
+  EXPECT_ERROR(Transport::open(loop_.get(), {a_.address}, b_, b_.counters),
+               to_string(a_.address) + ": address already in use");
+}
+
+}  // namespace
+}  // namespace pset
