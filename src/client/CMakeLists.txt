@@ -1,0 +1,1 @@
+pset_library(client pset_local Threads::Threads)

@@ -1,0 +1,59 @@
+#include "client/attendance.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+bool is_held_before(const Visit& visit, Epoch epoch) {
+  return visit.view && visit.view->epoch() < epoch;
+}
+
+}  // namespace
+
+bool Attendance::begin_call(const std::string& name) {
+  if (is_called(name)) return false;
+  called_.push_back(name);
+  return true;
+}
+
+bool Attendance::is_called(const std::string& name) const {
+  return std::ranges::find(called_, name) != called_.end();
+}
+
+void Attendance::absorb(const Change& change, const Replica& replica) {
+  for (Visit& visit : visits_) {
+    for (const Met& met : change.met) {
+      if (met.set != visit.set || met.meeting != visit.meeting) continue;
+      visit.value = met.value;
+      visit.view = replica.current();
+    }
+  }
+  std::erase_if(visits_, [&](const Visit& visit) {
+    return !visit.view && !replica.find(visit.set.name, visit.set.version);
+  });
+}
+
+void Attendance::drop(const std::string& name) {
+  std::erase_if(visits_, [&](const Visit& visit) { return visit.set.name == name; });
+}
+
+void Attendance::drop_before(Epoch epoch) {
+  std::erase_if(visits_, [&](const Visit& visit) { return is_held_before(visit, epoch); });
+}
+
+const Visit* Attendance::find(const std::string& name) const {
+  const auto found =
+      std::ranges::find_if(visits_, [&](const Visit& visit) { return visit.set.name == name; });
+  return found == visits_.end() ? nullptr : &*found;
+}
+
+const Visit* Attendance::held_before(Epoch epoch) const {
+  const Visit* found = nullptr;
+  for (const Visit& visit : visits_) {
+    if (is_held_before(visit, epoch) && (!found || is_called(visit.set.name))) found = &visit;
+  }
+  return found;
+}
+
+}  // namespace pset

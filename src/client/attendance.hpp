@@ -1,0 +1,44 @@
+// The meetings at which one attachment has arrived, until it has collected their outcomes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/replica.hpp"
+
+namespace pset {
+
+struct Visit {
+  SetName set;
+  uint64_t meeting = 0;
+  int64_t value = PSET_NO_VALUE;  // its own, and the meeting's once that has held
+  ViewPointer view;               // null until the meeting has held
+};
+
+// At most one visit, and one waiting call, for each name.
+class Attendance {
+ public:
+  // False if a call already waits on the name.
+  [[nodiscard]] bool begin_call(const std::string& name);
+  void end_call(const std::string& name) { std::erase(called_, name); }
+  [[nodiscard]] bool is_called(const std::string& name) const;
+
+  void arrive(Visit visit) { visits_.push_back(std::move(visit)); }
+  // Records the meetings that the change completes, and drops the visits that it supersedes.
+  void absorb(const Change& change, const Replica& replica);
+  void drop(const std::string& name);
+  // Drops the outcomes whose views are older than `epoch`.
+  void drop_before(Epoch epoch);
+  void drop_all() { visits_.clear(); }
+
+  [[nodiscard]] const Visit* find(const std::string& name) const;
+  // An uncollected outcome whose view is older than `epoch`; by preference one that a call awaits.
+  [[nodiscard]] const Visit* held_before(Epoch epoch) const;
+  [[nodiscard]] const std::vector<Visit>& visits() const { return visits_; }
+
+ private:
+  std::vector<Visit> visits_;
+  std::vector<std::string> called_;
+};
+
+}  // namespace pset

@@ -1,0 +1,97 @@
+// The calls of pset.h that can wait, as the Client takes them, and their answers.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "client/attendance.hpp"
+#include "client/marks.hpp"
+#include "client/petitions.hpp"
+
+namespace pset {
+
+struct AttachOptions {
+  Label label;
+  std::string contact;
+  pset_role role = PSET_ROLE_LAYOUT;
+  bool manual_heartbeat = false;
+};
+
+// One attachment's state. Only its Client changes it.
+struct Attachment {
+  enum class State : uint8_t { kOutside, kObserving, kIn, kLeft, kEvicted, kClosed };
+
+  AttachOptions options;
+  State state = State::kOutside;
+  ProcessId id;
+  Cause cause = Cause::kCrashed;  // of its eviction
+  Marks marks;
+  Attendance attendance;
+  PetitionPointer joining;
+  PetitionPointer leaving;
+  PetitionPointer ending;
+  Duration unheard{};  // since its last manual heartbeat
+};
+using AttachmentPointer = std::shared_ptr<Attachment>;
+
+// Attaches for the first time, or else rejoins as a spare.
+struct JoinCall {};
+struct LeaveCall {};
+struct EndCall {
+  End end;
+};
+struct LatestCall {};
+struct LookupCall {
+  SetName set;
+  bool history = false;
+};
+struct WaitCall {};
+struct MeetCall {
+  SetName set;
+  int64_t value = PSET_NO_VALUE;
+};
+struct RebuildCall {
+  std::string name;
+  int64_t value = PSET_NO_VALUE;
+  Version newer_than;
+};
+// To try the same change again, pass the same petition from the same attachment.
+struct PublishCall {
+  PetitionPointer petition;
+};
+using Call = std::variant<JoinCall, LeaveCall, EndCall, LatestCall, LookupCall, WaitCall, MeetCall,
+                          RebuildCall, PublishCall>;
+using CallId = Tagged<struct CallTag, uint64_t>;
+
+// As pset_result, with the status.
+struct Answer {
+  pset_status status = PSET_OK;
+  std::string message;
+  ViewPointer view;
+  SetPointer set;
+  bool history = false;
+  int64_t value = PSET_NO_VALUE;
+  uint64_t meeting = 0;
+  uint64_t skipped = 0;
+};
+
+template <class... Arguments>
+[[nodiscard]] Answer refusal(pset_status status, fmt::format_string<Arguments...> text,
+                             Arguments&&... arguments) {
+  return {status, fmt::format(text, std::forward<Arguments>(arguments)...)};
+}
+
+// A call under way.
+struct OpenCall {
+  AttachmentPointer attachment;
+  Call call;
+  Time started;
+  Time deadline;
+  std::optional<Answer> immediate;  // its fate, if that was clear at the start
+  PetitionPointer petition;
+  uint64_t ask = 0;
+  uint64_t recall = 0;
+  const std::string* meeting_name = nullptr;  // into `call`, if it waits for a meeting
+};
+
+}  // namespace pset

@@ -1,0 +1,236 @@
+// The client's dealings with its daemon. Its calls are in client_calls.cpp.
+#include "client/client.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace pset {
+namespace {
+
+using Stage = Session::Stage;
+using State = Attachment::State;
+
+Answer ended(int32_t status, std::string message) {
+  return {.status = PSET_ENDED, .message = std::move(message), .value = status};
+}
+
+}  // namespace
+
+void Client::connected() {
+  session_.stage = Stage::kGreeting;
+  outbox_.emplace_back(Hello{session_.job, session_.replica.index()});
+  for (const ProcessId process : member_ids_) outbox_.emplace_back(Claim{process});
+}
+
+void Client::disconnected(Time now, std::string reason) {
+  session_.trouble = std::move(reason);
+  if (std::exchange(session_.stage, Stage::kDisconnected) == Stage::kDisconnected) return;
+  session_.heard = now;
+  session_.queries.disconnected();
+  petitions_.disconnected();
+  gatherings_.clear();
+  renewals_.clear();
+  outbox_.clear();
+  fetching_ = false;
+}
+
+void Client::receive(Time now, ToClient message) {
+  std::visit(Overloaded{
+                 [&](Welcome& held) { welcome(now, std::move(held)); },
+                 [&](const Farewell& held) { farewell(held); },
+                 [&](const Refused& refused) { petitions_.refuse(refused); },
+                 [&](const LatestAnswer& answer) {
+                   session_.queries.answer(answer);
+                   observe(answer.index, now);
+                   moved_ = moved_ || answer.index == Index();
+                 },
+                 [&](const Missed& missed) {
+                   fetching_ = false;
+                   for (const News& news : missed.entries) learn(news);
+                 },
+                 [&](const Recalled& recalled) { session_.queries.answer(recalled); },
+                 [&](Stuck& stuck) { session_.stuck = std::move(stuck.meetings); },
+             },
+             message);
+}
+
+void Client::welcome(Time now, Welcome welcome) {
+  if (session_.job == JobId()) {
+    Result<View> view = View::from_snapshot(welcome.snapshot);
+    if (!view) return shut({PSET_SYSTEM_ERROR, view.error().message});
+    session_.job = welcome.job;
+    session_.replica.reset(welcome.index, std::move(*view));
+  }
+  session_.stage = Stage::kWelcomed;
+  session_.layout_names = std::move(welcome.layout_names);
+  session_.process_timeout = welcome.process_timeout;
+  observe(welcome.index, now);
+  moved_ = true;
+
+  for (const AttachmentPointer& observer : std::exchange(early_observers_, {})) {
+    if (observer->state == State::kOutside) observer->state = State::kObserving;
+    observer->marks.begin_at(session_.replica.view().epoch());
+  }
+  for (const ProcessId process : released_) send(Release{process});
+  for (const auto& [id, member] : members_) {
+    for (const Visit& visit : member->attendance.visits()) {
+      if (!visit.view) gatherings_.add(now, visit.set, visit.meeting, id, visit.value);
+    }
+  }
+}
+
+void Client::farewell(const Farewell& farewell) {
+  if (farewell.status == PSET_ENDED) return shut(ended(farewell.job_status, farewell.message));
+  if (farewell.status == PSET_EVICTED) {
+    Departed all{.cause = Cause::kNodeRetired};
+    for (const ProcessId process : member_ids_) append(all.processes, process.value);
+    depart(all);
+  }
+  shut({farewell.status, farewell.message});
+}
+
+void Client::shut(Answer reason) {
+  if (!session_.closed) session_.closed = std::move(reason);
+}
+
+void Client::learn(const News& news) {
+  if (session_.stage != Stage::kWelcomed) return;
+  session_.announced = std::max(session_.announced, news.index);
+  if (news.index != session_.replica.index().next()) return;
+  const Result<Batch> batch = decode<Batch>(news.batch);
+  if (!batch) return shut({PSET_SYSTEM_ERROR, batch.error().message});
+  for (const Change& change : batch->changes) {
+    const Result<> applied = session_.replica.apply(change);
+    if (!applied) return shut({PSET_SYSTEM_ERROR, applied.error().message});
+    apply(change);
+  }
+  session_.replica.finish_entry();
+  moved_ = true;
+}
+
+void Client::observe(Index index, Time alive) {
+  if (session_.stage != Stage::kWelcomed) return;
+  session_.announced = std::max(session_.announced, index);
+  session_.heard = std::max(session_.heard, alive);
+}
+
+void Client::apply(const Change& change) {
+  if (!change.sets.empty() || !change.met.empty()) {
+    for (const auto& [id, member] : members_) member->attendance.absorb(change, session_.replica);
+    gatherings_.prune(session_.replica.view());
+    std::erase_if(renewals_, [&](const SetName& set) {
+      return !session_.replica.find(set.name, set.version);
+    });
+  }
+  for (const Departed& departed : change.departed) depart(departed);
+  for (const Attached& attached : change.attached) admit(attached);
+  for (const Outcome& outcome : change.outcomes) {
+    const bool done = outcome.status == PSET_OK;
+    petitions_.settle(outcome.request,
+                      done ? Result<>() : fail(outcome.status, "{}", outcome.message));
+    joining_.erase(outcome.request);
+  }
+  if (const auto& end = change.end) {
+    shut(ended(end->status, fmt::format("the job has ended with status {}{}{}", end->status,
+                                        end->reason.empty() ? "" : ": ", end->reason)));
+  }
+}
+
+void Client::admit(const Attached& attached) {
+  const auto joining = joining_.extract(attached.request);
+  if (!joining) return;
+  petitions_.settle(attached.request, {});
+  Attachment& attachment = *joining.mapped();
+  if (attachment.state == State::kClosed) {
+    released_.insert(attached.process);
+    return send(Release{attached.process});
+  }
+  if (attachment.state == State::kOutside) {
+    attachment.marks.begin_at(session_.replica.view().epoch());
+  } else {
+    attachment.marks.skip_to(session_.replica.view().epoch());
+  }
+  members_.erase(attachment.id);
+  member_ids_.erase(attachment.id);
+  attachment.id = attached.process;
+  attachment.state = State::kIn;
+  attachment.attendance.drop_all();
+  attachment.leaving = nullptr;
+  attachment.unheard = {};
+  members_[attachment.id] = joining.mapped();
+  member_ids_.insert(attachment.id);
+  // The daemon that took the request may not be the one that is running now.
+  send(Claim{attachment.id});
+}
+
+void Client::depart(const Departed& departed) {
+  for (const uint32_t id : expand(departed.processes)) {
+    released_.erase(ProcessId(id));
+    const auto member = members_.extract(ProcessId(id));
+    if (!member) continue;
+    member_ids_.erase(ProcessId(id));
+    member.mapped()->state = departed.cause == Cause::kLeft ? State::kLeft : State::kEvicted;
+    member.mapped()->cause = departed.cause;
+  }
+}
+
+AttachmentPointer Client::open(AttachOptions options) {
+  return std::make_shared<Attachment>(Attachment{.options = std::move(options)});
+}
+
+void Client::close(const AttachmentPointer& attachment) {
+  if (std::exchange(attachment->state, State::kClosed) == State::kIn) {
+    members_.erase(attachment->id);
+    member_ids_.erase(attachment->id);
+    released_.insert(attachment->id);
+    send(Release{attachment->id});
+  }
+  stirred_ = stirred_ || !calls_.empty();
+}
+
+void Client::note_silence(Attachment& attachment, Duration elapsed) {
+  attachment.unheard = elapsed == Duration() ? elapsed : attachment.unheard + elapsed;
+  if (attachment.state == State::kIn && attachment.unheard >= session_.process_timeout) {
+    send(Hung{attachment.id});
+  }
+}
+
+pset_state Client::check(const Attachment& attachment, const SetName& set) const {
+  if (attachment.state == State::kEvicted || attachment.state == State::kLeft) {
+    return PSET_STATE_EVICTED;
+  }
+  if (session_.closed && session_.closed->status == PSET_ENDED) return PSET_STATE_CHANGED;
+  const Replica& replica = session_.replica;
+  if (!replica.find(set.name, set.version) &&
+      replica.view().last_version(set.name) >= set.version) {
+    return PSET_STATE_CHANGED;
+  }
+  const bool informed = session_.stage == Stage::kWelcomed && !session_.behind();
+  return informed && !session_.closed ? PSET_STATE_UNCHANGED : PSET_STATE_OUT_OF_TOUCH;
+}
+
+// Whatever is lost for want of a desk is said again at the next Welcome.
+void Client::send(ToDesk message) {
+  if (session_.stage == Stage::kWelcomed) outbox_.push_back(std::move(message));
+}
+
+std::vector<ToDesk> Client::flush(Time now) {
+  if (session_.closed) gatherings_.clear();
+  if (session_.closed) return {};
+  if (std::exchange(moved_, false)) {
+    for (auto& [id, open] : calls_) advance(now, open);
+  }
+  if (session_.stage != Stage::kDisconnected) session_.queries.flush_recalls(outbox_);
+  if (session_.stage == Stage::kWelcomed) {
+    if (session_.behind() && !std::exchange(fetching_, true)) {
+      send(Fetch{session_.replica.index().next()});
+    }
+    session_.queries.flush_asks(outbox_);
+    petitions_.flush(session_.replica.index(), outbox_);
+    for (Arrival& arrival : gatherings_.take_ready(now, session_.replica.view(), member_ids_)) {
+      send(std::move(arrival));
+    }
+  }
+  return std::exchange(outbox_, {});
+}
+
+}  // namespace pset

@@ -1,0 +1,101 @@
+// libpset as a pure machine: all attachments of one OS process to one daemon. It has no socket,
+// clock, thread or global randomness, so the library and the simulator run the same code.
+//
+// After any events or calls, send what flush() returns to the Desk. Flush again by deadline().
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "client/session.hpp"
+#include "directory/gatherings.hpp"
+
+namespace pset {
+
+class Client {
+ public:
+  // `seed` must be random: request ids come from it.
+  explicit Client(uint64_t seed) : petitions_(seed) {}
+
+  // ---- From the daemon ----
+  void connected();
+  void disconnected(Time now, std::string reason);
+  void receive(Time now, ToClient message);
+  // The entry stream. Entries may be left out or repeated; all are ignored before the Welcome.
+  void learn(const News& news);
+  // The daemon had applied `index`, and was running at `alive`. Tell it after the entries, and
+  // about ten times a second or before each poll.
+  void observe(Index index, Time alive);
+  // No further answer can come. Waiting calls return this error.
+  void shut(Answer reason);
+
+  // ---- From the program ----
+  // The attachment's first call must be a JoinCall.
+  [[nodiscard]] AttachmentPointer open(AttachOptions options);
+  void close(const AttachmentPointer& attachment);
+  // Says how much longer an attachment with a manual heartbeat has gone without one; 0 if it beat.
+  void note_silence(Attachment& attachment, Duration elapsed);
+
+  [[nodiscard]] CallId start(Time now, AttachmentPointer attachment, Call call, Time deadline);
+  // The call's answer, which counts as given now and ends the call; or nothing yet.
+  [[nodiscard]] std::optional<Answer> poll(Time now, CallId id);
+  void cancel(CallId id);
+  // A lookup of a current version in one step; null if it needs a LookupCall.
+  [[nodiscard]] SetPointer look_up_current(Attachment& attachment, std::string_view name,
+                                           Version version);
+  // As pset_check, but blind to whether the daemon hears a majority.
+  [[nodiscard]] pset_state check(const Attachment& attachment, const SetName& set) const;
+
+  [[nodiscard]] std::vector<ToDesk> flush(Time now);
+  [[nodiscard]] Time deadline() const { return gatherings_.deadline(); }
+
+  // ---- When to poll, other than after hearing from the daemon ----
+  [[nodiscard]] bool is_ready(Time now, CallId id) const;
+  // When the call gives up if nothing more is heard.
+  [[nodiscard]] Time give_up_time(CallId id) const;
+  // The first such time of any call that is later than `after`.
+  [[nodiscard]] Time next_give_up_time(Time after) const;
+  // Whether, since this was last asked, one call's end may have let another finish.
+  [[nodiscard]] bool take_stirred() { return std::exchange(stirred_, false); }
+
+  [[nodiscard]] const Session& session() const { return session_; }
+
+ private:
+  // client.cpp
+  void welcome(Time now, Welcome welcome);
+  void farewell(const Farewell& farewell);
+  void apply(const Change& change);
+  void admit(const Attached& attached);
+  void depart(const Departed& departed);
+  void send(ToDesk message);
+
+  // client_calls.cpp
+  void begin(OpenCall& open);
+  void begin_join(OpenCall& open);
+  void begin_meeting(OpenCall& open, const std::string& name);
+  void pursue(OpenCall& open, const PetitionPointer& petition);
+  void advance(Time now, OpenCall& open);
+  void advance_lookup(OpenCall& open, const SetName& set);
+  void advance_rebuild(Time now, OpenCall& open, const RebuildCall& call);
+  void arrive(Time now, Attachment& attachment, const Set& set, int64_t value);
+  void give(Attachment& attachment, const Answer& answer);
+
+  Session session_;
+  Petitions petitions_;
+  Gatherings gatherings_;
+  std::map<CallId, OpenCall> calls_;
+  CallId last_call_;
+  std::map<ProcessId, AttachmentPointer> members_;  // the attachments that are in the job
+  std::set<ProcessId> member_ids_;
+  std::map<RequestId, AttachmentPointer> joining_;
+  std::vector<AttachmentPointer> early_observers_;  // they wait for the first Welcome
+  std::set<ProcessId> released_;                    // closed, though the log has them live
+  std::set<SetName> renewals_;                      // asked of this daemon
+  std::vector<ToDesk> outbox_;
+  bool fetching_ = false;
+  bool moved_ = false;  // open calls may have a next step to take
+  bool stirred_ = false;
+};
+
+}  // namespace pset

@@ -1,0 +1,233 @@
+// The life of a call: its start, its further steps, and the moment at which its answer is given.
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+#include "client/client.hpp"
+#include "client/verdicts.hpp"
+
+namespace pset {
+namespace {
+
+using State = Attachment::State;
+
+// The petition of a call that may be a retry.
+const PetitionPointer& resume(PetitionPointer& slot, decltype(Request::action) action) {
+  const bool in_doubt = slot && !slot->outcome && (slot->callers > 0 || slot->exposures > 0);
+  if (!in_doubt) slot = std::make_shared<Petition>(std::move(action));
+  return slot;
+}
+
+}  // namespace
+
+CallId Client::start(Time now, AttachmentPointer attachment, Call call, Time deadline) {
+  last_call_ = last_call_.next();
+  OpenCall& open = calls_[last_call_] = {std::move(attachment), std::move(call), now, deadline};
+  const State state = open.attachment->state;
+  if (state == State::kClosed ||
+      (state == State::kOutside && !std::holds_alternative<JoinCall>(open.call))) {
+    open.immediate = exclusion(*open.attachment);
+  } else {
+    begin(open);
+    advance(now, open);
+  }
+  return last_call_;
+}
+
+void Client::begin(OpenCall& open) {
+  Attachment& attachment = *open.attachment;
+  std::visit(Overloaded{
+                 [&](const JoinCall&) { begin_join(open); },
+                 [&](const LeaveCall&) {
+                   if (attachment.state == State::kObserving || attachment.state == State::kLeft) {
+                     open.immediate = Answer{};
+                   } else {
+                     pursue(open, resume(attachment.leaving, Leave{}));
+                   }
+                 },
+                 [&](const EndCall& call) {
+                   const bool succeeded = attachment.ending && attachment.ending->outcome &&
+                                          attachment.ending->outcome->has_value();
+                   pursue(open,
+                          succeeded ? attachment.ending : resume(attachment.ending, call.end));
+                 },
+                 [&](const PublishCall& call) { pursue(open, call.petition); },
+                 [&](const LatestCall&) { open.ask = session_.queries.ask_latest(); },
+                 [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
+                 [&](const RebuildCall& call) { begin_meeting(open, call.name); },
+                 [](const LookupCall&) {},
+                 [](const WaitCall&) {},
+             },
+             open.call);
+}
+
+void Client::begin_join(OpenCall& open) {
+  Attachment& attachment = *open.attachment;
+  const AttachOptions& options = attachment.options;
+  if (options.role != PSET_ROLE_OBSERVER) {
+    // A rejoin that took effect after its call gave up is still to be collected.
+    const bool collectable = attachment.joining && attachment.joining->outcome &&
+                             attachment.joining->outcome->has_value() &&
+                             attachment.state == State::kIn;
+    const bool spare = options.role == PSET_ROLE_SPARE || attachment.state != State::kOutside;
+    if (!collectable) {
+      resume(attachment.joining, Attach{options.label, options.contact, spare, attachment.id});
+    }
+    open.petition = attachment.joining;
+    petitions_.pursue(open.petition, ProcessId());
+    if (!collectable) joining_[open.petition->request.id] = open.attachment;
+  } else if (attachment.state != State::kOutside) {
+    open.immediate = refusal(PSET_BAD_ARGUMENT, "an observer can't rejoin: it was never a member");
+  } else if (session_.job == JobId()) {
+    early_observers_.push_back(open.attachment);
+  } else {
+    attachment.state = State::kObserving;
+    attachment.marks.begin_at(session_.replica.view().epoch());
+  }
+}
+
+void Client::begin_meeting(OpenCall& open, const std::string& name) {
+  if (open.attachment->attendance.begin_call(name)) {
+    open.meeting_name = &name;
+  } else {
+    open.immediate =
+        refusal(PSET_BAD_ARGUMENT, "another call of this process is meeting on {}", name);
+  }
+}
+
+void Client::pursue(OpenCall& open, const PetitionPointer& petition) {
+  const Attachment& attachment = *open.attachment;
+  // One who is out can still learn the fate of what it sent while it was in.
+  if (attachment.state != State::kObserving && petition->exposures == 0) {
+    open.immediate = exclusion(attachment);
+    if (open.immediate) return;
+  }
+  open.petition = petition;
+  petitions_.pursue(petition, attachment.id);
+}
+
+void Client::advance(Time now, OpenCall& open) {
+  if (open.immediate) return;
+  if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {
+    return advance_lookup(open, lookup->set);
+  }
+  if (open.attachment->state != State::kIn || session_.behind()) return;
+  if (const auto* rebuild = std::get_if<RebuildCall>(&open.call)) {
+    advance_rebuild(now, open, *rebuild);
+  } else if (const auto* meet = std::get_if<MeetCall>(&open.call)) {
+    const SetPointer set = session_.replica.find(meet->set.name, meet->set.version);
+    if (set) arrive(now, *open.attachment, *set, meet->value);
+  }
+}
+
+void Client::advance_lookup(OpenCall& open, const SetName& set) {
+  const Replica& replica = session_.replica;
+  if (open.recall != 0 || replica.view().last_version(set.name) < set.version) return;
+  if (!std::get<LookupCall>(open.call).history &&
+      open.attachment->marks.newest(set.name) > set.version) {
+    return;
+  }
+  if (!replica.find(set.name, set.version)) open.recall = session_.queries.recall(set);
+}
+
+void Client::advance_rebuild(Time now, OpenCall& open, const RebuildCall& call) {
+  Attendance& attendance = open.attachment->attendance;
+  const Visit* visit = attendance.find(call.name);
+  if (visit && visit->view && visit->set.version <= call.newer_than) {
+    attendance.drop(call.name);
+    stirred_ = true;
+  }
+  const View& view = session_.replica.view();
+  const SetPointer set = view.find(call.name);
+  if (!set) {
+    // A layout's set is yet to come. Of any other name, only a 'latest' can say that it is unknown.
+    const bool promised = view.last_version(call.name) == Version() &&
+                          std::ranges::count(session_.layout_names, call.name) != 0;
+    if (!promised && (open.ask == 0 || session_.queries.refused(open.ask))) {
+      open.ask = session_.queries.ask_latest();
+    }
+  } else if (set->id.version > call.newer_than) {
+    arrive(now, *open.attachment, *set, call.value);
+  } else if (set->id.version == call.newer_than && session_.stage == Session::Stage::kWelcomed &&
+             renewals_.insert(set->id).second) {
+    send(Renew{set->id});
+  }
+}
+
+void Client::arrive(Time now, Attachment& attachment, const Set& set, int64_t value) {
+  if (attachment.attendance.find(set.id.name) || !set.members.rank_of(attachment.id)) return;
+  // Every meeting on this version needed this attachment, so the view's count is also its own.
+  const uint64_t meeting = session_.replica.view().meetings(set.id.name) + 1;
+  attachment.attendance.arrive({set.id, meeting, value});
+  if (session_.stage == Session::Stage::kWelcomed) {
+    gatherings_.add(now, set.id, meeting, attachment.id, value);
+  }
+}
+
+std::optional<Answer> Client::poll(Time now, CallId id) {
+  const OpenCall& open = calls_.at(id);
+  std::optional<Answer> answer = judge(session_, open, now);
+  if (!answer) return answer;
+  Attachment& attachment = *open.attachment;
+  if (answer->status == PSET_OK && open.petition && open.petition == attachment.joining) {
+    attachment.joining = nullptr;
+  }
+  give(attachment, *answer);
+  cancel(id);
+  return answer;
+}
+
+void Client::give(Attachment& attachment, const Answer& answer) {
+  if (answer.meeting != 0) {
+    attachment.attendance.drop(answer.set->id.name);
+    stirred_ = stirred_ || answer.view != session_.replica.current();
+  }
+  if (answer.view) {
+    attachment.attendance.drop_before(answer.view->epoch());
+    attachment.marks.give(answer.view);
+  } else if (answer.set && !answer.history) {
+    attachment.attendance.drop_before(answer.set->epoch);
+    attachment.marks.give(*answer.set);
+  }
+}
+
+void Client::cancel(CallId id) {
+  const auto extracted = calls_.extract(id);
+  const OpenCall& open = extracted.mapped();
+  if (open.recall != 0) session_.queries.forget(open.recall);
+  if (open.petition) {
+    petitions_.abandon(*open.petition);
+    const bool forgettable = open.petition->callers == 0 && open.petition->exposures == 0;
+    if (forgettable) joining_.erase(open.petition->request.id);
+  }
+  if (open.meeting_name) {
+    Attendance& attendance = open.attachment->attendance;
+    attendance.end_call(*open.meeting_name);
+    stirred_ = stirred_ || attendance.held_before(session_.replica.view().epoch());
+  }
+}
+
+SetPointer Client::look_up_current(Attachment& attachment, std::string_view name, Version version) {
+  if (attachment.state == State::kOutside) return nullptr;
+  SetPointer set = session_.replica.find(name, version);
+  if (!set || attachment.attendance.held_before(set->epoch)) return nullptr;
+  attachment.marks.give(*set);
+  return set;
+}
+
+bool Client::is_ready(Time now, CallId id) const {
+  return judge(session_, calls_.at(id), now).has_value();
+}
+
+Time Client::give_up_time(CallId id) const { return pset::give_up_time(session_, calls_.at(id)); }
+
+Time Client::next_give_up_time(Time after) const {
+  Time earliest = kNever;
+  for (const auto& [id, open] : calls_) {
+    for (const Time time : {pset::give_up_time(session_, open), open.deadline}) {
+      if (time > after) earliest = std::min(earliest, time);
+    }
+  }
+  return earliest;
+}
+
+}  // namespace pset

@@ -1,0 +1,51 @@
+// Requests that a client has made of the coordinator, and what it knows of their fates.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "node/desk_messages.hpp"
+
+namespace pset {
+
+// One request, across all attempts. Whoever holds it can try again without doing the thing twice.
+// Only Petitions changes it.
+struct Petition {
+  explicit Petition(decltype(Request::action) action) : request{.action = std::move(action)} {}
+
+  Request request;
+  std::optional<Result<>> outcome;  // as the log shows it
+  uint32_t callers = 0;
+  uint32_t attempt = 0;
+  uint32_t exposures = 0;  // attempts that may have reached a coordinator
+  bool at_desk = false;
+  bool refused = false;  // the last attempt found no majority
+};
+using PetitionPointer = std::shared_ptr<Petition>;
+
+class Petitions {
+ public:
+  explicit Petitions(uint64_t seed) : seed_(seed) {}
+
+  // A call begins to wait for the outcome. A petition that failed for certain starts afresh.
+  void pursue(const PetitionPointer& petition, ProcessId author);
+  void abandon(Petition& petition);
+
+  void settle(RequestId request, const Result<>& outcome);
+  void refuse(const Refused& refused);
+  void disconnected();
+
+  // The client has applied the log through `index`, and has a desk to talk to.
+  void flush(Index index, std::vector<ToDesk>& out);
+
+ private:
+  uint64_t seed_;
+  uint64_t minted_ = 0;
+  std::map<RequestId, std::weak_ptr<Petition>> unsettled_;
+  std::vector<std::weak_ptr<Petition>> unsent_;
+  std::vector<RequestId> withdrawn_;
+};
+
+}  // namespace pset

@@ -1,0 +1,51 @@
+// An OS process's copy of the sets: the current view and the last few before it.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "directory/view.hpp"
+
+namespace pset {
+
+// A view that any number of threads may read.
+class SharedView : public View {
+ public:
+  explicit SharedView(const View& view) : View(view) {}
+  // As sets(), but listed only once.
+  [[nodiscard]] const std::vector<SetPointer>& listed() const;
+
+ private:
+  mutable std::once_flag listing_;
+  mutable std::vector<SetPointer> listed_;
+};
+using ViewPointer = std::shared_ptr<const SharedView>;
+
+class Replica {
+ public:
+  static constexpr size_t kKeptViews = 128;
+
+  Replica() { reset(Index(), View()); }
+  void reset(Index index, View view);
+  // Applies one change of the entry after index().
+  [[nodiscard]] Result<> apply(const Change& change);
+  void finish_entry() { index_ = index_.next(); }
+
+  [[nodiscard]] Index index() const { return index_; }
+  // Unlike current(), it also counts the meetings since its epoch began.
+  [[nodiscard]] const View& view() const { return view_; }
+  [[nodiscard]] const ViewPointer& current() const { return recent_.back(); }
+  // The oldest view still kept from `epoch` on; null if that epoch is yet to come.
+  [[nodiscard]] ViewPointer first_from(Epoch epoch) const;
+  // Null unless this is the set's current version.
+  [[nodiscard]] SetPointer find(std::string_view name, Version version) const;
+
+ private:
+  Index index_;
+  View view_;
+  std::deque<ViewPointer> recent_;  // of consecutive epochs
+};
+
+}  // namespace pset

@@ -1,0 +1,32 @@
+// What an OS process knows of its job and its daemon. Its calls are judged by this alone.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/calls.hpp"
+#include "client/queries.hpp"
+
+namespace pset {
+
+struct Session {
+  enum class Stage : uint8_t { kDisconnected, kGreeting, kWelcomed };
+
+  Stage stage = Stage::kDisconnected;
+  Time heard;                                                   // the daemon's last sign of life
+  std::string trouble = "the daemon has not been reached yet";  // while disconnected
+  std::optional<Answer> closed;                                 // why nothing will ever come again
+
+  JobId job;
+  std::vector<std::string> layout_names;
+  Duration process_timeout = std::chrono::seconds(1);
+  Replica replica;
+  Index announced;  // the newest entry known to exist
+  Queries queries;
+  std::vector<StuckMeeting> stuck;
+
+  [[nodiscard]] bool behind() const { return replica.index() < announced; }
+};
+
+}  // namespace pset

@@ -1,0 +1,194 @@
+#include "client/verdicts.hpp"
+
+#include <algorithm>
+
+#include "client/excuses.hpp"
+
+namespace pset {
+namespace {
+
+using Verdict = std::optional<Answer>;
+using State = Attachment::State;
+
+// How long a call outlasts a silent daemon. One that a live daemon answers within two seconds gives
+// up about then. One that waits for other processes sits out a restart, but not for ever.
+constexpr Duration kPromptPatience = std::chrono::milliseconds(1900);
+constexpr Duration kRestartPatience = std::chrono::seconds(10);
+
+// The answer to each kind of call, before deadlines and uncollected meetings are considered.
+struct Outlook {
+  const Session& session;
+  const OpenCall& open;
+  const Attachment& attachment = *open.attachment;
+  const Replica& replica = session.replica;
+
+  Verdict operator()(const JoinCall& /*call*/) const {
+    if (open.petition) return petitioned();
+    if (session.closed || attachment.state != State::kObserving) return std::nullopt;
+    return Answer{};
+  }
+  Verdict operator()(const LeaveCall& /*call*/) const { return petitioned(); }
+  Verdict operator()(const EndCall& /*call*/) const { return petitioned(); }
+
+  Verdict operator()(const PublishCall& /*call*/) const {
+    Verdict verdict = petitioned();
+    if (verdict && verdict->status == PSET_OK) verdict->view = replica.current();
+    return verdict;
+  }
+
+  Verdict operator()(const LatestCall& /*call*/) const {
+    if (session.queries.confirmed(open.ask, replica.index())) {
+      return Answer{.view = replica.current()};
+    }
+    if (!session.queries.refused(open.ask)) return std::nullopt;
+    return refusal(PSET_NO_QUORUM, "no majority of the daemons is in reach");
+  }
+
+  Verdict operator()(const LookupCall& call) const {
+    const auto& [name, version] = call.set;
+    if (const Version given = attachment.marks.newest(name); !call.history && given > version) {
+      return refusal(PSET_SUPERSEDED, "{0}@{1} is superseded: this process has been given {0}@{2}",
+                     name, version.value, given.value);
+    }
+    if (open.recall != 0) {
+      const auto& recalled = session.queries.recalled(open.recall);
+      if (!recalled) return std::nullopt;
+      if (!*recalled) return Answer{recalled->error().status, recalled->error().message};
+      return Answer{.set = **recalled, .history = call.history};
+    }
+    if (SetPointer set = replica.find(name, version)) {
+      return Answer{.set = std::move(set), .history = call.history};
+    }
+    const Version last = replica.view().last_version(name);
+    if (session.behind() || version <= last) return std::nullopt;
+    if (last == Version()) return unknown_name(name);
+    return refusal(PSET_NOT_YET, "{0}@{1} is not known here yet: the newest is {0}@{2}", name,
+                   version.value, last.value);
+  }
+
+  Verdict operator()(const WaitCall& /*call*/) const {
+    if (session.closed) return std::nullopt;
+    if (attachment.state != State::kObserving) {
+      if (Verdict excluded = exclusion(attachment)) return excluded;
+    }
+    ViewPointer view = replica.first_from(attachment.marks.next());
+    if (!view) return std::nullopt;
+    const uint64_t skipped = view->epoch().value - attachment.marks.expected().value;
+    return Answer{.view = std::move(view), .skipped = skipped};
+  }
+
+  Verdict operator()(const MeetCall& call) const {
+    const auto& [name, version] = call.set;
+    const Visit* visit = attachment.attendance.find(name);
+    if (visit && visit->view && visit->set == call.set) return met(*visit);
+    if (session.closed) return std::nullopt;
+    if (Verdict excluded = exclusion(attachment)) return excluded;
+    const SetPointer set = replica.find(name, version);
+    if (!set) {
+      if (replica.view().last_version(name) < version) return std::nullopt;
+      return refusal(PSET_SUPERSEDED, "{}@{} was superseded before all of its members came", name,
+                     version.value);
+    }
+    if (visit) return visit->view ? Verdict(uncollected(PSET_CONFLICT, *visit)) : std::nullopt;
+    if (set->members.rank_of(attachment.id)) return std::nullopt;
+    return refusal(PSET_BAD_ARGUMENT, "process {} is not a member of {}@{}", attachment.id.value,
+                   name, version.value);
+  }
+
+  Verdict operator()(const RebuildCall& call) const {
+    const Visit* visit = attachment.attendance.find(call.name);
+    if (visit && visit->view && visit->set.version > call.newer_than) return met(*visit);
+    if (session.closed) return std::nullopt;
+    if (Verdict excluded = exclusion(attachment)) return excluded;
+    const bool certain = open.ask != 0 && session.queries.confirmed(open.ask, replica.index());
+    if (certain && !replica.view().find(call.name)) return unknown_name(call.name);
+    return std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] Verdict petitioned() const {
+    const Petition& petition = *open.petition;
+    if (petition.outcome) {
+      if (*petition.outcome) return Answer{};
+      if (petition.outcome->error().status == PSET_ENDED && session.closed) return session.closed;
+      return Answer{petition.outcome->error().status, petition.outcome->error().message};
+    }
+    if (!petition.refused) return std::nullopt;
+    if (petition.exposures > 0) return unknown_fate("no majority of the daemons is in reach");
+    return refusal(PSET_NO_QUORUM, "no majority of the daemons is in reach; nothing was sent");
+  }
+
+  [[nodiscard]] static Answer met(const Visit& visit) {
+    return {.view = visit.view,
+            .set = visit.view->find(visit.set.name),
+            .value = visit.value,
+            .meeting = visit.meeting};
+  }
+
+  [[nodiscard]] static Answer unknown_name(const std::string& name) {
+    return refusal(PSET_NOT_FOUND, "there is no set named {}", name);
+  }
+};
+
+// An attachment is given nothing later than a meeting's view until it has collected that meeting.
+Verdict withhold(const OpenCall& open, Answer answer, Time now) {
+  if (answer.history || (!answer.view && !answer.set)) return answer;
+  const Attachment& attachment = *open.attachment;
+  const Visit* visit =
+      attachment.attendance.held_before(answer.view ? answer.view->epoch() : answer.set->epoch);
+  if (!visit) return answer;
+  const bool awaited = attachment.attendance.is_called(visit->set.name);
+  if (!awaited && attachment.state != State::kIn) return answer;
+  if (awaited && now < open.deadline) return std::nullopt;
+  const pset_status status = awaited ? PSET_TIMED_OUT : PSET_CONFLICT;
+  return uncollected(open.petition ? PSET_UNKNOWN : status, *visit);
+}
+
+}  // namespace
+
+std::optional<Answer> judge(const Session& session, const OpenCall& open, Time now) {
+  if (open.immediate) return open.immediate;
+  if (open.attachment->state == State::kClosed) return exclusion(*open.attachment);
+  if (Verdict verdict = std::visit(Outlook{session, open}, open.call)) {
+    return withhold(open, std::move(*verdict), now);
+  }
+  if (session.closed) {
+    const bool in_doubt = std::holds_alternative<PublishCall>(open.call) &&
+                          open.petition->exposures > 0 &&
+                          (session.closed->status != PSET_ENDED || session.behind());
+    return in_doubt ? unknown_fate(session.closed->message) : session.closed;
+  }
+  if (now < give_up_time(session, open)) return std::nullopt;
+  return excuse(session, open, now);
+}
+
+Time give_up_time(const Session& session, const OpenCall& open) {
+  if (std::holds_alternative<JoinCall>(open.call)) return open.deadline;
+  const Time silent_since = std::max(open.started, session.heard);
+  if (!open.meeting_name && !std::holds_alternative<WaitCall>(open.call)) {
+    return std::min(open.deadline, silent_since + kPromptPatience);
+  }
+  if (session.stage != Session::Stage::kDisconnected) return open.deadline;
+  return std::min(open.deadline, silent_since + kRestartPatience);
+}
+
+std::optional<Answer> exclusion(const Attachment& attachment) {
+  switch (attachment.state) {
+    case State::kIn:
+      return std::nullopt;
+    case State::kOutside:
+      return refusal(PSET_BAD_ARGUMENT, "the process has not attached yet");
+    case State::kObserving:
+      return refusal(PSET_BAD_ARGUMENT, "an observer is in no set");
+    case State::kLeft:
+      return refusal(PSET_EVICTED, "process {} has left the job", attachment.id.value);
+    case State::kEvicted:
+      return refusal(PSET_EVICTED, "process {} was evicted: {}", attachment.id.value,
+                     explain(attachment.cause));
+    case State::kClosed:
+      break;
+  }
+  return refusal(PSET_BAD_ARGUMENT, "the process was detached");
+}
+
+}  // namespace pset

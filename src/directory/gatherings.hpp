@@ -1,0 +1,46 @@
+// Merges the arrivals of a few processes, those of one OS process or of one node, into one.
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_set>
+#include <vector>
+
+#include "directory/view.hpp"
+
+namespace pset {
+
+// A meeting can't hold before all of the local members have come, so waiting for them costs it
+// nothing. A partial arrival goes out after kLinger only so that the missing can be named.
+class Gatherings {
+ public:
+  static constexpr Duration kLinger = std::chrono::milliseconds(50);
+
+  void add(Time now, const SetName& set, uint64_t meeting, ProcessId process, int64_t value);
+  // Forgets the meetings that have held, or whose version is not the current one.
+  void prune(const View& view);
+  void clear() { open_.clear(); }
+  [[nodiscard]] bool empty() const { return open_.empty(); }
+
+  // The arrivals that have grown and should go out now. `locals` are those who might yet be added.
+  [[nodiscard]] std::vector<Arrival> take_ready(Time now, const View& view,
+                                                const std::set<ProcessId>& locals);
+  // Makes every arrival ready, to be sent again.
+  void repeat(Time now);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  struct Gathering {
+    std::unordered_set<ProcessId> arrived;
+    int64_t value = PSET_NO_VALUE;
+    ProcessId awaited;  // a local member; every one below it has arrived
+    Time send_at = kNever;
+
+    [[nodiscard]] bool complete(const Members& members, const std::set<ProcessId>& locals);
+    [[nodiscard]] Runs processes() const;
+  };
+
+  std::map<std::pair<SetName, uint64_t>, Gathering> open_;
+};
+
+}  // namespace pset

@@ -1,0 +1,217 @@
+#include "node/desk.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kMissedBytes = size_t{256} << 10;  // in one reply, unless one entry is larger
+constexpr size_t kMissedEntries = 1024;
+
+Recalled to_recalled(uint64_t query, const Result<SetPointer>& found) {
+  if (!found) return {query, found.error().status, found.error().message};
+  const Set& set = **found;
+  return {query, PSET_OK, "", set.epoch, set.index, set.members.runs(), set.digest};
+}
+
+bool concerns_processes(const Change& change) {
+  return !change.attached.empty() || !change.departed.empty() || !change.sets.empty() ||
+         !change.met.empty() || !change.outcomes.empty() || change.end;
+}
+
+}  // namespace
+
+Desk::Desk(Node& node, Residents::Debugged debugged)
+    : node_(node), residents_(node, std::move(debugged)), requests_(node), meetings_(node) {}
+
+void Desk::receive(Time now, ConnectionId from, ToDesk message) {
+  if (const auto* hello = std::get_if<Hello>(&message)) {
+    if (connections_.try_emplace(from, Connection{*hello}).second) unattended_.insert(from);
+    return;
+  }
+  const auto found = connections_.find(from);
+  if (found == connections_.end() || found->second.dismissed) return;
+  Connection& connection = found->second;
+  if (auto* recall = std::get_if<Recall>(&message)) {
+    connection.recalls.push_back(std::move(*recall));
+    unattended_.insert(from);
+  } else if (connection.welcomed) {
+    serve(now, from, std::move(message));
+  } else if (const auto* claim = std::get_if<Claim>(&message)) {
+    connection.claims.push_back(claim->process);
+  }
+}
+
+void Desk::serve(Time now, ConnectionId from, ToDesk message) {
+  std::visit(Overloaded{
+                 [&](const Claim& claim) { residents_.claim(from, claim.process); },
+                 [&](const Release& release) { residents_.release(from, release.process); },
+                 [&](const Hung& hung) { residents_.hung(from, hung.process); },
+                 [&](const Submit& submit) {
+                   if (std::holds_alternative<Attach>(submit.request.action)) {
+                     residents_.expect(from, submit.request.id);
+                   }
+                   requests_.submit(now, from, submit);
+                 },
+                 [&](const Withdraw& withdraw) { requests_.withdraw(withdraw.request); },
+                 [&](const Arrival& arrival) { meetings_.arrive(now, arrival, residents_.live()); },
+                 [&](const Renew& renew) { meetings_.renew(now, renew.set); },
+                 [&](const AskLatest& ask) { requests_.ask_latest(now, from, ask.ask); },
+                 [&](const Fetch& fetch) { send_missed(from, fetch.first); },
+                 [](const Hello&) {},
+                 [](const Recall&) {},
+             },
+             message);
+}
+
+void Desk::closed(ConnectionId connection) {
+  connections_.erase(connection);
+  unattended_.erase(connection);
+  requests_.closed(connection);
+  residents_.closed(connection);
+}
+
+void Desk::before_flush(Time now) {
+  residents_.flush(now);
+  requests_.flush(now, replies_);
+  meetings_.flush(now, residents_.live());
+}
+
+DeskEffects Desk::after_flush(Time now, const Effects& effects) {
+  DeskEffects out;
+  const Term earlier_term = term_;
+  for (const Applied& applied : effects.applied) {
+    absorb(applied);
+    out.news.push_back(to_news(applied.index, *applied.entry, applied.batch));
+  }
+  if (!effects.applied.empty()) meetings_.prune();
+  if (effects.confirmed) requests_.confirm(*effects.confirmed, replies_);
+
+  // A new coordinator knows nothing of what the last one was told.
+  const bool was_in_touch = std::exchange(in_touch_, node_.in_touch(now));
+  if (effects.rerouted || term_ != earlier_term || (in_touch_ && !was_in_touch)) {
+    residents_.hurry(now);
+    requests_.hurry(now);
+    meetings_.hurry(now);
+  }
+
+  std::erase_if(unattended_, [&](ConnectionId id) {
+    Connection& connection = connections_.at(id);
+    attend(id, connection);
+    return connection.dismissed || (connection.welcomed && connection.recalls.empty());
+  });
+  tell_stuck();
+  if (effects.stop) dismiss_all(*effects.stop);
+  out.replies = std::exchange(replies_, {});
+  return out;
+}
+
+Time Desk::deadline() const {
+  return std::min({residents_.deadline(), requests_.deadline(), meetings_.deadline()});
+}
+
+void Desk::absorb(const Applied& applied) {
+  term_ = applied.entry->term;
+  requests_.absorb(applied.index, applied.batch);
+  for (const Change& change : applied.batch.changes) {
+    residents_.absorb(change);
+    if (!change.layout) continue;
+    for (const LayoutSet& set : change.layout->sets) layout_names_.push_back(set.name);
+  }
+}
+
+void Desk::attend(ConnectionId id, Connection& connection) {
+  if (node_.applied() == Index()) return;
+  const JobId job = node_.job();
+  const bool newcomer = connection.hello.job == JobId();
+  if (!newcomer && connection.hello.job != job) {
+    connection.dismissed = true;
+    replies_.push_back({id, Farewell{PSET_UNREACHABLE, "this node's daemon serves another job"}});
+    return;
+  }
+  for (const ProcessId process : std::exchange(connection.claims, {})) {
+    residents_.claim(id, process);
+  }
+  if (!connection.welcomed && node_.applied() >= connection.hello.index) {
+    connection.welcomed = true;
+    told_stuck_.clear();
+    replies_.push_back(
+        {id, Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
+                     layout_names_, node_.settings().process_timeout}});
+  }
+  answer_recalls(id, connection.recalls);
+}
+
+// A daemon that is behind its client answers what it can, and the rest once it has caught up.
+void Desk::answer_recalls(ConnectionId to, std::vector<Recall>& recalls) {
+  const bool caught_up = connections_.at(to).welcomed;
+  std::erase_if(recalls, [&](const Recall& recall) {
+    const Version known = node_.directory().view().last_version(recall.set.name);
+    if (!caught_up && known < recall.set.version) return false;
+    replies_.push_back({to, to_recalled(recall.query, node_.history(recall.set))});
+    return true;
+  });
+}
+
+void Desk::send_missed(ConnectionId to, Index first) {
+  Missed missed;
+  size_t bytes = 0;
+  for (Index index = std::max(first, Index(1));
+       index <= node_.applied() && bytes < kMissedBytes && missed.entries.size() < kMissedEntries;
+       index = index.next()) {
+    const Result<EntryPointer> entry = node_.entry(index);
+    if (!entry) break;
+    const Result<Batch> batch = decode<Batch>((*entry)->batch);
+    if (!batch) break;
+    bytes += (*entry)->batch.size();
+    missed.entries.push_back(to_news(index, **entry, *batch));
+  }
+  // An unreadable log ends this daemon, and the client then asks the next one.
+  if (!missed.entries.empty()) replies_.push_back({to, std::move(missed)});
+}
+
+void Desk::dismiss_all(const Error& reason) {
+  if (reason.status != PSET_ENDED && reason.status != PSET_EVICTED) return;
+  const std::optional<End>& end = node_.directory().ended();
+  for (auto& [id, connection] : connections_) {
+    if (std::exchange(connection.dismissed, true)) continue;
+    replies_.push_back({id, Farewell{reason.status, reason.message, end ? end->status : 0}});
+  }
+}
+
+void Desk::tell_stuck() {
+  if (meetings_.empty() || node_.stuck_meetings().empty()) return;
+  const Stuck stuck{node_.stuck_meetings()};
+  std::string bytes = encode(stuck);
+  if (bytes == told_stuck_) return;
+  told_stuck_ = std::move(bytes);
+  for (const auto& [id, connection] : connections_) {
+    if (connection.welcomed) replies_.push_back({id, stuck});
+  }
+}
+
+// At start-up nearly all of the log is other nodes' attachments, which no process needs to read.
+News Desk::to_news(Index index, const Entry& entry, const Batch& batch) const {
+  const bool bulky = std::ranges::any_of(batch.changes, [](const Change& change) {
+    return change.layout || !change.attached.empty();
+  });
+  if (!bulky) return {index, entry.batch};
+  const std::optional<NodeId> self = node_.self();
+  Batch slim;
+  for (const Change& change : batch.changes) {
+    Change kept{.departed = change.departed,
+                .sets = change.sets,
+                .met = change.met,
+                .outcomes = change.outcomes,
+                .end = change.end};
+    std::ranges::copy_if(change.attached, std::back_inserter(kept.attached),
+                         [&](const Attached& attached) { return attached.node == self; });
+    if (concerns_processes(kept)) slim.changes.push_back(std::move(kept));
+  }
+  return {index, encode(slim)};
+}
+
+}  // namespace pset

@@ -1,0 +1,71 @@
+// The daemon's side of its processes, as a pure machine beside the Node. It carries their requests,
+// arrivals and asks to the node, repeats them, and reports their deaths.
+//
+// Give it any number of events. Then call before_flush(), Node::flush() and after_flush(), and do
+// so again no later than deadline(). A new Node needs a new Desk, from its first flush on.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "node/desk_meetings.hpp"
+#include "node/desk_requests.hpp"
+#include "node/desk_residents.hpp"
+#include "node/node.hpp"
+
+namespace pset {
+
+struct DeskEffects {
+  std::vector<News> news;  // for every welcomed client; show it before the replies
+  DeskReplies replies;
+};
+
+class Desk {
+ public:
+  // `debugged` is asked before a connection's process is reported as frozen.
+  explicit Desk(Node& node, Residents::Debugged debugged = {});
+
+  // Any decodable message is safe. One that is out of turn is ignored.
+  void receive(Time now, ConnectionId from, ToDesk message);
+  // The connection's heartbeat counter has moved.
+  void pulse(ConnectionId from) { residents_.pulse(from); }
+  // Its OS process is gone.
+  void closed(ConnectionId connection);
+
+  void before_flush(Time now);
+  [[nodiscard]] DeskEffects after_flush(Time now, const Effects& effects);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  struct Connection {
+    Hello hello;
+    bool welcomed = false;
+    bool dismissed = false;
+    std::vector<Recall> recalls;
+    std::vector<ProcessId> claims;  // made before the daemon knew its job
+  };
+
+  void serve(Time now, ConnectionId from, ToDesk message);
+  void send_missed(ConnectionId to, Index first);
+  void absorb(const Applied& applied);
+  void attend(ConnectionId id, Connection& connection);
+  void answer_recalls(ConnectionId to, std::vector<Recall>& recalls);
+  void dismiss_all(const Error& reason);
+  void tell_stuck();
+  [[nodiscard]] News to_news(Index index, const Entry& entry, const Batch& batch) const;
+
+  Node& node_;
+  Residents residents_;
+  DeskRequests requests_;
+  DeskMeetings meetings_;
+  std::map<ConnectionId, Connection> connections_;
+  std::set<ConnectionId> unattended_;  // those that wait for a Welcome or a recall
+  DeskReplies replies_;
+  std::vector<std::string> layout_names_;
+  std::string told_stuck_;
+  Term term_;  // of the last applied entry
+  bool in_touch_ = false;
+};
+
+}  // namespace pset

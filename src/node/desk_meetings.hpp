@@ -1,0 +1,37 @@
+// The desk's part in meetings: this node's arrivals and renewals, merged and repeated.
+#pragma once
+
+#include <set>
+
+#include "directory/gatherings.hpp"
+#include "node/desk_types.hpp"
+#include "node/node.hpp"
+
+namespace pset {
+
+class DeskMeetings {
+ public:
+  explicit DeskMeetings(Node& node) : node_(node) {}
+
+  // `locals` are the live processes of this node. Only they can arrive here.
+  void arrive(Time now, const Arrival& arrival, const std::set<ProcessId>& locals);
+  void renew(Time now, const SetName& set);
+  // Forgets what the directory has settled.
+  void prune();
+  void hurry(Time now) { repeater_.hurry(now); }
+
+  void flush(Time now, const std::set<ProcessId>& locals);
+  [[nodiscard]] Time deadline() const;
+  [[nodiscard]] bool empty() const { return gatherings_.empty(); }
+
+ private:
+  void send_renewal(Time now, const SetName& set);
+  [[nodiscard]] bool is_current(const SetName& set) const;
+
+  Node& node_;
+  Gatherings gatherings_;
+  std::set<SetName> renewals_;
+  Repeater repeater_;
+};
+
+}  // namespace pset

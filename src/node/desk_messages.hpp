@@ -1,0 +1,142 @@
+// What a Client (in libpset) and a Desk (in the daemon) say to each other. A connection delivers
+// its messages in order and once each, or breaks.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "directory/request.hpp"
+
+namespace pset {
+
+// A committed entry as processes need it: a Batch without the layout or other nodes' attachments.
+struct News {
+  Index index;
+  std::string batch;
+  PSET_FIELDS(index, batch)
+};
+
+// ---- To the desk ----
+
+// Comes first. Only Claim and Recall may follow before the Welcome.
+struct Hello {
+  JobId job;    // 0 from a newcomer
+  Index index;  // that the client has applied
+  PSET_FIELDS(job, index)
+};
+
+// The process lives and dies with this connection.
+struct Claim {
+  ProcessId process;
+  PSET_FIELDS(process)
+};
+
+// The program has dropped the process's handle without leaving.
+struct Release {
+  ProcessId process;
+  PSET_FIELDS(process)
+};
+
+// The process keeps its own heartbeat, and has missed it for the whole timeout.
+struct Hung {
+  ProcessId process;
+  PSET_FIELDS(process)
+};
+
+// The desk repeats the request until the log shows its outcome, or else says Refused.
+struct Submit {
+  Request request;
+  uint32_t attempt = 0;
+  bool exposed = false;  // an earlier attempt may have reached a coordinator
+  PSET_FIELDS(request, attempt, exposed)
+};
+
+// Nobody waits for the request any more.
+struct Withdraw {
+  RequestId request;
+  PSET_FIELDS(request)
+};
+
+// Numbers rise, and an answer to one ask covers those before it.
+struct AskLatest {
+  uint64_t ask = 0;
+  PSET_FIELDS(ask)
+};
+
+// Asks for Missed entries.
+struct Fetch {
+  Index first;
+  PSET_FIELDS(first)
+};
+
+// Asks for a version that the client knows to be committed.
+struct Recall {
+  uint64_t query = 0;
+  SetName set;
+  PSET_FIELDS(query, set)
+};
+
+using ToDesk = std::variant<Hello, Claim, Release, Hung, Submit, Withdraw, Arrival, Renew,
+                            AskLatest, Fetch, Recall>;
+
+// ---- To the client ----
+
+// The daemon serves the client's job, and has applied all that the client has.
+struct Welcome {
+  JobId job;
+  Index index;
+  std::string snapshot;  // of the view at `index`, for a newcomer
+  std::vector<std::string> layout_names;
+  Duration process_timeout{};
+  PSET_FIELDS(job, index, snapshot, layout_names, process_timeout)
+};
+
+// The daemon will never serve this client again.
+struct Farewell {
+  pset_status status = PSET_UNREACHABLE;
+  std::string message;
+  int32_t job_status = 0;  // with PSET_ENDED
+  PSET_FIELDS(status, message, job_status)
+};
+
+// No majority is in reach, and the desk has dropped the request.
+struct Refused {
+  RequestId request;
+  uint32_t attempt = 0;
+  bool sent = false;  // whether this attempt left the node
+  PSET_FIELDS(request, attempt, sent)
+};
+
+struct LatestAnswer {
+  uint64_t ask = 0;
+  Index index;  // a view from here on is new enough; 0 if no majority is in reach
+  PSET_FIELDS(ask, index)
+};
+
+// Consecutive entries, though maybe not all that were asked for.
+struct Missed {
+  std::vector<News> entries;
+  PSET_FIELDS(entries)
+};
+
+struct Recalled {
+  uint64_t query = 0;
+  pset_status status = PSET_OK;
+  std::string message;
+  Epoch epoch;
+  Index index;
+  Runs members;
+  uint64_t digest = 0;
+  PSET_FIELDS(query, status, message, epoch, index, members, digest)
+};
+
+// For error messages only, so it need wake nobody.
+struct Stuck {
+  std::vector<StuckMeeting> meetings;
+  PSET_FIELDS(meetings)
+};
+
+using ToClient = std::variant<Welcome, Farewell, Refused, LatestAnswer, Missed, Recalled, Stuck>;
+
+}  // namespace pset

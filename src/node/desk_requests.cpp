@@ -1,0 +1,135 @@
+#include "node/desk_requests.hpp"
+
+namespace pset {
+namespace {
+
+template <class Visit>
+void for_each_settled(const Batch& batch, Visit visit) {
+  for (const Change& change : batch.changes) {
+    for (const Attached& attached : change.attached) visit(attached.request);
+    for (const Outcome& outcome : change.outcomes) visit(outcome.request);
+  }
+}
+
+bool can_be_refused(const Request& request) {
+  return !std::holds_alternative<Attach>(request.action);
+}
+
+}  // namespace
+
+void DeskRequests::submit(Time now, ConnectionId from, const Submit& submit) {
+  if (submit.exposed && has_outcome_after(submit.request.base, submit.request.id)) return;
+  pending_.insert_or_assign(submit.request.id, Pending{from, submit, now});
+}
+
+// Covers the entries between the client's knowledge and the desk's. In doubt nothing is sent.
+bool DeskRequests::has_outcome_after(Index base, RequestId request) {
+  bool found = false;
+  for (Index index = base; index < seen_ && !found;) {
+    index = index.next();
+    const Result<Batch> batch = node_.entry(index).and_then(
+        [](const EntryPointer& entry) { return decode<Batch>(entry->batch); });
+    if (!batch) return true;
+    for_each_settled(*batch, [&](RequestId settled) { found = found || settled == request; });
+  }
+  return found;
+}
+
+void DeskRequests::ask_latest(Time now, ConnectionId from, uint64_t ask) {
+  if (!asks_.empty() && asks_.back().from == from && asks_.back().ticket == Ticket()) {
+    asks_.back().number = ask;
+  } else {
+    asks_.push_back({from, ask, now});
+  }
+}
+
+void DeskRequests::closed(ConnectionId connection) {
+  std::erase_if(pending_, [&](const auto& item) { return item.second.from == connection; });
+  std::erase_if(asks_, [&](const Ask& ask) { return ask.from == connection; });
+}
+
+void DeskRequests::absorb(Index index, const Batch& batch) {
+  seen_ = index;
+  if (!pending_.empty()) for_each_settled(batch, [&](RequestId id) { pending_.erase(id); });
+}
+
+void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
+  lost_touch_ = kNever;
+  while (!asks_.empty() && asks_.front().ticket != Ticket() && asks_.front().ticket <= ticket) {
+    const Ask& ask = asks_.front();
+    proven_ = ask.since;
+    if (ask.from != ConnectionId()) {
+      replies.push_back({ask.from, LatestAnswer{ask.number, node_.applied()}});
+    }
+    asks_.pop_front();
+  }
+}
+
+void DeskRequests::hurry(Time now) {
+  for (auto& [id, pending] : pending_) {
+    pending.repeater.start(now);
+    pending.repeater.hurry(now);
+  }
+}
+
+void DeskRequests::flush(Time now, DeskReplies& replies) {
+  lost_touch_ = node_.in_touch(now) ? kNever : std::min(lost_touch_, now);
+  for (auto item = pending_.begin(); item != pending_.end();) {
+    Pending& pending = item->second;
+    if (now >= refusal_time(pending)) {
+      replies.push_back({pending.from, Refused{item->first, pending.submit.attempt, pending.sent}});
+      item = pending_.erase(item);
+    } else {
+      send_if_due(now, pending);
+      ++item;
+    }
+  }
+  flush_asks(now, replies);
+}
+
+void DeskRequests::send_if_due(Time now, Pending& pending) {
+  const bool repeating = pending.repeater.fire(now);
+  if (lost_touch_ != kNever || (pending.sent && !repeating)) return;
+  Request& request = pending.submit.request;
+  request.base = seen_;
+  node_.submit(now, request);
+  // Hearing a coordinator does not show that it hears us. A 'latest' does, and so tells a slow disk
+  // from a one-way cut.
+  if (pending.sent && can_be_refused(request)) ask_latest(now, ConnectionId(), 0);
+  if (!pending.sent || can_be_refused(request)) pending.repeater.start(now);
+  pending.sent = true;
+}
+
+void DeskRequests::flush_asks(Time now, DeskReplies& replies) {
+  // One ticket serves all who have asked since the last, and nobody who asks later.
+  if (!asks_.empty() && asks_.back().ticket == Ticket()) {
+    const Ticket ticket = node_.ask_latest(now);
+    for (auto ask = asks_.rbegin(); ask != asks_.rend() && ask->ticket == Ticket(); ++ask) {
+      ask->ticket = ticket;
+    }
+  }
+  while (!asks_.empty() && now >= refusal_time(asks_.front().since)) {
+    const Ask& ask = asks_.front();
+    if (ask.from != ConnectionId()) replies.push_back({ask.from, LatestAnswer{ask.number}});
+    asks_.pop_front();
+  }
+}
+
+Time DeskRequests::refusal_time(const Pending& pending) const {
+  if (!can_be_refused(pending.submit.request)) return kNever;
+  return refusal_time(std::max(pending.since, proven_));
+}
+
+Time DeskRequests::refusal_time(Time since) const {
+  return std::min(since, lost_touch_) + kPatience;
+}
+
+Time DeskRequests::deadline() const {
+  Time earliest = asks_.empty() ? kNever : refusal_time(asks_.front().since);
+  for (const auto& [id, pending] : pending_) {
+    earliest = std::min({earliest, pending.repeater.deadline(), refusal_time(pending)});
+  }
+  return earliest;
+}
+
+}  // namespace pset

@@ -1,0 +1,62 @@
+// What processes ask that needs a quorum: changes, which are applied at most once, and 'latest'.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "node/desk_types.hpp"
+#include "node/node.hpp"
+
+namespace pset {
+
+class DeskRequests {
+ public:
+  // How long a caller waits for a sign of a quorum: well over an election, and under the promised
+  // two seconds. An attach is never refused.
+  static constexpr Duration kPatience = std::chrono::milliseconds(1600);
+
+  explicit DeskRequests(Node& node) : node_(node) {}
+
+  void submit(Time now, ConnectionId from, const Submit& submit);
+  void withdraw(RequestId request) { pending_.erase(request); }
+  void ask_latest(Time now, ConnectionId from, uint64_t ask);
+  void closed(ConnectionId connection);
+
+  // Takes every applied entry, in order.
+  void absorb(Index index, const Batch& batch);
+  void confirm(Ticket ticket, DeskReplies& replies);
+  void hurry(Time now);
+
+  void flush(Time now, DeskReplies& replies);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  struct Pending {
+    ConnectionId from;
+    Submit submit;
+    Time since;
+    bool sent = false;
+    Repeater repeater;
+  };
+  struct Ask {
+    ConnectionId from;  // 0 for the desk's own probe
+    uint64_t number = 0;
+    Time since;
+    Ticket ticket;  // 0 until the next flush
+  };
+
+  [[nodiscard]] bool has_outcome_after(Index base, RequestId request);
+  void send_if_due(Time now, Pending& pending);
+  void flush_asks(Time now, DeskReplies& replies);
+  [[nodiscard]] Time refusal_time(const Pending& pending) const;
+  [[nodiscard]] Time refusal_time(Time since) const;
+
+  Node& node_;
+  std::map<RequestId, Pending> pending_;
+  std::deque<Ask> asks_;  // oldest first
+  Index seen_;            // no pending request has an outcome up to here
+  Time proven_;           // a quorum answered an ask made at this time
+  Time lost_touch_ = kNever;
+};
+
+}  // namespace pset

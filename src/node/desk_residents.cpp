@@ -1,0 +1,114 @@
+#include "node/desk_residents.hpp"
+
+#include <utility>
+
+namespace pset {
+
+void Residents::claim(ConnectionId from, ProcessId process) {
+  if (!live_.contains(process) && node_.directory().process(process)) return;
+  residents_[process] = {from, watch_};
+}
+
+void Residents::release(ConnectionId from, ProcessId process) {
+  const bool unclaimed = owns(ConnectionId(), process);
+  if (unclaimed || owns(from, process)) doom(process, Cause::kCrashed);
+}
+
+void Residents::hung(ConnectionId from, ProcessId process) {
+  if (owns(from, process) && !node_.directory().held()) doom(process, Cause::kFrozen);
+}
+
+void Residents::pulse(ConnectionId from) { pulses_[from] = watch_; }
+
+void Residents::closed(ConnectionId connection) {
+  pulses_.erase(connection);
+  for (const auto& [process, resident] : residents_) {
+    if (resident.owner == connection) doom(process, Cause::kCrashed);
+  }
+  for (auto& [request, owner] : expected_) {
+    if (owner == connection) owner = ConnectionId();
+  }
+}
+
+void Residents::absorb(const Change& change) {
+  if (!change.attached.empty()) {
+    const std::optional<NodeId> self = node_.self();
+    for (const Attached& attached : change.attached) {
+      if (attached.node == self) admit(attached);
+    }
+  }
+  for (const Outcome& outcome : change.outcomes) expected_.erase(outcome.request);
+  for (const Departed& departed : change.departed) {
+    for (const uint32_t id : expand(departed.processes)) forget(ProcessId(id));
+  }
+}
+
+void Residents::admit(const Attached& attached) {
+  live_.insert(attached.process);
+  Resident& resident = residents_[attached.process];
+  resident.heard = watch_;
+  const auto expected = expected_.extract(attached.request);
+  if (!expected) return;
+  resident.owner = expected.mapped();
+  if (resident.owner == ConnectionId()) doom(attached.process, Cause::kCrashed);
+}
+
+void Residents::forget(ProcessId process) {
+  live_.erase(process);
+  residents_.erase(process);
+  doomed_.erase(process);
+  if (doomed_.empty()) repeater_.stop();
+}
+
+void Residents::flush(Time now) {
+  advance_watch(now);
+  const bool repeating = repeater_.fire(now);
+  for (auto& [process, doom] : doomed_) {
+    if (!live_.contains(process) || (doom.reported && !repeating)) continue;
+    node_.report(now, {process, doom.cause});
+    if (!std::exchange(doom.reported, true)) repeater_.start(now);
+  }
+}
+
+Time Residents::deadline() const {
+  for (const auto& [process, doom] : doomed_) {
+    if (!doom.reported && live_.contains(process)) return {};
+  }
+  return repeater_.deadline();
+}
+
+void Residents::advance_watch(Time now) {
+  const Time last = std::exchange(last_flush_, now);
+  if (last > now || live_.empty() || !node_.in_touch(now) || node_.directory().held()) return;
+  // Beats wake a daemon that is in touch. A longer gap means that it was stopped, and its
+  // processes may have been too.
+  const Duration beat = node_.settings().beat_interval();
+  watch_ += std::min(now - last, 2 * beat);
+  if (watch_ - judged_ < node_.settings().process_timeout / 32) return;
+  judged_ = watch_;
+  judge_silence();
+}
+
+void Residents::judge_silence() {
+  const Duration timeout = node_.settings().process_timeout;
+  for (auto& [process, resident] : residents_) {
+    if (watch_ - resident.heard < timeout) continue;
+    const auto pulse = pulses_.find(resident.owner);
+    if (pulse != pulses_.end()) resident.heard = std::max(resident.heard, pulse->second);
+    if (watch_ - resident.heard < timeout || doomed_.contains(process)) continue;
+    if (resident.owner == ConnectionId()) {
+      doom(process, Cause::kCrashed);
+    } else if (is_debugged(resident.owner)) {
+      resident.heard = watch_;
+    } else {
+      doom(process, Cause::kFrozen);
+    }
+  }
+}
+
+bool Residents::owns(ConnectionId connection, ProcessId process) const {
+  const auto found = residents_.find(process);
+  return found != residents_.end() && found->second.owner == connection;
+}
+
+}  // namespace pset
