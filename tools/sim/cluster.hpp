@@ -79,7 +79,7 @@ class Cluster {
   SetModel sets_;
   std::vector<Host> first_hosts_;
   std::deque<Daemon> daemons_;
-  Time reach_changed_{};  // the last cut, mend, start, crash or change of voters
+  Time reach_changed_{};  // the last cut, mend, start, crash, pause, skew or roster change
 };
 
 }  // namespace pset::sim

@@ -42,7 +42,7 @@ void Daemon::start() {
   node_ = std::make_unique<Node>(std::move(config), stored, disk_, now());
   powered_ = true;
   applied_ = Index();
-  if (tenant_) tenant_->daemon_started();
+  local_ = std::make_unique<LocalLinks>(*node_);
   cluster_.reach_changed();
   cluster_.reached(Moment::kStarted, machine_);
   wake();
@@ -54,7 +54,8 @@ void Daemon::crash(Exit how) {
   timeline_.trace(name(), "{}", powered_ ? "stops" : "loses power");
   if (disk_.writing() && cluster_.random().chance(powered_ ? 0.7 : 0.2)) sync();
   disk_.tear();
-  if (tenant_) tenant_->daemon_stopping();
+  local_->hang_up();
+  local_.reset();
   node_.reset();
   incarnation_ = Incarnation();
   paused_ = false;
@@ -67,11 +68,13 @@ void Daemon::pause() {
   if (!awake()) return;
   timeline_.trace(name(), "freezes");
   paused_ = true;
+  cluster_.reach_changed();
 }
 
 void Daemon::resume() {
   if (!paused_) return;
   timeline_.trace(name(), "wakes");
+  cluster_.reach_changed();
   paused_ = false;
   // A real loop may look at its timers before its sockets, or after.
   if (cluster_.random().chance(0.5)) step();
@@ -81,6 +84,8 @@ void Daemon::resume() {
 
 void Daemon::skew_clock(int64_t rate, Duration jump) {
   clock_.skew(timeline_.now(), rate, jump);
+  cluster_.reach_changed();
+  if (running()) local_->clock_changed();
   wake();
 }
 
@@ -107,7 +112,7 @@ void Daemon::wake() {
 
 void Daemon::step() {
   if (!awake()) return;
-  if (tenant_) tenant_->before_flush(now());
+  local_->before_flush(now());
   Effects effects = node_->flush(now());
   for (const std::string& note : effects.notes) timeline_.trace(name(), "note: {}", note);
   for (const Applied& applied : effects.applied) {
@@ -118,14 +123,14 @@ void Daemon::step() {
     cluster_.applied(machine_, applied);
   }
   for (Send& message : effects.sends) send(std::move(message));
-  if (tenant_) tenant_->after_flush(now(), effects);
+  local_->after_flush(now(), effects);
   if (effects.write) begin_write(std::move(*effects.write));
   if (effects.stop) return exit(*effects.stop);
 
   if (disk_lost_ && !disk_.writing() && disk_.state().readable && disk_.state().last >= applied_) {
     disk_lost_ = !status().good_standing;
   }
-  const Time deadline = std::min(node_->deadline(), tenant_ ? tenant_->deadline() : kNever);
+  const Time deadline = std::min(node_->deadline(), local_->desk().deadline());
   check_progress(deadline);
   alarm_.ring_by(std::max(clock_.when(deadline), timeline_.now() + 1us));
 }

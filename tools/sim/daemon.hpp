@@ -1,4 +1,4 @@
-// One machine's psetd: the real Node, with an event loop, a disk and a clock that are simulated.
+// One machine's psetd: the real Node and Desk, with a simulated event loop, disk and clock.
 #pragma once
 
 #include <memory>
@@ -7,6 +7,7 @@
 #include "node/node.hpp"
 #include "sim/clock.hpp"
 #include "sim/disk.hpp"
+#include "sim/local_links.hpp"
 #include "sim/network.hpp"
 
 namespace pset::sim {
@@ -17,17 +18,6 @@ class Cluster;
 enum class Moment : uint8_t { kRound, kRosterChange, kElection, kSynced, kApplied, kStarted };
 constexpr Moment kMoments[] = {Moment::kRound,  Moment::kRosterChange, Moment::kElection,
                                Moment::kSynced, Moment::kApplied,      Moment::kStarted};
-
-// What serves the machine's processes from inside the daemon's loop.
-class Tenant {
- public:
-  virtual ~Tenant() = default;
-  virtual void daemon_started() = 0;
-  virtual void daemon_stopping() = 0;
-  virtual void before_flush(Time now) = 0;
-  virtual void after_flush(Time now, const Effects& effects) = 0;
-  [[nodiscard]] virtual Time deadline() const = 0;
-};
 
 class Daemon {
  public:
@@ -47,7 +37,6 @@ class Daemon {
   void set_disk_full(bool full) { disk_full_ = full; }
   void skew_clock(int64_t rate, Duration jump);
   void reset_links();
-  void host(Tenant& tenant) { tenant_ = &tenant; }
 
   // Runs `event` in the daemon's loop: now, or after a pause. It is dropped if the daemon is down.
   template <class Event>
@@ -63,6 +52,8 @@ class Daemon {
   [[nodiscard]] bool running() const { return node_ != nullptr; }
   [[nodiscard]] bool awake() const { return running() && !paused_; }
   [[nodiscard]] Node& node() const { return *node_; }
+  [[nodiscard]] LocalLinks& local() const { return *local_; }
+  [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] NodeStatus status() const { return node_->status(now()); }
   [[nodiscard]] Disk& disk() { return disk_; }
   [[nodiscard]] const Clock& clock() const { return clock_; }
@@ -94,7 +85,6 @@ class Daemon {
   Clock clock_;
   Disk disk_;
   Alarm alarm_;
-  Tenant* tenant_ = nullptr;
   Duration sync_time_;
   bool disk_full_ = false;
   bool disk_lost_ = true;
@@ -104,6 +94,7 @@ class Daemon {
   // Of this incarnation.
   Incarnation incarnation_;
   std::unique_ptr<Node> node_;
+  std::unique_ptr<LocalLinks> local_;
   bool paused_ = false;
   std::vector<Timeline::Action> backlog_;
   std::set<Machine> peers_;

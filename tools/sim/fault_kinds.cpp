@@ -7,22 +7,22 @@ namespace pset::sim {
 
 void Faults::kill_process(const Machines& victims) {
   for (const Machine machine : victims) {
-    workload_.kill_a_process(machine);
+    if (Program* program = population_.any_on(machine)) program->kill();
     later(draw_length(), [this, machine] { workload_.refill(machine); });
   }
 }
 
 void Faults::pause_process(const Machines& victims) {
   for (const Machine machine : victims) {
-    workload_.pause_a_process(machine);
-    later(2 * draw_length(), [this, machine] { workload_.resume_processes(machine); });
+    if (Program* program = population_.any_on(machine)) program->pause();
+    later(2 * draw_length(), [this, machine] { population_.resume_processes(machine); });
   }
 }
 
 void Faults::take_down(Machine machine, Daemon::Exit how) {
-  workload_.excuse(machine);
+  population_.excuse(machine);
   cluster_.daemon(machine).crash(how);
-  if (how == Daemon::Exit::kPowerLost) workload_.kill_processes(machine);
+  if (how == Daemon::Exit::kPowerLost) population_.kill_processes(machine);
   later(draw_length(), [this, machine] {
     cluster_.daemon(machine).start();
     workload_.refill(machine);
@@ -63,12 +63,12 @@ void Faults::pause(const Machines& victims) {
   const bool whole_node = random_.chance(0.5);
   const Duration length = draw_length();
   for (const Machine machine : victims) {
-    workload_.excuse(machine);
+    population_.excuse(machine);
     cluster_.daemon(machine).pause();
-    if (whole_node) workload_.pause_processes(machine);
+    if (whole_node) population_.pause_processes(machine);
     later(length, [this, machine] {
       cluster_.daemon(machine).resume();
-      workload_.resume_processes(machine);
+      population_.resume_processes(machine);
     });
   }
 }
@@ -138,7 +138,7 @@ void Faults::storm(const Machines& /*victims*/) {
 void Faults::slow_disk(const Machines& victims) {
   const Duration sync_time = random_.spread(10ms, 1s);
   for (const Machine machine : victims) {
-    workload_.excuse(machine);
+    population_.excuse(machine);
     cluster_.daemon(machine).set_sync_time(sync_time);
     later(draw_length(),
           [this, machine] { cluster_.daemon(machine).set_sync_time(cluster_.shape().sync_time); });
@@ -147,7 +147,7 @@ void Faults::slow_disk(const Machines& victims) {
 
 void Faults::fill_disk(const Machines& victims) {
   for (const Machine machine : victims) {
-    workload_.excuse(machine);
+    population_.excuse(machine);
     cluster_.daemon(machine).set_disk_full(true);
     later(draw_length(), [this, machine] { cluster_.daemon(machine).set_disk_full(false); });
   }
@@ -194,7 +194,7 @@ void Faults::retire(const Machines& victims) {
   std::erase(leavers, 0);
   const Machines awake = cluster_.select(&Daemon::awake);
   if (awake.empty() || leavers.empty() || !bound_.allow_retirement(leavers)) return;
-  for (const Machine machine : leavers) workload_.excuse(machine);
+  for (const Machine machine : leavers) population_.excuse(machine);
   cluster_.retire(random_.pick(awake), leavers);
 }
 

@@ -28,8 +28,9 @@ const Faults::Kind Faults::kKinds[] = {
     {"skew the clock", &Faults::skew_clock, false},
 };
 
-Faults::Faults(Cluster& cluster, Workload& workload)
+Faults::Faults(Cluster& cluster, Population& population, Workload& workload)
     : cluster_(cluster),
+      population_(population),
       workload_(workload),
       random_(cluster.random()),
       bound_(cluster),
@@ -60,7 +61,7 @@ void Faults::calm(const Machines& machines) {
     daemon.set_disk_full(false);
     daemon.skew_clock(Clock::kTrueRate, 0s);
     daemon.resume();
-    workload_.resume_processes(machine);
+    population_.resume_processes(machine);
   }
 }
 
@@ -96,7 +97,7 @@ void Faults::spring_traps(Moment moment, Machine machine) {
 void Faults::strike(const Kind& kind, const Machines& victims) {
   cluster_.timeline().trace("fault", "{}: n{}", kind.name, format_ranges(to_runs(victims)));
   ++count_;
-  if (!kind.gentle) workload_.excuse_all();
+  if (!kind.gentle) population_.excuse_all();
   (this->*kind.strike)(victims);
 }
 

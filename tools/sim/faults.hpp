@@ -9,7 +9,7 @@ namespace pset::sim {
 
 class Faults {
  public:
-  Faults(Cluster& cluster, Workload& workload);
+  Faults(Cluster& cluster, Population& population, Workload& workload);
 
   void begin();
   // No new fault starts, and none ends by itself.
@@ -69,6 +69,7 @@ class Faults {
   void retire(const Machines& victims);
 
   Cluster& cluster_;
+  Population& population_;
   Workload& workload_;
   Random& random_;
   DiskBound bound_;

@@ -21,7 +21,13 @@ bool Ledger::applied(Machine machine, const Applied& applied) {
     check_same(machine, applied.index, applied.entry);
     return false;
   }
-  if (!electorates_.empty()) check_majority_synced(machine, applied);
+  if (applied.entry->genesis) {
+    // It is applied wherever it is held, with no vote. That is harmless only if it shows nothing.
+    require(std::ranges::all_of(applied.batch.changes, [](const Change& change) { return change.sets.empty(); }),
+            "the first entry shows a set");
+  } else {
+    check_majority_synced(machine, applied);
+  }
   if (const auto& change = applied.entry->roster) {
     roster_ = roster_.changed(*change);
     Machines voters;
@@ -29,7 +35,7 @@ bool Ledger::applied(Machine machine, const Applied& applied) {
         [&](NodeId seat) { voters.push_back(machine_at(roster_.host(seat).address)); });
     if (electorates_.empty() || voters != electorates_.back()) {
       electorates_.push_back(std::move(voters));
-      check_majority_synced(machine, applied);
+      if (!applied.entry->genesis) check_majority_synced(machine, applied);
     }
   }
   entries_.push_back(applied.entry);

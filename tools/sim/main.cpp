@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "sim/batch.hpp"
+#include "sim/growth.hpp"
 
 namespace {
 
@@ -34,6 +35,20 @@ int run_seeds(const BatchOptions& options) {
   return totals.failed == 0 ? 0 : 1;
 }
 
+int run_growth(const RunOptions& options) {
+  try {
+    const Growth growth = measure_growth(options.nodes.value_or(1), options.fanout.value_or(16));
+    for (const auto& [name, cost] : {std::pair("crash", growth.repair), {"storm", growth.storm}}) {
+      std::cout << fmt::format("{}: {:.2f} simulated ms, {} messages at the busiest daemon\n", name,
+                               cost.time.count() / 1000.0, cost.messages);
+    }
+    return 0;
+  } catch (const std::exception& error) {
+    std::cerr << "pset-sim: " << error.what() << '\n';
+    return 1;
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -46,12 +61,16 @@ int main(int argc, char** argv) {
   CLI::Option* one = mode->add_option("--seed", batch.first, "One seed; it replays exactly")
                          ->check(CLI::NonNegativeNumber);
   mode->add_option("--seeds", seeds, "A range of seeds")->delimiter('-')->type_name("FIRST-LAST");
+  CLI::Option* growth =
+      mode->add_flag("--growth")
+          ->description("No faults: the cost of one crash and one storm at --nodes");
   app.add_flag("--trace", trace, "Print every event")->needs(one);
   app.add_option("--jobs", batch.jobs, "Threads")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", batch.failure_limit, "Stop after so many seeds have failed")
       ->check(CLI::PositiveNumber);
-  app.add_option("--nodes", batch.run.nodes, "Daemons, instead of each seed's own number")
-      ->check(CLI::Range(1, 10000));
+  growth->needs(
+      app.add_option("--nodes", batch.run.nodes, "Daemons, instead of each seed's own number")
+          ->check(CLI::Range(1, 10000)));
   app.add_option("--fanout", batch.run.fanout, "Fan-out, instead of each seed's own")
       ->check(CLI::Range(2, 64));
   try {
@@ -61,6 +80,7 @@ int main(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : 2;
   }
 
+  if (*growth) return run_growth(batch.run);
   if (*one) seeds = {batch.first, batch.first};
   std::tie(batch.first, batch.last) = seeds;
   if (trace) batch.run.trace = &std::cout;

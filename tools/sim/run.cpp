@@ -34,8 +34,7 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
 
 class Run {
  public:
-  Run(uint64_t seed, const Shape& shape, std::ostream* trace)
-      : cluster_(seed, shape, trace), workload_(cluster_), faults_(cluster_, workload_) {}
+  Run(uint64_t seed, const Shape& shape, std::ostream* trace) : cluster_(seed, shape, trace) {}
 
   RunReport play() {
     RunReport report{.nodes = cluster_.shape().nodes};
@@ -44,6 +43,7 @@ class Run {
       suffer();
       if (random_.chance(0.3)) leave_only_a_majority();
       heal();
+      if (random_.chance(0.2)) end_job();
     } catch (const std::exception& error) {
       timeline_.trace("FAILED", "{}", error.what());
       report.failure = fmt::format("{} (at {:.6f} s)", error.what(),
@@ -92,7 +92,7 @@ class Run {
     sound.resize(majority);
 
     timeline_.trace("phase", "only a majority");
-    workload_.excuse_all();
+    population_.excuse_all();
     faults_.calm(sound);
     cluster_.isolate(sound);
     require(timeline_.run_until(workload_.probe(random_.pick(sound)), kHealingLimit),
@@ -115,11 +115,19 @@ class Run {
     }
   }
 
+  void end_job() {
+    timeline_.trace("phase", "end");
+    workload_.end_job(random_.pick(cluster_.voters()));
+    const auto over = [&] { return cluster_.select(&Daemon::running).empty(); };
+    require(timeline_.run_until(over, kHealingLimit, 50ms), "a daemon outlives the job");
+  }
+
   void converge(Time limit) {
     std::optional<std::string> reason;
     const auto agreed = [&] {
       reason = cluster_.disagreement();
-      if (!reason) reason = workload_.disagreement();
+      if (!reason) reason = population_.disagreement();
+      if (!reason) reason = workload_.unfinished();
       return !reason;
     };
     const bool converged = timeline_.run_until(agreed, limit - timeline_.now(), 50ms);
@@ -127,8 +135,9 @@ class Run {
   }
 
   Cluster cluster_;
-  Workload workload_;
-  Faults faults_;
+  Population population_{cluster_};
+  Workload workload_{cluster_, population_};
+  Faults faults_{cluster_, population_, workload_};
   Random& random_ = cluster_.random();
   Timeline& timeline_ = cluster_.timeline();
 };

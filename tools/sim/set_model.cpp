@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/slot.hpp"
 #include "sim/violation.hpp"
 
 namespace pset::sim {
@@ -15,7 +16,7 @@ void SetModel::apply(const Change& change) {
   const bool repair = change.author == ProcessId() && change.outcomes.empty();
   for (const SetChange& set : change.sets) change_set(set, repair);
   for (const Met& met : change.met) meet(met);
-  for (const Outcome& outcome : change.outcomes) settle(outcome.request);
+  for (const Outcome& outcome : change.outcomes) settle(outcome.request, outcome.status);
   ended_ = ended_ || change.end;
 
   if (change.sets.empty() && change.departed.empty()) return;
@@ -28,17 +29,24 @@ void SetModel::attach(const Attached& attached) {
   require(ever_attached_.insert(attached.process).second, "process id {} is used twice",
           attached.process.value);
   live_[attached.process] = attached.node;
-  settle(attached.request);
+  settle(attached.request, PSET_OK);
 }
 
-void SetModel::settle(RequestId request) {
-  require(settled_.insert(request).second, "request {:x} is applied twice", request.value);
+void SetModel::settle(RequestId request, pset_status status) {
+  require(fates_.try_emplace(request, Fate{status, epoch_}).second, "request {:x} is applied twice",
+          request.value);
+}
+
+const SetModel::Fate* SetModel::fate(RequestId request) const {
+  const auto found = fates_.find(request);
+  return found == fates_.end() ? nullptr : &found->second;
 }
 
 void SetModel::change_set(const SetChange& change, bool repair) {
   const auto& [name, version] = change.set;
   const SetVersion* current_set = current(name);
   const List before = current_set ? current_set->members : List();
+  const auto parents = current_set && !change.whole ? current_set->parents : change.parents;
   std::vector<SetVersion>& versions = sets_[name];
   if (current_set) versions.back().gone = epoch_;
   if (change.deleted) return;
@@ -48,11 +56,12 @@ void SetModel::change_set(const SetChange& change, bool repair) {
   List members = change.whole ? List() : before;
   for (const Splice& splice : change.splices) {
     require(splice.rank + splice.removed <= members.size(), "a splice is outside {}", name);
-    const List inserted = expand(splice.inserted);
+    List inserted = expand(splice.inserted);
+    for (uint32_t& slot : inserted) slot = holder(slot).value;
     const auto place = members.begin() + splice.rank;
     members.insert(members.erase(place, place + splice.removed), inserted.begin(), inserted.end());
   }
-  if (repair && change.parents.empty() && members.size() == before.size()) {
+  if (repair && parents.empty() && members.size() == before.size()) {
     for (size_t rank = 0; rank < before.size(); ++rank) {
       require(members[rank] == before[rank] || !live(ProcessId(before[rank])),
               "a repair of {} moved the survivor at rank {}", name, rank);
@@ -61,7 +70,7 @@ void SetModel::change_set(const SetChange& change, bool repair) {
   versions.push_back({.members = std::move(members),
                       .made = epoch_,
                       .repair = change.repair,
-                      .parents = change.parents});
+                      .parents = parents});
 }
 
 void SetModel::meet(const Met& met) {

@@ -27,6 +27,11 @@ class SetModel {
     std::vector<Meeting> meetings;
   };
 
+  struct Fate {
+    pset_status status = PSET_OK;
+    Epoch epoch;
+  };
+
   void apply(const Change& change);
 
   [[nodiscard]] Epoch epoch() const { return epoch_; }
@@ -34,6 +39,8 @@ class SetModel {
   [[nodiscard]] bool live(ProcessId process) const { return live_.contains(process); }
   // The live processes, and their seats.
   [[nodiscard]] const std::map<ProcessId, NodeId>& processes() const { return live_; }
+  // Null if the log shows no outcome of the request.
+  [[nodiscard]] const Fate* fate(RequestId request) const;
   // Fails the simulation if that version was never committed.
   [[nodiscard]] const SetVersion& committed(const SetName& set) const;
   // Null if there is no such set now.
@@ -48,7 +55,7 @@ class SetModel {
   void attach(const Attached& attached);
   void change_set(const SetChange& change, bool repair);
   void meet(const Met& met);
-  void settle(RequestId request);
+  void settle(RequestId request, pset_status status);
   void check_whole(const std::string& name, const SetVersion& set) const;
 
   Epoch epoch_;
@@ -56,7 +63,7 @@ class SetModel {
   std::map<std::string, std::vector<SetVersion>> sets_;
   std::map<ProcessId, NodeId> live_;
   std::set<ProcessId> ever_attached_;
-  std::set<RequestId> settled_;
+  std::map<RequestId, Fate> fates_;
 };
 
 }  // namespace pset::sim

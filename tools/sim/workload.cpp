@@ -3,142 +3,177 @@
 #include "sim/violation.hpp"
 
 namespace pset::sim {
+namespace {
 
-class Workload::Driver : public Tenant {
- public:
-  Driver(Cluster& cluster, Daemon& daemon) : cluster_(cluster), daemon_(daemon) {
-    daemon.host(*this);
-  }
+const std::vector<std::string> kScratchNames = {"a", "b", "c"};
+const std::vector<std::string> kAllNames = {"ocean", "air", kCoupled, "a", "b", "c"};
 
-  void submit(Request request) {
-    request.id = RequestId(cluster_.random().next());
-    requests.push_back(std::move(request));
-    daemon_.post([this] { repeat_ = Time(); });
-  }
-  void ask() {
-    daemon_.post([this] {
-      asks.push_back({daemon_.node().ask_latest(daemon_.now()), cluster_.ledger().last(),
-                      cluster_.timeline().now()});
-    });
-  }
-
-  void daemon_started() override {}
-  void daemon_stopping() override { asks.clear(); }
-  void before_flush(Time now) override {
-    if (now < repeat_) return;
-    repeat_ = now + 300ms;
-    for (Request& request : requests) {
-      request.base = daemon_.node().applied();
-      daemon_.node().submit(now, request);
-    }
-  }
-  void after_flush(Time /*now*/, const Effects& effects) override {
-    if (effects.rerouted) repeat_ = Time();
-    for (const Applied& applied : effects.applied) {
-      for (const Change& change : applied.batch.changes) {
-        for (const Attached& attached : change.attached) settle(attached.request);
-        for (const Outcome& outcome : change.outcomes) settle(outcome.request);
-      }
-    }
-    std::erase_if(asks, [&](const Ask& ask) {
-      if (!effects.confirmed || ask.ticket > *effects.confirmed) return false;
-      require(daemon_.node().applied() >= ask.committed, "stale 'latest' on {}", daemon_.name());
-      require(!cluster_.in_minority_since(daemon_.machine(), ask.time),
-              "{} answered 'latest' in a minority", daemon_.name());
-      cluster_.sets().check(daemon_.node().directory().view());
-      return true;
-    });
-  }
-  [[nodiscard]] Time deadline() const override { return requests.empty() ? kNever : repeat_; }
-
-  struct Ask {
-    Ticket ticket;
-    Index committed;
-    Time time;
-  };
-  std::vector<Request> requests;
-  std::vector<Ask> asks;
-
- private:
-  void settle(RequestId id) {
-    std::erase_if(requests, [&](const Request& request) { return request.id == id; });
-  }
-  Cluster& cluster_;
-  Daemon& daemon_;
-  Time repeat_{};
-};
-
-Workload::Workload(Cluster& cluster) : cluster_(cluster) {
-  cluster.on_change = [this](const Change& change) {
-    for (const Attached& attached : change.attached) seats_[attached.process] = attached.node;
-    for (const Departed& departed : change.departed) {
-      if (departed.cause != Cause::kNodeSilent || all_excused_) continue;
-      for (const uint32_t process : expand(departed.processes)) {
-        const Machine machine =
-            machine_at(cluster_.ledger().roster().host(seats_[ProcessId(process)]).address);
-        require(excused_.contains(machine), "false eviction on n{}", machine);
-      }
-    }
-  };
+// Two overlapping components and their union. The ranks above them are spares.
+Layout draw_layout(Random& random, uint32_t ranks) {
+  const auto working = static_cast<uint32_t>(random.between((ranks + 2) / 3, (ranks * 3 + 3) / 4));
+  const auto ocean = static_cast<uint32_t>(random.between(1, working));
+  const auto air_first = static_cast<uint32_t>(random.between(0, std::min(ocean, working - 1)));
+  return {.sets = {{.name = "ocean", .ranks = {{0, ocean, 1}}},
+                   {.name = "air",
+                    .ranks = {{working - 1, working - air_first, -1}},
+                    .repair = random.pick({PSET_REPAIR_REPLACE, PSET_REPAIR_SHRINK})},
+                   {.name = kCoupled, .parents = {"ocean", "air"}}},
+          .startup_limit = 2s};
 }
-Workload::~Workload() = default;
 
-Layout Workload::layout() const {
-  return {.sets = {{.name = "ocean", .ranks = {{0, cluster_.shape().nodes, 1}}},
-                   {.name = "coupled", .parents = {"ocean"}}},
-          .startup_limit = 3s};
+PetitionPointer petition_for(std::vector<Edit> edits) {
+  return std::make_shared<Petition>(Publish{std::move(edits)});
 }
+
+}  // namespace
+
+Workload::Workload(Cluster& cluster, Population& population)
+    : cluster_(cluster),
+      population_(population),
+      random_(cluster.random()),
+      programs_per_machine_(cluster.size() < 10 ? random_.between(1, 2) : 1),
+      ranks_per_program_(cluster.size() < 10 ? random_.between(1, 2) : 1),
+      longest_gap_(random_.pick<Duration>({100ms, 500ms, 500ms, 2s})),
+      layout_(draw_layout(random_, cluster.size() * programs_per_machine_ * ranks_per_program_)) {}
 
 void Workload::begin() {
-  for (const Machine machine : cluster_.all_but({})) refill(machine);
+  for (uint32_t round = 0; round < programs_per_machine_; ++round) {
+    for (const Machine machine : random_.sample(cluster_.all_but({}), cluster_.size())) {
+      launch(machine);
+    }
+  }
   active_ = true;
   act();
 }
 
 void Workload::refill(Machine machine) {
-  while (drivers_.size() <= machine) {
-    drivers_.push_back(std::make_unique<Driver>(cluster_, cluster_.daemon(drivers_.size())));
-  }
-  drivers_[machine]->submit({.action = Attach{.label = {0, machine}}});
+  while (population_.on(machine).size() < programs_per_machine_) launch(machine);
 }
 
-void Workload::kill_a_process(Machine machine) {
-  Daemon& daemon = cluster_.daemon(machine);
-  daemon.post([&daemon] {
-    if (!daemon.node().self()) return;
-    const auto processes = daemon.node().directory().live_processes_on(*daemon.node().self());
-    if (!processes.empty()) daemon.node().report(daemon.now(), {processes[0]});
-  });
-}
-
-std::function<bool()> Workload::probe(Machine machine) {
-  Driver& driver = *drivers_[machine];
-  const std::string name = fmt::format("set{}", cluster_.random().below(4));
-  Edit edit{.set = {name, Version()}};
-  if (cluster_.sets().current(name)) {
-    edit = {.kind = EditKind::kDelete, .set = {name, cluster_.sets().last_version(name)}};
+void Workload::launch(Machine machine) {
+  Program& program = population_.launch(machine);
+  for (uint32_t count = 0; count < ranks_per_program_; ++count) {
+    actors_.emplace_back(cluster_, program.open(next_rank_++), random_.chance(0.5));
   }
-  driver.submit({.action = Publish{{edit}}});
-  driver.ask();
-  return [&driver] { return driver.requests.empty() && driver.asks.empty(); };
 }
 
 void Workload::act() {
   if (!active_) return;
-  Random& random = cluster_.random();
-  const Machine machine = random.below(drivers_.size());
-  if (random.chance(0.4)) {
-    std::ignore = probe(machine);
-  } else if (random.chance(0.9)) {
-    drivers_[machine]->ask();
-  } else if (const auto* set = cluster_.sets().current("ocean")) {
-    const Arrival arrival{{"ocean", cluster_.sets().last_version("ocean")},
-                          set->meetings.size() + 1,
-                          to_runs(set->members)};
-    Daemon& daemon = cluster_.daemon(machine);
-    daemon.post([&daemon, arrival] { daemon.node().arrive(daemon.now(), arrival); });
+  cluster_.timeline().after(random_.spread(longest_gap_ / 256, longest_gap_), [this] { act(); });
+  const uint64_t percent = random_.below(100);
+  if (percent < 4) {
+    for (Actor& actor : actors_) actor.meet_again();
+  } else if (percent < 6) {
+    for (Actor& actor : actors_) actor.ask_for_new_version();
+  } else {
+    // Calls come in small crowds, so that they overlap and merge.
+    for (uint64_t crowd = random_.pick({1, 1, 2, 5}); crowd > 0; --crowd) {
+      Actor& actor = actors_[random_.below(actors_.size())];
+      cluster_.timeline().after(random_.spread(10us, 10ms), [this, &actor] { act_alone(actor); });
+    }
   }
-  cluster_.timeline().after(random.spread(1ms, 250ms), [this] { act(); });
+}
+
+void Workload::act_alone(Actor& actor) {
+  if (!actor.attached()) return;
+  const uint64_t percent = random_.below(100);
+  if (percent < 50) {
+    actor.call(LatestCall{}, draw_timeout());
+  } else if (percent < 70) {
+    actor.call(LookupCall{draw_version(), random_.chance(0.3)}, draw_timeout());
+  } else if (percent < 98) {
+    std::vector<Edit> edits{draw_edit()};
+    if (random_.chance(0.2)) edits.push_back(draw_edit());
+    publish(actor, petition_for(std::move(edits)));
+  } else {
+    actor.leave();
+  }
+}
+
+void Workload::publish(Actor& actor, const PetitionPointer& petition) {
+  actor.call(PublishCall{petition}, draw_timeout(), [=, this, &actor](const Answer& answer) {
+    if (answer.status != PSET_UNKNOWN || !active_) return;
+    cluster_.timeline().after(random_.spread(1ms, 1s),
+                              [=, this, &actor] { publish(actor, petition); });
+  });
+}
+
+Edit Workload::draw_edit() {
+  const SetModel& truth = cluster_.sets();
+  const std::string name = random_.chance(0.1) ? "ocean" : random_.pick(kScratchNames);
+  const SetModel::SetVersion* set = truth.current(name);
+  std::vector<uint32_t> live;
+  for (const auto& [process, seat] : truth.processes()) live.push_back(process.value);
+  Edit edit{.set = {name, truth.last_version(name)}};
+
+  if (!set && name != "ocean") {
+    edit.set.version = Version();
+    edit.members = to_runs(random_.sample(live, random_.between(1, 3)));
+    edit.repair = random_.pick({PSET_REPAIR_REPLACE, PSET_REPAIR_SHRINK});
+  } else if (name == "ocean" || random_.chance(0.2)) {
+    edit.kind = EditKind::kReplace;
+    edit.members = {{PSET_ANY_SPARE, 1, 1}};
+  } else {
+    edit.kind = random_.pick({EditKind::kDelete, EditKind::kAdd, EditKind::kRemove});
+    if (edit.kind != EditKind::kDelete) {
+      edit.members = to_runs(random_.sample(edit.kind == EditKind::kAdd ? live : set->members, 1));
+    }
+  }
+  return edit;
+}
+
+SetName Workload::draw_version() {
+  const std::string name = random_.pick(kAllNames);
+  const uint64_t next = cluster_.sets().last_version(name).value + 1;
+  return {name, Version(next - random_.below(std::min<uint64_t>(next, random_.pick({3, 100}))))};
+}
+
+Duration Workload::draw_timeout() {
+  return random_.chance(0.2) ? random_.spread(100us, 1s) : kForever;
+}
+
+void Workload::insist(Process& process, const Call& call, const Timeline::Action& then) {
+  process.call(call, kForever, [=, this, &process](const Answer& answer) {
+    if (answer.status == PSET_OK) return then();
+    cluster_.timeline().after(50ms, [=, this, &process] { insist(process, call, then); });
+  });
+}
+
+void Workload::observe(Machine machine, const std::function<void(Process&)>& then) {
+  Process& observer = population_.launch(machine).open(0, PSET_ROLE_OBSERVER);
+  insist(observer, JoinCall{}, [then, &observer] { then(observer); });
+}
+
+std::function<bool()> Workload::probe(Machine machine) {
+  const auto done = std::make_shared<bool>(false);
+  const PublishCall publish{petition_for({{.set = {fmt::format("probe{}", ++probes_)}}})};
+  observe(machine, [=, this](Process& observer) {
+    insist(observer, publish,
+           [=, this, &observer] { insist(observer, LatestCall{}, [done] { *done = true; }); });
+  });
+  return [done] { return *done; };
+}
+
+void Workload::end_job(Machine machine) {
+  observe(machine, [this](Process& observer) { insist(observer, EndCall{}, [] {}); });
+}
+
+std::optional<std::string> Workload::unfinished() const {
+  const SetModel& truth = cluster_.sets();
+  const SetModel::SetVersion* coupled = truth.current(kCoupled);
+  if (!coupled) return "the layout's sets have no version";
+  const bool whole = std::ranges::count(coupled->members, PSET_VACANT) == 0;
+  if (whole && !coupled->members.empty() && coupled->meetings.empty()) {
+    return "no rank is vacant, but the ranks have not rebuilt";
+  }
+  for (const Actor& actor : actors_) {
+    const Process& process = actor.process();
+    if (!process.program().alive() || !truth.live(process.id())) continue;
+    if (process.given() != truth.epoch()) {
+      return fmt::format("p{} has not been given the current view", process.id().value);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace pset::sim

@@ -1,41 +1,51 @@
-// Drives each Node directly with attaches, publishes, arrivals, deaths and asks for 'latest'.
+// A coupled model's ranks and spares, and random calls from them.
 #pragma once
 
-#include "sim/cluster.hpp"
+#include "sim/actor.hpp"
+#include "sim/population.hpp"
 
 namespace pset::sim {
 
 class Workload {
  public:
-  explicit Workload(Cluster& cluster);
-  ~Workload();
+  Workload(Cluster& cluster, Population& population);
 
-  [[nodiscard]] Layout layout() const;
+  [[nodiscard]] const Layout& layout() const { return layout_; }
   void begin();
+  // No more random calls; the ranks go on rebuilding.
   void stop() { active_ = false; }
-  // Publishes and asks for 'latest' on a machine. The function tells whether both have succeeded.
-  [[nodiscard]] std::function<bool()> probe(Machine machine);
-  [[nodiscard]] std::optional<std::string> disagreement() const { return std::nullopt; }
-
+  // Starts spares in place of the machine's dead programs.
   void refill(Machine machine);
-  void kill_a_process(Machine machine);
-  void kill_processes(Machine /*machine*/) {}
-  void pause_a_process(Machine /*machine*/) {}
-  void pause_processes(Machine /*machine*/) {}
-  void resume_processes(Machine /*machine*/) {}
-  void excuse(Machine machine) { excused_.insert(machine); }
-  void excuse_all() { all_excused_ = true; }
+
+  // A new observer publishes, then asks for 'latest', each until it works. The function that is
+  // returned tells whether both have.
+  [[nodiscard]] std::function<bool()> probe(Machine machine);
+  void end_job(Machine machine);
+  // Names a rank that has not been given the current view, or has not rebuilt although it could.
+  [[nodiscard]] std::optional<std::string> unfinished() const;
 
  private:
-  class Driver;
+  void launch(Machine machine);
   void act();
+  void act_alone(Actor& actor);
+  void publish(Actor& actor, const PetitionPointer& petition);
+  void insist(Process& process, const Call& call, const Timeline::Action& then);
+  void observe(Machine machine, const std::function<void(Process&)>& then);
+  [[nodiscard]] Edit draw_edit();
+  [[nodiscard]] SetName draw_version();
+  [[nodiscard]] Duration draw_timeout();
 
   Cluster& cluster_;
-  std::vector<std::unique_ptr<Driver>> drivers_;
+  Population& population_;
+  Random& random_;
+  uint32_t programs_per_machine_;
+  uint32_t ranks_per_program_;
+  Duration longest_gap_;
+  Layout layout_;
+  std::deque<Actor> actors_;
+  uint32_t next_rank_ = 0;
+  uint32_t probes_ = 0;
   bool active_ = false;
-  std::set<Machine> excused_;
-  bool all_excused_ = false;
-  std::map<ProcessId, NodeId> seats_;
 };
 
 }  // namespace pset::sim

@@ -1,0 +1,98 @@
+#include "sim/actor.hpp"
+
+namespace pset::sim {
+namespace {
+
+constexpr Duration kRetryPause = 100ms;
+
+}  // namespace
+
+Actor::Actor(Cluster& cluster, Process& process, bool restless)
+    : timeline_(cluster.timeline()),
+      random_(cluster.random()),
+      process_(process),
+      restless_(restless) {
+  soon([this] { join(); });
+}
+
+void Actor::call(Call call, Duration timeout, Process::Then then) {
+  process_.call(std::move(call), timeout, [this, then = std::move(then)](const Answer& answer) {
+    if (then) then(answer);
+    look_for_change();
+  });
+}
+
+void Actor::meet_again() {
+  if (std::exchange(computing_, false)) attend(MeetCall{held_, draw_value()});
+}
+
+void Actor::ask_for_new_version() {
+  if (std::exchange(computing_, false)) rebuild(held_.version);
+}
+
+void Actor::leave() {
+  if (!std::exchange(computing_, false)) return;
+  call(LeaveCall{}, kForever, [this](const Answer&) { soon([this] { join(); }); });
+}
+
+void Actor::join() {
+  if (shut()) return;
+  call(JoinCall{}, kForever, [this](const Answer& answer) {
+    if (answer.status != PSET_OK) return timeline_.after(kRetryPause, [this] { join(); });
+    if (!std::exchange(watching_, true)) watch();
+    rebuild(Version());
+  });
+}
+
+void Actor::watch() {
+  if (shut()) return;
+  call(WaitCall{}, kForever, [this](const Answer& answer) {
+    if (answer.status == PSET_OK) return watch();
+    timeline_.after(kRetryPause, [this] { watch(); });
+  });
+}
+
+void Actor::look_for_change() {
+  if (!computing_) return;
+  const pset_state state = process_.program().client().check(process_.attachment(), held_);
+  if (state != PSET_STATE_CHANGED && state != PSET_STATE_EVICTED) return;
+  computing_ = false;
+  soon([this] {
+    if (restless_ && random_.chance(0.2)) return attend(MeetCall{held_, draw_value()});
+    rebuild(Version());
+  });
+}
+
+void Actor::rebuild(Version newer_than) { attend(RebuildCall{kCoupled, draw_value(), newer_than}); }
+
+void Actor::attend(const Call& meeting) {
+  if (shut()) return;
+  const Duration timeout = restless_ && random_.chance(0.3) ? random_.spread(1ms, 2s) : kForever;
+  call(meeting, timeout, [this, meeting](const Answer& answer) { attended(meeting, answer); });
+}
+
+void Actor::attended(const Call& meeting, const Answer& answer) {
+  switch (answer.status) {
+    case PSET_OK:
+      held_ = answer.set->id;
+      computing_ = true;
+      return;
+    case PSET_EVICTED:
+      return soon([this] { join(); });
+    case PSET_SUPERSEDED:
+      return rebuild(Version());
+    default:
+      return timeline_.after(random_.spread(1ms, kRetryPause),
+                             [this, meeting] { attend(meeting); });
+  }
+}
+
+void Actor::soon(Timeline::Action action) {
+  timeline_.after(restless_ ? random_.spread(10us, 100ms) : 0s, std::move(action));
+}
+
+int64_t Actor::draw_value() {
+  return random_.chance(0.1) ? PSET_NO_VALUE : static_cast<int64_t>(random_.below(1000));
+}
+
+}  // namespace pset::sim

@@ -1,0 +1,43 @@
+#include "sim/local_links.hpp"
+
+namespace pset::sim {
+
+ConnectionId LocalLinks::connect(LocalPeer& peer) {
+  last_connection_ = last_connection_.next();
+  peers_[last_connection_] = &peer;
+  return last_connection_;
+}
+
+void LocalLinks::close(ConnectionId connection) {
+  peers_.erase(connection);
+  desk_.closed(connection);
+}
+
+void LocalLinks::hang_up() {
+  for (const auto& [connection, peer] : peers_) peer->hung_up();
+}
+
+void LocalLinks::clock_changed() {
+  for (const auto& [connection, peer] : peers_) peer->clock_changed();
+}
+
+void LocalLinks::before_flush(Time now) {
+  for (const auto& [connection, peer] : peers_) {
+    if (peer->awake()) desk_.pulse(connection);
+  }
+  desk_.before_flush(now);
+}
+
+void LocalLinks::after_flush(Time now, const Effects& effects) {
+  DeskEffects out = desk_.after_flush(now, effects);
+  if (out.news.empty() && out.replies.empty()) return;
+  for (const auto& [connection, peer] : peers_) {
+    std::vector<ToClient> replies;
+    for (DeskReply& reply : out.replies) {
+      if (reply.to == connection) replies.push_back(std::move(reply.message));
+    }
+    if (!out.news.empty() || !replies.empty()) peer->hear(out.news, std::move(replies));
+  }
+}
+
+}  // namespace pset::sim

@@ -1,0 +1,104 @@
+#include "sim/population.hpp"
+
+#include "sim/violation.hpp"
+
+namespace pset::sim {
+
+Population::Population(Cluster& cluster) : cluster_(cluster) {
+  cluster_.on_change = [this](const Change& change) { check(change); };
+}
+
+Program& Population::launch(Machine machine) {
+  Program& program = programs_.emplace_back(cluster_, machine, programs_.size());
+  by_machine_.emplace(machine, &program);
+  return program;
+}
+
+std::vector<Program*> Population::on(Machine machine) const {
+  std::vector<Program*> live;
+  for (auto [item, end] = by_machine_.equal_range(machine); item != end; ++item) {
+    if (item->second->alive()) live.push_back(item->second);
+  }
+  return live;
+}
+
+Program* Population::any_on(Machine machine) const {
+  const std::vector<Program*> live = on(machine);
+  return live.empty() ? nullptr : cluster_.random().pick(live);
+}
+
+void Population::kill_processes(Machine machine) {
+  for (Program* program : on(machine)) program->kill();
+}
+
+void Population::pause_processes(Machine machine) {
+  for (Program* program : on(machine)) program->pause();
+}
+
+void Population::resume_processes(Machine machine) {
+  for (Program* program : on(machine)) program->resume();
+}
+
+std::optional<std::string> Population::disagreement() const {
+  const SetModel& truth = cluster_.sets();
+  for (const auto& [process, seat] : truth.processes()) {
+    if (!owners_.at(process)->alive()) return fmt::format("dead p{} is in the job", process.value);
+  }
+  for (const Program& program : programs_) {
+    // A retired daemon has exited, and its processes can only find it unreachable.
+    if (!program.alive() || !cluster_.daemon(program.machine()).running()) continue;
+    const Session& session = program.client().session();
+    for (const Process& process : program.processes()) {
+      if (process.in() != truth.live(process.id())) {
+        return fmt::format("p{} is wrong about being in the job", process.id().value);
+      }
+      if (process.in() && session.replica.view().epoch() != truth.epoch()) {
+        return fmt::format("p{} does not hold the current view", process.id().value);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void Population::check(const Change& change) {
+  for (const Attached& attached : change.attached) {
+    owners_[attached.process] = &programs_.at(std::stoul(attached.contact));
+  }
+  for (const Departed& departed : change.departed) {
+    for (const uint32_t id : expand(departed.processes)) {
+      check_eviction(ProcessId(id), departed.cause);
+    }
+  }
+  for (const Met& met : change.met) check_meeting(met);
+}
+
+void Population::check_eviction(ProcessId process, Cause cause) const {
+  if (cause == Cause::kLeft || cause == Cause::kRejoined || cause == Cause::kNeverCame) return;
+  const Program& program = *owners_.at(process);
+  cluster_.timeline().trace("job", "p{} on n{} is evicted", process.value, program.machine());
+  require(all_excused_ || program.harmed() || excused_.contains(program.machine()),
+          "false eviction of p{} on n{}", process.value, program.machine());
+}
+
+void Population::check_meeting(const Met& met) const {
+  int64_t least = PSET_NO_VALUE;
+  for (const uint32_t member : cluster_.sets().committed(met.set).members) {
+    const Visit* visit = visit_of(ProcessId(member), met);
+    require(visit, "meeting {} of {}@{} held without p{}", met.meeting, met.set.name,
+            met.set.version.value, member);
+    least = std::min(least, visit->value);
+  }
+  require(met.value == least, "a meeting's value is {}, but the least given was {}", met.value,
+          least);
+}
+
+const Visit* Population::visit_of(ProcessId member, const Met& met) const {
+  for (const Process& process : owners_.at(member)->processes()) {
+    if (process.id() != member) continue;
+    const Visit* visit = process.attachment().attendance.find(met.set.name);
+    if (visit && visit->set == met.set && visit->meeting == met.meeting) return visit;
+  }
+  return nullptr;
+}
+
+}  // namespace pset::sim

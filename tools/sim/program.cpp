@@ -1,0 +1,155 @@
+#include "sim/program.hpp"
+
+namespace pset::sim {
+namespace {
+
+constexpr Duration kLocalDelay = 20us;  // fixed, which keeps each connection in order
+constexpr Duration kReconnectInterval = 50ms;
+constexpr double kShareOverrun = 0.01;  // of entries: gone from shared memory before they are read
+
+constexpr const char* kCallNames[] = {"join", "leave", "end",     "latest", "lookup",
+                                      "wait", "meet",  "rebuild", "publish"};
+static_assert(std::size(kCallNames) == std::variant_size_v<Call>);
+
+std::string describe(const Answer& answer) {
+  if (answer.status != PSET_OK) return answer.message;
+  std::string text = "ok";
+  if (answer.view) text += fmt::format(", epoch {}", answer.view->epoch().value);
+  if (answer.set) text += fmt::format(", {}@{}", answer.set->id.name, answer.set->id.version.value);
+  if (answer.meeting != 0) text += fmt::format(", meeting {}", answer.meeting);
+  return text;
+}
+
+}  // namespace
+
+void Process::call(Call call, Duration timeout, Then then) {
+  program_.post([this, call = std::move(call), timeout, then = std::move(then)]() mutable {
+    program_.start(*this, std::move(call), timeout, std::move(then));
+  });
+}
+
+Program::Program(Cluster& cluster, Machine machine, size_t number)
+    : cluster_(cluster),
+      timeline_(cluster.timeline()),
+      daemon_(cluster.daemon(machine)),
+      number_(number),
+      client_(cluster.random().next()),
+      alarm_(timeline_, [this] { step(); }) {}
+
+Process& Program::open(uint32_t rank, pset_role role) {
+  return processes_.emplace_back(*this, client_.open({{0, rank}, std::to_string(number_), role}),
+                                 Witness(cluster_, machine()));
+}
+
+void Program::kill() {
+  if (!std::exchange(alive_, false)) return;
+  timeline_.trace(daemon_.name(), "program {} dies", number_);
+  harmed_ = true;
+  tell_daemon([](LocalLinks& local, ConnectionId connection) { local.close(connection); });
+}
+
+void Program::pause() {
+  if (!awake()) return;
+  timeline_.trace(daemon_.name(), "program {} freezes", number_);
+  paused_ = harmed_ = true;
+  for (auto& [id, open] : calls_) open.question.interrupted = true;
+}
+
+void Program::resume() {
+  if (!std::exchange(paused_, false)) return;
+  timeline_.trace(daemon_.name(), "program {} wakes", number_);
+  for (Timeline::Action& event : std::exchange(backlog_, {})) post(std::move(event));
+  alarm_.ring_by(timeline_.now());
+}
+
+void Program::hear(std::vector<News> news, std::vector<ToClient> replies) {
+  timeline_.after(kLocalDelay,
+                  [this, news = std::move(news), replies = std::move(replies)]() mutable {
+                    post([this, news = std::move(news), replies = std::move(replies)]() mutable {
+                      for (const News& entry : news) {
+                        if (!cluster_.random().chance(kShareOverrun)) client_.learn(entry);
+                        announced_ = entry.index;
+                      }
+                      for (ToClient& reply : replies)
+                        client_.receive(daemon_.now(), std::move(reply));
+                    });
+                  });
+}
+
+void Program::hung_up() {
+  timeline_.after(kLocalDelay, [this] {
+    post([this] {
+      connection_ = ConnectionId();
+      client_.disconnected(daemon_.now(), "the daemon is gone");
+    });
+  });
+}
+
+void Program::post(Timeline::Action event) {
+  if (!alive_) return;
+  if (paused_) return backlog_.push_back(std::move(event));
+  event();
+  alarm_.ring_by(timeline_.now() + kLocalDelay);
+}
+
+void Program::start(Process& process, Call call, Duration timeout, Process::Then then) {
+  timeline_.trace(daemon_.name(), "p{} calls {}", process.id().value, kCallNames[call.index()]);
+  Question question = process.witness_.ask(call);
+  const Time now = daemon_.now();
+  const CallId id = client_.start(now, process.attachment_, std::move(call), now + timeout);
+  calls_.emplace(id, Open{&process, std::move(question), std::move(then)});
+}
+
+void Program::step() {
+  if (!awake()) return;
+  const Time now = daemon_.now();
+  if (connection_ == ConnectionId()) connect();
+  client_.observe(announced_, daemon_.awake() ? now : Time());
+  collect_answers();
+  if (std::vector<ToDesk> messages = client_.flush(now); !messages.empty()) {
+    tell_daemon([this, messages = std::move(messages)](LocalLinks& local, ConnectionId from) {
+      for (const ToDesk& message : messages) local.desk().receive(daemon_.now(), from, message);
+    });
+  }
+  const Time deadline = std::min(client_.deadline(), client_.next_give_up_time(now));
+  alarm_.ring_by(std::max(daemon_.clock().when(deadline), timeline_.now() + 1us));
+}
+
+void Program::connect() {
+  if (client_.session().closed) return;
+  if (!daemon_.running()) return alarm_.ring_by(timeline_.now() + kReconnectInterval);
+  connection_ = daemon_.local().connect(*this);
+  connected_to_ = daemon_.incarnation();
+  announced_ = Index();
+  client_.connected();
+}
+
+// Any thread may poll first, so the order is drawn.
+void Program::collect_answers() {
+  do {
+    std::vector<CallId> ids;
+    for (const auto& [id, open] : calls_) ids.push_back(id);
+    for (const CallId id : cluster_.random().sample(ids, ids.size())) {
+      const std::optional<Answer> answer = client_.poll(daemon_.now(), id);
+      if (!answer) continue;
+      const Open open = std::move(calls_.extract(id).mapped());
+      if (timeline_.tracing()) {
+        timeline_.trace(daemon_.name(), "p{} {}: {}", open.process->id().value,
+                        kCallNames[open.question.call.index()], describe(*answer));
+      }
+      open.process->witness_.check(open.process->id(), open.question, *answer);
+      open.then(*answer);
+    }
+  } while (client_.take_stirred());
+}
+
+void Program::tell_daemon(std::function<void(LocalLinks&, ConnectionId)> event) {
+  if (connection_ == ConnectionId()) return;
+  timeline_.after(kLocalDelay, [this, event = std::move(event), from = connection_,
+                                to = connected_to_]() mutable {
+    if (daemon_.incarnation() != to) return;
+    daemon_.post([this, event = std::move(event), from] { event(daemon_.local(), from); });
+  });
+}
+
+}  // namespace pset::sim

@@ -1,0 +1,95 @@
+// One OS process: the real Client of libpset, with any number of attachments.
+#pragma once
+
+#include <deque>
+
+#include "client/client.hpp"
+#include "sim/witness.hpp"
+
+namespace pset::sim {
+
+class Program;
+
+constexpr Duration kForever = 10000h;
+
+// One attachment.
+class Process {
+ public:
+  using Then = std::function<void(const Answer&)>;
+
+  Process(Program& program, AttachmentPointer attachment, Witness witness)
+      : program_(program), attachment_(std::move(attachment)), witness_(std::move(witness)) {}
+
+  // A frozen program makes the call when it wakes, and a dead one never.
+  void call(Call call, Duration timeout, Then then);
+
+  [[nodiscard]] ProcessId id() const { return attachment_->id; }
+  [[nodiscard]] bool in() const { return attachment_->state == Attachment::State::kIn; }
+  [[nodiscard]] Epoch given() const { return witness_.epoch(); }
+  [[nodiscard]] const Attachment& attachment() const { return *attachment_; }
+  [[nodiscard]] Program& program() const { return program_; }
+
+ private:
+  friend class Program;
+
+  Program& program_;
+  AttachmentPointer attachment_;
+  Witness witness_;
+};
+
+class Program : public LocalPeer {
+ public:
+  // Its attachments' contact is `number`, so that the log says whose each process is.
+  Program(Cluster& cluster, Machine machine, size_t number);
+
+  // The first call must be a JoinCall.
+  Process& open(uint32_t rank, pset_role role = PSET_ROLE_LAYOUT);
+  void kill();
+  void pause();
+  void resume();
+
+  [[nodiscard]] Machine machine() const { return daemon_.machine(); }
+  [[nodiscard]] bool alive() const { return alive_; }
+  [[nodiscard]] bool awake() const override { return alive_ && !paused_; }
+  // Whether it was ever killed or frozen, which excuses an eviction.
+  [[nodiscard]] bool harmed() const { return harmed_; }
+  [[nodiscard]] const Client& client() const { return client_; }
+  [[nodiscard]] const std::deque<Process>& processes() const { return processes_; }
+
+  void hear(std::vector<News> news, std::vector<ToClient> replies) override;
+  void hung_up() override;
+  void clock_changed() override { alarm_.ring_by(timeline_.now()); }
+
+ private:
+  friend class Process;
+  struct Open {
+    Process* process;
+    Question question;
+    Process::Then then;
+  };
+
+  void post(Timeline::Action event);
+  void start(Process& process, Call call, Duration timeout, Process::Then then);
+  void step();
+  void connect();
+  void collect_answers();
+  void tell_daemon(std::function<void(LocalLinks&, ConnectionId)> event);
+
+  Cluster& cluster_;
+  Timeline& timeline_;
+  Daemon& daemon_;
+  size_t number_;
+  Client client_;
+  Alarm alarm_;
+  std::deque<Process> processes_;
+  std::map<CallId, Open> calls_;
+  bool alive_ = true;
+  bool paused_ = false;
+  bool harmed_ = false;
+  std::vector<Timeline::Action> backlog_;
+  ConnectionId connection_;  // 0 while there is none
+  Incarnation connected_to_;
+  Index announced_;  // by that incarnation
+};
+
+}  // namespace pset::sim
