@@ -42,7 +42,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  [&](const Ping&) { outbox_.send(from, Pong{}); },
                  [&](const Pong&) { relay_.receive_pong(now, from); },
                  [&](const Upward& upward) { upstream_.add(now, from, upward); },
-                 [&](const Answer& answer) { upstream_.answer(answer); },
+                 [&](const AskAnswer& answer) { upstream_.answer(answer); },
                  [&](const Pull& pull) { catch_up_.serve(now, from, pull); },
                  [&](const Pulled& pulled) { catch_up_.receive(now, from, pulled); },
              },

@@ -71,7 +71,7 @@ std::string describe(const Message& message) {
                                upward.requests.size(), upward.arrivals.size(), upward.deaths.size(),
                                upward.roster.size(), upward.ask.value_or(Ask{}).ticket.value);
           },
-          [](const Answer& answer) {
+          [](const AskAnswer& answer) {
             return fmt::format("answer {} index {}", answer.ask.ticket.value, answer.index.value);
           },
           [](const Pull& pull) { return fmt::format("pull after {}", pull.after.value); },

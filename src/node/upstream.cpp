@@ -39,7 +39,7 @@ Ticket Upstream::ask(Time now) {
   return asked_ = asked_.next();
 }
 
-void Upstream::answer(const Answer& answer) {
+void Upstream::answer(const AskAnswer& answer) {
   const auto own = tickets_.answer(answer);
   if (!own || *own <= answered_) return;
   answered_ = *own;

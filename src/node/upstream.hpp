@@ -25,7 +25,7 @@ class Upstream {
   [[nodiscard]] std::optional<Upward> flush(Time now, uint32_t children);
 
   [[nodiscard]] Ticket ask(Time now);
-  void answer(const Answer& answer);
+  void answer(const AskAnswer& answer);
   // The newest answered ask whose index has been applied, once.
   [[nodiscard]] std::optional<Ticket> take_confirmed(Index applied);
 

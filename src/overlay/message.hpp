@@ -25,7 +25,7 @@ struct Arc {
 };
 constexpr Arc kWholeRing{0, uint64_t{1} << 32};
 
-// Answer this wave, and see that it reaches the rest of `arc`. An observer sends an empty arc.
+// AskAnswer this wave, and see that it reaches the rest of `arc`. An observer sends an empty arc.
 struct Down {
   WavePointer wave;
   Arc arc;
@@ -53,7 +53,7 @@ struct Ask {
   PSET_FIELDS(asker, ticket)
 };
 
-struct Answer {
+struct AskAnswer {
   Ask ask;
   Index index;
   PSET_FIELDS(ask, index)
@@ -69,7 +69,7 @@ struct Upward {
   PSET_FIELDS(requests, arrivals, deaths, roster, ask)
 };
 
-using Body = std::variant<Down, Up, Ping, Pong, Upward, Answer, Pull, Pulled>;
+using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled>;
 
 struct Message {
   JobId job;  // 0 from a daemon that has no log yet

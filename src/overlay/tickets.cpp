@@ -25,7 +25,7 @@ std::optional<Ask> Tickets::cover() {
   return Ask{incarnation_, last_};
 }
 
-std::optional<Ticket> Tickets::answer(const Answer& answer) {
+std::optional<Ticket> Tickets::answer(const AskAnswer& answer) {
   if (answer.ask.asker != incarnation_) return std::nullopt;
   const auto unserved = std::ranges::find_if(held_, [&](const Held& held) {
     return held.covered_by == Ticket() || held.covered_by > answer.ask.ticket;
@@ -39,7 +39,7 @@ std::optional<Ticket> Tickets::answer(const Answer& answer) {
     if (held->from == self_) {
       own = held->ask.ticket;
     } else {
-      outbox_.send(held->from, Answer{held->ask, answer.index});
+      outbox_.send(held->from, AskAnswer{held->ask, answer.index});
     }
   }
   held_.erase(held_.begin(), unserved);

@@ -21,7 +21,7 @@ class Tickets {
   // One ask that stands for all that are held and not yet covered.
   [[nodiscard]] std::optional<Ask> cover();
   // Passes the answer on to children. Returns the newest of this daemon's own asks that it serves.
-  std::optional<Ticket> answer(const Answer& answer);
+  std::optional<Ticket> answer(const AskAnswer& answer);
 
  private:
   struct Held {
