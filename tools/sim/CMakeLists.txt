@@ -3,4 +3,3 @@ target_include_directories(pset_sim PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 
 add_executable(pset-sim main.cpp)
 target_link_libraries(pset-sim PRIVATE pset_sim CLI11::CLI11)
-set_target_properties(pset_sim pset-sim PROPERTIES EXCLUDE_FROM_ALL ON)

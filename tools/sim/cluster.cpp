@@ -122,6 +122,19 @@ std::optional<std::string> Cluster::disagreement() const {
   return std::nullopt;
 }
 
+void Cluster::trace_state() const {
+  if (!timeline_.tracing()) return;
+  for (const Daemon& daemon : daemons_) {
+    if (!daemon.running()) continue;
+    const NodeStatus status = daemon.status();
+    timeline_.trace(daemon.name(), "state: seat {}, term {}, last {}, commit {}{}{}",
+                    status.self ? std::to_string(status.self->value) : "none", status.term.value,
+                    status.last.value, status.commit.value,
+                    status.good_standing ? ", good standing" : "",
+                    daemon.disk_lost() ? ", disk lost" : "");
+  }
+}
+
 bool Cluster::in_minority_since(Machine machine, Time since) const {
   if (reach_changed_ >= since || ledger_.electorates().empty()) return false;
   Machines side{machine};
@@ -144,7 +157,12 @@ bool Cluster::in_minority_since(Machine machine, Time since) const {
 void Cluster::applied(Machine machine, const Applied& applied) {
   reached(Moment::kApplied, machine);
   if (!ledger_.applied(machine, applied)) return;
-  if (applied.entry->roster) reach_changed();
+  if (const auto& change = applied.entry->roster) {
+    timeline_.trace("job", "entry {} adds {}, retires {} and admits {}: the voters are n{}",
+                    applied.index.value, change->added.size(), change->retired.size(),
+                    change->admitted.size(), format_ranges(to_runs(voters())));
+    reach_changed();
+  }
   for (const Change& change : applied.batch.changes) {
     sets_.apply(change);
     if (on_change) on_change(change);

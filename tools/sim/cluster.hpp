@@ -47,6 +47,7 @@ class Cluster {
   [[nodiscard]] std::optional<Machine> coordinator() const;
   // Why the daemons have not all agreed on one coordinator and log; nothing if they have.
   [[nodiscard]] std::optional<std::string> disagreement() const;
+  void trace_state() const;
   // Whether no path has led between `machine` and a majority at any time since `since`. It may say
   // no when unsure.
   [[nodiscard]] bool in_minority_since(Machine machine, Time since) const;

@@ -23,7 +23,8 @@ bool Ledger::applied(Machine machine, const Applied& applied) {
   }
   if (applied.entry->genesis) {
     // It is applied wherever it is held, with no vote. That is harmless only if it shows nothing.
-    require(std::ranges::all_of(applied.batch.changes, [](const Change& change) { return change.sets.empty(); }),
+    require(std::ranges::all_of(applied.batch.changes,
+                                [](const Change& change) { return change.sets.empty(); }),
             "the first entry shows a set");
   } else {
     check_majority_synced(machine, applied);

@@ -45,6 +45,7 @@ class Run {
       heal();
       if (random_.chance(0.2)) end_job();
     } catch (const std::exception& error) {
+      cluster_.trace_state();
       timeline_.trace("FAILED", "{}", error.what());
       report.failure = fmt::format("{} (at {:.6f} s)", error.what(),
                                    seconds(timeline_.now().time_since_epoch()));

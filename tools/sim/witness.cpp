@@ -50,7 +50,11 @@ void Witness::check(ProcessId self, const Question& question, const Answer& answ
              question.call);
   check_marks(answer);
 
-  require(answer.status != PSET_EVICTED || !truth_.live(self) || cluster_.was_retired(machine_),
+  // A publish that is tried again after a rejoin is still that of the earlier process.
+  const auto* publish = std::get_if<PublishCall>(&question.call);
+  const bool author_out = publish && !truth_.live(publish->petition->request.author);
+  require(answer.status != PSET_EVICTED || !truth_.live(self) || author_out ||
+              cluster_.was_retired(machine_),
           "process {} is told that it is out, but it is not", self.value);
   require(answer.status != PSET_ENDED || truth_.ended(), "the job has not ended");
   require(answer.status != PSET_SYSTEM_ERROR, "a call failed: {}", answer.message);
