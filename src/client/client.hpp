@@ -32,7 +32,7 @@ class Client {
 
   // ---- From the program ----
   // The attachment's first call must be a JoinCall.
-  [[nodiscard]] AttachmentPointer open(AttachOptions options);
+  [[nodiscard]] static AttachmentPointer open(AttachOptions options);
   void close(const AttachmentPointer& attachment);
   // Says how much longer an attachment with a manual heartbeat has gone without one; 0 if it beat.
   void note_silence(Attachment& attachment, Duration elapsed);

@@ -1,0 +1,44 @@
+#include "client/channel.hpp"
+
+#include <sys/socket.h>
+
+namespace pset {
+
+// Unlike closing, this ends the connection even if a child still has a copy of it.
+Channel::~Channel() { ::shutdown(socket_.get(), SHUT_RDWR); }
+
+Result<> Channel::take_greeting() {
+  auto greeting = receive_greeting(socket_.get());
+  if (!greeting) return tl::unexpected(greeting.error());
+  if (!*greeting) return {};
+  files_ = std::move(**greeting);
+  const Descriptor file = std::move(files_.mailbox);
+  return Mailbox::open(file.get(), Mailbox::Side::kProcess).map([&](Mailbox&& mailbox) {
+    mailbox_.emplace(std::move(mailbox));
+  });
+}
+
+Result<> Channel::send(const std::vector<ToDesk>& messages) {
+  for (const ToDesk& message : messages) mailbox_->post(message);
+  return mailbox_->send().map([&](bool sent) {
+    if (sent) wake_daemon();
+  });
+}
+
+Result<> Channel::receive(const std::function<void(ToClient)>& take) {
+  return mailbox_->receive<ToClient>(take).map([&](bool blocked) {
+    if (blocked) wake_daemon();
+  });
+}
+
+// The daemon says nothing after its greeting, except why it hangs up.
+bool Channel::hung_up() const {
+  char byte = 0;
+  return ::recv(socket_.get(), &byte, 1, MSG_PEEK) >= 0 || errno != EAGAIN;
+}
+
+void Channel::wake_daemon() {
+  if (mailbox_->ring()) ::send(socket_.get(), &kDoorbell, 1, MSG_NOSIGNAL);
+}
+
+}  // namespace pset

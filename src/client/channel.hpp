@@ -1,0 +1,45 @@
+// The process's end of one connection to its daemon.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "local/greeting.hpp"
+#include "local/mailbox.hpp"
+#include "node/desk_messages.hpp"
+
+namespace pset {
+
+class Channel {
+ public:
+  explicit Channel(Descriptor socket) : socket_(std::move(socket)) {}
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  ~Channel();
+
+  [[nodiscard]] int socket() const { return socket_.get(); }
+  // Takes the daemon's greeting, if it has come.
+  [[nodiscard]] Result<> take_greeting();
+  [[nodiscard]] bool greeted() const { return mailbox_.has_value(); }
+
+  // These need the greeting.
+  [[nodiscard]] const Greeting<Descriptor>& files() const { return files_; }
+  [[nodiscard]] Result<> send(const std::vector<ToDesk>& messages);
+  [[nodiscard]] Result<> receive(const std::function<void(ToClient)>& take);
+  [[nodiscard]] bool hung_up() const;
+  void beat() { mailbox_->beat(); }
+
+  // After a fork: lets go of the parent's connection without ending it.
+  void disown() { socket_ = Descriptor(); }
+
+ private:
+  void wake_daemon();
+
+  Descriptor socket_;
+  Greeting<Descriptor> files_;
+  std::optional<Mailbox> mailbox_;
+};
+
+}  // namespace pset

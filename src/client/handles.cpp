@@ -1,0 +1,49 @@
+#include "client/handles.hpp"
+
+#include <array>
+
+#include "directory/layout.hpp"
+
+namespace pset {
+namespace {
+
+// Of fixed size, so that reporting a lack of memory needs none.
+thread_local std::array<char, 1024> last_error{};
+
+}  // namespace
+
+pset_status report(pset_status status, std::string_view message) noexcept {
+  last_error[message.copy(last_error.data(), last_error.size() - 1)] = '\0';
+  return status;
+}
+
+Result<> check_process(const pset_process* process) {
+  if (!process) return null_argument("process");
+  if (!process->link->is_disowned()) return {};
+  return fail(PSET_BAD_ARGUMENT, "the handle belongs to the parent of this forked process");
+}
+
+Result<std::string> checked_name(const char* name) {
+  if (!name) return null_argument("name");
+  return check_name(name).map([&] { return std::string(name); });
+}
+
+Result<SetName> checked_set_name(const char* name, uint64_t version) {
+  return checked_name(name).and_then([&](std::string&& checked) -> Result<SetName> {
+    if (version == 0) return fail(PSET_BAD_ARGUMENT, "{}@0: versions count from 1", checked);
+    return SetName{std::move(checked), Version(version)};
+  });
+}
+
+}  // namespace pset
+
+const char* pset_error_message(void) { return pset::last_error.data(); }
+
+const char* pset_status_name(pset_status status) {
+  static constexpr std::array kNames{"ok",           "pending",     "no quorum", "outcome unknown",
+                                     "conflict",     "superseded",  "evicted",   "ended",
+                                     "not found",    "not yet",     "timed out", "unreachable",
+                                     "bad argument", "system error"};
+  static_assert(kNames.size() == PSET_SYSTEM_ERROR + 1);
+  return static_cast<size_t>(status) < kNames.size() ? kNames[status] : "invalid status";
+}

@@ -1,0 +1,93 @@
+// What the C API's opaque handles hold, and the way from C++ errors to its statuses.
+#pragma once
+
+#include <atomic>
+#include <exception>
+#include <memory>
+#include <mutex>
+
+#include "client/link.hpp"
+
+namespace pset {
+
+// What a stamp covers besides the set itself.
+struct Provenance {
+  JobId job;
+  uint64_t meeting = 0;  // a digest of the meeting's set, version and number; 0 if none
+};
+
+}  // namespace pset
+
+struct pset_process {
+  std::shared_ptr<pset::Link> link;
+  std::shared_ptr<pset::Member> member;
+};
+
+struct pset_request {
+  pset_process process;
+  pset::CallId call;
+};
+
+struct pset_view {
+  pset::ViewPointer view;
+  pset::Provenance provenance;
+};
+
+struct pset_set {
+  pset::SetPointer set;
+  pset::Provenance provenance;
+  bool history = false;
+  mutable std::atomic<uint64_t> current_at = 0;  // for Link::check
+};
+
+struct pset_change {
+  struct Publication {
+    std::weak_ptr<pset::Member> publisher;
+    pset::PetitionPointer petition;
+  };
+
+  std::mutex mutex;
+  pset::Publish publish;
+  std::vector<Publication> publications;
+};
+
+namespace pset {
+
+// Keeps the message for pset_error_message.
+pset_status report(pset_status status, std::string_view message) noexcept;
+
+// Runs the body of a C function, which returns a Result<> or a status that it has reported.
+template <class Body>
+pset_status guarded(Body body) noexcept {
+  try {
+    const auto outcome = body();
+    if constexpr (std::is_same_v<decltype(outcome), const pset_status>) {
+      return outcome;
+    } else {
+      return outcome ? PSET_OK : report(outcome.error().status, outcome.error().message);
+    }
+  } catch (const std::exception& exception) {
+    return report(PSET_SYSTEM_ERROR, exception.what());
+  }
+}
+
+// The same for a function that returns a value.
+template <class Value, class Body>
+Value guarded_or(Value fallback, Body body) noexcept {
+  static_cast<void>(guarded([&] {
+    fallback = body();
+    return PSET_OK;
+  }));
+  return fallback;
+}
+
+[[nodiscard]] inline tl::unexpected<Error> null_argument(std::string_view name) {
+  return fail(PSET_BAD_ARGUMENT, "`{}` is NULL", name);
+}
+
+// Fails for NULL, and for a handle inherited through a fork.
+[[nodiscard]] Result<> check_process(const pset_process* process);
+[[nodiscard]] Result<std::string> checked_name(const char* name);
+[[nodiscard]] Result<SetName> checked_set_name(const char* name, uint64_t version);
+
+}  // namespace pset

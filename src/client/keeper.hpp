@@ -1,0 +1,15 @@
+// The library's one thread, and the list of this OS process's links, which it tends.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "client/link.hpp"
+
+namespace pset {
+
+// The link to the daemon in `directory`, shared with other attachments while any holds it. The
+// child of a fork starts with no links, and has let go of its parent's connections.
+[[nodiscard]] Result<std::shared_ptr<Link>> link_to(const std::filesystem::path& directory);
+
+}  // namespace pset

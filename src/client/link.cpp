@@ -1,0 +1,198 @@
+// What the program's threads do with a link. The keeper's part is in link_upkeep.cpp.
+#include "client/link.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+Time deadline_after(Time now, int64_t timeout_ms) {
+  constexpr int64_t kCentury = int64_t{100} * 365 * 24 * 3600 * 1000;
+  if (timeout_ms == PSET_FOREVER || timeout_ms > kCentury) return kNever;
+  return now + std::chrono::milliseconds(timeout_ms);
+}
+
+}  // namespace
+
+Link::Link(std::filesystem::path directory, uint64_t seed, int keeper_bell)
+    : directory_(std::move(directory)), keeper_bell_(keeper_bell), client_(seed) {}
+
+void Link::attach(Member& member, AttachOptions options) {
+  const Lock lock(mutex_);
+  member.attachment = Client::open(std::move(options));
+  if (member.attachment->options.manual_heartbeat) manual_.insert(&member);
+}
+
+void Link::detach(Member& member) {
+  const Lock lock(mutex_);
+  manual_.erase(&member);
+  const Time now = read_clock();
+  take_in(now);
+  client_.close(member.attachment);
+  give_out(now);
+}
+
+ProcessId Link::id_of(const Member& member) {
+  const Lock lock(mutex_);
+  return member.attachment->id;
+}
+
+CallId Link::begin(Time now, const Member& member, Call call, int64_t timeout_ms) {
+  take_in(now);
+  return client_.start(now, member.attachment, std::move(call), deadline_after(now, timeout_ms));
+}
+
+CallId Link::start(const Member& member, Call call, int64_t timeout_ms) {
+  const Lock lock(mutex_);
+  const Time now = read_clock();
+  const CallId id = begin(now, member, std::move(call), timeout_ms);
+  give_out(now);
+  if (!wakers_.exposed()) return id;
+  if (client_.is_ready(now, id)) {
+    wakers_.nudge();
+  } else if (const Time due = client_.give_up_time(id); due < tend_at_) {
+    tend_at_ = due;
+    ring_bell(keeper_bell_);
+  }
+  return id;
+}
+
+std::optional<Answer> Link::test(CallId id) {
+  const Lock lock(mutex_);
+  const Time now = read_clock();
+  take_in(now);
+  std::optional<Answer> answer = client_.poll(now, id);
+  give_out(now);
+  return answer;
+}
+
+Answer Link::finish(Member& member, CallId id) {
+  Lock lock(mutex_);
+  return await(lock, member, id);
+}
+
+Answer Link::run(Member& member, Call call, int64_t timeout_ms) {
+  Lock lock(mutex_);
+  return await(lock, member, begin(read_clock(), member, std::move(call), timeout_ms));
+}
+
+Answer Link::await(Lock& lock, Member& member, CallId id) {
+  for (;;) {
+    const Time now = read_clock();
+    take_in(now);
+    std::optional<Answer> answer = client_.poll(now, id);
+    give_out(now);
+    if (answer) return std::move(*answer);
+    ++member.blocked_calls;
+    wakers_.sleep(lock, std::min(client_.give_up_time(id), client_.deadline()));
+    --member.blocked_calls;
+    member.beaten.store(true, std::memory_order_relaxed);
+  }
+}
+
+void Link::cancel(CallId id) {
+  const Lock lock(mutex_);
+  client_.cancel(id);
+  give_out(read_clock());
+}
+
+SetPointer Link::look_up_current(const Member& member, std::string_view name, Version version) {
+  const Lock lock(mutex_);
+  catch_up();
+  return client_.look_up_current(*member.attachment, name, version);
+}
+
+pset_state Link::check_slowly(Member& member, const SetName& set,
+                              std::atomic<uint64_t>& current_at) {
+  if (disowned_) return PSET_STATE_OUT_OF_TOUCH;
+  const Lock lock(mutex_);
+  catch_up();
+  const pset_state state = client_.check(*member.attachment, set);
+  if (state != PSET_STATE_UNCHANGED) return state;
+  const uint64_t index = client_.session().replica.index().value;
+  member.clear_at.store(index);
+  current_at.store(index);
+  return touch_state();
+}
+
+std::optional<pset_member_info> Link::describe(ProcessId process) {
+  const Lock lock(mutex_);
+  return board_ ? board_->describe(process) : std::nullopt;
+}
+
+int Link::descriptor() {
+  const Lock lock(mutex_);
+  if (!wakers_.exposed()) {
+    // From now on the keeper must wake the program when a request times out.
+    tend_at_ = Time();
+    ring_bell(keeper_bell_);
+  }
+  return wakers_.expose();
+}
+
+void Link::acknowledge() {
+  wakers_.acknowledge();
+  const Lock lock(mutex_);
+  const Time now = read_clock();
+  take_in(now);
+  give_out(now);
+}
+
+void Link::catch_up() {
+  if (serving_ && board_->applied() == client_.session().replica.index()) return;
+  const Time now = read_clock();
+  take_in(now);
+  give_out(now);
+}
+
+void Link::take_in(Time now) {
+  if (!channel_ || !channel_->greeted() || client_.session().closed) return;
+  // A Farewell comes after the last entries, which may hold a meeting's outcome.
+  const auto read_board = [&] {
+    if (!serving_) return;
+    const Index applied = board_->applied();
+    for (const News& news : board_->read_news()) client_.learn(news);
+    client_.observe(applied, board_->alive());
+  };
+  const Result<> received = channel_->receive([&](ToClient message) {
+    const bool welcome = std::holds_alternative<Welcome>(message);
+    read_board();
+    client_.receive(now, std::move(message));
+    if (welcome) adopt_board().map_error([&](const Error& error) { fail_for_good(error); });
+  });
+  if (!received) fail_for_good(received.error());
+  read_board();
+  if (client_.session().closed) serving_ = false;
+}
+
+// Only now is the board sure to be of this job, and to describe all that the last one did.
+Result<> Link::adopt_board() {
+  const int file = channel_->files().board.get();
+  const Result<> adopted =
+      board_ ? board_->reopen(file) : BoardReader::open(file).map([&](BoardReader&& board) {
+        board_.emplace(std::move(board));
+      });
+  job_ = client_.session().job.value;
+  serving_ = adopted.has_value();
+  // The job's process timeout, known only now, may call for faster heartbeats.
+  tend_at_ = Time();
+  ring_bell(keeper_bell_);
+  return adopted;
+}
+
+void Link::give_out(Time now) {
+  const std::vector<ToDesk> messages = client_.flush(now);
+  if (channel_ && channel_->greeted()) {
+    channel_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
+  }
+  if (client_.take_stirred()) wakers_.nudge();
+}
+
+void Link::fail_for_good(const Error& error) {
+  if (client_.session().closed) return;
+  client_.shut({error.status, error.message});
+  serving_ = false;
+  wakers_.nudge();
+}
+
+}  // namespace pset

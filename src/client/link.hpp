@@ -1,0 +1,118 @@
+// A Client joined to its daemon, its clock and its threads. All attachments of an OS process to
+// one daemon share one link.
+//
+// Whichever thread calls in drives the client: it takes what the daemon has left in shared memory,
+// and sends what the client has to say. The keeper's thread does so too, now and then.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+
+#include "client/channel.hpp"
+#include "client/client.hpp"
+#include "client/wakers.hpp"
+#include "local/board.hpp"
+
+namespace pset {
+
+// An attachment, and what may be read or written of it without the link's lock.
+struct Member {
+  AttachmentPointer attachment;
+  std::atomic<bool> beaten = true;     // since the keeper last looked
+  std::atomic<uint64_t> clear_at = 0;  // an index at which pset_check found nothing against it
+  uint32_t blocked_calls = 0;          // under the lock
+};
+
+class Link {
+ public:
+  // `keeper_bell` calls for tend().
+  Link(std::filesystem::path directory, uint64_t seed, int keeper_bell);
+  [[nodiscard]] Result<> open() { return wakers_.open(); }
+
+  // ---- For the program ----
+  void attach(Member& member, AttachOptions options);
+  void detach(Member& member);
+  [[nodiscard]] ProcessId id_of(const Member& member);
+  // 0 until the daemon has been heard.
+  [[nodiscard]] JobId job() const { return JobId(job_.load()); }
+
+  [[nodiscard]] CallId start(const Member& member, Call call, int64_t timeout_ms);
+  [[nodiscard]] std::optional<Answer> test(CallId id);
+  [[nodiscard]] Answer finish(Member& member, CallId id);
+  // As start() and finish(), but wakes nobody else.
+  [[nodiscard]] Answer run(Member& member, Call call, int64_t timeout_ms);
+  void cancel(CallId id);
+
+  // Null if it takes a LookupCall.
+  [[nodiscard]] SetPointer look_up_current(const Member& member, std::string_view name,
+                                           Version version);
+  // `current_at` remembers an index at which the set was current. While the log has not grown since
+  // both that and the member were found in order, this takes no lock.
+  [[nodiscard]] pset_state check(Member& member, const SetName& set,
+                                 std::atomic<uint64_t>& current_at) {
+    if (serving_.load(std::memory_order_acquire)) {
+      const uint64_t index = board_->applied().value;
+      if (index == member.clear_at.load() && index == current_at.load()) return touch_state();
+    }
+    return check_slowly(member, set, current_at);
+  }
+  [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process);
+  [[nodiscard]] int descriptor();
+  void acknowledge();
+
+  // ---- For the keeper ----
+  // Connects, notices a lost daemon, and shows signs of life. `poller` watches the socket under
+  // this link's address, and `signalled` says that it fired. Returns when to call again.
+  [[nodiscard]] Time tend(Poller& poller, bool signalled);
+  // Whether new attachments should get a new link.
+  [[nodiscard]] bool is_spent();
+  // In the child of a fork, where no lock can be taken.
+  void disown();
+  [[nodiscard]] bool is_disowned() const { return disowned_; }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  // link.cpp
+  [[nodiscard]] CallId begin(Time now, const Member& member, Call call, int64_t timeout_ms);
+  [[nodiscard]] Answer await(Lock& lock, Member& member, CallId id);
+  [[nodiscard]] pset_state check_slowly(Member& member, const SetName& set,
+                                        std::atomic<uint64_t>& current_at);
+  [[nodiscard]] pset_state touch_state() const {
+    const bool in_touch = board_->in_touch(read_clock(CLOCK_MONOTONIC_COARSE));
+    return in_touch ? PSET_STATE_UNCHANGED : PSET_STATE_OUT_OF_TOUCH;
+  }
+  void catch_up();
+  void take_in(Time now);
+  void give_out(Time now);
+  [[nodiscard]] Result<> adopt_board();
+  void fail_for_good(const Error& error);
+
+  // link_upkeep.cpp
+  void connect(Time now, Poller& poller);
+  void greet(Time now, Poller& poller);
+  void disconnect(Time now, Poller& poller, const Error& error);
+  void show_life(Time now);
+  [[nodiscard]] Duration beat_interval() const;
+
+  const std::filesystem::path directory_;
+  const int keeper_bell_;
+  std::atomic<bool> serving_ = false;  // board_ is that of a daemon that has welcomed the client
+  std::atomic<uint64_t> job_ = 0;
+  bool disowned_ = false;
+
+  std::mutex mutex_;  // guards the rest
+  Client client_;
+  Wakers wakers_;
+  std::optional<Channel> channel_;    // only the keeper makes and ends it
+  std::optional<BoardReader> board_;  // outlives its daemon, so that pset_describe still works
+  std::set<Member*> manual_;          // those with a manual heartbeat
+  Time tend_at_;
+  Time tended_;
+  Time beaten_;
+  Time connect_at_;
+  Duration connect_gap_{};
+};
+
+}  // namespace pset

@@ -1,0 +1,43 @@
+// Wakes those who wait on one link: threads in blocking calls, and the program's own poll.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "client/poller.hpp"
+
+namespace pset {
+
+// The two have an epoll each, so that neither uses up the other's wake-up. The link's mutex guards
+// all of this.
+class Wakers {
+ public:
+  [[nodiscard]] Result<> open();
+
+  // The daemon's bells.
+  [[nodiscard]] Result<> listen_to(int bell);
+  void forget_bells();
+  // For what happened in this OS process. It costs nothing if nobody can be waiting.
+  void nudge() const;
+
+  // Releases the lock until a bell rings or the deadline passes. It may return early.
+  void sleep(std::unique_lock<std::mutex>& lock, Time deadline);
+
+  // For pset_descriptor. It starts out readable.
+  [[nodiscard]] int expose();
+  [[nodiscard]] bool exposed() const { return exposed_; }
+  void acknowledge();
+
+ private:
+  Descriptor own_bell_;
+  std::vector<int> bells_;
+  std::optional<Poller> callers_;
+  std::optional<Poller> program_;
+  bool exposed_ = false;
+  bool polling_ = false;  // one sleeping thread is in callers_, and wakes the others
+  std::condition_variable woken_;
+};
+
+}  // namespace pset

@@ -1,0 +1,104 @@
+#include "daemon/local_connection.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+
+#include "local/greeting.hpp"
+#include "local/unix_socket.hpp"
+
+namespace pset {
+
+struct ReadWatch::Handle {
+  uv_poll_t poll{};
+  std::function<void()> on_readable;
+};
+
+ReadWatch::ReadWatch(uv_loop_t* loop, int descriptor, std::function<void()> on_readable)
+    : handle_(new Handle{.on_readable = std::move(on_readable)}) {
+  PSET_ASSERT(uv_poll_init(loop, &handle_->poll, descriptor) == 0);
+  handle_->poll.data = handle_;
+  uv_poll_start(&handle_->poll, UV_READABLE, [](uv_poll_t* poll, int /*status*/, int /*events*/) {
+    static_cast<Handle*>(poll->data)->on_readable();
+  });
+}
+
+ReadWatch::~ReadWatch() {
+  uv_close(reinterpret_cast<uv_handle_t*>(&handle_->poll),
+           [](uv_handle_t* poll) { delete static_cast<Handle*>(poll->data); });
+}
+
+Result<std::unique_ptr<LocalConnection>> LocalConnection::accept(Descriptor socket, int board,
+                                                                 int common_bell) {
+  const Result<pid_t> peer = same_user_peer(socket.get());
+  if (!peer) return tl::unexpected(peer.error());
+  Result<Descriptor> bell = create_bell();
+  if (!bell) return tl::unexpected(bell.error());
+  const Result<Descriptor> file = Mailbox::create();
+  if (!file) return tl::unexpected(file.error());
+  Result<Mailbox> mailbox = Mailbox::open(file->get(), Mailbox::Side::kDaemon);
+  if (!mailbox) return tl::unexpected(mailbox.error());
+  return send_greeting(socket.get(), {board, common_bell, file->get(), bell->get()}).map([&] {
+    return std::make_unique<LocalConnection>(std::move(socket), *peer, std::move(*mailbox),
+                                             std::move(*bell));
+  });
+}
+
+LocalConnection::LocalConnection(Descriptor socket, pid_t peer, Mailbox mailbox, Descriptor bell)
+    : socket_(std::move(socket)),
+      peer_(peer),
+      mailbox_(std::move(mailbox)),
+      bell_(std::move(bell)) {}
+
+void LocalConnection::watch(uv_loop_t* loop, std::function<void()> on_readable) {
+  watch_.emplace(loop, socket_.get(), std::move(on_readable));
+}
+
+Result<> LocalConnection::receive(const std::function<void(ToDesk)>& take) {
+  std::array<char, 64> bytes{};
+  const ssize_t size = ::recv(socket_.get(), bytes.data(), bytes.size(), 0);
+  if (size == 0 || (size < 0 && errno != EAGAIN)) {
+    return fail(PSET_UNREACHABLE, "the process has gone");
+  }
+  if (size > 0 && std::count(bytes.begin(), bytes.begin() + size, kDoorbell) != size) {
+    return fail(PSET_BAD_ARGUMENT, "unexpected bytes: only libpset can use {}", kClientSocket);
+  }
+  mailbox_.answer_ring();
+  return mailbox_.receive<ToDesk>(take).map([&](bool blocked) { made_room_ |= blocked; });
+}
+
+void LocalConnection::post(const ToClient& message) {
+  const bool urgent = !std::holds_alternative<Stuck>(message);
+  if (urgent || mailbox_.backlog() == 0) mailbox_.post(message);
+  urgent_ |= urgent;
+}
+
+Result<bool> LocalConnection::send() {
+  if (mailbox_.backlog() > 2 * Mailbox::kMaxMessage) {
+    return fail(PSET_BAD_ARGUMENT, "the process asks without reading the answers");
+  }
+  return mailbox_.send().map([&](bool sent) {
+    const bool wake = std::exchange(made_room_, false) || (sent && urgent_);
+    urgent_ = urgent_ && mailbox_.backlog() > 0;
+    return wake;
+  });
+}
+
+void LocalConnection::wake() const { ring_bell(bell_.get()); }
+
+void LocalConnection::complain(const Error& error) const {
+  const std::string line = error.message + '\n';
+  ::send(socket_.get(), line.data(), line.size(), MSG_NOSIGNAL);
+}
+
+bool LocalConnection::is_debugged() const {
+  std::ifstream status(fmt::format("/proc/{}/status", peer_));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("TracerPid:")) return line != "TracerPid:\t0";
+  }
+  return false;
+}
+
+}  // namespace pset

@@ -1,0 +1,58 @@
+// The daemon's end of one OS process's connection.
+#pragma once
+
+#include <sys/types.h>
+#include <uv.h>
+
+#include <functional>
+#include <memory>
+
+#include "local/mailbox.hpp"
+#include "node/desk.hpp"
+
+namespace pset {
+
+// Calls back while a descriptor is readable. It may be destroyed from its own callback.
+class ReadWatch {
+ public:
+  ReadWatch(uv_loop_t* loop, int descriptor, std::function<void()> on_readable);
+  ReadWatch(const ReadWatch&) = delete;
+  ReadWatch& operator=(const ReadWatch&) = delete;
+  ~ReadWatch();
+
+ private:
+  struct Handle;
+  Handle* handle_;  // libuv has it until it is closed
+};
+
+class LocalConnection {
+ public:
+  // Checks the peer's user, and greets it.
+  [[nodiscard]] static Result<std::unique_ptr<LocalConnection>> accept(Descriptor socket, int board,
+                                                                       int common_bell);
+  LocalConnection(Descriptor socket, pid_t peer, Mailbox mailbox, Descriptor bell);
+
+  void watch(uv_loop_t* loop, std::function<void()> on_readable);
+  // Empties the socket and the mailbox. Fails if the process has gone or broken the protocol.
+  [[nodiscard]] Result<> receive(const std::function<void(ToDesk)>& take);
+  void post(const ToClient& message);
+  // True if the process should be woken.
+  [[nodiscard]] Result<bool> send();
+  void wake() const;
+  // The last words to a peer that is not libpset.
+  void complain(const Error& error) const;
+
+  [[nodiscard]] bool take_pulse() { return mailbox_.take_pulse(); }
+  [[nodiscard]] bool is_debugged() const;
+
+ private:
+  Descriptor socket_;
+  pid_t peer_;
+  Mailbox mailbox_;
+  Descriptor bell_;
+  std::optional<ReadWatch> watch_;
+  bool made_room_ = false;
+  bool urgent_ = false;  // the backlog has something that a caller waits for
+};
+
+}  // namespace pset

@@ -1,0 +1,171 @@
+#include "daemon/local_server.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <map>
+
+#include "daemon/local_connection.hpp"
+#include "local/board.hpp"
+#include "local/greeting.hpp"
+#include "local/unix_socket.hpp"
+
+namespace pset {
+
+class LocalServer::Server {
+ public:
+  Server(uv_loop_t* loop, Node& node, Descriptor listener, BoardWriter board, Descriptor bell)
+      : loop_(loop),
+        node_(node),
+        desk_(node, [this](ConnectionId id) { return is_debugged(id); }),
+        listener_(std::move(listener)),
+        board_(std::move(board)),
+        bell_(std::move(bell)) {
+    listen();
+  }
+
+  void before_flush(Time now) {
+    if (now >= next_pulse_check_) check_pulses(now);
+    for (const ConnectionId id : readable_) receive(now, id);
+    desk_.before_flush(now);
+  }
+
+  void after_flush(Time now, const Effects& effects) {
+    const DeskEffects out = desk_.after_flush(now, effects);
+    const bool news = show(effects, out.news);
+    board_.stamp(now, node_.in_touch(now));
+    stamped_ = now;
+
+    // A process that rang may have made room for more.
+    std::vector<ConnectionId>& active = readable_;
+    for (const DeskReply& reply : out.replies) {
+      if (LocalConnection* connection = find(reply.to)) connection->post(reply.message);
+      if (active.empty() || active.back() != reply.to) active.push_back(reply.to);
+    }
+    send_and_wake(active, news);
+    active.clear();
+  }
+
+  [[nodiscard]] Time deadline() const {
+    const bool idle = connections_.empty() && listening_;
+    return std::min(desk_.deadline(), idle ? kNever : stamped_ + BoardWriter::kStampInterval);
+  }
+
+ private:
+  void listen() {
+    listening_.emplace(loop_, listener_.get(), [this] { accept(); });
+  }
+
+  void accept() {
+    Descriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      // Out of descriptors, the listener stays readable. Rest until the next pulse check.
+      if (errno == EMFILE || errno == ENFILE) listening_.reset();
+      return;
+    }
+    auto connection = LocalConnection::accept(std::move(socket), board_.file(), bell_.get());
+    if (!connection) return;
+    const ConnectionId id = last_connection_ = last_connection_.next();
+    (*connection)->watch(loop_, [this, id] { readable_.push_back(id); });
+    connections_[id] = std::move(*connection);
+  }
+
+  void check_pulses(Time now) {
+    next_pulse_check_ = now + std::min<Duration>(node_.settings().process_timeout / 32,
+                                                 BoardWriter::kStampInterval);
+    if (!listening_) listen();
+    for (const auto& [id, connection] : connections_) {
+      if (connection->take_pulse()) desk_.pulse(id);
+    }
+  }
+
+  void receive(Time now, ConnectionId id) {
+    LocalConnection* connection = find(id);
+    if (!connection) return;
+    const Result<> received =
+        connection->receive([&](ToDesk message) { desk_.receive(now, id, std::move(message)); });
+    if (!received) drop(id, received.error());
+  }
+
+  // True if any entry may matter to a process.
+  bool show(const Effects& effects, const std::vector<News>& entries) {
+    for (const Applied& applied : effects.applied) {
+      for (const Change& change : applied.batch.changes) {
+        for (const Attached& attached : change.attached) board_.record(attached);
+      }
+    }
+    for (const News& news : entries) board_.post(news);
+    return std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
+  }
+
+  void send_and_wake(const std::vector<ConnectionId>& active, bool news) {
+    std::vector<ConnectionId> answered;
+    for (const ConnectionId id : active) {
+      LocalConnection* connection = find(id);
+      const Result<bool> wake = connection ? connection->send() : false;
+      if (!wake) drop(id, wake.error());
+      if (wake.value_or(false)) answered.push_back(id);
+    }
+    if ((news && !connections_.empty()) || 2 * answered.size() > connections_.size()) {
+      return ring_bell(bell_.get());
+    }
+    for (const ConnectionId id : answered) {
+      if (const LocalConnection* connection = find(id)) connection->wake();
+    }
+  }
+
+  void drop(ConnectionId id, const Error& error) {
+    if (error.status == PSET_BAD_ARGUMENT) connections_.at(id)->complain(error);
+    connections_.erase(id);
+    desk_.closed(id);
+  }
+
+  [[nodiscard]] bool is_debugged(ConnectionId id) const {
+    const LocalConnection* connection = find(id);
+    return connection && connection->is_debugged();
+  }
+
+  [[nodiscard]] LocalConnection* find(ConnectionId id) const {
+    const auto found = connections_.find(id);
+    return found == connections_.end() ? nullptr : found->second.get();
+  }
+
+  uv_loop_t* loop_;
+  Node& node_;
+  Desk desk_;
+  Descriptor listener_;
+  BoardWriter board_;
+  Descriptor bell_;
+  std::optional<ReadWatch> listening_;
+  std::map<ConnectionId, std::unique_ptr<LocalConnection>> connections_;
+  std::vector<ConnectionId> readable_;
+  ConnectionId last_connection_;
+  Time next_pulse_check_;
+  Time stamped_;
+};
+
+Result<std::unique_ptr<LocalServer>> LocalServer::open(uv_loop_t* loop,
+                                                       const std::filesystem::path& directory,
+                                                       Node& node) {
+  Result<BoardWriter> board = BoardWriter::create();
+  if (!board) return tl::unexpected(board.error());
+  Result<Descriptor> bell = create_bell();
+  if (!bell) return tl::unexpected(bell.error());
+  return listen_at(directory, kClientSocket).map([&](Descriptor&& listener) {
+    return std::unique_ptr<LocalServer>(new LocalServer(std::make_unique<Server>(
+        loop, node, std::move(listener), std::move(*board), std::move(*bell))));
+  });
+}
+
+LocalServer::LocalServer(std::unique_ptr<Server> server) : server_(std::move(server)) {}
+LocalServer::~LocalServer() = default;
+
+void LocalServer::before_flush(Time now) { server_->before_flush(now); }
+
+void LocalServer::after_flush(Time now, const Effects& effects) {
+  server_->after_flush(now, effects);
+}
+
+Time LocalServer::deadline() const { return server_->deadline(); }
+
+}  // namespace pset
