@@ -4,7 +4,6 @@
 #include "state.pml"
 #include "quorum.pml"
 
-#define me daemon[_pid]
 #define coordinates(d) (daemon[d].role == APPENDING || daemon[d].role == IDLE)
 
 /* ---- Terms and the log ---- */
@@ -37,8 +36,6 @@ inline take(source) {
   :: else
   fi;
   me.settled = (recorded[entry] > me.settled -> recorded[entry] : me.settled);
-  /* The flag was earned in a seat that turns out never to have existed. */
-  me.readable = me.readable && (me.settled_seat != NONE || has(me.log, me.change));
   derive(_pid)
 }
 
@@ -167,55 +164,36 @@ inline find_unlisted() {
   skip
 }
 
-inline say_yes(w) {
-  place = me.seat;
-  claims_standing = me.standing;
-  claims_readable = me.readable;
-  add_yes(w)
-}
-
 #define can_acknowledge(c) (c < DAEMONS && daemon[c].role == APPENDING && \
   daemon[c].term >= me.term && within(daemon[c].log, me.log) && news(c, _pid))
 inline acknowledge(c) {
   adopt(daemon[c].term);
-  say_yes(c)
+  say_yes(c, me.standing)
 }
 
 /* ---- Elections ---- */
 
-#ifdef DROP_CANDIDATES_SEATS
-#define voting_seat_known(c) (me.seat != NONE)
+/* An uncommitted seat may be another's in the candidate's log. */
+#ifdef DROP_SAME_SEAT
+#define same_seat(c) true
 #else
-#define voting_seat_known(c) (me.settled_seat != NONE || has(daemon[c].pending, machine(_pid)))
+#define same_seat(c) (me.settled_seat != NONE || \
+  roster[daemon[c].change].holder[me.seat] == roster[me.change].holder[me.seat])
+#endif
+
+#if defined(DROP_VOTE_LIST) || defined(DROP_STANDING)
+#define listed_by(c) true
+#else
+#define listed_by(c) lists(daemon[c].change, me.seat, _pid)
 #endif
 
 #define can_vote(c) (c < DAEMONS && daemon[c].role == CAMPAIGNING && daemon[c].log >= me.log && \
   (daemon[c].term > me.term || (daemon[c].term == me.term && has(daemon[c].backers, _pid))) && \
-  voting_seat_known(c))
+  me.seat != NONE && same_seat(c))
 inline vote(c) {
   adopt(daemon[c].term);
   daemon[c].backers = daemon[c].backers | bit(_pid);
-  place = me.seat;
-  claims_standing = me.standing;
-  claims_readable = me.readable;
-#ifndef DROP_CANDIDATES_SEATS
-  /* An uncommitted seat number may be another's by now, so only the candidate's word counts. */
-  if
-  :: me.settled_seat == NONE ->
-     find_seat(daemon[c].change, machine(_pid), place);
-     claims_standing = true;
-     claims_readable = me.readable && has(me.log, daemon[c].change)
-  :: else
-  fi;
-#endif
-#ifndef DROP_VOTE_LIST
-  claims_standing = claims_standing && lists(daemon[c].change, place, _pid);
-#endif
-#ifdef DROP_STANDING
-  claims_standing = true;
-#endif
-  claims_readable = claims_readable || claims_standing;
-  add_yes(c)
+  say_yes(c, (me.standing && listed_by(c)))
 }
 
 #define can_stand(t) (t < TERMS && t > me.term && has(CANDIDATES, _pid) && me.seat != NONE && \
@@ -370,7 +348,7 @@ active [DAEMONS] proctype psetd() provided (me.incarnation != 0 && !beyond) {
 #else
   :: d_step { may_answer && reader == NONE -> ask(); if :: outdated -> begin_beat() :: else fi }
 #endif
-  :: d_step { can_confirm -> say_yes(BEAT) }
+  :: d_step { can_confirm -> say_yes(BEAT, me.standing) }
   :: d_step { reader == _pid && outdated -> weigh(BEAT, _pid); assert(!met) /* no stale answer */ }
 #endif
 #ifdef INTACT

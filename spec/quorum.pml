@@ -29,13 +29,12 @@ inline clear(w) {
   tally[w].mended = 0
 }
 
-/* Adds a yes from seat `place`. */
-inline add_yes(w) {
-  printf("%d says yes in tally %d as seat %d: standing %d, readable %d\n", _pid, w, place,
-         claims_standing, claims_readable);
-  tally[w].yes = tally[w].yes | bit(place);
-  tally[w].standing = tally[w].standing | claims_standing << place;
-  tally[w].readable = tally[w].readable | claims_readable << place
+inline say_yes(w, in_good_standing) {
+  printf("%d says yes in tally %d as seat %d: standing %d, readable %d\n", _pid, w, me.seat,
+         in_good_standing, me.readable);
+  tally[w].yes = tally[w].yes | bit(me.seat);
+  tally[w].standing = tally[w].standing | in_good_standing << me.seat;
+  tally[w].readable = tally[w].readable | me.readable << me.seat
 }
 
 /* Whether a daemon's yes from its own seat could add to a tally. It only spares the search. */

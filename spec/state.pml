@@ -42,8 +42,8 @@
 #define count(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
 
 /* Every entry that can exist has a fixed number, in order of term and then of index, and a log is
- * the set of its entries' numbers. So the greater of two logs is the newer, and a subset is a prefix.
- * Entry 0 is the job's first. */
+ * the set of its entries' numbers. So the greater of two logs is the newer, and a subset is a
+ * prefix. Entry 0 is the job's first. */
 #define PER_TERM (EXTRAS + 1)
 #define ENTRIES (TERMS * PER_TERM)
 #define term_of(entry) ((entry) / PER_TERM)
@@ -79,12 +79,12 @@ typedef Daemon {
   bool readable;
   /* These follow from the above. */
   bool standing;
-  byte change;       /* the last roster change in its log */
-  byte seat;         /* in that roster */
-  byte settled_seat; /* in the committed one */
-  byte pending       /* the machines that the uncommitted change, if any, gives a seat */
+  byte change;      /* the last roster change in its log */
+  byte seat;        /* in that roster */
+  byte settled_seat /* in the committed one */
 }
 Daemon daemon[DAEMONS];
+#define me daemon[_pid]
 
 /* A reply enters its wave's tally when it is sent, so it outlives the incarnation that sent it.
  * Each daemon has a tally for its Vote or Append, and the last one is for the Beat. */
@@ -107,7 +107,7 @@ byte lost;   /* machines whose disk was emptied or rolled back, until they are a
 bool beyond; /* more disks are lost than the rule allows, so this run is over */
 
 /* Scratch, dead at the end of each indivisible step. */
-hidden int i, j, entry, prefix, place, members, suspect, claims_standing, claims_readable, met;
+hidden int i, j, entry, prefix, place, members, suspect, met;
 
 inline find_last(entries, result) {
   result = ENTRIES - 1;
@@ -164,14 +164,6 @@ inline derive(d) {
   find_last((daemon[d].log & changes), daemon[d].change);
   find_seat(daemon[d].change, machine(d), daemon[d].seat);
   find_seat(daemon[d].settled, machine(d), daemon[d].settled_seat);
-  daemon[d].pending = 0;
-  for (j : 0 .. MACHINES - 1) {
-    if
-    :: roster[daemon[d].change].holder[j] != 0 && roster[daemon[d].settled].holder[j] == 0 ->
-       daemon[d].pending = daemon[d].pending | bit(machine_of(roster[daemon[d].change].holder[j]))
-    :: else
-    fi
-  }
   daemon[d].standing = daemon[d].seat != NONE && (in_standing(d));
   daemon[d].readable = daemon[d].readable || daemon[d].standing;
 #ifdef BOUNDED
