@@ -36,11 +36,16 @@ inline take(source) {
   :: else
   fi;
   me.settled = (recorded[entry] > me.settled -> recorded[entry] : me.settled);
+  /* A flag earned in a seat that never came to be goes with that seat. */
+  me.readable = me.readable && (me.seat == me.settled_seat || has(me.log, me.change));
   derive(_pid)
 }
 
-/* An Append, or a pull from a peer that has matched the coordinator of term t. */
-#define can_follow(t) (t < TERMS && t >= me.term && !within(sent[t], me.log))
+/* An Append, or a pull from a peer that has matched the coordinator of term t. A daemon without a
+ * seat also takes entries of past terms, since a candidate that adds it may need its vote. */
+#define seatless (!has(roster[me.change].voters | roster[me.settled].voters, me.seat))
+#define can_follow(t) (t < TERMS && !within(sent[t], me.log) && \
+  (t >= me.term || (seatless && has(sent[t], me.settled))))
 inline follow(t) {
   printf("%d follows term %d\n", _pid, t);
   adopt(t);
