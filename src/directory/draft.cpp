@@ -77,19 +77,29 @@ void Draft::follow(std::string_view name, std::unordered_set<std::string_view>& 
   }
   spend(sources.size());
   if (!stale) return;
-  Slots merged = merge(sources);
+  const SetPointer before = view_.find(name);
+  Slots merged = merge(sources, before ? before->members.size() : 0);
   Working& set = working_[std::string(name)];
   set.slots = std::move(merged);
   if (set.parents.empty()) set.parents = sources;
 }
 
-Slots Draft::merge(const std::vector<std::string>& parents) {
+Slots Draft::merge(const std::vector<std::string>& parents, size_t expected_size) {
   Slots merged;
+  merged.reserve(expected_size);
   IdSet seen;
+  const auto add = [&](Slot slot) {
+    if (seen.insert(owner(slot))) merged.push_back(slot);
+  };
   for (const std::string& parent : parents) {
-    Slots slots = read(parent);
-    std::erase_if(slots, [&](Slot slot) { return !seen.insert(owner(slot)); });
-    merged.insert(merged.end(), slots.begin(), slots.end());
+    if (const Working* set = find(parent)) {
+      std::ranges::for_each(set->slots, add);
+      spend(set->slots.size());
+    } else {
+      const RunTree& tree = view_.find(parent)->members.tree();
+      tree.for_each_slot([&](uint32_t /*rank*/, Slot slot) { add(slot); });
+      spend(tree.size());
+    }
   }
   return merged;
 }

@@ -54,7 +54,7 @@ class Draft {
  private:
   [[nodiscard]] const Working* find(std::string_view name) const;
   void follow(std::string_view name, std::unordered_set<std::string_view>& followed);
-  [[nodiscard]] Slots merge(const std::vector<std::string>& parents);
+  [[nodiscard]] Slots merge(const std::vector<std::string>& parents, size_t expected_size);
   [[nodiscard]] SetChange describe(const std::string& name, Working set) const;
 
   const View& view_;

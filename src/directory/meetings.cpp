@@ -12,11 +12,11 @@ constexpr size_t kMaxMissingRuns = 32;
 
 }  // namespace
 
-Meetings::Open::Open(SetPointer version, uint64_t number, Time now)
-    : set(std::move(version)), meeting(number), opened(now), missing(set->members.size()) {
-  for (const Slot slot : set->members.slots()) {
+Meetings::Open::Open(SetPointer version, uint64_t number)
+    : set(std::move(version)), meeting(number), missing(set->members.size()) {
+  set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
     if (!is_vacant(slot)) members.insert(holder(slot));
-  }
+  });
 }
 
 StuckMeeting Meetings::Open::describe() const {
@@ -39,8 +39,7 @@ void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
   if (!set || set->id != arrival.set || arrival.meeting != view.meetings(name) + 1) return;
   if (length(arrival.processes) > kMaxProcesses) return;
 
-  const auto place = open_.try_emplace(name, set, arrival.meeting, now).first;
-  Open& open = place->second;
+  Open& open = open_.try_emplace(name, set, arrival.meeting).first->second;
   const uint32_t missing_before = open.missing;
   bool any_member = false;
   for_each_number(arrival.processes, [&](uint32_t number) {
@@ -48,16 +47,18 @@ void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
     any_member = true;
     if (open.arrived.insert(ProcessId(number))) --open.missing;
   });
-  if (any_member) open.value = std::min(open.value, arrival.value);
+  if (!any_member) return;
+  open.value = std::min(open.value, arrival.value);
+  open.opened = std::min(open.opened, now);
   if (open.missing == 0 && missing_before > 0) complete_.push_back(name);
-  if (open.arrived.empty()) open_.erase(place);
 }
 
 std::vector<Met> Meetings::take_complete() {
   std::vector<Met> held;
   for (const std::string& name : std::exchange(complete_, {})) {
     const auto place = open_.find(name);
-    if (place == open_.end() || place->second.missing > 0) continue;
+    if (place == open_.end() || place->second.missing > 0 || place->second.arrived.empty())
+      continue;
     held.push_back({place->second.set->id, place->second.meeting, place->second.value});
     open_.erase(place);
   }
@@ -67,7 +68,7 @@ std::vector<Met> Meetings::take_complete() {
 std::vector<StuckMeeting> Meetings::stuck(Time now) const {
   std::vector<const Open*> old;
   for (const auto& [name, open] : open_) {
-    if (open.missing > 0 && now - open.opened > kStuckAfter) old.push_back(&open);
+    if (open.missing > 0 && open.opened < now - kStuckAfter) old.push_back(&open);
   }
   std::ranges::stable_sort(old, {}, &Open::opened);
   std::vector<StuckMeeting> oldest;

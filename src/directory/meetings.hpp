@@ -24,12 +24,12 @@ class Meetings {
 
  private:
   struct Open {
-    Open(SetPointer version, uint64_t number, Time now);
+    Open(SetPointer version, uint64_t number);
     [[nodiscard]] StuckMeeting describe() const;
 
     SetPointer set;
     uint64_t meeting;
-    Time opened;
+    Time opened = kNever;  // by the first member to come
     IdSet members;
     IdSet arrived;
     uint32_t missing;  // vacant ranks count, so it never falls to 0 while there is one

@@ -40,14 +40,10 @@ uint32_t scan(const RunTree& tree, Slot slot) {
 
 std::vector<uint32_t> ranks_by_id(const RunTree& tree) {
   std::vector<uint32_t> ranks(tree.size() + 1, kNoRank);
-  tree.for_each_leaf([&](std::span<const Run> runs, uint32_t rank) {
-    for_each_number(runs, [&](Slot slot) {
-      if (slot <= kMaxProcesses) {
-        if (slot >= ranks.size()) ranks.resize(slot + slot / 4 + 1, kNoRank);
-        ranks[slot] = rank;
-      }
-      ++rank;
-    });
+  tree.for_each_slot([&](uint32_t rank, Slot slot) {
+    if (slot > kMaxProcesses) return;
+    if (slot >= ranks.size()) ranks.resize(slot + slot / 4 + 1, kNoRank);
+    ranks[slot] = rank;
   });
   return ranks;
 }
@@ -124,9 +120,7 @@ Runs Members::slot_runs() const {
 
 Slots Members::slots() const {
   Slots all(size());
-  tree().for_each_leaf([&](std::span<const Run> runs, uint32_t first_rank) {
-    for_each_number(runs, [next = &all[first_rank]](Slot slot) mutable { *next++ = slot; });
-  });
+  tree().for_each_slot([&](uint32_t rank, Slot slot) { all[rank] = slot; });
   return all;
 }
 

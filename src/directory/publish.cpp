@@ -16,6 +16,17 @@ IdSet owners_of(const Slots& slots) {
   return owners;
 }
 
+struct Totals {
+  size_t names = 0;
+  size_t sets = 0;
+  size_t ranks = 0;
+
+  void add(int64_t more_sets, int64_t more_ranks) {
+    sets += more_sets;
+    ranks += more_ranks;
+  }
+};
+
 class Publisher {
  public:
   Publisher(const Directory& directory, const Startup& startup, SparePicker& spares)
@@ -46,7 +57,6 @@ class Publisher {
     return edit.kind == EditKind::kCreate || edit.kind >= EditKind::kUnion;
   }
 
-  // A set that the view has at another version is a conflict, unless the publish deletes it first.
   Result<> check_condition(const Edit& edit) {
     if (edit.kind > EditKind::kDifference) return fail(PSET_BAD_ARGUMENT, "unknown kind of edit");
     if (Result<> name = check_name(edit.set.name); !name) return name;
@@ -249,31 +259,25 @@ class Publisher {
     return {};
   }
 
+  // The layout's sets are made whatever the totals, so a change that lowers one always passes.
   [[nodiscard]] Result<> check_totals() const {
     const View& view = directory_.view();
-    size_t names = view.name_count();
-    size_t sets = 0;
-    size_t ranks = 0;
-    view.for_each([&](const SetPointer& set) {
-      if (draft_.working().contains(set->id.name)) return;
-      ++sets;
-      ranks += set->members.size();
-    });
+    Totals before{.names = view.name_count()};
+    view.for_each([&](const SetPointer& set) { before.add(1, set->members.size()); });
+    Totals after = before;
     for (const auto& [name, set] : draft_.working()) {
+      if (const SetPointer old = view.find(name)) after.add(-1, -int64_t{old->members.size()});
       if (set.deleted) continue;
-      ++sets;
-      ranks += set.slots.size();
-      if (view.last_version(name) == Version()) ++names;
+      after.add(1, set.slots.size());
+      if (view.last_version(name) == Version()) ++after.names;
     }
-    // The layout's sets are made whatever the totals, so a publish that adds none must still pass.
-    const bool creating = !to_create_.empty();
-    if (creating && sets > kMaxSets) {
+    if (after.sets > std::max(before.sets, kMaxSets)) {
       return fail(PSET_BAD_ARGUMENT, "a job has {} sets at most", kMaxSets);
     }
-    if (creating && names > kMaxNames) {
+    if (after.names > std::max(before.names, kMaxNames)) {
       return fail(PSET_BAD_ARGUMENT, "a job uses {} names at most; reuse some", kMaxNames);
     }
-    if (ranks <= kMaxTotalRanks) return {};
+    if (after.ranks <= std::max(before.ranks, kMaxTotalRanks)) return {};
     return fail(PSET_BAD_ARGUMENT, "all sets together have {} ranks at most", kMaxTotalRanks);
   }
 

@@ -13,14 +13,9 @@ Repair::Repair(const Directory& directory, Draft& draft, const IdSet& departed)
 void Repair::inspect(const Set& set, const IdSet& departed) {
   if (!set.parents.empty() || (departed.empty() && set.members.vacancies() == 0)) return;
   Damage damage{set.id.name, set.repair};
-  set.members.tree().for_each_leaf([&](std::span<const Run> runs, uint32_t rank) {
-    for_each_number(runs, [&](Slot slot) {
-      const bool hole = is_vacant(slot)
-                            ? directory_.processes().departure(owner(slot)) != Cause::kLeft
-                            : departed.contains(ProcessId(slot));
-      if (hole) damage.holes.emplace_back(rank, slot);
-      ++rank;
-    });
+  set.members.tree().for_each_slot([&](uint32_t rank, Slot slot) {
+    const bool hole = is_vacant(slot) ? !has_left(owner(slot)) : departed.contains(ProcessId(slot));
+    if (hole) damage.holes.emplace_back(rank, slot);
   });
   note(std::move(damage));
 }
@@ -32,6 +27,10 @@ void Repair::inspect(std::string_view name, const Draft::Working& created) {
     if (!directory_.processes().is_live(holder(slot))) damage.holes.emplace_back(rank, slot);
   }
   note(std::move(damage));
+}
+
+bool Repair::has_left(ProcessId process) const {
+  return directory_.processes().departure(process) == Cause::kLeft;
 }
 
 void Repair::note(Damage damage) {
@@ -47,7 +46,7 @@ void Repair::note(Damage damage) {
 }
 
 void Repair::fill(ProcessId former, Place& place, SparePicker& spares, Duration wall_time) {
-  if (directory_.processes().departure(former) == Cause::kLeft) return;
+  if (has_left(former)) return;
   if (const Duration until = directory_.faults().vacant_until(former); wall_time < until) {
     verdict_.next_chance = std::min(until, verdict_.next_chance.value_or(until));
     return;

@@ -41,6 +41,8 @@ class Repair {
 
   void inspect(const Set& set, const IdSet& departed);
   void inspect(std::string_view name, const Draft::Working& created);
+  // Its ranks are given up for good, and use no spare.
+  [[nodiscard]] bool has_left(ProcessId process) const;
   void note(Damage damage);
   void fill(ProcessId former, Place& place, SparePicker& spares, Duration wall_time);
   void mend(const Damage& damage);

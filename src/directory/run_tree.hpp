@@ -24,6 +24,13 @@ class RunTree {
   // Calls `visit(std::span<const Run>, uint32_t first_rank)` for each leaf, in order.
   template <class Visit>
   void for_each_leaf(Visit&& visit, uint32_t first_rank = 0) const;
+  // Calls `visit(uint32_t rank, Slot)` for each rank, in order.
+  template <class Visit>
+  void for_each_slot(Visit visit) const {
+    for_each_leaf([&](std::span<const Run> runs, uint32_t rank) {
+      for_each_number(runs, [&](Slot slot) { visit(rank++, slot); });
+    });
+  }
 
   // The ranks removed must exist, and the runs must be valid.
   void splice(uint32_t rank, uint32_t removed, std::span<const Run> inserted);

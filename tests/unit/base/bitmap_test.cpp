@@ -1,0 +1,63 @@
+#include "base/bitmap.hpp"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+namespace pset {
+namespace {
+
+using Seats = std::set<uint32_t>;
+
+Seats draw_seats() {
+  const uint32_t limit = *rc::gen::element(8U, 70U, 300U, kMaxNodes);
+  const auto seats = *rc::gen::container<std::vector<uint32_t>>(rc::gen::inRange(0U, limit));
+  return {seats.begin(), seats.end()};
+}
+
+Bitmap bitmap_of(const Seats& seats) {
+  Bitmap bitmap;
+  for (const uint32_t seat : seats) bitmap.set(NodeId(seat));
+  return bitmap;
+}
+
+// Equality shows that the bytes are the same, and so that none is left over at the end.
+void check(const Bitmap& bitmap, const Seats& seats) {
+  std::vector<uint32_t> visited;
+  bitmap.for_each([&](NodeId node) { visited.push_back(node.value); });
+  RC_ASSERT(std::ranges::equal(visited, seats));
+  RC_ASSERT(bitmap.count() == seats.size());
+  RC_ASSERT(bitmap.empty() == seats.empty());
+  RC_ASSERT(decode<Bitmap>(encode(bitmap)).value() == bitmap_of(seats));
+}
+
+RC_GTEST_PROP(Bitmap, CombinesLikeASet, ()) {
+  const Seats left = draw_seats();
+  const Seats right = draw_seats();
+  Seats either = right;
+  Seats both;
+  Seats only_left;
+  for (const uint32_t seat : left) {
+    either.insert(seat);
+    (right.contains(seat) ? both : only_left).insert(seat);
+  }
+  check(bitmap_of(left) |= bitmap_of(right), either);
+  check(bitmap_of(left) & bitmap_of(right), both);
+  check(bitmap_of(left) - bitmap_of(right), only_left);
+}
+
+RC_GTEST_PROP(Bitmap, ClearsLikeASet, ()) {
+  Seats seats = draw_seats();
+  Bitmap bitmap = bitmap_of(seats);
+  for (const uint32_t seat : draw_seats()) {
+    RC_ASSERT(bitmap.test(NodeId(seat)) == seats.contains(seat));
+    bitmap.clear(NodeId(seat));
+    seats.erase(seat);
+  }
+  check(bitmap, seats);
+}
+
+}  // namespace
+}  // namespace pset

@@ -1,0 +1,91 @@
+#include <thread>
+
+#include "job.hpp"
+
+namespace pset::test {
+namespace {
+
+TEST(View, CopyIsUnaffectedByLaterChanges) {
+  Job job(kCoupled, 7);
+  const View copy = job.view();
+  const std::string before = copy.snapshot();
+  job.kill({1});
+  job.arrive(at("ice", 1), 1, {4, 5, 6});
+  job.publish({create("x", {2}), edit(EditKind::kDelete, at("coupled", 2))});
+  EXPECT_EQ(job.view().meetings("ice"), 1);
+  EXPECT_EQ(copy.snapshot(), before);
+}
+
+TEST(View, IsReadAndDroppedByOtherThreadsWhileTheOriginalChanges) {
+  Job job(kCoupled, 6);
+  std::vector<std::jthread> readers;
+  for (uint64_t version = 1; version <= 50; ++version) {
+    readers.emplace_back([version, copy = job.view()]() mutable {
+      EXPECT_EQ(std::exchange(copy, {}).find("ocean")->id, at("ocean", version));
+    });
+    job.ask(Renew{at("ocean", version)});
+  }
+}
+
+TEST(View, ListsItsSetsInByteOrder) {
+  Job job(kCoupled, 6);
+  job.publish({create("Z", {}), create("ice.2", {})});
+  std::vector<std::string> names;
+  for (const SetPointer& set : job.view().sets()) names.push_back(set->id.name);
+  EXPECT_THAT(names, testing::ElementsAre("Z", "coupled", "ice", "ice.2", "ocean"));
+}
+
+TEST(View, RefusesAChangeThatDoesNotFitAndStaysAsItWas) {
+  const Job job(kCoupled, 6);
+  View view = job.view();
+  for (const SetChange& wrong : {SetChange{at("ice", 3)}, SetChange{at("x", 1), true},
+                                 SetChange{.set = at("ice", 2), .splices = {{9, 1}}}}) {
+    EXPECT_FALSE(view.apply(Index(9), {.sets = {{at("ocean", 2)}, wrong}}).has_value());
+  }
+  EXPECT_EQ(view.snapshot(), job.view().snapshot());
+  EXPECT_FALSE(View::from_snapshot("\xFF\xFF").has_value());
+}
+
+TEST(Set, SurvivesItsEncoding) {
+  Job job(kCoupled, 6);
+  job.kill({2});
+  const SetPointer set = job.view().find("coupled");
+  const SetPointer copy = decode_set(encode_set(*set)).value();
+  EXPECT_EQ(std::tie(copy->id, copy->epoch, copy->index, copy->digest, copy->parents),
+            std::tie(set->id, set->epoch, set->index, set->digest, set->parents));
+  EXPECT_EQ(ids_of(*copy), (Ids{1, 0, 3, 4, 5, 6}));
+}
+
+TEST(History, GivesEveryVersionFromAFewDozenEntries) {
+  Job job(kCoupled, 6);
+  const auto member_at = [](uint64_t version) { return static_cast<uint32_t>(version % 3 + 1); };
+  for (uint64_t version = 2; version <= 300; ++version) {
+    job.send(Publish{{edit(EditKind::kReplace, at("ice", version - 1), {member_at(version)}, 0)}});
+    if (version < 150 || version % 7 == 0) job.settle();
+  }
+  job.settle();
+  for (uint64_t version = 2; version <= 300; ++version) {
+    const SetPointer set = job.history(at("ice", version)).value();
+    EXPECT_EQ(ids_of(*set), (Ids{member_at(version), 5, 6}));
+    EXPECT_EQ(set->epoch, Epoch(version));
+    EXPECT_LE(job.entries_read, 32);
+  }
+}
+
+TEST(History, TellsNotYetFromNever) {
+  Job job(kCoupled, 6);
+  EXPECT_THAT(job.history(at("ice", 2)).error(), IsRefused(PSET_NOT_YET, "ice@2"));
+  EXPECT_THAT(job.history(at("land", 1)).error(), IsRefused(PSET_NOT_FOUND, "land"));
+  EXPECT_THAT(job.history(at("ice", 0)).error(), IsRefused(PSET_BAD_ARGUMENT, "from 1"));
+}
+
+TEST(History, ReportsALogThatLacksTheVersion) {
+  Job job(kCoupled, 7);
+  job.kill({1});
+  const auto nothing = [](Index /*index*/) -> Result<Batch> { return Batch(); };
+  EXPECT_THAT(job.directory.history(at("ocean", 1), nothing).error(),
+              IsRefused(PSET_SYSTEM_ERROR, "breaks"));
+}
+
+}  // namespace
+}  // namespace pset::test
