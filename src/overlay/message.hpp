@@ -25,7 +25,7 @@ struct Arc {
 };
 constexpr Arc kWholeRing{0, uint64_t{1} << 32};
 
-// AskAnswer this wave, and see that it reaches the rest of `arc`. An observer sends an empty arc.
+// Answer this wave, and see that it reaches the rest of `arc`. An observer sends an empty arc.
 struct Down {
   WavePointer wave;
   Arc arc;
