@@ -1,0 +1,67 @@
+// Whatever happens to a log's bytes, opening it gives a state that the log once had, or refuses.
+#include "fuzz/dice.hpp"
+#include "storage/durable_log.hpp"
+#include "support/scratch.hpp"
+
+using namespace pset;
+
+namespace {
+
+using Contents = std::vector<std::string>;
+
+Contents contents(StoredLog& log) {
+  Contents entries;
+  for (Index index(1); index <= log.state().last; index = index.next()) {
+    entries.push_back(encode(*log.read(index).value()));
+  }
+  return entries;
+}
+
+// Returns each state that the log passed through.
+std::vector<Contents> fill(DurableLog& log, Dice& dice) {
+  std::vector<Contents> history(1);
+  for (unsigned records = dice.roll(8); records > 0; --records) {
+    const uint64_t last = log.stored().state().last.value;
+    Write write{.readable = true, .first = Index(last + 1 - dice.roll(last + 1))};
+    for (unsigned entries = dice.roll(4); entries > 0; --entries) {
+      write.entries.push_back(
+          std::make_shared<Entry>(dice.variation_of(Entry{}).value_or(Entry{})));
+    }
+    log.append(write).value();
+    history.push_back(contents(log.stored()));
+  }
+  return history;
+}
+
+std::string spoil(std::string file, Dice& dice) {
+  const auto place = [&] { return (dice.roll() << 8 | dice.roll()) % (file.size() + 1); };
+  for (int edits = 0; edits < 8 && !dice.spent(); ++edits) {
+    const size_t at = place();
+    const size_t removed = dice.roll();
+    const size_t source = place();
+    const size_t added = dice.roll();
+    file.replace(at, removed,
+                 source == 0 ? std::string(dice.take(added)) : file.substr(source, added));
+  }
+  return file;
+}
+
+}  // namespace
+
+PSET_FUZZER(bytes) {
+  static const Scratch dir("/dev/shm");
+  const DurableLog::Options options{.dir = dir.path(), .salt = 1};
+  for (const char* name : {"log", "log.damaged.1"}) std::filesystem::remove(dir.path() / name);
+
+  Dice dice(bytes);
+  const std::vector<Contents> history = fill(*DurableLog::open(options).value(), dice);
+  dir.write("log", spoil(dir.read("log"), dice));
+  const auto log = DurableLog::open(options);
+  if (!log) {
+    PSET_ASSERT(log.error().message.find("format version") != std::string::npos);
+    return;
+  }
+  PSET_ASSERT(std::ranges::count(history, contents((*log)->stored())) > 0);
+  PSET_ASSERT((*log)->repair_note().empty() || !(*log)->stored().state().readable);
+  PSET_ASSERT(StoredLog::open_read_only(dir.path()).value()->damage().empty());
+}
