@@ -1,5 +1,5 @@
 pset_library(daemon pset_node pset_wire pset_storage pset_local CLI11::CLI11)
 set_source_files_properties(options.cpp PROPERTIES COMPILE_DEFINITIONS PSET_RELEASE="${PROJECT_VERSION}")
 
-add_executable(psetd EXCLUDE_FROM_ALL main.cpp)
+add_executable(psetd main.cpp)
 target_link_libraries(psetd PRIVATE pset_daemon)

@@ -1,6 +1,7 @@
 #include "daemon/life.hpp"
 
 #include "base/address.hpp"
+#include "local/greeting.hpp"
 
 namespace pset {
 namespace {
@@ -25,6 +26,8 @@ Life::Life(const Surroundings& around, std::unique_ptr<DurableLog> log)
       writer_(around.loop, std::move(log)),
       node_(make_config(around.options), writer_.log().stored().state(), writer_.log().stored(),
             current_time()) {}
+
+Life::~Life() { ::unlink((around_.options.dir / kClientSocket).c_str()); }
 
 Result<std::unique_ptr<Life>> Life::begin(const Surroundings& around,
                                           std::optional<uint64_t> resume_at) {
@@ -111,6 +114,7 @@ Time Life::deadline() const {
 void Life::halt() {
   halted_ = true;
   operations_.abandon();
+  local_.reset();
 }
 
 void Life::on_message(Time now, Address from, std::string_view body) {

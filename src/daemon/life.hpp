@@ -24,6 +24,7 @@ class Life final : private Transport::Receiver {
   // `resume_at` is as in DurableLog::Options.
   [[nodiscard]] static Result<std::unique_ptr<Life>> begin(const Surroundings& around,
                                                            std::optional<uint64_t> resume_at);
+  ~Life() override;
 
   // Runs the node and carries out its effects. Call it before each poll, and no later than
   // deadline(). It fails if the log could not be written; the incarnation must then be dropped.

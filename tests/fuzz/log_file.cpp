@@ -27,7 +27,7 @@ std::vector<Contents> fill(DurableLog& log, Dice& dice) {
       write.entries.push_back(
           std::make_shared<Entry>(dice.variation_of(Entry{}).value_or(Entry{})));
     }
-    log.append(write).value();
+    PSET_ASSERT(log.append(write));
     history.push_back(contents(log.stored()));
   }
   return history;

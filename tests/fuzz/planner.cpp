@@ -11,7 +11,7 @@ namespace {
 class Coordinator {
  public:
   Coordinator() {
-    directory_.apply(index_, {}, {.layout = small_layout()}).value();
+    PSET_ASSERT(directory_.apply(index_, {}, {.layout = small_layout()}));
     planner_ = Planner(directory_, index_, now_);
     for (uint32_t rank = 0; rank < 6; ++rank) planner_.submit(request(Attach{.label = {0, rank}}));
     plan();
@@ -53,7 +53,8 @@ class Coordinator {
     if (batch.changes.empty()) return;
     index_ = index_.next();
     const Batch logged = decode<Batch>(encode(batch)).value();
-    for (const Change& change : logged.changes) directory_.apply(index_, wall_time, change).value();
+    for (const Change& change : logged.changes)
+      PSET_ASSERT(directory_.apply(index_, wall_time, change));
   }
 
  private:

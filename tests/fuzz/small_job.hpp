@@ -29,7 +29,8 @@ class SmallJob {
     for (const Host& host : hosts) {
       members_.emplace_back(NodeConfig{host, hosts, Incarnation(host.address.value)}, now_);
     }
-    node(0).init(now_, {JobId(1), {.fanout = 2}}, small_layout(), std::chrono::seconds(1)).value();
+    PSET_ASSERT(
+        node(0).init(now_, {JobId(1), {.fanout = 2}}, small_layout(), std::chrono::seconds(1)));
   }
 
   [[nodiscard]] Time now() const { return now_; }
