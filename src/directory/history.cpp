@@ -1,6 +1,6 @@
 #include "directory/history.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 namespace pset {
 namespace {
@@ -21,7 +21,8 @@ Result<std::vector<Step>> trace_back(const SetName& set, Index index,
     Result<Batch> batch = read(index);
     if (!batch) return tl::unexpected(batch.error());
     Index previous = index;
-    for (Change& change : batch->changes | std::views::reverse) {
+    std::ranges::reverse(batch->changes);
+    for (Change& change : batch->changes) {
       for (SetChange& made : change.sets) {
         if (made.set.name != set.name || made.deleted) continue;
         previous = made.previous;
@@ -67,7 +68,8 @@ Result<SetPointer> History::find(const SetName& set, const View& view,
   if (!steps) return tl::unexpected(steps.error());
 
   Result<SetPointer> version;
-  for (const auto& [index, change] : *steps | std::views::reverse) {
+  std::ranges::reverse(*steps);
+  for (const auto& [index, change] : *steps) {
     version = next_version(version->get(), change, index, change.epoch);
     if (!version) break;
   }
