@@ -13,6 +13,15 @@ Term next_term_of(NodeId seat, Term current) {
   return Term((current.value / kMaxNodes + 1) * kMaxNodes + seat.value);
 }
 
+// The tally if all who still wait for their disks say yes, in good standing.
+Tally at_best(Tally tally) {
+  const Bitmap undecided = tally.alive - tally.yes - tally.no;
+  tally.yes |= undecided;
+  tally.standing |= undecided;
+  tally.readable |= undecided;
+  return tally;
+}
+
 }  // namespace
 
 Election::Election(const Log& log, Time now) : log_(log), phase_(Waiting{now}) { postpone(now); }
@@ -115,7 +124,7 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally, bool quorum
   if (!voting || !asked || asked->term != voting->term || asked->term != log_.term()) return false;
   // The votes were for this log and its roster; a pull may have changed both since.
   if (asked->last != log_.end()) return false;
-  voting->hopeful |= is_majority(tally.alive - tally.no, log_.membership().latest().voters());
+  voting->hopeful |= log_.membership().quorum(at_best(tally), false);
   return quorum;
 }
 

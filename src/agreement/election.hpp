@@ -42,7 +42,7 @@ class Election {
     Term term;
     Time since;
     Time repeat_at;
-    bool hopeful = false;  // a majority has answered without refusing: their disks may be slow
+    bool hopeful = false;  // only slow disks keep it from a quorum
   };
 
   void postpone(Time now);
