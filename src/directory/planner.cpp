@@ -56,6 +56,7 @@ struct Planner::State {
   std::map<ProcessId, Cause> deaths;
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;
+  Time startup_due = kNever;
   Time review_at;  // when the passing of time alone may change a set
 };
 
@@ -228,7 +229,12 @@ class Planner::Round {
   // Returns when it would, if that is still to come.
   Time give_up_on_missing_ranks() {
     const Duration grace = std::min(kStartupGrace, directory_.layout().startup_limit);
-    const Time due = std::max(steady_time(state_.startup.due()), state_.began + grace);
+    // The first attach was timed by a clock that may be far ahead of this one.
+    if (const std::optional<Duration> wall_due = state_.startup.due()) {
+      state_.startup_due = std::min({state_.startup_due, steady_time(wall_due),
+                                     moment_.now + directory_.layout().startup_limit});
+    }
+    const Time due = std::max(state_.startup_due, state_.began + grace);
     if (moment_.now < due) return due;
     if (Runs missing = state_.startup.missing(); !missing.empty()) {
       writer_.add({.departed = {{std::move(missing), Cause::kNeverCame}}});
