@@ -151,8 +151,9 @@ void Relay::flush(Time now) {
 
 void Relay::report(Time now, Passage& passage) {
   const bool reporting = !passage.parents.empty() && passage.wave->wants_reply();
-  // A leaf that waits for its disk has nothing to say meanwhile.
-  const bool leaf = passage.served.empty();
+  // A leaf that waits for its disk has nothing to say meanwhile, except to a candidate: there are
+  // no beats to tell that one a slow disk from a dead daemon.
+  const bool leaf = passage.served.empty() && !std::holds_alternative<Vote>(passage.wave->question);
   if (!reporting || leaf) passage.partial_at = kNever;
   if (!reporting) return;
 
