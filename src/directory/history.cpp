@@ -63,7 +63,7 @@ Result<SetPointer> History::find(const SetName& set, const View& view,
 
   const size_t mark = (set.version.value - 1) / kMarkEvery;
   const bool marked = mark < last.value / kMarkEvery;
-  const Result<std::vector<Step>> steps =
+  Result<std::vector<Step>> steps =
       trace_back(set, marked ? marks_.at(set.name)[mark] : view.last_index(set.name), read);
   if (!steps) return tl::unexpected(steps.error());
 

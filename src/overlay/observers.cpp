@@ -30,8 +30,9 @@ std::vector<NodeId> observers_of(const Roster& roster, const Bitmap& late, NodeI
                                  NodeId node) {
   std::vector<NodeId> observers = at_strides(roster, node, true);
   std::erase_if(observers, [&](NodeId other) { return other == coordinator || late.test(other); });
-  std::ranges::stable_partition(
-      observers, [&](NodeId other) { return roster.host(other).rack != roster.host(node).rack; });
+  std::stable_partition(observers.begin(), observers.end(), [&](NodeId other) {
+    return roster.host(other).rack != roster.host(node).rack;
+  });
   observers.resize(std::min(observers.size(), kObservers));
   return observers;
 }
