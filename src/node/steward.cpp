@@ -57,10 +57,13 @@ void Steward::tick(Time now, Questions& questions) {
 
 void Steward::hand_over(Time now) {
   Upward inbox = std::exchange(inbox_, {});
+  Tally senders;
   for (Request& request : inbox.requests) {
-    if (log_.membership().latest().voters().test(request.node))
-      planner_->submit(std::move(request));
+    if (!log_.membership().latest().voters().test(request.node)) continue;
+    senders.alive.set(request.node);
+    planner_->submit(std::move(request));
   }
+  silence_.heard(senders);  // a request can overtake its node's reply to a beat
   for (const Arrival& arrival : inbox.arrivals) planner_->arrive(arrival, now);
   for (const Death& death : inbox.deaths) {
     const auto process = applier_.directory().process(death.process);

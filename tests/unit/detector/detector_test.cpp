@@ -35,6 +35,12 @@ TEST_F(SilenceTest, IsLateFirstAndJudgedAtTheTimeout) {
   EXPECT_TRUE(silence_.late().empty());
 }
 
+TEST_F(SilenceTest, DropsAVerdictTheMomentTheDaemonIsHeard) {
+  pass(2s, most_, most_);
+  silence_.heard({.alive = all_});
+  EXPECT_TRUE(silence_.judged().empty());
+}
+
 TEST_F(SilenceTest, DoesNotCountWithoutAQuorumOrAcrossItsOwnStall) {
   pass(10s, most_, most_, false);
   pass(700ms, most_, most_);
