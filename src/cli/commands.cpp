@@ -38,7 +38,7 @@ Commands::Commands() : app_("Agreed, versioned process sets for a parallel job."
 
 CLI::App& Commands::declare(const std::string& name, const std::string& summary, Action action) {
   CLI::App& command = *app_.add_subcommand(name, summary);
-  command.group(group_);
+  command.group(group_)->footer("");
   command
       .add_option("--dir", dir_,
                   "A daemon's directory or a local cluster's [$PSET_DIR, else ~/.pset/local]")

@@ -15,8 +15,9 @@ struct LogOptions {
   size_t last = 0;  // 0 for no limit
 };
 
-// With no version, any version of that name.
+// With no name, any set; with no version, any version.
 bool matches(const SetName& wanted, const SetName& set) {
+  if (wanted.name.empty()) return true;
   return set.name == wanted.name && (wanted.version == Version() || set.version == wanted.version);
 }
 
@@ -30,10 +31,12 @@ bool concerns(const Event& event, const SetName& wanted) {
                              [&](const SetChange& set) { return matches(wanted, set.set); });
 }
 
-Json describe(const Event& event, const Replay& replay) {
+Json describe(const Event& event, const Replay& replay, const SetName& wanted) {
   Json versions = Json::array();
   if (event.kind == EventKind::kVersion) {
-    for (const SetChange& set : event.change->sets) versions.push_back(to_text(set));
+    for (const SetChange& set : event.change->sets) {
+      if (matches(wanted, set.set)) versions.push_back(to_text(set));
+    }
   }
   Json described = Json::object();
   described["time"] = format_time(event.time);
@@ -48,9 +51,9 @@ Json describe(const Event& event, const Replay& replay) {
 
 std::string render_event(const Json& event) {
   std::string what;
-  if (!event["versions"].empty()) what = fmt::format("epoch {}: ", text_of(event["epoch"]));
-  for (const Json& version : event["versions"]) {
-    what += text_of(version) + (&version == &event["versions"].back() ? ": " : ", ");
+  if (!event["versions"].empty()) {
+    what = fmt::format("epoch {}: {}: ", text_of(event["epoch"]),
+                       printable(list_some(event["versions"])));
   }
   const std::string by = text_of(event["by"]);
   const bool asked = by == "operator" || by.starts_with("process");
@@ -65,8 +68,8 @@ int log(const Context& context, const LogOptions& options) {
   replay.run([&](const Event& event) {
     const bool routine = event.kind == EventKind::kAttach || event.kind == EventKind::kMeeting;
     if ((routine && !options.all) || (!wanted.name.empty() && !concerns(event, wanted))) return;
-    if (options.last == 0) return context.out.print(describe(event, replay), render_event);
-    tail.push_back(describe(event, replay));
+    if (options.last == 0) return context.out.print(describe(event, replay, wanted), render_event);
+    tail.push_back(describe(event, replay, wanted));
     if (tail.size() > options.last) tail.pop_front();
   });
   if (!wanted.name.empty()) replay.require_name(wanted.name);

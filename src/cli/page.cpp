@@ -148,12 +148,6 @@ std::string render_rack_map(const Chronicle& story) {
   return html + "</div>\n";
 }
 
-std::string list_some(const std::vector<std::string>& names) {
-  const size_t shown = std::min<size_t>(names.size(), 4);
-  return fmt::format("{}{}", fmt::join(names.begin(), names.begin() + shown, ", "),
-                     shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
-}
-
 std::string render_tables(const Chronicle& story) {
   std::vector<Row> faults;
   for (const Fault& fault : story.faults) {

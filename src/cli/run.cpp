@@ -81,7 +81,7 @@ class Supervisor {
     try {
       cluster_.start(options_.cluster, init_, children_, false);
       launch();
-      const End end = await_end();
+      End end = await_end();
       await_exits();
       return end;
     } catch (const Interrupted& interrupted) {

@@ -15,6 +15,9 @@ struct WaitOptions {
 };
 
 int wait(const Context& context, const WaitOptions& options) {
+  if (!std::filesystem::is_directory(context.dir)) {
+    throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", context.dir.string());
+  }
   const Time start = current_time();
   Time heard = start;
   bool told = false;

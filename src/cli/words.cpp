@@ -93,6 +93,12 @@ std::string abridged(std::string ranges) {
   return ranges + "...";
 }
 
+std::string list_some(const std::vector<std::string>& names) {
+  const size_t shown = std::min<size_t>(names.size(), 6);
+  return fmt::format("{}{}", fmt::join(names.begin(), names.begin() + shown, ", "),
+                     shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
+}
+
 std::string counted(uint64_t count, std::string_view noun) {
   const char* const plural = noun.ends_with('s') ? "es" : "s";
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : plural);

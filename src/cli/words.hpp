@@ -28,6 +28,9 @@ namespace pset::cli {
 // Ranges cut to fit a line, with "..." for the rest.
 [[nodiscard]] std::string abridged(std::string ranges);
 
+// The first few, then "and 12 more".
+[[nodiscard]] std::string list_some(const std::vector<std::string>& names);
+
 // "1 node", "2 nodes", "2 processes".
 [[nodiscard]] std::string counted(uint64_t count, std::string_view noun);
 [[nodiscard]] std::string to_text(JobId job);
