@@ -5,7 +5,15 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
 option(PSET_TESTS "Build the tests, tools and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+if(PROJECT_IS_TOP_LEVEL OR CMAKE_Fortran_COMPILER_LOADED)
+  set(fortran_wanted ON)
+endif()
+option(PSET_FORTRAN "Build the Fortran module" ${fortran_wanted})
 set(PSET_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
+
+if(PSET_FORTRAN)
+  enable_language(Fortran)
+endif()
 
 include(GNUInstallDirs)
 include(cmake/Settings.cmake)
@@ -15,10 +23,10 @@ include(cmake/Targets.cmake)
 # Each folder depends only on those before it.
 set(folders
     src/base src/directory src/agreement src/overlay src/detector src/node src/wire src/storage
-    src/local src/client src/daemon src/cli bindings examples)
+    src/local src/client src/daemon src/cli bindings examples packaging)
 if(PSET_TESTS)
   enable_testing()
-  list(APPEND folders tools/sim tools/drill bench tests/unit tests/fuzz)
+  list(APPEND folders tools/sim tools/drill bench tests/unit tests/bindings tests/fuzz)
 endif()
 foreach(folder IN LISTS folders)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)

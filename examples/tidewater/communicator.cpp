@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ranges>
 #include <vector>
 
 namespace tidewater {
@@ -53,8 +52,8 @@ void Communicator::receive_bytes(uint32_t from, std::span<char> bytes) {
 }
 
 uint64_t Communicator::sum(uint64_t value) {
-  const auto children =
-      std::views::iota(std::min(2 * rank_ + 1, set_.size()), std::min(2 * rank_ + 3, set_.size()));
+  std::vector<uint32_t> children{2 * rank_ + 1, 2 * rank_ + 2};
+  std::erase_if(children, [&](uint32_t child) { return child >= set_.size(); });
   for (const uint32_t child : children) {
     uint64_t part = 0;
     receive<uint64_t>(child, {&part, 1});

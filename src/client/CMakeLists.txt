@@ -11,7 +11,8 @@ set_target_properties(pset PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PRO
 
 add_library(pset_static STATIC $<TARGET_OBJECTS:pset_client> $<TARGET_OBJECTS:pset_local>
             $<TARGET_OBJECTS:pset_directory> $<TARGET_OBJECTS:pset_base>)
-target_link_libraries(pset_static INTERFACE Threads::Threads)
+# Named outright, since a C or Fortran project has no C++ compiler to add them.
+target_link_libraries(pset_static INTERFACE stdc++ m pthread)
 set_target_properties(pset_static PROPERTIES OUTPUT_NAME pset EXPORT_NAME static)
 
 foreach(target IN ITEMS pset pset_static)

@@ -1,0 +1,4 @@
+# The Python package needs no build step.
+if(PSET_FORTRAN)
+  add_subdirectory(fortran)
+endif()

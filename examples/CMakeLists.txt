@@ -1,0 +1,16 @@
+option(PSET_EXAMPLES "Build the examples" ${PROJECT_IS_TOP_LEVEL})
+if(NOT PSET_EXAMPLES)
+  return()
+endif()
+
+add_executable(one-loop one_loop.c)
+target_link_libraries(one-loop PRIVATE pset::pset)
+
+file(GLOB tidewater_sources CONFIGURE_DEPENDS tidewater/*.cpp)
+add_executable(tidewater ${tidewater_sources})
+target_link_libraries(tidewater PRIVATE pset::pset CLI11::CLI11 fmt::fmt-header-only)
+
+if(PSET_FORTRAN)
+  add_executable(one-loop-fortran one_loop.f90)
+  target_link_libraries(one-loop-fortran PRIVATE pset::fortran)
+endif()

@@ -1,0 +1,127 @@
+"""Whatever strikes, and whenever, the fields end up the same, bit for bit."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import pytest
+from harness import BIN, ROOT, eventually
+from local_job import LocalJob
+
+import pset
+
+LAYOUT = ROOT / "examples/tidewater/layout.toml"
+
+
+def tidewater(folder, step_ms=5, steps=400):
+    return [BIN / "tidewater", "--steps", str(steps), "--checkpoint-every", "100",
+            "--step-ms", str(step_ms), "--checkpoints", folder / "checkpoints"]
+
+
+def checksum(job):
+    assert job.finish() == 0
+    found, = {line.split()[2] for line in job.lines if line.startswith("tidewater: checksum")}
+    return found
+
+
+@pytest.fixture(scope="module")
+def expected(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("calm")
+    with LocalJob(BIN / "pset", folder / "state",
+                  ["--layout", LAYOUT, "--", *tidewater(folder, step_ms=0)]) as job:
+        return checksum(job)
+
+
+@contextlib.contextmanager
+def late_spare(job, folder):
+    environment = {**os.environ, "PSET_DIR": str(job.state / "node0"), "PSET_RANK": "99"}
+    with subprocess.Popen(tidewater(folder), env=environment) as spare:
+        try:
+            yield
+        finally:
+            spare.kill()
+
+
+def test_the_demo():
+    demo = subprocess.run([sys.executable, ROOT / "examples/tidewater/demo.py", BIN], text=True,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=600)
+    assert demo.returncode == 0, demo.stdout
+    for text in ["ocean@2", "was evicted, and is back as spare", "The checksums are equal."]:
+        assert text in demo.stdout
+
+
+def test_the_checksum_sees_one_more_step(launch, tmp_path, expected):
+    assert checksum(launch(LAYOUT, *tidewater(tmp_path, step_ms=0, steps=401))) != expected
+
+
+def test_overlapping_sets_of_other_sizes(launch, tmp_path, expected):
+    layout = tmp_path / "layout.toml"
+    layout.write_text(LAYOUT.read_text().replace("0-5", "0-2").replace("6-9", "2-6")
+                      .replace("10-11", "0"))
+    job = launch(layout, *tidewater(tmp_path), spares=1)
+    job.await_line("checkpoint at step 100")
+    job.send(job.launched_pid(2), signal.SIGKILL)
+    job.await_line("coupled@2 runs from step [1-4]00")
+    assert checksum(job) == expected
+
+
+def test_death_in_a_checkpoint_that_the_others_have_written(launch, tmp_path, expected):
+    job = launch(LAYOUT, *tidewater(tmp_path), spares=1)
+    job.await_line("checkpoint at step 100")
+    folder, = (tmp_path / "checkpoints").iterdir()
+    victim = job.ask("get", "ocean", "--ranks", "3")["ranks"][0]["process"]
+    while not (folder / f"partial.{victim}").is_fifo():
+        with contextlib.suppress(FileExistsError):
+            os.mkfifo(folder / f"partial.{victim}")  # opening it blocks the victim for good
+    step = 100 * (len(list(folder.glob("ocean.3.*"))) + 1)
+    eventually(lambda: len(list(folder.glob(f"*.*.{step}"))) == 11)
+    job.send(job.launched_pid(3), signal.SIGKILL)
+    job.await_line(f"coupled@2 runs from step {step - 100}$")
+    assert checksum(job) == expected
+
+
+@pytest.mark.parametrize("listens", [True, False], ids=["silent", "refusing"])
+def test_a_member_that_fails_during_connection_setup(launch, tmp_path, expected, listens):
+    job = launch(LAYOUT, *tidewater(tmp_path))
+    job.await_line("checkpoint at step 100")
+    job.send(job.launched_pid(10), signal.SIGKILL)
+    with socket.socket() as port:
+        port.bind(("127.0.0.1", 0))
+        contact = "{}:{}".format(*port.getsockname())
+        with contextlib.closing(pset.attach(job.state / "node1", rank=50, contact=contact)) as mute:
+            if listens:
+                port.listen()
+            met = mute.rebuild("coupled", timeout=60).set
+            if listens:
+                port.settimeout(60)
+                port.accept()[0].close()
+            else:
+                # Nobody has died, so the others have to ask for the new version.
+                renewed = mute.wait(timeout=60).view["coupled"]
+                assert (renewed.version, list(renewed)) == (met.version + 1, list(met))
+    with late_spare(job, tmp_path):
+        assert checksum(job) == expected
+
+
+def test_the_speaker_dies_between_the_result_and_the_end(launch, tmp_path, expected):
+    job = launch(LAYOUT, *tidewater(tmp_path, step_ms=2), spares=5, nodes=5)
+    job.await_line("runs from step 0")
+    job.ask("hold")
+    job.send(int((job.state / "node0" / "pid").read_text()), signal.SIGSTOP)
+    job.await_line("tidewater: checksum")
+    job.kill_node(0)
+    job.ask("release")
+    job.await_line("runs from step 400")
+    job.await_line("tidewater: checksum")
+    assert checksum(job) == expected
+
+
+def test_a_death_after_each_rebuild(launch, tmp_path, expected):
+    job = launch(LAYOUT, *tidewater(tmp_path), spares=6)
+    for rank in [1, 0, 11, 6, 5, 9]:
+        job.await_line("runs from step")
+        job.send(job.launched_pid(rank), signal.SIGKILL)
+    assert checksum(job) == expected
