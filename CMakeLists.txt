@@ -26,7 +26,7 @@ set(folders
     src/local src/client src/daemon src/cli bindings examples packaging)
 if(PSET_TESTS)
   enable_testing()
-  list(APPEND folders tools/sim tools/drill bench tests/unit tests/bindings tests/fuzz)
+  list(APPEND folders tools/sim tools/drill bench tests/unit tests/api tests/bindings tests/fuzz)
 endif()
 foreach(folder IN LISTS folders)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)

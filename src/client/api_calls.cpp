@@ -3,17 +3,20 @@
 #include "client/handles.hpp"
 #include "client/keeper.hpp"
 #include "client/options.hpp"
+#include "directory/limits.hpp"
 
 namespace pset {
 namespace {
-
-constexpr size_t kMaxReason = 512;
 
 // ---- From arguments to calls ----
 
 Result<Call> end_call(int status, const char* reason) {
   const std::string_view text = reason ? reason : "";
-  return EndCall{{status, std::string(text.substr(0, kMaxReason))}};
+  if (text.size() > kMaxReasonBytes) {
+    return fail(PSET_BAD_ARGUMENT, "the reason has {} bytes, and the limit is {}", text.size(),
+                kMaxReasonBytes);
+  }
+  return EndCall{{status, std::string(text)}};
 }
 
 Result<Call> lookup_call(const char* name, uint64_t version, bool history) {
@@ -48,13 +51,17 @@ Result<Call> publish_call(const pset_process& process, pset_change* change) {
   for (const pset_change::Publication& publication : change->publications) {
     if (publication.publisher.lock() == process.member) return PublishCall{publication.petition};
   }
+  if (const size_t bytes = encode(change->publish).size(); bytes > kMaxPublishBytes) {
+    return fail(PSET_BAD_ARGUMENT, "the change takes {} bytes, and the limit is {}; split it",
+                bytes, kMaxPublishBytes);
+  }
   change->publications.push_back({process.member, std::make_shared<Petition>(change->publish)});
   return PublishCall{change->publications.back().petition};
 }
 
 // ---- From calls to results ----
 
-pset_status deliver(const Link& link, Answer answer, pset_result* result) {
+pset_status deliver(const DaemonLink& link, Answer answer, pset_result* result) {
   if (result) {
     Provenance provenance{link.job()};
     if (answer.meeting != 0) {
@@ -110,7 +117,7 @@ pset_status attach(const pset_options* options, pset_process** process, Join joi
     *process = nullptr;
     Result<ResolvedOptions> resolved = resolve_options(options);
     if (!resolved) return tl::unexpected(resolved.error());
-    return link_to(resolved->directory).map([&](std::shared_ptr<Link>&& link) {
+    return link_to(resolved->directory).map([&](std::shared_ptr<DaemonLink>&& link) {
       auto fresh = std::make_unique<pset_process>(pset_process{link, std::make_shared<Member>()});
       link->attach(*fresh->member, std::move(resolved->attach));
       *process = fresh.release();
@@ -241,12 +248,13 @@ pset_status pset_publish_start(pset_process* process, pset_change* change, int64
 }
 
 pset_status pset_test(pset_request* request, pset_result* result) {
-  return collect(request, result, [&](Link& link) { return link.test(request->call); });
+  return collect(request, result, [&](DaemonLink& link) { return link.test(request->call); });
 }
 
 pset_status pset_finish(pset_request* request, pset_result* result) {
-  return collect(request, result,
-                 [&](Link& link) { return link.finish(*request->process.member, request->call); });
+  return collect(request, result, [&](DaemonLink& link) {
+    return link.finish(*request->process.member, request->call);
+  });
 }
 
 void pset_cancel(pset_request* request) {

@@ -101,9 +101,7 @@ size_t pset_set_members(const pset_set* set, uint32_t* members, size_t capacity)
   if (!members || capacity == 0) return pset_set_size(set);
   return guarded_or(size_t{0}, [&] {
     Filler<uint32_t> all{members, capacity};
-    for (const Run& run : set_of(set).members.runs()) {
-      for (uint32_t position = 0; position < run.count; ++position) all.add(run.at(position));
-    }
+    for_each_number(set_of(set).members.runs(), [&](uint32_t id) { all.add(id); });
     return all.count;
   });
 }

@@ -19,7 +19,7 @@ struct Provenance {
 }  // namespace pset
 
 struct pset_process {
-  std::shared_ptr<pset::Link> link;
+  std::shared_ptr<pset::DaemonLink> link;
   std::shared_ptr<pset::Member> member;
 };
 
@@ -37,7 +37,7 @@ struct pset_set {
   pset::SetPointer set;
   pset::Provenance provenance;
   bool history = false;
-  mutable std::atomic<uint64_t> current_at = 0;  // for Link::check
+  mutable std::atomic<uint64_t> current_at = 0;  // for DaemonLink::check
 };
 
 struct pset_change {

@@ -14,14 +14,15 @@ namespace {
 struct Keeper {
   struct Kept {
     std::filesystem::path directory;
-    std::weak_ptr<Link> link;
+    std::weak_ptr<DaemonLink> link;
   };
 
   Poller poller;
   Descriptor bell;
   std::vector<Kept> links;
-  std::vector<std::shared_ptr<Link>> disowned;  // their locks may be held, so they are never freed
-  Keeper* inherited = nullptr;                  // from before a fork
+  std::vector<std::shared_ptr<DaemonLink>>
+      disowned;                 // their locks may be held, so they are never freed
+  Keeper* inherited = nullptr;  // from before a fork
 };
 
 // Held whenever a connection is made or ended, so a fork sees each one whole. Taken before a
@@ -35,7 +36,7 @@ Time tend_links(Keeper& self, const std::vector<const void*>& signalled) {
   std::erase_if(self.links, [](const Keeper::Kept& kept) { return kept.link.expired(); });
   Time next = kNever;
   for (const Keeper::Kept& kept : self.links) {
-    if (const std::shared_ptr<Link> link = kept.link.lock()) {
+    if (const std::shared_ptr<DaemonLink> link = kept.link.lock()) {
       next = std::min(next, link->tend(self.poller, std::ranges::count(signalled, link.get()) > 0));
     }
   }
@@ -92,10 +93,10 @@ Result<> start_keeper() {
   return {};
 }
 
-Result<std::shared_ptr<Link>> add_link(const std::filesystem::path& directory) {
+Result<std::shared_ptr<DaemonLink>> add_link(const std::filesystem::path& directory) {
   uint64_t seed = 0;
   if (::getrandom(&seed, sizeof seed, 0) != sizeof seed) return fail_errno("draw a random number");
-  auto link = std::make_shared<Link>(directory, seed, keeper->bell.get());
+  auto link = std::make_shared<DaemonLink>(directory, seed, keeper->bell.get());
   return link->open().map([&] {
     keeper->links.push_back({directory, link});
     ring_bell(keeper->bell.get());
@@ -105,7 +106,7 @@ Result<std::shared_ptr<Link>> add_link(const std::filesystem::path& directory) {
 
 }  // namespace
 
-Result<std::shared_ptr<Link>> link_to(const std::filesystem::path& directory) {
+Result<std::shared_ptr<DaemonLink>> link_to(const std::filesystem::path& directory) {
   static const int fork_error =
       ::pthread_atfork([] { keeper_mutex.lock(); }, [] { keeper_mutex.unlock(); }, leave_parent);
   if (fork_error != 0) return fail(PSET_SYSTEM_ERROR, "cannot register a handler for fork");

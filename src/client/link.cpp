@@ -14,16 +14,16 @@ Time deadline_after(Time now, int64_t timeout_ms) {
 
 }  // namespace
 
-Link::Link(std::filesystem::path directory, uint64_t seed, int keeper_bell)
+DaemonLink::DaemonLink(std::filesystem::path directory, uint64_t seed, int keeper_bell)
     : directory_(std::move(directory)), keeper_bell_(keeper_bell), client_(seed) {}
 
-void Link::attach(Member& member, AttachOptions options) {
+void DaemonLink::attach(Member& member, AttachOptions options) {
   const Lock lock(mutex_);
   member.attachment = Client::open(std::move(options));
   if (member.attachment->options.manual_heartbeat) manual_.insert(&member);
 }
 
-void Link::detach(Member& member) {
+void DaemonLink::detach(Member& member) {
   const Lock lock(mutex_);
   manual_.erase(&member);
   const Time now = read_clock();
@@ -32,17 +32,17 @@ void Link::detach(Member& member) {
   give_out(now);
 }
 
-ProcessId Link::id_of(const Member& member) {
+ProcessId DaemonLink::id_of(const Member& member) {
   const Lock lock(mutex_);
   return member.attachment->id;
 }
 
-CallId Link::begin(Time now, const Member& member, Call call, int64_t timeout_ms) {
+CallId DaemonLink::begin(Time now, const Member& member, Call call, int64_t timeout_ms) {
   take_in(now);
   return client_.start(now, member.attachment, std::move(call), deadline_after(now, timeout_ms));
 }
 
-CallId Link::start(const Member& member, Call call, int64_t timeout_ms) {
+CallId DaemonLink::start(const Member& member, Call call, int64_t timeout_ms) {
   const Lock lock(mutex_);
   const Time now = read_clock();
   const CallId id = begin(now, member, std::move(call), timeout_ms);
@@ -57,7 +57,7 @@ CallId Link::start(const Member& member, Call call, int64_t timeout_ms) {
   return id;
 }
 
-std::optional<Answer> Link::test(CallId id) {
+std::optional<Answer> DaemonLink::test(CallId id) {
   const Lock lock(mutex_);
   const Time now = read_clock();
   take_in(now);
@@ -66,17 +66,17 @@ std::optional<Answer> Link::test(CallId id) {
   return answer;
 }
 
-Answer Link::finish(Member& member, CallId id) {
+Answer DaemonLink::finish(Member& member, CallId id) {
   Lock lock(mutex_);
   return await(lock, member, id);
 }
 
-Answer Link::run(Member& member, Call call, int64_t timeout_ms) {
+Answer DaemonLink::run(Member& member, Call call, int64_t timeout_ms) {
   Lock lock(mutex_);
   return await(lock, member, begin(read_clock(), member, std::move(call), timeout_ms));
 }
 
-Answer Link::await(Lock& lock, Member& member, CallId id) {
+Answer DaemonLink::await(Lock& lock, Member& member, CallId id) {
   for (;;) {
     const Time now = read_clock();
     take_in(now);
@@ -90,20 +90,21 @@ Answer Link::await(Lock& lock, Member& member, CallId id) {
   }
 }
 
-void Link::cancel(CallId id) {
+void DaemonLink::cancel(CallId id) {
   const Lock lock(mutex_);
   client_.cancel(id);
   give_out(read_clock());
 }
 
-SetPointer Link::look_up_current(const Member& member, std::string_view name, Version version) {
+SetPointer DaemonLink::look_up_current(const Member& member, std::string_view name,
+                                       Version version) {
   const Lock lock(mutex_);
   catch_up();
   return client_.look_up_current(*member.attachment, name, version);
 }
 
-pset_state Link::check_slowly(Member& member, const SetName& set,
-                              std::atomic<uint64_t>& current_at) {
+pset_state DaemonLink::check_slowly(Member& member, const SetName& set,
+                                    std::atomic<uint64_t>& current_at) {
   if (disowned_) return PSET_STATE_OUT_OF_TOUCH;
   const Lock lock(mutex_);
   catch_up();
@@ -115,12 +116,12 @@ pset_state Link::check_slowly(Member& member, const SetName& set,
   return touch_state();
 }
 
-std::optional<pset_member_info> Link::describe(ProcessId process) {
+std::optional<pset_member_info> DaemonLink::describe(ProcessId process) {
   const Lock lock(mutex_);
   return board_ ? board_->describe(process) : std::nullopt;
 }
 
-int Link::descriptor() {
+int DaemonLink::descriptor() {
   const Lock lock(mutex_);
   if (!wakers_.exposed()) {
     // From now on the keeper must wake the program when a request times out.
@@ -130,7 +131,7 @@ int Link::descriptor() {
   return wakers_.expose();
 }
 
-void Link::acknowledge() {
+void DaemonLink::acknowledge() {
   wakers_.acknowledge();
   const Lock lock(mutex_);
   const Time now = read_clock();
@@ -138,15 +139,15 @@ void Link::acknowledge() {
   give_out(now);
 }
 
-void Link::catch_up() {
+void DaemonLink::catch_up() {
   if (serving_ && board_->applied() == client_.session().replica.index()) return;
   const Time now = read_clock();
   take_in(now);
   give_out(now);
 }
 
-void Link::take_in(Time now) {
-  if (!channel_ || !channel_->greeted() || client_.session().closed) return;
+void DaemonLink::take_in(Time now) {
+  if (!endpoint_ || !endpoint_->greeted() || client_.session().closed) return;
   // A Farewell comes after the last entries, which may hold a meeting's outcome.
   const auto read_board = [&] {
     if (!serving_) return;
@@ -154,7 +155,7 @@ void Link::take_in(Time now) {
     for (const News& news : board_->read_news()) client_.learn(news);
     client_.observe(applied, board_->alive());
   };
-  const Result<> received = channel_->receive([&](ToClient message) {
+  const Result<> received = endpoint_->receive([&](ToClient message) {
     const bool welcome = std::holds_alternative<Welcome>(message);
     read_board();
     client_.receive(now, std::move(message));
@@ -166,8 +167,8 @@ void Link::take_in(Time now) {
 }
 
 // Only now is the board sure to be of this job, and to describe all that the last one did.
-Result<> Link::adopt_board() {
-  const int file = channel_->files().board.get();
+Result<> DaemonLink::adopt_board() {
+  const int file = endpoint_->files().board.get();
   const Result<> adopted =
       board_ ? board_->reopen(file) : BoardReader::open(file).map([&](BoardReader&& board) {
         board_.emplace(std::move(board));
@@ -180,15 +181,15 @@ Result<> Link::adopt_board() {
   return adopted;
 }
 
-void Link::give_out(Time now) {
+void DaemonLink::give_out(Time now) {
   const std::vector<ToDesk> messages = client_.flush(now);
-  if (channel_ && channel_->greeted()) {
-    channel_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
+  if (endpoint_ && endpoint_->greeted()) {
+    endpoint_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
   }
   if (client_.take_stirred()) wakers_.nudge();
 }
 
-void Link::fail_for_good(const Error& error) {
+void DaemonLink::fail_for_good(const Error& error) {
   if (client_.session().closed) return;
   client_.shut({error.status, error.message});
   serving_ = false;

@@ -9,8 +9,8 @@
 #include <filesystem>
 #include <mutex>
 
-#include "client/channel.hpp"
 #include "client/client.hpp"
+#include "client/endpoint.hpp"
 #include "client/wakers.hpp"
 #include "local/board.hpp"
 
@@ -24,10 +24,10 @@ struct Member {
   uint32_t blocked_calls = 0;          // under the lock
 };
 
-class Link {
+class DaemonLink {
  public:
   // `keeper_bell` calls for tend().
-  Link(std::filesystem::path directory, uint64_t seed, int keeper_bell);
+  DaemonLink(std::filesystem::path directory, uint64_t seed, int keeper_bell);
   [[nodiscard]] Result<> open() { return wakers_.open(); }
 
   // ---- For the program ----
@@ -105,7 +105,7 @@ class Link {
   std::mutex mutex_;  // guards the rest
   Client client_;
   Wakers wakers_;
-  std::optional<Channel> channel_;    // only the keeper makes and ends it
+  std::optional<Endpoint> endpoint_;  // only the keeper makes and ends it
   std::optional<BoardReader> board_;  // outlives its daemon, so that pset_describe still works
   std::set<Member*> manual_;          // those with a manual heartbeat
   Time tend_at_;

@@ -14,25 +14,26 @@ constexpr Duration kLongestBeatInterval = milliseconds(500);
 
 }  // namespace
 
-Time Link::tend(Poller& poller, bool signalled) {
+Time DaemonLink::tend(Poller& poller, bool signalled) {
   const Lock lock(mutex_);
   const Time now = read_clock();
   if (!signalled && now < tend_at_) return tend_at_;
 
   // Once the daemon is known to be gone, shared memory holds the last that it had to say.
-  const bool lost = signalled && channel_ && channel_->greeted() && channel_->hung_up();
+  const bool lost = signalled && endpoint_ && endpoint_->greeted() && endpoint_->hung_up();
   take_in(now);
   if (lost) disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   if (client_.session().closed) {
-    if (channel_) disconnect(now, poller, {});
+    if (endpoint_) disconnect(now, poller, {});
     return tend_at_ = kNever;
   }
-  if (!channel_ && now >= connect_at_) connect(now, poller);
-  if (channel_ && !channel_->greeted()) greet(now, poller);
+  if (!endpoint_ && now >= connect_at_) connect(now, poller);
+  if (endpoint_ && !endpoint_->greeted()) greet(now, poller);
   show_life(now);
   give_out(now);
 
-  tend_at_ = std::min({now + beat_interval(), channel_ ? kNever : connect_at_, client_.deadline()});
+  tend_at_ =
+      std::min({now + beat_interval(), endpoint_ ? kNever : connect_at_, client_.deadline()});
   if (wakers_.exposed()) {
     if (client_.next_give_up_time(std::exchange(tended_, now)) <= now) wakers_.nudge();
     tend_at_ = std::min(tend_at_, client_.next_give_up_time(now));
@@ -40,35 +41,36 @@ Time Link::tend(Poller& poller, bool signalled) {
   return tend_at_;
 }
 
-void Link::connect(Time now, Poller& poller) {
+void DaemonLink::connect(Time now, Poller& poller) {
   const Result<> connected =
       connect_at(directory_, kClientSocket).and_then([&](Descriptor&& socket) {
-        return poller.add(channel_.emplace(std::move(socket)).socket(), this);
+        return poller.add(endpoint_.emplace(std::move(socket)).socket(), this);
       });
   if (!connected) disconnect(now, poller, connected.error());
 }
 
-void Link::greet(Time now, Poller& poller) {
-  Result<> greeted = channel_->take_greeting();
-  if (greeted && !channel_->greeted()) return;
-  greeted = greeted.and_then([&] { return wakers_.listen_to(channel_->files().common_bell.get()); })
-                .and_then([&] { return wakers_.listen_to(channel_->files().own_bell.get()); });
+void DaemonLink::greet(Time now, Poller& poller) {
+  Result<> greeted = endpoint_->take_greeting();
+  if (greeted && !endpoint_->greeted()) return;
+  greeted =
+      greeted.and_then([&] { return wakers_.listen_to(endpoint_->files().common_bell.get()); })
+          .and_then([&] { return wakers_.listen_to(endpoint_->files().own_bell.get()); });
   if (!greeted) return disconnect(now, poller, greeted.error());
   // The socket's one edge may have stood for both the greeting and the daemon's end.
-  if (channel_->hung_up()) {
+  if (endpoint_->hung_up()) {
     return disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   }
   connect_gap_ = {};
   client_.connected();
 }
 
-void Link::disconnect(Time now, Poller& poller, const Error& error) {
+void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
   serving_ = false;
   client_.disconnected(now, error.message);
-  if (channel_) {
+  if (endpoint_) {
     wakers_.forget_bells();
-    poller.remove(channel_->socket());
-    channel_.reset();
+    poller.remove(endpoint_->socket());
+    endpoint_.reset();
     wakers_.nudge();
   }
   // A process that is in the job outlasts a shortage; one that is attaching reports it.
@@ -79,8 +81,8 @@ void Link::disconnect(Time now, Poller& poller, const Error& error) {
   connect_at_ = now + connect_gap_;
 }
 
-void Link::show_life(Time now) {
-  if (channel_ && channel_->greeted()) channel_->beat();
+void DaemonLink::show_life(Time now) {
+  if (endpoint_ && endpoint_->greeted()) endpoint_->beat();
   // While this thread was stopped, the program was too.
   const Duration elapsed = std::min(now - std::exchange(beaten_, now), 2 * beat_interval());
   for (Member* member : manual_) {
@@ -91,21 +93,21 @@ void Link::show_life(Time now) {
   }
 }
 
-Duration Link::beat_interval() const {
+Duration DaemonLink::beat_interval() const {
   if (job() == JobId()) return kLongestBeatInterval;
   return std::min(client_.session().process_timeout / 8, kLongestBeatInterval);
 }
 
-bool Link::is_spent() {
+bool DaemonLink::is_spent() {
   const Lock lock(mutex_);
   take_in(read_clock());
   return client_.session().closed.has_value();
 }
 
-void Link::disown() {
+void DaemonLink::disown() {
   disowned_ = true;
   serving_ = false;
-  if (channel_) channel_->disown();
+  if (endpoint_) endpoint_->disown();
 }
 
 }  // namespace pset

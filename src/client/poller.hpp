@@ -4,8 +4,8 @@
 #include <ctime>
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "base/ids.hpp"
-#include "local/descriptor.hpp"
 
 namespace pset {
 

@@ -18,16 +18,8 @@ uint64_t Queries::recall(const SetName& set) {
 void Queries::answer(const Recalled& recalled) {
   const auto found = recalls_.find(recalled.query);
   if (found == recalls_.end()) return;
-  OpenRecall& recall = found->second;
-  if (recalled.status != PSET_OK) {
-    recall.answer = fail(recalled.status, "{}", recalled.message);
-    return;
-  }
-  recall.answer = std::make_shared<const Set>(Set{.id = recall.set,
-                                                  .epoch = recalled.epoch,
-                                                  .index = recalled.index,
-                                                  .members = Members(recalled.members),
-                                                  .digest = recalled.digest});
+  found->second.answer = recalled.status == PSET_OK ? decode_set(recalled.set)
+                                                    : fail(recalled.status, "{}", recalled.message);
 }
 
 void Queries::disconnected() {

@@ -11,23 +11,12 @@
 
 namespace pset {
 
-struct ReadWatch::Handle {
-  uv_poll_t poll{};
-  std::function<void()> on_readable;
-};
-
 ReadWatch::ReadWatch(uv_loop_t* loop, int descriptor, std::function<void()> on_readable)
-    : handle_(new Handle{.on_readable = std::move(on_readable)}) {
-  PSET_ASSERT(uv_poll_init(loop, &handle_->poll, descriptor) == 0);
-  handle_->poll.data = handle_;
+    : on_readable_(std::move(on_readable)),
+      handle_(make_handle(loop, this, uv_poll_init, descriptor)) {
   uv_poll_start(&handle_->poll, UV_READABLE, [](uv_poll_t* poll, int /*status*/, int /*events*/) {
-    static_cast<Handle*>(poll->data)->on_readable();
+    static_cast<ReadWatch*>(poll->data)->on_readable_();
   });
-}
-
-ReadWatch::~ReadWatch() {
-  uv_close(reinterpret_cast<uv_handle_t*>(&handle_->poll),
-           [](uv_handle_t* poll) { delete static_cast<Handle*>(poll->data); });
 }
 
 Result<std::unique_ptr<LocalConnection>> LocalConnection::accept(Descriptor socket, int board,

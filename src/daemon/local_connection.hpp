@@ -8,21 +8,20 @@
 #include <memory>
 
 #include "local/mailbox.hpp"
-#include "node/desk.hpp"
+#include "node/desk_messages.hpp"
+#include "wire/stream.hpp"
 
 namespace pset {
 
-// Calls back while a descriptor is readable. It may be destroyed from its own callback.
+// Calls back while a descriptor is readable.
 class ReadWatch {
  public:
   ReadWatch(uv_loop_t* loop, int descriptor, std::function<void()> on_readable);
-  ReadWatch(const ReadWatch&) = delete;
-  ReadWatch& operator=(const ReadWatch&) = delete;
-  ~ReadWatch();
+  ReadWatch(ReadWatch&&) = delete;
 
  private:
-  struct Handle;
-  Handle* handle_;  // libuv has it until it is closed
+  std::function<void()> on_readable_;
+  Handle handle_;
 };
 
 class LocalConnection {

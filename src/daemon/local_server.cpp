@@ -9,6 +9,7 @@
 #include "local/board.hpp"
 #include "local/greeting.hpp"
 #include "local/unix_socket.hpp"
+#include "node/desk.hpp"
 
 namespace pset {
 
@@ -26,6 +27,8 @@ class LocalServer::Server {
 
   void before_flush(Time now) {
     if (now >= next_pulse_check_) check_pulses(now);
+    // Out of descriptors, the listener stays readable. It rests until the next check of pulses.
+    if (std::exchange(exhausted_, false)) listening_.reset();
     for (const ConnectionId id : readable_) receive(now, id);
     desk_.before_flush(now);
   }
@@ -59,8 +62,7 @@ class LocalServer::Server {
   void accept() {
     Descriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
-      // Out of descriptors, the listener stays readable. Rest until the next pulse check.
-      if (errno == EMFILE || errno == ENFILE) listening_.reset();
+      exhausted_ = errno == EMFILE || errno == ENFILE;
       return;
     }
     auto connection = LocalConnection::accept(std::move(socket), board_.file(), bell_.get());
@@ -142,6 +144,7 @@ class LocalServer::Server {
   ConnectionId last_connection_;
   Time next_pulse_check_;
   Time stamped_;
+  bool exhausted_ = false;
 };
 
 Result<std::unique_ptr<LocalServer>> LocalServer::open(uv_loop_t* loop,

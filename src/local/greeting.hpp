@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "local/descriptor.hpp"
+#include "base/descriptor.hpp"
 
 namespace pset {
 

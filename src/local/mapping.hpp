@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-#include "local/descriptor.hpp"
+#include "base/descriptor.hpp"
 
 namespace pset {
 

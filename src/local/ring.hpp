@@ -3,12 +3,12 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/codec.hpp"
+#include "base/fixed.hpp"
 
 namespace pset {
 
@@ -39,15 +39,12 @@ void append_frame(std::string& out, const Message& message) {
   const size_t start = out.size();
   out.append(kFrameHeader, '\0');
   encode_to(out, message);
-  const auto size = static_cast<uint32_t>(out.size() - start - kFrameHeader);
-  std::memcpy(&out[start], &size, kFrameHeader);
+  store_fixed(&out[start], static_cast<uint32_t>(out.size() - start - kFrameHeader));
 }
 
 // The length of the message that `frames` begins with; 0 if not even that has come.
 inline size_t frame_length(std::string_view frames) {
-  uint32_t size = 0;
-  if (frames.size() >= kFrameHeader) std::memcpy(&size, frames.data(), kFrameHeader);
-  return size;
+  return frames.size() < kFrameHeader ? 0 : load_fixed<uint32_t>(frames);
 }
 
 // Takes the first message off `frames`, if all of it is there.

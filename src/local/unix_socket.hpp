@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <string_view>
 
-#include "local/descriptor.hpp"
+#include "base/descriptor.hpp"
 
 namespace pset {
 

@@ -13,8 +13,7 @@ constexpr size_t kMissedEntries = 1024;
 
 Recalled to_recalled(uint64_t query, const Result<SetPointer>& found) {
   if (!found) return {query, found.error().status, found.error().message};
-  const Set& set = **found;
-  return {query, PSET_OK, "", set.epoch, set.index, set.members.runs(), set.digest};
+  return {query, PSET_OK, "", encode_set(**found)};
 }
 
 bool concerns_processes(const Change& change) {

@@ -124,11 +124,8 @@ struct Recalled {
   uint64_t query = 0;
   pset_status status = PSET_OK;
   std::string message;
-  Epoch epoch;
-  Index index;
-  Runs members;
-  uint64_t digest = 0;
-  PSET_FIELDS(query, status, message, epoch, index, members, digest)
+  std::string set;  // as encode_set() writes it
+  PSET_FIELDS(query, status, message, set)
 };
 
 // For error messages only, so it need wake nobody.

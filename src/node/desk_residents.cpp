@@ -39,8 +39,14 @@ void Residents::absorb(const Change& change) {
   }
   for (const Outcome& outcome : change.outcomes) expected_.erase(outcome.request);
   for (const Departed& departed : change.departed) {
-    for (const uint32_t id : expand(departed.processes)) forget(ProcessId(id));
+    for_each_number(departed.processes, [&](uint32_t id) { forget(ProcessId(id)); });
   }
+  if (change.hold && change.hold->held) {
+    // Silence is counted afresh after a release.
+    std::erase_if(doomed_, [](const auto& item) { return item.second.cause == Cause::kFrozen; });
+    for (auto& [process, resident] : residents_) resident.heard = watch_;
+  }
+  if (doomed_.empty()) repeater_.stop();
 }
 
 void Residents::admit(const Attached& attached) {
@@ -57,7 +63,6 @@ void Residents::forget(ProcessId process) {
   live_.erase(process);
   residents_.erase(process);
   doomed_.erase(process);
-  if (doomed_.empty()) repeater_.stop();
 }
 
 void Residents::flush(Time now) {
@@ -104,6 +109,12 @@ void Residents::judge_silence() {
       doom(process, Cause::kFrozen);
     }
   }
+}
+
+// A crash outranks a freeze, which a hold would excuse.
+void Residents::doom(ProcessId process, Cause cause) {
+  Doom& doom = doomed_.try_emplace(process, Doom{cause}).first->second;
+  if (cause == Cause::kCrashed && doom.cause != cause) doom = {cause};
 }
 
 bool Residents::owns(ConnectionId connection, ProcessId process) const {

@@ -49,7 +49,7 @@ class Residents {
   void forget(ProcessId process);
   void advance_watch(Time now);
   void judge_silence();
-  void doom(ProcessId process, Cause cause) { doomed_.try_emplace(process, Doom{cause}); }
+  void doom(ProcessId process, Cause cause);
   [[nodiscard]] bool owns(ConnectionId connection, ProcessId process) const;
   [[nodiscard]] bool is_debugged(ConnectionId owner) const { return debugged_ && debugged_(owner); }
 

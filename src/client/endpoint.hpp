@@ -12,12 +12,12 @@
 
 namespace pset {
 
-class Channel {
+class Endpoint {
  public:
-  explicit Channel(Descriptor socket) : socket_(std::move(socket)) {}
-  Channel(const Channel&) = delete;
-  Channel& operator=(const Channel&) = delete;
-  ~Channel();
+  explicit Endpoint(Descriptor socket) : socket_(std::move(socket)) {}
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
+  ~Endpoint();
 
   [[nodiscard]] int socket() const { return socket_.get(); }
   // Takes the daemon's greeting, if it has come.

@@ -1,13 +1,13 @@
-#include "client/channel.hpp"
+#include "client/endpoint.hpp"
 
 #include <sys/socket.h>
 
 namespace pset {
 
 // Unlike closing, this ends the connection even if a child still has a copy of it.
-Channel::~Channel() { ::shutdown(socket_.get(), SHUT_RDWR); }
+Endpoint::~Endpoint() { ::shutdown(socket_.get(), SHUT_RDWR); }
 
-Result<> Channel::take_greeting() {
+Result<> Endpoint::take_greeting() {
   auto greeting = receive_greeting(socket_.get());
   if (!greeting) return tl::unexpected(greeting.error());
   if (!*greeting) return {};
@@ -18,26 +18,26 @@ Result<> Channel::take_greeting() {
   });
 }
 
-Result<> Channel::send(const std::vector<ToDesk>& messages) {
+Result<> Endpoint::send(const std::vector<ToDesk>& messages) {
   for (const ToDesk& message : messages) mailbox_->post(message);
   return mailbox_->send().map([&](bool sent) {
     if (sent) wake_daemon();
   });
 }
 
-Result<> Channel::receive(const std::function<void(ToClient)>& take) {
+Result<> Endpoint::receive(const std::function<void(ToClient)>& take) {
   return mailbox_->receive<ToClient>(take).map([&](bool blocked) {
     if (blocked) wake_daemon();
   });
 }
 
 // The daemon says nothing after its greeting, except why it hangs up.
-bool Channel::hung_up() const {
+bool Endpoint::hung_up() const {
   char byte = 0;
   return ::recv(socket_.get(), &byte, 1, MSG_PEEK) >= 0 || errno != EAGAIN;
 }
 
-void Channel::wake_daemon() {
+void Endpoint::wake_daemon() {
   if (mailbox_->ring()) ::send(socket_.get(), &kDoorbell, 1, MSG_NOSIGNAL);
 }
 
