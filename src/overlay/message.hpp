@@ -74,6 +74,11 @@ using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled>
 struct Message {
   JobId job;  // 0 from a daemon that has no log yet
   Body body;
+  // An absent body is a Down that the decoder never saw.
+  [[nodiscard]] bool valid() const {
+    const Down* down = std::get_if<Down>(&body);
+    return down == nullptr || down->valid();
+  }
   PSET_FIELDS(job, body)
 };
 
