@@ -1,0 +1,51 @@
+// Which daemons can reach which, while certain faults are in force.
+#pragma once
+
+#include "history/history.hpp"
+
+namespace pset::drill {
+
+// Promise 4: every connected process has caught up by then.
+constexpr Nanos kCatchUpLimit = std::chrono::seconds(10);
+// Promise 5: a minority has refused by then.
+constexpr Nanos kRefusalLimit = std::chrono::seconds(2);
+
+class Situation {
+ public:
+  struct Node {
+    bool joined = true;
+    bool dead = false;
+    bool frozen = false;
+    bool full_disk = false;
+    Nanos sync_delay{};
+    double loss = 0;
+
+    [[nodiscard]] bool runs() const { return joined && !dead && !frozen; }
+  };
+
+  Situation(const Job& job, const std::vector<const Fault*>& faults);
+
+  [[nodiscard]] const Node& node(uint32_t node) const { return nodes_[node]; }
+  // It runs, and neither its disk nor its network is too bad for it to take part.
+  [[nodiscard]] bool works(uint32_t node) const;
+
+  // For each node, how many of `counted` it exchanges packets with directly, itself included.
+  [[nodiscard]] std::vector<uint32_t> count_neighbours(const std::vector<bool>& counted) const;
+  // For each node: it works, and so do a majority of the joined nodes among its neighbours.
+  [[nodiscard]] std::vector<bool> reaches_majority() const;
+  // For each node: it runs, and no path of running nodes joins it both ways to a majority of any
+  // roster that the job may have.
+  [[nodiscard]] std::vector<bool> in_minority() const;
+
+ private:
+  void note(const Fault& fault);
+  void divide(const std::vector<const Fault*>& cuts);
+
+  const Job& job_;
+  std::vector<Node> nodes_;
+  // Nodes that all cuts treat alike are of one side.
+  std::vector<uint32_t> side_;
+  std::vector<std::vector<bool>> hears_;  // [to][from], by side
+};
+
+}  // namespace pset::drill

@@ -1,0 +1,87 @@
+// Preloaded into a daemon, this makes its disk slow or full, and holds its syncs at the gate.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <thread>
+
+#include "disk/controls.hpp"
+
+namespace {
+
+using pset::drill::DiskControls;
+
+DiskControls* controls = nullptr;
+DiskControls::Node* disk = nullptr;
+
+[[gnu::constructor]] void map_controls() {
+  const char* file = std::getenv(pset::drill::kControlsVariable);
+  const char* node = std::getenv(pset::drill::kNodeVariable);
+  if (file == nullptr || node == nullptr) std::abort();
+  const int descriptor = open(file, O_RDWR | O_CLOEXEC);
+  void* bytes =
+      mmap(nullptr, sizeof(DiskControls), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (bytes == MAP_FAILED) std::abort();
+  close(descriptor);
+  controls = static_cast<DiskControls*>(bytes);
+  disk = &controls->nodes[std::strtoul(node, nullptr, 10) % pset::kMaxNodes];
+}
+
+// Standard error is not on the node's disk, nor is shared memory, which has no name.
+bool has_no_room(int descriptor) {
+  struct stat file {};
+  const bool full = disk != nullptr && disk->full && descriptor > STDERR_FILENO &&
+                    fstat(descriptor, &file) == 0 && S_ISREG(file.st_mode) && file.st_nlink > 0;
+  if (full) errno = ENOSPC;
+  return full;
+}
+
+void be_slow() { std::this_thread::sleep_for(std::chrono::nanoseconds(disk->sync_delay_ns)); }
+
+// The definition that `Ours` hides.
+template <auto Ours>
+decltype(Ours) hidden(const char* name) {
+  static const auto kFunction = reinterpret_cast<decltype(Ours)>(dlsym(RTLD_NEXT, name));
+  return kFunction;
+}
+
+}  // namespace
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+int fsync(int descriptor) {
+  be_slow();
+  return hidden<fsync>("fsync")(descriptor);
+}
+
+int fdatasync(int descriptor) {
+  controls->syncs.announce();
+  controls->syncs.wait();
+  be_slow();
+  return hidden<fdatasync>("fdatasync")(descriptor);
+}
+
+ssize_t write(int descriptor, const void* bytes, size_t size) {
+  return has_no_room(descriptor) ? -1 : hidden<write>("write")(descriptor, bytes, size);
+}
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  return has_no_room(descriptor) ? -1 : hidden<pwrite>("pwrite")(descriptor, bytes, size, offset);
+}
+
+ssize_t pwrite64(int descriptor, const void* bytes, size_t size, off64_t offset) {
+  return pwrite(descriptor, bytes, size, offset);
+}
+
+ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
+  return has_no_room(descriptor) ? -1
+                                 : hidden<pwritev>("pwritev")(descriptor, parts, count, offset);
+}
+
+}  // extern "C"
+#pragma GCC visibility pop

@@ -1,0 +1,235 @@
+#include "host/actor.hpp"
+
+#include "base/hash.hpp"
+
+namespace pset::drill {
+namespace {
+
+constexpr Nanos kRest = std::chrono::milliseconds(50);
+constexpr uint64_t kValueRange = 1000000;
+constexpr uint64_t kNodesPerVariedNode = 8;
+
+bool contains(const pset_set* set, uint32_t id) {
+  return set != nullptr && pset_set_rank(set, id) >= 0;
+}
+
+}  // namespace
+
+Actor::Actor(const Stage& stage, uint32_t slot)
+    : stage_(stage), slot_(slot), meetings_(stage.job().groups.size() + 1) {
+  const Nanos time = now();
+  stage_.journal.add(Call{.op = Op::kBirth, .slot = slot_, .begin = time, .end = time});
+}
+
+void Actor::start_attach() {
+  if (has_attached_) {
+    const Nanos time = now();
+    stage_.journal.add(Call{.op = Op::kLeave, .slot = slot_, .begin = time, .end = time});
+  }
+  attach_ = Pending({.op = Op::kAttach, .slot = slot_}, [&](pset_request** request) {
+    if (has_attached_) return pset_rejoin_start(process(), PSET_FOREVER, request);
+    const pset_options options{stage_.daemon_folder.c_str(), 0, slot_, nullptr, stage_.role, 0};
+    pset_process* fresh = nullptr;
+    const pset_status status = pset_attach_start(&options, PSET_FOREVER, &fresh, request);
+    process_.reset(fresh);
+    return status;
+  });
+}
+
+bool Actor::collect_attach() {
+  auto outcome = attach_.poll();
+  if (!outcome) return false;
+  if (outcome->call.ok()) {
+    has_attached_ = true;
+    outcome->call.value = stage_.board.slot(slot_).id = id_ = pset_id(process());
+  } else {
+    rest();
+  }
+  stage_.journal.add(outcome->call);
+  return true;
+}
+
+void Actor::drop_out() {
+  id_ = 0;
+  wait_ = {};
+  for (Meeting& meeting : meetings_) meeting = {};
+  held_.reset();
+  homes_.reset();
+  SlotState& state = stage_.board.slot(slot_);
+  state.id = 0;
+  state.epoch = 0;
+  state.rebuilding = false;
+  for (const uint32_t set : stage_.board.script().watched) {
+    stage_.board.is_member(slot_, set) = false;
+  }
+}
+
+void Actor::rest() { resting_until_ = now() + kRest; }
+
+void Actor::stop_resting(Nanos time) {
+  if (time >= resting_until_) resting_until_ = kForever;
+}
+
+void Actor::receive(Outcome& outcome) {
+  stage_.journal.add(outcome.call);
+  if (id_ == 0) return;
+  if (outcome.call.status == PSET_EVICTED) drop_out();
+  if (outcome.view && id_ != 0) {
+    hold(stage_.reader.take(std::move(outcome.view), outcome.call.end), outcome.call.end);
+  }
+}
+
+void Actor::hold(SnapshotPointer snapshot, Nanos time) {
+  if (held_ && held_->epoch >= snapshot->epoch) return;
+  held_ = std::move(snapshot);
+  SlotState& state = stage_.board.slot(slot_);
+  show_rebuilding();
+  state.epoch = held_->epoch;
+  if (state.ready.load() != Nanos{}) return;
+  const auto& sets = stage_.job().sets;
+  const size_t scratch = std::ranges::count(sets, SetKind::kScratch, &PlannedSet::kind);
+  if (pset_view_count(held_->view.get()) + scratch >= sets.size()) state.ready = time;
+}
+
+bool Actor::collect_view() {
+  auto outcome = wait_.poll();
+  if (!outcome) return false;
+  receive(*outcome);
+  if (!outcome->call.ok() && id_ != 0) rest();
+  return true;
+}
+
+bool Actor::collect_meetings() {
+  bool collected = false;
+  for (Meeting& meeting : meetings_) {
+    auto outcome = meeting.pending.poll();
+    if (!outcome) continue;
+    collected = true;
+    const Call& call = outcome->call;
+    if (call.ok()) meeting.met = call.version;
+    meeting.considered = meeting.met;
+    receive(*outcome);
+    if (!call.ok() && call.status != PSET_SUPERSEDED && id_ != 0) rest();
+    stage_.reader.postpone(call.end);
+    show_rebuilding();
+  }
+  return collected;
+}
+
+// Most nodes give one value for all of their processes, so that their records merge. The others
+// give lower ones, which therefore decide the minimum.
+int64_t Actor::value_after(uint64_t met) const {
+  const Job& job = stage_.job();
+  if (met == 0 && (stage_.role == PSET_ROLE_SPARE || id_ > job.cluster.working_processes())) {
+    return PSET_NO_VALUE;
+  }
+  const uint64_t draw = hash_number(job.node_of(slot_), job.seed + met);
+  return static_cast<int64_t>(draw % kNodesPerVariedNode == 0
+                                  ? hash_number(slot_, draw) % kValueRange
+                                  : kValueRange + draw % kValueRange);
+}
+
+void Actor::arrive(Meeting& meeting, uint32_t set, const pset_set* held) {
+  const Call call{.op = held != nullptr ? Op::kMeet : Op::kRebuild,
+                  .slot = slot_,
+                  .set = set,
+                  .version = held != nullptr ? pset_set_version(held) : 0,
+                  .given = value_after(meeting.met)};
+  // Written first: the arrival may count although this process is killed before it can say more.
+  Call arrival = call;
+  arrival.op = Op::kArrive;
+  arrival.begin = arrival.end = now();
+  stage_.journal.add(arrival);
+  meeting.pending = Pending(call, [&](pset_request** request) {
+    return held != nullptr ? pset_meet_start(process(), held, call.given, PSET_FOREVER, request)
+                           : pset_rebuild_start(process(), stage_.name_of(set), call.given, 0,
+                                                PSET_FOREVER, request);
+  });
+}
+
+const pset_set* Actor::news_of(size_t group) const {
+  if (!can_call() || !held_ || meetings_[group].pending.active()) return nullptr;
+  const pset_set* set = held_->groups[group].get();
+  return set != nullptr && pset_set_version(set) > meetings_[group].considered ? set : nullptr;
+}
+
+bool Actor::is_about_to_meet() const {
+  for (size_t group = 0; group < stage_.job().groups.size(); ++group) {
+    const pset_set* set = news_of(group);
+    if (contains(set, id_) && pset_set_vacancies(set) == 0) return true;
+  }
+  return false;
+}
+
+bool Actor::start_meetings() {
+  bool started = false;
+  for (size_t group = 0; group < stage_.job().groups.size(); ++group) {
+    const pset_set* set = news_of(group);
+    if (set == nullptr) continue;
+    meetings_[group].considered = pset_set_version(set);
+    if (!contains(set, id_)) continue;
+    arrive(meetings_[group], stage_.job().groups[group], nullptr);
+    started = true;
+  }
+  if (started) show_rebuilding();
+  return started;
+}
+
+void Actor::show_rebuilding() {
+  bool rebuilding = false;
+  for (size_t group = 0; held_ && group < held_->groups.size(); ++group) {
+    const Pending& pending = meetings_[group].pending;
+    rebuilding |= pending.active() && pending.call().op == Op::kRebuild &&
+                  pset_set_vacancies(held_->groups[group].get()) == 0;
+  }
+  stage_.board.slot(slot_).rebuilding.store(rebuilding, std::memory_order_relaxed);
+}
+
+bool Actor::start_waiting() {
+  if (resting_until_ != kForever || attach_.active() || wait_.active()) return false;
+  if (id_ == 0) {
+    start_attach();
+  } else {
+    wait_ = Pending({.op = Op::kWait, .slot = slot_}, [&](pset_request** request) {
+      return pset_wait_start(process(), PSET_FOREVER, request);
+    });
+  }
+  return true;
+}
+
+void Actor::wake_up() {
+  if (!held_) return;
+  bool in_group = false;
+  for (size_t group = 0; group < held_->groups.size(); ++group) {
+    Meeting& meeting = meetings_[group];
+    const pset_set* set = held_->groups[group].get();
+    if (!contains(set, id_)) continue;
+    in_group = true;
+    if (!meeting.pending.active()) arrive(meeting, stage_.job().groups[group], set);
+  }
+  if (in_group || meetings_.back().pending.active() || !homes_ || homes_->empty()) return;
+  const uint32_t home = *homes_->begin();
+  const SetHandle set = set_in(held_->view.get(), stage_.name_of(home));
+  if (contains(set.get(), id_)) arrive(meetings_.back(), home, set.get());
+}
+
+void Actor::review_sets(const std::vector<uint32_t>& changed) {
+  if (!held_) return;
+  const auto& sets = stage_.job().sets;
+  const auto& watched = stage_.board.script().watched;
+  const std::vector<uint32_t> to_review = homes_ ? changed : sequence(0, sets.size());
+  std::set<uint32_t>& homes = homes_ ? *homes_ : homes_.emplace();
+  const bool had_home = !homes.empty();
+  for (const uint32_t set : to_review) {
+    const bool member = contains(stage_.reader.newest(set), id_);
+    if (std::ranges::count(watched, set) > 0) stage_.board.is_member(slot_, set) = member;
+    if (member && sets[set].kind <= SetKind::kSample) {
+      homes.insert(set);
+    } else {
+      homes.erase(set);
+    }
+  }
+  if (had_home && homes.empty()) drop_out();
+}
+
+}  // namespace pset::drill

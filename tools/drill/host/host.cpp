@@ -1,0 +1,165 @@
+#include "host/host.hpp"
+
+#include <poll.h>
+#include <sys/signalfd.h>
+
+namespace pset::drill {
+namespace {
+
+constexpr uint32_t kWitnesses = 8;
+constexpr uint64_t kMostAudited = 2000;  // versions, over all sets
+constexpr Nanos kStaleStorm = std::chrono::seconds(1);
+
+bool is_witness(const Job& job, const std::vector<uint32_t>& slots) {
+  const uint32_t per_node = job.cluster.processes_per_node;
+  const uint32_t stride = std::max(job.all_nodes / kWitnesses, 1U);
+  return job.node_of(slots.back()) % stride == 0 && (slots.back() + 1) % per_node == 0;
+}
+
+int open_doorbell() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kDoorbell);
+  return checked(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "open the doorbell");
+}
+
+}  // namespace
+
+Host::Host(const HostConfig& config)
+    : board_(Board::open(config.board)),
+      journal_(config.journal),
+      witness_(is_witness(board_.script().job, config.slots)),
+      reader_(board_, journal_, config.slots.front(), witness_),
+      stage_{board_, journal_, reader_, config.daemon_folder, config.role},
+      errands_(stage_),
+      traffic_(stage_, actors_, errands_,
+               Random(stage_.job().seed).stream(config.journal.filename().string())),
+      doorbell_(open_doorbell()),
+      next_order_(board_.shared().orders_posted) {
+  for (const uint32_t slot : config.slots) actors_.emplace_back(stage_, slot);
+}
+
+void Host::run() {
+  answer_doorbell();
+  while (true) {
+    const Nanos time = now();
+    errands_.run_due(time);
+    for (Actor& actor : actors_) actor.stop_resting(time);
+    take_turns();
+    if (reader_.deadline() <= time) {
+      read_views();
+      take_turns();
+    }
+    sleep();
+  }
+}
+
+bool Host::for_all(bool (Actor::*step)()) {
+  bool any = false;
+  for (Actor& actor : actors_) any |= (actor.*step)();
+  return any;
+}
+
+// A call may finish as it starts, with no wake-up to follow, so the last turn is one that does
+// nothing.
+void Host::take_turns() {
+  for (bool busy = true; busy;) {
+    journal_.end_batch();
+    busy = for_all(&Actor::collect_attach);
+    busy |= for_all(&Actor::collect_meetings);
+    busy |= for_all(&Actor::collect_view);
+    busy |= errands_.collect();
+    pass_gate();
+    busy |= for_all(&Actor::start_meetings);
+    busy |= for_all(&Actor::start_waiting);
+  }
+}
+
+// The first host to come to a meeting tells the drill, and the next stays away until it has struck.
+void Host::pass_gate() {
+  Gate& gate = board_.shared().meetings;
+  if (!gate.is_closed() || std::ranges::none_of(actors_, &Actor::is_about_to_meet)) return;
+  if (!gate.announce() && gate.volunteer()) gate.wait();
+}
+
+void Host::sleep() {
+  Nanos deadline = std::min(errands_.deadline(), reader_.deadline());
+  pset_process* process = nullptr;
+  for (const Actor& actor : actors_) {
+    deadline = std::min(deadline, actor.resting_until());
+    if (process == nullptr) process = actor.process();
+  }
+  pollfd waits[] = {{doorbell_, POLLIN, 0},
+                    {process != nullptr ? pset_descriptor(process) : -1, POLLIN, 0}};
+  const timespec left = time_until(deadline);
+  ppoll(waits, std::size(waits), deadline == kForever ? nullptr : &left, nullptr);
+  if (waits[1].revents != 0) pset_acknowledge(process);
+  // Frozen just after the poll, a host has missed the ring that came with its waking.
+  if (waits[0].revents != 0 || board_.slot(actors_.front().slot()).woken) answer_doorbell();
+}
+
+void Host::answer_doorbell() {
+  signalfd_siginfo ring{};
+  std::ignore = read(doorbell_, &ring, sizeof ring);
+  for (Actor& actor : actors_) {
+    if (board_.slot(actor.slot()).woken.exchange(false)) actor.wake_up();
+  }
+  if (const Nanos start = board_.shared().start; !load_begun_ && start != Nanos{}) {
+    load_begun_ = true;
+    traffic_.begin_load(start);
+  }
+  for (const Order& order : board_.read_orders(next_order_)) obey(order);
+}
+
+void Host::obey(const Order& order) {
+  switch (order.kind) {
+    case Order::Kind::kStorm:
+      return errands_.at(order.at, [this, order] {
+        if (now() > order.at + kStaleStorm) return;  // this host slept through it
+        for (Actor& actor : actors_) {
+          if (actor.id() != 0) errands_.latest(actor, order.set, order.occurrence + 1);
+        }
+      });
+    case Order::Kind::kPublish:
+      for (Actor& actor : actors_) {
+        if (actor.slot() == order.slot) traffic_.publish(actor, order);
+      }
+      return;
+    case Order::Kind::kFinish:
+      return finish();
+  }
+}
+
+void Host::read_views() {
+  const std::vector<uint32_t> changed = reader_.read();
+  for (Actor& actor : actors_) actor.review_sets(changed);
+}
+
+void Host::finish() {
+  std::ignore = reader_.read();
+  const auto actor = std::ranges::find_if(actors_, [](const Actor& one) { return one.id() != 0; });
+  if (actor == actors_.end()) return report_finished();
+  errands_.latest(*actor, 0, 0, [this, &actor = *actor](const Call& call) {
+    witness_&& call.ok() ? audit(actor, 0, 1) : report_finished();
+  });
+}
+
+void Host::audit(Actor& actor, uint32_t set, uint64_t version) {
+  const auto& sets = stage_.job().sets;
+  for (; actor.held() && set < sets.size() && sets[set].kind != SetKind::kScratch;
+       ++set, version = 1) {
+    const uint64_t newest = pset_view_version(actor.held()->view.get(), stage_.name_of(set));
+    if (version > newest) continue;
+    const uint64_t next = version + 1 + newest * sets.size() / kMostAudited;
+    return errands_.fetch(actor, Op::kAudit, set, version,
+                          [this, &actor, set, next](const Call&) { audit(actor, set, next); });
+  }
+  report_finished();
+}
+
+void Host::report_finished() {
+  std::ignore = reader_.read();
+  for (const Actor& actor : actors_) board_.slot(actor.slot()).finished = true;
+}
+
+}  // namespace pset::drill

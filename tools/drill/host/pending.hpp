@@ -1,0 +1,82 @@
+// Owners for libpset's handles, and a call that has been started.
+#pragma once
+
+#include <pset.h>
+
+#include <memory>
+#include <utility>
+
+#include "history/history.hpp"
+#include "rig/system.hpp"
+
+namespace pset::drill {
+
+template <auto Free>
+struct FreeWith {
+  void operator()(auto* handle) const { Free(handle); }
+};
+using ProcessHandle = std::unique_ptr<pset_process, FreeWith<pset_detach>>;
+using ViewHandle = std::unique_ptr<pset_view, FreeWith<pset_view_free>>;
+using SetHandle = std::unique_ptr<pset_set, FreeWith<pset_set_free>>;
+using ChangeHandle = std::unique_ptr<pset_change, FreeWith<pset_change_free>>;
+
+// Null if the view has no such set.
+inline SetHandle set_in(const pset_view* view, const char* name) {
+  pset_set* set = nullptr;
+  pset_view_set(view, name, &set);
+  return SetHandle(set);
+}
+
+struct Outcome {
+  Call call;
+  ViewHandle view;
+  SetHandle set;
+};
+
+class Pending {
+ public:
+  Pending() = default;
+
+  // `start` is one of the pset_*_start calls, given where to put the request.
+  template <class Start>
+  Pending(const Call& call, Start start) : call_(call), active_(true) {
+    pset_request* request = nullptr;
+    call_.begin = now();
+    call_.status = start(&request);
+    request_.reset(request);
+  }
+
+  [[nodiscard]] bool active() const { return active_; }
+  [[nodiscard]] const Call& call() const { return call_; }
+
+  // The outcome, once. A call that could not be started has one at once.
+  std::optional<Outcome> poll() {
+    if (!active_) return std::nullopt;
+    pset_result result{};
+    if (request_) {
+      const pset_status status = pset_test(request_.get(), &result);
+      if (status == PSET_PENDING) return std::nullopt;
+      std::ignore = request_.release();  // pset_test has freed it
+      call_.status = status;
+    }
+    call_.end = now();
+    active_ = false;
+    if (result.view != nullptr) call_.epoch = pset_view_epoch(result.view);
+    if (result.set != nullptr) {
+      call_.version = pset_set_version(result.set);
+      call_.stamp = pset_set_stamp(result.set);
+    }
+    if (call_.is_meeting() && call_.ok()) {
+      call_.meeting = result.meeting;
+      call_.value = result.value;
+    }
+    return Outcome{call_, ViewHandle(result.view), SetHandle(result.set)};
+  }
+
+ private:
+  Call call_;
+  bool active_ = false;
+  std::unique_ptr<pset_request, FreeWith<pset_cancel>> request_;
+};
+
+}  // namespace pset::drill

@@ -1,0 +1,153 @@
+// pset-drill: plays scenarios against real daemons, and checks what the processes saw.
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <iostream>
+
+#include "history/journal.hpp"
+#include "history/jsonl.hpp"
+#include "report/report.hpp"
+#include "rig/sandbox.hpp"
+#include "rig/system.hpp"
+#include "run/agenda.hpp"
+#include "run/play.hpp"
+#include "run/progress.hpp"
+
+namespace pset::drill {
+namespace {
+
+constexpr int kCannotPlay = 2;
+
+struct Options {
+  std::string file;
+  std::string report;
+  std::string history;
+  std::string place = "/dev/shm";
+  std::optional<uint32_t> nodes;
+  std::optional<double> skew_ms;
+  uint64_t seed = 0;
+  bool all_alone = false;
+  bool keep = false;
+};
+
+template <class T>
+T or_throw(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+// Finds a wrong path before the run, without losing what the file holds.
+void check_writable(const std::string& file) {
+  if (file.empty()) return;
+  const bool existed = std::filesystem::exists(file);
+  checked(std::ofstream(file, std::ios::app) ? 0 : -1, "write " + file);
+  if (!existed) std::filesystem::remove(file);
+}
+
+void save_history(const std::filesystem::path& file, const History& history) {
+  std::ofstream out(file);
+  write_jsonl(out, history);
+  checked(out.flush() ? 0 : -1, "write " + file.string());
+}
+
+int deliver(const Options& options, const History& history) {
+  const Report report = judge(history);
+  if (!options.report.empty()) {
+    write_file(options.report,
+               report.json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
+  }
+  std::cout << summarize(report.json) << std::flush;
+  return report.exit_code;
+}
+
+int play_in_sandbox(const Plan& plan, const Folders& folders) {
+  return run_in_sandbox([&] {
+    try {
+      play(plan, folders);
+      return 0;
+    } catch (const Interrupted&) {
+      // The caller may have been killed, so the files are removed here. We are process 1.
+      kill_sandbox();
+      folders.remove();
+      return kInterrupted;
+    }
+  });
+}
+
+int run(const Options& options) {
+  Scenario scenario = or_throw(read_scenario(options.file));
+  if (options.nodes) scenario = scaled(std::move(scenario), *options.nodes);
+  const Plan plan = or_throw(make_plan(std::move(scenario), options.all_alone));
+  check_writable(options.report);
+  check_writable(options.history);
+
+  const Folders folders = Folders::create(options.place);
+  int code = play_in_sandbox(plan, folders);
+  if (code == kInterrupted) return code;
+  History history;
+  const Result<> read = read_journals(folders.journals(), history);
+  std::filesystem::remove_all(folders.memory);
+  if (code == 0) {
+    or_throw(read.and_then([&] { return history.arrange(); }));
+    if (!options.history.empty()) save_history(options.history, history);
+    code = deliver(options, history);
+    if (code != 0) save_history(folders.logs() / "history.jsonl", history);
+  }
+  if (code == 0 && !options.keep) {
+    folders.remove();
+  } else {
+    progress("the daemons' logs and disks are kept in {}", folders.disks.string());
+  }
+  return code;
+}
+
+int check(const Options& options) {
+  std::ifstream in(options.file);
+  checked(in ? 0 : -1, "read " + options.file);
+  History history = or_throw(read_jsonl(in, options.file));
+  if (options.skew_ms) history.job.skew = from_seconds(*options.skew_ms / 1000);
+  return deliver(options, history);
+}
+
+int dispatch(int count, char** arguments) {
+  Options options;
+  CLI::App app("Plays fault scenarios against real daemons and checks what the processes saw.");
+  app.require_subcommand(1);
+  app.footer(
+      "Exits with 0 if all held, 1 if a promise or an expectation failed, and 2 if the input\n"
+      "is wrong or an event could not be made to happen.");
+
+  CLI::App* runs = app.add_subcommand("run", "Play a scenario in a private network");
+  runs->add_option("file", options.file, "The scenario, in TOML")->required();
+  runs->add_option("--report", options.report, "Write the report here, as JSON");
+  runs->add_option("--history", options.history, "Write the history here, as JSON lines");
+  runs->add_option("--dir", options.place, "Where the daemons' disks go")->capture_default_str();
+  runs->add_option("--nodes", options.nodes, "Scale the scenario to this many working nodes")
+      ->check(CLI::Range(1, 30000));
+  runs->add_flag("--os-process-each", options.all_alone, "Give every process its own OS process");
+  runs->add_flag("--keep", options.keep, "Keep the daemons' logs and disks even if all held");
+
+  CLI::App* checks = app.add_subcommand("check", "Check a saved history");
+  checks->add_option("file", options.file, "The history, in JSON lines")->required();
+  checks->add_option("--report", options.report, "Write the report here, as JSON");
+  checks->add_option("--skew-ms", options.skew_ms, "The most by which two recorded clocks differ")
+      ->check(CLI::Range(0.0, 1e6));
+
+  try {
+    app.parse(count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kCannotPlay;
+  }
+  return runs->parsed() ? run(options) : check(options);
+}
+
+}  // namespace
+}  // namespace pset::drill
+
+int main(int count, char** arguments) {
+  try {
+    return pset::drill::dispatch(count, arguments);
+  } catch (const std::exception& error) {
+    pset::drill::progress("pset-drill: {}", error.what());
+    return pset::drill::kCannotPlay;
+  }
+}

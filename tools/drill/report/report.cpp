@@ -1,0 +1,112 @@
+#include "report/report.hpp"
+
+#include "report/bursts.hpp"
+#include "report/events.hpp"
+
+namespace pset::drill {
+namespace {
+
+double rounded(double value) { return std::round(value * 1000) / 1000; }
+
+// By nearest rank; 0 for no values.
+double percentile(std::vector<double> values, double fraction) {
+  if (values.empty()) return 0;
+  std::ranges::sort(values);
+  const auto rank = static_cast<size_t>(std::ceil(fraction * static_cast<double>(values.size())));
+  return values[std::max<size_t>(rank, 1) - 1];
+}
+
+uint64_t count_operations(const History& history) {
+  uint64_t count = 0;
+  for (const Call& call : history.calls) {
+    if (call.op != Op::kBirth && call.op != Op::kLeave && call.op != Op::kArrive)
+      count += call.count;
+  }
+  return count;
+}
+
+Json report_daemons(const History& history) {
+  Usage most;
+  std::vector<double> cpu_percents;
+  for (const Usage& usage : history.usages) {
+    if (usage.occurrence) continue;
+    most.memory_kib = std::max(most.memory_kib, usage.memory_kib);
+    most.peers = std::max(most.peers, usage.peers);
+    most.messages = std::max(most.messages, usage.messages);
+    cpu_percents.push_back(100 * to_seconds(usage.cpu) /
+                           to_seconds(std::max(usage.span, Nanos(1))));
+  }
+  return {{"max_memory_mib", rounded(static_cast<double>(most.memory_kib) / 1024)},
+          {"max_peers", most.peers},
+          {"median_cpu_percent", rounded(percentile(cpu_percents, 0.5))},
+          {"max_cpu_percent", rounded(percentile(cpu_percents, 1))},
+          {"max_messages", most.messages}};
+}
+
+// For each kind of event that happened more than once, the spread of its figures.
+Json report_spread(const Json& events) {
+  std::map<std::string, std::map<std::string, std::vector<double>>> values;
+  for (const Json& event : events) {
+    for (const char* key : {"view_ms", "rebuilt_ms", "answered_ms", "max_messages"}) {
+      if (event.contains(key)) values[event["do"]][key].push_back(event[key]);
+    }
+  }
+  Json spread = Json::object();
+  for (const auto& [action, by_key] : values) {
+    for (const auto& [key, list] : by_key) {
+      if (list.size() < 2) continue;
+      spread[action][key] = {{"count", list.size()},
+                             {"median", percentile(list, 0.5)},
+                             {"p99", percentile(list, 0.99)},
+                             {"worst", percentile(list, 1)}};
+    }
+  }
+  return spread;
+}
+
+Json report_violations(const Findings& findings) {
+  Json list = Json::array();
+  for (const Violation& violation : findings.kept()) {
+    list.push_back({{"promise", violation.promise}, {"detail", violation.detail}});
+  }
+  return list;
+}
+
+}  // namespace
+
+Report judge(const History& history) {
+  const Evidence evidence(history);
+  const Job& job = history.job;
+  Findings findings = check_promises(evidence);
+  Json events = report_events(evidence, findings);
+  const auto impossible = [](const Json& event) {
+    return event.value("outcome", "") == "impossible";
+  };
+  const int exit_code = !findings.kept().empty()                  ? 1
+                        : std::ranges::any_of(events, impossible) ? 2
+                                                                  : 0;
+  const auto false_evictions = findings.counts().find(kFalseEviction);
+
+  Json json = {{"name", job.name},
+               {"seed", job.seed},
+               {"passed", exit_code == 0},
+               {"nodes", job.nodes_run},
+               {"processes", job.nodes_run * job.cluster.processes_per_node},
+               {"os_processes", job.nodes_run + job.hosts_run},
+               {"hosts", job.hosts_run},
+               {"startup_s", rounded(to_seconds(job.start - job.launched))}};
+  if (const auto met = first_meetings_end(evidence)) {
+    json["first_meeting_s"] = rounded(to_seconds(*met - job.daemons_up));
+  }
+  json["operations"] = count_operations(history);
+  json["violations"] = report_violations(findings);
+  json["violation_counts"] = findings.counts();
+  json["false_evictions"] =
+      false_evictions == findings.counts().end() ? 0 : false_evictions->second;
+  json["spread"] = report_spread(events);
+  json["events"] = std::move(events);
+  json["daemons"] = report_daemons(history);
+  return {std::move(json), exit_code};
+}
+
+}  // namespace pset::drill

@@ -1,0 +1,69 @@
+#include "rig/firewall.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <set>
+
+#include "rig/child.hpp"
+#include "rig/system.hpp"
+
+namespace pset::drill {
+namespace {
+
+constexpr const char* kNft = "/usr/sbin/nft";  // not in an ordinary user's PATH
+constexpr int kDraws = 1000000;
+
+std::string match(std::string_view field, const Addresses& addresses) {
+  if (addresses.listed.empty()) return "";
+  std::set<std::string> elements;
+  for (const uint32_t address : addresses.listed) elements.insert(dotted(address));
+  return fmt::format("ip {} {}{{ {} }} ", field, addresses.all_but ? "!= " : "",
+                     fmt::join(elements, ", "));
+}
+
+bool is_nobody(const Addresses& addresses) {
+  return addresses.listed.empty() && !addresses.all_but;
+}
+
+std::string rule(const Drop& drop) {
+  std::string text = match("saddr", drop.from) + match("daddr", drop.to);
+  if (drop.probability < 1) {
+    const int64_t dropped = std::min<int64_t>(std::llround(drop.probability * kDraws), kDraws - 1);
+    text += fmt::format("numgen random mod {} < {} ", kDraws, dropped);
+  }
+  return "    " + text + "drop\n";
+}
+
+}  // namespace
+
+uint32_t loopback_address(uint32_t node) {
+  return 127U << 24 | 1U << 16 | (node / 250) << 8 | (node % 250 + 1);
+}
+
+std::string dotted(uint32_t address) {
+  return fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 255, address >> 8 & 255,
+                     address & 255);
+}
+
+std::string firewall_script(const std::vector<Drop>& drops) {
+  std::string rules;
+  for (const Drop& drop : drops) {
+    if (!is_nobody(drop.from) && !is_nobody(drop.to)) rules += rule(drop);
+  }
+  // Declaring the table first makes deleting it safe when it does not exist.
+  std::string text = "table ip drill\ndelete table ip drill\n";
+  if (rules.empty()) return text;
+  return text + "table ip drill {\n  chain input {\n    type filter hook input priority 0\n" +
+         rules + "  }\n}\n";
+}
+
+void Firewall::enforce(const std::vector<Drop>& drops) {
+  std::string script = firewall_script(drops);
+  if (script == in_force_) return;
+  write_file(folder_ / "rules.nft", script);
+  run_to_end({{kNft, "-f", folder_ / "rules.nft"}, folder_ / "nft.log"});
+  in_force_ = std::move(script);
+}
+
+}  // namespace pset::drill

@@ -1,0 +1,61 @@
+// Keeps a round or a meeting from ending until a fault has struck in it. A gate lives in shared
+// memory; all zeros is an open one.
+#pragma once
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <climits>
+#include <csignal>
+
+namespace pset::drill {
+
+// Tells a drill that someone is at a gate, and a host that there are new orders.
+constexpr int kDoorbell = SIGUSR1;
+
+class Gate {
+ public:
+  // ---- For the drill ----
+  void close() {
+    if (!is_closed()) state_ = kClosed;
+  }
+  void open() { release(kOpen); }
+  // Lets those through who are waiting, and stays closed for the next.
+  void let_through() { release(kClosed); }
+  [[nodiscard]] bool is_reached() const { return state_ >= kReached; }
+
+  // ---- For the drill's children ----
+  [[nodiscard]] bool is_closed() const { return state_ != kOpen; }
+  // Rings the drill's doorbell, if this is the first to come to the closed gate.
+  bool announce() {
+    uint32_t expected = kClosed;
+    if (state_ != kClosed || !state_.compare_exchange_strong(expected, kReached)) return false;
+    kill(getppid(), kDoorbell);
+    return true;
+  }
+  // True for one caller after the announcement.
+  bool volunteer() {
+    uint32_t expected = kReached;
+    return state_ == kReached && state_.compare_exchange_strong(expected, kManned);
+  }
+  // Returns when the drill has struck.
+  void wait() {
+    for (uint32_t state = state_; state >= kReached; state = state_) {
+      syscall(SYS_futex, &state_, FUTEX_WAIT, state, nullptr, nullptr, 0);
+    }
+  }
+
+ private:
+  enum State : uint32_t { kOpen, kClosed, kReached, kManned };
+
+  void release(State next) {
+    state_ = next;
+    syscall(SYS_futex, &state_, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+  }
+
+  std::atomic<uint32_t> state_;
+};
+
+}  // namespace pset::drill

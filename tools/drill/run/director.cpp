@@ -1,0 +1,217 @@
+#include "run/director.hpp"
+
+#include "plan/random.hpp"
+#include "rig/system.hpp"
+#include "run/progress.hpp"
+
+namespace pset::drill {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A storm's order reaches every host well before its instant, so that their timers release it.
+constexpr Nanos kStormNotice = 300ms;
+constexpr Nanos kStormCountLead = 15ms;
+constexpr Nanos kLookForCoordinatorEvery = 50ms;
+
+bool must_hit_coordinator(const Selector& selector) {
+  return selector.kind == Selector::Kind::kCoordinator ||
+         selector.coordinator == Selector::Coordinator::kIncluded;
+}
+
+}  // namespace
+
+void Director::begin(Nanos start) {
+  last_strike_ = start_ = start;
+  for (uint32_t occurrence = 0; occurrence < crew_.plan.occurrences.size(); ++occurrence) {
+    const Nanos time = start + crew_.plan.occurrences[occurrence].at;
+    const Event& event = crew_.plan.event_of(occurrence);
+    if (event.action == Action::kStorm && event.during == During::kAnyTime) {
+      crew_.agenda.at(time - kStormNotice, [this, occurrence] { prepare_storm(occurrence); });
+    } else {
+      crew_.agenda.at(time, [this, occurrence] { come_due(occurrence); });
+    }
+  }
+}
+
+void Director::end() {
+  ended_ = true;
+  for (const auto& [during, waiting] : at_gate_) {
+    if (waiting.empty()) continue;
+    give_up(waiting.front(), during == During::kAgreement ? "no round began" : "no meeting began");
+  }
+  if (!without_coordinator_.empty()) {
+    give_up(*without_coordinator_.begin(), "there was no coordinator");
+  }
+}
+
+void Director::give_up(uint32_t occurrence, std::string_view cause) const {
+  const Event& event = crew_.plan.event_of(occurrence);
+  throw std::runtime_error(fmt::format("{}: do: {} at {:g} s could not be made to happen: {}",
+                                       event.origin, name_of(event.action),
+                                       to_seconds(crew_.plan.occurrences[occurrence].at), cause));
+}
+
+void Director::prepare_storm(uint32_t occurrence) {
+  crew_.survey.find_relays();
+  const Nanos time =
+      std::max(start_ + crew_.plan.occurrences[occurrence].at, now() + kStormNotice / 4);
+  crew_.agenda.at(time - kStormCountLead,
+                  [this, occurrence] { crew_.meter.begin_storm(occurrence); });
+  release_storm(occurrence, time);
+  crew_.agenda.at(time, [this, occurrence, time] {
+    record({.occurrence = occurrence, .time = time});
+    crew_.meter.end_storm(occurrence);
+  });
+}
+
+void Director::release_storm(uint32_t occurrence, Nanos time) {
+  crew_.board.post({.kind = Order::Kind::kStorm,
+                    .at = time,
+                    .occurrence = occurrence,
+                    .set = crew_.plan.event_of(occurrence).set});
+  Cluster::ring(crew_.cluster.hosts(crew_.cluster.joined_nodes()));
+}
+
+Gate& Director::gate_for(During during) const {
+  return during == During::kAgreement ? crew_.injector.sync_gate() : crew_.board.shared().meetings;
+}
+
+void Director::come_due(uint32_t occurrence) {
+  const Event& event = crew_.plan.event_of(occurrence);
+  // The gate closes first: the round may be the work of the event just before this one.
+  if (event.during != During::kAnyTime) gate_for(event.during).close();
+  if (event.victims.relays || event.action == Action::kStorm) crew_.survey.find_relays();
+  if (event.action == Action::kStorm) crew_.meter.begin_storm(occurrence);
+  if (event.during == During::kAnyTime) return strike(occurrence, {});
+  at_gate_[event.during].push_back(occurrence);
+}
+
+void Director::watch_gates() {
+  for (const During during : {During::kAgreement, During::kRebuild}) {
+    if (gate_for(during).is_reached()) watch_gate(during, gate_for(during));
+  }
+}
+
+void Director::watch_gate(During during, Gate& gate) {
+  const Nanos since = now();
+  if (during == During::kAgreement) {
+    // Daemons also sync when they vote or catch up.
+    const auto coordinator = crew_.survey.find_coordinator();
+    if (!coordinator || coordinator->last <= coordinator->commit) return gate.let_through();
+  }
+  for (const uint32_t occurrence : std::exchange(at_gate_[during], {})) strike(occurrence, since);
+  gate.open();
+}
+
+Director::Targets Director::choose(uint32_t occurrence) {
+  const Event& event = crew_.plan.event_of(occurrence);
+  if (event.action == Action::kHeal) return {};
+  if (event.action == Action::kJoin) {
+    const uint32_t first = crew_.plan.scenario.cluster.first_nodes() + joiners_;
+    joiners_ += event.count;
+    return sequence(first, event.count);
+  }
+  if (event.action == Action::kPublish) {
+    Targets slots = crew_.survey.connected_slots();
+    std::erase_if(slots, [&](uint32_t slot) { return crew_.board.slot(slot).epoch == 0; });
+    if (slots.empty()) give_up(occurrence, "no process is in the job");
+    return {Random(crew_.plan.scenario.seed).stream("publisher", occurrence).pick(slots)};
+  }
+  auto victims = draw_victims(crew_.plan, occurrence, crew_.survey);
+  if (!victims) give_up(occurrence, victims.error().message);
+  return *victims;
+}
+
+void Director::strike(uint32_t occurrence, Nanos held_since) {
+  const Event& event = crew_.plan.event_of(occurrence);
+  if (event.action == Action::kStorm) {
+    const Nanos time = now();
+    release_storm(occurrence, time);
+    record({.occurrence = occurrence, .time = time, .held = now() - held_since});
+    return crew_.meter.end_storm(occurrence);
+  }
+  if (needs_coordinator(event.victims) && !crew_.survey.find_coordinator() &&
+      must_hit_coordinator(event.victims)) {
+    without_coordinator_.insert(occurrence);
+    return crew_.agenda.at(now() + kLookForCoordinatorEvery, [this, occurrence] {
+      without_coordinator_.erase(occurrence);
+      come_due(occurrence);
+    });
+  }
+
+  const Targets chosen = choose(occurrence);
+  if (event.over == Nanos{} || chosen.empty()) return hit(occurrence, chosen, chosen, held_since);
+  Random random = Random(crew_.plan.scenario.seed).stream("times", occurrence);
+  Window window;
+  const Nanos opens = now();
+  for (const uint32_t victim : random.sample(chosen, chosen.size())) {
+    // One victim is hit at once if a round or a meeting is being held for it.
+    const bool at_once = window.empty() && held_since != Nanos{};
+    window.emplace(opens + Nanos(at_once ? 0 : random.below(event.over.count())), victim);
+  }
+  ++windows_open_;
+  hit_due(occurrence, chosen, std::move(window), held_since);
+}
+
+void Director::hit_due(uint32_t occurrence, const Targets& chosen, Window window,
+                       Nanos held_since) {
+  const Action action = crew_.plan.event_of(occurrence).action;
+  Targets victims;
+  for (const Nanos time = now(); !window.empty() && window.begin()->first <= time;) {
+    const uint32_t victim = window.extract(window.begin()).mapped();
+    if (action == Action::kJoin || crew_.survey.applies(action, victim)) victims.push_back(victim);
+  }
+  std::ranges::sort(victims);
+  if (!victims.empty()) hit(occurrence, victims, chosen, held_since);
+  if (window.empty()) {
+    --windows_open_;
+    return;
+  }
+  const Nanos next = window.begin()->first;
+  crew_.agenda.at(next, [this, occurrence, chosen, window = std::move(window)]() mutable {
+    hit_due(occurrence, chosen, std::move(window), {});
+  });
+}
+
+void Director::hit(uint32_t occurrence, const Targets& victims, const Targets& chosen,
+                   Nanos held_since) {
+  const Event& event = crew_.plan.event_of(occurrence);
+  if (held_since == Nanos{}) crew_.meter.sample();
+  Injector::Hit hit{now()};
+  if (event.action == Action::kPublish) {
+    crew_.board.post(
+        {Order::Kind::kPublish, hit.time, occurrence, victims.front(), event.set, event.count});
+    Cluster::ring(crew_.cluster.hosts_of_slots(victims));
+  } else {
+    hit = crew_.injector.hit(event, victims, chosen);
+  }
+  record({.occurrence = occurrence,
+          .time = hit.time,
+          .victims = victims,
+          .held = held_since == Nanos{} ? Nanos{} : now() - held_since});
+  if (!event.lasts) return;
+  crew_.agenda.at(hit.time + *event.lasts, [this, occurrence, victims, relieve = hit.relieve] {
+    // What is due at the very end still happens, although the strike was a little late.
+    const Nanos due =
+        crew_.plan.occurrences[occurrence].at + *crew_.plan.event_of(occurrence).lasts;
+    if (ended_ && due > crew_.plan.scenario.duration) return;
+    crew_.meter.sample();
+    record({.occurrence = occurrence, .relief = true, .time = relieve(), .victims = victims});
+  });
+}
+
+void Director::record(Strike strike) {
+  strike.action = crew_.plan.event_of(strike.occurrence).action;
+  crew_.journal.add(strike);
+  last_strike_ = std::max(last_strike_, strike.time);
+  const bool on_slots = hits_processes(strike.action) || strike.action == Action::kPublish;
+  const std::string victims = format_ranges(to_runs(strike.victims));
+  progress("{:7.3f} s  {}{}{}", to_seconds(strike.time - start_), strike.relief ? "end of " : "",
+           name_of(strike.action),
+           victims.empty() ? ""
+                           : fmt::format(": {} {:.60}{}", on_slots ? "slots" : "nodes", victims,
+                                         victims.size() > 60 ? "..." : ""));
+}
+
+}  // namespace pset::drill

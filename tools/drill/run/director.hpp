@@ -1,0 +1,63 @@
+// Makes each of the plan's occurrences happen at its time, or inside the round or meeting that it
+// waits for. Throws std::runtime_error if one can't be made to happen.
+#pragma once
+
+#include <set>
+
+#include "run/injector.hpp"
+#include "run/meter.hpp"
+
+namespace pset::drill {
+
+class Director {
+ public:
+  struct Crew {
+    const Plan& plan;
+    Agenda& agenda;
+    Journal& journal;
+    Board& board;
+    Cluster& cluster;
+    Injector& injector;
+    Survey& survey;
+    Meter& meter;
+  };
+
+  explicit Director(const Crew& crew) : crew_(crew) {}
+
+  void begin(Nanos start);
+  // Strikes for those that wait at a gate which someone has reached.
+  void watch_gates();
+  // Call it when the scenario's time is up. Throws if an occurrence is still waiting.
+  void end();
+
+  [[nodiscard]] Nanos last_strike() const { return last_strike_; }
+  // Whether victims of an `over_s` window are still to be hit.
+  [[nodiscard]] bool is_striking() const { return windows_open_ > 0; }
+
+ private:
+  using Targets = std::vector<uint32_t>;
+  using Window = std::multimap<Nanos, uint32_t>;  // victims, by when they are hit
+
+  void prepare_storm(uint32_t occurrence);
+  void come_due(uint32_t occurrence);
+  void watch_gate(During during, Gate& gate);
+  void strike(uint32_t occurrence, Nanos held_since);
+  [[nodiscard]] Targets choose(uint32_t occurrence);
+  void hit_due(uint32_t occurrence, const Targets& chosen, Window window, Nanos held_since);
+  void hit(uint32_t occurrence, const Targets& victims, const Targets& chosen, Nanos held_since);
+  void release_storm(uint32_t occurrence, Nanos time);
+  void record(Strike strike);
+  [[nodiscard]] Gate& gate_for(During during) const;
+  [[noreturn]] void give_up(uint32_t occurrence, std::string_view cause) const;
+
+  Crew crew_;
+  Nanos start_{};
+  Nanos last_strike_{};
+  bool ended_ = false;
+  std::map<During, std::vector<uint32_t>> at_gate_;
+  std::set<uint32_t> without_coordinator_;
+  uint32_t windows_open_ = 0;
+  uint32_t joiners_ = 0;
+};
+
+}  // namespace pset::drill

@@ -1,0 +1,218 @@
+#include "run/injector.hpp"
+
+#include "plan/victims.hpp"
+#include "rig/system.hpp"
+#include "run/torn_log.hpp"
+
+namespace pset::drill {
+namespace {
+
+constexpr double kMillion = 1e6;
+
+template <class Nodes>
+std::vector<uint32_t> addresses_of(const Nodes& nodes) {
+  std::vector<uint32_t> addresses;
+  addresses.reserve(nodes.size());
+  for (const uint32_t node : nodes) addresses.push_back(loopback_address(node));
+  return addresses;
+}
+
+// Each packet to or from the nodes meets one of these.
+void add_all_traffic(const std::vector<uint32_t>& addresses, double probability,
+                     std::vector<Drop>& drops) {
+  drops.push_back({Addresses::only(addresses), {}, probability});
+  drops.push_back({Addresses::except(addresses), Addresses::only(addresses), probability});
+}
+
+void add_cut(const Fault& cut, std::vector<Drop>& drops) {
+  const Addresses chosen = Addresses::only(addresses_of(cut.targets));
+  const Addresses others = cut.others.empty() ? Addresses::except(chosen.listed)
+                                              : Addresses::only(addresses_of(cut.others));
+  if (cut.direction != Direction::kOut) drops.push_back({others, chosen});
+  if (cut.direction != Direction::kIn) drops.push_back({chosen, others});
+}
+
+std::filesystem::path old_copy(const Folders& folders, uint32_t node) {
+  return folders.disks / "old" / std::to_string(node);
+}
+
+}  // namespace
+
+Injector::Injector(const Plan& plan, const Folders& folders, Cluster& cluster, FaultLog& faults)
+    : plan_(plan),
+      folders_(folders),
+      cluster_(cluster),
+      faults_(faults),
+      firewall_(folders.logs()),
+      controls_(Mapping::create(folders.disk_controls(), sizeof(DiskControls))) {}
+
+Injector::Hit Injector::hit(const Event& event, const Nodes& victims, const Nodes& chosen) {
+  switch (event.action) {
+    case Action::kKillProcess:
+      return {cluster_.kill(cluster_.hosts_of_slots(victims))};
+    case Action::kPauseProcess:
+      return pause(cluster_.hosts_of_slots(victims));
+    case Action::kKillDaemon:
+      return {cluster_.kill(cluster_.daemons(victims))};
+    case Action::kKillNode:
+      return {cluster_.kill(cluster_.everything_on(victims))};
+    case Action::kPowerOff:
+      return {power_off(victims)};
+    case Action::kPauseNode:
+      return pause(cluster_.everything_on(victims));
+    case Action::kRestart:
+      return {restart(event, victims)};
+    case Action::kPartition:
+      return partition(event, victims, chosen);
+    case Action::kDegrade:
+      return degrade(event.limp, victims);
+    case Action::kHeal:
+      return {heal()};
+    default:
+      PSET_ASSERT(event.action == Action::kJoin);
+      return {start(victims, victims)};
+  }
+}
+
+Injector::Hit Injector::pause(const Children& children) {
+  Children frozen = children;
+  std::erase_if(frozen, [](const ChildPointer& child) { return !child->alive; });
+  return {cluster_.freeze(frozen), [this, frozen] { return cluster_.thaw(frozen); }};
+}
+
+// Stopping them first makes the silence begin at a known instant, however long nft takes. The cut
+// then keeps the kernel's goodbyes from getting out.
+Nanos Injector::power_off(const Nodes& nodes) {
+  const Children children = cluster_.everything_on(nodes);
+  const Nanos from = now();
+  const Nanos last = Cluster::silence(children);
+  unpowered_.insert(nodes.begin(), nodes.end());
+  enforce();
+  cluster_.kill(children, from);
+  return last;
+}
+
+void Injector::copy_disks() const {
+  if (std::ranges::count(plan_.scenario.events, Disk::kOld, &Event::disk) == 0) return;
+  std::filesystem::create_directory(old_copy(folders_, 0).parent_path());
+  parallel_for(plan_.scenario.cluster.first_nodes(), [&](size_t node) {
+    std::filesystem::copy_file(folders_.node(node) / "log", old_copy(folders_, node));
+  });
+}
+
+void Injector::prepare_disk(uint32_t node, Disk disk) const {
+  const std::filesystem::path log = folders_.node(node) / "log";
+  if (disk == Disk::kEmpty || disk == Disk::kOld) std::filesystem::remove(log);
+  // A node that joined later had no disk at the start.
+  if (disk == Disk::kOld && node < plan_.scenario.cluster.first_nodes()) {
+    std::filesystem::copy_file(old_copy(folders_, node), log);
+  }
+  if (disk == Disk::kTorn) tear_log(log);
+}
+
+Nanos Injector::restart(const Event& event, const Nodes& nodes) {
+  for (const ChildPointer& daemon : cluster_.daemons(nodes)) {
+    cluster_.await_exit(*daemon);
+    prepare_disk(daemon->node, event.disk);
+    unpowered_.erase(daemon->node);
+  }
+  enforce();
+  // Processes that died alone come back too, if the event names their node.
+  Nodes hosts = nodes;
+  if (!event.victims.draws()) {
+    std::ranges::copy_if(cluster_.running_nodes(), std::back_inserter(hosts), [&](uint32_t node) {
+      return may_name(event.victims, plan_.scenario.cluster, node);
+    });
+  }
+  return start(nodes, hosts);
+}
+
+Nanos Injector::start(const Nodes& daemons, const Nodes& hosts) {
+  cluster_.start_daemons(daemons);
+  const Nanos time = now();
+  cluster_.start_hosts(hosts, PSET_ROLE_SPARE);
+  return time;
+}
+
+Injector::Hit Injector::partition(const Event& event, const Nodes& nodes, const Nodes& chosen) {
+  Fault cut{.kind = FaultKind::kCut,
+            .targets = nodes,
+            .others = event.from_nodes,
+            .direction = event.direction};
+  if (cut.others.empty() && nodes.size() < chosen.size()) {
+    // Those cut off one by one still reach each other.
+    std::ranges::set_difference(sequence(0, plan_.scenario.all_nodes()), chosen,
+                                std::back_inserter(cut.others));
+  }
+  return impose({cut});
+}
+
+Injector::Hit Injector::degrade(const Limp& limp, const Nodes& nodes) {
+  std::vector<Fault> faults;
+  const auto add = [&](FaultKind kind, int64_t amount) {
+    if (amount > 0) faults.push_back({.kind = kind, .targets = nodes, .amount = amount});
+  };
+  add(FaultKind::kLoss, std::llround(limp.loss * kMillion));
+  add(FaultKind::kSlowDisk, limp.fsync.count());
+  add(FaultKind::kFullDisk, limp.disk_full ? 1 : 0);
+  add(FaultKind::kBusyCores, limp.cpu_busy ? 1 : 0);
+  return impose(std::move(faults));
+}
+
+Nanos Injector::heal() {
+  std::vector<uint64_t> cuts;
+  for (const auto& [id, fault] : imposed_) {
+    if (fault.kind == FaultKind::kCut) cuts.push_back(id);
+  }
+  return lift(cuts);
+}
+
+// Where in nft's run a rule takes effect is not known, so times count from its start.
+Injector::Hit Injector::impose(std::vector<Fault> faults) {
+  std::vector<uint64_t> ids;
+  for (Fault& fault : faults) {
+    fault.id = ids.emplace_back(faults_.new_id());
+    imposed_[fault.id] = fault;
+  }
+  const Moment moment = enforce();
+  for (const Fault& fault : faults) faults_.begin(fault, moment);
+  return {moment.from, [this, ids] { return lift(ids); }};
+}
+
+Nanos Injector::lift(const std::vector<uint64_t>& ids) {
+  for (const uint64_t id : ids) imposed_.erase(id);
+  const Moment moment = enforce();
+  for (const uint64_t id : ids) faults_.end(id, moment);
+  return moment.from;
+}
+
+Moment Injector::enforce() {
+  const Nanos from = now();
+  std::vector<Drop> drops;
+  add_all_traffic(addresses_of(unpowered_), 1, drops);
+  std::vector<int64_t> delays(plan_.scenario.all_nodes());
+  std::vector<bool> full(delays.size());
+  bool busy = false;
+  for (const auto& [id, fault] : imposed_) {
+    if (fault.kind == FaultKind::kCut) add_cut(fault, drops);
+    if (fault.kind == FaultKind::kLoss) {
+      add_all_traffic(addresses_of(fault.targets), static_cast<double>(fault.amount) / kMillion,
+                      drops);
+    }
+    busy |= fault.kind == FaultKind::kBusyCores;
+    for (const uint32_t node : fault.targets) {
+      if (fault.kind == FaultKind::kSlowDisk) delays[node] = std::max(delays[node], fault.amount);
+      if (fault.kind == FaultKind::kFullDisk) full[node] = true;
+    }
+  }
+  for (size_t node = 0; node < delays.size(); ++node) {
+    controls().nodes[node].sync_delay_ns = delays[node];
+    controls().nodes[node].full = full[node];
+  }
+  firewall_.enforce(drops);
+  if (!busy) spinners_.reset();
+  if (busy && !spinners_) spinners_.emplace();
+  return {from, now()};
+}
+
+}  // namespace pset::drill

@@ -1,0 +1,11 @@
+// What a power cut in mid-write leaves on a daemon's disk.
+#pragma once
+
+#include <filesystem>
+
+namespace pset::drill {
+
+// Appends the first half of a well-formed record. A log with no intact header stays as it is.
+void tear_log(const std::filesystem::path& log);
+
+}  // namespace pset::drill

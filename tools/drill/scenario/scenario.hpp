@@ -1,0 +1,160 @@
+// A scenario file, as read. docs/drill.md has the format.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.hpp"
+
+namespace pset::drill {
+
+// A length of time, or an instant on the machine's monotonic clock.
+using Nanos = std::chrono::nanoseconds;
+
+inline Nanos from_seconds(double seconds) {
+  return std::chrono::round<Nanos>(std::chrono::duration<double>(seconds));
+}
+inline double to_seconds(Nanos time) { return std::chrono::duration<double>(time).count(); }
+
+enum class Placement : uint8_t { kBlock, kStriped, kRandom };
+enum class SetKind : uint8_t { kShare, kSample, kUnion, kScratch };
+enum class LoadOp : uint8_t { kLatest, kExact, kList, kChange, kCreateDelete };
+enum class Disk : uint8_t { kIntact, kEmpty, kOld, kTorn };
+enum class Direction : uint8_t { kBoth, kIn, kOut };
+enum class During : uint8_t { kAnyTime, kAgreement, kRebuild };
+
+enum class Action : uint8_t {
+  kKillProcess,
+  kPauseProcess,
+  kKillDaemon,
+  kKillNode,
+  kPowerOff,
+  kPauseNode,
+  kRestart,
+  kPartition,
+  kDegrade,
+  kHeal,
+  kJoin,
+  kPublish,
+  kStorm
+};
+constexpr std::array<std::string_view, 13> kActionNames = {
+    "kill_process", "pause_process", "kill_daemon", "kill_node", "power_off",
+    "pause_node",   "restart",       "partition",   "degrade",   "heal",
+    "join",         "publish",       "storm"};
+
+inline std::string_view name_of(Action action) {
+  return kActionNames.at(static_cast<size_t>(action));
+}
+inline bool hits_processes(Action action) {
+  return action == Action::kKillProcess || action == Action::kPauseProcess;
+}
+
+struct ClusterSpec {
+  uint32_t nodes = 0;
+  uint32_t spare_nodes = 0;
+  uint32_t processes_per_node = 1;
+  uint32_t nodes_per_rack = 1;
+  Nanos node_timeout{};
+  Nanos process_timeout{};
+
+  [[nodiscard]] uint32_t first_nodes() const { return nodes + spare_nodes; }
+  [[nodiscard]] uint32_t working_processes() const { return nodes * processes_per_node; }
+  [[nodiscard]] uint32_t rack_of(uint32_t node) const { return node / nodes_per_rack; }
+  PSET_FIELDS(nodes, spare_nodes, processes_per_node, nodes_per_rack, node_timeout, process_timeout)
+};
+
+// One set. A table with `copies` gives one of these for each copy.
+struct SetSpec {
+  std::string name;
+  SetKind kind = SetKind::kShare;
+  double share = 0;
+  uint32_t sample = 0;
+  Placement placement = Placement::kBlock;
+  bool shrinks = false;
+  std::vector<uint32_t> parents;  // positions in Scenario::sets, all before this one
+};
+
+struct Load {
+  LoadOp op = LoadOp::kLatest;
+  double rate_per_s = 0;
+  double zipf = 0;
+  Nanos from{};
+  Nanos until{};
+};
+
+struct Selector {
+  enum class Kind : uint8_t { kAll, kCoordinator, kRacks, kNodes, kCount, kFraction };
+  enum class Coordinator : uint8_t { kMaybe, kIncluded, kExcluded };
+
+  Kind kind = Kind::kAll;
+  std::vector<uint32_t> numbers;  // of racks or nodes
+  uint32_t count = 0;
+  double fraction = 0;
+  std::optional<uint32_t> set;
+  bool relays = false;
+  Coordinator coordinator = Coordinator::kMaybe;
+
+  [[nodiscard]] bool draws() const { return kind == Kind::kCount || kind == Kind::kFraction; }
+};
+
+struct Limp {
+  double loss = 0;
+  Nanos fsync{};
+  bool disk_full = false;
+  bool cpu_busy = false;
+};
+
+struct Event {
+  std::string origin;  // "file:line", for messages
+  Action action = Action::kHeal;
+  Nanos at{};
+  Nanos over{};
+  std::optional<Nanos> lasts;
+  During during = During::kAnyTime;
+  uint32_t repeat = 1;
+  Nanos every{};
+
+  Selector victims;
+  Disk disk = Disk::kIntact;               // restart
+  Direction direction = Direction::kBoth;  // partition
+  std::vector<uint32_t> from_nodes;        // partition; empty means all the others
+  Limp limp;                               // degrade
+  uint32_t set = 0;                        // publish, storm
+  uint32_t count = 0;                      // publish, join
+};
+
+struct Expectations {
+  std::optional<uint32_t> max_versions;
+  std::optional<uint32_t> max_rounds;
+  std::optional<Nanos> agreed_within;
+  PSET_FIELDS(max_versions, max_rounds, agreed_within)
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 0;
+  Nanos duration{};
+  ClusterSpec cluster;
+  std::vector<SetSpec> sets;
+  std::vector<std::vector<uint32_t>> rebuilds;  // positions in `sets`
+  std::vector<Load> loads;
+  std::vector<Event> events;
+  Expectations expect;
+
+  // The first nodes and all that will join.
+  [[nodiscard]] uint32_t all_nodes() const;
+};
+
+// An error reads "file:line: key: cause".
+[[nodiscard]] Result<Scenario> parse_scenario(std::string_view text, const std::string& file);
+[[nodiscard]] Result<Scenario> read_scenario(const std::filesystem::path& file);
+
+// The same scenario for `nodes` working nodes: spares and rates scale, and numbers wrap.
+[[nodiscard]] Scenario scaled(Scenario scenario, uint32_t nodes);
+
+}  // namespace pset::drill
