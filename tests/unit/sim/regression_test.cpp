@@ -1,0 +1,59 @@
+// One script for each bug that the simulator has found; journal/simulator-findings.md tells of
+// them. They are scripts because a seed plays out differently after any change to the protocol.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+TEST(Regression, ACandidateGivesUpAVoteThatARestartedDaemonMustRefuse) {
+  Stage stage(3);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.crash(Daemon::Exit::kKilled);
+  const Term before = stage.daemon(0).disk().state().term;
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  // The last to store the new term dies before it answers. After a total restart all are needed.
+  stage.cluster.on_moment = [&, synced = 0](Moment moment, Machine machine) mutable {
+    Daemon& voter = stage.daemon(machine);
+    if (moment != Moment::kSynced || voter.disk().state().term == before || ++synced != 3) return;
+    stage.cluster.timeline().after(0s, [&voter] {
+      voter.crash(Daemon::Exit::kKilled);
+      voter.start();
+    });
+  };
+  EXPECT_TRUE(stage.eventually([&] { return !stage.cluster.disagreement(); }, 3s));
+}
+
+TEST(Regression, AnElectionFinishesOnDisksSlowerThanItsTimeout) {
+  Stage stage(5);
+  Process& tool = stage.observer(stage.leaves().front());
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(1500ms);
+  stage.power_off(stage.coordinator());
+  stage.run_for(10s);
+  EXPECT_EQ(stage.publish(tool, create("ice")).status, PSET_OK);
+}
+
+TEST(Regression, ANodeThatComesBackKeepsTheProcessThatItAttaches) {
+  for (Duration away = 2s; away < 2100ms; away += 7ms) {
+    Stage stage({.nodes = 9, .settings = {.fanout = 2}}, ocean_of(1));
+    const Machine machine = stage.leaves().back();
+    stage.power_off(machine);
+    stage.run_for(away);
+    stage.daemon(machine).start();
+    const Process& process = stage.attach(machine, 0);
+    stage.run_for(1s);
+    EXPECT_TRUE(process.in());
+  }
+}
+
+TEST(Regression, TheStartUpLimitHoldsUnderACoordinatorWhoseClockIsBehind) {
+  Layout layout = ocean_of(2);
+  layout.startup_limit = 3s;
+  for (uint32_t nodes = 3; nodes < 10; ++nodes) {  // each size draws other clocks
+    Stage stage({.nodes = nodes, .wall_skew = 10h}, layout);
+    stage.attach(stage.leaves().front(), 0);
+    stage.power_off(stage.coordinator());
+    EXPECT_TRUE(stage.eventually([&] { return stage.version("ocean") == 1; }));
+  }
+}
+
+}  // namespace
+}  // namespace pset::sim
