@@ -195,6 +195,7 @@ void Daemon::begin_write(Write write) {
 void Daemon::finish_write() {
   if (disk_full_) {
     timeline_.trace(name(), "write fails");
+    disk_.tear();
     return post([this] {
       crash(Exit::kKilled);
       timeline_.after(100ms, [this] { start(); });
