@@ -59,7 +59,10 @@ void Desk::serve(Time now, ConnectionId from, ToDesk message) {
                  [&](const Arrival& arrival) { meetings_.arrive(now, arrival, residents_.live()); },
                  [&](const Renew& renew) { meetings_.renew(now, renew.set); },
                  [&](const AskLatest& ask) { requests_.ask_latest(now, from, ask.ask); },
-                 [&](const Fetch& fetch) { send_missed(from, fetch.first); },
+                 [&](const Fetch& fetch) {
+                   connections_.at(from).fetch = fetch.first;
+                   unattended_.insert(from);
+                 },
                  [](const Hello&) {},
                  [](const Recall&) {},
              },
@@ -100,7 +103,8 @@ DeskEffects Desk::after_flush(Time now, const Effects& effects) {
   std::erase_if(unattended_, [&](ConnectionId id) {
     Connection& connection = connections_.at(id);
     attend(id, connection);
-    return connection.dismissed || (connection.welcomed && connection.recalls.empty());
+    return connection.dismissed ||
+           (connection.welcomed && connection.recalls.empty() && !connection.fetch);
   });
   tell_stuck();
   if (effects.stop) dismiss_all(*effects.stop);
@@ -142,6 +146,11 @@ void Desk::attend(ConnectionId id, Connection& connection) {
                      layout_names_, node_.settings().process_timeout}});
   }
   answer_recalls(id, connection.recalls);
+  // The client may have heard of the entry from an earlier daemon, before this one has it.
+  if (connection.fetch && *connection.fetch <= node_.applied()) {
+    send_missed(id, *connection.fetch);
+    connection.fetch.reset();
+  }
 }
 
 // A daemon that is behind its client answers what it can, and the rest once it has caught up.

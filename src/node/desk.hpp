@@ -43,6 +43,7 @@ class Desk {
     bool welcomed = false;
     bool dismissed = false;
     std::vector<Recall> recalls;
+    std::optional<Index> fetch;
     std::vector<ProcessId> claims;  // made before the daemon knew its job
   };
 
@@ -60,7 +61,7 @@ class Desk {
   DeskRequests requests_;
   DeskMeetings meetings_;
   std::map<ConnectionId, Connection> connections_;
-  std::set<ConnectionId> unattended_;  // those that wait for a Welcome or a recall
+  std::set<ConnectionId> unattended_;  // those that wait for a Welcome, a recall or a fetch
   DeskReplies replies_;
   std::vector<std::string> layout_names_;
   std::string told_stuck_;
