@@ -207,7 +207,6 @@ News Desk::to_news(Index index, const Entry& entry, const Batch& batch) const {
     return change.layout || !change.attached.empty();
   });
   if (!bulky) return {index, entry.batch};
-  const std::optional<NodeId> self = node_.self();
   Batch slim;
   for (const Change& change : batch.changes) {
     Change kept{.departed = change.departed,
@@ -216,7 +215,7 @@ News Desk::to_news(Index index, const Entry& entry, const Batch& batch) const {
                 .outcomes = change.outcomes,
                 .end = change.end};
     std::ranges::copy_if(change.attached, std::back_inserter(kept.attached),
-                         [&](const Attached& attached) { return attached.node == self; });
+                         [&](const Attached& attached) { return node_.is_own(attached.node); });
     if (concerns_processes(kept)) slim.changes.push_back(std::move(kept));
   }
   return {index, encode(slim)};

@@ -74,6 +74,10 @@ std::optional<NodeId> Node::self() const {
   return job() == JobId() || membership.seat_is_new() ? std::nullopt : membership.self();
 }
 
+bool Node::is_own(NodeId seat) const {
+  return seat.value < roster().seats() && roster().host(seat).address == machine_->self_.address;
+}
+
 bool Node::in_touch(Time now) const { return machine_->in_touch(now); }
 
 const std::vector<StuckMeeting>& Node::stuck_meetings() const { return machine_->bulletin_.stuck; }

@@ -115,6 +115,8 @@ class Node {
   [[nodiscard]] JobId job() const;
   // This daemon's seat, once that is committed.
   [[nodiscard]] std::optional<NodeId> self() const;
+  // Whether the seat is, or once was, this node's: a retired node can join again in a new one.
+  [[nodiscard]] bool is_own(NodeId seat) const;
   // Whether a coordinator that has a quorum was heard lately. Advice only.
   [[nodiscard]] bool in_touch(Time now) const;
   [[nodiscard]] const std::vector<StuckMeeting>& stuck_meetings() const;
