@@ -129,7 +129,8 @@ void Log::commit_through(Index index) {
 std::optional<Write> Log::take_write(Time now) {
   if (writing_) return std::nullopt;
   // The flag goes out with every entry that earned it, or after them.
-  readable_ = readable_ || membership_.good_standing();
+  // A seat that is still being made has no past, whichever incarnation asked for it.
+  readable_ = readable_ || membership_.good_standing() || membership_.seat_is_new();
   const bool changed = handed_ != LogPosition{term_, last_} || handed_readable_ != readable_;
   if (!changed && now < deadline()) return std::nullopt;
 
