@@ -65,6 +65,12 @@ void Faults::calm(const Machines& machines) {
   }
 }
 
+Machine Faults::draw_stayer() {
+  Machines voters = cluster_.voters();
+  std::erase_if(voters, [&](Machine voter) { return bound_.leaving().contains(voter); });
+  return random_.pick(voters);
+}
+
 bool Faults::roster_settled() const {
   const Machines outside = cluster_.all_but(cluster_.voters());
   const auto gone = [&](Machine machine) { return cluster_.was_retired(machine); };

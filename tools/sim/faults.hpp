@@ -17,6 +17,8 @@ class Faults {
   // Ends what slows or disturbs `machines` and the network, but starts no daemon.
   void calm(const Machines& machines);
   [[nodiscard]] uint32_t count() const { return count_; }
+  // A voter that nobody has asked to retire.
+  [[nodiscard]] Machine draw_stayer();
   // Whether the voters are sure to stay as they are.
   [[nodiscard]] bool roster_settled() const;
 

@@ -84,7 +84,9 @@ class Run {
     const size_t majority = majority_of(sound.size());
     std::erase_if(sound, [&](Machine machine) {
       const Daemon& daemon = cluster_.daemon(machine);
-      return !daemon.awake() || !daemon.status().good_standing;
+      // One that has not heard that a roster change is committed needs the old roster too.
+      return !daemon.awake() || !daemon.status().good_standing ||
+             daemon.node().roster().voters() != cluster_.ledger().roster().voters();
     });
     if (sound.size() < majority || !faults_.roster_settled()) return;
     sound = random_.sample(sound, sound.size());
@@ -107,7 +109,7 @@ class Run {
     for (Daemon& daemon : cluster_.daemons()) daemon.start();
     const Time limit = timeline_.now() + kHealingLimit;
     converge(limit);
-    const Machine machine = random_.pick(cluster_.voters());
+    const Machine machine = faults_.draw_stayer();
     require(timeline_.run_until(workload_.probe(machine), limit - timeline_.now()),
             "after the heal, n{} can't publish and read", machine);
     converge(limit);
@@ -118,7 +120,7 @@ class Run {
 
   void end_job() {
     timeline_.trace("phase", "end");
-    workload_.end_job(random_.pick(cluster_.voters()));
+    workload_.end_job(faults_.draw_stayer());
     const auto over = [&] { return cluster_.select(&Daemon::running).empty(); };
     require(timeline_.run_until(over, kHealingLimit, 50ms), "a daemon outlives the job");
   }

@@ -59,7 +59,8 @@ void Witness::check(ProcessId self, const Question& question, const Answer& answ
   require(answer.status != PSET_ENDED || truth_.ended(), "the job has not ended");
   require(answer.status != PSET_SYSTEM_ERROR, "a call failed: {}", answer.message);
   for (const RequestId request : never_sent_) {
-    require(!truth_.fate(request), "a publish took effect after 'nothing was sent'");
+    const SetModel::Fate* fate = truth_.fate(request);
+    require(!fate || fate->status != PSET_OK, "a publish took effect after 'nothing was sent'");
   }
 }
 
