@@ -55,5 +55,55 @@ TEST(Regression, TheStartUpLimitHoldsUnderACoordinatorWhoseClockIsBehind) {
   }
 }
 
+TEST(Regression, AJoinerThatRestartsBeforeItsFirstSyncDoesNotStopTheJob) {
+  Stage stage(1);
+  Daemon& joiner = stage.cluster.add_machine();
+  joiner.start();
+  ASSERT_TRUE(stage.cluster.timeline().run_until(
+      [&] { return stage.daemon(0).status().last > stage.cluster.ledger().last(); }, 5s, 5us));
+  joiner.crash(Daemon::Exit::kPowerLost);
+  joiner.start();
+  stage.settle();
+  EXPECT_EQ(stage.cluster.voters().size(), 2);
+}
+
+TEST(Regression, ADaemonThatIsBehindAnswersAFetchOnceItCan) {
+  struct Recorder : LocalPeer {
+    void hear(std::vector<News> /*news*/, std::vector<ToClient> replies) override {
+      for (const ToClient& reply : replies) answered |= std::holds_alternative<Missed>(reply);
+    }
+    void hung_up() override {}
+    void clock_changed() override {}
+    [[nodiscard]] bool awake() const override { return true; }
+    bool answered = false;
+  } client;
+  Stage stage(1);
+  Daemon& daemon = stage.daemon(0);
+  const ConnectionId connection = daemon.local().connect(client);
+  for (const ToDesk& message : {ToDesk(Hello{}), ToDesk(Fetch{daemon.node().applied().next()})}) {
+    daemon.post([&] { daemon.local().desk().receive(daemon.now(), connection, message); });
+    stage.run_for(1ms);
+  }
+  ASSERT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
+  EXPECT_TRUE(client.answered);
+}
+
+TEST(Regression, AnAttachInANodesEarlierSeatIsNotMadeAgain) {
+  Stage stage(3);
+  const Machine machine = stage.leaves().back();
+  Process& process = stage.population.launch(machine).open(0);
+  const Pending attach = stage.start(process, JoinCall{});
+  stage.at_step(0, [&] { stage.kill_daemon(machine); });
+  ASSERT_TRUE(stage.eventually([&] { return stage.version("ocean") == 1; }));
+  stage.population.excuse(machine);
+  stage.cluster.retire(stage.coordinator(), {machine});
+  stage.run_for(2s);
+  stage.daemon(machine).disk().roll_back(0);
+  stage.daemon(machine).start();
+
+  EXPECT_EQ(stage.finish(attach).status, PSET_OK);
+  EXPECT_EQ(process.id(), ProcessId(1));
+}
+
 }  // namespace
 }  // namespace pset::sim
