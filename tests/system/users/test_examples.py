@@ -12,7 +12,7 @@ def test_the_one_loop_survives_a_crash(launch, program):
     job = launch(EXAMPLES / "one_loop.toml", BIN / program, spares=1)
     job.await_line("rank 2 of 4 in world@1")
     job.send(job.launched_pid(2), signal.SIGKILL)
-    job.await_line("rank 2 of 4 in world@2")
+    job.await_line("rank 2 of 4 in world@[23]")  # vacant in 2 if the spare is still starting
     assert job.finish() == 0
 
 

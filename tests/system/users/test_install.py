@@ -62,7 +62,7 @@ def run_main_job(launch, prefix, examples):
         job = launch(examples / "one_loop.toml", program, spares=1, pset=prefix / "bin/pset")
         job.await_line("rank 1 of 4 in world@1")
         job.send(job.launched_pid(1), signal.SIGKILL)
-        job.await_line("rank 1 of 4 in world@2")
+        job.await_line("rank 1 of 4 in world@[23]")  # vacant in 2 if the spare is still starting
         return job.finish()
     return run
 

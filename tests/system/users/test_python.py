@@ -152,13 +152,15 @@ def test_an_exception_is_a_crash_and_a_normal_exit_is_not(attach):
 
 
 def test_a_signal_interrupts_a_wait(attach):
-    spare = attach()
+    a = attach()
+    create(a, "ocean", [a, attach()])
     previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
     try:
         with pytest.raises(KeyboardInterrupt):
             signal.setitimer(signal.ITIMER_REAL, 0.05)
-            spare.rebuild("never")
+            a.rebuild("ocean")
     finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, previous)
 
 
@@ -167,9 +169,10 @@ def test_rejoining_and_ending(attach):
     old_id = a.id
     a.rejoin()
     assert a.id != old_id
+    create(a, "ocean", [a])
     a.end(7, "tested")
     with pytest.raises(pset.Ended) as ended:
-        b.rebuild("never", timeout=60)
+        b.rebuild("ocean", timeout=60)
     assert ended.value.status == 7
 
 

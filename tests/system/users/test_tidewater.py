@@ -62,7 +62,7 @@ def test_overlapping_sets_of_other_sizes(launch, tmp_path, expected):
     layout.write_text(LAYOUT.read_text().replace("0-5", "0-2").replace("6-9", "2-6")
                       .replace("10-11", "0"))
     job = launch(layout, *tidewater(tmp_path), spares=1)
-    job.await_line("checkpoint at step 100")
+    job.await_line("checkpoint at step 200")  # so all know that everyone has step 100
     job.send(job.launched_pid(2), signal.SIGKILL)
     job.await_line("coupled@2 runs from step [1-4]00")
     assert checksum(job) == expected
