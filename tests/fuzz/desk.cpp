@@ -2,8 +2,8 @@
 #include "node/desk.hpp"
 
 #include "fuzz/dice.hpp"
-#include "fuzz/small_job.hpp"
 #include "local/admin.hpp"
+#include "support/small_job.hpp"
 
 using namespace pset;
 

@@ -1,7 +1,7 @@
 // No message that decodes can crash a node or trip an assertion, whatever state it finds. A peer
 // with the key can still break agreement, so that is not checked.
 #include "fuzz/dice.hpp"
-#include "fuzz/small_job.hpp"
+#include "support/small_job.hpp"
 
 using namespace pset;
 

@@ -2,7 +2,7 @@
 #include "directory/planner.hpp"
 
 #include "fuzz/dice.hpp"
-#include "fuzz/small_job.hpp"
+#include "support/small_job.hpp"
 
 using namespace pset;
 

@@ -1,0 +1,170 @@
+// The client against a scripted desk, for orders of events that real daemons rarely produce.
+#include "client/client.hpp"
+
+#include <gmock/gmock.h>
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ClientTest : public testing::Test {
+ protected:
+  // Sixteen attachments, processes 1 to 16, are the members of a@1.
+  ClientTest() {
+    client.connected();
+    client.receive(now, Welcome{JobId(1), last, View().snapshot(), {}, 5s});
+    std::vector<CallId> joins;
+    for (int count = 0; count < 16; ++count) {
+      members.push_back(Client::open({}));
+      joins.push_back(client.start(now, members.back(), JoinCall{}, kNever));
+    }
+    Change change = version(1);
+    for (const Submit& submit : sent<Submit>()) {
+      change.attached.push_back({submit.request.id, ProcessId(change.attached.size() + 1)});
+    }
+    client.learn(entry(change));
+    for (const CallId join : joins) EXPECT_EQ(status(join), PSET_OK);
+    std::ignore = client.flush(now);
+  }
+
+  static Change version(uint64_t number) {
+    return {.sets = {{.set = {"a", Version(number)},
+                      .whole = true,
+                      .splices = {{0, 0, {{1, 16}}}},
+                      .epoch = Epoch(number)}}};
+  }
+  News entry(const Change& change) { return {last = last.next(), encode(Batch{{change}})}; }
+
+  template <class Message>
+  std::vector<Message> sent() {
+    std::vector<Message> messages;
+    for (const ToDesk& message : client.flush(now)) {
+      if (const auto* held = std::get_if<Message>(&message)) messages.push_back(*held);
+    }
+    return messages;
+  }
+
+  void reconnect() {
+    client.disconnected(now, "gone");
+    client.connected();
+    client.receive(now, Welcome{JobId(1), last, "", {}, 5s});
+  }
+
+  CallId start(Call call, size_t member = 0) {
+    return client.start(now, members[member], std::move(call), kNever);
+  }
+  Answer answer(CallId id) { return client.poll(now, id).value_or(Answer{PSET_PENDING}); }
+  pset_status status(CallId id) { return answer(id).status; }
+
+  Time now{1h};
+  Index last{1};
+  Client client{1};
+  std::vector<AttachmentPointer> members;
+};
+
+TEST_F(ClientTest, SixteenArrivalsMakeOneMessage) {
+  for (size_t member = 0; member < 16; ++member) {
+    EXPECT_TRUE(client.flush(now).empty());
+    start(RebuildCall{"a", static_cast<int64_t>(20 - member)}, member);
+  }
+  const std::vector<Arrival> arrivals = sent<Arrival>();
+  ASSERT_EQ(arrivals.size(), 1U);
+  EXPECT_EQ(format_ranges(arrivals[0].processes), "1-16");
+  EXPECT_EQ(arrivals[0].value, 5);
+}
+
+TEST_F(ClientTest, ALoneArrivalLingersAndIsRepeatedToANewDaemon) {
+  start(RebuildCall{"a"});
+  now = client.deadline();
+  EXPECT_EQ(sent<Arrival>().size(), 1U);
+  reconnect();
+  now += Gatherings::kLinger;
+  EXPECT_EQ(sent<Arrival>().size(), 1U);
+}
+
+TEST_F(ClientTest, LatestNeverUsesAnAskThatWasSentBeforeIt) {
+  const CallId early = start(LatestCall{});
+  const uint64_t ask = sent<AskLatest>().at(0).ask;
+  const CallId late = start(LatestCall{}, 1);
+  client.receive(now, LatestAnswer{ask, last});
+  EXPECT_EQ(status(early), PSET_OK);
+  EXPECT_EQ(status(late), PSET_PENDING);
+}
+
+TEST_F(ClientTest, LatestWaitsForEntriesThatTheClientHasMissed) {
+  const CallId call = start(LatestCall{});
+  const uint64_t ask = sent<AskLatest>().at(0).ask;
+  const News missed = entry(version(2));
+  client.receive(now, LatestAnswer{ask, last});
+  EXPECT_EQ(status(call), PSET_PENDING);
+  EXPECT_EQ(client.check(*members[0], {"a", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+  EXPECT_EQ(sent<Fetch>().at(0).first, missed.index);
+  client.receive(now, Missed{{missed}});
+  EXPECT_EQ(answer(call).view->epoch(), Epoch(2));
+}
+
+TEST_F(ClientTest, AMeetingThatHeldBeatsALaterEviction) {
+  const CallId call = start(MeetCall{{"a", Version(1)}});
+  client.learn(entry({.met = {{{"a", Version(1)}, 1, 3}}}));
+  Change eviction = version(2);
+  eviction.departed = {{{{1, 1}}, Cause::kFrozen}};
+  client.learn(entry(eviction));
+  EXPECT_EQ(answer(call).view->epoch(), Epoch(1));
+  EXPECT_EQ(status(start(RebuildCall{"a"})), PSET_EVICTED);
+}
+
+TEST_F(ClientTest, AnAttemptThatMayHaveBeenSentKeepsLaterRefusalsUnknown) {
+  const PublishCall publish{std::make_shared<Petition>(Publish{})};
+  CallId call = start(publish);
+  const Submit first = sent<Submit>().at(0);
+  client.receive(now, Refused{first.request.id, first.attempt, false});
+  EXPECT_EQ(status(call), PSET_NO_QUORUM);
+
+  call = start(publish);
+  EXPECT_FALSE(sent<Submit>().at(0).exposed);
+  reconnect();
+  const Submit third = sent<Submit>().at(0);
+  EXPECT_TRUE(third.exposed);
+  EXPECT_EQ(third.request.id, first.request.id);
+  client.receive(now, Refused{third.request.id, third.attempt, false});
+  EXPECT_EQ(status(call), PSET_UNKNOWN);
+
+  client.learn(entry({.outcomes = {{first.request.id}}}));
+  EXPECT_EQ(status(start(publish)), PSET_OK);
+  EXPECT_TRUE(sent<Submit>().empty());
+}
+
+TEST_F(ClientTest, AnAttachThatCommitsAfterItsHandleWasFreedIsReleased) {
+  const AttachmentPointer attachment = Client::open({});
+  const CallId join = client.start(now, attachment, JoinCall{}, now);
+  const RequestId request = sent<Submit>().at(0).request.id;
+  EXPECT_EQ(status(join), PSET_TIMED_OUT);
+  client.close(attachment);
+  client.learn(entry({.attached = {{request, ProcessId(17)}}}));
+  EXPECT_EQ(sent<Release>().at(0).process, ProcessId(17));
+}
+
+TEST_F(ClientTest, ARetriedRejoinTakesOnlyOneNewId) {
+  const CallId first = start(JoinCall{});
+  const RequestId request = sent<Submit>().at(0).request.id;
+  client.cancel(first);
+  client.learn(entry({.attached = {{request, ProcessId(17)}}}));
+  EXPECT_EQ(status(start(JoinCall{})), PSET_OK);
+  EXPECT_EQ(members[0]->id, ProcessId(17));
+  EXPECT_TRUE(sent<Submit>().empty());
+}
+
+TEST_F(ClientTest, WaitsOutlastARestartButNotADaemonThatStaysAway) {
+  const CallId latest = start(LatestCall{});
+  const CallId rebuild = start(RebuildCall{"a"});
+  client.disconnected(now, "gone");
+  now += 2s;
+  EXPECT_EQ(status(latest), PSET_UNREACHABLE);
+  EXPECT_EQ(status(rebuild), PSET_PENDING);
+  now += 8s;
+  EXPECT_EQ(status(rebuild), PSET_UNREACHABLE);
+}
+
+}  // namespace
+}  // namespace pset

@@ -1,0 +1,188 @@
+// A desk on node 0 of three real nodes, in simulated time.
+#include "node/desk.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/small_job.hpp"
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ConnectionId kFirst(1);
+constexpr ConnectionId kSecond(2);
+
+class DeskTest : public testing::Test {
+ protected:
+  // Processes 1 and 2, the members of a, are on a connection each.
+  DeskTest() {
+    for (const ConnectionId connection : {kFirst, kSecond}) say(connection, Hello{});
+    run(500ms);
+    for (const ConnectionId connection : {kFirst, kSecond}) {
+      say(connection, attach(connection.value - 1));
+    }
+    run(500ms);
+  }
+
+  static Submit attach(uint32_t rank) {
+    return {{.id = RequestId(100 + rank), .action = Attach{.label = {0, rank}}}};
+  }
+  static Submit create(Index base = {}, bool exposed = false) {
+    const Edit edit{.set = {"x"}, .members = {{1, 1}}};
+    return {{.id = RequestId(7), .base = base, .action = Publish{{edit}}}, 1, exposed};
+  }
+
+  void say(ConnectionId from, ToDesk message) {
+    desk->receive(job.now(), from, std::move(message));
+  }
+
+  void run(Duration span, Duration step = 2ms) {
+    for (const Time end = job.now() + span; job.now() < end;) {
+      for (const ConnectionId connection : beating) desk->pulse(connection);
+      std::erase_if(job.mail(), lost);
+      job.turn(step, [&](Node& node, Time now) {
+        desk->before_flush(now);
+        Effects effects = node.flush(now);
+        for (DeskReply& reply : desk->after_flush(now, effects).replies) {
+          replies.push_back(std::move(reply));
+        }
+        return effects;
+      });
+    }
+  }
+
+  void cut_off() {
+    lost = [](const SmallJob::Letter& letter) {
+      return letter.from == Address(1) || letter.send.to == Address(1);
+    };
+  }
+  void heal() {
+    lost = [](const SmallJob::Letter&) { return false; };
+  }
+
+  template <class Message>
+  std::vector<Message> heard(ConnectionId to = kFirst) const {
+    std::vector<Message> messages;
+    for (const DeskReply& reply : replies) {
+      const auto* message = std::get_if<Message>(&reply.message);
+      if (message && reply.to == to) messages.push_back(*message);
+    }
+    return messages;
+  }
+  const Directory& directory() { return job.node(0).directory(); }
+  bool is_live(uint32_t id) {
+    return directory().process(ProcessId(id)).value_or(ProcessRecord()).live;
+  }
+
+  SmallJob job{3};
+  std::optional<Desk> desk{std::in_place, job.node(0)};
+  std::set<ConnectionId> beating{kFirst, kSecond};
+  std::function<bool(const SmallJob::Letter&)> lost = [](const SmallJob::Letter&) { return false; };
+  DeskReplies replies;
+};
+
+TEST_F(DeskTest, WelcomesNobodyWhoIsAheadOfItOrOfAnotherJob) {
+  say(ConnectionId(3), Hello{JobId(1), job.node(0).applied().next()});
+  say(ConnectionId(4), Hello{JobId(2), Index(1)});
+  run(100ms);
+  EXPECT_TRUE(heard<Welcome>(ConnectionId(3)).empty());
+  EXPECT_EQ(heard<Farewell>(ConnectionId(4)).size(), 1U);
+  say(kFirst, create());
+  run(100ms);
+  EXPECT_EQ(heard<Welcome>(ConnectionId(3)).size(), 1U);
+}
+
+TEST_F(DeskTest, RepeatsAnArrivalThatWasLost) {
+  const SetName set{"a", Version(1)};
+  cut_off();
+  say(kFirst, Arrival{set, 1, {{1, 1}}});
+  say(kSecond, Arrival{set, 1, {{2, 1}}});
+  run(100ms);
+  heal();
+  run(1s);
+  EXPECT_EQ(directory().view().meetings("a"), 1U);
+}
+
+TEST_F(DeskTest, DoesNotSendAgainWhatTheLogSettledBehindTheClientsBack) {
+  const Index base = job.node(0).applied();
+  say(kFirst, create(base));
+  run(100ms);
+  const Index settled = job.node(0).applied();
+  say(kFirst, create(base, true));
+  run(3s);
+  EXPECT_EQ(job.node(0).applied(), settled);
+  EXPECT_TRUE(heard<Refused>().empty());
+}
+
+TEST_F(DeskTest, RefusesWithinTwoSecondsAndSaysWhetherItSent) {
+  cut_off();
+  say(kFirst, create());
+  say(kFirst, AskLatest{1});
+  run(1s);
+  EXPECT_TRUE(heard<Refused>().empty());
+  EXPECT_TRUE(heard<LatestAnswer>().empty());
+  run(800ms);
+  EXPECT_TRUE(heard<Refused>().at(0).sent);
+  EXPECT_EQ(heard<LatestAnswer>().at(0).index, Index());
+  say(kFirst, create());
+  run(1800ms);
+  EXPECT_FALSE(heard<Refused>().at(1).sent);
+}
+
+TEST_F(DeskTest, RidesOutAShortCut) {
+  cut_off();
+  say(kFirst, create());
+  say(kFirst, AskLatest{1});
+  run(700ms);
+  heal();
+  run(3s);
+  EXPECT_TRUE(heard<Refused>().empty());
+  EXPECT_NE(heard<LatestAnswer>().at(0).index, Index());
+  EXPECT_TRUE(directory().view().find("x"));
+}
+
+TEST_F(DeskTest, EvictsOnlyTheSilentAndNotBeforeTheTimeout) {
+  beating.erase(kSecond);
+  run(4800ms);
+  EXPECT_TRUE(is_live(2));
+  run(1s);
+  EXPECT_FALSE(is_live(2));
+  EXPECT_TRUE(is_live(1));
+}
+
+TEST_F(DeskTest, ItsOwnPauseIsNobodysSilence) {
+  beating.clear();
+  run(30s, 30s);
+  run(2s);
+  EXPECT_TRUE(is_live(1));
+}
+
+TEST_F(DeskTest, AHoldStopsTheCountButExcusesNoCrash) {
+  say(kFirst, Submit{{.id = RequestId(8), .action = Hold{true}}});
+  beating.clear();
+  run(10s);
+  say(kSecond, Hung{ProcessId(2)});
+  desk->closed(kFirst);
+  run(1s);
+  EXPECT_FALSE(is_live(1));
+  EXPECT_TRUE(is_live(2));
+}
+
+TEST_F(DeskTest, AProcessThatDiesWhileAttachingIsReportedOnceItIsIn) {
+  say(kFirst, attach(2));
+  run(2ms);
+  desk->closed(kFirst);
+  run(1s);
+  EXPECT_TRUE(directory().process(ProcessId(3)));
+  EXPECT_FALSE(is_live(3));
+}
+
+TEST_F(DeskTest, AConnectionCannotReleaseAnothersProcess) {
+  say(kFirst, Release{ProcessId(2)});
+  run(1s);
+  EXPECT_TRUE(is_live(2));
+}
+
+}  // namespace
+}  // namespace pset
