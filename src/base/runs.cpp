@@ -45,9 +45,9 @@ void append(Runs& runs, uint32_t number) {
       return;
     }
     // A pair with an odd stride is rarely a pattern: let its second number start the next run.
-    if (run.count == 2 && run.stride != 1 && step == 1) {
+    if (run.count == 2 && run.stride != 1 && run.stride != -1 && std::abs(step) == 1) {
       run = {run.first, 1, 1};
-      runs.push_back({number - 1, 2, 1});
+      runs.push_back({static_cast<uint32_t>(number - step), 2, static_cast<int32_t>(step)});
       return;
     }
   }
