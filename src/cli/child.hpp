@@ -43,6 +43,7 @@ class Children {
   pid_t start(const Launch& launch, const std::filesystem::path& pid_file);
   // Those that have exited since the last call.
   [[nodiscard]] std::vector<Exit> reap();
+  [[nodiscard]] bool empty() const { return running_.empty(); }
   void signal_all(int signal) const;
   // Lets all of them run on after us.
   void release() { running_.clear(); }

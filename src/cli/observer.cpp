@@ -1,6 +1,5 @@
 #include "cli/observer.hpp"
 
-#include "cli/daemons.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -35,9 +34,13 @@ void check(pset_status status) {
   if (status != PSET_OK) throw Failure(Error{status, pset_error_message()});
 }
 
-Observer::Observer(const std::filesystem::path& dir) {
+Observer::Observer(const Daemon& daemon) {
+  if (daemon.status.applied == Index() && !daemon.status.in_touch) {
+    throw Failure(PSET_NO_QUORUM,
+                  "the daemon has heard no quorum since it started; see pset status");
+  }
   pset_options options = PSET_OPTIONS_INIT;
-  options.directory = dir.c_str();
+  options.directory = daemon.dir.c_str();
   options.role = PSET_ROLE_OBSERVER;
   pset_process* process = nullptr;
   const pset_status status = pset_attach(&options, kTimeoutMs, &process);

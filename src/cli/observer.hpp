@@ -3,12 +3,12 @@
 
 #include <pset.h>
 
-#include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "cli/daemons.hpp"
 #include "cli/output.hpp"
 #include "directory/request.hpp"
 
@@ -27,8 +27,7 @@ void check(pset_status status);
 
 class Observer {
  public:
-  // `dir` is a daemon's own directory.
-  explicit Observer(const std::filesystem::path& dir);
+  explicit Observer(const Daemon& daemon);
 
   // Needs a quorum.
   [[nodiscard]] ViewHandle latest();

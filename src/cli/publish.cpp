@@ -193,7 +193,7 @@ std::string render_published(const Json& result) {
 
 int publish(const Context& context, const PublishOptions& options) {
   const std::vector<Clause> clauses = parse_clauses(options.words);
-  Observer observer(find_job(context.dir).dir);
+  Observer observer(find_job(context.dir));
   const ViewHandle before = observer.latest();
   ChangeBuilder builder(*before, kRepairs.at(options.on_failure));
   for (const Clause& clause : clauses) builder.add(clause);

@@ -10,7 +10,7 @@ namespace pset::cli {
 namespace {
 
 int ls(const Context& context, const NoOptions& /*options*/) {
-  Observer observer(find_job(context.dir).dir);
+  Observer observer(find_job(context.dir));
   const ViewHandle view = observer.latest();
   context.out.print({{"epoch", pset_view_epoch(view.get())}, {"sets", summaries_of(*view)}},
                     [](const Json& result) { return table_of_sets(result["sets"]); });
@@ -61,7 +61,7 @@ int get(const Context& context, const GetOptions& options) {
   Runs ranks = must(parse_ranges(options.ranks));
   const bool each_rank = options.all_ranks || !ranks.empty();
   const Daemon daemon = find_job(context.dir, {.roster = each_rank});
-  Observer observer(daemon.dir);
+  Observer observer(daemon);
   const SetHandle set =
       name.version == Version() ? set_in(*observer.latest(), name.name) : observer.history(name);
 
@@ -157,7 +157,7 @@ void warn_of_unknown(const pset_view& view, const std::vector<std::string>& name
 
 int watch(const Context& context, const WatchOptions& options) {
   for (const std::string& name : options.names) must(check_name(name));
-  Observer observer(find_job(context.dir).dir);
+  Observer observer(find_job(context.dir));
   Changes changes(options.names);
   bool first = true;
   for (uint64_t shown = 0; shown < options.count;) {

@@ -45,7 +45,7 @@ Ranks ranks_of(const Layout& layout, uint32_t extra_spares) {
 
 bool has_vacancy(const Daemon& daemon, const SetName& set) {
   try {
-    return pset_set_vacancies(Observer(daemon.dir).history(set).get()) > 0;
+    return pset_set_vacancies(Observer(daemon).history(set).get()) > 0;
   } catch (const Failure&) {
     return false;  // the daemon has just gone; the next look asks another
   }
@@ -78,15 +78,22 @@ class Supervisor {
         cluster_(state) {}
 
   End run() {
+    End end;
+    Duration grace = options_.grace;
     try {
       cluster_.start(options_.cluster, init_, children_, false);
       launch();
-      End end = await_end();
-      await_exits();
-      return end;
+      end = await_end();
     } catch (const Interrupted& interrupted) {
-      return end_job({interrupted.exit_code(), "pset run was interrupted"});
+      end = end_job({interrupted.exit_code(), "pset run was interrupted"});
+      grace = Duration::zero();
     }
+    try {
+      await_exits(grace);
+    } catch (const Interrupted&) {
+      progress("stopping what is left of the job");
+    }
+    return end;
   }
 
  private:
@@ -154,17 +161,18 @@ class Supervisor {
   }
 
   // Processes may have results to write, and daemons their logs. Frozen ones are woken for it.
-  void await_exits() {
-    children_.signal_all(SIGCONT);
+  void await_exits(Duration grace) {
     if (!find_end(state_).value_or(std::nullopt)) return;
-    const Time deadline = current_time() + options_.grace;
-    while (!running_.empty() && current_time() < deadline) {
+    children_.signal_all(SIGCONT);
+    const Time start = current_time();
+    while (!children_.empty() &&
+           current_time() - start < std::max(running_.empty() ? Duration() : grace, kTimeToStop)) {
       children_.pause(kLookInterval);
       for (const Exit& exit : children_.reap()) note(exit, false);
     }
     if (!running_.empty()) {
-      progress(fmt::format("stopping {} that outlived the job by {}",
-                           counted(running_.size(), "process"), format_duration(options_.grace)));
+      progress(
+          fmt::format("stopping {} that outlived the job", counted(running_.size(), "process")));
     }
   }
 

@@ -66,7 +66,7 @@ Json describe_meetings(const admin::Status& status) {
 
 Json describe_sets(const Daemon& daemon) {
   if (daemon.status.epoch == Epoch() || daemon.status.ended) return Json::array();
-  Observer observer(daemon.dir);
+  Observer observer(daemon);
   const ViewHandle view = observer.next(1000).view;
   return view ? summaries_of(*view) : Json::array();
 }

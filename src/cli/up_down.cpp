@@ -39,6 +39,14 @@ void signal_daemons(const std::filesystem::path& state, int signal) {
   for (const pid_t pid : running_daemons(state)) kill(pid, signal);
 }
 
+// Ending the job first tells its processes, and leaves its log complete. True if it has ended.
+bool end_job(const std::filesystem::path& state) {
+  const Result<Daemon> daemon = find_daemon(state);
+  if (!daemon) return false;
+  if (daemon->status.ended) return true;
+  return daemon->status.in_touch && admin::call(daemon->dir, admin::Submit{End{0, "pset down"}});
+}
+
 int down(const Context& context, const NoOptions& /*options*/) {
   if (!is_local_cluster(context.dir)) {
     throw Failure(PSET_BAD_ARGUMENT,
@@ -47,12 +55,7 @@ int down(const Context& context, const NoOptions& /*options*/) {
   }
   const size_t running = running_daemons(context.dir).size();
   signal_daemons(context.dir, SIGCONT);
-  // Ending the job first tells its processes, and leaves its log complete.
-  if (const auto daemon = find_daemon(context.dir); daemon && daemon->status.in_touch) {
-    if (admin::call(daemon->dir, admin::Submit{End{0, "pset down"}})) {
-      await_exits(context.dir, std::chrono::seconds(3));
-    }
-  }
+  if (end_job(context.dir)) await_exits(context.dir, kTimeToStop);
   for (const int signal : {SIGTERM, SIGKILL}) {
     signal_daemons(context.dir, signal);
     if (await_exits(context.dir, std::chrono::seconds(5))) {

@@ -69,11 +69,14 @@ std::vector<std::string> split_at_commas(std::string_view text) {
 
 Failure unknown_name(std::string_view kind, std::string_view name,
                      std::span<const std::string> known) {
-  const auto distance = [&](const std::string& other) { return edit_distance(name, other); };
+  const auto distance = [&](const std::string& other) {
+    const bool abbreviated = !name.empty() && other.starts_with(name);
+    return abbreviated ? 1 : edit_distance(name, other);
+  };
   const auto nearest = std::ranges::min_element(known, {}, distance);
   const bool likely =
-      nearest != known.end() && (distance(*nearest) <= std::max<size_t>(2, name.size() / 3) ||
-                                 (!name.empty() && nearest->starts_with(name)));
+      nearest != known.end() &&
+      distance(*nearest) <= std::max<size_t>(name.size() > 3 ? 2 : 1, name.size() / 3);
   return {PSET_NOT_FOUND, "no {} named {:?}{}", kind, name,
           likely ? fmt::format("; did you mean {:?}?", *nearest) : ""};
 }

@@ -123,7 +123,7 @@ def test_run_ends_when_nothing_attaches(make_cluster, program, status):
 
 
 def test_run_gives_up_on_a_program_that_never_attaches(make_cluster):
-    done = run(make_cluster(), "--patience", "300ms", "--", "sleep", 1000,
+    done = run(make_cluster(), "--patience", "300ms", "--grace", 0, "--", "sleep", 1000,
                layout='startup_limit = "100ms"' + LAYOUT)
     assert done.returncode == 1 and "no working process" in done.stdout
 

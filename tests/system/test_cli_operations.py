@@ -93,8 +93,8 @@ def test_recover_goes_on_without_a_dead_daemon(cluster):
 def test_history_is_there_during_and_after_the_job(job):
     crash(job, 2)
     eventually(lambda: has_met(job, 2))
-    job.json("publish", "create", "io", "1-3")
-    job.json("publish", "remove", "io", "1")
+    job.json("publish", "create", "io", "4-6")
+    job.json("publish", "remove", "io", "4")
     job.json("end", "--reason", "<script>alert(1)</script>\x1b[2J")
     job.json("down")
 
