@@ -157,10 +157,11 @@ struct Strike {
   uint32_t occurrence = 0;
   Action action = Action::kHeal;
   bool relief = false;
-  Nanos time{};
+  Nanos began{};  // nothing had been done before
+  Nanos time{};   // the last victim was hit
   std::vector<uint32_t> victims;
   Nanos held{};  // how long the round or meeting that it struck in was kept from ending
-  PSET_FIELDS(occurrence, action, relief, time, victims, held)
+  PSET_FIELDS(occurrence, action, relief, began, time, victims, held)
 };
 
 // A look at one daemon's status.

@@ -7,6 +7,7 @@ namespace {
 constexpr Nanos kSampleLag = std::chrono::milliseconds(20);
 
 struct Trigger {
+  Nanos began{};
   Nanos time{};
   uint32_t occurrence = 0;
 };
@@ -20,10 +21,10 @@ std::vector<Trigger> find_triggers(const Evidence& evidence) {
   for (const Strike& strike : evidence.history.strikes) {
     if (strike.action == Action::kStorm) continue;
     const auto call = publish_calls.find(strike.occurrence);
-    triggers.push_back(
-        {call != publish_calls.end() ? call->second : strike.time, strike.occurrence});
+    triggers.push_back({strike.began, call != publish_calls.end() ? call->second : strike.time,
+                        strike.occurrence});
   }
-  std::ranges::stable_sort(triggers, {}, &Trigger::time);
+  std::ranges::stable_sort(triggers, {}, &Trigger::began);
   return triggers;
 }
 
@@ -204,11 +205,11 @@ std::vector<Burst> find_bursts(const Evidence& evidence) {
   std::vector<Burst> bursts;
   for (size_t index = 0; index < triggers.size(); ++index) {
     if (bursts.empty() || bursts.back().settled())
-      bursts.push_back({.first = triggers[index].time});
+      bursts.push_back({.first = triggers[index].began});
     Burst& burst = bursts.back();
     burst.occurrences.insert(triggers[index].occurrence);
-    burst.last = triggers[index].time;
-    burst.end = index + 1 < triggers.size() ? triggers[index + 1].time : evidence.job.end;
+    burst.last = std::max(burst.last, triggers[index].time);
+    burst.end = index + 1 < triggers.size() ? triggers[index + 1].began : evidence.job.end;
     settling.measure(burst);
   }
   for (Burst& burst : bursts) settling.count(burst);

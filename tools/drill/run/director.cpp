@@ -60,7 +60,7 @@ void Director::prepare_storm(uint32_t occurrence) {
                   [this, occurrence] { crew_.meter.begin_storm(occurrence); });
   release_storm(occurrence, time);
   crew_.agenda.at(time, [this, occurrence, time] {
-    record({.occurrence = occurrence, .time = time});
+    record({.occurrence = occurrence, .began = time, .time = time});
     crew_.meter.end_storm(occurrence);
   });
 }
@@ -128,7 +128,7 @@ void Director::strike(uint32_t occurrence, Nanos held_since) {
   if (event.action == Action::kStorm) {
     const Nanos time = now();
     release_storm(occurrence, time);
-    record({.occurrence = occurrence, .time = time, .held = now() - held_since});
+    record({.occurrence = occurrence, .began = time, .time = time, .held = now() - held_since});
     return crew_.meter.end_storm(occurrence);
   }
   if (needs_coordinator(event.victims) && !crew_.survey.find_coordinator() &&
@@ -178,7 +178,8 @@ void Director::hit(uint32_t occurrence, const Targets& victims, const Targets& c
                    Nanos held_since) {
   const Event& event = crew_.plan.event_of(occurrence);
   if (held_since == Nanos{}) crew_.meter.sample();
-  Injector::Hit hit{now()};
+  const Nanos began = now();
+  Injector::Hit hit{began};
   if (event.action == Action::kPublish) {
     crew_.board.post(
         {Order::Kind::kPublish, hit.time, occurrence, victims.front(), event.set, event.count});
@@ -187,6 +188,7 @@ void Director::hit(uint32_t occurrence, const Targets& victims, const Targets& c
     hit = crew_.injector.hit(event, victims, chosen);
   }
   record({.occurrence = occurrence,
+          .began = began,
           .time = hit.time,
           .victims = victims,
           .held = held_since == Nanos{} ? Nanos{} : now() - held_since});
@@ -197,7 +199,11 @@ void Director::hit(uint32_t occurrence, const Targets& victims, const Targets& c
         crew_.plan.occurrences[occurrence].at + *crew_.plan.event_of(occurrence).lasts;
     if (ended_ && due > crew_.plan.scenario.duration) return;
     crew_.meter.sample();
-    record({.occurrence = occurrence, .relief = true, .time = relieve(), .victims = victims});
+    record({.occurrence = occurrence,
+            .relief = true,
+            .began = now(),
+            .time = relieve(),
+            .victims = victims});
   });
 }
 
