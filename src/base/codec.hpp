@@ -68,6 +68,9 @@ T from_wire(uint64_t wire) {
   } else if constexpr (kIs<T, std::chrono::duration>) {
     return T(from_wire<typename T::rep>(wire));
   } else if constexpr (std::is_enum_v<T>) {
+    // Unlike an enum class, a C enumeration can't hold just any number.
+    if constexpr (std::is_same_v<T, pset_repair>) require(wire <= PSET_REPAIR_REPLACE_LAUNCH);
+    if constexpr (std::is_same_v<T, pset_status>) require(wire <= PSET_SYSTEM_ERROR);
     return static_cast<T>(static_cast<std::underlying_type_t<T>>(
         from_wire<std::make_unsigned_t<std::underlying_type_t<T>>>(wire)));
   } else if constexpr (std::is_signed_v<T>) {
