@@ -131,6 +131,7 @@ class Chaos {
 
   void act() {
     const uint32_t choice = below(100);
+    if (choice < 3) return send_damaged();
     if (choice < 25) return static_cast<void>(job.step());
     if (choice < 55) return send(Publish{{any_edit()}});
     if (choice < 60) return send(Publish{{any_edit(), any_edit()}});
@@ -166,6 +167,16 @@ class Chaos {
   void send(Job::Action action) {
     const uint32_t author = below(2) == 0 ? any_process().value : 0;
     sent_.push_back(job.send(std::move(action), author, below(kNodes)));
+  }
+
+  // An earlier request with a few bytes changed, if it still decodes and leaves the job running.
+  void send_damaged() {
+    std::string bytes = encode(sent_[below(sent_.size())].action);
+    for (uint32_t left = below(3) + 1; left > 0; --left) {
+      bytes[below(bytes.size())] = static_cast<char>(random_());
+    }
+    const Result<Job::Action> action = decode<Job::Action>(bytes);
+    if (action && !std::holds_alternative<End>(*action)) send(*action);
   }
 
   Edit any_edit() {

@@ -57,6 +57,10 @@ TEST(Request, OverALimitIsRefusedWithTheLimit) {
   EXPECT_THAT(job.ask(Leave{}), IsRefused(PSET_BAD_ARGUMENT, "only a process"));
 }
 
+TEST(Request, WithAnUnknownRepairDoesNotDecode) {
+  EXPECT_FALSE(decode<Edit>(encode(Edit{.repair = static_cast<pset_repair>(3)})).has_value());
+}
+
 TEST(Renew, MakesOneVersionHoweverManyAsk) {
   Job job(kCoupled, 6);
   for (uint32_t id = 1; id <= 6; ++id) {
