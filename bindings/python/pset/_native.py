@@ -3,6 +3,7 @@
 import ctypes
 import math
 import os
+import re
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from typing import Any, Callable
 
@@ -30,7 +31,12 @@ class MemberInfo(ctypes.Structure):
                 ("contact", ctypes.c_char * 65)]
 
 
-_library = ctypes.CDLL(os.environ.get("PSET_LIBRARY", "libpset.so.0"))
+_path = os.environ.get("PSET_LIBRARY", "libpset.so.0")
+_library = ctypes.CDLL(_path)
+# For calls that never wait. Giving up the interpreter lock would cost more than they do, and far
+# more when another thread is busy: it comes back only after that thread's turn.
+_locked_library = ctypes.PyDLL(_path)
+_MAY_WAIT = re.compile(r".*_start|lookup|test|cancel|detach|describe")
 _handle = c_void_p
 _out = POINTER(c_void_p)
 _result = POINTER(Result)
@@ -38,7 +44,7 @@ _ids = POINTER(c_uint32)
 
 
 def _function(name: str, returns: Any, *takes: Any) -> Any:
-    function = _library["pset_" + name]
+    function = (_library if _MAY_WAIT.fullmatch(name) else _locked_library)["pset_" + name]
     function.restype = returns
     function.argtypes = takes
     return function
@@ -58,6 +64,7 @@ job: Int = _function("job", c_uint64, _handle)
 heartbeat: Action = _function("heartbeat", None, _handle)
 check: Int = _function("check", c_int, _handle, _handle)
 describe: Int = _function("describe", c_int, _handle, c_uint32, POINTER(MemberInfo))
+lookup: Int = _function("lookup", c_int, _handle, c_char_p, c_uint64, c_int64, _result)
 
 leave_start = _start("leave")
 rejoin_start = _start("rejoin")

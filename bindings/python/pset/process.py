@@ -10,7 +10,7 @@ from typing import Any, Callable, NamedTuple, TypeVar
 from . import _native, request
 from ._handle import Closable
 from .change import Change
-from .errors import Ended, Evicted, require
+from .errors import Ended, Evicted, failure, require
 from .request import Meeting, Request, Update
 from .views import Set, View
 
@@ -28,6 +28,9 @@ class State(enum.Enum):
     CHANGED = 1
     EVICTED = 2
     OUT_OF_TOUCH = 3
+
+
+_STATES = tuple(State)  # State(number) takes longer than the check itself
 
 
 class Member(NamedTuple):
@@ -74,7 +77,7 @@ class Process(Closable):
 
     def check(self, current: Set) -> State:
         """For every time step. It is advice, never a 'latest'."""
-        return State(_native.check(self._open(), Set._pointer_of(current)))
+        return _STATES[_native.check(self._open(), Set._pointer_of(current))]
 
     def heartbeat(self) -> None:
         _native.heartbeat(self._open())
@@ -109,7 +112,13 @@ class Process(Closable):
 
     def lookup(self, name: str, version: int, *, timeout: float | None = None) -> Set:
         """A committed version, unless this process has been given a newer one."""
-        return _finish(self.lookup_start(name, version, timeout=timeout))
+        # The node answers within 2 s, so this needs no Request to let Ctrl-C through.
+        result = _native.Result()
+        status = _native.lookup(self._open(), _native.text(name), _native.unsigned(version, 64),
+                                _native.milliseconds(timeout), result)
+        if status:
+            raise failure(status)
+        return Set(result.set)
 
     def history(self, name: str, version: int, *, timeout: float | None = None) -> Set:
         """Any committed version. It can't be met on."""
