@@ -104,7 +104,7 @@ void Client::learn(const News& news) {
     apply(change);
   }
   session_.replica.finish_entry();
-  moved_ = true;
+  if (!session_.behind() && std::exchange(deferred_, false)) moved_ = true;
 }
 
 void Client::observe(Index index, Time alive) {
@@ -114,6 +114,7 @@ void Client::observe(Index index, Time alive) {
 }
 
 void Client::apply(const Change& change) {
+  moved_ = moved_ || !change.sets.empty();
   if (!change.sets.empty() || !change.met.empty()) {
     for (const auto& [id, member] : members_) member->attendance.absorb(change, session_.replica);
     gatherings_.prune(session_.replica.view());
@@ -148,6 +149,7 @@ void Client::admit(const Attached& attached) {
     attachment.marks.begin_at(session_.replica.view().epoch());
   } else {
     attachment.marks.skip_to(session_.replica.view().epoch());
+    moved_ = true;
   }
   members_.erase(attachment.id);
   member_ids_.erase(attachment.id);

@@ -94,7 +94,8 @@ class Client {
   std::set<SetName> renewals_;                      // asked of this daemon
   std::vector<ToDesk> outbox_;
   bool fetching_ = false;
-  bool moved_ = false;  // open calls may have a next step to take
+  bool moved_ = false;     // open calls may have a next step to take
+  bool deferred_ = false;  // one of them waits for the client to catch up
   bool stirred_ = false;
 };
 

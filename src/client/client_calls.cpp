@@ -110,7 +110,11 @@ void Client::advance(Time now, OpenCall& open) {
   if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {
     return advance_lookup(open, lookup->set);
   }
-  if (open.attachment->state != State::kIn || session_.behind()) return;
+  if (!open.meeting_name || open.attachment->state != State::kIn) return;
+  if (session_.behind()) {
+    deferred_ = true;
+    return;
+  }
   if (const auto* rebuild = std::get_if<RebuildCall>(&open.call)) {
     advance_rebuild(now, open, *rebuild);
   } else if (const auto* meet = std::get_if<MeetCall>(&open.call)) {

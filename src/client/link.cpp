@@ -169,10 +169,9 @@ void DaemonLink::take_in(Time now) {
 // Only now is the board sure to be of this job, and to describe all that the last one did.
 Result<> DaemonLink::adopt_board() {
   const int file = endpoint_->files().board.get();
-  const Result<> adopted =
-      board_ ? board_->reopen(file) : BoardReader::open(file).map([&](BoardReader&& board) {
-        board_.emplace(std::move(board));
-      });
+  Result<> adopted = board_ ? board_->reopen(file)
+                            : BoardReader::open(file).map(
+                                  [&](BoardReader&& board) { board_.emplace(std::move(board)); });
   job_ = client_.session().job.value;
   serving_ = adopted.has_value();
   // The job's process timeout, known only now, may call for faster heartbeats.

@@ -154,10 +154,10 @@ Result<std::unique_ptr<LocalServer>> LocalServer::open(uv_loop_t* loop,
   if (!board) return tl::unexpected(board.error());
   Result<Descriptor> bell = create_bell();
   if (!bell) return tl::unexpected(bell.error());
-  return listen_at(directory, kClientSocket).map([&](Descriptor&& listener) {
-    return std::unique_ptr<LocalServer>(new LocalServer(std::make_unique<Server>(
-        loop, node, std::move(listener), std::move(*board), std::move(*bell))));
-  });
+  Result<Descriptor> listener = listen_at(directory, kClientSocket);
+  if (!listener) return tl::unexpected(listener.error());
+  return std::make_unique<LocalServer>(std::make_unique<Server>(
+      loop, node, std::move(*listener), std::move(*board), std::move(*bell)));
 }
 
 LocalServer::LocalServer(std::unique_ptr<Server> server) : server_(std::move(server)) {}

@@ -15,9 +15,12 @@ namespace pset {
 // server.
 class LocalServer {
  public:
+  class Server;
+
   // `node` must outlive the server, and must not have been flushed yet.
   [[nodiscard]] static Result<std::unique_ptr<LocalServer>> open(
       uv_loop_t* loop, const std::filesystem::path& directory, Node& node);
+  explicit LocalServer(std::unique_ptr<Server> server);
   // The loop must run once more, to finish closing handles.
   ~LocalServer();
 
@@ -28,8 +31,6 @@ class LocalServer {
   [[nodiscard]] Time deadline() const;
 
  private:
-  class Server;
-  explicit LocalServer(std::unique_ptr<Server> server);
   std::unique_ptr<Server> server_;
 };
 

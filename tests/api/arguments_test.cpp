@@ -48,7 +48,9 @@ TEST_F(Arguments, AnAttachSaysWhatItWaitedFor) {
   });
   EXPECT_THAT(pset_error_message(), HasSubstr("pset init"));
 
-  auto [process, request] = Process::attach_start({directory.c_str(), 0, 0}, kLong);
+  Process process;
+  Request request;
+  std::tie(process, request) = Process::attach_start({directory.c_str(), 0, 0}, kLong);
   EXPECT_REFUSAL(process.latest(), PSET_BAD_ARGUMENT, "not attached");
   begin(0);
   request.finish();

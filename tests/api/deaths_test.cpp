@@ -26,8 +26,10 @@ class Deaths : public Job {
   Child& start_rank_3(pset_status expected, const std::function<void(Process&)>& body) {
     child_ = std::make_unique<Child>([&] {
       Process process = attach(3);
-      wait_for(process, "ice", 1);
-      const pset_status status = status_of([&] { body(process); });
+      const pset_status status = status_of([&] {
+        wait_for(process, "ice", 1);
+        body(process);
+      });
       if (status != expected) throw pset::Error(status, 0);
     });
     wait_for(ranks[0], "ice", 1);
@@ -54,6 +56,7 @@ class Deaths : public Job {
 
 TEST_F(Deaths, ACrashIsSeenThoughAForkedChildLivesOn) {
   begin(3);
+  cluster.hold(true);  // so that silence evicts nobody
   std::array<int, 2> lifeline{};
   ASSERT_EQ(::pipe(lifeline.data()), 0);
   Child& child = start_rank_3(PSET_OK, [&](Process& process) {
@@ -64,7 +67,6 @@ TEST_F(Deaths, ACrashIsSeenThoughAForkedChildLivesOn) {
     ::_exit(static_cast<int>(::read(lifeline[0], &byte, 1)));
   });
   child.join();
-  ranks[0].wait(30s);  // well within the timeout for a freeze
   EXPECT_EQ(ice_vacancies(), 1U);
   for (const int end : lifeline) ::close(end);
 }
