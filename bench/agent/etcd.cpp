@@ -1,0 +1,130 @@
+// The store on etcd: one watched key for the notice, and a key for each node's arrival.
+#include <deque>
+
+#include "agent/grpc.hpp"
+#include "agent/require.hpp"
+#include "agent/store.hpp"
+#include "base/codec.hpp"
+
+namespace pset::bench {
+namespace {
+
+constexpr const char* kNoticeKey = "notice";
+constexpr std::string_view kPut = "/etcdserverpb.KV/Put";
+constexpr std::string_view kRange = "/etcdserverpb.KV/Range";
+constexpr std::string_view kWatch = "/etcdserverpb.Watch/Watch";
+// A put that was forwarded to a silent leader is lost without a word.
+constexpr std::chrono::milliseconds kRetryGap(20);
+
+// etcd's messages, up to the last field that is needed.
+struct Header {
+  uint64_t cluster_id = 0, member_id = 0, revision = 0;
+  PSET_FIELDS(cluster_id, member_id, revision)
+};
+struct KeyValue {
+  std::string key;
+  uint64_t create_revision = 0, mod_revision = 0, version = 0;
+  std::string value;
+  PSET_FIELDS(key, create_revision, mod_revision, version, value)
+};
+struct PutRequest {
+  std::string key, value;
+  PSET_FIELDS(key, value)
+};
+struct PutResponse {
+  Header header;
+  PSET_FIELDS(header)
+};
+struct Key {  // begins both a RangeRequest and a WatchCreateRequest
+  std::string key;
+  PSET_FIELDS(key)
+};
+struct RangeResponse {
+  Header header;
+  std::vector<KeyValue> kvs;
+  PSET_FIELDS(header, kvs)
+};
+struct WatchRequest {
+  Key create;
+  PSET_FIELDS(create)
+};
+struct Event {
+  uint32_t type = 0;
+  KeyValue kv;
+  PSET_FIELDS(type, kv)
+};
+struct WatchResponse {
+  Header header;
+  bool created = false, canceled = false;
+  std::string cancel_reason;
+  uint64_t unused = 0;
+  std::vector<Event> events;
+  PSET_FIELDS(header, unused, created, canceled, unused, cancel_reason, unused, unused, unused,
+              unused, events)
+};
+
+class Etcd final : public Store {
+ public:
+  explicit Etcd(const Endpoint& server) : channel_(server) {}
+
+  void post(const std::string& notice, bool insist) override {
+    const std::string request = encode(PutRequest{kNoticeKey, notice});
+    if (insist) {
+      while (!channel_.answered_within(channel_.start(kPut, request), kRetryGap)) continue;
+    } else {
+      reply<PutResponse>(channel_.start(kPut, request));
+    }
+  }
+
+  void subscribe() override {
+    watch_ =
+        channel_.start(kWatch, encode(WatchRequest{{kNoticeKey}}), GrpcChannel::Replies::kMany);
+    require(reply<WatchResponse>(watch_).created, "etcd made no watch");
+  }
+
+  std::string next_notice() override {
+    while (heard_.empty()) {
+      WatchResponse response = reply<WatchResponse>(watch_);
+      require(!response.canceled, "etcd ended a watch: {}", response.cancel_reason);
+      for (Event& event : response.events) heard_.push_back(std::move(event.kv));
+    }
+    KeyValue notice = std::move(heard_.front());
+    heard_.pop_front();
+    notice_revision_ = notice.mod_revision;
+    return std::move(notice.value);
+  }
+
+  bool arrive(uint32_t node, uint32_t nodes) override {
+    const auto call = channel_.start(kPut, encode(PutRequest{fmt::format("a{}", node), "1"}));
+    return reply<PutResponse>(call).header.revision == notice_revision_ + nodes;
+  }
+
+  void ask_latest() override { read_ = channel_.start(kRange, encode(Key{kNoticeKey})); }
+
+  std::string take_latest() override {
+    RangeResponse response = reply<RangeResponse>(read_);
+    return response.kvs.empty() ? "" : std::move(response.kvs[0].value);
+  }
+
+ private:
+  template <class Response>
+  Response reply(GrpcChannel::CallId call) {
+    Result<Response> response = decode<Response>(channel_.reply(call));
+    require(response.has_value(), "etcd sent a malformed reply");
+    return std::move(*response);
+  }
+
+  GrpcChannel channel_;
+  GrpcChannel::CallId watch_ = 0;
+  GrpcChannel::CallId read_ = 0;
+  std::deque<KeyValue> heard_;
+  uint64_t notice_revision_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> connect_to_etcd(const Endpoint& server) {
+  return std::make_unique<Etcd>(server);
+}
+
+}  // namespace pset::bench

@@ -1,0 +1,122 @@
+"""A whole run on one machine: each system in turn, and then the results."""
+import json
+import resource
+import secrets
+import signal
+import sys
+import tempfile
+import time
+import zlib
+from contextlib import ExitStack
+from dataclasses import asdict
+from pathlib import Path
+
+from .cases import Player
+from .children import output_of
+from .clock import Clock
+from .crew import Crew
+from .errors import BadInput, Failure
+from .options import SERVERS, Options, parse_options
+from .peers import Etcd, ZooKeeper
+from .placement import Placement
+from .programs import find_programs
+from .pset_job import PsetJob
+from .results import Report, Share, merge, read_share
+from .system import System
+from .table import render
+from .team import PeerFailure, Team
+
+KINDS: dict[str, type[System]] = {"pset": PsetJob, "etcd": Etcd, "zookeeper": ZooKeeper}
+
+
+def say(text: str) -> None:
+    print(f"bench: {time.strftime('%T')} {text}", file=sys.stderr)
+
+
+class Run:
+    def __init__(self, options: Options) -> None:
+        self._options = options
+        self._placement = Placement(options)
+        machines = max(1, len(options.machines))
+        self._clock = Clock(self._placement.hub(), options.index, machines)
+        self._team = Team(self._placement.hub(), options.index, machines)
+
+        setup = {key: getattr(options, key) for key in (
+            "nodes", "ranks", "systems", "cases", "rounds", "passes", "election_timeout")}
+        self._team.require_same(zlib.crc32(repr((setup, options.machines)).encode()),
+                                "the machines were given different options")
+        disk = output_of(["findmnt", "-no", "FSTYPE", "--target", options.dir]).split()[-1]
+        self.share = Share(self._team.greatest(secrets.randbits(53))[0], options.index,
+                           setup | {"machines": machines, "disk": disk})
+
+    def play(self) -> None:
+        for number in range(1, self._options.passes + 1):
+            for name in self._options.systems:
+                say(f"pass {number} of {self._options.passes}: starting {name}")
+                with ExitStack() as cleanup:
+                    self._take_turn(name, cleanup)
+                self._team.greatest()
+
+    def _take_turn(self, name: str, cleanup: ExitStack) -> None:
+        try:
+            player = self._start(name, cleanup)
+            for case in self._options.cases:
+                say(f"{name}: {case}")
+                samples = player.play(case)
+                self.share.samples.setdefault(case, {}).setdefault(name, []).extend(samples)
+        except PeerFailure as failure:
+            say(f"{name}: {failure}")
+        except Failure as failure:
+            say(f"{name}: {failure}")
+            self.share.failures.append(f"{name}: {failure}")
+            self._team.abandon()
+
+    def _start(self, name: str, cleanup: ExitStack) -> Player:
+        options = self._options
+        disks = cleanup.enter_context(tempfile.TemporaryDirectory(".bench", name, options.dir))
+        system = KINDS[name](options, self._placement, self._team, Path(disks))
+        cleanup.callback(system.servers.stop)
+        system.start()
+        crew = Crew(options.bin / "pset-bench-agent", system.parts(), system=name,
+                    nodes=options.nodes, ranks=options.ranks,
+                    servers=[self._placement.server(n)._asdict() for n in range(SERVERS)])
+        cleanup.callback(crew.stop)
+        return Player(system, crew, self._clock)
+
+
+def measure(options: Options) -> Share:
+    if not options.dir.is_dir():
+        raise BadInput(f"--dir {options.dir} is not a directory")
+    find_programs(options)
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    time.sleep(max(0, options.start - time.time()))
+    run = Run(options)
+    try:
+        run.play()
+    except OSError as error:  # the cases that were finished still count
+        say(str(error))
+        run.share.failures.append(str(error))
+    return run.share
+
+
+def obey(options: Options) -> int:
+    shares = [read_share(path) for path in options.merge] or [measure(options)]
+    partial = options.machines and not options.merge
+    result: Share | Report = shares[0] if partial else merge(shares)
+    if isinstance(result, Report):
+        print(render(result))
+    if options.json:
+        options.json.write_text(json.dumps(asdict(result)) + "\n")
+    return 1 if result.failures else 0
+
+
+def main() -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        return obey(parse_options())
+    except (BadInput, OSError) as error:
+        say(str(error))
+        return 2 if isinstance(error, BadInput) else 1
+    except KeyboardInterrupt:
+        return 130

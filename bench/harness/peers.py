@@ -1,0 +1,104 @@
+"""etcd and ZooKeeper, five servers each. journal/peer-benchmark.md has the tuning's reasons."""
+import socket
+from abc import abstractmethod
+
+from .crew import NOBODY, Part
+from .options import SERVERS
+from .system import System
+
+# No snapshot may fall into a timed round.
+SNAPSHOT_COUNT = 100_000_000
+
+
+class Peer(System):
+    def parts(self) -> list[Part]:
+        nodes = self.placement.own_nodes()
+        authors = [Part("author", 1)] if self.author_node(1) in nodes else []
+        return [Part("node", node) for node in nodes] + authors
+
+    def sees_leader(self) -> int | None:
+        leads = {number: self.leads(number) for number in self.placement.own_servers()}
+        leaders = [number for number in leads if leads[number]]
+        if None in leads.values() or len(leaders) > 1:
+            return None
+        return leaders[0] if leaders else NOBODY
+
+    @abstractmethod
+    def leads(self, number: int) -> bool | None:
+        """Nothing unless the server either leads or follows."""
+
+    def ask(self, number: int, request: bytes) -> str:
+        try:
+            with socket.create_connection(self.placement.server(number), 2) as link:
+                link.sendall(request)
+                return link.makefile(errors="replace").read()
+        except OSError:
+            return ""
+
+
+class Etcd(Peer):
+    def start(self) -> None:
+        assert self.options.etcd
+        server = self.placement.server
+        timeout = self.options.election_timeout or 1000
+        cluster = ",".join(f"s{n}=http://{server(n, 1)}" for n in range(SERVERS))
+        for n in self.placement.own_servers():
+            self.servers.start(n, [
+                self.options.etcd, f"--name=s{n}", f"--data-dir={self.directory / str(n)}",
+                f"--listen-client-urls=http://{server(n)}",
+                f"--advertise-client-urls=http://{server(n)}",
+                f"--listen-peer-urls=http://{server(n, 1)}",
+                f"--initial-advertise-peer-urls=http://{server(n, 1)}",
+                f"--initial-cluster={cluster}", f"--snapshot-count={SNAPSHOT_COUNT}",
+                f"--election-timeout={timeout}", f"--heartbeat-interval={timeout // 10}",
+                "--logger=zap", "--log-level=error", "--enable-grpc-gateway=false",
+            ], GOMAXPROCS="4", GOGC="400")
+
+    def leads(self, number: int) -> bool | None:
+        # The health check makes a read through the log, which a stale leader can't.
+        if '"health":"true"' not in self.ask(number, b"GET /health HTTP/1.0\r\n\r\n"):
+            return None
+        return "\netcd_server_is_leader 1" in self.ask(number, b"GET /metrics HTTP/1.0\r\n\r\n")
+
+
+class ZooKeeper(Peer):
+    warm_up_s = 4.0  # for its compiler
+
+    def start(self) -> None:
+        for number in self.placement.own_servers():
+            data = self.directory / str(number)
+            data.mkdir()
+            (data / "myid").write_text(str(number + 1))
+            settings = self._settings(number) | {"dataDir": data}
+            (data / "zoo.cfg").write_text("".join(f"{k}={v}\n" for k, v in settings.items()))
+            self.servers.start(number, [
+                "java", "-XX:+UseParallelGC", "-Xms1g", "-Xmx1g", "-XX:-UsePerfData",
+                "-cp", self.options.zookeeper_classpath,
+                "org.apache.zookeeper.server.quorum.QuorumPeerMain", data / "zoo.cfg"])
+
+    def leads(self, number: int) -> bool | None:
+        status = self.ask(number, b"srvr")
+        return True if "Mode: leader" in status else False if "Mode: follower" in status else None
+
+    def _settings(self, number: int) -> dict[str, object]:
+        server = self.placement.server
+        sync_limit = 5
+        tick_ms = (self.options.election_timeout or 10000) // sync_limit
+        return {
+            "tickTime": tick_ms,
+            "syncLimit": sync_limit,
+            "initLimit": 20000 // tick_ms,
+            "clientPortAddress": server(number).ip,
+            "clientPort": server(number).port,
+            "clientPortListenBacklog": 4096,
+            "maxClientCnxns": 0,
+            "maxSessionTimeout": 3_600_000,
+            "localSessionsEnabled": "true",
+            "serverCnxnFactory": "org.apache.zookeeper.server.NettyServerCnxnFactory",
+            "commitProcessor.numWorkerThreads": 0,
+            "globalOutstandingLimit": 200_000,
+            "snapCount": SNAPSHOT_COUNT,
+            "digest.enabled": "false",
+            "skipACL": "yes",
+            "admin.enableServer": "false",
+        } | {f"server.{n + 1}": f"{server(n, 1)}:{server(n, 2).port}" for n in range(SERVERS)}

@@ -1,0 +1,68 @@
+"""What the cases need of a system under test."""
+import time
+from abc import ABC, abstractmethod
+from pathlib import Path
+from typing import Callable
+
+from .children import Servers
+from .crew import Part, Step
+from .errors import Failure
+from .options import Options
+from .placement import Placement
+from .team import Team
+
+READY_S = 60
+
+
+class System(ABC):
+    """One machine's share. Every machine makes the same calls in the same order."""
+
+    warm_up_s = 1.0  # for each case
+    crash_gap_s = 0.0
+
+    def __init__(self, options: Options, placement: Placement, team: Team, directory: Path) -> None:
+        self.options = options
+        self.placement = placement
+        self.team = team
+        self.directory = directory
+        self.servers = Servers(directory)
+
+    @abstractmethod
+    def start(self) -> None:
+        ...
+
+    @abstractmethod
+    def parts(self) -> list[Part]:
+        """This machine's agents."""
+
+    @abstractmethod
+    def sees_leader(self) -> int | None:
+        """Nothing unless this machine's servers are in order; NOBODY if they can't name it."""
+
+    def around_silence(self, step: Step) -> Step:
+        """Gets ready for the step's leader to go silent, and returns the step to play."""
+        return step
+
+    def await_leader(self) -> int:
+        """Waits until all servers are in order."""
+        leader = -1
+
+        def settled() -> bool:
+            nonlocal leader
+            seen = self.sees_leader()
+            unready, leader = self.team.greatest(seen is None, -1 if seen is None else seen)
+            return not unready and leader >= 0
+
+        self.await_condition(settled, "a leader")
+        return leader
+
+    def await_condition(self, condition: Callable[[], bool], what: str) -> None:
+        deadline = time.monotonic() + READY_S
+        while not condition():
+            self.servers.check()
+            if time.monotonic() > deadline:
+                raise Failure(f"waited {READY_S} s for {what}")
+            time.sleep(0.1)
+
+    def author_node(self, author: int) -> int:
+        return self.options.nodes // 2 + author
