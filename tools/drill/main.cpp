@@ -5,6 +5,7 @@
 
 #include "history/journal.hpp"
 #include "history/jsonl.hpp"
+#include "plan/generate.hpp"
 #include "report/report.hpp"
 #include "rig/sandbox.hpp"
 #include "rig/system.hpp"
@@ -132,12 +133,20 @@ int dispatch(int count, char** arguments) {
   checks->add_option("--skew-ms", options.skew_ms, "The most by which two recorded clocks differ")
       ->check(CLI::Range(0.0, 1e6));
 
+  CLI::App* generates = app.add_subcommand("generate", "Print a random scenario");
+  generates->add_option("--seed", options.seed, "The same seed gives the same scenario")
+      ->required()
+      ->check(CLI::Range(int64_t{0}, INT64_MAX));
+
   try {
     app.parse(count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kCannotPlay;
   }
-  return runs->parsed() ? run(options) : check(options);
+  if (runs->parsed()) return run(options);
+  if (checks->parsed()) return check(options);
+  std::cout << generate_scenario(options.seed);
+  return 0;
 }
 
 }  // namespace

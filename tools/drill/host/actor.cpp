@@ -106,10 +106,12 @@ bool Actor::collect_meetings() {
     if (!outcome) continue;
     collected = true;
     const Call& call = outcome->call;
+    const bool decided = call.ok() || call.status == PSET_SUPERSEDED;
+    if (decided) meeting.held.reset();
     if (call.ok()) meeting.met = call.version;
     meeting.considered = meeting.met;
     receive(*outcome);
-    if (!call.ok() && call.status != PSET_SUPERSEDED && id_ != 0) rest();
+    if (!decided && id_ != 0) rest();
     stage_.reader.postpone(call.end);
     show_rebuilding();
   }
@@ -129,7 +131,9 @@ int64_t Actor::value_after(uint64_t met) const {
                                   : kValueRange + draw % kValueRange);
 }
 
-void Actor::arrive(Meeting& meeting, uint32_t set, const pset_set* held) {
+void Actor::arrive(Meeting& meeting, uint32_t set) {
+  const pset_set* held = meeting.held.get();
+  meeting.set = set;
   const Call call{.op = held != nullptr ? Op::kMeet : Op::kRebuild,
                   .slot = slot_,
                   .set = set,
@@ -163,12 +167,18 @@ bool Actor::is_about_to_meet() const {
 
 bool Actor::start_meetings() {
   bool started = false;
+  for (Meeting& meeting : meetings_) {
+    // An arrival can't be taken back, so a call that failed is made again.
+    if (!meeting.held || meeting.pending.active() || !can_call()) continue;
+    arrive(meeting, meeting.set);
+    started = true;
+  }
   for (size_t group = 0; group < stage_.job().groups.size(); ++group) {
     const pset_set* set = news_of(group);
     if (set == nullptr) continue;
     meetings_[group].considered = pset_set_version(set);
     if (!contains(set, id_)) continue;
-    arrive(meetings_[group], stage_.job().groups[group], nullptr);
+    arrive(meetings_[group], stage_.job().groups[group]);
     started = true;
   }
   if (started) show_rebuilding();
@@ -197,20 +207,23 @@ bool Actor::start_waiting() {
   return true;
 }
 
+void Actor::meet_with_held(Meeting& meeting, uint32_t set) {
+  if (meeting.pending.active() || meeting.held) return;
+  SetHandle held = set_in(held_->view.get(), stage_.name_of(set));
+  if (!contains(held.get(), id_)) return;
+  meeting.held = std::move(held);
+  arrive(meeting, set);
+}
+
 void Actor::wake_up() {
   if (!held_) return;
-  bool in_group = false;
-  for (size_t group = 0; group < held_->groups.size(); ++group) {
-    Meeting& meeting = meetings_[group];
-    const pset_set* set = held_->groups[group].get();
-    if (!contains(set, id_)) continue;
-    in_group = true;
-    if (!meeting.pending.active()) arrive(meeting, stage_.job().groups[group], set);
+  const std::vector<uint32_t>& groups = stage_.job().groups;
+  for (size_t group = 0; group < groups.size(); ++group)
+    meet_with_held(meetings_[group], groups[group]);
+  const auto has_me = [&](const SetHandle& set) { return contains(set.get(), id_); };
+  if (std::ranges::none_of(held_->groups, has_me) && homes_ && !homes_->empty()) {
+    meet_with_held(meetings_.back(), *homes_->begin());
   }
-  if (in_group || meetings_.back().pending.active() || !homes_ || homes_->empty()) return;
-  const uint32_t home = *homes_->begin();
-  const SetHandle set = set_in(held_->view.get(), stage_.name_of(home));
-  if (contains(set.get(), id_)) arrive(meetings_.back(), home, set.get());
 }
 
 void Actor::review_sets(const std::vector<uint32_t>& changed) {

@@ -56,6 +56,8 @@ class Actor {
     Pending pending;
     uint64_t considered = 0;  // the version for which it last decided whether to rebuild
     uint64_t met = 0;
+    uint32_t set = 0;
+    SetHandle held;  // what a sleeper tries to meet with, until it has that meeting's outcome
   };
 
   void start_attach();
@@ -66,8 +68,9 @@ class Actor {
   // The group's set, if it has a version that the actor is free to consider and has not yet.
   [[nodiscard]] const pset_set* news_of(size_t group) const;
   [[nodiscard]] int64_t value_after(uint64_t met) const;
-  // On `held`, or on the newest version if that is null.
-  void arrive(Meeting& meeting, uint32_t set, const pset_set* held);
+  // On `meeting.held`, or on the newest version if that is null.
+  void arrive(Meeting& meeting, uint32_t set);
+  void meet_with_held(Meeting& meeting, uint32_t set);
   void show_rebuilding();
 
   const Stage& stage_;
