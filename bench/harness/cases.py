@@ -41,6 +41,7 @@ class Player:
         readers = self._options.ranks if case == "latest-all" else 1
         self._step = replace(self._step, readers=readers, leader=self._system.await_leader())
         self._run("prepare")
+        self._round("publish")
         if case == "silence":
             return [self._silence() for _ in range(-(-self._options.rounds // 10))]
         self._warm_up(case)
@@ -49,7 +50,6 @@ class Player:
         return [self._round(case, timed=True) for _ in range(self._options.rounds)]
 
     def _warm_up(self, case: str) -> None:
-        self._round("publish")
         rounds = WARM_UP_CRASHES if case == "crash" and self._system.crash_gap_s else WARM_UP_ROUNDS
         deadline = time.monotonic() + self._system.warm_up_s
         for _ in range(rounds):
