@@ -18,6 +18,13 @@ std::filesystem::path chosen_directory(const std::string& flag) {
   throw Failure(PSET_BAD_ARGUMENT, "give --dir, since neither PSET_DIR nor HOME is set");
 }
 
+std::filesystem::path checked(const std::filesystem::path& dir) {
+  if (exists(dir) && !is_directory(dir)) {
+    throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", dir.string());
+  }
+  return weakly_canonical(absolute(dir));
+}
+
 // Known before parsing, so that a mistake on the command line is reported in JSON too.
 bool asks_for_json(std::span<char*> arguments) {
   for (const std::string_view argument : arguments) {
@@ -73,9 +80,7 @@ int Commands::parse_and_run(int argc, char** argv) {
     fmt::print(stderr, "{}", app_.help());
     return kExitBadInput;
   }
-  return chosen_(
-      {std::filesystem::weakly_canonical(std::filesystem::absolute(chosen_directory(dir_))),
-       Output(json_)});
+  return chosen_({checked(chosen_directory(dir_)), Output(json_)});
 }
 
 Failure Commands::explain(const CLI::ParseError& error) const {

@@ -30,7 +30,12 @@ admin::Init JobPlan::request() const {
 
 Result<admin::Status> begin_job(const std::filesystem::path& dir, const admin::Init& request) {
   constexpr Duration kTimeToCommit = std::chrono::seconds(30);
-  return admin::call(dir, request, request.patience + kTimeToCommit);
+  return admin::call(dir, request, request.patience + kTimeToCommit).map_error([](Error error) {
+    if (error.status == PSET_NO_QUORUM) {
+      error.message += "; all need the same key and host list, and their stderr may say more";
+    }
+    return error;
+  });
 }
 
 }  // namespace pset::cli

@@ -189,6 +189,13 @@ void LocalCluster::await_daemons(Children& children, Duration patience, bool wit
 
 bool is_local_cluster(const fs::path& state) { return fs::exists(state / kLockName); }
 
+fs::path state_directory(const fs::path& dir) {
+  const fs::path parent = dir.parent_path();
+  if (!is_local_cluster(parent)) return dir;
+  const std::vector<fs::path> nodes = daemon_directories(parent);
+  return std::ranges::find(nodes, dir) == nodes.end() ? dir : parent;
+}
+
 std::vector<pid_t> running_daemons(const fs::path& state) {
   std::vector<pid_t> running;
   for (const fs::path& dir : daemon_directories(state)) {

@@ -47,6 +47,8 @@ class LocalCluster {
 
 // Whether `pset up` or `pset run` has used this directory.
 [[nodiscard]] bool is_local_cluster(const std::filesystem::path& state);
+// For the directory of a local cluster's daemon, the cluster's; for any other, itself.
+[[nodiscard]] std::filesystem::path state_directory(const std::filesystem::path& dir);
 // The cluster's daemons that are running now, frozen or not, by their pid files.
 [[nodiscard]] std::vector<pid_t> running_daemons(const std::filesystem::path& state);
 

@@ -85,7 +85,7 @@ void add_log(Commands& commands) {
   app.add_option("set", options.set, "Only NAME or NAME@VERSION");
   app.add_flag("-a,--all", options.all, "Meetings and attachments too");
   app.add_option("--last", options.last, "Only this many events, from the end")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1U, UINT32_MAX));
 }
 
 }  // namespace pset::cli

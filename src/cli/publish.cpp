@@ -19,7 +19,7 @@ constexpr const char* kGrammar =
   replace SET RANK MEMBER                                difference NAME SET,SET...
 SET is NAME@V, which fails unless V is still current, or NAME for the latest version.
 MEMBERS is a comma-separated list of process ids (7, 1-16), ranks of a set (ocean/0-3),
-and waiting spares (spare, or spare:4 for four).
+and waiting spares (spare, or spare:4 for four); or it is none.
 
 Example: pset publish create io ocean/0-3,spare remove ocean@6 ocean/0-3)";
 
@@ -161,6 +161,11 @@ class ChangeBuilder {
   }
 
   [[nodiscard]] std::vector<uint32_t> members_of_item(const std::string& item) const {
+    if (item.empty() || item.ends_with('/')) {
+      throw Failure(PSET_BAD_ARGUMENT,
+                    "a list of members has an empty item; write none for nobody");
+    }
+    if (item == "none") return {};
     if (item == "spare") return {PSET_ANY_SPARE};
     if (item.starts_with("spare:")) {
       const uint64_t count = parse_number(item.substr(6), "number of spares", kMaxProcesses);

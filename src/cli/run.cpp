@@ -191,7 +191,7 @@ class Supervisor {
 };
 
 int run(const Context& context, const RunOptions& options) {
-  const End end = Supervisor(context.dir, options).run();
+  const End end = Supervisor(state_directory(context.dir), options).run();
   return conclude(context.out, end);
 }
 

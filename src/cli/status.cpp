@@ -3,6 +3,7 @@
 
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
+#include "cli/job_log.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
 
@@ -128,7 +129,15 @@ std::string render_trouble(const Json& job) {
 }
 
 int status(const Context& context, const NoOptions& /*options*/) {
-  const Json job = describe_job(must(find_daemon(context.dir, {.roster = true})));
+  Result<Daemon> daemon = find_daemon(context.dir, {.roster = true});
+  if (!daemon) {
+    if (const std::optional<End> end = find_end(context.dir).value_or(std::nullopt)) {
+      throw Failure(PSET_ENDED,
+                    "the job has ended with status {}, and its daemons have stopped; see pset log",
+                    end->status);
+    }
+  }
+  const Json job = describe_job(must(std::move(daemon)));
   context.out.print(job, render_job);
   if (!job["disk_error"].is_null()) return kExitFailure;
   return job["quorum"]["missing"].is_null() ? kExitOk : kExitNoQuorum;

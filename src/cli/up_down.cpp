@@ -10,16 +10,17 @@ namespace pset::cli {
 namespace {
 
 int up(const Context& context, const ClusterPlan& plan) {
+  const std::filesystem::path state = state_directory(context.dir);
   const admin::Init init = plan.job.request();
-  LocalCluster cluster(context.dir);
+  LocalCluster cluster(state);
   Children daemons;
   try {
     const JobId job = cluster.start(plan, init, daemons, true);
     daemons.release();
     context.out.say(
-        {{"job", to_text(job)}, {"nodes", plan.nodes}, {"dir", context.dir}},
+        {{"job", to_text(job)}, {"nodes", plan.nodes}, {"dir", state}},
         fmt::format("job {} is up on {}; processes attach with PSET_DIR={}", to_text(job),
-                    counted(plan.nodes, "node"), node_directory(context.dir, 0).string()));
+                    counted(plan.nodes, "node"), node_directory(state, 0).string()));
     return kExitOk;
   } catch (const Interrupted& interrupted) {
     return interrupted.exit_code();
@@ -48,23 +49,24 @@ bool end_job(const std::filesystem::path& state) {
 }
 
 int down(const Context& context, const NoOptions& /*options*/) {
-  if (!is_local_cluster(context.dir)) {
+  const std::filesystem::path state = state_directory(context.dir);
+  if (!is_local_cluster(state)) {
     throw Failure(PSET_BAD_ARGUMENT,
                   "{} is not a directory of pset up or pset run; pset end ends any job",
-                  context.dir.string());
+                  state.string());
   }
-  const size_t running = running_daemons(context.dir).size();
-  signal_daemons(context.dir, SIGCONT);
-  if (end_job(context.dir)) await_exits(context.dir, kTimeToStop);
+  const size_t running = running_daemons(state).size();
+  signal_daemons(state, SIGCONT);
+  if (end_job(state)) await_exits(state, kTimeToStop);
   for (const int signal : {SIGTERM, SIGKILL}) {
-    signal_daemons(context.dir, signal);
-    if (await_exits(context.dir, std::chrono::seconds(5))) {
+    signal_daemons(state, signal);
+    if (await_exits(state, std::chrono::seconds(5))) {
       context.out.say({{"stopped", running}}, "stopped " + counted(running, "daemon"));
       return kExitOk;
     }
   }
   throw Failure(PSET_TIMED_OUT, "processes {} will not stop",
-                fmt::join(running_daemons(context.dir), ", "));
+                fmt::join(running_daemons(state), ", "));
 }
 
 }  // namespace

@@ -48,7 +48,8 @@ def test_up_refuses_a_running_cluster_and_keeps_the_last_job(cluster):
     again = cluster.pset("up")
     assert again.returncode == 2 and "already running" in again.stderr
     assert cluster.status()["job"] == first
-    cluster.json("down")
+    assert cluster.json("down", node=1)["stopped"] == 3
+    assert "has ended with status 0" in cluster.pset("status").stderr
     assert cluster.up(2).status()["job"] != first
     assert first in run_pset("log", "--dir", cluster.dir / "previous").stdout
 

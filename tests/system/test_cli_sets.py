@@ -67,6 +67,7 @@ def test_mistakes_name_their_cause_and_change_nothing(job):
         ("diff ocaen@1", 'did you mean "ocean"'),
         ("get ocean --ranks 4", "no rank 4"),
         ("publish create a 1,2,1", "twice"),
+        ("publish create a 1,,2", "empty item"),
         ("publish create a@2 1", "without a version"),
         ("publish create a ocean/9", "nobody at rank 9"),
         ("publish add ocaen 5", 'did you mean "ocean"'),
