@@ -12,14 +12,19 @@ namespace pset::drill {
 constexpr const char* kControlsVariable = "PSET_DRILL_CONTROLS";  // the file
 constexpr const char* kNodeVariable = "PSET_DRILL_NODE";
 
+// A daemon that syncs on its event loop stands still at the gate, and must not be taken for dead.
+constexpr std::chrono::nanoseconds kLongestSyncHold = std::chrono::milliseconds(200);
+
 struct DiskControls {
   struct Node {
     std::atomic<int64_t> sync_delay_ns;
     std::atomic<bool> full;
   };
 
-  // Every sync waits here. No majority can then have synced, so the round can't end.
+  // The coordinator syncs an entry just after sending it out, and so announces the round. Then
+  // every sync waits here, and the round can't end.
   Gate syncs;
+  std::atomic<uint32_t> coordinator;  // as the drill last found; kMaxNodes for none
   Node nodes[kMaxNodes];
 };
 

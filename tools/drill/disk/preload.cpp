@@ -60,8 +60,8 @@ int fsync(int descriptor) {
 }
 
 int fdatasync(int descriptor) {
-  controls->syncs.announce();
-  controls->syncs.wait();
+  if (disk - controls->nodes == controls->coordinator) controls->syncs.announce();
+  controls->syncs.wait(pset::drill::kLongestSyncHold);
   be_slow();
   return hidden<fdatasync>("fdatasync")(descriptor);
 }

@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint32_t kWitnesses = 8;
 constexpr uint64_t kMostAudited = 2000;  // versions, over all sets
+constexpr Nanos kLongestAbsence = std::chrono::seconds(10);
 constexpr Nanos kStaleStorm = std::chrono::seconds(1);
 
 bool is_witness(const Job& job, const std::vector<uint32_t>& slots) {
@@ -79,7 +80,7 @@ void Host::take_turns() {
 void Host::pass_gate() {
   Gate& gate = board_.shared().meetings;
   if (!gate.is_closed() || std::ranges::none_of(actors_, &Actor::is_about_to_meet)) return;
-  if (!gate.announce() && gate.volunteer()) gate.wait();
+  if (!gate.announce() && gate.volunteer()) gate.wait(kLongestAbsence);
 }
 
 void Host::sleep() {

@@ -10,6 +10,8 @@
 #include <climits>
 #include <csignal>
 
+#include "rig/system.hpp"
+
 namespace pset::drill {
 
 // Tells a drill that someone is at a gate, and a host that there are new orders.
@@ -25,13 +27,16 @@ class Gate {
   // Lets those through who are waiting, and stays closed for the next.
   void let_through() { release(kClosed); }
   [[nodiscard]] bool is_reached() const { return state_ >= kReached; }
+  [[nodiscard]] std::chrono::nanoseconds reached_at() const { return reached_at_; }
 
   // ---- For the drill's children ----
   [[nodiscard]] bool is_closed() const { return state_ != kOpen; }
   // Rings the drill's doorbell, if this is the first to come to the closed gate.
   bool announce() {
     uint32_t expected = kClosed;
-    if (state_ != kClosed || !state_.compare_exchange_strong(expected, kReached)) return false;
+    if (state_ != kClosed) return false;
+    reached_at_ = now();
+    if (!state_.compare_exchange_strong(expected, kReached)) return false;
     kill(getppid(), kDoorbell);
     return true;
   }
@@ -40,10 +45,12 @@ class Gate {
     uint32_t expected = kReached;
     return state_ == kReached && state_.compare_exchange_strong(expected, kManned);
   }
-  // Returns when the drill has struck.
-  void wait() {
-    for (uint32_t state = state_; state >= kReached; state = state_) {
-      syscall(SYS_futex, &state_, FUTEX_WAIT, state, nullptr, nullptr, 0);
+  // Returns when the drill has struck, or `limit` after the announcement.
+  void wait(std::chrono::nanoseconds limit) {
+    for (uint32_t state = state_; state >= kReached && now() < reached_at() + limit;
+         state = state_) {
+      const timespec left = time_until(reached_at() + limit);
+      syscall(SYS_futex, &state_, FUTEX_WAIT, state, &left, nullptr, 0);
     }
   }
 
@@ -56,6 +63,7 @@ class Gate {
   }
 
   std::atomic<uint32_t> state_;
+  std::atomic<std::chrono::nanoseconds> reached_at_;
 };
 
 }  // namespace pset::drill

@@ -1,6 +1,6 @@
 #include "rig/system.hpp"
 
-#include <algorithm>
+#include <atomic>
 #include <fstream>
 #include <future>
 #include <sstream>
@@ -14,12 +14,6 @@ constexpr size_t kLeastWorkForThread = 16;
 constexpr size_t kTailBytes = 600;
 
 }  // namespace
-
-timespec time_until(std::chrono::nanoseconds deadline) {
-  const auto left = std::max(deadline - now(), std::chrono::nanoseconds{});
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(left);
-  return {seconds.count(), (left - seconds).count()};
-}
 
 void write_file(const std::filesystem::path& file, std::string_view text) {
   std::ofstream out(file, std::ios::binary);

@@ -2,7 +2,7 @@
 // nothing of scenarios. It throws std::system_error when the machine refuses.
 #pragma once
 
-#include <atomic>
+#include <algorithm>
 #include <cerrno>
 #include <chrono>
 #include <filesystem>
@@ -18,7 +18,11 @@ inline std::chrono::nanoseconds now() {
 }
 
 // The time left until `deadline`, for a system call; zero if it has passed.
-timespec time_until(std::chrono::nanoseconds deadline);
+inline timespec time_until(std::chrono::nanoseconds deadline) {
+  const auto left = std::max(deadline - now(), std::chrono::nanoseconds{});
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(left);
+  return {seconds.count(), (left - seconds).count()};
+}
 
 // Passes a system call's result on, or throws with errno if it is negative.
 template <class Integer>

@@ -9,8 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A storm's order reaches every host well before its instant, so that their timers release it.
-constexpr Nanos kStormNotice = 300ms;
+// Slow preparations are made this far ahead. A storm's order then reaches every host before its
+// instant, and their own timers release it.
+constexpr Nanos kNotice = 300ms;
 constexpr Nanos kStormCountLead = 15ms;
 constexpr Nanos kLookForCoordinatorEvery = 50ms;
 
@@ -23,11 +24,24 @@ bool must_hit_coordinator(const Selector& selector) {
 
 void Director::begin(Nanos start) {
   last_strike_ = start_ = start;
-  for (uint32_t occurrence = 0; occurrence < crew_.plan.occurrences.size(); ++occurrence) {
-    const Nanos time = start + crew_.plan.occurrences[occurrence].at;
+  const auto& occurrences = crew_.plan.occurrences;
+  // Gates close before all else at their time: the round may be the work of an event listed
+  // earlier.
+  for (uint32_t occurrence = 0; occurrence < occurrences.size(); ++occurrence) {
     const Event& event = crew_.plan.event_of(occurrence);
-    if (event.action == Action::kStorm && event.during == During::kAnyTime) {
-      crew_.agenda.at(time - kStormNotice, [this, occurrence] { prepare_storm(occurrence); });
+    if (event.during == During::kAnyTime) continue;
+    const Nanos time = start + occurrences[occurrence].at;
+    if (event.victims.relays || event.action == Action::kStorm) {
+      crew_.agenda.at(time - kNotice, [this] { crew_.survey.find_relays(); });
+    }
+    crew_.agenda.at(time, [this, occurrence] { wait_at_gate(occurrence); });
+  }
+  for (uint32_t occurrence = 0; occurrence < occurrences.size(); ++occurrence) {
+    const Event& event = crew_.plan.event_of(occurrence);
+    if (event.during != During::kAnyTime) continue;
+    const Nanos time = start + occurrences[occurrence].at;
+    if (event.action == Action::kStorm) {
+      crew_.agenda.at(time - kNotice, [this, occurrence] { prepare_storm(occurrence); });
     } else {
       crew_.agenda.at(time, [this, occurrence] { come_due(occurrence); });
     }
@@ -54,8 +68,7 @@ void Director::give_up(uint32_t occurrence, std::string_view cause) const {
 
 void Director::prepare_storm(uint32_t occurrence) {
   crew_.survey.find_relays();
-  const Nanos time =
-      std::max(start_ + crew_.plan.occurrences[occurrence].at, now() + kStormNotice / 4);
+  const Nanos time = std::max(start_ + crew_.plan.occurrences[occurrence].at, now() + kNotice / 4);
   crew_.agenda.at(time - kStormCountLead,
                   [this, occurrence] { crew_.meter.begin_storm(occurrence); });
   release_storm(occurrence, time);
@@ -74,17 +87,29 @@ void Director::release_storm(uint32_t occurrence, Nanos time) {
 }
 
 Gate& Director::gate_for(During during) const {
-  return during == During::kAgreement ? crew_.injector.sync_gate() : crew_.board.shared().meetings;
+  return during == During::kAgreement ? crew_.injector.controls().syncs
+                                      : crew_.board.shared().meetings;
 }
 
 void Director::come_due(uint32_t occurrence) {
+  if (crew_.plan.event_of(occurrence).victims.relays) crew_.survey.find_relays();
+  strike(occurrence, {});
+}
+
+void Director::wait_at_gate(uint32_t occurrence) {
   const Event& event = crew_.plan.event_of(occurrence);
-  // The gate closes first: the round may be the work of the event just before this one.
-  if (event.during != During::kAnyTime) gate_for(event.during).close();
-  if (event.victims.relays || event.action == Action::kStorm) crew_.survey.find_relays();
   if (event.action == Action::kStorm) crew_.meter.begin_storm(occurrence);
-  if (event.during == During::kAnyTime) return strike(occurrence, {});
+  crew_.meter.sample();
   at_gate_[event.during].push_back(occurrence);
+  if (event.during == During::kAgreement && !following_) follow_coordinator();
+  gate_for(event.during).close();
+}
+
+void Director::follow_coordinator() {
+  following_ = !at_gate_[During::kAgreement].empty();
+  if (!following_) return;
+  crew_.survey.find_coordinator();
+  crew_.agenda.at(now() + kLookForCoordinatorEvery, [this] { follow_coordinator(); });
 }
 
 void Director::watch_gates() {
@@ -94,12 +119,10 @@ void Director::watch_gates() {
 }
 
 void Director::watch_gate(During during, Gate& gate) {
-  const Nanos since = now();
-  if (during == During::kAgreement) {
-    // Daemons also sync when they vote or catch up.
-    const auto coordinator = crew_.survey.find_coordinator();
-    if (!coordinator || coordinator->last <= coordinator->commit) return gate.let_through();
-  }
+  const Nanos since = gate.reached_at();
+  // Too late for this round to be sure: wait for the next.
+  if (during == During::kAgreement && now() > since + kLongestSyncHold * 3 / 4)
+    return gate.let_through();
   for (const uint32_t occurrence : std::exchange(at_gate_[during], {})) strike(occurrence, since);
   gate.open();
 }
@@ -136,7 +159,8 @@ void Director::strike(uint32_t occurrence, Nanos held_since) {
     without_coordinator_.insert(occurrence);
     return crew_.agenda.at(now() + kLookForCoordinatorEvery, [this, occurrence] {
       without_coordinator_.erase(occurrence);
-      come_due(occurrence);
+      crew_.plan.event_of(occurrence).during == During::kAnyTime ? come_due(occurrence)
+                                                                 : wait_at_gate(occurrence);
     });
   }
 

@@ -39,6 +39,8 @@ class Director {
   using Window = std::multimap<Nanos, uint32_t>;  // victims, by when they are hit
 
   void prepare_storm(uint32_t occurrence);
+  void wait_at_gate(uint32_t occurrence);
+  void follow_coordinator();
   void come_due(uint32_t occurrence);
   void watch_gate(During during, Gate& gate);
   void strike(uint32_t occurrence, Nanos held_since);
@@ -54,6 +56,7 @@ class Director {
   Nanos start_{};
   Nanos last_strike_{};
   bool ended_ = false;
+  bool following_ = false;
   std::map<During, std::vector<uint32_t>> at_gate_;
   std::set<uint32_t> without_coordinator_;
   uint32_t windows_open_ = 0;

@@ -26,13 +26,12 @@ class Injector {
 
   // Keeps the copies that `disk = "old"` needs, if any event asks for it.
   void copy_disks() const;
-  [[nodiscard]] Gate& sync_gate() const { return controls().syncs; }
+  [[nodiscard]] DiskControls& controls() const { return *controls_.at<DiskControls>(0); }
   [[nodiscard]] bool has_full_disk(uint32_t node) const { return controls().nodes[node].full; }
 
  private:
   using Nodes = std::vector<uint32_t>;
 
-  [[nodiscard]] DiskControls& controls() const { return *controls_.at<DiskControls>(0); }
   Hit pause(const Children& children);
   Nanos power_off(const Nodes& nodes);
   Nanos restart(const Event& event, const Nodes& nodes);

@@ -46,7 +46,7 @@ class Performance {
         faults_(journal_),
         cluster_(plan, folders, board_, faults_),
         injector_(plan, folders, cluster_, faults_),
-        survey_(folders, board_, cluster_, faults_),
+        survey_(folders, board_, cluster_, faults_, injector_.controls()),
         meter_(agenda_, journal_, board_, cluster_, survey_),
         director_({plan, agenda_, journal_, board_, cluster_, injector_, survey_, meter_}) {}
 

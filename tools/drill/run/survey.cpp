@@ -8,6 +8,7 @@ namespace pset::drill {
 namespace {
 
 constexpr Duration kPatience = std::chrono::milliseconds(500);
+constexpr Duration kPatienceAtGate = std::chrono::milliseconds(25);
 constexpr size_t kMostAsked = 8;
 
 }  // namespace
@@ -37,8 +38,14 @@ bool Survey::is_relay(uint32_t node) const { return std::ranges::binary_search(r
 
 std::optional<admin::Status> Survey::status(uint32_t node, bool with_roster) const {
   if (!cluster_.daemon(node).running()) return std::nullopt;
-  auto reply = admin::call(folders_.node(node), admin::GetStatus{with_roster}, kPatience);
-  return reply ? std::optional(std::move(*reply)) : std::nullopt;
+  // A daemon that comes to the gate waits for the drill, so the drill must not wait long for it.
+  const Duration patience = disks_.syncs.is_closed() ? kPatienceAtGate : kPatience;
+  for (Duration waited{}; waited < kPatience && !disks_.syncs.is_reached(); waited += patience) {
+    auto reply = admin::call(folders_.node(node), admin::GetStatus{with_roster}, patience);
+    if (reply) return std::move(*reply);
+    if (reply.error().status != PSET_TIMED_OUT) break;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::optional<admin::Status>> Survey::statuses(
@@ -54,6 +61,7 @@ void Survey::find_relays() {
   if (++relay_surveys_ > 2) return;
   const std::vector<uint32_t> nodes = cluster_.running_nodes();
   const auto found = statuses(nodes);
+  if (disks_.syncs.is_reached()) return;  // the survey was cut short
   relays_.clear();
   for (size_t index = 0; index < nodes.size(); ++index) {
     const auto& status = found[index];
@@ -73,18 +81,23 @@ std::optional<uint32_t> Survey::node_in_seat(uint32_t asked, NodeId seat) const 
   return std::nullopt;
 }
 
-std::optional<admin::Status> Survey::find_coordinator() {
+bool Survey::find_coordinator() {
+  const std::optional<uint32_t> found = ask_for_coordinator();
+  // If the gate has been reached, it was by the coordinator that we knew.
+  if (!disks_.syncs.is_reached()) coordinator_ = found;
+  disks_.coordinator = coordinator_.value_or(kMaxNodes);
+  return coordinator_.has_value();
+}
+
+std::optional<uint32_t> Survey::ask_for_coordinator() {
   const std::vector<uint32_t>& nodes = connected_nodes();
-  std::optional<uint32_t> lead = std::exchange(coordinator_, std::nullopt);
+  std::optional<uint32_t> lead = coordinator_;
   for (size_t asked = 0; asked < kMostAsked && !nodes.empty(); ++asked) {
     const bool follow = lead && std::ranges::binary_search(nodes, *lead);
     const uint32_t node = follow ? *lead : nodes[asked * nodes.size() / kMostAsked];
-    auto reply = status(node);
+    const auto reply = status(node);
     lead = reply && reply->coordinator ? node_in_seat(node, *reply->coordinator) : std::nullopt;
-    if (lead == node) {
-      coordinator_ = node;
-      return reply;
-    }
+    if (lead == node) return node;
   }
   return std::nullopt;
 }

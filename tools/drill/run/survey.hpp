@@ -2,6 +2,7 @@
 #pragma once
 
 #include "check/situation.hpp"
+#include "disk/controls.hpp"
 #include "local/admin.hpp"
 #include "plan/victims.hpp"
 #include "run/cluster.hpp"
@@ -10,8 +11,9 @@ namespace pset::drill {
 
 class Survey : public Knowledge {
  public:
-  Survey(const Folders& folders, const Board& board, const Cluster& cluster, const FaultLog& faults)
-      : folders_(folders), board_(board), cluster_(cluster), faults_(faults) {}
+  Survey(const Folders& folders, const Board& board, const Cluster& cluster, const FaultLog& faults,
+         DiskControls& disks)
+      : folders_(folders), board_(board), cluster_(cluster), faults_(faults), disks_(disks) {}
 
   [[nodiscard]] bool applies(Action action, uint32_t target) const override;
   [[nodiscard]] bool is_member(uint32_t slot, uint32_t set) const override;
@@ -23,10 +25,10 @@ class Survey : public Knowledge {
   // Asks every daemon, unless no fault has come or gone since some time before it last did.
   void find_relays();
   [[nodiscard]] const std::vector<uint32_t>& relays() const { return relays_; }
-  // Returns the coordinator's own status, if there is one.
-  std::optional<admin::Status> find_coordinator();
+  // Whether there is one. The preloaded library is told which it is.
+  bool find_coordinator();
 
-  // Nothing if the daemon is not running or does not answer soon.
+  // Nothing if the daemon is not running, does not answer soon, or may be held at the gate.
   [[nodiscard]] std::optional<admin::Status> status(uint32_t node, bool with_roster = false) const;
   [[nodiscard]] std::vector<std::optional<admin::Status>> statuses(
       const std::vector<uint32_t>& nodes) const;
@@ -37,12 +39,14 @@ class Survey : public Knowledge {
   [[nodiscard]] std::vector<uint32_t> connected_slots();
 
  private:
+  [[nodiscard]] std::optional<uint32_t> ask_for_coordinator();
   [[nodiscard]] std::optional<uint32_t> node_in_seat(uint32_t asked, NodeId seat) const;
 
   const Folders& folders_;
   const Board& board_;
   const Cluster& cluster_;
   const FaultLog& faults_;
+  DiskControls& disks_;
 
   std::optional<uint32_t> coordinator_;
   std::vector<uint32_t> relays_;
