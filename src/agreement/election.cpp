@@ -63,7 +63,7 @@ void Election::heard(Time now, const Wave& wave) {
 
 void Election::stand(Time now, bool forced, Questions& questions) {
   if (log_.last() == Index(0) || !log_.membership().self()) return postpone(now);
-  phase_ = PreVoting{now};
+  phase_ = PreVoting{now, now};
   draw_patience(now);
   questions.emplace_back(PreVote{log_.end(), forced});
 }
@@ -74,7 +74,9 @@ Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
   (log_.membership().audience() - late).for_each([&](NodeId other) {
     rank += distance(other) < distance(self) ? 1 : 0;
   });
-  return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1);
+  // The second term bounds the rate of new candidates: on a machine too busy to spread the first
+  // one's wave in time, doubling alone would have every daemon send a wave to every other.
+  return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1) + timeout() * rank / 64;
 }
 
 Vote Election::vote(Term term) const {
@@ -94,7 +96,7 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
     wait(now, *self);
   } else {
     auto& voting = std::get<Voting>(phase_);
-    const bool young = now < voting.since + timeout();
+    const bool young = now < voting.news_at + timeout();
     const bool old = now >= voting.since + kLongestVoteInTimeouts * timeout();
     if (voting.term != log_.term() || old || !(young || voting.hopeful)) return wait(now, *self);
     voting.hopeful = false;
@@ -112,9 +114,10 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally, bool quorum
   if (pre_voting && std::holds_alternative<PreVote>(wave.question) &&
       Time(wave.started) >= pre_voting->since) {
     pre_voting->turnout = tally.turnout();
+    pre_voting->news_at = now;
     if (!quorum) return false;
     const Term term = next_term_of(*self, log_.term());
-    phase_ = Voting{term, now, now + timeout() / 2};
+    phase_ = Voting{term, now, now, now + timeout() / 2};
     questions.emplace_back(vote(term));
     return false;
   }
@@ -124,6 +127,10 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally, bool quorum
   if (!voting || !asked || asked->term != voting->term || asked->term != log_.term()) return false;
   // The votes were for this log and its roster; a pull may have changed both since.
   if (asked->last != log_.end()) return false;
+  if (tally.yes.count() > voting->most_votes) {
+    voting->most_votes = tally.yes.count();
+    voting->news_at = now;
+  }
   voting->hopeful |= log_.membership().quorum(at_best(tally), false);
   return quorum;
 }
@@ -133,7 +140,7 @@ Time Election::deadline() const {
     return std::min(waiting->until, patient_until_);
   }
   if (const auto* voting = std::get_if<Voting>(&phase_)) return voting->repeat_at;
-  return std::get<PreVoting>(phase_).since + 3 * timeout() / 2;
+  return std::get<PreVoting>(phase_).news_at + timeout();
 }
 
 }  // namespace pset

@@ -36,12 +36,15 @@ class Election {
   };
   struct PreVoting {
     Time since;
+    Time news_at;  // it goes on for as long as replies come
     Turnout turnout;
   };
   struct Voting {
     Term term;
     Time since;
+    Time news_at;  // when its best tally last grew
     Time repeat_at;
+    uint32_t most_votes = 0;
     bool hopeful = false;  // only slow disks keep it from a quorum
   };
 

@@ -52,10 +52,10 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
 void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   const Wave& wave = *down.wave;
   if (!relay_.receive(now, from, down) || wave.job == JobId()) return;
-  if (log_.last() == Index(0)) return catch_up_.want(now, from, Index(1), Index(1));
-  if (wave.job != log_.genesis().job) return;
-
+  const bool empty = log_.last() == Index(0);
+  if (!empty && wave.job != log_.genesis().job) return;
   election_.heard(now, wave);
+  if (empty) return catch_up_.want(now, from, Index(1), Index(1));
   if (const Segment* segment = wave.segment()) {
     if (segment->term != log_.term()) return;
     catch_up_.want(now, from, segment->last(), segment->commit);

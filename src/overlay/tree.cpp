@@ -6,6 +6,7 @@ namespace pset {
 namespace {
 
 constexpr uint32_t kPingsAtOnce = 3;
+constexpr uint32_t kQuickPings = 12;
 // Above any arc's size, and prime: stepping by it visits every member, in a scattered order.
 constexpr uint64_t kScatter = 65537;
 constexpr int kSearchInPatiences = 8;
@@ -142,7 +143,8 @@ void Tree::look_for_relay(Time now, Branch& branch) {
   branch.due = kNever;
   const auto seats = members(branch.arc);
   if (seats.size() < 2 || now >= branch.used_at + kSearchInPatiences * patience()) return;
-  branch.due = now + patience();
+  // Each ping may open a link, which an overloaded machine can't afford at full rate for long.
+  branch.due = now + patience() * (branch.pinged < kQuickPings ? 1 : 3);
   // Successive roots try the same members first, and so tend to find the links already open.
   const bool picky = branch.pinged < seats.size();
   uint32_t sent = 0;
