@@ -1,5 +1,4 @@
 // pset init
-#include <future>
 #include <thread>
 
 #include "cli/commands.hpp"
@@ -9,8 +8,6 @@
 
 namespace pset::cli {
 namespace {
-
-constexpr Duration kProgressInterval = std::chrono::seconds(2);
 
 // A batch script starts the daemons and this command at the same moment.
 Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
@@ -29,14 +26,7 @@ Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
 int init(const Context& context, const JobPlan& plan) {
   const admin::Init request = plan.request();
   const Daemon daemon = await_daemon(context.dir, plan.wait);
-  auto begun = std::async(std::launch::async, [&] { return begin_job(daemon.dir, request); });
-  while (begun.wait_for(kProgressInterval) != std::future_status::ready) {
-    if (const auto status = admin::call(daemon.dir, admin::GetStatus{})) {
-      progress(
-          fmt::format("{} of {} daemons have answered", status->answering, status->roster_size));
-    }
-  }
-  const admin::Status status = must(begun.get());
+  const admin::Status status = must(begin_job(daemon.dir, request));
   context.out.say({{"job", to_text(status.job)}, {"nodes", status.roster_size}},
                   fmt::format("job {} has begun on {}", to_text(status.job),
                               counted(status.roster_size, "node")));

@@ -1,5 +1,7 @@
 #include "cli/job_plan.hpp"
 
+#include <future>
+
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "directory/layout_file.hpp"
@@ -30,7 +32,16 @@ admin::Init JobPlan::request() const {
 
 Result<admin::Status> begin_job(const std::filesystem::path& dir, const admin::Init& request) {
   constexpr Duration kTimeToCommit = std::chrono::seconds(30);
-  return admin::call(dir, request, request.patience + kTimeToCommit).map_error([](Error error) {
+  auto begun = std::async(std::launch::async, [&] {
+    return admin::call(dir, request, request.patience + kTimeToCommit);
+  });
+  while (begun.wait_for(kProgressInterval) != std::future_status::ready) {
+    if (const auto status = admin::call(dir, admin::GetStatus{})) {
+      progress(
+          fmt::format("{} of {} daemons have answered", status->answering, status->roster_size));
+    }
+  }
+  return begun.get().map_error([](Error error) {
     if (error.status == PSET_NO_QUORUM) {
       error.message += "; all need the same key and host list, and their stderr may say more";
     }

@@ -23,6 +23,23 @@ namespace fs = std::filesystem;
 constexpr uint32_t kMaxLocalNodes = 4000;
 constexpr const char* kLockName = "cluster.lock";
 
+// Says how far a step has come, if it takes long.
+class Countdown {
+ public:
+  Countdown(size_t total, const char* state) : total_(total), state_(state) {}
+
+  void reached(size_t count) {
+    if (current_time() < next_) return;
+    progress(fmt::format("{} of {} daemons {}", count, total_, state_));
+    next_ = current_time() + kProgressInterval;
+  }
+
+ private:
+  size_t total_;
+  const char* state_;
+  Time next_ = current_time() + kProgressInterval;
+};
+
 bool is_free(Address address) {
   const sockaddr_in name{.sin_family = AF_INET,
                          .sin_port = htons(port_of(address)),
@@ -129,7 +146,9 @@ JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Chil
   const std::vector<Address> addresses = free_addresses(plan.nodes);
   set_last_job_aside();
   write_hosts(state_ / "hosts", addresses, plan.nodes_per_rack);
+  Countdown countdown(plan.nodes, "have been started");
   for (uint32_t node = 0; node < plan.nodes; ++node) {
+    countdown.reached(node);
     const fs::path dir = node_directory(state_, node);
     fs::create_directory(dir, state_);
     const Launch launch{.arguments = {psetd, "--dir", dir, "--listen", to_string(addresses[node]),
@@ -162,8 +181,9 @@ void LocalCluster::set_last_job_aside() const {
 
 void LocalCluster::await_daemons(Children& children, Duration patience, bool with_job) const {
   const Time deadline = current_time() + patience;
-  Time next_word = current_time() + std::chrono::seconds(2);
+  Countdown countdown(daemons_.size(), with_job ? "have the job" : "are up");
   for (uint32_t ready = 0; ready < daemons_.size();) {
+    countdown.reached(ready);
     const auto status = admin::call(node_directory(state_, ready), admin::GetStatus{});
     if (status && (!with_job || (status->in_touch && status->job != JobId()))) {
       ++ready;
@@ -177,11 +197,6 @@ void LocalCluster::await_daemons(Children& children, Duration patience, bool wit
     if (current_time() > deadline) {
       throw Failure(PSET_TIMED_OUT, "node {}'s daemon is not ready; see {}/psetd.log", ready,
                     node_directory(state_, ready).string());
-    }
-    if (current_time() > next_word) {
-      progress(fmt::format("{} of {} daemons {}", ready, daemons_.size(),
-                           with_job ? "have the job" : "are up"));
-      next_word += std::chrono::seconds(2);
     }
     children.pause(kPollInterval);
   }

@@ -34,6 +34,8 @@ class Output {
   bool json_;
 };
 
+constexpr Duration kProgressInterval = std::chrono::seconds(2);
+
 // A line on stderr, about work under way.
 void progress(std::string_view line);
 
