@@ -9,6 +9,7 @@ if(PROJECT_IS_TOP_LEVEL OR CMAKE_Fortran_COMPILER_LOADED)
   set(fortran_wanted ON)
 endif()
 option(PSET_FORTRAN "Build the Fortran module" ${fortran_wanted})
+option(PSET_MPI "Build the MPI library; needs Open MPI 5" OFF)
 set(PSET_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
 
 if(PSET_FORTRAN)
@@ -26,7 +27,8 @@ set(folders
     src/local src/client src/daemon src/cli bindings examples packaging)
 if(PSET_TESTS)
   enable_testing()
-  list(APPEND folders tools/sim tools/drill bench tests/unit tests/api tests/bindings tests/fuzz)
+  list(APPEND folders tools/sim tools/drill bench tests/unit tests/api tests/bindings tests/fuzz
+       tests/mpi)
 endif()
 foreach(folder IN LISTS folders)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)

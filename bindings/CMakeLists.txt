@@ -2,3 +2,6 @@
 if(PSET_FORTRAN)
   add_subdirectory(fortran)
 endif()
+if(PSET_MPI)
+  add_subdirectory(mpi)
+endif()

@@ -1,0 +1,20 @@
+# Static, since the code belongs to the MPI library that it was built against.
+add_library(pset_mpi STATIC api.cpp blueprint.cpp generation.cpp obituary.cpp watcher.cpp)
+add_library(pset::mpi ALIAS pset_mpi)
+target_include_directories(pset_mpi PUBLIC include)
+# Open MPI's own PMIx: a second copy would not deliver events to it.
+list(GET MPI_C_LIBRARIES 0 libmpi)
+cmake_path(GET libmpi PARENT_PATH mpi_libraries)
+find_library(PMIX_LIBRARY pmix HINTS ${mpi_libraries} REQUIRED)
+target_link_libraries(pset_mpi PUBLIC pset::pset MPI::MPI_C ${PMIX_LIBRARY}
+                      PRIVATE fmt::fmt-header-only Threads::Threads)
+
+if(PSET_FORTRAN)
+  add_library(pset_mpi_f08 STATIC pset_mpi_f08.f90)
+  add_library(pset::mpi_f08 ALIAS pset_mpi_f08)
+  set(modules ${CMAKE_CURRENT_BINARY_DIR}/modules)
+  set_target_properties(pset_mpi_f08 PROPERTIES Fortran_MODULE_DIRECTORY ${modules})
+  target_include_directories(pset_mpi_f08 PUBLIC ${modules})
+  target_compile_options(pset_mpi_f08 PRIVATE $<$<Fortran_COMPILER_ID:GNU>:-Wall -Wextra>)
+  target_link_libraries(pset_mpi_f08 PUBLIC pset::mpi pset::fortran MPI::MPI_Fortran)
+endif()

@@ -1,0 +1,195 @@
+// The calls of pset_mpi.h.
+#include <fmt/format.h>
+#include <mpi.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+
+#include "pset_mpi.h"
+#include "refusal.hpp"
+#include "watcher.hpp"
+
+// It needs mpi.h first.
+#include <mpi-ext.h>
+
+namespace pset::mpi {
+namespace {
+
+// A death fails a creation once. One that fails this often in one call has another cause.
+constexpr int kMostFailures = 10;
+
+bool initialized = false;
+thread_local std::string last_error;
+
+// The program's attachment, which is not ours to detach.
+struct BorrowedProcess : Process {
+  using Process::Process;
+  ~BorrowedProcess() { release(); }
+};
+
+template <typename Body>
+pset_status guarded(Body body, pset_result* result = nullptr) {
+  last_error.clear();
+  try {
+    body();
+    return PSET_OK;
+  } catch (const Error& error) {
+    last_error = pset_error_message();
+    if (result != nullptr) result->value = error.job_status();
+    return error.status();
+  } catch (const Refusal& refusal) {
+    last_error = refusal.what();
+    return refusal.status();
+  } catch (const std::exception& error) {
+    last_error = error.what();
+    return PSET_SYSTEM_ERROR;
+  }
+}
+
+void require(bool condition, const char* otherwise) {
+  if (!condition) throw Refusal(PSET_BAD_ARGUMENT, otherwise);
+}
+
+void initialize() {
+  int already = 0;
+  MPI_Initialized(&already);
+  require(already == 0, "MPI is initialized already; call pset_mpi_init in place of MPI_Init");
+  // Open MPI's broadcast of a revocation names the communicator by the sender's own number for it.
+  // Those made from groups have other numbers elsewhere, so it would hit the wrong one.
+  ::setenv("OMPI_MCA_mpi_ft_reliable_bcast", "0", 1);
+  std::signal(SIGPIPE, SIG_IGN);
+  int threads = MPI_THREAD_SINGLE;
+  MPI_Init_thread(nullptr, nullptr, MPI_THREAD_MULTIPLE, &threads);
+  require(threads == MPI_THREAD_MULTIPLE, "this MPI library lacks MPI_THREAD_MULTIPLE");
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  int* tolerant = nullptr;
+  int found = 0;
+  MPI_Comm_get_attr(MPI_COMM_WORLD, MPIX_FT, static_cast<void*>(&tolerant), &found);
+  require(found != 0 && *tolerant != 0, "start the program with mpirun --with-ft ulfm");
+  initialized = true;
+}
+
+std::string describe_error(int code) {
+  std::string text(MPI_MAX_ERROR_STRING, '\0');
+  int length = 0;
+  MPI_Error_string(code, text.data(), &length);
+  return text.substr(0, length);
+}
+
+Clock::time_point deadline_after(int64_t timeout_ms) {
+  constexpr Timeout kLifetime = std::chrono::years(100);
+  return Clock::now() + (timeout_ms < 0 ? kLifetime : std::min(Timeout(timeout_ms), kLifetime));
+}
+
+Timeout time_until(Clock::time_point deadline) {
+  return std::max(Timeout(0), std::chrono::ceil<Timeout>(deadline - Clock::now()));
+}
+
+class Rebuilder {
+ public:
+  Rebuilder(pset_process* process, std::string whole, const std::vector<std::string>& names)
+      : process_(process),
+        id_(process_.id()),
+        whole_(std::move(whole)),
+        count_(names.size()),
+        drafter_(process_, names),
+        watcher_(process_) {}
+
+  size_t count() const { return count_; }
+
+  Result rebuild(int64_t value, Clock::time_point deadline, MPI_Comm* comms) {
+    std::fill_n(comms, count_, MPI_COMM_NULL);
+    if (process_.id() != id_) {
+      throw Refusal(PSET_EVICTED, "this process has rejoined, but is dead to its peers' MPI");
+    }
+    for (int failures = 0;;) {
+      watcher_.release();
+      Result meeting = process_.rebuild(whole_, value, used_version_, time_until(deadline));
+      used_version_ = meeting.set.version();
+      const auto generation = Generation::start(drafter_.draft(meeting));
+      watcher_.watch(meeting.view.set(whole_), generation);
+      switch (generation->await(deadline)) {
+        case Generation::Phase::kReady:
+          std::ranges::copy(generation->comms(), comms);
+          return meeting;
+        case Generation::Phase::kCreating:
+          throw Refusal(PSET_TIMED_OUT, "the members met, but MPI has not made the communicators");
+        case Generation::Phase::kFailed:
+          if (++failures < kMostFailures) break;
+          throw Refusal(PSET_SYSTEM_ERROR, fmt::format("MPI can't make the communicators: {}",
+                                                       describe_error(generation->error())));
+        case Generation::Phase::kRevoked:
+          break;
+      }
+    }
+  }
+
+ private:
+  BorrowedProcess process_;
+  uint32_t id_;
+  std::string whole_;
+  size_t count_;
+  // Peers may be blocked on this version's communicators, and only a newer one frees them.
+  uint64_t used_version_ = 0;
+  Drafter drafter_;
+  Watcher watcher_;
+};
+
+}  // namespace
+}  // namespace pset::mpi
+
+using namespace pset::mpi;
+
+struct pset_mpi : Rebuilder {
+  using Rebuilder::Rebuilder;
+};
+
+pset_status pset_mpi_init() { return guarded(initialize); }
+
+pset_status pset_mpi_open(pset_process* process, const char* whole, const char* const* names,
+                          size_t count, pset_mpi** mpi) {
+  return guarded([&] {
+    require(mpi != nullptr, "there is no place for the handle");
+    *mpi = nullptr;
+    require(initialized, "call pset_mpi_init first");
+    require(process != nullptr && whole != nullptr, "a process and a set's name are needed");
+    require(names != nullptr && count > 0 && std::count(names, names + count, nullptr) == 0,
+            "at least one communicator must be named, and no name may be NULL");
+    *mpi = new pset_mpi(process, whole, {names, names + count});
+  });
+}
+
+pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, MPI_Comm* comms,
+                             pset_result* result) {
+  if (result != nullptr) *result = {};
+  const auto rebuild = [&] {
+    require(mpi != nullptr && comms != nullptr,
+            "a handle and a place for communicators are needed");
+    pset::Result met = mpi->rebuild(value, deadline_after(timeout_ms), comms);
+    if (result != nullptr)
+      *result = {met.view.release(), met.set.release(), met.value, met.meeting};
+  };
+  return guarded(rebuild, result);
+}
+
+// For the Fortran module alone: MPI has no way to convert a handle on Fortran's side.
+extern "C" pset_status pset_mpi_rebuild_fortran(pset_mpi* mpi, int64_t value, int64_t timeout_ms,
+                                                MPI_Fint* handles, size_t count,
+                                                pset_result* result) {
+  *result = {};
+  std::vector<MPI_Comm> comms;
+  const pset_status status = guarded([&] {
+    require(mpi != nullptr && count == mpi->count(), "comms must have one element for each name");
+    comms.resize(count);
+  });
+  if (status != PSET_OK) return status;
+  const pset_status outcome = pset_mpi_rebuild(mpi, value, timeout_ms, comms.data(), result);
+  std::ranges::transform(comms, handles, MPI_Comm_c2f);
+  return outcome;
+}
+
+void pset_mpi_close(pset_mpi* mpi) { delete mpi; }
+
+const char* pset_mpi_error_message() { return last_error.c_str(); }

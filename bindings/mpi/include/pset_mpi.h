@@ -1,0 +1,54 @@
+/* MPI communicators that follow pset's sets. Needs Open MPI 5 and `mpirun --with-ft ulfm`.
+ *
+ * Membership comes only from pset. Every member must belong to one mpirun, and be attached with its
+ * rank in MPI_COMM_WORLD, which is the default. Use a pset_mpi from one thread at a time. */
+#ifndef PSET_MPI_H
+#define PSET_MPI_H
+
+#include <mpi.h>
+
+#include "pset.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+typedef struct pset_mpi pset_mpi;
+
+/* Takes the place of MPI_Init. It asks for MPI_THREAD_MULTIPLE, makes MPI's errors return, keeps
+ * revocations local and ignores SIGPIPE. Don't call MPI_Finalize: it waits for frozen ranks. */
+pset_status pset_mpi_init(void);
+
+/* Names the communicators to make: "ocean" for a set's, "ocean:coupler" for an inter-communicator
+ * between two sets with no member in common. All must lie within the set `whole`, and all of its
+ * members must give the same list. `process` must outlive the result, which takes over its
+ * pset_descriptor. */
+pset_status pset_mpi_open(pset_process* process, const char* whole, const char* const* names,
+                          size_t count, pset_mpi** mpi);
+
+/* pset_rebuild on `whole`, and then one communicator for each name, from the meeting's view.
+ * Ranks are those of the sets; a process gets MPI_COMM_NULL where it is no member, and everywhere
+ * after a failure. If a member dies meanwhile, the call starts over.
+ *
+ * When `whole` changes or this process is evicted, the communicators are revoked: every MPI call on
+ * them, blocked or new, returns an error. Call this again then, or after any other MPI error. If
+ * `whole` has not changed, the call asks for a new version, which brings the other members here
+ * too. Never free the communicators. `result` is as for pset_rebuild, and may be NULL.
+ *
+ * A process that has dropped out of `whole` is dead to the others' MPI, and can't come back. After
+ * PSET_EVICTED it should exit. */
+pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, MPI_Comm* comms,
+                             pset_result* result);
+
+/* Revokes the communicators and frees the handle. */
+void pset_mpi_close(pset_mpi* mpi);
+
+/* Why this thread's last pset_mpi_* call failed. Valid until its next one. */
+const char* pset_mpi_error_message(void);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif /* PSET_MPI_H */

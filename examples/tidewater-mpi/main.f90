@@ -1,0 +1,127 @@
+! Tidewater in Fortran and MPI. It ends with the same fields, bit for bit, whichever ranks die or
+! freeze. docs/mpi.md says how to run it.
+program tidewater
+  use, intrinsic :: iso_c_binding, only: c_int
+  use, intrinsic :: iso_fortran_env, only: error_unit, int64, output_unit
+  use mpi_f08
+  use pset
+  use pset_mpi_f08
+  use checkpoints
+  use model
+  implicit none
+
+  interface
+    integer(c_int) function usleep(microseconds) bind(c)
+      import
+      integer(c_int), value :: microseconds
+    end function
+  end interface
+
+  integer, parameter :: checkpoint_interval = 10
+  character(4096) :: folder
+  integer :: steps, step_ms
+
+  type(pset_process) :: me
+  type(pset_mpi) :: mpi
+  type(pset_set) :: members
+  type(MPI_Comm) :: comms(size(comm_names))
+  integer(int64) :: saved, agreed
+  integer :: ierr
+
+  call read_arguments()
+  call pset_mpi_init()
+  call pset_attach(me)
+  call pset_mpi_open(mpi, me, 'coupled', comm_names)
+  saved = PSET_NO_VALUE  ! a process that has computed nothing has no say
+  do
+    call pset_mpi_rebuild(mpi, comms, members, value=saved, least=agreed, ierr=ierr)  ! spares wait
+    select case (ierr)
+    case (PSET_OK)
+      saved = merge(0_int64, agreed, agreed == PSET_NO_VALUE)
+      call run()
+      call pset_set_free(members)
+    case (PSET_EVICTED)
+      call say('evicted')
+      exit
+    case (PSET_NO_QUORUM)
+      cycle
+    case (PSET_ENDED)
+      call say('the job has ended')
+      exit
+    case default
+      write (error_unit, '(a)') 'tidewater: '//pset_mpi_error_message()
+      error stop 1
+    end select
+  end do
+  call pset_mpi_close(mpi)
+  call pset_detach(me)
+
+contains
+
+  ! From the step `saved` to the job's end, or to the first error.
+  subroutine run()
+    type(part) :: self
+    character(80) :: role
+    integer(int64) :: step, total
+    self = take_part(comms)
+    if (saved > 0) call load_checkpoint(self, trim(folder), saved)
+    write (role, '(2a,i0)') trim(comm_names(self%component)), '/', self%rank
+    call say(trim(role)//' in coupled@'//text(pset_set_version(members))//' from step '//text(saved))
+
+    do step = saved + 1, steps
+      ierr = usleep(1000*step_ms)  ! stands for the work of a real model
+      call advance(self, ierr)
+      if (ierr == MPI_SUCCESS .and. mod(step, int(checkpoint_interval, int64)) == 0) then
+        call checkpoint(self, step)
+      end if
+      if (ierr /= MPI_SUCCESS) return
+    end do
+
+    call digest(self, total, ierr)
+    if (ierr /= MPI_SUCCESS) return
+    call say(trim(role)//' has the result '//text(total))
+    ! The end revokes the communicators, so everyone must be done with them first.
+    call pset_meet(me, members, ierr=ierr)
+    if (ierr == PSET_OK) call pset_end(me, 0, 'the result is '//text(total), ierr=ierr)
+  end subroutine
+
+  ! A step may be offered at a meeting only once every rank's file is known to be there.
+  subroutine checkpoint(self, step)
+    type(part), intent(in) :: self
+    integer(int64), intent(in) :: step
+    call save_checkpoint(self, trim(folder), step, writer=pset_id(me))
+    call MPI_Barrier(comms(COUPLED), ierr)
+    if (ierr /= MPI_SUCCESS) return
+    saved = step
+    if (pset_set_rank(members, pset_id(me)) == 0) call say('saved step '//text(step))
+  end subroutine
+
+  subroutine read_arguments()
+    character(20) :: numbers(2)
+    call get_command_argument(1, folder)
+    call get_command_argument(2, numbers(1))
+    call get_command_argument(3, numbers(2))
+    read (numbers, *, iostat=ierr) steps, step_ms
+    if (ierr == 0 .and. command_argument_count() == 3) then
+      if (steps >= 0 .and. step_ms >= 0 .and. step_ms <= 60000) return
+    end if
+    write (error_unit, '(a)') 'usage: tidewater-mpi CHECKPOINT_FOLDER STEPS STEP_MS (0-60000)'
+    stop 2
+  end subroutine
+
+  subroutine say(line)
+    character(*), intent(in) :: line
+    integer :: rank
+    call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+    print '(a,i0,2a)', 'rank ', rank, ': ', line
+    flush (output_unit)
+  end subroutine
+
+  function text(number)
+    integer(int64), intent(in) :: number
+    character(:), allocatable :: text
+    character(20) :: digits
+    write (digits, '(i0)') number
+    text = trim(digits)
+  end function
+end program

@@ -1,0 +1,7 @@
+# Programs for tests/system/users/test_mpi.py and for ./trials.
+if(NOT PSET_MPI)
+  return()
+endif()
+
+add_library(fault_in_creation MODULE fault_in_creation.c)
+target_link_libraries(fault_in_creation PRIVATE MPI::MPI_C)

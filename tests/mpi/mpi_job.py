@@ -1,0 +1,173 @@
+"""A program under real mpirun, on three local daemons, and a verdict from its ranks' own output."""
+
+import contextlib
+import os
+import re
+import shlex
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BIN = Path(os.environ.get("PSET_BIN", ROOT / "build/bin")).resolve()
+MPIRUN = Path(os.environ.get("PSET_MPIRUN", ROOT / ".deps/mpi/bin/mpirun"))
+LAYOUT = ROOT / "examples/tidewater-mpi/layout.toml"
+ROLES = [f"{name}/{rank}" for name, size in [("ocean", 8), ("atmosphere", 6), ("coupler", 2)]
+         for rank in range(size)]
+PATIENCE_S = 120
+
+# Many ranks share each core, so one that waits must sleep. All traffic stays on loopback.
+SETTINGS = {
+    "OMPI_MCA_mpi_yield_when_idle": "1",
+    "OMPI_MCA_threads_pthreads_yield_strategy": "nanosleep",
+    "OMPI_MCA_threads_pthreads_nanosleep_time": "1000000",
+    "OMPI_MCA_btl": "self,sm",
+    "OMPI_MCA_btl_tcp_if_include": "lo",
+    "OMPI_MCA_osc": "^ucx",
+    "OMPI_MCA_coll": "^ucc,han",
+    "OMPI_ALLOW_RUN_AS_ROOT": "1",
+    "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+}
+
+
+class Failed(Exception):
+    """The job did not do what it should."""
+
+
+class MpiJob(contextlib.ExitStack):
+    """Leaving its `with` block stops whatever is left of the job."""
+
+    def __init__(self):
+        super().__init__()
+        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="pset-")))
+        self.lines = []
+        self._over = False
+        self._news = threading.Condition()
+
+    def start(self, program, ranks, layout=LAYOUT, init=(), faults=None, ft="ulfm"):
+        """`faults` maps ranks to the FAULT of fault_in_creation.c."""
+        self.pset("up", "--nodes", "3", "--layout", layout, *init).check_returncode()
+        self.callback(self.pset, "down")
+        preload = shlex.quote(str(BIN.parent / "lib/libfault_in_creation.so"))
+        cases = "".join(f"{rank}) export FAULT='{fault}' LD_PRELOAD={preload};; "
+                        for rank, fault in (faults or {}).items())
+        wrapper = (f"r=$OMPI_COMM_WORLD_RANK; case $r in {cases} esac; echo rank $r: pid $$; "
+                   'PSET_DIR=$0/node$((r % 3)) exec "$@"')
+        files = {"TMPDIR": str(self.folder), "OMPI_MCA_btl_sm_backing_directory": str(self.folder)}
+        self._mpirun = subprocess.Popen(
+            [MPIRUN, "--with-ft", ft, "--oversubscribe", "--bind-to", "none", "-n", str(ranks),
+             "sh", "-c", wrapper, self.folder / "state", *map(str, program)],
+            env=SETTINGS | os.environ | files, cwd=self.folder, text=True, errors="replace",
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        threading.Thread(target=self._read, daemon=True).start()
+        self.callback(self._stop)
+        return self
+
+    def pset(self, command, *arguments):
+        return subprocess.run([BIN / "pset", command, "--dir", self.folder / "state", *arguments],
+                              capture_output=True, text=True)
+
+    def find(self, pattern):
+        """The matches among the lines so far."""
+        return [match for line in list(self.lines) if (match := re.search(pattern, line))]
+
+    def await_lines(self, pattern, count=1):
+        with self._news:
+            self._news.wait_for(lambda: self._over or len(self.find(pattern)) >= count, PATIENCE_S)
+        if len(found := self.find(pattern)) < count:
+            raise Failed(f"{len(found)} of {count} lines like {pattern!r} came")
+        return found
+
+    def await_exit(self):
+        with self._news:
+            if not self._news.wait_for(lambda: self._over, PATIENCE_S):
+                raise Failed("mpirun did not exit")
+
+    def send(self, rank, number):
+        """Signals a rank, unless it has gone: its pid may be another's by now."""
+        pid = int(self.await_lines(rf"^rank {rank}: pid (\d+)")[0][1])
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if f"\nPPid:\t{self._mpirun.pid}\n" in Path(f"/proc/{pid}/status").read_text():
+                os.kill(pid, number)
+
+    def _read(self):
+        with self._mpirun.stdout as output:
+            for line in output:
+                with self._news:
+                    self.lines.append(line.rstrip())
+                    self._news.notify_all()
+        with self._news:
+            self._over = True
+            self._news.notify_all()
+
+    def _stop(self):
+        for started in self.find(r"^rank (\d+): pid"):
+            self.send(started[1], signal.SIGKILL)
+        self._mpirun.kill()
+        self._mpirun.wait()
+
+
+class Tidewater(MpiJob):
+    """The Fortran example: 16 working ranks, and spares."""
+
+    def launch(self, steps, step_ms=50, spares=4, **options):
+        self.ranks = len(ROLES) + spares
+        program = [BIN / "tidewater-mpi", self.folder, steps, step_ms]
+        return self.start(program, self.ranks, **options)
+
+    def strike(self, number, dice):
+        """Signals a random member soon after the next checkpoint, and waits until all have rebuilt.
+        Returns its rank, and when it was struck."""
+        self.await_lines("saved step", len(self.find("saved step")) + 1)
+        time.sleep(dice.uniform(0, 0.2))
+        taken = rf"^rank (\d+): {dice.choice(ROLES)} in (coupled@\d+) "
+        holders = self.await_lines(taken)
+        self.send(victim := int(holders[-1][1]), number)
+        struck = time.monotonic()
+        version = self.await_lines(taken, len(holders) + 1)[-1][2]
+        self.await_lines(f" in {version} ", len(ROLES))
+        return victim, struck
+
+    def verdict(self, killed=(), frozen=()):
+        """The one result that every role printed. No other rank may have died or been evicted."""
+        self.await_lines("the job has ended", self.ranks - len(killed) - len(frozen))
+        self.await_exit()
+        if (lost := set(range(self.ranks)) - self._ranks_saying("the job|evicted")) != {*killed}:
+            raise Failed(f"ranks {lost} died, and not {killed}")
+        if (evicted := self._ranks_saying("evicted")) != {*frozen}:
+            raise Failed(f"ranks {evicted} were evicted, and not {frozen}")
+        results = {match.groups() for match in self.find(r": (\S+) has the result (\S+)")}
+        values = {value for _, value in results}
+        if {role for role, _ in results} != {*ROLES} or len(values) != 1:
+            raise Failed(f"not one result from every role: {sorted(results)}")
+        if self.pset("wait", "--timeout", "10s").returncode != 0:
+            raise Failed("the job's status is not 0")
+        return values.pop()
+
+    def _ranks_saying(self, words):
+        return {int(match[1]) for match in self.find(rf"^rank (\d+): ({words})")}
+
+
+def without_faults(job, steps):
+    return job.launch(steps, step_ms=0, spares=0).verdict()
+
+
+def two_kills_and_a_freeze(job, steps, dice, freeze_s):
+    """`steps` must outlast the freeze, so that the sleeper wakes into a running job."""
+    job.launch(steps)
+    killed = [job.strike(signal.SIGKILL, dice)[0] for _ in range(2)]
+    sleeper, struck = job.strike(signal.SIGSTOP, dice)
+    time.sleep(max(0, struck + freeze_s - time.monotonic()))
+    job.send(sleeper, signal.SIGCONT)
+    return job.verdict(killed, [sleeper])
+
+
+def death_in_creation(job, steps, dice, call=None):
+    """A member dies within one of its calls that make a communicator: each makes at least three.
+    A call takes from 1 to 100 ms here, so the delay is spread over those scales."""
+    victim = dice.randrange(len(ROLES))
+    fault = f"{call or dice.randint(1, 3)} {10 ** dice.uniform(2, 5):.0f} {signal.SIGKILL:d}"
+    return job.launch(steps, step_ms=0, faults={victim: fault}).verdict([victim])
