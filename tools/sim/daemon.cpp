@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kWallTimeAtStart = 24h * 365 * 57;
 constexpr double kShareEncoded = 1.0 / 32;
+constexpr size_t kLargestMessage = 1 << 20;
 constexpr uint32_t kMostHurriedSteps = 1000;
 
 Moment moment_of(const Write& write, const Recovered& stored) {
@@ -146,7 +147,10 @@ void Daemon::send(Send send) {
   ++messages_;
   peers_.insert(peer);
   if (cluster_.random().chance(kShareEncoded)) {
-    Result<Message> decoded = decode<Message>(encode(send.message));
+    const std::string bytes = encode(send.message);
+    require(bytes.size() < kLargestMessage, "runaway: {} sends {} bytes: {}", name(), bytes.size(),
+            describe(send.message));
+    Result<Message> decoded = decode<Message>(bytes);
     require(decoded.has_value(), "{} sends a message that does not decode: {}", name(),
             describe(send.message));
     send.message = std::move(*decoded);

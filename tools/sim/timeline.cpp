@@ -1,9 +1,17 @@
 #include "sim/timeline.hpp"
 
+#include "sim/violation.hpp"
+
 namespace pset::sim {
+namespace {
+
+constexpr size_t kMostWaiting = 1 << 20;
+
+}  // namespace
 
 void Timeline::at(Time time, Action action) {
   if (free_slots_.empty()) {
+    require(actions_.size() < kMostWaiting, "runaway: events multiply");
     free_slots_.push_back(actions_.size());
     actions_.emplace_back();
   }
