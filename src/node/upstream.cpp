@@ -1,6 +1,13 @@
 #include "node/upstream.hpp"
 
+#include <bit>
+
 namespace pset {
+namespace {
+
+constexpr uint32_t kDetourHops = 8;  // by way of observers
+
+}  // namespace
 
 Upstream::Upstream(const Log& log, Address self, Outbox& outbox)
     : log_(log),
@@ -30,7 +37,10 @@ std::optional<Upward> Upstream::flush(Time now, uint32_t children) {
   }
   auto upward = uplink_.take(now, children);
   if (parent_ == self_) return upward;
-  if (upward && parent_) outbox_.send(*parent_, std::move(*upward));
+  // A daemon that restarts can be given a wave by its own child, and the two then follow each other
+  // until the next one. What has gone further than any tree is deep is going round in a circle.
+  const uint32_t most_hops = kDetourHops + std::bit_width(log_.membership().latest().seats());
+  if (upward && parent_ && upward->hops++ < most_hops) outbox_.send(*parent_, std::move(*upward));
   return std::nullopt;
 }
 

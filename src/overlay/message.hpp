@@ -66,7 +66,8 @@ struct Upward {
   std::vector<Death> deaths;
   RosterRequests roster;
   std::optional<Ask> ask;
-  PSET_FIELDS(requests, arrivals, deaths, roster, ask)
+  uint8_t hops = 0;  // the most links that any part of it has crossed
+  PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops)
 };
 
 using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled>;

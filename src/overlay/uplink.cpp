@@ -20,6 +20,7 @@ void Uplink::add(Time now, Address from, Upward upward) {
   for (Arrival& arrival : upward.arrivals) merge(std::move(arrival));
   pending_.deaths.insert(pending_.deaths.end(), upward.deaths.begin(), upward.deaths.end());
   pending_.roster.merge(upward.roster);
+  pending_.hops = std::max(pending_.hops, upward.hops);
   if (upward.ask) tickets_.hold(now, from, *upward.ask);
 }
 

@@ -105,5 +105,25 @@ TEST(Regression, AnAttachInANodesEarlierSeatIsNotMadeAgain) {
   EXPECT_EQ(process.id(), ProcessId(1));
 }
 
+TEST(Regression, NothingCirclesBetweenTwoDaemonsThatFollowEachOther) {
+  Stage stage(3);
+  const Machines pair = stage.leaves();
+  const NodeStatus status = stage.daemon(stage.coordinator()).status();
+  stage.cluster.isolate(pair);
+  const auto wave = std::make_shared<const Wave>(Wave{.id = {Incarnation(7), 1},
+                                                      .job = status.job,
+                                                      .origin = status.self.value(),
+                                                      .question = Decision{{status.term}}});
+  for (const auto& [machine, from] : {std::pair(pair[0], pair[1]), {pair[1], pair[0]}}) {
+    Daemon& daemon = stage.daemon(machine);
+    daemon.node().receive(daemon.now(), address_of(from), {status.job, Down{wave}});
+  }
+  Daemon& daemon = stage.daemon(pair[0]);
+  const uint64_t before = daemon.messages();
+  daemon.post([&] { daemon.node().report(daemon.now(), {ProcessId(1)}); });
+  stage.run_for(100ms);
+  EXPECT_THAT(daemon.messages() - before, ::testing::AllOf(::testing::Gt(4), ::testing::Lt(30)));
+}
+
 }  // namespace
 }  // namespace pset::sim
