@@ -24,7 +24,8 @@ target_link_libraries(pset-drill-host PRIVATE pset_drill_host pset::static)
 
 # It lies beside the programs, where pset-drill looks for all that it starts.
 add_library(pset-drill-disk MODULE disk/preload.cpp)
-target_include_directories(pset-drill-disk PRIVATE . ${PROJECT_SOURCE_DIR}/src)
+target_include_directories(pset-drill-disk PRIVATE . ${PROJECT_SOURCE_DIR}/src
+                           ${PROJECT_SOURCE_DIR}/include)
 set_target_properties(pset-drill-disk PROPERTIES PREFIX ""
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 # A sanitizer's runtime calls write() before an instrumented one could run.

@@ -7,9 +7,11 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <cstring>
 #include <thread>
 
 #include "disk/controls.hpp"
+#include "storage/format.hpp"
 
 namespace {
 
@@ -17,6 +19,7 @@ using pset::drill::DiskControls;
 
 DiskControls* controls = nullptr;
 DiskControls::Node* disk = nullptr;
+thread_local bool wrote_entries = false;
 
 [[gnu::constructor]] void map_controls() {
   const char* file = std::getenv(pset::drill::kControlsVariable);
@@ -40,6 +43,16 @@ bool has_no_room(int descriptor) {
   return full;
 }
 
+// A record with no piece after its first only notes a term or a commit, and is no part of a round.
+bool holds_entries(const void* record, size_t size) {
+  using namespace pset::log_format;
+  if (size < kRecordHeaderBytes + kPieceHeaderBytes) return false;
+  uint32_t first_piece = 0;
+  std::memcpy(&first_piece, static_cast<const char*>(record) + kRecordHeaderBytes,
+              sizeof first_piece);
+  return size > kRecordHeaderBytes + kPieceHeaderBytes + first_piece;
+}
+
 void be_slow() { std::this_thread::sleep_for(std::chrono::nanoseconds(disk->sync_delay_ns)); }
 
 // The definition that `Ours` hides.
@@ -60,7 +73,7 @@ int fsync(int descriptor) {
 }
 
 int fdatasync(int descriptor) {
-  if (disk - controls->nodes == controls->coordinator) controls->syncs.announce();
+  if (wrote_entries && disk - controls->nodes == controls->coordinator) controls->syncs.announce();
   controls->syncs.wait(pset::drill::kLongestSyncHold);
   be_slow();
   return hidden<fdatasync>("fdatasync")(descriptor);
@@ -71,6 +84,7 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  wrote_entries = holds_entries(bytes, size);
   return has_no_room(descriptor) ? -1 : hidden<pwrite>("pwrite")(descriptor, bytes, size, offset);
 }
 

@@ -1,0 +1,83 @@
+#include "check/timeline.hpp"
+
+#include "rig/firewall.hpp"
+#include "sample_history.hpp"
+
+namespace pset::drill {
+namespace {
+
+class Reach : public SampleHistory {
+ protected:
+  // For each node at that time: 'm' surely in a minority, 'c' connected, or else '-'.
+  std::string states(double seconds) {
+    const Timeline timeline(history);
+    std::string text;
+    for (uint32_t node = 0; node < history.job.all_nodes; ++node) {
+      const auto holds = [&](const Periods& periods) {
+        return periods.covers(at(seconds), at(seconds));
+      };
+      text += holds(timeline.node(node).minority) ? 'm'
+              : holds(timeline.node(node).away)   ? '-'
+                                                  : 'c';
+    }
+    return text;
+  }
+};
+
+TEST_F(Reach, CutsAddUpAndEnd) {
+  fault(FaultKind::kCut, {0, 1}, 5, 9);
+  fault(FaultKind::kCut, {4}, 7, 8);
+  EXPECT_EQ(states(6), "mmccc");
+  EXPECT_EQ(states(7.5), "mmmmm");
+  EXPECT_EQ(states(9.5), "ccccc");
+}
+
+TEST_F(Reach, AOneWayCutIsEnough) {
+  fault(FaultKind::kCut, {3}, 5).direction = Direction::kOut;
+  EXPECT_EQ(states(6), "cccmc");
+}
+
+TEST_F(Reach, APathThroughAnotherNodeIsNoMinority) {
+  fault(FaultKind::kCut, {0}, 5).others = {2, 3, 4};
+  EXPECT_EQ(states(6), "-cccc");
+}
+
+TEST_F(Reach, AnExactHalfIsAMinority) {
+  history.job.all_nodes = 6;
+  history.job.cluster.spare_nodes = 2;
+  fault(FaultKind::kCut, {0, 1, 2}, 5);
+  EXPECT_EQ(states(6), "mmmmmm");
+}
+
+TEST_F(Reach, AJoinerMayOrMayNotHaveASeat) {
+  history.job.all_nodes = 7;
+  fault(FaultKind::kNotJoined, {5, 6}, -1, 3);
+  fault(FaultKind::kCut, {0, 1, 2}, 5);
+  EXPECT_EQ(states(1), "ccccc--");
+  EXPECT_EQ(states(6), "---cccc");
+}
+
+TEST_F(Reach, RestartedDaemonsNeedNineTenthsToCountAgain) {
+  fault(FaultKind::kDaemonDead, {0, 1}, 5, 7);
+  fault(FaultKind::kDaemonDead, {2}, 5, 9);
+  EXPECT_EQ(states(6), "---mm");
+  EXPECT_EQ(states(8), "-----");
+  EXPECT_EQ(states(10), "ccccc");
+}
+
+TEST(Firewall, LeavesNoHookWithoutDrops) {
+  EXPECT_EQ(firewall_script({{Addresses::only({}), {}}}).find("hook"), std::string::npos);
+}
+
+TEST(Firewall, DropsOnTheWayIn) {
+  const std::vector<uint32_t> cut = {loopback_address(0), loopback_address(250)};
+  const std::string script =
+      firewall_script({{Addresses::only(cut), Addresses::except(cut), 0.01}});
+  EXPECT_NE(script.find("hook input"), std::string::npos);
+  EXPECT_NE(script.find("ip saddr { 127.1.0.1, 127.1.1.1 } ip daddr != { 127.1.0.1, 127.1.1.1 } "
+                        "numgen random mod 1000000 < 10000 drop"),
+            std::string::npos);
+}
+
+}  // namespace
+}  // namespace pset::drill
