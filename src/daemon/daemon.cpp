@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "daemon/metrics.hpp"
+#include "daemon/status.hpp"
 
 namespace pset {
 namespace {
@@ -173,8 +174,7 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
 }
 
 admin::Status Daemon::status(bool with_roster) const {
-  admin::Status status = daemon_status(options_.self, counters_);
-  status.disk_error = disk_error_;
+  admin::Status status{::getpid(), options_.self, counters_, disk_error_};
   if (life_) add_node_status(status, life_->node(), current_time(), with_roster);
   return status;
 }

@@ -37,7 +37,7 @@ class Daemon {
   uv_loop_t* loop_;
   DaemonOptions options_;
   Logger logger_;
-  DaemonCounters counters_;
+  admin::Counters counters_;
   Handle prepare_;
   Handle timer_;
   std::vector<Handle> signals_;

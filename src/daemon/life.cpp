@@ -38,8 +38,8 @@ Result<std::unique_ptr<Life>> Life::begin(const Surroundings& around,
   const Index last = (*log)->stored().state().last;
 
   std::unique_ptr<Life> life(new Life(around, std::move(*log)));
-  auto transport = Transport::open(around.loop, {options.self.address, options.key}, *life,
-                                   around.counters.transport);
+  auto transport =
+      Transport::open(around.loop, {options.self.address, options.key}, *life, around.counters);
   if (!transport) return tl::unexpected(transport.error());
   life->transport_ = std::move(*transport);
   auto local = LocalServer::open(around.loop, options.dir, life->node_);

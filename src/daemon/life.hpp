@@ -7,7 +7,7 @@
 #include "daemon/logger.hpp"
 #include "daemon/operations.hpp"
 #include "daemon/options.hpp"
-#include "daemon/status.hpp"
+#include "wire/transport.hpp"
 
 namespace pset {
 
@@ -18,7 +18,7 @@ class Life final : private Transport::Receiver {
     uv_loop_t* loop;
     const DaemonOptions& options;
     Logger& logger;
-    DaemonCounters& counters;
+    admin::Counters& counters;
   };
 
   // `resume_at` is as in DurableLog::Options.

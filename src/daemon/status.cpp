@@ -1,7 +1,5 @@
 #include "daemon/status.hpp"
 
-#include <unistd.h>
-
 namespace pset {
 namespace {
 
@@ -44,22 +42,6 @@ std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& direc
 }
 
 }  // namespace
-
-admin::Status daemon_status(const Host& self, const DaemonCounters& counters) {
-  const TransportCounters& transport = counters.transport;
-  return {.pid = ::getpid(),
-          .host = self,
-          .counters = {.messages_sent = transport.messages_sent,
-                       .messages_received = transport.messages_received,
-                       .bytes_sent = transport.bytes_sent,
-                       .bytes_received = transport.bytes_received,
-                       .peers = transport.peers,
-                       .peak_peers = transport.peak_peers,
-                       .links_lost = transport.links_lost,
-                       .links_refused = transport.links_refused,
-                       .syncs = counters.syncs,
-                       .disk_failures = counters.disk_failures}};
-}
 
 void add_node_status(admin::Status& status, const Node& node, Time now, bool with_roster) {
   add_agreement(status, node.status(now));

@@ -12,6 +12,7 @@
 #include "base/bitmap.hpp"
 #include "directory/layout.hpp"
 #include "directory/request.hpp"
+#include "wire/counters.hpp"
 
 namespace pset::admin {
 
@@ -61,15 +62,7 @@ struct Seat {
 };
 
 // Since the daemon's OS process started.
-struct Counters {
-  uint64_t messages_sent = 0;
-  uint64_t messages_received = 0;
-  uint64_t bytes_sent = 0;
-  uint64_t bytes_received = 0;
-  uint32_t peers = 0;  // with an established link now
-  uint32_t peak_peers = 0;
-  uint64_t links_lost = 0;
-  uint64_t links_refused = 0;  // for garbage or a wrong key
+struct Counters : TransportCounters {
   uint64_t syncs = 0;
   uint64_t disk_failures = 0;
   PSET_FIELDS(messages_sent, messages_received, bytes_sent, bytes_received, peers, peak_peers,

@@ -6,20 +6,10 @@
 #include <unordered_map>
 #include <vector>
 
+#include "wire/counters.hpp"
 #include "wire/link.hpp"
 
 namespace pset {
-
-struct TransportCounters {
-  uint64_t messages_sent = 0;
-  uint64_t messages_received = 0;
-  uint64_t bytes_sent = 0;
-  uint64_t bytes_received = 0;
-  uint32_t peers = 0;  // with an established link now
-  uint32_t peak_peers = 0;
-  uint64_t links_lost = 0;
-  uint64_t links_refused = 0;  // for garbage or a wrong key
-};
 
 struct TransportLimits {
   LinkTimes times;
