@@ -6,3 +6,11 @@ function(pset_library name)
   add_library(pset_${name} STATIC ${sources})
   target_link_libraries(pset_${name} PUBLIC ${ARGN})
 endfunction()
+
+# pset_link_lean(PROGRAM): for a program that sleeps, wakes cache-cold and does little. One image at
+# a fixed address takes about a quarter off each wake-up. Only the C library stays shared.
+function(pset_link_lean program)
+  if(NOT PSET_SANITIZE)
+    target_link_options(${program} PRIVATE -no-pie -static-libstdc++ -static-libgcc)
+  endif()
+endfunction()
