@@ -58,8 +58,9 @@ bool Relay::receive(Time now, Address from, const Down& down) {
   const Wave& wave = *down.wave;
   if (wave.id.origin == log_.membership().incarnation()) return false;
   Passage* passage = find(wave.id);
-  const bool fresh = passage == nullptr;
-  if (fresh) passage = &remember(now, down.wave, down.route);
+  const bool fresh =
+      !passage && (wave.id.origin != forgotten_.origin || wave.id.number > forgotten_.number);
+  if (!passage) passage = &remember(now, down.wave, down.route);
 
   add_once(passage->parents, from);
   passage->news = true;
@@ -147,6 +148,14 @@ void Relay::flush(Time now) {
     if (!passage.settled) consult_voter(now, passage);
     if (passage.news || !passage.complete) report(now, passage);
   }
+  // A leaf that has answered has no more use for a wave, and most daemons are leaves.
+  if (!wards_.empty()) return;
+  std::erase_if(passages_, [&](const Passage& passage) {
+    if (!passage.settled || !passage.served.empty() || passage.parents.empty()) return false;
+    const WaveId id = passage.wave->id;
+    if (id.origin != forgotten_.origin || id.number > forgotten_.number) forgotten_ = id;
+    return true;
+  });
 }
 
 void Relay::report(Time now, Passage& passage) {

@@ -2,7 +2,6 @@
 // relay that takes over in mid-round is given them and no round has to start again.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <vector>
 
@@ -64,8 +63,9 @@ class Relay {
   Voter& voter_;
   Tree& tree_;
   Outbox& outbox_;
-  std::deque<Passage> passages_;  // oldest first
-  std::vector<Ward> wards_;       // the daemons that this one observes
+  std::vector<Passage> passages_;  // oldest first
+  WaveId forgotten_;               // the newest that is no longer among them
+  std::vector<Ward> wards_;        // the daemons that this one observes
   uint64_t launched_ = 0;
   uint64_t route_breaks_ = 0;
   Time in_tree_at_{};  // when a coordinator's wave last came from a parent that is no observer
