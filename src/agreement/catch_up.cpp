@@ -84,7 +84,8 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
 
   const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer();
   const Duration interval = 2 * log_.settings().beat_interval();
-  pull_at_ = now + interval * (behind() ? 1 : std::min(attempts_ + 1, 4U));
+  pull_at_ =
+      now + interval * (behind() ? 1 : std::min(attempts_ + 1, log_.last() == Index(0) ? 16U : 4U));
   if (++attempts_ > 2) more_ = false;
   if (!peer) return std::nullopt;
   const bool seatless = log_.last() != Index(0) && !log_.membership().self();

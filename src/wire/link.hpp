@@ -13,7 +13,7 @@ struct LinkTimes {
   Duration handshake = std::chrono::seconds(10);
   Duration nudge = std::chrono::milliseconds(200);
   Duration unacknowledged = std::chrono::seconds(1);
-  Duration idle = std::chrono::seconds(20);
+  Duration idle = std::chrono::seconds(3);
   Duration hold_down = std::chrono::milliseconds(50);  // between dials of a peer that refuses
 };
 
