@@ -57,7 +57,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
 }
 
 Time Coordinator::beat_due() const {
-  const Time routine = beat_at_ + log_.settings().beat_interval();
+  const Time routine = routine_beat_at_;
   if (asked_ == in_beat_ || in_beat_ > confirmed_ || log_.commit() < first_) return routine;
   // While asks keep coming, as in a storm, one beat can serve them all.
   const Duration gather = std::min<Duration>(beat_time_, 10ms);
@@ -65,7 +65,23 @@ Time Coordinator::beat_due() const {
   return std::min(routine, std::max(gathered, rested_at_));
 }
 
-void Coordinator::tick(Time now, const std::function<Bulletin()>& bulletin, Questions& questions) {
+void Coordinator::tick(Time now, uint32_t standing, const std::function<Bulletin()>& bulletin,
+                       Questions& questions) {
+  // With nearly all of a large roster in good standing, a part of it is enough for a quorum.
+  const uint32_t voters = log_.membership().audience().count();
+  const bool ample = voters > 4 * log_.settings().fanout && 8 * standing >= 7 * voters;
+  const Reach enough = ample ? Reach::kMajority : Reach::kEveryone;
+  tick_round(now, enough, questions);
+  if (now < beat_due()) return;
+
+  const bool routine = now >= routine_beat_at_;
+  if (routine) routine_beat_at_ = now + log_.settings().beat_interval();
+  if (log_.commit() >= first_) in_beat_ = asked_;
+  questions.push_back({Beat{segment(), log_.membership().index(), in_beat_, bulletin(), routine},
+                       routine ? Reach::kEveryone : enough});
+}
+
+void Coordinator::tick_round(Time now, Reach /*reach*/, Questions& questions) {
   if (!idle() && (unsent_ || now >= repeat_round_at_)) {
     // A repeat has no entry: whoever lacks it pulls it.
     Segment round = segment();
@@ -73,18 +89,12 @@ void Coordinator::tick(Time now, const std::function<Bulletin()>& bulletin, Ques
       round.after = log_.position(log_.last().previous());
       round.entries.push_back(std::exchange(unsent_, nullptr));
     }
-    questions.emplace_back(Append{std::move(round)});
+    questions.push_back({Append{std::move(round)}});
     repeat_round_at_ = now + 2 * log_.settings().beat_interval();
   } else if (log_.commit() > announced_) {
-    questions.emplace_back(Decision{segment()});
+    questions.push_back({Decision{segment()}});
   }
   announced_ = log_.commit();
-
-  if (now >= beat_due()) {
-    beat_at_ = now;
-    if (log_.commit() >= first_) in_beat_ = asked_;
-    questions.emplace_back(Beat{segment(), log_.membership().index(), in_beat_, bulletin()});
-  }
 }
 
 Duration Coordinator::patience() const {

@@ -33,11 +33,14 @@ class Coordinator {
   void ask(Time now, Ticket ticket);
   // Takes the tally so far of one of this daemon's waves, which has a quorum.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave);
-  void tick(Time now, const std::function<Bulletin()>& bulletin, Questions& questions);
+  // `standing` daemons have been heard lately in good standing.
+  void tick(Time now, uint32_t standing, const std::function<Bulletin()>& bulletin,
+            Questions& questions);
   [[nodiscard]] Time deadline() const;
 
  private:
   [[nodiscard]] Segment segment() const { return {term_, log_.end(), {}, log_.commit()}; }
+  void tick_round(Time now, Reach reach, Questions& questions);
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration patience() const;
 
@@ -48,7 +51,7 @@ class Coordinator {
   Time repeat_round_at_{};
   Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;
-  Time beat_at_{};
+  Time routine_beat_at_{};  // the next
   Duration beat_time_{};
   uint64_t last_timed_beat_ = 0;
 

@@ -65,7 +65,7 @@ void Election::stand(Time now, bool forced, Questions& questions) {
   if (log_.last() == Index(0) || !log_.membership().self()) return postpone(now);
   phase_ = PreVoting{now, now};
   draw_patience(now);
-  questions.emplace_back(PreVote{log_.end(), forced});
+  questions.push_back({PreVote{log_.end(), forced}});
 }
 
 Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
@@ -92,7 +92,7 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
     if (!waiting->ranked) *waiting = {waiting->until + delay_for_rank(*self, late), true};
     if (now >= deadline()) stand(now, false, questions);
   } else if (const auto* pre_voting = std::get_if<PreVoting>(&phase_)) {
-    questions.emplace_back(Shortfall{pre_voting->turnout});
+    questions.push_back({Shortfall{pre_voting->turnout}});
     wait(now, *self);
   } else {
     auto& voting = std::get<Voting>(phase_);
@@ -101,7 +101,7 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
     if (voting.term != log_.term() || old || !(young || voting.hopeful)) return wait(now, *self);
     voting.hopeful = false;
     voting.repeat_at = now + timeout() / 2;
-    questions.emplace_back(vote(voting.term));
+    questions.push_back({vote(voting.term)});
   }
 }
 
@@ -118,7 +118,7 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally, bool quorum
     if (!quorum) return false;
     const Term term = next_term_of(*self, log_.term());
     phase_ = Voting{term, now, now, now + timeout() / 2};
-    questions.emplace_back(vote(term));
+    questions.push_back({vote(term)});
     return false;
   }
 

@@ -58,7 +58,7 @@ bool Founding::tick(Time now, Questions& questions) {
         fail(PSET_NO_QUORUM, "only {} of {} daemons answer", census_.yes.count(), hosts.count());
   } else if (now >= repeat_at_) {
     repeat_at_ = now + 2 * log_.settings().beat_interval();
-    questions.emplace_back(Census{hosts_digest_});
+    questions.push_back({Census{hosts_digest_}});
   }
   return founded_;
 }

@@ -20,6 +20,11 @@ bool Wave::wants_reply() const {
          !std::holds_alternative<Shortfall>(question);
 }
 
+size_t Wave::kind() const {
+  const auto* beat = std::get_if<Beat>(&question);
+  return beat && !beat->routine ? std::variant_size_v<Question> : question.index();
+}
+
 const Segment* Wave::segment() const {
   return std::visit(
       [](const auto& asked) -> const Segment* {

@@ -79,7 +79,8 @@ struct Beat {
   Index roster_index;  // of the coordinator's last roster change
   Ticket ticket;       // the coordinator's last ask for 'latest' before this beat began
   Bulletin bulletin;
-  PSET_FIELDS(log, roster_index, ticket, bulletin)
+  bool routine = true;  // if not, it is only for 'latest'
+  PSET_FIELDS(log, roster_index, ticket, bulletin, routine)
 };
 
 struct Decision {
@@ -94,7 +95,14 @@ struct Shortfall {
 };
 
 using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall>;
-using Questions = std::vector<Question>;
+// A wave that needs only a quorum can leave part of the roster asleep.
+enum class Reach { kEveryone, kMajority };
+
+struct Launch {
+  Question question;
+  Reach reach = Reach::kEveryone;
+};
+using Questions = std::vector<Launch>;
 
 // Never reused: the incarnation is random, and its numbers only rise.
 struct WaveId {
@@ -112,6 +120,8 @@ struct Wave {
   Question question;
 
   [[nodiscard]] bool wants_reply() const;
+  // A later wave of the same kind makes an earlier one needless.
+  [[nodiscard]] size_t kind() const;
   // Null unless the origin is a coordinator.
   [[nodiscard]] const Segment* segment() const;
   [[nodiscard]] bool valid() const { return origin.value < kMaxNodes; }

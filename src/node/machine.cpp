@@ -142,8 +142,8 @@ bool Node::Machine::step(Time now) {
   run_role(now);
 
   const bool launching = !questions_.empty();
-  for (Question& question : std::exchange(questions_, {})) {
-    const Wave& wave = relay_.launch(now, std::move(question));
+  for (Launch& launch : std::exchange(questions_, {})) {
+    const Wave& wave = relay_.launch(now, std::move(launch));
     if (wave.segment()) follow_coordinator(now, self_.address, wave, log_.term().value);
   }
   return launching;
@@ -181,8 +181,8 @@ void Node::Machine::run_role(Time now) {
     return;
   }
   election_.tick(now, bulletin_.late, questions_);
-  for (const Question& question : questions_) {
-    if (const auto* shortfall = std::get_if<Shortfall>(&question))
+  for (const Launch& launch : questions_) {
+    if (const auto* shortfall = std::get_if<Shortfall>(&launch.question))
       bulletin_.turnout = shortfall->turnout;
   }
 }

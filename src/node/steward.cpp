@@ -34,7 +34,8 @@ std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tal
   const Segment* segment = wave.segment();
   if (!segment || segment->term != coordinator_.term()) return std::nullopt;
   silence_.heard(tally);
-  if (std::holds_alternative<Beat>(wave.question) && wave.id.number >= turnout_wave_) {
+  const auto* beat = std::get_if<Beat>(&wave.question);
+  if (beat && beat->routine && wave.id.number >= turnout_wave_) {
     turnout_wave_ = wave.id.number;
     turnout_ = tally.turnout();
   }
@@ -52,7 +53,7 @@ void Steward::tick(Time now, Questions& questions) {
                     planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
                     turnout_};
   };
-  coordinator_.tick(now, bulletin, questions);
+  coordinator_.tick(now, silence_.standing().count(), bulletin, questions);
 }
 
 void Steward::hand_over(Time now) {

@@ -29,7 +29,7 @@ Relay::Passage* Relay::find(WaveId id) {
 
 Relay::Passage& Relay::remember(Time now, WavePointer wave, uint64_t route) {
   const auto same_kind = [&](const Passage& passage) {
-    return passage.wave->question.index() == wave->question.index();
+    return passage.wave->kind() == wave->kind();
   };
   if (static_cast<size_t>(std::ranges::count_if(passages_, same_kind)) == kRememberedOfAKind) {
     passages_.erase(std::ranges::find_if(passages_, same_kind));
@@ -41,16 +41,16 @@ Relay::Passage& Relay::remember(Time now, WavePointer wave, uint64_t route) {
   return passage;
 }
 
-const Wave& Relay::launch(Time now, Question question) {
+const Wave& Relay::launch(Time now, Launch launch) {
   const Membership& membership = log_.membership();
   Wave wave{{membership.incarnation(), ++launched_},
             log_.genesis().job,
             membership.self().value_or(NodeId(kMaxNodes - 1)),
             now.time_since_epoch(),
-            std::move(question)};
+            std::move(launch.question)};
   Passage& passage =
       remember(now, std::make_shared<const Wave>(std::move(wave)), log_.term().value);
-  spread(now, passage, kWholeRing);
+  spread(now, passage, kWholeRing, launch.reach);
   return *passage.wave;
 }
 
@@ -67,14 +67,21 @@ bool Relay::receive(Time now, Address from, const Down& down) {
   passage->partial_at = std::min(passage->partial_at, now + kPartialWait);
   if (!voter_.worth_relaying(now, wave)) return fresh;
   if (wave.segment() && down.arc != Arc()) in_tree_at_ = now;
-  spread(now, *passage, down.arc);
+  spread(now, *passage, down.arc, Reach::kEveryone);
   if (fresh && wave.segment()) observe(now, *passage);
   return fresh;
 }
 
-void Relay::spread(Time now, Passage& passage, Arc arc) {
+void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
   if (arc.end - arc.begin <= 1 || !add_once(passage.served, arc)) return;
-  for (const Child& child : tree_.children(now, arc, passage.wave->origin)) {
+  std::vector<Child> children = tree_.children(now, arc, passage.wave->origin);
+  if (reach == Reach::kMajority) {
+    // Ten arcs of sixteen still make a majority if one of them is slow.
+    std::ranges::stable_partition(children,
+                                  [&](const Child& child) { return !tree_.late(child.arc); });
+    children.resize((children.size() * 5 + 7) / 8);
+  }
+  for (const Child& child : children) {
     if (std::ranges::count(passage.branches, child.arc) != 0) continue;
     passage.branches.push_back(child.arc);
     send_down(now, passage, child);
@@ -123,7 +130,7 @@ void Relay::receive_pong(Time now, Address from) {
       const bool recent = now < passage.arrived + 2 * log_.settings().election_timeout;
       if (!recent || std::ranges::count(passage.branches, child.arc) == 0) continue;
       std::erase_if(newest, [&](const Passage* other) {
-        return other->wave->question.index() == passage.wave->question.index();
+        return other->wave->kind() == passage.wave->kind();
       });
       newest.push_back(&passage);
     }

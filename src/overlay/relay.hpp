@@ -15,8 +15,8 @@ class Relay {
   Relay(const Log& log, Voter& voter, Tree& tree, Outbox& outbox)
       : log_(log), voter_(voter), tree_(tree), outbox_(outbox) {}
 
-  // Sends a question to the whole roster, this daemon included.
-  const Wave& launch(Time now, Question question);
+  // Sends a question down the tree, and to this daemon's own voter.
+  const Wave& launch(Time now, Launch launch);
   // True if the wave had not come before.
   bool receive(Time now, Address from, const Down& down);
   void receive(Time now, Address from, const Up& up);
@@ -51,7 +51,7 @@ class Relay {
   };
 
   Passage& remember(Time now, WavePointer wave, uint64_t route);
-  void spread(Time now, Passage& passage, Arc arc);
+  void spread(Time now, Passage& passage, Arc arc, Reach reach);
   void send_down(Time now, Passage& passage, const Child& child);
   void observe(Time now, const Passage& passage);
   void consult_voter(Time now, Passage& passage);
