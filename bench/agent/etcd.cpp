@@ -102,8 +102,15 @@ class Etcd final : public Store {
   void ask_latest() override { read_ = channel_.start(kRange, encode(Key{kNoticeKey})); }
 
   std::string take_latest() override {
-    RangeResponse response = reply<RangeResponse>(read_);
-    return response.kvs.empty() ? "" : std::move(response.kvs[0].value);
+    for (;; ask_latest()) {
+      try {
+        RangeResponse response = reply<RangeResponse>(read_);
+        return response.kvs.empty() ? "" : std::move(response.kvs[0].value);
+      } catch (const Refused& refused) {
+        // A storm of reads can starve the heartbeats. etcd's own client asks again too.
+        if (!std::string_view(refused.what()).ends_with("leader changed")) throw;
+      }
+    }
   }
 
  private:

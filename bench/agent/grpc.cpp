@@ -2,8 +2,6 @@
 
 #include <array>
 
-#include "agent/require.hpp"
-
 namespace pset::bench {
 namespace {
 
@@ -28,6 +26,7 @@ GrpcChannel::GrpcChannel(const Endpoint& server) : socket_(server) {
   nghttp2_session_callbacks* callbacks = nullptr;
   http2(nghttp2_session_callbacks_new(&callbacks));
   nghttp2_session_callbacks_set_on_data_chunk_recv_callback(callbacks, on_data);
+  nghttp2_session_callbacks_set_on_header_callback(callbacks, on_header);
   nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, on_close);
   // The server pings after every request, to size its window, unless a ping is still unanswered.
   nghttp2_option* options = nullptr;
@@ -65,7 +64,7 @@ std::string GrpcChannel::reply(CallId id) {
       if (call.replies == Replies::kOne) calls_.erase(id);
       return std::move(*message);
     }
-    require(!call.closed, "etcd refused a call");
+    if (call.closed) throw Refused("refused: " + calls_.extract(id).mapped().complaint);
   }
 }
 
@@ -96,6 +95,16 @@ ssize_t GrpcChannel::on_send(nghttp2_session* /*session*/, CallId id, uint8_t* b
 int GrpcChannel::on_data(nghttp2_session* /*session*/, uint8_t /*flags*/, CallId id,
                          const uint8_t* data, size_t count, void* channel) {
   if (Call* call = find(channel, id)) call->received.append(data, data + count);
+  return 0;
+}
+
+int GrpcChannel::on_header(nghttp2_session* /*session*/, const nghttp2_frame* frame,
+                           const uint8_t* name, size_t name_length, const uint8_t* value,
+                           size_t value_length, uint8_t /*flags*/, void* channel) {
+  if (std::string_view(reinterpret_cast<const char*>(name), name_length) != "grpc-message")
+    return 0;
+  if (Call* call = find(channel, frame->hd.stream_id))
+    call->complaint.assign(value, value + value_length);
   return 0;
 }
 
