@@ -31,6 +31,9 @@ class CatchUp {
 
   // `source` has, or will soon have, the log through `last`, committed through `commit`.
   void want(Time now, Address source, Index last, Index commit);
+  // `peer` has refused a wave, so it may know more. A retired daemon gets no waves, and all of its
+  // usual peers may have been retired with it.
+  void suggest(Address peer) { source_ = source_.value_or(peer); }
   void receive(Time now, Address from, const Pulled& pulled);
   // A daemon that hears no coordinator also pulls now and then, to find the job, or its own end.
   [[nodiscard]] std::optional<std::pair<Address, Pull>> take_pull(Time now, bool in_touch);

@@ -38,7 +38,10 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
   tree_.heard(from);
   std::visit(Overloaded{
                  [&](const Down& down) { receive_wave(now, from, down); },
-                 [&](const Up& up) { relay_.receive(now, from, up); },
+                 [&](const Up& up) {
+                   relay_.receive(now, from, up);
+                   if (!up.tally.no.empty()) catch_up_.suggest(from);
+                 },
                  [&](const Ping&) { outbox_.send(from, Pong{}); },
                  [&](const Pong&) { relay_.receive_pong(now, from); },
                  [&](const Upward& upward) { upstream_.add(now, from, upward); },

@@ -107,6 +107,7 @@ class Run {
     workload_.stop();
     faults_.calm(cluster_.all_but({}));
     for (Daemon& daemon : cluster_.daemons()) daemon.start();
+    workload_.refill(0);  // the start-up limit runs only once some rank has attached
     const Time limit = timeline_.now() + kHealingLimit;
     converge(limit);
     const Machine machine = faults_.draw_stayer();

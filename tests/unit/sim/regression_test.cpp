@@ -125,5 +125,22 @@ TEST(Regression, NothingCirclesBetweenTwoDaemonsThatFollowEachOther) {
   EXPECT_THAT(daemon.messages() - before, ::testing::AllOf(::testing::Gt(4), ::testing::Lt(30)));
 }
 
+TEST(Regression, ADaemonRetiredWithAllOfItsUsualPeersLearnsOfIt) {
+  constexpr Machine kNodes = 80;
+  constexpr Machine kFirstRetired = 41;
+  for (Machine straggler = kFirstRetired; straggler < kNodes; straggler += 8) {
+    Stage stage(kNodes);
+    stage.power_off(straggler);
+    stage.run_for(1s);
+    stage.cluster.retire(0, stage.cluster.select([](const Daemon& daemon) {
+      return daemon.machine() >= kFirstRetired;
+    }));
+    stage.run_for(5s);
+    ASSERT_EQ(stage.cluster.voters().size(), kFirstRetired);
+    stage.daemon(straggler).start();
+    EXPECT_TRUE(stage.eventually([&] { return !stage.daemon(straggler).running(); })) << straggler;
+  }
+}
+
 }  // namespace
 }  // namespace pset::sim
