@@ -43,10 +43,12 @@ Json report_daemons(const History& history) {
           {"max_messages", most.messages}};
 }
 
-// For each kind of event that happened more than once, the spread of its figures.
+// For each kind of event that happened more than once, the spread of its figures. A burst counts once.
 Json report_spread(const Json& events) {
   std::map<std::string, std::map<std::string, std::vector<double>>> values;
+  std::set<std::pair<std::string, size_t>> bursts;
   for (const Json& event : events) {
+    if (event.contains("burst") && !bursts.emplace(event["do"], event["burst"]).second) continue;
     for (const char* key : {"view_ms", "rebuilt_ms", "answered_ms", "max_messages"}) {
       if (event.contains(key)) values[event["do"]][key].push_back(event[key]);
     }

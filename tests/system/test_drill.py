@@ -1,0 +1,241 @@
+"""pset-drill against real daemons: each kind of fault really happens, and the promises hold."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import BIN, ROOT, eventually, is_running
+
+DRILL = BIN / "pset-drill"
+
+JOB = """
+name = "test"
+seed = 1
+duration_s = {duration_s}
+
+[cluster]
+nodes = 6
+spare_nodes = 4
+processes_per_node = 2
+nodes_per_rack = 2
+process_timeout_s = 1
+
+[[set]]
+name = "ocean"
+share = 0.5
+
+[[set]]
+name = "atmosphere"
+share = 0.5
+layout = "striped"
+
+[[set]]
+name = "io"
+sample = 3
+copies = 2
+
+[[set]]
+name = "coupled"
+union = ["ocean", "atmosphere"]
+
+[[rebuild]]
+sets = ["coupled"]
+"""
+LOAD = "".join(f'[[load]]\nop = "{op}"\nrate_per_s = 30\nzipf = 1.1\n'
+               for op in ("latest", "exact", "list", "change", "create_delete"))
+OK, NO_QUORUM = 0, 2
+
+
+def event(at_s, action, **keys):
+    lines = [f"{key} = {json.dumps(value)}" for key, value in keys.items()]
+    return "\n".join(["[[event]]", f"at_s = {at_s}", f'do = "{action}"', *lines, ""])
+
+
+class Drill:
+    def __init__(self, folder):
+        self.folder = folder
+        self.disks = folder / "disks"
+        self.scenario = folder / "scenario.toml"
+        self.report_file = folder / "report.json"
+        self.history_file = folder / "history.jsonl"
+
+    def command(self, duration_s, *parts):
+        self.scenario.write_text(JOB.format(duration_s=duration_s) + "".join(parts))
+        return [DRILL, "run", self.scenario, "--dir", self.disks, "--report", self.report_file,
+                "--history", self.history_file]
+
+    def run(self, duration_s, *parts, code=0):
+        done = subprocess.run(self.command(duration_s, *parts), capture_output=True, text=True,
+                              timeout=180)
+        assert done.returncode == code, done.stdout + done.stderr
+        return done
+
+    def play(self, duration_s, *parts):
+        """The report's events, of a run in which all held."""
+        self.run(duration_s, *parts)
+        assert self.report["violations"] == [] and self.report["false_evictions"] == 0
+        return self.report["events"]
+
+    @property
+    def report(self):
+        return json.loads(self.report_file.read_text())
+
+    def records(self, kind):
+        records = map(json.loads, self.history_file.read_text().splitlines())
+        return [record for record in records if record["record"] == kind]
+
+    def statuses(self, op):
+        return {call.get("status", OK) for call in self.records("call") if call.get("op") == op}
+
+
+@pytest.fixture
+def drill():
+    with tempfile.TemporaryDirectory(prefix="pset-") as folder:
+        yield Drill(Path(folder))
+
+
+def processes_that_name(folder):
+    found = []
+    for command_line in Path("/proc").glob("[0-9]*/cmdline"):
+        try:
+            if os.fsencode(folder) in command_line.read_bytes():
+                found.append(int(command_line.parent.name))
+        except OSError:
+            pass  # it has just ended
+    return found
+
+
+def test_a_crash_is_repaired_and_reported(drill):
+    first, second = drill.play(2, event(0.5, "kill_process", count=1, set="ocean", repeat=2,
+                                        every_s=1), "[expect]\nmax_versions = 2\n")
+    assert (first["do"], first["victims"]) == ("kill_process", 1)
+    assert first["victim_slots"] != second["victim_slots"]
+    assert first["view_ms"] <= first["rebuilt_ms"] <= first["rebuilt_from_first_ms"]
+    assert first["versions"] >= 1 and first["rounds"] >= 2
+    report = drill.report
+    assert (report["nodes"], report["processes"], report["os_processes"]) == (10, 20, 30)
+    assert report["startup_s"] > 0 and report["operations"] > 0
+    assert all(value > 0 for value in report["daemons"].values())
+    assert list(drill.disks.iterdir()) == []
+
+
+@pytest.mark.parametrize("action,keys", [
+    ("kill_daemon", {}), ("kill_node", {}), ("power_off", {"over_s": 0.3}),
+    ("pause_node", {"for_s": 4}), ("pause_process", {"for_s": 4}), ("partition", {"for_s": 4}),
+    ("partition", {"for_s": 4, "one_way": "in"}), ("partition", {"for_s": 4, "one_way": "out"}),
+    ("degrade", {"for_s": 4, "loss": 1.0})])
+def test_a_fault_gets_its_victims_replaced(drill, action, keys):
+    fault, = drill.play(5, event(0.5, action, racks=[1], **keys))
+    assert fault["victims"] == (4 if action == "pause_process" else 2)
+    assert fault["versions"] >= 1 and "rebuilt_ms" in fault
+
+
+@pytest.mark.parametrize("disk", ["intact", "empty", "old", "torn"])
+def test_a_restart_under_load(drill, disk):
+    _, restart = drill.play(4, LOAD, event(1, "power_off", count=2, including="coordinator"),
+                            event(3, "restart", which="all", disk=disk))
+    assert restart["victims"] == 2 and restart["settled"]
+    for op in ("latest", "lookup", "history", "publish", "audit"):
+        assert OK in drill.statuses(op), op
+
+
+def test_a_minority_refuses_a_storm(drill):
+    _, storm, _ = drill.play(5, event(0.5, "partition", nodes=[7, 8, 9]),
+                             event(1, "storm", set="ocean"), event(4, "heal"))
+    assert (storm["victims"], storm["refused"]) == (20, 6)
+    assert storm["answered_ms"] > 0 and storm["max_messages"] > 0
+    assert drill.statuses("latest") == {OK, NO_QUORUM}
+
+
+def test_joiners_fill_vacant_ranks(drill):
+    _, loss, join = drill.play(4, event(0.2, "kill_process", nodes=[6, 7, 8, 9]),
+                               event(1, "kill_process", nodes=[0]), event(2, "join", count=2))
+    assert "rebuilt_ms" not in loss and "rebuilt_ms" in join
+    assert drill.report["nodes"] == 12
+
+
+def test_a_slow_disk_slows_a_publish_and_a_full_one_fails(drill):
+    _, publish, _ = drill.play(
+        5, event(0.5, "degrade", which="all", fsync_ms=150, for_s=2),
+        event(1, "publish", set="coupled", count=2),
+        event(3, "degrade", nodes=[9], disk_full=True, for_s=1), LOAD.replace("30", "5"))
+    assert publish["victims"] == 2
+    call = next(call for call in drill.records("call") if call.get("op") == "publish"
+                and call["tag"] in {each["id"] for each in drill.records("proposal")
+                                    if "occurrence" in each} and "status" not in call)
+    assert call["end"] - call["begin"] >= 150e6  # a lower bound, which no slow machine breaks
+
+
+@pytest.mark.parametrize("during", ["agreement", "rebuild"])
+def test_a_strike_lands_inside_a_round_or_meeting(drill, during):
+    drill.play(2, event(0.5, "kill_process", nodes=[9], during=during),
+               event(1, "publish", set="ocean", count=1))
+    publish, kill = drill.records("strike")
+    assert (publish["do"], kill["held"] > 0) == ("publish", True)
+    epoch = max(view["epoch"] for view in drill.records("view"))  # the publish's
+    ends = [call["end"] for call in drill.records("call") if call.get("epoch") == epoch
+            and (during == "agreement" or call.get("op") == "rebuild")]
+    assert kill["time"] < min(ends)
+
+
+def test_a_sleeper_meets_with_what_it_held(drill):
+    drill.play(2, event(0.5, "pause_process", count=1, set="ocean", for_s=0.3),
+               event(1.5, "publish", set="ocean", count=1))
+    meeting, = [call for call in drill.records("call") if call.get("op") == "meet"]
+    assert meeting["version"] == 1 and meeting["status"] != OK
+
+
+def test_a_missed_expectation_exits_with_1_and_keeps_the_logs(drill):
+    done = drill.run(1, event(0.5, "publish", set="ocean", count=1),
+                     "[expect]\nmax_versions = 0\n", code=1)
+    assert [each["promise"] for each in drill.report["violations"]] == ["max_versions"]
+    kept, = drill.disks.iterdir()
+    assert str(kept) in done.stderr and (kept / "logs/psetd0.log").exists()
+
+
+@pytest.mark.parametrize("text,cause", [
+    (event(0.2, "restart", count=1), "needs 1 victims"),
+    (event(0.5, "kill_node", count=1, during="agreement"), "no round began"),
+    (event(0.2, "publish", set="coupled", count=12), "too few members or spares"),
+    (event(0.2, "kill_node", cuont=1), "scenario.toml:36: cuont: unknown key")])
+def test_what_cannot_be_played_exits_with_2(drill, text, cause):
+    done = drill.run(1, text, code=2)
+    assert cause in done.stdout + done.stderr
+
+
+def test_check_agrees_with_run_and_rejects_a_forged_history(drill):
+    drill.play(1, event(0.5, "publish", set="ocean", count=1))
+    report = drill.report
+    check = [DRILL, "check", drill.history_file, "--report", drill.report_file]
+    assert subprocess.run(check, capture_output=True).returncode == 0
+    assert drill.report == report
+    forged = drill.records("set")[0] | {"digest": 1}
+    with drill.history_file.open("a") as history:
+        print(json.dumps(forged), file=history)
+    assert subprocess.run(check, capture_output=True).returncode == 1
+    assert drill.report["violations"][0]["promise"] == "one_list"
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGKILL])
+def test_nothing_outlives_the_drill(drill, stop):
+    command = drill.command(600, event(0, "pause_node", count=1, for_s=500))
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as run:
+        try:
+            assert any("pause_node" in line for line in run.stderr)
+            started = processes_that_name(drill.disks)
+            assert len(started) >= 20
+        finally:
+            run.send_signal(stop)
+    eventually(lambda: not any(map(is_running, started)))
+    assert list(drill.disks.iterdir()) == []
+
+
+def test_random_scenarios_pass(tmp_path):
+    campaign = [ROOT / "tools/drill/campaign", "1-2", "--drill", DRILL, "--out", tmp_path]
+    done = subprocess.run(campaign, capture_output=True, text=True, timeout=300)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "2 passed, 0 failed" in done.stdout
