@@ -102,6 +102,9 @@ bool Errands::collect() {
   bool any = false;
   // By position, since finishing one errand may begin another.
   for (size_t index = 0; index < errands_.size(); ++index) {
+    // A view given to a call that is not recorded would never come again from a wait.
+    if (errands_[index].actor->id() != errands_[index].id)
+      errands_[index].pending.cancel(PSET_EVICTED);
     auto outcome = errands_[index].pending.poll();
     if (!outcome) continue;
     any = true;

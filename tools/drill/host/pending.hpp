@@ -49,6 +49,12 @@ class Pending {
   [[nodiscard]] bool active() const { return active_; }
   [[nodiscard]] const Call& call() const { return call_; }
 
+  // Makes `status` the outcome of the call, which libpset then never hands over.
+  void cancel(pset_status status) {
+    request_.reset();
+    call_.status = status;
+  }
+
   // The outcome, once. A call that could not be started has one at once.
   std::optional<Outcome> poll() {
     if (!active_) return std::nullopt;
