@@ -47,7 +47,8 @@ struct Bulletin {
   Bitmap late;
   std::vector<StuckMeeting> stuck;
   Turnout turnout;
-  PSET_FIELDS(late, stuck, turnout)
+  uint32_t shift = 0;  // which of its candidates now observe each late daemon
+  PSET_FIELDS(late, stuck, turnout, shift)
 };
 
 struct Census {

@@ -55,6 +55,7 @@ void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration bea
     if (blind) watch.silent = std::min(watch.silent, settings_.election_timeout / 2);
     update(now, node, blind ? Duration() : std::min(elapsed, 2 * interval()));
   });
+  shifted_ += late_ == judged_ ? interval() / 8 : interval();
   head_start_ = {};
   standing_ = standing_ - late_;
   heard_ = heard_standing_ = {};

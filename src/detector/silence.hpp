@@ -29,6 +29,10 @@ class Silence {
   [[nodiscard]] const Bitmap& late() const { return late_; }
   // Silent for the timeout, or long out of good standing.
   [[nodiscard]] const Bitmap& judged() const { return judged_; }
+  // Rises with every beat while a verdict is open, and slowly otherwise.
+  [[nodiscard]] uint32_t shift() const {
+    return static_cast<uint32_t>(shifted_ / settings_.beat_interval());
+  }
   // Heard in good standing, and not late.
   [[nodiscard]] const Bitmap& standing() const { return standing_; }
 
@@ -51,6 +55,7 @@ class Silence {
   Bitmap late_;
   Bitmap judged_;
   Bitmap standing_;
+  Duration shifted_{};
   Time ticked_at_;
   Duration timeout_;  // stretched while daemons are seen to be slow and not dead
   Time stretched_until_{};

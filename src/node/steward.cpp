@@ -51,7 +51,7 @@ void Steward::tick(Time now, Questions& questions) {
   const auto bulletin = [&] {
     return Bulletin{silence_.late(),
                     planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
-                    turnout_};
+                    turnout_, silence_.shift()};
   };
   coordinator_.tick(now, silence_.standing().count(), bulletin, questions);
 }

@@ -6,7 +6,8 @@
 namespace pset {
 namespace {
 
-constexpr size_t kObservers = 3;
+constexpr size_t kSteady = 2;
+constexpr size_t kShifting = 2;
 constexpr uint32_t kCandidates = 24;
 
 // The seats a whole number of strides from `node`. The stride is unrelated to the ring's, so the
@@ -26,24 +27,29 @@ std::vector<NodeId> at_strides(const Roster& roster, NodeId node, bool forward) 
 
 }  // namespace
 
-std::vector<NodeId> observers_of(const Roster& roster, const Bitmap& late, NodeId coordinator,
+std::vector<NodeId> observers_of(const Roster& roster, const Bulletin& bulletin, NodeId coordinator,
                                  NodeId node) {
   std::vector<NodeId> observers = at_strides(roster, node, true);
-  std::erase_if(observers, [&](NodeId other) { return other == coordinator || late.test(other); });
+  std::erase_if(observers,
+                [&](NodeId other) { return other == coordinator || bulletin.late.test(other); });
   std::stable_partition(observers.begin(), observers.end(), [&](NodeId other) {
     return roster.host(other).rack != roster.host(node).rack;
   });
-  observers.resize(std::min(observers.size(), kObservers));
+  if (observers.size() <= kSteady + kShifting) return observers;
+  const auto shifting = observers.begin() + kSteady;
+  const size_t skipped = bulletin.shift * kShifting % (observers.size() - kSteady);
+  std::rotate(shifting, shifting + static_cast<ptrdiff_t>(skipped), observers.end());
+  observers.resize(kSteady + kShifting);
   return observers;
 }
 
-std::vector<NodeId> observed_by(const Roster& roster, const Bitmap& late, NodeId coordinator,
+std::vector<NodeId> observed_by(const Roster& roster, const Bulletin& bulletin, NodeId coordinator,
                                 NodeId observer) {
-  if (late.empty()) return {};
+  if (bulletin.late.empty()) return {};
   std::vector<NodeId> observed = at_strides(roster, observer, false);
   std::erase_if(observed, [&](NodeId node) {
-    return !late.test(node) ||
-           std::ranges::count(observers_of(roster, late, coordinator, node), observer) == 0;
+    return !bulletin.late.test(node) ||
+           std::ranges::count(observers_of(roster, bulletin, coordinator, node), observer) == 0;
   });
   return observed;
 }

@@ -5,16 +5,18 @@
 #include <vector>
 
 #include "agreement/roster.hpp"
+#include "agreement/wave.hpp"
 
 namespace pset {
 
-// Up to three daemons that are not late, far from `node` in the host list and, if there are any,
-// in other racks. The coordinator is not one.
-[[nodiscard]] std::vector<NodeId> observers_of(const Roster& roster, const Bitmap& late,
+// Up to four daemons that are not late, far from `node` in the host list and, if there are enough,
+// in other racks. The coordinator is not one. Two stay, so that slow links have time to open. Two
+// change with the shift, so that a daemon which much of the job can't reach is still found.
+[[nodiscard]] std::vector<NodeId> observers_of(const Roster& roster, const Bulletin& bulletin,
                                                NodeId coordinator, NodeId node);
 
 // The late daemons that `observer` observes: two dozen at most.
-[[nodiscard]] std::vector<NodeId> observed_by(const Roster& roster, const Bitmap& late,
+[[nodiscard]] std::vector<NodeId> observed_by(const Roster& roster, const Bulletin& bulletin,
                                               NodeId coordinator, NodeId observer);
 
 }  // namespace pset

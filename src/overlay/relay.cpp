@@ -102,7 +102,7 @@ void Relay::observe(Time now, const Passage& passage) {
   if (const auto self = membership.self(); beat && self) {
     std::erase_if(wards_, [&](const Ward& ward) { return ward.until <= now; });
     for (const NodeId node :
-         observed_by(membership.latest(), beat->bulletin.late, passage.wave->origin, *self)) {
+         observed_by(membership.latest(), beat->bulletin, passage.wave->origin, *self)) {
       const Address address = membership.latest().host(node).address;
       if (std::ranges::count(wards_, address, &Ward::address) == 0)
         wards_.push_back({address, now});

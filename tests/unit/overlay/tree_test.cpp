@@ -68,17 +68,28 @@ TEST(Tree, HandsALateRelaysArcToTheMemberThatAnswers) {
   EXPECT_EQ(tree.children(kStart, kWholeRing, NodeId(0)).at(3).address, standby);
 }
 
-TEST(Observers, EachLateDaemonHasThreeInOtherRacksWhoKnowIt) {
+TEST(Observers, ADozenTryALateDaemonWithinFiveBeats) {
+  const Roster roster = Roster().changed(*genesis(126)->roster);
+  std::set<NodeId> tried;
+  for (Bulletin bulletin{.late = seats({60})}; bulletin.shift < 5; ++bulletin.shift) {
+    for (const NodeId observer : observers_of(roster, bulletin, NodeId(0), NodeId(60)))
+      tried.insert(observer);
+  }
+  EXPECT_EQ(tried.size(), 12U);
+}
+
+TEST(Observers, EachLateDaemonHasFourInOtherRacksWhoKnowIt) {
   const Roster roster = Roster().changed(*genesis(2550)->roster);
-  Bitmap late;
+  Bulletin bulletin;
+  Bitmap& late = bulletin.late;
   for (uint32_t seat = 100; seat < 865; ++seat) late.set(NodeId(seat));
   late.for_each([&](NodeId node) {
-    const auto observers = observers_of(roster, late, NodeId(0), node);
-    ASSERT_EQ(observers.size(), 3U);
+    const auto observers = observers_of(roster, bulletin, NodeId(0), node);
+    ASSERT_EQ(observers.size(), 4U);
     for (const NodeId observer : observers) {
       EXPECT_FALSE(late.test(observer));
       EXPECT_NE(roster.host(observer).rack, roster.host(node).rack);
-      EXPECT_EQ(std::ranges::count(observed_by(roster, late, NodeId(0), observer), node), 1);
+      EXPECT_EQ(std::ranges::count(observed_by(roster, bulletin, NodeId(0), observer), node), 1);
     }
   });
 }
