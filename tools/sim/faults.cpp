@@ -73,7 +73,10 @@ Machine Faults::draw_stayer() {
 
 bool Faults::roster_settled() const {
   const Machines outside = cluster_.all_but(cluster_.voters());
-  const auto gone = [&](Machine machine) { return cluster_.was_retired(machine); };
+  // A retired node with an emptied disk joins again.
+  const auto gone = [&](Machine machine) {
+    return cluster_.was_retired(machine) && !cluster_.daemon(machine).disk_lost();
+  };
   return std::ranges::all_of(outside, gone) && std::ranges::all_of(bound_.leaving(), gone);
 }
 
