@@ -1,5 +1,5 @@
 // A history as text: one JSON object a line, with its kind under "record". Fields that have their
-// default value are left out. Histories of one job merge by concatenation.
+// default value are left out.
 #pragma once
 
 #include <iosfwd>

@@ -43,7 +43,8 @@ Json report_daemons(const History& history) {
           {"max_messages", most.messages}};
 }
 
-// For each kind of event that happened more than once, the spread of its figures. A burst counts once.
+// For each kind of event that happened more than once, the spread of its figures. A burst counts
+// once.
 Json report_spread(const Json& events) {
   std::map<std::string, std::map<std::string, std::vector<double>>> values;
   std::set<std::pair<std::string, size_t>> bursts;
