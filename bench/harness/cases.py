@@ -6,7 +6,6 @@ from dataclasses import dataclass, replace
 
 from .clock import Clock
 from .crew import Crew, Outcome, Step
-from .pset_job import WARM_UP_CRASHES
 from .system import System
 
 ACTIONS = {"publish": "publish", "latest": "latest", "latest-all": "latest", "crash": "rebuild",
@@ -50,7 +49,7 @@ class Player:
         return [self._round(case, timed=True) for _ in range(self._options.rounds)]
 
     def _warm_up(self, case: str) -> None:
-        rounds = WARM_UP_CRASHES if case == "crash" and self._system.crash_gap_s else WARM_UP_ROUNDS
+        rounds = self._system.warm_up_crashes if case == "crash" else WARM_UP_ROUNDS
         deadline = time.monotonic() + self._system.warm_up_s
         for _ in range(rounds):
             self._round(case)

@@ -1,4 +1,5 @@
 """etcd and ZooKeeper, five servers each. journal/peer-benchmark.md has the tuning's reasons."""
+import os
 import socket
 from abc import abstractmethod
 
@@ -8,6 +9,14 @@ from .system import System
 
 # No snapshot may fall into a timed round.
 SNAPSHOT_COUNT = 100_000_000
+# A real server has cores to itself, and does not queue for them behind its own clients.
+PRIORITY = ["nice", "-n", "-15"]
+# Five servers may share one machine, so none takes threads for all of its cores.
+THREADS = min(8, os.cpu_count() or 1)
+JAVA_FLAGS = [
+    "-Xms1g", "-Xmx1g", "-Xmn700m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages",
+    "-XX:+UseParallelGC", f"-XX:ParallelGCThreads={THREADS}", "-XX:-UsePerfData",
+    f"-Dio.netty.eventLoopThreads={THREADS}", "-Dio.netty.leakDetection.level=disabled"]
 
 
 class Peer(System):
@@ -44,7 +53,8 @@ class Etcd(Peer):
         cluster = ",".join(f"s{n}=http://{server(n, 1)}" for n in range(SERVERS))
         for n in self.placement.own_servers():
             self.servers.start(n, [
-                self.options.etcd, f"--name=s{n}", f"--data-dir={self.directory / str(n)}",
+                *PRIORITY, self.options.etcd,
+                f"--name=s{n}", f"--data-dir={self.directory / str(n)}",
                 f"--listen-client-urls=http://{server(n)}",
                 f"--advertise-client-urls=http://{server(n)}",
                 f"--listen-peer-urls=http://{server(n, 1)}",
@@ -72,8 +82,7 @@ class ZooKeeper(Peer):
             settings = self._settings(number) | {"dataDir": data}
             (data / "zoo.cfg").write_text("".join(f"{k}={v}\n" for k, v in settings.items()))
             self.servers.start(number, [
-                "java", "-XX:+UseParallelGC", "-Xms1g", "-Xmx1g", "-XX:-UsePerfData",
-                "-cp", self.options.zookeeper_classpath,
+                *PRIORITY, "java", *JAVA_FLAGS, "-cp", self.options.zookeeper_classpath,
                 "org.apache.zookeeper.server.quorum.QuorumPeerMain", data / "zoo.cfg"])
 
     def leads(self, number: int) -> bool | None:
@@ -97,6 +106,7 @@ class ZooKeeper(Peer):
             "serverCnxnFactory": "org.apache.zookeeper.server.NettyServerCnxnFactory",
             "commitProcessor.numWorkerThreads": 0,
             "globalOutstandingLimit": 200_000,
+            "learner.asyncSending": "true",
             "snapCount": SNAPSHOT_COUNT,
             "digest.enabled": "false",
             "skipACL": "yes",

@@ -9,7 +9,6 @@ from .crew import Part, Step
 from .system import System
 
 NO_QUORUM = 3  # the pset command's exit status
-WARM_UP_CRASHES = 4
 
 # A rank that crashes often is left vacant, so each crash has a victim with a rank of its own.
 LAYOUT = """\
@@ -31,6 +30,7 @@ ranks = "0"
 
 
 class PsetJob(System):
+    warm_up_crashes = 3
     # A death that follows another within 300 ms is held back, as part of a burst.
     crash_gap_s = 0.35
 
@@ -75,7 +75,7 @@ class PsetJob(System):
         return replace(step, author=author, absent=step.leader)
 
     def _crashes(self) -> int:
-        return WARM_UP_CRASHES + self.options.rounds if "crash" in self.options.cases else 0
+        return self.warm_up_crashes + self.options.rounds if "crash" in self.options.cases else 0
 
     def _home(self, node: int) -> Path:
         return self.directory / str(node)

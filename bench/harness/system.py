@@ -18,6 +18,7 @@ class System(ABC):
     """One machine's share. Every machine makes the same calls in the same order."""
 
     warm_up_s = 1.0  # for each case
+    warm_up_crashes = 100  # at most
     crash_gap_s = 0.0
 
     def __init__(self, options: Options, placement: Placement, team: Team, directory: Path) -> None:

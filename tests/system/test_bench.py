@@ -1,0 +1,79 @@
+"""The benchmark's harness, on pset alone: the peers are not among the tests' packages."""
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BIN
+
+RUN = Path(__file__).resolve().parents[2] / "bench/run"
+SMALL = ["--bin", BIN, "--nodes", "6", "--ranks", "2", "--rounds", "2", "--passes", "1"]
+
+
+def start(*arguments):
+    return subprocess.Popen([RUN, *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                            text=True)
+
+
+def finish(process):
+    output, errors = process.communicate(timeout=240)
+    return process.returncode, output + errors
+
+
+def start_machines(tmp_path, *arguments_of_each):
+    hosts = ",".join(f"127.99.{os.getpid() % 250}.{n + 1}" for n in range(len(arguments_of_each)))
+    return [start(*SMALL, "--dir", tmp_path, "--systems", "pset", "--machines", hosts,
+                  "--index", str(index), "--json", tmp_path / f"{index}.json", *arguments)
+            for index, arguments in enumerate(arguments_of_each)]
+
+
+def rounds_by_case(path):
+    return {row["case"]: len(row["samples_ms"]) for row in json.loads(path.read_text())["figures"]}
+
+
+def test_a_failed_system_is_reported_and_the_rest_is_measured(tmp_path):
+    report = tmp_path / "report.json"
+    status, text = finish(start(*SMALL, "--dir", tmp_path, "--json", report,
+                                "--systems", "pset,etcd", "--etcd", "/bin/false"))
+    assert status == 1 and "FAILED: etcd: server 0 exited with 1" in text, text
+    assert rounds_by_case(report) == {
+        "publish": 2, "latest": 2, "latest-all": 2, "crash": 2, "silence": 1}, text
+    assert list(tmp_path.iterdir()) == [report]
+
+
+def test_machines_results_merge_only_if_whole_and_alike(tmp_path):
+    for machine in start_machines(tmp_path, *[["--cases", "latest,crash"]] * 3):
+        status, text = finish(machine)
+        assert status == 0, text
+    files = sorted(tmp_path.glob("?.json"))
+    assert finish(start("--merge", *files, "--json", tmp_path / "all.json"))[0] == 0
+    assert rounds_by_case(tmp_path / "all.json") == {"latest": 2, "crash": 2}
+
+    status, text = finish(start("--merge", *files[:2]))
+    assert status == 2 and "missing: [2]" in text
+
+    share = json.loads(files[1].read_text())
+    share["samples"]["crash"]["pset"][0]["digest"] += 1
+    files[1].write_text(json.dumps(share))
+    status, text = finish(start("--merge", *files))
+    assert status == 1 and "different answers in the case crash" in text
+
+
+def test_machines_with_different_options_refuse_to_run(tmp_path):
+    for machine in start_machines(tmp_path, [], ["--rounds", "3"]):
+        status, text = finish(machine)
+        assert status == 2 and "different options" in text
+
+
+@pytest.mark.parametrize("arguments, cause", [
+    (["--nodes", "4"], "from 5 to"),
+    (["--systems", "consul"], "not one of pset"),
+    (["--index", "1"], "not among 1"),
+    (["--dir", "/nonexistent"], "not a directory"),
+    (["--systems", "etcd", "--etcd", "/nonexistent"], "no program /nonexistent"),
+    (["--merge", __file__], "not one machine's results"),
+])
+def test_bad_input_names_its_cause(arguments, cause):
+    status, text = finish(start("--bin", BIN, *arguments))
+    assert status == 2 and cause in text
