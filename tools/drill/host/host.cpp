@@ -47,6 +47,12 @@ void Host::run() {
     errands_.run_due(time);
     for (Actor& actor : actors_) actor.stop_resting(time);
     take_turns();
+    // A host that waits for a slow meeting is idle, but the cores are not.
+    const auto rebuilding = [&](const Actor& actor) {
+      return board_.slot(actor.slot()).rebuilding.load();
+    };
+    if (reader_.deadline() <= time && std::ranges::any_of(actors_, rebuilding))
+      reader_.postpone(time);
     if (reader_.deadline() <= time) {
       read_views();
       take_turns();

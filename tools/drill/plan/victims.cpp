@@ -68,7 +68,8 @@ class Draw {
   // The coordinator, or one of its processes: one that fits the narrowing if there is any.
   Targets draw_included(Targets targets) {
     std::erase_if(targets, [&](uint32_t one) { return !on_coordinator(one) || !can_be_hit(one); });
-    std::ranges::stable_partition(targets, [&](uint32_t one) { return fits_narrowing(one); });
+    std::stable_partition(targets.begin(), targets.end(),
+                          [&](uint32_t one) { return fits_narrowing(one); });
     targets.resize(std::min<size_t>(targets.size(), 1));
     return targets;
   }
