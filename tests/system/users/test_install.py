@@ -103,7 +103,10 @@ def test_the_debian_package(tmp_path):
     output("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", tmp_path)
     package, = tmp_path.glob("pset_*.deb")
     depends = output("dpkg-deb", "--field", package, "Depends")
-    assert "libuv1" in depends and "libsodium23" in depends
+    owned = output("dpkg-query", "--listfiles", *re.findall(r"(?:^|, )([\w.+-]+)", depends))
+    for binary in [BIN / "pset", BIN / "psetd", BUILD / "lib/libpset.so"]:
+        for needed in re.findall(r"NEEDED +(\S+)", output("objdump", "-p", binary)):
+            assert f"/{needed}\n" in owned
     contents = output("dpkg-deb", "--contents", package)
     for name in ["bin/psetd", "bin/pset", "include/pset.hpp", "libpset.so.0", "libpset.a",
                  "pset.mod", "dist-packages/pset/py.typed", "man1/pset.1", "pset/copyright"]:
