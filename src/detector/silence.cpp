@@ -27,12 +27,6 @@ void Silence::heard(const Tally& tally) {
   standing_ |= tally.standing;
 }
 
-void Silence::heard_from(NodeId node) {
-  if (node.value >= watches_.size()) return;
-  heard_.set(node);
-  if (watches_[node.value].silent >= timeout_) judged_.clear(node);
-}
-
 // A delay that a live daemon has really had must stay well inside the timeout.
 void Silence::stretch(Time now, Duration delay) {
   if (2 * delay <= settings_.node_timeout) return;

@@ -18,9 +18,6 @@ class Silence {
 
   // Takes the tally so far of one of this term's waves. Call it only for news.
   void heard(const Tally& tally);
-  // A request has come from the node. That lifts a verdict at once, or else a node that has just
-  // come back could attach a process only to have it evicted.
-  void heard_from(NodeId node);
   // Silence counts only while the job has a quorum. `beat_time` is what the last beat took.
   void tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time);
   [[nodiscard]] Time deadline() const { return ticked_at_ + interval(); }

@@ -23,7 +23,6 @@ Steward::Steward(Log& log, const Applier& applier, Time now, Duration wall_offse
 void Steward::receive(Time now, Upward upward) {
   if (upward.ask) coordinator_.ask(now, upward.ask->ticket);
   roster_requests_.merge(upward.roster);
-  for (const Request& request : upward.requests) silence_.heard_from(request.node);
   move_all(upward.requests, inbox_.requests);
   move_all(upward.arrivals, inbox_.arrivals);
   move_all(upward.deaths, inbox_.deaths);
