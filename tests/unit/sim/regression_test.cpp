@@ -10,10 +10,13 @@ TEST(Regression, ACandidateGivesUpAVoteThatARestartedDaemonMustRefuse) {
   for (Daemon& daemon : stage.cluster.daemons()) daemon.crash(Daemon::Exit::kKilled);
   const Term before = stage.daemon(0).disk().state().term;
   for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
-  // The last to store the new term dies before it answers. After a total restart all are needed.
-  stage.cluster.on_moment = [&, synced = 0](Moment moment, Machine machine) mutable {
+  // A voter stores the new term and dies before it answers. After a total restart all are needed.
+  stage.cluster.on_moment = [&, struck = false](Moment moment, Machine machine) mutable {
     Daemon& voter = stage.daemon(machine);
-    if (moment != Moment::kSynced || voter.disk().state().term == before || ++synced != 3) return;
+    const Term term = voter.disk().state().term;
+    const bool voted =
+        moment == Moment::kSynced && term > before && term.value % kMaxNodes != machine;
+    if (!voted || std::exchange(struck, true)) return;
     stage.cluster.timeline().after(0s, [&voter] {
       voter.crash(Daemon::Exit::kKilled);
       voter.start();
