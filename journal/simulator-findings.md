@@ -1,0 +1,43 @@
+# What the simulator found
+
+The simulator was written beside the protocol and first run minutes after it. Of the first 1,500
+seeds, 21 failed, none on safety. Each bug below has a script in `tests/unit/sim/regression_test.cpp`,
+which was seen to fail with the fix taken out. They are scripts and not seeds, because any change to
+the protocol's timing makes a seed play out differently.
+
+| Bug | How often | Cause | Fix |
+| --- | --- | --- | --- |
+| An election took 10 s | about 1 seed in 100 | A daemon that restarts gives no vote in its stored term. When the quorum needed it, the candidate kept asking, because a majority had not refused. | A vote goes on only while the undecided could still make a quorum. |
+| No election on slow disks | found by reading, for the fix above | A leaf said nothing until it had synced, so a candidate took it for dead. | Leaves tell a candidate that they are alive. |
+| False eviction | 2 in 1,500 | A verdict of silence lasted until the detector's next tick, and took a process that the returning node had just attached. | A reply or a request lifts the verdict at once. |
+| The layout's sets never came | 2 in 1,500 | The start-up limit ran from a time by an earlier coordinator's wall clock, which was an hour ahead. | A coordinator waits no longer than the limit by its own clock. |
+| A join stopped the job for good | 8 in 12,000 | A joiner that restarted before its first sync could never be readable, and a small roster needed it for the join's own quorum. | It is readable once it holds the uncommitted entry that makes its seat. |
+| A process never caught up | 2 in 12,000 | A restarted daemon dropped a fetch for an entry that it did not have yet, and the client sends one at a time. | The desk holds the fetch. |
+| **One attach made two processes** | 1 in 12,000 | The desk showed processes only the attachments of its present seat. After a retirement and a new join, the client missed its own, and repeated it with a later base. | Earlier seats at the same address count. |
+| Requests circled and multiplied | 1 in 20,000 | A restarted daemon was given a wave by its own child, and each took the other for its parent. | What goes up carries a hop count. |
+| A retired daemon never exited | 2 in 25,000 | It missed the commit, and its twelve usual peers were all retired with it. | It also pulls from a peer that refuses its wave. |
+
+The joiner's fix widens "readable" a little: a wiped daemon that pulls from a peer which still takes
+its join for uncommitted becomes readable early. It is then no worse than an old disk, which the
+bound on lost disks already counts.
+
+The circling requests first showed as a batch that never finished and held 19 GB. A seed now fails
+when a message passes 1 MiB or a million events wait.
+
+## Checks that asked for too much
+
+| The check | Why it was wrong |
+| --- | --- |
+| A majority syncs every entry before it is applied | The job's first entry is applied wherever it is held, by design. It is now checked to show no set. |
+| 'Evicted' goes only to a process that is out | A publish that is tried again after a rejoin is still the earlier process's. |
+| A publish that failed leaves no outcome in the log | It may leave a refusal; it must not take effect. |
+| A bare majority of the new roster serves | Not until it has heard that the roster change is committed, nor while a wiped, retired node is joining again: a change needs both rosters. |
+| The layout's sets exist after the heal | Not if every rank died before attaching. The heal now starts one. |
+
+The bound on lost disks is a little tighter than "fewer than a majority": with an even roster, half of
+the disks emptied is safe but can never recover, so a majority is also kept readable.
+
+## Planted bugs
+
+All eight were caught with the fault generator as first written, within the first 400 seeds. The
+slowest was the superseded meeting, at seed 281.
