@@ -35,7 +35,9 @@ when a message passes 1 MiB or a million events wait.
 | The layout's sets exist after the heal | Not if every rank died before attaching. The heal now starts one. |
 
 The bound on lost disks is a little tighter than "fewer than a majority": with an even roster, half of
-the disks emptied is safe but can never recover, so a majority is also kept readable.
+the disks emptied is safe but can never recover, so a majority is also kept readable. The generator
+once broke this itself (1 seed in 50,000): it wiped a joiner whose join was under way and a voter, two
+of the four seats to come. It now counts every node that may yet join.
 
 ## Planted bugs
 

@@ -32,8 +32,7 @@ bool DiskBound::holds(std::optional<Machine> also_lost, const std::set<Machine>&
   size_t lost_voters = 0;
   for (Machine machine = 0; machine < cluster_.size(); ++machine) {
     const bool votes = std::ranges::count(cluster_.voters(), machine) > 0;
-    const bool may_join = machine == also_lost || cluster_.daemon(machine).disk().records() > 0;
-    if (lost(machine) ? votes || may_join : votes && !leaving.contains(machine)) {
+    if (lost(machine) || (votes && !leaving.contains(machine))) {
       ++voters;
       lost_voters += lost(machine);
     }
