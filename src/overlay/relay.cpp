@@ -77,8 +77,8 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
   std::vector<Child> children = tree_.children(now, arc, passage.wave->origin);
   if (reach == Reach::kMajority) {
     // Ten arcs of sixteen still make a majority if one of them is slow.
-    std::ranges::stable_partition(children,
-                                  [&](const Child& child) { return !tree_.late(child.arc); });
+    std::stable_partition(children.begin(), children.end(),
+                          [&](const Child& child) { return !tree_.late(child.arc); });
     children.resize((children.size() * 5 + 7) / 8);
   }
   for (const Child& child : children) {
