@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Checks a folder of records, from any number of machines, against each promise."""
+import argparse
+import sys
+from collections import Counter
+from pathlib import Path
+from typing import Callable
+
+import meetings
+import partitions
+import versions
+from record import Record, load
+
+PROMISES: dict[str, Callable[[Record], versions.Verdicts]] = {check.__name__: check for check in (
+    versions.one_list, versions.one_order, versions.unique_ids, versions.whole_repairs,
+    versions.durable_majority, versions.nothing_lost, versions.never_older, versions.fresh_latest,
+    versions.explicit_gaps, versions.honest_publish, partitions.learns_after_heal,
+    partitions.recovers, partitions.meetings_resume, partitions.minority_refuses,
+    partitions.prompt_refusal, partitions.minority_answers, meetings.no_mixed_versions,
+    meetings.everyone_arrived, meetings.all_or_none, meetings.nothing_later_first)}
+
+
+def report(record: Record) -> bool:
+    """Prints a line for each promise. A record in which no meeting held does not pass."""
+    counts = Counter((call.op, call.status) for call in record.calls)
+    for op in sorted({op for op, _ in counts}):
+        print(f"{op:8}", ", ".join(f"{n} {status}" for (o, status), n in counts.most_common()
+                                   if o == op))
+    passed = counts["rebuild", "OK"] > 0
+    if not passed:
+        print("BROKEN no meeting held, so the record shows too little")
+    for name, promise in PROMISES.items():
+        verdicts = list(promise(record))
+        broken = [verdict for verdict in verdicts if verdict]
+        word = "BROKEN" if broken else "held" if verdicts else "untried"
+        print(f"{word:8}{name:21}{len(verdicts) - len(broken)} of {len(verdicts)} cases")
+        for verdict in broken[:3]:
+            print("   ", verdict)
+        passed = passed and not broken
+    slowest = max((took for *_, took in partitions.learning_times(record)), default=0)
+    print(f"slowest to learn after a heal: {slowest:.2f} s; clock skew allowed: {record.skew} s")
+    return passed
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", type=Path, help="searched for *.jsonl, subfolders too")
+    parser.add_argument("--skew", type=float, required=True,
+                        help="the most, in seconds, by which two writers' clocks differ")
+    options = parser.parse_args()
+    if not options.records.is_dir():
+        parser.error(f"{options.records} is not a folder")
+    return 0 if report(load(options.records, options.skew)) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

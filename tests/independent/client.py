@@ -1,0 +1,220 @@
+#!/usr/bin/env python3
+"""A process that loads a job and records every call. It knows nothing of the faults.
+
+member    meets on `coupled`, and meanwhile reads, waits and publishes from four more threads
+listener  only waits: it never polls, and writes only to rejoin
+auditor   an observer that asks for every version and token in the records, and exits
+
+SIGUSR1 makes a member stop writing and asking for 'latest'; SIGUSR2 makes it go on.
+"""
+import argparse
+import os
+import random
+import signal
+import sys
+import threading
+import time
+import traceback
+from ctypes import byref
+from pathlib import Path
+from typing import Any, Callable
+
+import libpset
+from libpset import FOREVER, Library, Result, member_array
+from record import CLOCKS, TOKEN_PREFIX, load
+from session import Session
+
+LONG_MS = 6000  # well above the promised 2 s, so that the library's own limit is what shows
+HOT_SETS = ["hot0"] * 6 + ["hot1"] * 2 + ["hot2"]
+
+
+class Member:
+    def __init__(self, session: Session, seed: str, pause: float) -> None:
+        self.session, self.library = session, session.library
+        self.random = random.Random(seed)
+        self.pause = pause
+        self.loud = threading.Event()
+        self.loud.set()
+
+    def rest(self, scale: float) -> None:
+        time.sleep(self.random.expovariate(1 / (self.pause * scale)))
+        self.loud.wait()
+
+    def ask_latest(self) -> None:
+        self.rest(2)
+        self.session.call("latest", LONG_MS)
+
+    def look_up(self) -> None:
+        self.rest(2)
+        known = list(self.session.view.values())
+        if not known:
+            return
+        op = self.random.choice(["lookup", "history"])
+        name, version, _, _ = self.random.choice(known)
+        back = self.random.choice([-2, -1, 0, 0, 1, self.random.randrange(version)])
+        version = max(1, version - back)
+        self.session.call(op, name.encode(), version, LONG_MS, name=name, version=version)
+
+    def wait(self) -> None:
+        if self.session.call("wait", FOREVER).status != "OK":
+            time.sleep(0.2)
+
+    def publish(self) -> None:
+        """Each change creates a set of a unique name, its token, which shows if it took effect."""
+        self.rest(6)
+        change = self.library.change_new()
+        token = TOKEN_PREFIX + os.urandom(6).hex()
+        self.library.change_create(change, token.encode(), None, 0, libpset.REPAIR_SHRINK)
+        edit = self._add_edit(change)
+        for _ in range(self.random.choice([1, 1, 2])):  # a settled change is repeated too
+            timeout = self.random.choice([1, 5, LONG_MS, LONG_MS])
+            while self.session.call("publish", change, timeout, token=token, edit=edit,
+                                    timeout_ms=timeout).status == "UNKNOWN":
+                self.rest(2)
+                timeout = LONG_MS
+        self.library.change_free(change)
+
+    def _add_edit(self, change: Any) -> dict[str, Any]:
+        """Adds an edit that depends on the view in hand. Returns what it should make, if known."""
+        view, library, me = self.session.view, self.library, self.session.id
+        tokens = [s for s in view.values() if s.name.startswith(TOKEN_PREFIX)]
+        if "coupled" not in view:
+            return {}
+        for name in ("ocean", "atmosphere"):
+            if 0 in view[name].members and me not in view["coupled"].members:
+                # A rank that has crashed often stays vacant, which would end all meetings.
+                library.change_replace(change, name.encode(), view[name].version,
+                                       view[name].members.index(0), me)
+                return {}
+        if len(tokens) > 3:
+            for token in tokens:
+                library.change_delete(change, token.name.encode(), token.version)
+            return {}
+        name = self.random.choice(HOT_SETS)
+        who = self.random.choice(view["coupled"].members)
+        if not who or self.random.random() < 0.3:
+            return {}
+        if name not in view:
+            library.change_create(change, name.encode(), *member_array([who]),
+                                  libpset.REPAIR_SHRINK)
+            return {}
+        _, version, _, members = view[name]
+        if self.random.random() < 0.1:
+            library.change_delete(change, name.encode(), version)
+            return {}
+        alter = library.change_remove if who in members else library.change_add
+        alter(change, name.encode(), version, *member_array([who]))
+        after = [m for m in members if m != who] if who in members else [*members, who]
+        return {"name": name, "version": version + 1, "members": after}
+
+    def meet_for_ever(self) -> None:
+        """The documented loop. A value is kept until a meeting holds, so it names an arrival."""
+        held = Result()
+        while True:
+            value = self.random.getrandbits(48)
+            met = Result()
+            status = self._arrive("meet", held, value, met) if held.set else "SUPERSEDED"
+            if status == "SUPERSEDED":
+                status = self._arrive("rebuild", held, value, met)
+            self.library.result_clear(byref(held))
+            held = met
+            if status == "EVICTED":
+                self.session.rejoin()
+            self._compute(held)
+
+    def _arrive(self, op: str, held: Result, value: int, met: Result) -> str:
+        version = self.library.set_version(held.set) if held.set else 0
+        newer_than = version if self.random.random() < 0.1 else 0
+        c_args = (held.set, value) if op == "meet" else (b"coupled", value, newer_than)
+        while True:
+            timeout = self.random.choice([20, 500, LONG_MS])
+            status = self.session.call(op, *c_args, timeout, keep=met, value=value,
+                                       version=version).status
+            if status in ("OK", "SUPERSEDED", "EVICTED"):
+                return status
+            time.sleep(self.random.random() * 0.1)
+
+    def _compute(self, held: Result) -> None:
+        for _ in range(self.random.randrange(1, 8)):
+            time.sleep(0.05)
+            if not held.set or self.library.check(self.session.handle, held.set):
+                break
+        self.loud.wait()
+
+
+def listen(session: Session) -> None:
+    if session.call("wait", FOREVER).status == "EVICTED":
+        session.rejoin()
+
+
+def audit(session: Session, records: Path) -> None:
+    record = load(records)
+    wanted = set(record.versions())
+    for call in record.ops("publish"):
+        wanted |= {(call.args["token"], 1), (call.args["token"], 2)}
+        if call.args["edit"] and call.status == "OK":
+            wanted.add((call.args["edit"]["name"], call.args["edit"]["version"]))
+    if any(session.call("latest", LONG_MS).status == "OK" for _ in range(10)):
+        for name, version in sorted(wanted):
+            session.call("history", name.encode(), version, LONG_MS, name=name, version=version)
+
+
+def repeat_in_thread(step: Callable[[], None]) -> None:
+    def loop() -> None:
+        try:
+            while True:
+                step()
+        except Exception:  # a client with a dead thread would look like a broken promise
+            traceback.print_exc()
+            os._exit(1)
+    threading.Thread(target=loop, daemon=True).start()
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("role", choices=["member", "listener", "auditor"])
+    parser.add_argument("--dir", required=True, help="the node's daemon directory")
+    parser.add_argument("--node", type=int, required=True, help="the node's number")
+    parser.add_argument("--records", type=Path, required=True, help="the folder to record in")
+    parser.add_argument("--rank", type=int, default=0)
+    parser.add_argument("--name", help="of the record; unique among all machines")
+    parser.add_argument("--library",
+                        default=str(Path(__file__).resolve().parents[2] / "build/lib/libpset.so"))
+    parser.add_argument("--clock", choices=list(CLOCKS), default="realtime")
+    parser.add_argument("--pause", type=float, default=0.1, help="mean seconds between reads")
+    parser.add_argument("--seed", default="0")
+    parser.add_argument("--seconds", type=float, default=1e9, help="exit after this long")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_arguments()
+    name = options.name or f"{options.role}-{options.node}-{os.urandom(4).hex()}"
+    options.records.mkdir(parents=True, exist_ok=True)
+    session = Session(Library(options.library), options.records / f"{name}.jsonl", options.node,
+                      options.role, options.clock)
+    if options.role == "auditor":
+        if session.attach(options.dir, 0, 0, libpset.ROLE_OBSERVER, 30_000).status == "OK":
+            audit(session, options.records)
+        return 0
+    member = Member(session, f"{options.seed} {options.rank}", options.pause)
+    signal.signal(signal.SIGUSR1, lambda *_: member.loud.clear())
+    signal.signal(signal.SIGUSR2, lambda *_: member.loud.set())
+    launch = int(options.role == "listener")  # the layout takes no spare from another launch
+    attached = session.attach(options.dir, launch, options.rank, libpset.ROLE_LAYOUT, FOREVER)
+    if attached.status != "OK":
+        print(attached, file=sys.stderr)
+        return 1
+    steps: list[Callable[[], None]] = [lambda: listen(session)]
+    if options.role == "member":
+        steps = [member.ask_latest, member.look_up, member.wait, member.publish,
+                 member.meet_for_ever]
+    for step in [session.watch_for_stalls, *steps]:
+        repeat_in_thread(step)
+    time.sleep(options.seconds)
+    os._exit(0)  # the threads are inside the library
+
+
+if __name__ == "__main__":
+    sys.exit(main())

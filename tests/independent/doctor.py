@@ -1,0 +1,229 @@
+#!/usr/bin/env python3
+"""Shows that the checker can fail: forges a sound record in many ways, and expects each caught."""
+import argparse
+import sys
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, Callable
+
+from check import PROMISES
+from partitions import LEARNING_LIMIT
+from record import Call, Record, Span, load
+from versions import audited, first_sightings
+
+Forgery = Callable[[Record], None]
+FORGERIES: list[tuple[str, Forgery]] = []
+
+
+def breaks(promise: str) -> Callable[[Forgery], None]:
+    return lambda forgery: FORGERIES.append((promise, forgery))
+
+
+def good(record: Record, *ops: str) -> list[Call]:
+    return [call for call in record.ops(*ops)
+            if call.status == "OK" and record.roles[call.client] == "member"]
+
+
+def alter_set(call: Call, name: str, **fields: Any) -> None:
+    call.sets[name] = call.sets[name]._replace(**fields)
+
+
+def add_in_minority(record: Record, like: Call, took: float, **fields: Any) -> None:
+    """Adds a cut after all else, and a call in it."""
+    start = max(span.end for span in record.spans) + 100
+    record.spans.append(Span("minority", start, start + 5, nodes=[like.node]))
+    record.calls.append(replace(like, start=start + 1, end=start + 1 + took, **fields))
+
+
+def last_calm(record: Record) -> Span:
+    return record.during("calm")[-1]
+
+
+def fail_after_last_heal(record: Record, *ops: str) -> None:
+    for call in record.ops(*ops):
+        if call.end > last_calm(record).start:
+            call.status = "TIMED_OUT"
+
+
+def second_collector(record: Record) -> Call:
+    first, *rest = good(record, "meet", "rebuild")
+    return next(call for call in rest if call.got["stamp"] == first.got["stamp"])
+
+
+@breaks("one_list")
+def ranks_in_another_order(record: Record) -> None:
+    call = second_collector(record)
+    alter_set(call, "ocean", members=call.sets["ocean"].members[::-1])
+
+
+@breaks("one_order")
+def two_views_of_one_epoch(record: Record) -> None:
+    del second_collector(record).sets["ocean"]
+
+
+@breaks("one_order")
+def a_higher_version_made_earlier(record: Record) -> None:
+    alter_set(good(record, "latest")[-1], "ocean", version=10**6, epoch=0)
+
+
+@breaks("unique_ids")
+def an_id_given_again(record: Record) -> None:
+    first, second, *_ = good(record, "attach")
+    second.id = first.id
+
+
+@breaks("whole_repairs")
+def a_union_left_behind(record: Record) -> None:
+    for call in record.calls:
+        if "ocean" in call.sets:
+            alter_set(call, "ocean", members=(10**6, *call.sets["ocean"].members[1:]))
+
+
+@breaks("durable_majority")
+def shown_one_sync_too_soon(record: Record) -> None:
+    token, call = next(iter(first_sightings(record).items()))
+    syncs = record.synced[token]
+    for node in list(syncs)[record.during("roster")[0].size // 2:]:
+        syncs[node] = call.end + 0.001
+
+
+@breaks("nothing_lost")
+def a_version_gone_at_the_end(record: Record) -> None:
+    next(call for call in audited(record) if call.args["name"] == "ocean").status = "NOT_YET"
+
+
+@breaks("never_older")
+def an_older_version_by_lookup(record: Record) -> None:
+    call = good(record, "latest")[-1]
+    older = call.sets["ocean"]._replace(version=call.sets["ocean"].version - 1)
+    record.calls.append(replace(call, op="lookup", start=call.end + 0.001, end=call.end + 0.002,
+                                epoch=None, sets={"ocean": older}))
+    record.calls.sort(key=lambda call: call.end)
+
+
+@breaks("fresh_latest")
+def stale_by_one_epoch(record: Record) -> None:
+    call = good(record, "latest")[-1]
+    call.epoch = max(other.newest_epoch for other in record.calls if other.end < call.start) - 1
+
+
+@breaks("explicit_gaps")
+def a_view_silently_left_out(record: Record) -> None:
+    client = next(client for client, role in record.roles.items() if role == "listener")
+    waits = [call for call in record.by_client()[client] if call.epoch is not None]
+    record.calls.remove(next(b for a, b, c in zip(waits, waits[1:], waits[2:]) if a.id == c.id))
+
+
+@breaks("honest_publish")
+def applied_twice(record: Record) -> None:
+    call = next(call for call in audited(record) if call.status == "OK"
+                and call.args["name"].startswith("tok."))
+    alter_set(call, call.args["name"], version=2)
+
+
+@breaks("honest_publish")
+def refused_but_applied(record: Record) -> None:
+    token = good(record, "publish")[0].args["token"]
+    [call for call in record.ops("publish") if call.args["token"] == token][-1].status = "NO_QUORUM"
+
+
+@breaks("honest_publish")
+def acknowledged_but_not_applied(record: Record) -> None:
+    good(record, "publish")[0].args["token"] = "tok.never"
+
+
+@breaks("learns_after_heal")
+def learnt_just_too_late(record: Record) -> None:
+    calm = last_calm(record)
+    record.spans = [span for span in record.spans if span.kind != "stall"]
+    for call in record.by_client()[calm.clients[0]]:
+        call.end = max(call.end, calm.start + LEARNING_LIMIT + 0.1)
+
+
+@breaks("recovers")
+def no_quorum_ever_again(record: Record) -> None:
+    fail_after_last_heal(record, "latest")
+
+
+@breaks("meetings_resume")
+def no_meeting_ever_again(record: Record) -> None:
+    fail_after_last_heal(record, "meet", "rebuild")
+
+
+@breaks("minority_refuses")
+def latest_in_a_minority(record: Record) -> None:
+    add_in_minority(record, good(record, "latest")[0], 0.01)
+
+
+@breaks("minority_refuses")
+def publish_in_a_minority(record: Record) -> None:
+    add_in_minority(record, good(record, "publish")[0], 0.01, args={"token": "tok.new"})
+
+
+@breaks("prompt_refusal")
+def a_slow_refusal(record: Record) -> None:
+    add_in_minority(record, good(record, "latest")[0], 2.1, status="NO_QUORUM")
+
+
+@breaks("minority_answers")
+def history_refused_in_a_minority(record: Record) -> None:
+    add_in_minority(record, good(record, "history")[0], 0.01, status="NO_QUORUM")
+
+
+@breaks("no_mixed_versions")
+def met_with_another_view(record: Record) -> None:
+    call = second_collector(record)
+    call.epoch = call.newest_epoch + 1
+
+
+@breaks("no_mixed_versions")
+def a_sleeper_let_in(record: Record) -> None:
+    call = second_collector(record)
+    call.op, call.args["version"] = "meet", call.got["version"] - 1
+
+
+@breaks("everyone_arrived")
+def held_without_a_member(record: Record) -> None:
+    absent = second_collector(record).id
+    for call in record.ops("meet", "rebuild"):
+        call.start += 1000 * (call.id == absent)
+
+
+@breaks("everyone_arrived")
+def not_the_least_value(record: Record) -> None:
+    for call in good(record, "meet", "rebuild"):
+        call.got["value"] += 1
+
+
+@breaks("all_or_none")
+def one_member_told_superseded(record: Record) -> None:
+    call = second_collector(record)
+    call.op, call.status, call.args["version"] = "meet", "SUPERSEDED", call.got["version"]
+
+
+@breaks("nothing_later_first")
+def a_later_view_before_the_outcome(record: Record) -> None:
+    call = second_collector(record)
+    record.calls.insert(0, replace(call, op="wait", start=0, end=0, epoch=call.newest_epoch + 1))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", type=Path, help="of a run that passed")
+    folder = parser.parse_args().records
+    unproven = set(PROMISES) - {promise for promise, _ in FORGERIES}
+    for promise, forge in FORGERIES:
+        record = load(folder)
+        sound = not any(PROMISES[promise](record))
+        forge(record)
+        caught = sound and any(PROMISES[promise](record))
+        print(f"{'caught' if caught else 'MISSED':8}{promise:21}{forge.__name__}")
+        if not caught:
+            unproven.add(promise)
+    if unproven:
+        print("not shown to fail:", ", ".join(sorted(unproven)))
+    return 1 if unproven else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,84 @@
+"""Promises about meetings. All are on `coupled`, and a member's value names its arrival."""
+from typing import Iterator
+
+from record import Call, Record
+from versions import Verdicts
+
+
+def _held(record: Record) -> Iterator[list[Call]]:
+    """For each meeting that held, the calls that collected it, earliest first."""
+    meetings: dict[tuple[int, int], list[Call]] = {}
+    for call in record.ops("meet", "rebuild"):
+        if call.status == "OK":
+            meetings.setdefault((call.got["version"], call.got["meeting"]), []).append(call)
+    yield from meetings.values()
+
+
+def _by_id(record: Record) -> dict[int, list[Call]]:
+    calls: dict[int, list[Call]] = {}
+    for call in record.ops("meet", "rebuild"):
+        calls.setdefault(call.id, []).append(call)
+    return calls
+
+
+def no_mixed_versions(record: Record) -> Verdicts:
+    stamps: dict[int, Call] = {}
+    for calls in _held(record):
+        first = calls[0]
+        twin = stamps.setdefault(first.got["stamp"], first)
+        yield None if twin is first else f"two meetings with one stamp: {twin} and {first}"
+        once = len({call.id for call in calls}) == len(calls)
+        yield None if once else f"a member collected the meeting of {first} twice"
+        for call in calls:
+            coupled = call.sets["coupled"]
+            same = (call.epoch, call.got) == (first.epoch, first.got)
+            yield None if same else f"one meeting, two outcomes: {first} and {call}"
+            brought = call.args["version"] if call.op == "meet" else coupled.version
+            yield None if brought == call.got["version"] == coupled.version else (
+                f"{call} has {coupled} in its view")
+            yield None if call.id in coupled.members and 0 not in coupled.members else (
+                f"{call} met on {coupled!r}")
+
+
+def everyone_arrived(record: Record) -> Verdicts:
+    """Before anyone is told of success, every member has called; the value is their least."""
+    by_id = _by_id(record)
+    for calls in _held(record):
+        first = calls[0]
+        collected = {call.id: call for call in calls}
+        values = []
+        for member in first.sets["coupled"].members:
+            begun = [c for c in by_id.get(member, []) if c.start <= first.end + record.skew]
+            last = collected.get(member) or (by_id[member][-1] if begun else None)
+            if last and any(call.args["value"] == last.args["value"] for call in begun):
+                values.append(last.args["value"])
+            else:
+                yield f"member {member} had not arrived by {first}"
+        if len(values) == len(first.sets["coupled"].members):
+            yield None if first.got["value"] == min(values) else f"values {values} gave {first}"
+
+
+def all_or_none(record: Record) -> Verdicts:
+    """A member of a meeting that held is told nothing else before it is told that."""
+    by_id = _by_id(record)
+    for calls in _held(record):
+        first = calls[0]
+        for member in first.sets["coupled"].members:
+            for call in by_id.get(member, []):
+                if any(call is collector for collector in calls):
+                    yield None
+                    break
+                if (call.status == "EVICTED" or call.newest_epoch > first.newest_epoch
+                        or call.status == "SUPERSEDED"
+                        and call.args["version"] >= first.got["version"]):
+                    yield f"{first}, but {call}"
+                    break
+
+
+def nothing_later_first(record: Record) -> Verdicts:
+    for calls in record.by_client().values():
+        given = [call for call in calls if call.sets and call.op != "history"]
+        for call in given:
+            if call.op in ("meet", "rebuild"):
+                later = next((c for c in given if c.newest_epoch > call.newest_epoch), call)
+                yield None if later.end >= call.start else f"{later} came before {call}"

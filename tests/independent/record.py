@@ -1,0 +1,130 @@
+"""The record: a folder of JSON-lines files, each with one writer. README.md has the format."""
+import json
+import os
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Iterator, NamedTuple
+
+CLOCKS = {"monotonic": time.monotonic, "realtime": time.time}
+TOKEN_PREFIX = "tok."  # and 12 hex digits; disk.c looks for these
+
+
+class Writer:
+    """Appends each event with one write, so that kill -9 loses nothing already noted."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND, 0o644)
+
+    def note(self, kind: str, **fields: Any) -> None:
+        line = json.dumps({"kind": kind, **fields}, separators=(",", ":"))
+        os.write(self._file, line.encode() + b"\n")
+
+
+class Version(NamedTuple):
+    name: str
+    version: int
+    epoch: int
+    members: tuple[int, ...]
+
+    def __str__(self) -> str:
+        return f"{self.name}@{self.version}"
+
+
+@dataclass
+class Call:
+    client: str
+    node: int
+    op: str
+    id: int  # the caller's process id
+    start: float
+    end: float = float("inf")
+    status: str = "OPEN"  # the record ends before the call does
+    args: dict[str, Any] = field(default_factory=dict)
+    epoch: int | None = None  # of the view, if one came
+    sets: dict[str, Version] = field(default_factory=dict)
+    got: dict[str, Any] = field(default_factory=dict)
+
+    @property
+    def newest_epoch(self) -> int:
+        """An epoch that this call proves to be committed."""
+        return max([self.epoch or 0, *(s.epoch for s in self.sets.values())])
+
+    def __str__(self) -> str:
+        return (f"{self.client} (id {self.id}, node {self.node}) {self.op}{self.args or ''} "
+                f"[{self.start:.3f}, {self.end:.3f}] -> {self.status}"
+                + (f" epoch {self.newest_epoch}" if self.sets else "") + f" {self.got or ''}")
+
+
+@dataclass
+class Span:
+    """Something that held from `start` to `end`, for these nodes or clients."""
+    kind: str
+    start: float
+    end: float
+    nodes: list[int] = field(default_factory=list)
+    clients: list[str] = field(default_factory=list)
+    size: int = 0
+    name: str = ""
+
+
+@dataclass
+class Record:
+    skew: float = 0.0  # any two writers' clocks differ by at most this
+    calls: list[Call] = field(default_factory=list)
+    roles: dict[str, str] = field(default_factory=dict)
+    spans: list[Span] = field(default_factory=list)
+    synced: dict[str, dict[int, float]] = field(default_factory=dict)  # token, node: first sync
+
+    def ops(self, *ops: str) -> list[Call]:
+        return [call for call in self.calls if call.op in ops]
+
+    def during(self, *kinds: str) -> list[Span]:
+        return [span for span in self.spans if span.kind in kinds]
+
+    def by_client(self) -> dict[str, list[Call]]:
+        calls: dict[str, list[Call]] = {}
+        for call in self.calls:
+            calls.setdefault(call.client, []).append(call)
+        return calls
+
+    def versions(self) -> dict[tuple[str, int], Version]:
+        return {(s.name, s.version): s for call in self.calls for s in call.sets.values()}
+
+
+def events(path: Path) -> Iterator[dict[str, Any]]:
+    """Leaves out an unfinished last line, which a power cut can make."""
+    with path.open() as lines:
+        yield from (json.loads(line) for line in lines if line.endswith("\n"))
+
+
+def _read(record: Record, path: Path) -> None:
+    node = -1
+    known: dict[int, Version] = {}
+    calls: dict[int, Call] = {}
+    for event in events(path):
+        kind = event.pop("kind")
+        if kind == "client":
+            node, record.roles[path.stem] = event["node"], event["role"]
+        elif kind == "set":
+            known[event["key"]] = Version(event["name"], event["version"], event["epoch"],
+                                          tuple(event["members"]))
+        elif kind == "call":
+            number = event.pop("number")
+            sets = {known[key].name: known[key] for key in event.pop("sets", [])}
+            calls[number] = Call(client=path.stem, node=node, sets=sets, **event)
+        elif kind == "synced":
+            for token in event["tokens"]:
+                record.synced.setdefault(token, {}).setdefault(event["node"], event["at"])
+        else:
+            record.spans.append(Span(kind, **event))
+    record.calls += calls.values()
+
+
+def load(folder: Path, skew: float = 0.0) -> Record:
+    """Merges every *.jsonl under `folder`. Calls are in the order of their ends."""
+    record = Record(skew)
+    for path in sorted(folder.rglob("*.jsonl")):
+        _read(record, path)
+    record.calls.sort(key=lambda call: call.end)
+    return record
