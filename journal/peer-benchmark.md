@@ -67,5 +67,9 @@ the stated bound was 1.2 ms.
   is the guess: that reason is now retried, and any other is shown and fails the run.
 - One early ZooKeeper run, at a load average of 1,500, was still in its meetings when a 70 s limit
   ended it. It did not come back in over 400 further meetings, and its cause is not known.
+- In a rehearsal on ten machines, one silent leader took ZooKeeper about 28 ms. Two leaders were
+  refused only within one machine, so the likely cause is that a woken leader, still claiming to
+  lead, was stopped again. Machines must now agree on the leader, and a round that doesn't replace
+  it fails.
 - Killing one rank over and over would leave it vacant after five crashes, and crashes less than
   300 ms apart are held as a burst. So each round has its own victim, and waits 350 ms.

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 
 from .clock import Clock
 from .crew import Crew, Outcome, Step
+from .errors import Failure
 from .system import System
 
 ACTIONS = {"publish": "publish", "latest": "latest", "latest-all": "latest", "crash": "rebuild",
@@ -67,10 +68,13 @@ class Player:
         self._step = self._system.around_silence(replace(self._step, silence=True, leader=leader))
         self._run("prepare")
         try:
-            return self._round("silence", timed=True, leader_pid=pid)
+            sample = self._round("silence", timed=True, leader_pid=pid)
         finally:
             if pid:
                 os.kill(pid, signal.SIGCONT)
+        if self._system.await_leader() == leader:
+            raise Failure("the stopped leader was not replaced, so the round timed no election")
+        return sample
 
     def _round(self, case: str, timed: bool = False, leader_pid: int = 0) -> Sample:
         action = ACTIONS[case]

@@ -46,7 +46,8 @@ class PsetJob(System):
         self.team.greatest()
         if self.team.index == 0:
             timeout = self.options.election_timeout
-            flags = ["--election-timeout", f"{timeout}ms"] if timeout else []
+            flags = ["--election-timeout", f"{timeout}ms",
+                     "--node-timeout", f"{max(1000, 2 * timeout)}ms"] if timeout else []
             output_of(self._command("init", "--layout", self._write_layout(), *flags))
         self.team.greatest()
 

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Callable
 
 from .children import Servers
-from .crew import Part, Step
+from .crew import NOBODY, Part, Step
 from .errors import Failure
 from .options import Options
 from .placement import Placement
@@ -45,14 +45,15 @@ class System(ABC):
         return step
 
     def await_leader(self) -> int:
-        """Waits until all servers are in order."""
-        leader = -1
+        """Waits until all servers agree. One that has just woken may still claim to lead."""
+        leader = NOBODY
 
         def settled() -> bool:
             nonlocal leader
             seen = self.sees_leader()
-            unready, leader = self.team.greatest(seen is None, -1 if seen is None else seen)
-            return not unready and leader >= 0
+            leader = self.team.greatest(NOBODY if seen is None else seen)[0]
+            dissent = self.team.greatest(seen not in (leader, NOBODY))[0]
+            return leader != NOBODY and not dissent
 
         self.await_condition(settled, "a leader")
         return leader
