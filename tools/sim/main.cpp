@@ -59,7 +59,7 @@ int main(int argc, char** argv) {
 
   CLI::App* mode = app.add_option_group("What to run")->require_option(1);
   CLI::Option* one = mode->add_option("--seed", batch.first, "One seed; it replays exactly")
-                         ->check(CLI::NonNegativeNumber);
+                         ->check(CLI::Range(int64_t{0}, INT64_MAX));
   mode->add_option("--seeds", seeds, "A range of seeds")->delimiter('-')->type_name("FIRST-LAST");
   CLI::Option* growth =
       mode->add_flag("--growth")
@@ -67,7 +67,7 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", trace, "Print every event")->needs(one);
   app.add_option("--jobs", batch.jobs, "Threads")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", batch.failure_limit, "Stop after so many seeds have failed")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(int64_t{1}, INT64_MAX));
   growth->needs(
       app.add_option("--nodes", batch.run.nodes, "Daemons, instead of each seed's own number")
           ->check(CLI::Range(1, 10000)));
