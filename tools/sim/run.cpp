@@ -90,8 +90,9 @@ class Run {
     });
     if (sound.size() < majority || !faults_.roster_settled()) return;
     sound = random_.sample(sound, sound.size());
-    std::ranges::stable_partition(
-        sound, [&](Machine machine) { return cluster_.daemon(machine).status().children == 0; });
+    std::stable_partition(sound.begin(), sound.end(), [&](Machine machine) {
+      return cluster_.daemon(machine).status().children == 0;
+    });
     sound.resize(majority);
 
     timeline_.trace("phase", "only a majority");

@@ -110,7 +110,7 @@ Edit Workload::draw_edit() {
     edit.set.version = Version();
     edit.members = to_runs(random_.sample(live, random_.between(1, 3)));
     edit.repair = random_.pick({PSET_REPAIR_REPLACE, PSET_REPAIR_SHRINK});
-  } else if (name == "ocean" || random_.chance(0.2)) {
+  } else if (!set || name == "ocean" || random_.chance(0.2)) {
     edit.kind = EditKind::kReplace;
     edit.members = {{PSET_ANY_SPARE, 1, 1}};
   } else {
