@@ -64,6 +64,7 @@ CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& vari
 // Each is defined in the file of its name.
 void add_run(Commands& commands);
 void add_up_down(Commands& commands);
+void add_hosts(Commands& commands);
 void add_init(Commands& commands);
 void add_wait(Commands& commands);
 void add_reads(Commands& commands);

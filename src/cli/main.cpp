@@ -6,6 +6,7 @@ int main(int argc, char** argv) {
   commands.begin_group("Starting and ending");
   add_run(commands);
   add_up_down(commands);
+  add_hosts(commands);
   add_init(commands);
   add_wait(commands);
   commands.begin_group("Sets");
