@@ -15,6 +15,11 @@ if(PSET_FORTRAN)
   target_link_libraries(one-loop-fortran PRIVATE pset::fortran)
 endif()
 
+if(PSET_MPI)
+  add_executable(one-loop-mpi one_loop_mpi.c)
+  target_link_libraries(one-loop-mpi PRIVATE pset::mpi)
+endif()
+
 if(PSET_FORTRAN AND PSET_MPI)
   file(GLOB tidewater_mpi_sources CONFIGURE_DEPENDS tidewater-mpi/*.f90)
   add_executable(tidewater-mpi ${tidewater_mpi_sources})

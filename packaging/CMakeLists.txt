@@ -10,7 +10,7 @@ cmake_path(RELATIVE_PATH CMAKE_INSTALL_PREFIX BASE_DIRECTORY ${CMAKE_INSTALL_FUL
 
 function(install_pkgconfig name)
   configure_file(${name}.pc.in ${name}.pc @ONLY)
-  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}.pc DESTINATION ${pkgconfig_dir})
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}.pc DESTINATION ${pkgconfig_dir} ${ARGN})
 endfunction()
 
 install(TARGETS psetd pset_command)
@@ -23,6 +23,20 @@ if(PSET_FORTRAN)
   install(TARGETS pset_fortran EXPORT pset INCLUDES DESTINATION ${module_dir})
   install(DIRECTORY ${built_modules}/ DESTINATION ${module_dir})
   install_pkgconfig(pset-fortran)
+endif()
+
+# Only with `--component mpi`, and never in the .deb: it belongs to one installation of Open MPI.
+set(mpi_only COMPONENT mpi EXCLUDE_FROM_ALL)
+if(PSET_MPI)
+  install(TARGETS pset_mpi ARCHIVE ${mpi_only})
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/mpi/include/ TYPE INCLUDE ${mpi_only})
+  install_pkgconfig(pset-mpi ${mpi_only})
+endif()
+if(PSET_MPI AND PSET_FORTRAN)
+  get_target_property(built_modules pset_mpi_f08 Fortran_MODULE_DIRECTORY)
+  install(TARGETS pset_mpi_f08 ARCHIVE ${mpi_only})
+  install(DIRECTORY ${built_modules}/ DESTINATION ${module_dir} ${mpi_only})
+  install_pkgconfig(pset-mpi-f08 ${mpi_only})
 endif()
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/python/pset DESTINATION ${PSET_PYTHON_DIR}

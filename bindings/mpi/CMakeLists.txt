@@ -1,12 +1,13 @@
 # Static, since the code belongs to the MPI library that it was built against.
-add_library(pset_mpi STATIC api.cpp blueprint.cpp generation.cpp obituary.cpp watcher.cpp)
+add_library(pset_mpi STATIC api.cpp blueprint.cpp generation.cpp open_mpi.cpp watcher.cpp)
 add_library(pset::mpi ALIAS pset_mpi)
 target_include_directories(pset_mpi PUBLIC include)
-# Open MPI's own PMIx: a second copy would not deliver events to it.
+# Two libraries that Open MPI is built on. They must be the very copies that it uses.
 list(GET MPI_C_LIBRARIES 0 libmpi)
 cmake_path(GET libmpi PARENT_PATH mpi_libraries)
 find_library(PMIX_LIBRARY pmix HINTS ${mpi_libraries} REQUIRED)
-target_link_libraries(pset_mpi PUBLIC pset::pset MPI::MPI_C ${PMIX_LIBRARY}
+find_library(OPAL_LIBRARY open-pal HINTS ${mpi_libraries} REQUIRED)
+target_link_libraries(pset_mpi PUBLIC pset::pset MPI::MPI_C ${PMIX_LIBRARY} ${OPAL_LIBRARY}
                       PRIVATE fmt::fmt-header-only Threads::Threads)
 
 if(PSET_FORTRAN)

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <csignal>
-#include <cstdlib>
 
+#include "open_mpi.hpp"
 #include "pset_mpi.h"
 #include "refusal.hpp"
 #include "watcher.hpp"
@@ -55,9 +55,7 @@ void initialize() {
   int already = 0;
   MPI_Initialized(&already);
   require(already == 0, "MPI is initialized already; call pset_mpi_init in place of MPI_Init");
-  // Open MPI's broadcast of a revocation names the communicator by the sender's own number for it.
-  // Those made from groups have other numbers elsewhere, so it would hit the wrong one.
-  ::setenv("OMPI_MCA_mpi_ft_reliable_bcast", "0", 1);
+  tune_open_mpi();
   std::signal(SIGPIPE, SIG_IGN);
   int threads = MPI_THREAD_SINGLE;
   MPI_Init_thread(nullptr, nullptr, MPI_THREAD_MULTIPLE, &threads);
@@ -68,6 +66,8 @@ void initialize() {
   int found = 0;
   MPI_Comm_get_attr(MPI_COMM_WORLD, MPIX_FT, static_cast<void*>(&tolerant), &found);
   require(found != 0 && *tolerant != 0, "start the program with mpirun --with-ft ulfm");
+  Generation::prepare_mpi();
+  Watcher::prepare_mpi();
   initialized = true;
 }
 
@@ -108,8 +108,9 @@ class Rebuilder {
       watcher_.release();
       Result meeting = process_.rebuild(whole_, value, used_version_, time_until(deadline));
       used_version_ = meeting.set.version();
-      const auto generation = Generation::start(drafter_.draft(meeting));
+      const auto generation = std::make_shared<Generation>();
       watcher_.watch(meeting.view.set(whole_), generation);
+      generation->start(drafter_.draft(meeting));
       switch (generation->await(deadline)) {
         case Generation::Phase::kReady:
           std::ranges::copy(generation->comms(), comms);

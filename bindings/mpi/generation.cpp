@@ -1,12 +1,23 @@
 #include "generation.hpp"
 
 #include <mpi-ext.h>
+#include <unistd.h>
 
 #include <thread>
-#include <utility>
+
+#include "open_mpi.hpp"
 
 namespace pset::mpi {
 namespace {
+
+thread_local const Generation* being_created = nullptr;
+
+// A creation that was left behind would spin for ever. Worse, it would take in the first messages
+// of later communicators before they exist, and those creations then hang.
+int park_if_abandoned() {
+  while (being_created != nullptr && being_created->is_revoked()) ::pause();
+  return 0;
+}
 
 // Not freed either, since a creation that has failed may still refer to it.
 MPI_Group group_of(const std::vector<int>& ranks) {
@@ -31,18 +42,19 @@ int create_one(const Blueprint& blueprint, MPI_Comm* comm) {
 
 }  // namespace
 
-std::shared_ptr<Generation> Generation::start(std::vector<Blueprint> blueprints) {
-  auto generation = std::make_shared<Generation>();
-  std::thread(&Generation::create, generation, std::move(blueprints)).detach();
-  return generation;
+void Generation::prepare_mpi() { call_while_waiting(park_if_abandoned); }
+
+void Generation::start(std::vector<Blueprint> blueprints) {
+  std::thread(&Generation::create, shared_from_this(), std::move(blueprints)).detach();
 }
 
 void Generation::create(const std::vector<Blueprint>& blueprints) {
+  being_created = this;
   for (const Blueprint& blueprint : blueprints) {
+    if (is_revoked()) return;
     MPI_Comm comm = MPI_COMM_NULL;
     const int error = create_one(blueprint, &comm);
     const std::scoped_lock lock(mutex_);
-    if (phase_ == Phase::kRevoked) return;
     error_ = error;
     if (error != MPI_SUCCESS) break;
     comms_.push_back(comm);
@@ -60,7 +72,7 @@ Generation::Phase Generation::await(Clock::time_point deadline) {
 
 void Generation::revoke() {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(phase_, Phase::kRevoked) == Phase::kReady) {
+  if (phase_.exchange(Phase::kRevoked) == Phase::kReady) {
     for (MPI_Comm comm : comms_) {
       if (comm != MPI_COMM_NULL) MPIX_Comm_revoke(comm);
     }

@@ -2,9 +2,11 @@
 //
 // - a frozen peer gives no MPI error, so the communicators are revoked;
 // - a long send outlasts that until its receiver declines it, so MPI is kept turning over;
-// - a frozen receiver declines nothing, so MPI is told that those who left the set are dead.
+// - a frozen receiver declines nothing, so if that is not enough, those who left the set are
+// killed.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -15,6 +17,9 @@ namespace pset::mpi {
 
 class Watcher {
  public:
+  // Once, after MPI_Init.
+  static void prepare_mpi();
+
   explicit Watcher(Process& process);
   ~Watcher() { release(); }
 
@@ -26,15 +31,17 @@ class Watcher {
  private:
   void run(const std::stop_token& stop);
   void look();
-  void bury_the_departed();
+  void kill_the_departed();
+  void report_the_killed();
 
   Process& process_;
   std::mutex mutex_;
   Set whole_;
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
-  uint64_t buried_through_ = 0;  // a version of the set
-  std::jthread thread_;          // last, so that it stops before the rest goes
+  uint64_t killed_through_ = 0;                  // a version of the set
+  std::map<uint32_t, Clock::time_point> dying_;  // world ranks, and when their death was ordered
+  std::jthread thread_;                          // last, so that it stops before the rest goes
 };
 
 }  // namespace pset::mpi

@@ -66,7 +66,8 @@ contains
     self = take_part(comms)
     if (saved > 0) call load_checkpoint(self, trim(folder), saved)
     write (role, '(2a,i0)') trim(comm_names(self%component)), '/', self%rank
-    call say(trim(role)//' in coupled@'//text(pset_set_version(members))//' from step '//text(saved))
+    call say(trim(role)//' in coupled@'//text(pset_set_version(members))// &
+             ' from step '//text(saved))
 
     do step = saved + 1, steps
       ierr = usleep(1000*step_ms)  ! stands for the work of a real model

@@ -113,10 +113,9 @@ class MpiJob(contextlib.ExitStack):
 class Tidewater(MpiJob):
     """The Fortran example: 16 working ranks, and spares."""
 
-    def launch(self, steps, step_ms=50, spares=4, **options):
+    def launch(self, steps, step_ms=50, spares=4, program=BIN / "tidewater-mpi", **options):
         self.ranks = len(ROLES) + spares
-        program = [BIN / "tidewater-mpi", self.folder, steps, step_ms]
-        return self.start(program, self.ranks, **options)
+        return self.start([program, self.folder, steps, step_ms], self.ranks, **options)
 
     def strike(self, number, dice):
         """Signals a random member soon after the next checkpoint, and waits until all have rebuilt.
@@ -131,14 +130,13 @@ class Tidewater(MpiJob):
         self.await_lines(f" in {version} ", len(ROLES))
         return victim, struck
 
-    def verdict(self, killed=(), frozen=()):
+    def verdict(self, victims=()):
         """The one result that every role printed. No other rank may have died or been evicted."""
-        self.await_lines("the job has ended", self.ranks - len(killed) - len(frozen))
+        self.await_lines("the job has ended", self.ranks - len(victims))
         self.await_exit()
-        if (lost := set(range(self.ranks)) - self._ranks_saying("the job|evicted")) != {*killed}:
-            raise Failed(f"ranks {lost} died, and not {killed}")
-        if (evicted := self._ranks_saying("evicted")) != {*frozen}:
-            raise Failed(f"ranks {evicted} were evicted, and not {frozen}")
+        stayed = {int(match[1]) for match in self.find(r"^rank (\d+): the job has ended")}
+        if (lost := set(range(self.ranks)) - stayed) != {*victims}:
+            raise Failed(f"ranks {lost} dropped out, and not {victims}")
         results = {match.groups() for match in self.find(r": (\S+) has the result (\S+)")}
         values = {value for _, value in results}
         if {role for role, _ in results} != {*ROLES} or len(values) != 1:
@@ -146,9 +144,6 @@ class Tidewater(MpiJob):
         if self.pset("wait", "--timeout", "10s").returncode != 0:
             raise Failed("the job's status is not 0")
         return values.pop()
-
-    def _ranks_saying(self, words):
-        return {int(match[1]) for match in self.find(rf"^rank (\d+): ({words})")}
 
 
 def without_faults(job, steps):
@@ -162,7 +157,7 @@ def two_kills_and_a_freeze(job, steps, dice, freeze_s):
     sleeper, struck = job.strike(signal.SIGSTOP, dice)
     time.sleep(max(0, struck + freeze_s - time.monotonic()))
     job.send(sleeper, signal.SIGCONT)
-    return job.verdict(killed, [sleeper])
+    return job.verdict([*killed, sleeper])
 
 
 def death_in_creation(job, steps, dice, call=None):

@@ -1,0 +1,23 @@
+// All that this library needs of Open MPI 5 beyond the MPI standard and its ULFM extension.
+#pragma once
+
+#include <cstdint>
+
+namespace pset::mpi {
+
+// Before MPI_Init.
+void tune_open_mpi();
+
+// After MPI_Init: from now on, each thread that waits in MPI calls `hook` again and again. The hook
+// returns 0, or never: the other threads go on without its caller.
+void call_while_waiting(int (*hook)());
+
+// Asks mpirun to kill a rank of MPI_COMM_WORLD. It returns before the death, and mpirun reports
+// such a death to nobody.
+void kill_rank(uint32_t world_rank);
+
+// Makes this process's MPI give up its messages to and from that rank. The rank must really be
+// dead: a late answer from it could complete some other message.
+void report_death(uint32_t world_rank);
+
+}  // namespace pset::mpi
