@@ -27,7 +27,9 @@ void Node::submit(Time now, Request request) {
 }
 
 void Node::arrive(Time now, Arrival arrival) {
-  Upward upward;
+  constexpr uint32_t kSmallSet = 64;
+  const SetPointer set = directory().view().find(arrival.set.name);
+  Upward upward{.urgent = set && set->members.size() <= kSmallSet};
   upward.arrivals.push_back(std::move(arrival));
   machine_->upstream_.add(now, std::move(upward));
 }

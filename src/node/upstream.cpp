@@ -35,7 +35,7 @@ std::optional<Upward> Upstream::flush(Time now, uint32_t children) {
     add(now, {.ask = Ask{log_.membership().incarnation(), asked_}});
     ask_at_ = now + 3 * log_.settings().beat_interval();
   }
-  auto upward = uplink_.take(now, children);
+  auto upward = uplink_.take(now, parent_ == self_ ? 0 : children);
   if (parent_ == self_) return upward;
   // A daemon that restarts can be given a wave by its own child, and the two then follow each other
   // until the next one. What has gone further than any tree is deep is going round in a circle.

@@ -66,8 +66,9 @@ struct Upward {
   std::vector<Death> deaths;
   RosterRequests roster;
   std::optional<Ask> ask;
-  uint8_t hops = 0;  // the most links that any part of it has crossed
-  PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops)
+  uint8_t hops = 0;     // the most links that any part of it has crossed
+  bool urgent = false;  // its arrivals are too few to be worth merging
+  PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops, urgent)
 };
 
 using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled>;

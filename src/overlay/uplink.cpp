@@ -5,23 +5,72 @@
 namespace pset {
 namespace {
 
-// Arrivals and asks come from all children at about the same time, so a relay waits for the rest.
-constexpr Duration kLinger = std::chrono::milliseconds(1);
+using namespace std::chrono_literals;
+
+// The least time between two messages that could have been one.
+constexpr Duration kSpacing = 1ms;
+// How long to wait for one more child's arrivals. It is paid only when an expected child sends
+// none.
+constexpr Duration kGatheringQuiet = 8ms;
+constexpr size_t kRememberedSets = 8;
+
+bool add_sender(std::vector<Address>& senders, Address from) {
+  const bool fresh = std::ranges::count(senders, from) == 0;
+  if (fresh) senders.push_back(from);
+  return fresh;
+}
 
 }  // namespace
 
 void Uplink::add(Time now, Address from, Upward upward) {
-  const bool solitary = !upward.requests.empty() || upward.roster.size() != 0;
-  due_ = std::min(due_, solitary ? std::max(now, sent_at_ + kLinger) : now + kLinger);
-  if (!upward.deaths.empty()) due_ = now;
-  if (std::ranges::count(contributors_, from) == 0) contributors_.push_back(from);
-
+  add_sender(senders_, from);
+  if (upward.urgent || !upward.deaths.empty()) due_ = now;
+  if (!upward.requests.empty() || upward.roster.size() != 0) {
+    due_ = std::min(due_, sent_at_ + kSpacing);
+  }
+  if (upward.ask) {
+    due_ = std::min(due_, now + kSpacing);
+    tickets_.hold(now, from, *upward.ask);
+  }
+  for (Arrival& arrival : upward.arrivals) {
+    if (!upward.urgent) gather(now, from, arrival);
+    merge(std::move(arrival));
+  }
   for (Request& request : upward.requests) merge(std::move(request));
-  for (Arrival& arrival : upward.arrivals) merge(std::move(arrival));
   pending_.deaths.insert(pending_.deaths.end(), upward.deaths.begin(), upward.deaths.end());
   pending_.roster.merge(upward.roster);
+  pending_.urgent |= upward.urgent;
   pending_.hops = std::max(pending_.hops, upward.hops);
-  if (upward.ask) tickets_.hold(now, from, *upward.ask);
+}
+
+// A meeting needs every arrival, so nothing is lost by waiting for a child that is sure to send
+// one.
+void Uplink::gather(Time now, Address from, const Arrival& arrival) {
+  auto gathering = std::ranges::find_if(
+      gatherings_, [&](const Gathering& known) { return known.set.name == arrival.set.name; });
+  if (gathering == gatherings_.end()) {
+    if (gatherings_.size() == kRememberedSets) gatherings_.erase(gatherings_.begin());
+    gathering =
+        gatherings_.insert(gatherings_.end(), {arrival.set, arrival.meeting, {}, kMaxNodes});
+  } else if (std::tie(arrival.set, arrival.meeting) >
+             std::tie(gathering->set, gathering->meeting)) {
+    gathering->set.version = arrival.set.version;
+    gathering->meeting = arrival.meeting;
+    gathering->expected = gathering->senders.size();
+    gathering->senders.clear();
+  }
+  const bool fresh = add_sender(gathering->senders, from);
+  if (fresh || gathered_at_ == kNever) gathered_at_ = now + kGatheringQuiet;
+}
+
+bool Uplink::gathered(uint32_t children) const {
+  return std::ranges::any_of(gatherings_, [&](const Gathering& gathering) {
+    const auto waiting = [&](const Arrival& arrival) {
+      return arrival.set.name == gathering.set.name;
+    };
+    return gathering.senders.size() >= std::min<size_t>(gathering.expected, children + 1) &&
+           std::ranges::any_of(pending_.arrivals, waiting);
+  });
 }
 
 void Uplink::merge(Arrival arrival) {
@@ -45,10 +94,10 @@ void Uplink::merge(Request request) {
 }
 
 std::optional<Upward> Uplink::take(Time now, uint32_t children) {
-  if (contributors_.empty() || (now < due_ && contributors_.size() <= children))
-    return std::nullopt;
-  contributors_.clear();
-  due_ = kNever;
+  if (senders_.empty()) return std::nullopt;
+  if (now < deadline() && senders_.size() <= children && !gathered(children)) return std::nullopt;
+  senders_.clear();
+  due_ = gathered_at_ = kNever;
   sent_at_ = now;
   pending_.ask = tickets_.cover();
   return std::exchange(pending_, {});

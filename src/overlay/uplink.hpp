@@ -15,18 +15,30 @@ class Uplink {
 
   // `from` is a child, or this daemon itself.
   void add(Time now, Address from, Upward upward);
-  // What is due, if anything. `children` is how many daemons may still add to it.
+  // What is due, if anything. `children` is how many daemons may add to it; with none, all is due.
   [[nodiscard]] std::optional<Upward> take(Time now, uint32_t children);
-  [[nodiscard]] Time deadline() const { return due_; }
+  [[nodiscard]] Time deadline() const { return std::min(due_, gathered_at_); }
 
  private:
+  // Who has sent arrivals for a set's newest meeting.
+  struct Gathering {
+    SetName set;
+    uint64_t meeting = 0;
+    std::vector<Address> senders;
+    size_t expected = 0;  // as many as for the meeting before
+  };
+
+  void gather(Time now, Address from, const Arrival& arrival);
   void merge(Arrival arrival);
   void merge(Request request);
+  [[nodiscard]] bool gathered(uint32_t children) const;
 
   Tickets& tickets_;
   Upward pending_;
-  std::vector<Address> contributors_;
+  std::vector<Address> senders_;
+  std::vector<Gathering> gatherings_;  // of the last few sets
   Time due_ = kNever;
+  Time gathered_at_ = kNever;  // when to stop waiting for more arrivals
   Time sent_at_{};
 };
 
