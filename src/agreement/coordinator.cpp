@@ -36,6 +36,13 @@ void Coordinator::ask(Time now, Ticket ticket) {
   asked_ = std::max(asked_, ticket);
 }
 
+void Coordinator::make_way(Time now) {
+  const Duration interval = log_.settings().beat_interval();
+  const Time until = now + std::min(interval, 10 * beat_time_);
+  if (now >= way_until_ + 2 * interval && until > routine_beat_at_)
+    routine_beat_at_ = way_until_ = until;
+}
+
 std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
   const Segment* sent = wave.segment();
   if (!sent || sent->term != term_ || log_.term() != term_) return std::nullopt;
@@ -66,7 +73,7 @@ Time Coordinator::beat_due() const {
   if (asked_ == in_beat_ || in_beat_ > confirmed_ || log_.commit() < first_) return routine;
   // While asks keep coming, as in a storm, one beat can serve them all.
   const Duration gather = std::min<Duration>(beat_time_, 10ms);
-  const Time gathered = std::min(last_ask_at_ + gather / 2, first_ask_at_ + 2 * gather);
+  const Time gathered = std::min(last_ask_at_ + gather / 4, first_ask_at_ + 3 * gather);
   return std::min(routine, std::max(gathered, rested_at_));
 }
 

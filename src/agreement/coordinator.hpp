@@ -31,6 +31,9 @@ class Coordinator {
   // Only when idle.
   void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
   void ask(Time now, Ticket ticket);
+  // Puts the next routine beat off by up to one interval, so that it won't compete with a repair.
+  void make_way(Time now);
+  [[nodiscard]] bool making_way(Time now) const { return now < way_until_; }
   // Takes the tally so far of one of this daemon's waves, which has a quorum.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave);
   // `standing` daemons have been heard lately in good standing.
@@ -60,6 +63,7 @@ class Coordinator {
   Index announced_;    // the commit index that the roster has been told
   Time quorum_at_;
   Time routine_beat_at_{};  // the next
+  Time way_until_{};
   Duration beat_time_{};
   uint64_t last_timed_beat_ = 0;
 

@@ -20,6 +20,8 @@ class Silence {
   void heard(const Tally& tally);
   // Silence counts only while the job has a quorum. `beat_time` is what the last beat took.
   void tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time);
+  // Time in which no beat was sent is not silence.
+  void skip_to(Time now) { ticked_at_ = now; }
   [[nodiscard]] Time deadline() const { return ticked_at_ + interval(); }
 
   // Have missed two beats, or are judged.

@@ -42,6 +42,7 @@ std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tal
 }
 
 void Steward::tick(Time now, Questions& questions) {
+  if (coordinator_.making_way(now)) silence_.skip_to(now);
   const bool has_quorum = coordinator_.has_quorum(now, 2 * log_.settings().beat_interval());
   silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time());
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
@@ -100,6 +101,7 @@ void Steward::release_deaths(Time now) {
     });
   }
   if (!burst_.due(now, !judged.empty(), suspects)) return;
+  coordinator_.make_way(now);
   for (const Death& death : burst_.take()) planner_->evict(death);
   for (const NodeId node : judged) planner_->evict_node(node, Cause::kNodeSilent);
 }
