@@ -17,7 +17,8 @@ PROMISES: dict[str, Callable[[Record], versions.Verdicts]] = {check.__name__: ch
     versions.explicit_gaps, versions.honest_publish, partitions.learns_after_heal,
     partitions.recovers, partitions.meetings_resume, partitions.minority_refuses,
     partitions.prompt_refusal, partitions.minority_answers, meetings.no_mixed_versions,
-    meetings.everyone_arrived, meetings.all_or_none, meetings.nothing_later_first)}
+    meetings.everyone_arrived, meetings.all_or_none, meetings.nothing_later_first,
+    versions.no_library_errors)}
 
 
 def report(record: Record) -> bool:

@@ -143,8 +143,11 @@ class Member:
 
 
 def listen(session: Session) -> None:
-    if session.call("wait", FOREVER).status == "EVICTED":
+    status = session.call("wait", FOREVER).status
+    if status == "EVICTED":
         session.rejoin()
+    elif status != "OK":
+        time.sleep(0.2)
 
 
 def audit(session: Session, records: Path) -> None:

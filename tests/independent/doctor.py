@@ -207,6 +207,11 @@ def a_later_view_before_the_outcome(record: Record) -> None:
     record.calls.insert(0, replace(call, op="wait", start=0, end=0, epoch=call.newest_epoch + 1))
 
 
+@breaks("no_library_errors")
+def a_view_that_cannot_be_read(record: Record) -> None:
+    good(record, "latest")[0].status = "SYSTEM_ERROR"
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", type=Path, help="of a run that passed")

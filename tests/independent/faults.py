@@ -11,14 +11,18 @@ from record import Writer
 FULL_CALM = 10.5  # long enough to judge the promise of 10 s
 
 
+def safe_bad_disks(nodes: int) -> int:
+    """With the tenth of the roster that a recovery may leave out, still fewer than a majority."""
+    return (nodes - 1) // 2 - nodes // 10
+
+
 class Injector:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int, bad_disks: int) -> None:
         self.cluster = cluster
         self.random = random.Random(f"faults {seed}")
         self.writer = Writer(cluster.records / "faults.jsonl")
-        # Only these lose data, which keeps every run inside the documented bound: fewer than a
-        # majority of every roster.
-        self.fragile = self.random.sample(cluster.roster, (len(cluster.roster) - 1) // 2)
+        # Only these ever lose data, so losses can't add up from one episode to the next.
+        self.fragile = self.random.sample(cluster.roster, bad_disks)
         self.old_disks: dict[int, list[bytes]] = {node: [] for node in self.fragile}
         self.next_node = len(cluster.roster)
         self.roster_since = 0.0

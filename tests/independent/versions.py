@@ -182,3 +182,9 @@ def honest_publish(record: Record) -> Verdicts:
         if made and edit and (other := versions.get((edit["name"], edit["version"]))):
             whole = (other.epoch, list(other.members)) == (made.epoch, edit["members"])
             yield None if whole else f"{last} made {made!r} but {other!r}"
+
+
+def no_library_errors(record: Record) -> Verdicts:
+    """The client passes nothing bad, and no run is short of memory, descriptors or threads."""
+    for call in record.calls:
+        yield str(call) if call.status in ("BAD_ARGUMENT", "SYSTEM_ERROR") else None

@@ -1,0 +1,31 @@
+# The independent check
+
+`pset-drill` and the product were written from one design, so both could share a misreading. The
+check in `tests/independent` was written from the brief, the manual and the public header alone.
+
+## Seeing a sync from outside
+
+Killing every daemon and looking for each version afterwards says little about the majority: on one
+machine nearly all daemons have an entry soon after it commits. Reading the logs after a call returns
+has the same gap, and can't tell written from synced. So each change creates a set with a random name,
+and a preloaded `fdatasync` takes a random time and notes the names that it covered. The checker
+counts the syncs that had ended when a client first saw the name, and needs no decoder for the log.
+
+## What it found
+
+The first version spoilt up to a bare minority of disks, taking "missing, empty and old disks" in the
+protocol's bound to mean lost ones. Its first large run lost commits. With 91 nodes, 46 committed 13
+epochs. Then 44 of those came back with empty or old disks beside the 45 that had been cut off, while
+the other two were cut off in turn. 89 of 91 is over 90%, so they elected a coordinator, and one
+version of a set got two member lists. From inside, this can't be told from an intact restart with two
+nodes down. Silent nodes count against the bound, and runs now leave room for them.
+
+Processes that had seen the lost epochs then got `PSET_SYSTEM_ERROR` from their calls. The two nodes
+that held those epochs stayed out of the job, and logged no reason.
+
+## Mistakes in the check
+
+- Listeners were spares, so they were given ranks and never came to a meeting. The first run passed
+  with four meetings in a minute. They now have their own launch, and meetings must resume after a heal.
+- A forged record showed that changes made before the injector began were not checked for durability.
+- A listener that retried an error at once wrote over a gigabyte of records.
