@@ -104,6 +104,8 @@ void Evidence::find_removals() {
       }
       const KnownVersion* before = find(set, version - 1);
       if (before == nullptr || known.members == nullptr) continue;
+      // The load's changes to a sample set can't be told from repairs if their record is lost.
+      if (job.sets[set].kind == SetKind::kSample && !job.unrecorded.empty()) continue;
       for (const uint32_t id : missing(before->list(), after)) {
         if (!swapped.contains(id)) removals.push_back({id, set, known.epoch});
       }

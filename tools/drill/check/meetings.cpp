@@ -101,7 +101,9 @@ class MeetingCheck {
                                        [&](const Visit& one) { return one.may_count_for(name_); });
       if (visit == nullptr) {
         complete = false;
-        explain_absence(visits, id, decided);
+        const bool unrecorded =
+            !evidence_.job.unrecorded.empty() && id != PSET_VACANT && evidence_.life(id) == nullptr;
+        if (!unrecorded) explain_absence(visits, id, decided);
         continue;
       }
       least = std::min(least, visit->arrival->given);

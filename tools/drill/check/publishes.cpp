@@ -103,6 +103,8 @@ bool may_conflict(const Evidence& evidence, const ProposedEdit& edit, Nanos time
 
 void check_publishes(const Evidence& evidence, Findings& findings) {
   check_successes(evidence, findings);
+  // The rest counts on knowing every change that was proposed.
+  if (!evidence.job.unrecorded.empty()) return;
   const auto creates = find_creates(evidence);
   for (uint32_t set = 0; set < creates.size(); ++set) {
     if (evidence.job.sets[set].kind != SetKind::kScratch) continue;

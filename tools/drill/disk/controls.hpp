@@ -25,6 +25,7 @@ struct DiskControls {
   // every sync waits here, and the round can't end.
   Gate syncs;
   std::atomic<uint32_t> coordinator;  // as the drill last found; kMaxNodes for none
+  std::atomic<bool> any_announces;    // for a machine that may not have the coordinator
   Node nodes[kMaxNodes];
 };
 

@@ -73,7 +73,8 @@ int fsync(int descriptor) {
 }
 
 int fdatasync(int descriptor) {
-  if (wrote_entries && disk - controls->nodes == controls->coordinator) controls->syncs.announce();
+  const bool announces = controls->any_announces || disk - controls->nodes == controls->coordinator;
+  if (wrote_entries && announces) controls->syncs.announce();
   controls->syncs.wait(pset::drill::kLongestSyncHold);
   be_slow();
   return hidden<fdatasync>("fdatasync")(descriptor);

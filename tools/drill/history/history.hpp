@@ -30,11 +30,19 @@ struct Job {
   Nanos end{};
   uint32_t nodes_run = 0;
   uint32_t hosts_run = 0;
+  Nanos ready{};  // every process holds version 1 of its sets
+  uint32_t machines = 1;
+  std::vector<uint32_t> unrecorded;  // machines whose record was lost, wholly or up to a restart
+  std::vector<uint32_t> missed;      // occurrences that no machine made happen
 
   [[nodiscard]] uint32_t slots() const { return all_nodes * cluster.processes_per_node; }
   [[nodiscard]] uint32_t node_of(uint32_t slot) const { return slot / cluster.processes_per_node; }
+  // About eight nodes have a process that reads every view, and every version at the end.
+  [[nodiscard]] bool has_witness(uint32_t node) const {
+    return node % std::max(all_nodes / 8, 1U) == 0;
+  }
   PSET_FIELDS(name, seed, cluster, all_nodes, sets, groups, expect, skew, launched, daemons_up,
-              start, end, nodes_run, hosts_run)
+              start, end, nodes_run, hosts_run, ready, machines, unrecorded, missed)
 };
 
 enum class Op : uint8_t {
@@ -223,6 +231,8 @@ struct History {
     std::apply([&](const auto&... list) { (std::ranges::for_each(list, visit), ...); },
                lists(*this));
   }
+
+  PSET_FIELDS(job, sets, views, proposals, faults, strikes, samples, usages, crashes, calls)
 
   // After the last add(): sorts calls by their end and strikes and samples by time, and keeps each
   // fault's last record. Fails if a record names a slot, node or set that the job lacks.

@@ -42,7 +42,8 @@ PSET_NAMES(ClusterSpec, "", "nodes", "spare_nodes", "processes_per_node", "nodes
            "node_timeout", "process_timeout");
 PSET_NAMES(ProposedEdit, "", "kind", "set", "version", "rank", "outgoing", "incoming");
 PSET_NAMES(Job, "job", "name", "seed", "cluster", "all_nodes", "sets", "groups", "expect", "skew",
-           "launched", "daemons_up", "start", "end", "nodes_run", "hosts_run");
+           "launched", "daemons_up", "start", "end", "nodes_run", "hosts_run", "ready", "machines",
+           "unrecorded", "missed");
 PSET_NAMES(Call, "call", "op", "status", "slot", "count", "begin", "end", "epoch", "tag", "set",
            "meeting", "version", "stamp", "given", "value");
 PSET_NAMES(SetSeen, "set", "slot", "set", "version", "epoch", "digest", "listed", "members");

@@ -6,15 +6,13 @@
 namespace pset::drill {
 namespace {
 
-constexpr uint32_t kWitnesses = 8;
-constexpr uint64_t kMostAudited = 2000;  // versions, over all sets
+constexpr uint64_t kMostAudited = 5000;  // versions, over all sets
 constexpr Nanos kLongestAbsence = std::chrono::seconds(10);
 constexpr Nanos kStaleStorm = std::chrono::seconds(1);
 
 bool is_witness(const Job& job, const std::vector<uint32_t>& slots) {
-  const uint32_t per_node = job.cluster.processes_per_node;
-  const uint32_t stride = std::max(job.all_nodes / kWitnesses, 1U);
-  return job.node_of(slots.back()) % stride == 0 && (slots.back() + 1) % per_node == 0;
+  return job.has_witness(job.node_of(slots.back())) &&
+         (slots.back() + 1) % job.cluster.processes_per_node == 0;
 }
 
 int open_doorbell() {
@@ -34,7 +32,8 @@ Host::Host(const HostConfig& config)
       stage_{board_, journal_, reader_, config.daemon_folder, config.role},
       errands_(stage_),
       traffic_(stage_, actors_, errands_,
-               Random(stage_.job().seed).stream(config.journal.filename().string())),
+               Random(stage_.job().seed)
+                   .stream(config.journal.filename().string(), config.slots.front())),
       doorbell_(open_doorbell()),
       next_order_(board_.shared().orders_posted) {
   for (const uint32_t slot : config.slots) actors_.emplace_back(stage_, slot);
@@ -153,11 +152,12 @@ void Host::finish() {
 
 void Host::audit(Actor& actor, uint32_t set, uint64_t version) {
   const auto& sets = stage_.job().sets;
-  for (; actor.held() && set < sets.size() && sets[set].kind != SetKind::kScratch;
-       ++set, version = 1) {
+  const size_t audited =
+      std::ranges::find(sets, SetKind::kScratch, &PlannedSet::kind) - sets.begin();
+  for (; actor.held() && set < audited; ++set, version = 1) {
     const uint64_t newest = pset_view_version(actor.held()->view.get(), stage_.name_of(set));
     if (version > newest) continue;
-    const uint64_t next = version + 1 + newest * sets.size() / kMostAudited;
+    const uint64_t next = version + 1 + newest * audited / kMostAudited;
     return errands_.fetch(actor, Op::kAudit, set, version,
                           [this, &actor, set, next](const Call&) { audit(actor, set, next); });
   }

@@ -79,6 +79,12 @@ std::vector<uint32_t> Plan::slots_of(uint32_t node) const {
   return sequence(node * count, count);
 }
 
+std::string Plan::complaint(uint32_t occurrence, std::string_view cause) const {
+  const Event& event = event_of(occurrence);
+  return fmt::format("{}: do: {} at {:g} s could not be made to happen: {}", event.origin,
+                     name_of(event.action), to_seconds(occurrences[occurrence].at), cause);
+}
+
 std::string Plan::layout() const {
   const ClusterSpec& cluster = scenario.cluster;
   std::string text = "startup_limit = \"600s\"\n";
@@ -101,10 +107,12 @@ std::string Plan::layout() const {
   return text;
 }
 
-Result<Plan> make_plan(Scenario scenario, bool all_alone) {
+Result<Plan> make_plan(Scenario scenario, bool all_alone, Site site) {
+  if (const auto fits = place_events(scenario, site); !fits) return tl::unexpected(fits.error());
   auto members = place_sets(scenario);
   if (!members) return tl::unexpected(members.error());
   Plan plan;
+  plan.site = std::move(site);
   plan.first_members = std::move(*members);
   for (const SetSpec& set : scenario.sets) plan.sets.push_back({set.name, set.kind, set.parents});
   for (const auto& sets : scenario.rebuilds) {

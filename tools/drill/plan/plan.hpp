@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "scenario/scenario.hpp"
+#include "plan/site.hpp"
 
 namespace pset::drill {
 
@@ -29,6 +29,7 @@ struct Occurrence {
 
 struct Plan {
   Scenario scenario;
+  Site site;
   // The scenario's sets, then the unions that its rebuilds need, then create_delete's names.
   std::vector<PlannedSet> sets;
   std::vector<std::vector<uint32_t>> first_members;  // slots, ascending, for the layout's sets
@@ -43,12 +44,14 @@ struct Plan {
     return slot / scenario.cluster.processes_per_node;
   }
   [[nodiscard]] std::vector<uint32_t> slots_of(uint32_t node) const;
+  // Says where the occurrence is in its file, and that it could not be made to happen.
+  [[nodiscard]] std::string complaint(uint32_t occurrence, std::string_view cause) const;
   // The layout file for `pset init`.
   [[nodiscard]] std::string layout() const;
 };
 
 // With `all_alone`, every simulated process has its own OS process.
-[[nodiscard]] Result<Plan> make_plan(Scenario scenario, bool all_alone = false);
+[[nodiscard]] Result<Plan> make_plan(Scenario scenario, bool all_alone = false, Site site = {});
 
 // The share and sample sets that `set` is made of.
 [[nodiscard]] std::vector<uint32_t> leaves_of(const std::vector<PlannedSet>& sets, uint32_t set);

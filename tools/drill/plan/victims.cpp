@@ -9,16 +9,16 @@ using Targets = std::vector<uint32_t>;
 
 class Draw {
  public:
-  Draw(const Plan& plan, uint32_t occurrence, const Knowledge& knowledge)
+  Draw(const Plan& plan, uint32_t occurrence, const Selector& selector, const Knowledge& knowledge)
       : plan_(plan),
         action_(plan.event_of(occurrence).action),
-        selector_(plan.event_of(occurrence).victims),
+        selector_(selector),
         knowledge_(knowledge),
         coordinator_(needs_coordinator(selector_) ? knowledge.coordinator() : std::nullopt),
         random_(Random(plan.scenario.seed).stream("victims", occurrence)) {}
 
   Result<Targets> run() {
-    if (!coordinator_ && (selector_.kind == Selector::Kind::kCoordinator || must_include())) {
+    if (!coordinator_ && must_hit_coordinator(selector_)) {
       return fail(PSET_NOT_FOUND, "there is no coordinator");
     }
     Targets targets = sequence(0, on_slots() ? plan_.alone.size() : plan_.scenario.all_nodes());
@@ -105,6 +105,11 @@ class Draw {
 
 }  // namespace
 
+bool must_hit_coordinator(const Selector& selector) {
+  return selector.kind == Selector::Kind::kCoordinator ||
+         selector.coordinator == Selector::Coordinator::kIncluded;
+}
+
 bool needs_coordinator(const Selector& selector) {
   return selector.kind == Selector::Kind::kCoordinator ||
          selector.coordinator != Selector::Coordinator::kMaybe;
@@ -121,7 +126,12 @@ size_t wanted_count(const Selector& selector, size_t candidates) {
 }
 
 Result<Targets> draw_victims(const Plan& plan, uint32_t occurrence, const Knowledge& knowledge) {
-  return Draw(plan, occurrence, knowledge).run();
+  return draw_victims(plan, occurrence, plan.event_of(occurrence).victims, knowledge);
+}
+
+Result<Targets> draw_victims(const Plan& plan, uint32_t occurrence, const Selector& selector,
+                             const Knowledge& knowledge) {
+  return Draw(plan, occurrence, selector, knowledge).run();
 }
 
 }  // namespace pset::drill

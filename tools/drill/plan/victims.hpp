@@ -21,6 +21,12 @@ class Knowledge {
 [[nodiscard]] Result<std::vector<uint32_t>> draw_victims(const Plan& plan, uint32_t occurrence,
                                                          const Knowledge& knowledge);
 
+// As if the event had this selector.
+[[nodiscard]] Result<std::vector<uint32_t>> draw_victims(const Plan& plan, uint32_t occurrence,
+                                                         const Selector& selector,
+                                                         const Knowledge& knowledge);
+
+[[nodiscard]] bool must_hit_coordinator(const Selector& selector);
 [[nodiscard]] bool needs_coordinator(const Selector& selector);
 // False if the selector lists racks or nodes, and this node is not among them.
 [[nodiscard]] bool may_name(const Selector& selector, const ClusterSpec& cluster, uint32_t node);

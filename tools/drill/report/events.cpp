@@ -137,8 +137,14 @@ Json report_events(const Evidence& evidence, Findings& findings) {
       if (onset != number) entries[occurrence]["onset"] = figures(bursts[onset]);
     }
   }
-  Json events = Json::array();
+  std::vector<Json> events;
+  events.reserve(entries.size());
   for (auto& [occurrence, entry] : entries) events.push_back(std::move(entry));
+  // Outages that the plan did not know of are numbered last.
+  if (evidence.job.machines > 1) {
+    std::ranges::stable_sort(events, {},
+                             [](const Json& event) { return event["at_s"].get<double>(); });
+  }
   return events;
 }
 

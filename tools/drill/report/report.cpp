@@ -25,6 +25,19 @@ uint64_t count_operations(const History& history) {
   return count;
 }
 
+// Scratch sets are deleted, and so are left out.
+Json report_audit(const Evidence& evidence) {
+  size_t seen = 0;
+  for (uint32_t set = 0; set < evidence.versions.size(); ++set) {
+    if (evidence.job.sets[set].kind != SetKind::kScratch) seen += evidence.versions[set].size();
+  }
+  std::set<std::pair<uint32_t, uint64_t>> read_back;
+  for (const Call& call : evidence.calls_ended_from(evidence.job.end - evidence.job.skew)) {
+    if (call.op == Op::kAudit && call.ok()) read_back.emplace(call.set, call.version);
+  }
+  return {{"versions_seen", seen}, {"versions_read_back", read_back.size()}};
+}
+
 Json report_daemons(const History& history) {
   Usage most;
   std::vector<double> cpu_percents;
@@ -85,9 +98,9 @@ Report judge(const History& history) {
   const auto impossible = [](const Json& event) {
     return event.value("outcome", "") == "impossible";
   };
-  const int exit_code = !findings.kept().empty()                  ? 1
-                        : std::ranges::any_of(events, impossible) ? 2
-                                                                  : 0;
+  const int exit_code = !findings.kept().empty()                                         ? 1
+                        : std::ranges::any_of(events, impossible) || !job.missed.empty() ? 2
+                                                                                         : 0;
   const auto false_evictions = findings.counts().find(kFalseEviction);
 
   Json json = {{"name", job.name},
@@ -97,10 +110,17 @@ Report judge(const History& history) {
                {"processes", job.nodes_run * job.cluster.processes_per_node},
                {"os_processes", job.nodes_run + job.hosts_run},
                {"hosts", job.hosts_run},
-               {"startup_s", rounded(to_seconds(job.start - job.launched))}};
+               {"startup_s", rounded(to_seconds(job.ready - job.launched))}};
   if (const auto met = first_meetings_end(evidence)) {
     json["first_meeting_s"] = rounded(to_seconds(*met - job.daemons_up));
   }
+  if (job.machines > 1) {
+    json["machines"] = job.machines;
+    json["skew_ms"] = to_milliseconds(job.skew);
+    json["unrecorded_machines"] = job.unrecorded;
+    json["missed_events"] = job.missed;
+  }
+  json["audit"] = report_audit(evidence);
   json["operations"] = count_operations(history);
   json["violations"] = report_violations(findings);
   json["violation_counts"] = findings.counts();

@@ -50,6 +50,14 @@ std::string spread_lines(const Json& spread) {
   return text;
 }
 
+std::string machine_lines(const Json& report) {
+  if (!report.contains("machines")) return "";
+  const Json& lost = report["unrecorded_machines"];
+  return fmt::format("{} machines, whose clocks are known to within {} ms{}\n",
+                     cell(report, "machines"), cell(report, "skew_ms"),
+                     lost.empty() ? "" : "; records lost on " + lost.dump());
+}
+
 std::string verdict(const Json& report) {
   std::string text;
   for (const Json& violation : report["violations"]) {
@@ -58,12 +66,14 @@ std::string verdict(const Json& report) {
   }
   uint64_t count = 0;
   for (const Json& each : report["violation_counts"]) count += each.get<uint64_t>();
-  if (count == 0 && !report["passed"].get<bool>()) {
+  if (const Json missed = report.value("missed_events", Json::array()); !missed.empty()) {
+    text += fmt::format("MISSED: no machine made the occurrences {} happen\n", missed.dump());
+  } else if (count == 0 && !report["passed"].get<bool>()) {
     return "FAILED: a publish could not be made to happen: it found too few members or spares\n";
   }
   return text + fmt::format("{}: {} operations checked, {} violations, {} false evictions\n",
-                            count == 0 ? "PASSED" : "FAILED", cell(report, "operations"), count,
-                            cell(report, "false_evictions"));
+                            report["passed"].get<bool>() ? "PASSED" : "FAILED",
+                            cell(report, "operations"), count, cell(report, "false_evictions"));
 }
 
 }  // namespace
@@ -74,12 +84,15 @@ std::string summarize(const Json& report) {
                      report["name"].get<std::string>(), cell(report, "nodes"),
                      cell(report, "processes"), cell(report, "os_processes"),
                      report["startup_s"].dump()) +
-         event_table(report["events"]) + spread_lines(report["spread"]) +
+         machine_lines(report) + event_table(report["events"]) + spread_lines(report["spread"]) +
          fmt::format(
              "daemons: at most {} MiB, {} peers and {} messages; CPU median {}%, most {}%\n",
              cell(daemons, "max_memory_mib"), cell(daemons, "max_peers"),
              cell(daemons, "max_messages"), daemons["median_cpu_percent"].dump(),
              daemons["max_cpu_percent"].dump()) +
+         fmt::format("read back at the end: {} of {} versions\n",
+                     cell(report["audit"], "versions_read_back"),
+                     cell(report["audit"], "versions_seen")) +
          verdict(report);
 }
 

@@ -35,6 +35,13 @@ std::string rule(const Drop& drop) {
   return "    " + text + "drop\n";
 }
 
+std::string exemptions(const Scope& scope) {
+  return fmt::format(
+      "    ip daddr != {0} accept\n    ip protocol != tcp accept\n"
+      "    tcp sport != {1}-{2} tcp dport != {1}-{2} accept\n",
+      dotted(scope.address), scope.first_port, scope.last_port);
+}
+
 }  // namespace
 
 uint32_t loopback_address(uint32_t node) {
@@ -46,24 +53,32 @@ std::string dotted(uint32_t address) {
                      address & 255);
 }
 
-std::string firewall_script(const std::vector<Drop>& drops) {
+std::string firewall_script(const std::vector<Drop>& drops, const std::optional<Scope>& scope) {
   std::string rules;
   for (const Drop& drop : drops) {
     if (!is_nobody(drop.from) && !is_nobody(drop.to)) rules += rule(drop);
   }
+  const std::string table =
+      scope ? fmt::format("table ip drill_{:x}_{}", scope->address, scope->first_port)
+            : "table ip drill";
   // Declaring the table first makes deleting it safe when it does not exist.
-  std::string text = "table ip drill\ndelete table ip drill\n";
+  std::string text = fmt::format("{0}\ndelete {0}\n", table);
   if (rules.empty()) return text;
-  return text + "table ip drill {\n  chain input {\n    type filter hook input priority 0\n" +
-         rules + "  }\n}\n";
+  return text + table + " {\n  chain input {\n    type filter hook input priority 0\n" +
+         (scope ? exemptions(*scope) : "") + rules + "  }\n}\n";
 }
 
 void Firewall::enforce(const std::vector<Drop>& drops) {
-  std::string script = firewall_script(drops);
+  std::string script = firewall_script(drops, scope_);
   if (script == in_force_) return;
   write_file(folder_ / "rules.nft", script);
   run_to_end({{kNft, "-f", folder_ / "rules.nft"}, folder_ / "nft.log"});
   in_force_ = std::move(script);
+}
+
+void Firewall::clear() {
+  in_force_.clear();
+  enforce({});
 }
 
 }  // namespace pset::drill

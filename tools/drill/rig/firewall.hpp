@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,26 +24,38 @@ struct Drop {
   double probability = 1;
 };
 
+// On a network that others use too, drops touch only TCP to `address`, from or to these ports.
+struct Scope {
+  uint32_t address = 0;
+  uint16_t first_port = 0;
+  uint16_t last_port = 0;
+};
+
 // A loopback address for each of 60,000 nodes.
 [[nodiscard]] uint32_t loopback_address(uint32_t node);
 [[nodiscard]] std::string dotted(uint32_t address);
 
 // The nft script that replaces all earlier drops in one step. With none, no hook stays on the
 // packets' path.
-[[nodiscard]] std::string firewall_script(const std::vector<Drop>& drops);
+[[nodiscard]] std::string firewall_script(const std::vector<Drop>& drops,
+                                          const std::optional<Scope>& scope = {});
 
-// Use it only inside a sandbox.
+// With no scope, use it only in a private network.
 class Firewall {
  public:
   // Its script and nft's output go into `folder`.
-  explicit Firewall(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  Firewall(std::filesystem::path folder, std::optional<Scope> scope)
+      : folder_(std::move(folder)), scope_(scope), in_force_(firewall_script({}, scope)) {}
 
   // Does nothing if these drops are in force already.
   void enforce(const std::vector<Drop>& drops);
+  // Removes all drops of this scope, whoever made them.
+  void clear();
 
  private:
   std::filesystem::path folder_;
-  std::string in_force_ = firewall_script({});
+  std::optional<Scope> scope_;
+  std::string in_force_;
 };
 
 }  // namespace pset::drill

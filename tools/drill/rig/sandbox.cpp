@@ -48,10 +48,11 @@ int supervise(const std::function<int()>& body) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : kFailed;
 }
 
-void enter_namespaces() {
+void enter_namespaces(Network network) {
   const uid_t user = geteuid();
   const gid_t group = getegid();
-  checked(unshare(CLONE_NEWPID | CLONE_NEWNET | CLONE_NEWNS | (user == 0 ? 0 : CLONE_NEWUSER)),
+  checked(unshare(CLONE_NEWPID | (network == Network::kPrivate ? CLONE_NEWNET : 0) | CLONE_NEWNS |
+                  (user == 0 ? 0 : CLONE_NEWUSER)),
           "make private namespaces");
   if (user == 0) return;
   write_file("/proc/self/setgroups", "deny");
@@ -82,16 +83,16 @@ sigset_t stop_signals() {
   return signals;
 }
 
-int run_in_sandbox(const std::function<int()>& body) {
+int run_in_sandbox(Network network, const std::function<int()>& body) {
   // A process can make a PID namespace only once, and only for its children: hence the go-between.
   return supervise([&] {
-    enter_namespaces();
+    enter_namespaces(network);
     return supervise([&] {
       // Outside the caller's process group, so that it lives to clean up if that group is killed.
       setsid();
       std::signal(SIGPIPE, SIG_IGN);
       mount_own_proc();
-      raise_loopback();
+      if (network == Network::kPrivate) raise_loopback();
       return body();
     });
   });

@@ -10,6 +10,8 @@
 #include <string>
 #include <system_error>
 
+#include "base/result.hpp"
+
 namespace pset::drill {
 
 // The monotonic clock, which every process of a machine shares.
@@ -29,6 +31,12 @@ template <class Integer>
 Integer checked(Integer result, const std::string& what) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), what);
   return result;
+}
+
+template <class T>
+T or_throw(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
 void write_file(const std::filesystem::path& file, std::string_view text);

@@ -2,11 +2,9 @@
 
 #include <sys/wait.h>
 
-#include <random>
-
+#include "base/address.hpp"
 #include "disk/controls.hpp"
 #include "rig/child.hpp"
-#include "rig/firewall.hpp"
 #include "rig/system.hpp"
 
 namespace pset::drill {
@@ -16,7 +14,8 @@ namespace {
 constexpr Nanos kSignalLag = std::chrono::milliseconds(10);
 
 bool touches_disks(const Event& event) {
-  return event.during == During::kAgreement || event.limp.disk_full || event.limp.fsync > Nanos{};
+  return event.during == During::kAgreement ||
+         (!event.outside && (event.limp.disk_full || event.limp.fsync > Nanos{}));
 }
 
 std::string rack_name(const Plan& plan, uint32_t node) {
@@ -26,15 +25,10 @@ std::string rack_name(const Plan& plan, uint32_t node) {
 void write_job_files(const Plan& plan, const std::filesystem::path& folder) {
   std::string hosts;
   for (uint32_t node = 0; node < plan.scenario.cluster.first_nodes(); ++node) {
-    hosts += fmt::format("{} {}\n", dotted(loopback_address(node)), rack_name(plan, node));
+    hosts += fmt::format("{} {}\n", to_string(plan.site.address(node)), rack_name(plan, node));
   }
   write_file(folder / "hosts", hosts);
   write_file(folder / "layout.toml", plan.layout());
-  std::random_device entropy;
-  write_file(folder / "key",
-             fmt::format("{:08x}{:08x}{:08x}{:08x}", entropy(), entropy(), entropy(), entropy()));
-  using std::filesystem::perms;
-  std::filesystem::permissions(folder / "key", perms::owner_read | perms::owner_write);
 }
 
 // Returns the time just before the last signal.
@@ -59,7 +53,10 @@ Cluster::Cluster(const Plan& plan, const Folders& folders, Board& board, FaultLo
   write_job_files(plan, folders.disks);
   for (uint32_t node = 0; node < plan.scenario.all_nodes(); ++node) {
     daemons_.push_back(std::make_shared<Child>(Child{node}));
-    if (node >= plan.scenario.cluster.first_nodes()) {
+    const bool joins = node >= plan.scenario.cluster.first_nodes();
+    // The load is spread over other machines' processes too.
+    if (!joins && !plan.site.owns(node)) board.shared().live += plan.slots_of(node).size();
+    if (joins && plan.site.owns(node)) {
       daemons_.back()->fault =
           faults_.begin({.kind = FaultKind::kNotJoined, .targets = {node}}, {});
     }
@@ -73,11 +70,11 @@ Cluster::Cluster(const Plan& plan, const Folders& folders, Board& board, FaultLo
 
 pid_t Cluster::launch_daemon(uint32_t node) const {
   std::filesystem::create_directory(folders_.node(node));
-  Command command{{program_folder() / "psetd", "--dir", folders_.node(node), "--listen",
-                   dotted(loopback_address(node)), "--hosts-file", folders_.disks / "hosts",
-                   "--key", folders_.disks / "key", "--name", fmt::format("node{}", node), "--rack",
-                   rack_name(plan_, node)},
-                  folders_.daemon_log(node)};
+  Command command{
+      {program_folder() / "psetd", "--dir", folders_.node(node), "--listen",
+       to_string(plan_.site.address(node)), "--hosts-file", folders_.disks / "hosts", "--key",
+       folders_.key, "--name", fmt::format("node{}", node), "--rack", rack_name(plan_, node)},
+      folders_.daemon_log(node)};
   if (preload_) {
     const char* options = std::getenv("ASAN_OPTIONS");
     command.environment = {
@@ -168,8 +165,13 @@ void Cluster::mark_dead(Child& child, Moment moment) {
 Nanos Cluster::silence(const Children& children) { return signal_all(children, SIGSTOP); }
 
 Nanos Cluster::kill(const Children& children, std::optional<Nanos> since) {
-  const Nanos from = since.value_or(now());
-  const Nanos last = signal_all(children, SIGKILL);
+  return put_down(children, SIGKILL, since.value_or(now()));
+}
+
+Nanos Cluster::unplug(const Children& children) { return put_down(children, SIGSTOP, now()); }
+
+Nanos Cluster::put_down(const Children& children, int signal, Nanos from) {
+  const Nanos last = signal_all(children, signal);
   const Moment moment{from, now() + kSignalLag};
   for (const ChildPointer& child : children) {
     if (child->alive) mark_dead(*child, moment);
@@ -215,6 +217,7 @@ void Cluster::ring(const Children& hosts) {
 
 void Cluster::await_exit(Child& child) {
   if (child.pid == 0) return;
+  ::kill(child.pid, SIGKILL);  // it may only have been unplugged
   waitpid(child.pid, nullptr, 0);
   by_pid_.erase(std::exchange(child.pid, 0));
 }
@@ -239,9 +242,14 @@ std::vector<Crash> Cluster::reap() {
   return crashes;
 }
 
+std::vector<uint32_t> Cluster::own(std::vector<uint32_t> nodes) const {
+  std::erase_if(nodes, [&](uint32_t node) { return !plan_.site.owns(node); });
+  return nodes;
+}
+
 Children Cluster::daemons(const std::vector<uint32_t>& nodes) const {
   Children found;
-  for (const uint32_t node : nodes) found.push_back(daemons_[node]);
+  for (const uint32_t node : own(nodes)) found.push_back(daemons_[node]);
   return found;
 }
 
@@ -256,7 +264,7 @@ Children Cluster::hosts_of_slots(const std::vector<uint32_t>& slots) const {
 
 Children Cluster::hosts(const std::vector<uint32_t>& nodes) const {
   Children found;
-  for (const uint32_t node : nodes) {
+  for (const uint32_t node : own(nodes)) {
     for (const uint32_t slot : plan_.slots_of(node)) {
       if (host_of(slot).slots.front() == slot) found.push_back(host_by_slot_[slot]);
     }

@@ -1,4 +1,5 @@
 // This machine's daemons and hosts: starts, kills and freezes them, and records each as a fault.
+// Nodes of other machines may be named, and are passed over.
 #pragma once
 
 #include <sys/types.h>
@@ -42,6 +43,8 @@ class Cluster {
   // ---- Faults. Each signals the children in their order, and returns when the last was hit. ----
   // `since` is when they fell silent, if that was earlier.
   Nanos kill(const Children& children, std::optional<Nanos> since = {});
+  // Stops them for good and records them as dead. Their sockets stay open, so peers get no reset.
+  Nanos unplug(const Children& children);
   Nanos freeze(const Children& children);
   Nanos thaw(const Children& children);
   // Stops them without a record, for a kill that follows.
@@ -56,6 +59,7 @@ class Cluster {
   [[nodiscard]] const Child& daemon(uint32_t node) const { return *daemons_[node]; }
   [[nodiscard]] const Child& host_of(uint32_t slot) const { return *host_by_slot_[slot]; }
   [[nodiscard]] bool has_joined(uint32_t node) const { return daemon(node).born != Nanos{}; }
+  [[nodiscard]] std::vector<uint32_t> own(std::vector<uint32_t> nodes) const;
   [[nodiscard]] Children daemons(const std::vector<uint32_t>& nodes) const;
   [[nodiscard]] Children hosts_of_slots(const std::vector<uint32_t>& slots) const;
   [[nodiscard]] Children hosts(const std::vector<uint32_t>& nodes) const;
@@ -70,6 +74,7 @@ class Cluster {
   void start(const Children& before, const std::function<pid_t(const Child&, size_t)>& launch);
   [[nodiscard]] pid_t launch_daemon(uint32_t node) const;
   void record(Child& child, FaultKind of_daemon, FaultKind of_host, Moment moment);
+  Nanos put_down(const Children& children, int signal, Nanos from);
   void mark_dead(Child& child, Moment moment);
   void show(const Child& host);
 

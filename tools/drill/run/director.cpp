@@ -15,19 +15,18 @@ constexpr Nanos kNotice = 300ms;
 constexpr Nanos kStormCountLead = 15ms;
 constexpr Nanos kLookForCoordinatorEvery = 50ms;
 
-bool must_hit_coordinator(const Selector& selector) {
-  return selector.kind == Selector::Kind::kCoordinator ||
-         selector.coordinator == Selector::Coordinator::kIncluded;
-}
-
 }  // namespace
 
-void Director::begin(Nanos start) {
+void Director::begin(Casting& casting, Nanos start, Nanos from) {
+  casting_ = &casting;
   last_strike_ = start_ = start;
   const auto& occurrences = crew_.plan.occurrences;
+  std::vector<uint32_t> ours = sequence(0, occurrences.size());
+  std::erase_if(ours,
+                [&](uint32_t one) { return occurrences[one].at < from || !casting.concerns(one); });
   // Gates close before all else at their time: the round may be the work of an event listed
   // earlier.
-  for (uint32_t occurrence = 0; occurrence < occurrences.size(); ++occurrence) {
+  for (const uint32_t occurrence : ours) {
     const Event& event = crew_.plan.event_of(occurrence);
     if (event.during == During::kAnyTime) continue;
     const Nanos time = start + occurrences[occurrence].at;
@@ -36,7 +35,7 @@ void Director::begin(Nanos start) {
     }
     crew_.agenda.at(time, [this, occurrence] { wait_at_gate(occurrence); });
   }
-  for (uint32_t occurrence = 0; occurrence < occurrences.size(); ++occurrence) {
+  for (const uint32_t occurrence : ours) {
     const Event& event = crew_.plan.event_of(occurrence);
     if (event.during != During::kAnyTime) continue;
     const Nanos time = start + occurrences[occurrence].at;
@@ -60,10 +59,7 @@ void Director::end() {
 }
 
 void Director::give_up(uint32_t occurrence, std::string_view cause) const {
-  const Event& event = crew_.plan.event_of(occurrence);
-  throw std::runtime_error(fmt::format("{}: do: {} at {:g} s could not be made to happen: {}",
-                                       event.origin, name_of(event.action),
-                                       to_seconds(crew_.plan.occurrences[occurrence].at), cause));
+  throw std::runtime_error(crew_.plan.complaint(occurrence, cause));
 }
 
 void Director::prepare_storm(uint32_t occurrence) {
@@ -108,7 +104,7 @@ void Director::wait_at_gate(uint32_t occurrence) {
 void Director::follow_coordinator() {
   following_ = !at_gate_[During::kAgreement].empty();
   if (!following_) return;
-  crew_.survey.find_coordinator();
+  casting_->follow_rounds();
   crew_.agenda.at(now() + kLookForCoordinatorEvery, [this] { follow_coordinator(); });
 }
 
@@ -127,25 +123,6 @@ void Director::watch_gate(During during, Gate& gate) {
   gate.open();
 }
 
-Director::Targets Director::choose(uint32_t occurrence) {
-  const Event& event = crew_.plan.event_of(occurrence);
-  if (event.action == Action::kHeal) return {};
-  if (event.action == Action::kJoin) {
-    const uint32_t first = crew_.plan.scenario.cluster.first_nodes() + joiners_;
-    joiners_ += event.count;
-    return sequence(first, event.count);
-  }
-  if (event.action == Action::kPublish) {
-    Targets slots = crew_.survey.connected_slots();
-    std::erase_if(slots, [&](uint32_t slot) { return crew_.board.slot(slot).epoch == 0; });
-    if (slots.empty()) give_up(occurrence, "no process is in the job");
-    return {Random(crew_.plan.scenario.seed).stream("publisher", occurrence).pick(slots)};
-  }
-  auto victims = draw_victims(crew_.plan, occurrence, crew_.survey);
-  if (!victims) give_up(occurrence, victims.error().message);
-  return *victims;
-}
-
 void Director::strike(uint32_t occurrence, Nanos held_since) {
   const Event& event = crew_.plan.event_of(occurrence);
   if (event.action == Action::kStorm) {
@@ -154,8 +131,7 @@ void Director::strike(uint32_t occurrence, Nanos held_since) {
     record({.occurrence = occurrence, .began = time, .time = time, .held = now() - held_since});
     return crew_.meter.end_storm(occurrence);
   }
-  if (needs_coordinator(event.victims) && !crew_.survey.find_coordinator() &&
-      must_hit_coordinator(event.victims)) {
+  if (!casting_->is_ready(occurrence)) {
     without_coordinator_.insert(occurrence);
     return crew_.agenda.at(now() + kLookForCoordinatorEvery, [this, occurrence] {
       without_coordinator_.erase(occurrence);
@@ -164,7 +140,10 @@ void Director::strike(uint32_t occurrence, Nanos held_since) {
     });
   }
 
-  const Targets chosen = choose(occurrence);
+  const auto choice = casting_->choose(occurrence);
+  if (!choice) give_up(occurrence, choice.error().message);
+  if (!*choice) return;
+  const Targets& chosen = **choice;
   if (event.over == Nanos{} || chosen.empty()) return hit(occurrence, chosen, chosen, held_since);
   Random random = Random(crew_.plan.scenario.seed).stream("times", occurrence);
   Window window;
@@ -184,7 +163,10 @@ void Director::hit_due(uint32_t occurrence, const Targets& chosen, Window window
   Targets victims;
   for (const Nanos time = now(); !window.empty() && window.begin()->first <= time;) {
     const uint32_t victim = window.extract(window.begin()).mapped();
-    if (action == Action::kJoin || crew_.survey.applies(action, victim)) victims.push_back(victim);
+    if (action == Action::kJoin ? crew_.plan.site.owns(victim)
+                                : crew_.survey.applies(action, victim)) {
+      victims.push_back(victim);
+    }
   }
   std::ranges::sort(victims);
   if (!victims.empty()) hit(occurrence, victims, chosen, held_since);

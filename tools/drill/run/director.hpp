@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "run/casting.hpp"
 #include "run/injector.hpp"
 #include "run/meter.hpp"
 
@@ -24,7 +25,8 @@ class Director {
 
   explicit Director(const Crew& crew) : crew_(crew) {}
 
-  void begin(Nanos start);
+  // Leaves out the occurrences that are due before `from`.
+  void begin(Casting& casting, Nanos start, Nanos from);
   // Strikes for those that wait at a gate which someone has reached.
   void watch_gates();
   // Call it when the scenario's time is up. Throws if an occurrence is still waiting.
@@ -44,7 +46,7 @@ class Director {
   void come_due(uint32_t occurrence);
   void watch_gate(During during, Gate& gate);
   void strike(uint32_t occurrence, Nanos held_since);
-  [[nodiscard]] Targets choose(uint32_t occurrence);
+
   void hit_due(uint32_t occurrence, const Targets& chosen, Window window, Nanos held_since);
   void hit(uint32_t occurrence, const Targets& victims, const Targets& chosen, Nanos held_since);
   void release_storm(uint32_t occurrence, Nanos time);
@@ -53,6 +55,7 @@ class Director {
   [[noreturn]] void give_up(uint32_t occurrence, std::string_view cause) const;
 
   Crew crew_;
+  Casting* casting_ = nullptr;
   Nanos start_{};
   Nanos last_strike_{};
   bool ended_ = false;
@@ -60,7 +63,6 @@ class Director {
   std::map<During, std::vector<uint32_t>> at_gate_;
   std::set<uint32_t> without_coordinator_;
   uint32_t windows_open_ = 0;
-  uint32_t joiners_ = 0;
 };
 
 }  // namespace pset::drill

@@ -20,6 +20,7 @@ Folders Folders::create(const std::filesystem::path& place) {
   Folders folders;
   folders.disks = new_folder(place);
   folders.memory = new_folder("/dev/shm");
+  folders.key = folders.disks / "key";
   std::filesystem::create_directory(folders.logs());
   std::filesystem::create_directory(folders.journals());
   return folders;

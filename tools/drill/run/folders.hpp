@@ -11,6 +11,8 @@ struct Folders {
   std::filesystem::path disks;   // the daemons' directories, their output, and the job's files
   std::filesystem::path memory;  // journals and boards, which must never wait for a disk
 
+  std::filesystem::path key;  // the first daemon makes it, if it is missing
+
   // Two new folders: one in `place`, and one in /dev/shm.
   static Folders create(const std::filesystem::path& place);
   void remove() const;

@@ -1,5 +1,6 @@
 #include "run/injector.hpp"
 
+#include "base/address.hpp"
 #include "plan/victims.hpp"
 #include "rig/system.hpp"
 #include "run/torn_log.hpp"
@@ -10,10 +11,10 @@ namespace {
 constexpr double kMillion = 1e6;
 
 template <class Nodes>
-std::vector<uint32_t> addresses_of(const Nodes& nodes) {
+std::vector<uint32_t> addresses_of(const Site& site, const Nodes& nodes) {
   std::vector<uint32_t> addresses;
   addresses.reserve(nodes.size());
-  for (const uint32_t node : nodes) addresses.push_back(loopback_address(node));
+  for (const uint32_t node : nodes) addresses.push_back(ip_of(site.address(node)));
   return addresses;
 }
 
@@ -24,12 +25,17 @@ void add_all_traffic(const std::vector<uint32_t>& addresses, double probability,
   drops.push_back({Addresses::except(addresses), Addresses::only(addresses), probability});
 }
 
-void add_cut(const Fault& cut, std::vector<Drop>& drops) {
-  const Addresses chosen = Addresses::only(addresses_of(cut.targets));
+void add_cut(const Site& site, const Fault& cut, std::vector<Drop>& drops) {
+  const Addresses chosen = Addresses::only(addresses_of(site, cut.targets));
   const Addresses others = cut.others.empty() ? Addresses::except(chosen.listed)
-                                              : Addresses::only(addresses_of(cut.others));
+                                              : Addresses::only(addresses_of(site, cut.others));
   if (cut.direction != Direction::kOut) drops.push_back({others, chosen});
   if (cut.direction != Direction::kIn) drops.push_back({chosen, others});
+}
+
+std::optional<Scope> scope_of(const Site& site) {
+  if (!site.is_spread()) return std::nullopt;
+  return Scope{site.own_ip(), site.first_daemon_port(), site.last_daemon_port()};
 }
 
 std::filesystem::path old_copy(const Folders& folders, uint32_t node) {
@@ -43,7 +49,7 @@ Injector::Injector(const Plan& plan, const Folders& folders, Cluster& cluster, F
       folders_(folders),
       cluster_(cluster),
       faults_(faults),
-      firewall_(folders.logs()),
+      firewall_(folders.logs(), scope_of(plan.site)),
       controls_(Mapping::create(folders.disk_controls(), sizeof(DiskControls))) {}
 
 Injector::Hit Injector::hit(const Event& event, const Nodes& victims, const Nodes& chosen) {
@@ -65,7 +71,7 @@ Injector::Hit Injector::hit(const Event& event, const Nodes& victims, const Node
     case Action::kPartition:
       return partition(event, victims, chosen);
     case Action::kDegrade:
-      return degrade(event.limp, victims);
+      return degrade(event, victims);
     case Action::kHeal:
       return {heal()};
     default:
@@ -84,6 +90,8 @@ Injector::Hit Injector::pause(const Children& children) {
 // then keeps the kernel's goodbyes from getting out.
 Nanos Injector::power_off(const Nodes& nodes) {
   const Children children = cluster_.everything_on(nodes);
+  // Nodes that share an address can't be cut off one by one.
+  if (plan_.site.is_spread()) return cluster_.unplug(children);
   const Nanos from = now();
   const Nanos last = Cluster::silence(children);
   unpowered_.insert(nodes.begin(), nodes.end());
@@ -95,8 +103,10 @@ Nanos Injector::power_off(const Nodes& nodes) {
 void Injector::copy_disks() const {
   if (std::ranges::count(plan_.scenario.events, Disk::kOld, &Event::disk) == 0) return;
   std::filesystem::create_directory(old_copy(folders_, 0).parent_path());
-  parallel_for(plan_.scenario.cluster.first_nodes(), [&](size_t node) {
-    std::filesystem::copy_file(folders_.node(node) / "log", old_copy(folders_, node));
+  const Nodes nodes = cluster_.joined_nodes();
+  parallel_for(nodes.size(), [&](size_t index) {
+    std::filesystem::copy_file(folders_.node(nodes[index]) / "log",
+                               old_copy(folders_, nodes[index]));
   });
 }
 
@@ -144,10 +154,11 @@ Injector::Hit Injector::partition(const Event& event, const Nodes& nodes, const 
     std::ranges::set_difference(sequence(0, plan_.scenario.all_nodes()), chosen,
                                 std::back_inserter(cut.others));
   }
-  return impose({cut});
+  return impose({cut}, event.outside);
 }
 
-Injector::Hit Injector::degrade(const Limp& limp, const Nodes& nodes) {
+Injector::Hit Injector::degrade(const Event& event, const Nodes& nodes) {
+  const Limp& limp = event.limp;
   std::vector<Fault> faults;
   const auto add = [&](FaultKind kind, int64_t amount) {
     if (amount > 0) faults.push_back({.kind = kind, .targets = nodes, .amount = amount});
@@ -156,7 +167,7 @@ Injector::Hit Injector::degrade(const Limp& limp, const Nodes& nodes) {
   add(FaultKind::kSlowDisk, limp.fsync.count());
   add(FaultKind::kFullDisk, limp.disk_full ? 1 : 0);
   add(FaultKind::kBusyCores, limp.cpu_busy ? 1 : 0);
-  return impose(std::move(faults));
+  return impose(std::move(faults), event.outside);
 }
 
 Nanos Injector::heal() {
@@ -168,7 +179,8 @@ Nanos Injector::heal() {
 }
 
 // Where in nft's run a rule takes effect is not known, so times count from its start.
-Injector::Hit Injector::impose(std::vector<Fault> faults) {
+Injector::Hit Injector::impose(std::vector<Fault> faults, std::optional<Nanos> outside) {
+  if (outside) return declare(faults, *outside);
   std::vector<uint64_t> ids;
   for (Fault& fault : faults) {
     fault.id = ids.emplace_back(faults_.new_id());
@@ -177,6 +189,22 @@ Injector::Hit Injector::impose(std::vector<Fault> faults) {
   const Moment moment = enforce();
   for (const Fault& fault : faults) faults_.begin(fault, moment);
   return {moment.from, [this, ids] { return lift(ids); }};
+}
+
+Injector::Hit Injector::declare(const std::vector<Fault>& faults, Nanos slack) {
+  const auto about_now = [slack] { return Moment{now() - slack, now() + slack}; };
+  std::vector<uint64_t> ids;
+  ids.reserve(faults.size());
+  for (const Fault& fault : faults) ids.push_back(faults_.begin(fault, about_now()));
+  return {now(), [this, ids, about_now] {
+            for (const uint64_t id : ids) faults_.end(id, about_now());
+            return now();
+          }};
+}
+
+void Injector::remove_cuts() {
+  const auto cuts = [](const Event& event) { return event.cuts_network() && !event.outside; };
+  if (std::ranges::any_of(plan_.scenario.events, cuts)) firewall_.clear();
 }
 
 Nanos Injector::lift(const std::vector<uint64_t>& ids) {
@@ -189,15 +217,15 @@ Nanos Injector::lift(const std::vector<uint64_t>& ids) {
 Moment Injector::enforce() {
   const Nanos from = now();
   std::vector<Drop> drops;
-  add_all_traffic(addresses_of(unpowered_), 1, drops);
+  add_all_traffic(addresses_of(plan_.site, unpowered_), 1, drops);
   std::vector<int64_t> delays(plan_.scenario.all_nodes());
   std::vector<bool> full(delays.size());
   bool busy = false;
   for (const auto& [id, fault] : imposed_) {
-    if (fault.kind == FaultKind::kCut) add_cut(fault, drops);
+    if (fault.kind == FaultKind::kCut) add_cut(plan_.site, fault, drops);
     if (fault.kind == FaultKind::kLoss) {
-      add_all_traffic(addresses_of(fault.targets), static_cast<double>(fault.amount) / kMillion,
-                      drops);
+      add_all_traffic(addresses_of(plan_.site, fault.targets),
+                      static_cast<double>(fault.amount) / kMillion, drops);
     }
     busy |= fault.kind == FaultKind::kBusyCores;
     for (const uint32_t node : fault.targets) {

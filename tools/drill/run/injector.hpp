@@ -26,6 +26,8 @@ class Injector {
 
   // Keeps the copies that `disk = "old"` needs, if any event asks for it.
   void copy_disks() const;
+  // Even those of an earlier drill that was killed. Outside a private network they outlive it.
+  void remove_cuts();
   [[nodiscard]] DiskControls& controls() const { return *controls_.at<DiskControls>(0); }
   [[nodiscard]] bool has_full_disk(uint32_t node) const { return controls().nodes[node].full; }
 
@@ -38,11 +40,13 @@ class Injector {
   Nanos start(const Nodes& daemons, const Nodes& hosts);
   void prepare_disk(uint32_t node, Disk disk) const;
   Hit partition(const Event& event, const Nodes& nodes, const Nodes& chosen);
-  Hit degrade(const Limp& limp, const Nodes& nodes);
+  Hit degrade(const Event& event, const Nodes& nodes);
   Nanos heal();
 
   // For faults of the network, the disks and the cores.
-  Hit impose(std::vector<Fault> faults);
+  Hit impose(std::vector<Fault> faults, std::optional<Nanos> outside);
+  // Only records them: someone else makes them, within `slack` of now.
+  Hit declare(const std::vector<Fault>& faults, Nanos slack);
   Nanos lift(const std::vector<uint64_t>& ids);
   // Makes the machine match imposed_ and unpowered_, and says when that happened.
   Moment enforce();

@@ -1,7 +1,5 @@
 #include "run/survey.hpp"
 
-#include "base/address.hpp"
-#include "rig/firewall.hpp"
 #include "rig/system.hpp"
 
 namespace pset::drill {
@@ -76,7 +74,7 @@ std::optional<uint32_t> Survey::node_in_seat(uint32_t asked, NodeId seat) const 
   const auto reply = status(asked, true);
   if (!reply || seat.value >= reply->roster.size()) return std::nullopt;
   for (uint32_t node = job.cluster.first_nodes(); node < job.all_nodes; ++node) {
-    if (loopback_address(node) == ip_of(reply->roster[seat.value].host.address)) return node;
+    if (site_.address(node) == reply->roster[seat.value].host.address) return node;
   }
   return std::nullopt;
 }

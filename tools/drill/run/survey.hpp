@@ -11,9 +11,14 @@ namespace pset::drill {
 
 class Survey : public Knowledge {
  public:
-  Survey(const Folders& folders, const Board& board, const Cluster& cluster, const FaultLog& faults,
-         DiskControls& disks)
-      : folders_(folders), board_(board), cluster_(cluster), faults_(faults), disks_(disks) {}
+  Survey(const Site& site, const Folders& folders, const Board& board, const Cluster& cluster,
+         const FaultLog& faults, DiskControls& disks)
+      : site_(site),
+        folders_(folders),
+        board_(board),
+        cluster_(cluster),
+        faults_(faults),
+        disks_(disks) {}
 
   [[nodiscard]] bool applies(Action action, uint32_t target) const override;
   [[nodiscard]] bool is_member(uint32_t slot, uint32_t set) const override;
@@ -42,6 +47,7 @@ class Survey : public Knowledge {
   [[nodiscard]] std::optional<uint32_t> ask_for_coordinator();
   [[nodiscard]] std::optional<uint32_t> node_in_seat(uint32_t asked, NodeId seat) const;
 
+  const Site& site_;
   const Folders& folders_;
   const Board& board_;
   const Cluster& cluster_;

@@ -6,7 +6,7 @@ namespace pset::drill {
 namespace {
 
 constexpr uint32_t kMostRepeats = 100000;
-const Section::Words kSelectors = {"racks", "nodes", "count", "fraction", "which"};
+const Section::Words kSelectors = {"racks", "nodes", "machines", "count", "fraction", "which"};
 const Section::Words kNarrowers = {"set", "among", "including", "excluding"};
 
 bool has_victims(Action action) { return action <= Action::kDegrade; }
@@ -19,9 +19,9 @@ Section::Words own_keys(Action action) {
     case Action::kRestart:
       return {"disk"};
     case Action::kPartition:
-      return {"one_way", "from_nodes", "for_s"};
+      return {"one_way", "from_nodes", "for_s", "outside_s"};
     case Action::kDegrade:
-      return {"loss", "fsync_ms", "disk_full", "cpu_busy", "for_s"};
+      return {"loss", "fsync_ms", "disk_full", "cpu_busy", "for_s", "outside_s"};
     case Action::kJoin:
       return {"count", "over_s"};
     case Action::kPublish:
@@ -54,6 +54,8 @@ void parse_timing(const Section& section, const Scenario& scenario, Event& event
   event.at = section.seconds("at_s", 0, duration_s).value_or(Nanos{});
   event.over = section.seconds("over_s", 0, duration_s).value_or(Nanos{});
   event.lasts = section.seconds("for_s", 1e-6, kLongestRunSeconds);
+  event.outside = section.seconds("outside_s", 0, kLongestRunSeconds);
+  if (event.outside) section.require({"machines", "for_s"});
   if (const auto during = section.choice("during", {"agreement", "rebuild"})) {
     event.during = *during == 0 ? During::kAgreement : During::kRebuild;
   }
@@ -93,6 +95,9 @@ Selector parse_selector(const Section& section, const Scenario& scenario, Action
   } else if (key == "nodes") {
     selector.kind = Selector::Kind::kNodes;
     selector.numbers = section.integers("nodes", nodes - 1);
+  } else if (key == "machines") {
+    selector.kind = Selector::Kind::kNodes;
+    selector.machines = section.integers("machines", kMostNodes);
   } else if (key == "count") {
     const uint32_t each = hits_processes(action) ? scenario.cluster.processes_per_node : 1;
     selector.kind = Selector::Kind::kCount;

@@ -92,7 +92,8 @@ struct Selector {
   enum class Coordinator : uint8_t { kMaybe, kIncluded, kExcluded };
 
   Kind kind = Kind::kAll;
-  std::vector<uint32_t> numbers;  // of racks or nodes
+  std::vector<uint32_t> numbers;   // of racks or nodes
+  std::vector<uint32_t> machines;  // whose nodes become `numbers` once the site is known
   uint32_t count = 0;
   double fraction = 0;
   std::optional<uint32_t> set;
@@ -126,6 +127,10 @@ struct Event {
   Limp limp;                               // degrade
   uint32_t set = 0;                        // publish, storm
   uint32_t count = 0;                      // publish, join
+  // Someone else makes it begin and end, each within this much of its time.
+  std::optional<Nanos> outside;
+
+  [[nodiscard]] bool cuts_network() const { return action == Action::kPartition || limp.loss > 0; }
 };
 
 struct Expectations {
