@@ -38,6 +38,7 @@ void Client::receive(Time now, ToClient message) {
                  [&](Welcome& held) { welcome(now, std::move(held)); },
                  [&](const Farewell& held) { farewell(held); },
                  [&](const Refused& refused) { petitions_.refuse(refused); },
+                 [&](const Underway& underway) { petitions_.reassure(underway.request); },
                  [&](const LatestAnswer& answer) {
                    session_.queries.answer(answer);
                    observe(answer.index, now);

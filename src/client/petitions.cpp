@@ -19,7 +19,7 @@ void Petitions::pursue(const PetitionPointer& petition, ProcessId author) {
   }
   if (petition->exposures == 0) petition->request.author = author;
   ++petition->callers;
-  petition->refused = false;
+  petition->refused = petition->underway = false;
   if (!petition->outcome) unsent_.push_back(petition);
 }
 
@@ -37,12 +37,20 @@ void Petitions::settle(RequestId request, const Result<>& outcome) {
   }
 }
 
+PetitionPointer Petitions::find_unsettled(RequestId request) const {
+  const auto found = unsettled_.find(request);
+  return found != unsettled_.end() ? found->second.lock() : nullptr;
+}
+
 void Petitions::refuse(const Refused& refused) {
-  const auto found = unsettled_.find(refused.request);
-  const PetitionPointer petition = found != unsettled_.end() ? found->second.lock() : nullptr;
+  const PetitionPointer petition = find_unsettled(refused.request);
   if (!petition || petition->attempt != refused.attempt) return;
   petition->refused = std::exchange(petition->at_desk, false);
   if (!refused.sent) --petition->exposures;
+}
+
+void Petitions::reassure(RequestId request) {
+  if (const PetitionPointer petition = find_unsettled(request)) petition->underway = true;
 }
 
 void Petitions::disconnected() {

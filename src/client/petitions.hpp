@@ -21,7 +21,8 @@ struct Petition {
   uint32_t attempt = 0;
   uint32_t exposures = 0;  // attempts that may have reached a coordinator
   bool at_desk = false;
-  bool refused = false;  // the last attempt found no majority
+  bool refused = false;   // the last attempt found no majority
+  bool underway = false;  // a majority has answered since the last call began
 };
 using PetitionPointer = std::shared_ptr<Petition>;
 
@@ -35,12 +36,15 @@ class Petitions {
 
   void settle(RequestId request, const Result<>& outcome);
   void refuse(const Refused& refused);
+  void reassure(RequestId request);
   void disconnected();
 
   // The client has applied the log through `index`, and has a desk to talk to.
   void flush(Index index, std::vector<ToDesk>& out);
 
  private:
+  [[nodiscard]] PetitionPointer find_unsettled(RequestId request) const;
+
   uint64_t seed_;
   uint64_t minted_ = 0;
   std::map<RequestId, std::weak_ptr<Petition>> unsettled_;

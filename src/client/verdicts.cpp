@@ -144,6 +144,13 @@ Verdict withhold(const OpenCall& open, Answer answer, Time now) {
   return uncollected(open.petition ? PSET_UNKNOWN : status, *visit);
 }
 
+// The call needs a majority, and none has answered since it began.
+bool lacks_majority(const Session& session, const OpenCall& open) {
+  if (open.petition) return !open.petition->underway && !open.petition->outcome;
+  return std::holds_alternative<LatestCall>(open.call) &&
+         !session.queries.confirmed(open.ask, session.announced);
+}
+
 }  // namespace
 
 std::optional<Answer> judge(const Session& session, const OpenCall& open, Time now) {
@@ -164,6 +171,8 @@ std::optional<Answer> judge(const Session& session, const OpenCall& open, Time n
 
 Time give_up_time(const Session& session, const OpenCall& open) {
   if (std::holds_alternative<JoinCall>(open.call)) return open.deadline;
+  // The daemon refuses sooner, but its count starts anew when it restarts, and late if it stalls.
+  if (lacks_majority(session, open)) return std::min(open.deadline, open.started + kPromptPatience);
   const Time silent_since = std::max(open.started, session.heard);
   if (!open.meeting_name && !std::holds_alternative<WaitCall>(open.call)) {
     return std::min(open.deadline, silent_since + kPromptPatience);

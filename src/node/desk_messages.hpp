@@ -108,6 +108,12 @@ struct Refused {
   PSET_FIELDS(request, attempt, sent)
 };
 
+// A majority has answered since the request came, so it is slow and not cut off.
+struct Underway {
+  RequestId request;
+  PSET_FIELDS(request)
+};
+
 struct LatestAnswer {
   uint64_t ask = 0;
   Index index;  // a view from here on is new enough; 0 if no majority is in reach
@@ -134,6 +140,7 @@ struct Stuck {
   PSET_FIELDS(meetings)
 };
 
-using ToClient = std::variant<Welcome, Farewell, Refused, LatestAnswer, Missed, Recalled, Stuck>;
+using ToClient =
+    std::variant<Welcome, Farewell, Refused, LatestAnswer, Missed, Recalled, Stuck, Underway>;
 
 }  // namespace pset

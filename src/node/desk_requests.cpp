@@ -63,6 +63,11 @@ void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
     }
     asks_.pop_front();
   }
+  for (const auto& [id, pending] : pending_) {
+    if (can_be_refused(pending.submit.request) && pending.since < proven_) {
+      replies.push_back({pending.from, Underway{id}});
+    }
+  }
 }
 
 void DeskRequests::hurry(Time now) {

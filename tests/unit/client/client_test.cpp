@@ -166,5 +166,31 @@ TEST_F(ClientTest, WaitsOutlastARestartButNotADaemonThatStaysAway) {
   EXPECT_EQ(status(rebuild), PSET_UNREACHABLE);
 }
 
+TEST_F(ClientTest, ARestartOfTheDaemonDoesNotPutOffARefusal) {
+  const CallId latest = start(LatestCall{});
+  const CallId leave = start(LeaveCall{});
+  std::ignore = client.flush(now);
+  now += 1500ms;
+  reconnect();
+  std::ignore = client.flush(now);
+  now += 450ms;
+  client.observe(last, now);
+  EXPECT_EQ(status(latest), PSET_UNREACHABLE);
+  EXPECT_EQ(status(leave), PSET_UNKNOWN);
+}
+
+TEST_F(ClientTest, ACallThatHasFoundAMajorityWaitsWhileItsDaemonLives) {
+  const CallId latest = start(LatestCall{});
+  client.receive(now, LatestAnswer{sent<AskLatest>().at(0).ask, last.next()});
+  const CallId leave = start(LeaveCall{});
+  client.receive(now, Underway{sent<Submit>().at(0).request.id});
+  now += 5s;
+  client.observe(last, now);
+  EXPECT_EQ(status(latest), PSET_PENDING);
+  EXPECT_EQ(status(leave), PSET_PENDING);
+  now += 2s;
+  EXPECT_EQ(status(leave), PSET_UNKNOWN);
+}
+
 }  // namespace
 }  // namespace pset

@@ -34,6 +34,13 @@ TEST(Regression, AnElectionFinishesOnDisksSlowerThanItsTimeout) {
   EXPECT_EQ(stage.publish(tool, create("ice")).status, PSET_OK);
 }
 
+TEST(Regression, AChangeOutwaitsDisksSlowerThanTheRefusalLimit) {
+  Stage stage(5);
+  Process& tool = stage.observer(stage.leaves().front());
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(4s);
+  EXPECT_EQ(stage.call(tool, create("ice")).status, PSET_OK);
+}
+
 TEST(Regression, ANodeThatComesBackKeepsTheProcessThatItAttaches) {
   for (Duration away = 2s; away < 2100ms; away += 7ms) {
     Stage stage({.nodes = 9, .settings = {.fanout = 2}}, ocean_of(1));
