@@ -182,6 +182,13 @@ def test_a_strike_lands_inside_a_round_or_meeting(drill, during):
     assert kill["time"] < min(ends)
 
 
+def test_a_second_strike_on_the_coordinator_in_one_round_waits_for_the_next(drill):
+    kill = event(0.5, "kill_daemon", which="coordinator", during="agreement")
+    drill.play(5, LOAD, kill, kill)
+    first, second = drill.records("strike")
+    assert first["victims"] != second["victims"]
+
+
 def test_a_sleeper_meets_with_what_it_held(drill):
     drill.play(2, event(0.5, "pause_process", count=1, set="ocean", for_s=0.3),
                event(1.5, "publish", set="ocean", count=1))

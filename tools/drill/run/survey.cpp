@@ -81,8 +81,10 @@ std::optional<uint32_t> Survey::node_in_seat(uint32_t asked, NodeId seat) const 
 
 bool Survey::find_coordinator() {
   const std::optional<uint32_t> found = ask_for_coordinator();
-  // If the gate has been reached, it was by the coordinator that we knew.
-  if (!disks_.syncs.is_reached()) coordinator_ = found;
+  // If the gate has been reached, it was by the coordinator that we knew, unless an earlier strike
+  // in this round has stopped it since.
+  const bool stopped = coordinator_ && !cluster_.daemon(*coordinator_).running();
+  if (!disks_.syncs.is_reached() || stopped) coordinator_ = found;
   disks_.coordinator = coordinator_.value_or(kMaxNodes);
   return coordinator_.has_value();
 }
