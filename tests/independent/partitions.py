@@ -67,7 +67,7 @@ def _full_calms(record: Record) -> Iterator[tuple[Span, str, list[Call]]]:
     for calm in record.during("calm"):
         if calm.end - calm.start >= LEARNING_LIMIT + record.skew:
             for client in calm.clients or by_client:
-                if by_client.get(client):
+                if by_client.get(client) and record.roles[client] != "auditor":
                     yield calm, client, by_client[client]
 
 
