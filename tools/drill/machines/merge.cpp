@@ -55,7 +55,7 @@ class Merger {
     }
     for (auto entry = sittings.begin(); entry != sittings.end(); ++entry) {
       Sitting& sitting = entry->second;
-      if (sitting.is_late) add_outside_strike(Action::kRestart, sitting.began);
+      if (sitting.is_late) add_outside_strike(Action::kRestart, sitting.began, sitting.began);
       if (!sitting.finished) cut_short(sitting, next_begin(std::next(entry)));
       add_sitting(sitting);
     }
@@ -107,12 +107,12 @@ class Merger {
       fault.until = fault.kind >= FaultKind::kCut ? sitting.ended : back;
     }
     add_outage(sitting.ended - kDyingTime, back);
-    add_outside_strike(Action::kPowerOff, sitting.ended);
+    add_outside_strike(Action::kPowerOff, sitting.ended - kDyingTime, sitting.ended);
   }
 
-  void add_outside_strike(Action action, Nanos time) {
+  void add_outside_strike(Action action, Nanos began, Nanos time) {
     if (time > whole_.job.end) return;
-    outside_.push_back({.action = action, .began = time, .time = time, .victims = nodes_});
+    outside_.push_back({.action = action, .began = began, .time = time, .victims = nodes_});
   }
 
   void group_outside_strikes() {
