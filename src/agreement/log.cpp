@@ -81,10 +81,25 @@ bool Log::accept(const Segment& segment) {
   // From an older term, only what is committed is sure to be in this term's log.
   const Index through =
       segment.term == term_ ? segment.last() : std::min(segment.last(), segment.commit);
+  if (segment.term == term_ && contradicts(segment)) {
+    failure_ = Error{PSET_SYSTEM_ERROR,
+                     fmt::format("the job has lost entries that this daemon holds as committed (up "
+                                 "to {}): too many disks were lost, or a recovery was forced. Its "
+                                 "log keeps them; start it on an empty directory to go on",
+                                 commit_.value)};
+    return false;
+  }
   if (!splice(segment, through)) return false;
   matched_ = std::max(matched_, through);
   commit_through(std::min(segment.commit, through));
   return true;
+}
+
+bool Log::contradicts(const Segment& segment) const {
+  if (segment.after.index <= commit_ && position(segment.after.index) != segment.after) return true;
+  const Index both = std::min(commit_, segment.last());
+  return both > segment.after.index &&
+         position(both).term != segment.entries[both.value - segment.after.index.value - 1]->term;
 }
 
 void Log::speculate(const Segment& segment) {

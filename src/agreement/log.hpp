@@ -27,7 +27,7 @@ class Log {
   [[nodiscard]] const Genesis& genesis() const { return genesis_; }
   [[nodiscard]] const Settings& settings() const { return genesis_.settings; }
   [[nodiscard]] Result<EntryPointer> read(Index index);
-  // Set once the disk has failed a read.
+  // Set once the disk has failed a read, or a coordinator has contradicted a committed entry.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
   // Does nothing unless the term is higher.
@@ -54,6 +54,7 @@ class Log {
 
  private:
   void index_entry(const Entry& entry);
+  [[nodiscard]] bool contradicts(const Segment& segment) const;
   [[nodiscard]] bool splice(const Segment& segment, Index through);
   void cut_from(Index index);
   [[nodiscard]] Index tail_first() const { return Index(last_.value + 1 - tail_.size()); }

@@ -93,6 +93,13 @@ TEST_F(VoterTest, ReplacesAConflictingTailOnDiskToo) {
   EXPECT_EQ(disk_.open(kSelf.value, Incarnation(9)).end(), (LogPosition{Term(6), Index(2)}));
 }
 
+TEST_F(VoterTest, GivesUpWhenACoordinatorContradictsACommittedEntry) {
+  ASSERT_TRUE(log_.accept({Term(5), kGenesis, {entry(5)}, Index(2)}));
+  EXPECT_FALSE(log_.accept({Term(6), {Term(6), Index(2)}, {}, Index(2)}));
+  EXPECT_TRUE(log_.failure());
+  EXPECT_EQ(log_.end(), (LogPosition{Term(5), Index(2)}));
+}
+
 TEST_F(VoterTest, ASeatThatWasOverwrittenDoesNotVoteForItsNextHolder) {
   MemoryDisk disk;
   Log joiner = disk.open(3, first_incarnation_of(3));
