@@ -1,19 +1,9 @@
 #include "agreement/voter.hpp"
 
 #include "base/overloaded.hpp"
-#include "directory/change.hpp"
 
 namespace pset {
 namespace {
-
-constexpr bool kUnsyncedMeetings = false;  // on trial: an outcome needs a majority's memory only
-
-bool only_meetings(const Segment& segment) {
-  if (segment.entries.size() != 1 || segment.entries[0]->roster) return false;
-  const auto batch = decode<Batch>(segment.entries[0]->batch);
-  return batch && batch->changes.size() == 1 && !batch->changes[0].met.empty() &&
-         batch->changes[0].sets.empty();
-}
 
 bool lists(const Vote& vote, NodeId seat, Incarnation incarnation) {
   return seat.value < vote.incarnations.size() && vote.incarnations[seat.value] == incarnation;
@@ -79,8 +69,7 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
           },
           [&](const Vote& asked) { return vote(asked, wave.id.origin); },
           [&](const Append& asked) {
-            const bool synced = log_.durable() >= asked.log.last() ||
-                                (kUnsyncedMeetings && only_meetings(asked.log));
+            const bool synced = log_.durable() >= asked.log.last();
             return log_.matched() >= asked.log.last() && synced ? Answer::kYes : Answer::kNotYet;
           },
           [&](const Beat& asked) {

@@ -74,9 +74,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave,
   if (wave.id.origin == newest_.origin && wave.id.number < newest_.number) return;
   newest_ = wave.id;
   voter_.heard_coordinator(now, wave.origin);
-  // Whichever tree brings a wave first changes often, and each change repeats what was sent up.
-  if (!kTwoTrees || std::holds_alternative<Beat>(wave.question) || from == self_.address)
-    upstream_.follow(now, from, route);
+  upstream_.follow(now, from, route);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     // If another daemon ever sends a wave, this coordinator has probably failed.

@@ -12,19 +12,16 @@
 namespace pset {
 
 // The seats whose ring keys are from `begin` up to, but not including, `end`.
-constexpr bool kTwoTrees = false;  // on trial: every wave also goes down a tree of other relays
-
 struct Arc {
   uint64_t begin = 0;
   uint64_t end = 0;
-  bool second = false;  // in the second tree
 
   [[nodiscard]] bool holds(NodeId node) const {
     return ring_key(node) >= begin && ring_key(node) < end;
   }
   bool operator==(const Arc&) const = default;
   [[nodiscard]] bool valid() const { return begin <= end && end <= uint64_t{1} << 32; }
-  PSET_FIELDS(begin, end, second)
+  PSET_FIELDS(begin, end)
 };
 constexpr Arc kWholeRing{0, uint64_t{1} << 32};
 

@@ -51,7 +51,6 @@ const Wave& Relay::launch(Time now, Launch launch) {
   Passage& passage =
       remember(now, std::make_shared<const Wave>(std::move(wave)), log_.term().value);
   spread(now, passage, kWholeRing, launch.reach);
-  if (kTwoTrees) spread(now, passage, {kWholeRing.begin, kWholeRing.end, true}, launch.reach);
   return *passage.wave;
 }
 

@@ -42,8 +42,7 @@ void Tree::split(Time now, Arc arc, NodeId origin, std::vector<Child>& children)
   const auto seats = members(arc);
   if (seats.size() <= fanout + fanout / 2) {
     for (const NodeId leaf : seats) {
-      if (leaf != self)
-        delegate(now, {ring_key(leaf), ring_key(leaf) + 1ULL, arc.second}, origin, children);
+      if (leaf != self) delegate(now, {ring_key(leaf), ring_key(leaf) + 1ULL}, origin, children);
     }
     return;
   }
@@ -52,7 +51,7 @@ void Tree::split(Time now, Arc arc, NodeId origin, std::vector<Child>& children)
   };
   std::optional<Arc> own;
   for (uint32_t part = 0; part < fanout; ++part) {
-    const Arc piece{boundary(part), boundary(part + 1), arc.second};
+    const Arc piece{boundary(part), boundary(part + 1)};
     // The origin hands over its own part too, so that the links below it outlive it.
     if (self && *self != origin && piece.holds(*self)) {
       own = piece;
@@ -68,9 +67,7 @@ void Tree::delegate(Time now, Arc arc, NodeId origin, std::vector<Child>& childr
   const bool known = branch != branches_.end();
   if (!known || branch->relay == origin || branch->address != address_of(branch->relay)) {
     std::optional<NodeId> choice;
-    std::vector<NodeId> candidates(members(arc).begin(), members(arc).end());
-    if (arc.second) std::ranges::reverse(candidates);
-    for (const NodeId member : candidates) {
+    for (const NodeId member : members(arc)) {
       if (member == origin) continue;
       if (!choice || !avoided_.test(member)) choice = member;
       if (!avoided_.test(member)) break;
