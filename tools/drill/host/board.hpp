@@ -56,12 +56,13 @@ struct SlotState {
 
 class Board {
  public:
-  struct Shared {
+  struct Shared {  // NOLINT(clang-analyzer-optin.performance.Padding): see storm_answers
     Gate meetings;
     std::atomic<uint32_t> live;  // processes, over which the load is spread
     std::atomic<Nanos> start;    // zero until then
     std::atomic<bool> load_stopped;
     std::atomic<uint64_t> orders_posted;
+    // Every host writes it at once, so it has a cache line of its own.
     alignas(64) std::atomic<uint64_t> storm_answers;
   };
 
