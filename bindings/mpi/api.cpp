@@ -18,6 +18,9 @@ namespace {
 
 // A death fails a creation once. One that fails this often in one call has another cause.
 constexpr int kMostFailures = 10;
+// After a death, a creation now and then hangs with everyone alive. The wait for one doubles each
+// time that it runs out, so that a job whose creations are merely slow gets through.
+constexpr Timeout kFirstPatience = std::chrono::seconds(15);
 
 bool initialized = false;
 thread_local std::string last_error;
@@ -111,11 +114,15 @@ class Rebuilder {
       const auto generation = std::make_shared<Generation>();
       watcher_.watch(meeting.view.set(whole_), generation);
       generation->start(drafter_.draft(meeting));
-      switch (generation->await(deadline)) {
+      switch (generation->await(std::min(deadline, Clock::now() + patience_))) {
         case Generation::Phase::kReady:
           std::ranges::copy(generation->comms(), comms);
           return meeting;
         case Generation::Phase::kCreating:
+          if (Clock::now() < deadline) {
+            patience_ *= 2;
+            break;
+          }
           throw Refusal(PSET_TIMED_OUT, "the members met, but MPI has not made the communicators");
         case Generation::Phase::kFailed:
           if (++failures < kMostFailures) break;
@@ -134,6 +141,7 @@ class Rebuilder {
   size_t count_;
   // Peers may be blocked on this version's communicators, and only a newer one frees them.
   uint64_t used_version_ = 0;
+  Timeout patience_ = kFirstPatience;
   Drafter drafter_;
   Watcher watcher_;
 };
