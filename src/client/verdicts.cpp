@@ -138,7 +138,6 @@ Verdict withhold(const OpenCall& open, Answer answer, Time now) {
       attachment.attendance.held_before(answer.view ? answer.view->epoch() : answer.set->epoch);
   if (!visit) return answer;
   const bool awaited = attachment.attendance.is_called(visit->set.name);
-  if (!awaited && attachment.state != State::kIn) return answer;
   if (awaited && now < open.deadline) return std::nullopt;
   const pset_status status = awaited ? PSET_TIMED_OUT : PSET_CONFLICT;
   return uncollected(open.petition ? PSET_UNKNOWN : status, *visit);

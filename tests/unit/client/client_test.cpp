@@ -114,6 +114,17 @@ TEST_F(ClientTest, AMeetingThatHeldBeatsALaterEviction) {
   EXPECT_EQ(status(start(RebuildCall{"a"})), PSET_EVICTED);
 }
 
+TEST_F(ClientTest, AnEvictedProcessStillCollectsAMeetingWhoseCallHadTimedOut) {
+  const MeetCall meet{{"a", Version(1)}};
+  client.cancel(start(meet));
+  client.learn(entry({.met = {{meet.set, 1, 3}}}));
+  Change eviction = version(2);
+  eviction.departed = {{{{1, 1}}, Cause::kFrozen}};
+  client.learn(entry(eviction));
+  EXPECT_EQ(status(start(LookupCall{{"a", Version(2)}})), PSET_CONFLICT);
+  EXPECT_EQ(answer(start(meet)).value, 3);
+}
+
 TEST_F(ClientTest, AnAttemptThatMayHaveBeenSentKeepsLaterRefusalsUnknown) {
   const PublishCall publish{std::make_shared<Petition>(Publish{})};
   CallId call = start(publish);
