@@ -11,6 +11,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/exec_arrays.hpp"
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 
@@ -20,21 +21,10 @@ namespace {
 constexpr Duration kTimeToTerminate = std::chrono::seconds(2);
 
 std::vector<std::string> environment_with(const std::map<std::string, std::string>& variables) {
-  std::vector<std::string> environment;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!variables.contains({*entry, std::strcspn(*entry, "=")})) environment.emplace_back(*entry);
-  }
-  for (const auto& [name, value] : variables)
-    environment.push_back(fmt::format("{}={}", name, value));
-  return environment;
-}
-
-std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
+  std::vector<std::string> settings;
+  settings.reserve(variables.size());
+  for (const auto& [name, value] : variables) settings.push_back(fmt::format("{}={}", name, value));
+  return with_our_environment(std::move(settings));
 }
 
 bool redirect(int target, const char* path, int flags) {

@@ -3,24 +3,16 @@
 
 #include <pset.h>
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/api_handles.hpp"
 #include "cli/daemons.hpp"
 #include "cli/output.hpp"
 #include "directory/request.hpp"
 
 namespace pset::cli {
-
-template <auto Free>
-struct FreeWith {
-  void operator()(auto* handle) const { Free(handle); }
-};
-using ViewHandle = std::unique_ptr<pset_view, FreeWith<pset_view_free>>;
-using SetHandle = std::unique_ptr<pset_set, FreeWith<pset_set_free>>;
-using ChangeHandle = std::unique_ptr<pset_change, FreeWith<pset_change_free>>;
 
 // Unless it is PSET_OK, the command fails with libpset's message.
 void check(pset_status status);
@@ -46,7 +38,7 @@ class Observer {
   [[nodiscard]] Next next(int64_t timeout_ms);
 
  private:
-  std::unique_ptr<pset_process, FreeWith<pset_detach>> process_;
+  ProcessHandle process_;
 };
 
 [[nodiscard]] std::vector<std::string> names_in(const pset_view& view);

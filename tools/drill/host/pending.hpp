@@ -1,24 +1,15 @@
-// Owners for libpset's handles, and a call that has been started.
+// A call of libpset that has been started, and its outcome.
 #pragma once
 
 #include <pset.h>
 
-#include <memory>
 #include <utility>
 
+#include "base/api_handles.hpp"
 #include "history/history.hpp"
 #include "rig/system.hpp"
 
 namespace pset::drill {
-
-template <auto Free>
-struct FreeWith {
-  void operator()(auto* handle) const { Free(handle); }
-};
-using ProcessHandle = std::unique_ptr<pset_process, FreeWith<pset_detach>>;
-using ViewHandle = std::unique_ptr<pset_view, FreeWith<pset_view_free>>;
-using SetHandle = std::unique_ptr<pset_set, FreeWith<pset_set_free>>;
-using ChangeHandle = std::unique_ptr<pset_change, FreeWith<pset_change_free>>;
 
 // Null if the view has no such set.
 inline SetHandle set_in(const pset_view* view, const char* name) {
@@ -82,7 +73,7 @@ class Pending {
  private:
   Call call_;
   bool active_ = false;
-  std::unique_ptr<pset_request, FreeWith<pset_cancel>> request_;
+  RequestHandle request_;
 };
 
 }  // namespace pset::drill

@@ -6,35 +6,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <fstream>
 
+#include "base/exec_arrays.hpp"
 #include "rig/system.hpp"
 
 namespace pset::drill {
-namespace {
-
-std::vector<char*> pointers_to(const std::vector<std::string>& texts) {
-  std::vector<char*> pointers;
-  pointers.reserve(texts.size() + 1);
-  for (const std::string& text : texts) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-std::vector<std::string> with_our_environment(std::vector<std::string> settings) {
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view name(*entry, std::strcspn(*entry, "=") + 1);
-    if (std::ranges::none_of(settings, [&](const auto& own) { return own.starts_with(name); })) {
-      settings.emplace_back(*entry);
-    }
-  }
-  return settings;
-}
-
-}  // namespace
 
 pid_t spawn(const Command& command) {
   posix_spawn_file_actions_t files;
