@@ -29,6 +29,10 @@ ChangeHandle to_change(const Stage& stage, const Proposal& proposal) {
   return change;
 }
 
+bool gives_view(const Call& call) {
+  return call.op == Op::kLatest || call.op == Op::kPublish || call.op == Op::kRepublish;
+}
+
 bool leaves_fate_open(const Call& call) {
   return call.status == PSET_UNKNOWN || call.status == PSET_TIMED_OUT ||
          call.status == PSET_UNREACHABLE ||
@@ -102,13 +106,16 @@ bool Errands::collect() {
   bool any = false;
   // By position, since finishing one errand may begin another.
   for (size_t index = 0; index < errands_.size(); ++index) {
-    // A view given to a call that is not recorded would never come again from a wait.
-    if (errands_[index].actor->id() != errands_[index].id)
-      errands_[index].pending.cancel(PSET_EVICTED);
-    auto outcome = errands_[index].pending.poll();
+    // A view given to a call that is not recorded would never come again from a wait. A lookup
+    // runs on, so that its list is still checked.
+    Errand& open = errands_[index];
+    if (open.actor->id() != open.id && gives_view(open.pending.call())) {
+      open.pending.cancel(PSET_EVICTED);
+    }
+    auto outcome = open.pending.poll();
     if (!outcome) continue;
     any = true;
-    Errand errand = std::move(errands_[index]);
+    Errand errand = std::move(open);
     finish(errand, *outcome);
   }
   if (!any) return false;
