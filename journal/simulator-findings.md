@@ -30,7 +30,7 @@ when a message passes 1 MiB or a million events wait.
 | --- | --- |
 | A majority syncs every entry before it is applied | The job's first entry is applied wherever it is held, by design. It is now checked to show no set. |
 | 'Evicted' goes only to a process that is out | A publish that is tried again after a rejoin is still the earlier process's. |
-| A publish that failed leaves no outcome in the log | It may leave a refusal; it must not take effect. |
+| A publish that failed leaves no outcome in the log | It may leave a refusal; it must not take effect. That first went too far, and excused 'nothing was sent' too, which must leave no trace. |
 | A bare majority of the new roster serves | Not until it has heard that the roster change is committed, nor while a wiped, retired node is joining again: a change needs both rosters. |
 | The layout's sets exist after the heal | Not if every rank died before attaching. The heal now starts one. |
 

@@ -23,9 +23,12 @@ bool Ledger::applied(Machine machine, const Applied& applied) {
   }
   if (applied.entry->genesis) {
     // It is applied wherever it is held, with no vote. That is harmless only if it shows nothing.
-    require(std::ranges::all_of(applied.batch.changes,
-                                [](const Change& change) { return change.sets.empty(); }),
-            "the first entry shows a set");
+    const auto shows_nothing = [](const Change& change) {
+      return change.sets.empty() && change.attached.empty() && change.outcomes.empty();
+    };
+    require(
+        applied.index == Index(1) && std::ranges::all_of(applied.batch.changes, shows_nothing),
+        "an entry that needs no vote is not the first, or shows a set, a process or an outcome");
   } else {
     check_majority_synced(machine, applied);
   }

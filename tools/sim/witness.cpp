@@ -7,7 +7,7 @@ namespace pset::sim {
 
 Question Witness::ask(const Call& call) {
   const auto* publish = std::get_if<PublishCall>(&call);
-  if (publish) std::erase(never_sent_, publish->petition->request.id);
+  if (publish) failed_.erase(publish->petition->request.id);
   if (const auto* rebuild = std::get_if<RebuildCall>(&call)) {
     waived_.insert({rebuild->name, rebuild->newer_than});
   }
@@ -52,16 +52,14 @@ void Witness::check(ProcessId self, const Question& question, const Answer& answ
 
   // A publish that is tried again after a rejoin is still that of the earlier process.
   const auto* publish = std::get_if<PublishCall>(&question.call);
-  const bool author_out = publish && !truth_.live(publish->petition->request.author);
+  const ProcessId author = publish ? publish->petition->request.author : ProcessId();
+  const bool author_out = author != ProcessId() && !truth_.live(author);
   require(answer.status != PSET_EVICTED || !truth_.live(self) || author_out ||
               cluster_.was_retired(machine_),
           "process {} is told that it is out, but it is not", self.value);
   require(answer.status != PSET_ENDED || truth_.ended(), "the job has not ended");
   require(answer.status != PSET_SYSTEM_ERROR, "a call failed: {}", answer.message);
-  for (const RequestId request : never_sent_) {
-    const SetModel::Fate* fate = truth_.fate(request);
-    require(!fate || fate->status != PSET_OK, "a publish took effect after 'nothing was sent'");
-  }
+  for (const auto& [request, status] : failed_) check_failed(request, status);
 }
 
 Version Witness::mark(const std::string& name) const {
@@ -101,10 +99,17 @@ void Witness::check_publish(const Petition& petition, const Answer& answer) {
     require(fate && fate->status == PSET_OK && answer.view->epoch() >= fate->epoch,
             "a publish succeeded, but its view does not show it");
   } else if (answer.status != PSET_UNKNOWN) {
-    require(!fate || fate->status != PSET_OK, "a publish took effect, but said: {}",
-            answer.message);
-    if (!fate) never_sent_.push_back(petition.request.id);
+    check_failed(petition.request.id, answer.status);
+    if (!fate) failed_[petition.request.id] = answer.status;
   }
+}
+
+// A publish that failed may leave a refusal in the log, unless it was said not to have been sent.
+void Witness::check_failed(RequestId request, pset_status said) const {
+  const SetModel::Fate* fate = truth_.fate(request);
+  require(!fate || said != PSET_NO_QUORUM, "a publish reached the log after 'nothing was sent'");
+  require(!fate || fate->status != PSET_OK, "a publish took effect, but failed with status {}",
+          static_cast<int>(said));
 }
 
 void Witness::check_lookup(const SetName& set, const Answer& answer) const {

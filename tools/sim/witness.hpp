@@ -29,6 +29,7 @@ class Witness {
   void check_marks(const Answer& answer);
   void check_minority(const Question& question, const Answer& answer) const;
   void check_publish(const Petition& petition, const Answer& answer);
+  void check_failed(RequestId request, pset_status said) const;
   void check_lookup(const SetName& set, const Answer& answer) const;
   void check_met(ProcessId self, const Answer& answer);
   void check_superseded(ProcessId self, const SetName& set);
@@ -39,9 +40,9 @@ class Witness {
   Machine machine_;
   ViewPointer view_;
   std::map<std::string, Version> looked_up_;
-  std::map<SetName, uint64_t> collected_;  // the last meeting of each version
-  std::set<SetName> waived_;               // it asked for a newer version instead
-  std::vector<RequestId> never_sent_;
+  std::map<SetName, uint64_t> collected_;    // the last meeting of each version
+  std::set<SetName> waived_;                 // it asked for a newer version instead
+  std::map<RequestId, pset_status> failed_;  // publishes of which the log had nothing yet
 };
 
 }  // namespace pset::sim
