@@ -21,12 +21,13 @@ version of a set got two member lists. From inside, this can't be told from an i
 nodes down. Silent nodes count against the bound, and runs now leave room for them.
 
 Processes that had seen the lost epochs then got `PSET_SYSTEM_ERROR` from their calls. The two nodes
-that held those epochs stayed out of the job, and logged no reason.
+that held those epochs stayed out of the job, and logged no reason. Now they stop and say why.
 
 A run with 11 nodes broke the rule that a meeting's outcome reaches every member. A member's
 `pset_meet` timed out behind a cut, the meeting held, and the member was evicted. After the heal
 another thread was given a later view, and the retried `pset_meet` returned `PSET_EVICTED`. Eviction
-alone did not reproduce it; eviction and then one `pset_latest` or `pset_lookup` did.
+alone did not reproduce it; eviction and then one `pset_latest` or `pset_lookup` did. Later views are
+now held back from an evicted process too.
 
 ## Mistakes in the check
 
