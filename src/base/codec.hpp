@@ -3,6 +3,9 @@
 // A struct lists its members in PSET_FIELDS, and a member's position there is its field number. So
 // add members and variant alternatives only at the end. Unknown fields are skipped and absent ones
 // keep their defaults. If a struct has `bool valid() const`, decoding refuses one that is not.
+//
+// A struct of scalars may declare `kPacked`. A vector of it is then one packed field with each
+// element's members in turn, which is smaller and quicker, but the struct can never gain a member.
 #pragma once
 
 #include <chrono>
@@ -36,6 +39,9 @@ inline constexpr bool kIs<Template<Arguments...>, Template> = true;
 template <class T>
 concept Scalar =
     std::is_integral_v<T> || std::is_enum_v<T> || kIs<T, Tagged> || kIs<T, std::chrono::duration>;
+
+template <class T>
+concept Packable = Scalar<T> || T::kPacked;
 
 struct Writer {
   const std::string& bytes;
@@ -83,6 +89,25 @@ T from_wire(uint64_t wire) {
   }
 }
 
+template <Packable T>
+void pack(protozero::packed_field_uint64& out, const T& value) {
+  if constexpr (Scalar<T>) {
+    out.add_element(to_wire(value));
+  } else {
+    std::apply([&](const auto&... member) { (pack(out, member), ...); }, value.fields());
+  }
+}
+
+template <Packable T>
+void unpack(const char*& next, const char* end, T& value) {
+  if constexpr (Scalar<T>) {
+    value = from_wire<T>(protozero::decode_varint(&next, end));
+  } else {
+    std::apply([&](auto&... member) { (unpack(next, end, member), ...); }, value.fields());
+    require(value.valid());
+  }
+}
+
 template <class T>
 void write_body(Writer& out, const T& value);
 template <class T>
@@ -97,10 +122,10 @@ void write_field(Writer& out, uint32_t number, const T& value) {
   } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
     if (value) write_field(out, number, *value);
   } else if constexpr (kIs<T, std::vector>) {
-    if constexpr (Scalar<typename T::value_type>) {
+    if constexpr (Packable<typename T::value_type>) {
       if (value.empty()) return;
       protozero::packed_field_uint64 packed(out.fields, number);
-      for (const auto& element : value) packed.add_element(to_wire(element));
+      for (const auto& element : value) pack(packed, element);
     } else {
       for (const auto& element : value) write_field(out, number, element);
     }
@@ -132,10 +157,10 @@ void read_field(protozero::pbf_reader& in, T& value) {
       value = in.get_bytes();
     } else if constexpr (!kIs<T, std::vector>) {
       read_body(in.get_message(), value);
-    } else if constexpr (Scalar<typename T::value_type>) {
-      for (const uint64_t wire : in.get_packed_uint64()) {
-        value.push_back(from_wire<typename T::value_type>(wire));
-      }
+    } else if constexpr (Packable<typename T::value_type>) {
+      const protozero::data_view packed = in.get_view();
+      const char* const end = packed.data() + packed.size();
+      for (const char* next = packed.data(); next != end;) unpack(next, end, value.emplace_back());
     } else {
       read_field(in, value.emplace_back());
     }

@@ -23,6 +23,7 @@ struct Run {
   bool operator==(const Run&) const = default;
   // At most kMaxProcesses numbers, none of which wraps around.
   [[nodiscard]] bool valid() const;
+  static constexpr bool kPacked = true;
   PSET_FIELDS(first, count, stride)
 };
 using Runs = std::vector<Run>;
