@@ -1,0 +1,54 @@
+# Fault campaigns on real daemons
+
+All runs were on one 32-core AMD EPYC machine with memory disks, shared with other work, at a load
+average of 200 to 670. Each was pinned to 4 cores unless stated, and up to nine shared those.
+
+## Results
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| Generated seeds 1-129, stopped for the fixes | 6cdcf55 | 124 passed; 30, 71, 99, 116 and 117 failed |
+| Generated seeds 1-200 | ee41bc6 with 3bae72c and 20b00cc | 200 passed: 5 to 236 nodes, 2,453 events, 17.9 million calls |
+| Seeds 1-12 under ASan and UBSan, and under TSan, on 24 cores | the same | 12 and 12 passed, with no sanitizer report. `psetd` and the hosts were instrumented |
+| `scenarios/long/cut-*.toml` | 6cdcf55 and b987a78 | All passed. The slowest of 18 heals took 701 ms |
+| `scenarios/long/soak.toml` | 6cdcf55 | No eviction in 1,800 s and 900 stalls, at the 1 s default |
+| Its first 3 minutes | b987a78 | No eviction |
+
+The soak's stall of the coordinator outlasts the 400 ms election timeout. There were 308 elections
+after the first, for 300 such stalls.
+
+The checker does not require that a minority *answers* exact versions, so that was counted from the
+histories of the cuts at b987a78: all 24,092 lookups inside a cut got their version, through
+`pset_history` when it was superseded.
+
+## Bugs
+
+**A refusal could take 3.7 s** (seeds 30, 71 and 117). The daemon refused a call 1.6 s after it
+received it, and the client gave up 1.9 s after the daemon's last sign of life. A daemon that
+restarted, or reopened its log on a full disk, set both counts back to zero.
+
+| Option | Verdict |
+| --- | --- |
+| Count from the start of the call only after a reconnection | Misses a daemon that stalls before it reads the call |
+| Give up on every call at 1.9 s | A change on slow disks would never succeed in one call |
+| Give up at 1.9 s unless the daemon says that a majority has answered | Chosen: the `Underway` message |
+
+Tests: `ARestartOfTheDaemonDoesNotPutOffARefusal`, `ACallThatHasFoundAMajorityWaitsWhileItsDaemonLives`
+and `AChangeOutwaitsDisksSlowerThanTheRefusalLimit`.
+
+**The drill aimed at a coordinator that it had just killed** (seed 116), when two events struck in
+one held round, and gave up. The second now waits for the next coordinator. Test:
+`test_a_second_strike_on_the_coordinator_in_one_round_waits_for_the_next`.
+
+## Not explained
+
+- Seed 99: refusals in a storm took up to 2.17 s, with no restart. They were spread from 1.6 s up, which
+  suggests a lack of CPU. It passed after the fix above, but that helps only if the daemon was late,
+  and not the caller.
+- The first sanitizer runs shared 4 cores with the campaign, at about 50 runnable tasks a core, and
+  were stopped after six. Two passed. Three could not be played: seed 1 under ASan, and seeds 1 and 3
+  under TSan; 236 daemons took 36 s to start, or never did. Seed 2 under TSan broke `catch_up`: a
+  joiner's processes took 11.2 s to attach, and no 'latest' begun between 8 and 14 s succeeded,
+  although a majority was connected. 'Latest' already took 0.4 s before the first fault, so the
+  likely cause is that waves outlasted the election timeout. Nothing was changed for these; the runs
+  in the table differ only in having more cores.
