@@ -1,28 +1,22 @@
-// Draws that depend only on the seed, whatever the standard library.
+// The chance in a scenario: streams and distributions that depend only on its seed.
 #pragma once
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
-#include <vector>
 
-#include "base/hash.hpp"
+#include "base/draws.hpp"
 
 namespace pset::drill {
 
-class Random {
+class Random : public Draws {
  public:
-  explicit Random(uint64_t seed) : seed_(seed) {}
+  using Draws::Draws;
 
   // An independent stream, the same however much has been drawn from this one.
   [[nodiscard]] Random stream(std::string_view purpose, uint64_t number = 0) const {
-    return Random(hash_number(number, hash_bytes(purpose, seed_)));
+    return Random(hash_number(number, hash_bytes(purpose, seed())));
   }
 
-  uint64_t below(uint64_t bound) { return next() % bound; }
-  uint64_t between(uint64_t least, uint64_t most) { return least + below(most - least + 1); }
-  // In [0, 1).
-  double unit() { return std::ldexp(static_cast<double>(next() >> 11), -53); }
   bool chance(double probability) { return unit() < probability; }
   double exponential(double rate) { return -std::log1p(-unit()) / rate; }
 
@@ -40,23 +34,6 @@ class Random {
   const auto& pick(const List& list) {
     return list[below(list.size())];
   }
-
-  // Up to `count` of `pool`, in random order.
-  template <class T>
-  std::vector<T> sample(std::vector<T> pool, size_t count) {
-    count = std::min(count, pool.size());
-    for (size_t place = 0; place < count; ++place) {
-      std::swap(pool[place], pool[between(place, pool.size() - 1)]);
-    }
-    pool.resize(count);
-    return pool;
-  }
-
- private:
-  uint64_t next() { return hash_number(++draws_, seed_); }
-
-  uint64_t seed_;
-  uint64_t draws_ = 0;
 };
 
 }  // namespace pset::drill
