@@ -142,7 +142,7 @@ void Host::read_views() {
 }
 
 void Host::finish() {
-  std::ignore = reader_.read();
+  reader_.read_all();
   const auto actor = std::ranges::find_if(actors_, [](const Actor& one) { return one.id() != 0; });
   if (actor == actors_.end()) return report_finished();
   errands_.latest(*actor, 0, 0, [this, &actor = *actor](const Call& call) {
@@ -165,7 +165,7 @@ void Host::audit(Actor& actor, uint32_t set, uint64_t version) {
 }
 
 void Host::report_finished() {
-  std::ignore = reader_.read();
+  reader_.read_all();
   for (const Actor& actor : actors_) board_.slot(actor.slot()).finished = true;
 }
 

@@ -12,6 +12,8 @@ constexpr Nanos kLeastQuiet = 250ms;
 constexpr Nanos kQuietSpread = 200ms;
 constexpr Nanos kLongestWait = 1500ms;
 constexpr size_t kMostUnreadViews = 6;
+// A witness may have thousands to read, and its processes make no calls meanwhile.
+constexpr size_t kMostReadAtOnce = kMostUnreadViews;
 
 }  // namespace
 
@@ -66,13 +68,19 @@ Nanos Reader::deadline() const {
 
 std::vector<uint32_t> Reader::read() {
   std::set<uint32_t> changed;
-  for (const SnapshotPointer& snapshot : unread_views_) read_view(*snapshot, changed);
+  for (size_t count = 0; count < kMostReadAtOnce && !unread_views_.empty(); ++count) {
+    read_view(*unread_views_.front(), changed);
+    unread_views_.pop_front();
+  }
   for (const auto& [set, handle] : unread_sets_) read_set(set, handle.get());
-  unread_views_.clear();
   unread_sets_.clear();
-  oldest_unread_ = kForever;
+  if (unread_views_.empty()) oldest_unread_ = kForever;
   journal_.prepare();
   return {changed.begin(), changed.end()};
+}
+
+void Reader::read_all() {
+  while (oldest_unread_ != kForever) std::ignore = read();
 }
 
 void Reader::read_view(const Snapshot& snapshot, std::set<uint32_t>& changed) {

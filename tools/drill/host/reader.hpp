@@ -2,6 +2,7 @@
 // takes time, so it is done once for the host, and only when the host has been quiet for a while.
 #pragma once
 
+#include <deque>
 #include <set>
 #include <unordered_map>
 
@@ -30,8 +31,9 @@ class Reader {
 
   // When read() should be called; kForever if there is nothing to read.
   [[nodiscard]] Nanos deadline() const;
-  // Returns the sets that have a new version since the last call.
+  // Reads a few views. Returns the sets that have a new version since the last call.
   std::vector<uint32_t> read();
+  void read_all();
 
   // As of the last read(); null if the set was never seen.
   [[nodiscard]] const pset_set* newest(uint32_t set) const { return newest_[set].get(); }
@@ -48,7 +50,7 @@ class Reader {
   std::unordered_map<std::string_view, uint32_t> set_by_name_;
 
   SnapshotPointer latest_;
-  std::vector<SnapshotPointer> unread_views_;
+  std::deque<SnapshotPointer> unread_views_;
   std::vector<std::pair<uint32_t, SetHandle>> unread_sets_;
   Nanos oldest_unread_ = kForever;
   Nanos quiet_at_{};
