@@ -42,4 +42,5 @@ of the four seats to come. It now counts every node that may yet join.
 ## Planted bugs
 
 All eight were caught with the fault generator as first written, within the first 400 seeds. The
-slowest was the superseded meeting, at seed 281.
+slowest was the superseded meeting, at seed 281. Later changes to the protocol moved them: counting a
+restarted daemon has needed 2,294 seeds, so CI allows each bug 20,000.

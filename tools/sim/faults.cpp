@@ -73,9 +73,13 @@ Machine Faults::draw_stayer() {
 
 bool Faults::roster_settled() const {
   const Machines outside = cluster_.all_but(cluster_.voters());
-  // A retired node with an emptied disk joins again.
+  // A retired node with an emptied disk joins again. Its disk counts as sound from the moment that
+  // it holds the entry which makes its new seat, although that may not be committed.
   const auto gone = [&](Machine machine) {
-    return cluster_.was_retired(machine) && !cluster_.daemon(machine).disk_lost();
+    const Daemon& daemon = cluster_.daemon(machine);
+    const std::optional<NodeId> seat = daemon.running() ? daemon.status().self : std::nullopt;
+    const bool joining = seat && seat->value >= cluster_.ledger().roster().seats();
+    return cluster_.was_retired(machine) && !daemon.disk_lost() && !joining;
   };
   return std::ranges::all_of(outside, gone) && std::ranges::all_of(bound_.leaving(), gone);
 }

@@ -94,7 +94,7 @@ void Program::post(Timeline::Action event) {
 
 void Program::start(Process& process, Call call, Duration timeout, Process::Then then) {
   timeline_.trace(daemon_.name(), "p{} calls {}", process.id().value, kCallNames[call.index()]);
-  Question question = process.witness_.ask(call);
+  Question question = process.witness_.ask(process.id(), call);
   const Time now = daemon_.now();
   const CallId id = client_.start(now, process.attachment_, std::move(call), now + timeout);
   calls_.emplace(id, Open{&process, std::move(question), std::move(then)});

@@ -5,13 +5,14 @@
 
 namespace pset::sim {
 
-Question Witness::ask(const Call& call) {
+Question Witness::ask(ProcessId self, const Call& call) {
   const auto* publish = std::get_if<PublishCall>(&call);
   if (publish) failed_.erase(publish->petition->request.id);
   if (const auto* rebuild = std::get_if<RebuildCall>(&call)) {
     waived_.insert({rebuild->name, rebuild->newer_than});
   }
   return {.call = call,
+          .asker = self,
           .asked = cluster_.timeline().now(),
           .asked_local = cluster_.daemon(machine_).now(),
           .committed = truth_.epoch(),
@@ -50,10 +51,10 @@ void Witness::check(ProcessId self, const Question& question, const Answer& answ
              question.call);
   check_marks(answer);
 
-  // A publish that is tried again after a rejoin is still that of the earlier process.
+  // A publish that is answered or tried again after a rejoin is still the earlier process's.
   const auto* publish = std::get_if<PublishCall>(&question.call);
   const ProcessId author = publish ? publish->petition->request.author : ProcessId();
-  const bool author_out = author != ProcessId() && !truth_.live(author);
+  const bool author_out = publish && !truth_.live(author != ProcessId() ? author : question.asker);
   require(answer.status != PSET_EVICTED || !truth_.live(self) || author_out ||
               cluster_.was_retired(machine_),
           "process {} is told that it is out, but it is not", self.value);

@@ -9,6 +9,7 @@ namespace pset::sim {
 // A call, and the state of the world when it began.
 struct Question {
   Call call;
+  ProcessId asker;   // the id that it had then
   Time asked;        // true time
   Time asked_local;  // by the machine's clock
   Epoch committed;
@@ -20,7 +21,7 @@ class Witness {
  public:
   Witness(Cluster& cluster, Machine machine) : cluster_(cluster), machine_(machine) {}
 
-  [[nodiscard]] Question ask(const Call& call);
+  [[nodiscard]] Question ask(ProcessId self, const Call& call);
   void check(ProcessId self, const Question& question, const Answer& answer);
   // The epoch of the newest view given.
   [[nodiscard]] Epoch epoch() const { return view_ ? view_->epoch() : Epoch(); }
