@@ -12,8 +12,6 @@ using namespace std::chrono_literals;
 // this many. A few may come back to back.
 constexpr int kRestFactor = 5;
 constexpr Duration kRestCredit = 100ms;
-// The decision repeats the entry to those who have it, which pays only for a small one.
-constexpr size_t kLargestWithheld = 4096;
 
 }  // namespace
 
@@ -49,10 +47,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
   const auto* beat = std::get_if<Beat>(&wave.question);
   if (!beat) {
     // Every append ends in an entry of this term.
-    if (sent->last() > log_.commit()) {
-      quorum_at_ = now;
-      round_time_ = now - round_began_;
-    }
+    if (sent->last() > log_.commit()) quorum_at_ = now;
     log_.commit_through(sent->last());
     return std::nullopt;
   }
@@ -79,66 +74,33 @@ Time Coordinator::beat_due() const {
 
 void Coordinator::tick(Time now, uint32_t standing, const std::function<Bulletin()>& bulletin,
                        Questions& questions) {
-  // With nearly all of a large roster in good standing, a part of it is enough for a quorum.
-  const uint32_t voters = log_.membership().audience().count();
-  const bool ample = voters > 4 * log_.settings().fanout && 8 * standing >= 7 * voters;
-  const Reach enough = ample ? Reach::kMajority : Reach::kEveryone;
-  tick_round(now, enough, questions);
+  tick_round(now, questions);
   if (now < beat_due()) return;
 
   const bool routine = now >= routine_beat_at_;
   if (routine) routine_beat_at_ = now + log_.settings().beat_interval();
   if (log_.commit() >= first_) in_beat_ = asked_;
+  // With nearly all of a large roster in good standing, a part of it is enough for a quorum.
+  const uint32_t voters = log_.membership().audience().count();
+  const bool ample = voters > 4 * log_.settings().fanout && 8 * standing >= 7 * voters;
   questions.push_back({Beat{segment(), log_.membership().index(), in_beat_, bulletin(), routine},
-                       routine ? Reach::kEveryone : enough});
+                       ample && !routine ? Reach::kMajority : Reach::kEveryone});
 }
 
-Segment Coordinator::segment() const {
-  return {term_,
-          log_.position(withheld_ ? withheld_index_.previous() : log_.last()),
-          {},
-          log_.commit()};
-}
-
-Segment Coordinator::segment_with(Index index, EntryPointer entry) const {
-  return {term_, log_.position(index.previous()), {std::move(entry)}, log_.commit()};
-}
-
-void Coordinator::tick_round(Time now, Reach enough, Questions& questions) {
-  // The rest of the roster gets the entry with the decision, and so wakes once and not twice.
-  if (withheld_ && log_.commit() >= withheld_index_) {
-    questions.push_back(
-        {Decision{segment_with(withheld_index_, std::exchange(withheld_, nullptr))}});
-    announced_ = log_.commit();
-  }
-  if (unsent_) {
-    begin_round(now, enough, questions);
-  } else if (!idle() && now >= repeat_round_at_) {
-    // Otherwise a repeat has no entry: whoever lacks it pulls it.
-    if (withheld_) wary_until_ = now + log_.settings().node_timeout;
-    questions.push_back({Append{
-        withheld_ ? segment_with(withheld_index_, std::exchange(withheld_, nullptr)) : segment()}});
+void Coordinator::tick_round(Time now, Questions& questions) {
+  if (!idle() && (unsent_ || now >= repeat_round_at_)) {
+    // A repeat has no entry: whoever lacks it pulls it.
+    Segment round = segment();
+    if (unsent_) {
+      round.after = log_.position(log_.last().previous());
+      round.entries.push_back(std::exchange(unsent_, nullptr));
+    }
+    questions.push_back({Append{std::move(round)}});
     repeat_round_at_ = now + 2 * log_.settings().beat_interval();
+  } else if (log_.commit() > announced_) {
+    questions.push_back({Decision{segment()}});
   }
-  if (log_.commit() > announced_) questions.push_back({Decision{segment()}});
   announced_ = log_.commit();
-}
-
-void Coordinator::begin_round(Time now, Reach enough, Questions& questions) {
-  const Duration interval = log_.settings().beat_interval();
-  const bool small = !unsent_->roster && unsent_->batch.size() <= kLargestWithheld;
-  const bool narrow = enough == Reach::kMajority && small && now >= wary_until_;
-  if (narrow) {
-    withheld_ = unsent_;
-    withheld_index_ = log_.last();
-  } else {
-    announced_ = log_.commit();
-  }
-  questions.push_back({Append{segment_with(log_.last(), std::exchange(unsent_, nullptr))},
-                       narrow ? Reach::kMajority : Reach::kEveryone});
-  round_began_ = now;
-  repeat_round_at_ =
-      now + (narrow ? std::clamp(3 * round_time_, interval / 10, interval) : 2 * interval);
 }
 
 Duration Coordinator::patience() const {

@@ -42,25 +42,17 @@ class Coordinator {
   [[nodiscard]] Time deadline() const;
 
  private:
-  // Ends at the last entry that everyone has been sent.
-  [[nodiscard]] Segment segment() const;
-  [[nodiscard]] Segment segment_with(Index index, EntryPointer entry) const;
-  void begin_round(Time now, Reach enough, Questions& questions);
-  void tick_round(Time now, Reach enough, Questions& questions);
+  [[nodiscard]] Segment segment() const { return {term_, log_.end(), {}, log_.commit()}; }
+  void tick_round(Time now, Questions& questions);
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration patience() const;
 
   Log& log_;
   Term term_;
-  Index first_;            // this term's first entry
-  EntryPointer unsent_;    // proposed, and not yet in a wave
-  EntryPointer withheld_;  // the last entry sent, if only a majority has been sent it
-  Index withheld_index_;
-  Time round_began_{};
-  Duration round_time_{};  // what the last round took
+  Index first_;          // this term's first entry
+  EntryPointer unsent_;  // proposed, and not yet in a wave
   Time repeat_round_at_{};
-  Time wary_until_{};  // a majority alone was not enough, so rounds go to everyone for now
-  Index announced_;    // the commit index that the roster has been told
+  Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;
   Time routine_beat_at_{};  // the next
   Time way_until_{};
