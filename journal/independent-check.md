@@ -1,7 +1,7 @@
 # The independent check
 
 `pset-drill` and the product were written from one design, so both could share a misreading. The
-check in `tests/independent` was written from the brief, the manual and the public header alone.
+check in `tests/independent` was written from the five promises, the manual and the public header alone.
 
 ## Seeing a sync from outside
 
