@@ -160,6 +160,11 @@ std::optional<Write> Log::take_write(Time now) {
   return write;
 }
 
+std::optional<Write> Log::take_last_write(Time now) {
+  if (failure_ || deadline() == kNever) return std::nullopt;
+  return take_write(std::max(now, deadline()));
+}
+
 void Log::write_finished() {
   PSET_ASSERT(writing_);
   writing_ = false;

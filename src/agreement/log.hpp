@@ -49,6 +49,8 @@ class Log {
   // only after a quiet second, since no promise rests on it; but at once if it ends a roster
   // change, so that a total restart won't need the old roster.
   [[nodiscard]] std::optional<Write> take_write(Time now);
+  // The same for a daemon that is stopping: a new commit index does not wait.
+  [[nodiscard]] std::optional<Write> take_last_write(Time now);
   void write_finished();
   [[nodiscard]] Time deadline() const;
 

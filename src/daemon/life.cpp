@@ -58,8 +58,10 @@ Result<> Life::step(Time now) {
     if (Result<> written = collect_write(now); !written) return written;
     if (!news_) break;
   }
-  if (halted_) transport_->flush(now);
-  return {};
+  if (!halted_) return {};
+  transport_->flush(now);
+  if (const std::optional<Write> last = node_.last_write(now)) writer_.start(*last);
+  return collect_write(now);
 }
 
 Result<> Life::collect_write(Time now) {
@@ -67,7 +69,7 @@ Result<> Life::collect_write(Time now) {
   if (!outcome) return {};
   if (!*outcome) return *outcome;
   ++around_.counters.syncs;
-  if (!halted_) node_.write_finished(now);
+  node_.write_finished(now);
   news_ = true;
   return {};
 }

@@ -33,7 +33,7 @@ class Life final : private Transport::Receiver {
 
   // Why the node wants the daemon to exit, if it does.
   [[nodiscard]] const std::optional<Error>& verdict() const { return verdict_; }
-  // From now on step() only finishes the sends and the write that are under way.
+  // From now on step() only finishes the sends and the write under way, and records the commits.
   void halt();
   [[nodiscard]] bool quiet() const { return !writer_.busy() && transport_->drained(); }
 

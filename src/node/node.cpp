@@ -17,6 +17,8 @@ void Node::link_lost(Time now, Address peer) { machine_->link_lost(now, peer); }
 
 void Node::write_finished(Time /*now*/) { machine_->log_.write_finished(); }
 
+std::optional<Write> Node::last_write(Time now) { return machine_->log_.take_last_write(now); }
+
 void Node::submit(Time now, Request request) {
   const auto seat = self();
   if (!seat) return;

@@ -103,6 +103,9 @@ class Node {
 
   [[nodiscard]] Effects flush(Time now);
   [[nodiscard]] Time deadline() const;
+  // In place of flush(), once the daemon is stopping: the record of commits that the disk does not
+  // show yet, if there are any and no write is under way. Only readers of the log need it.
+  [[nodiscard]] std::optional<Write> last_write(Time now);
 
   [[nodiscard]] const Directory& directory() const;
   [[nodiscard]] Index applied() const;

@@ -125,6 +125,15 @@ def test_a_signal_ends_it_cleanly(daemons, number):
     assert sorted(os.listdir(daemons.folder / "a")) == ["lock", "log"]
 
 
+def test_a_stopped_daemons_log_shows_its_last_commit(daemons):
+    daemon = daemons.start()
+    assert daemons.init().returncode == 0
+    assert daemons.pset("publish", "create", "ice", "none").returncode == 0
+    daemon.terminate()
+    assert daemon.wait(PATIENCE_S) == 0
+    assert "ice@1" in daemons.pset("log").stdout
+
+
 def test_a_directory_belongs_to_one_address(daemons):
     daemon = daemons.start()
     assert daemons.init().returncode == 0
