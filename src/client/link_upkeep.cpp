@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "client/link.hpp"
+#include "local/end_note.hpp"
 #include "local/unix_socket.hpp"
 
 namespace pset {
@@ -46,7 +47,13 @@ void DaemonLink::connect(Time now, Poller& poller) {
       connect_at(directory_, kClientSocket).and_then([&](Descriptor&& socket) {
         return poller.add(endpoint_.emplace(std::move(socket)).socket(), this);
       });
-  if (!connected) disconnect(now, poller, connected.error());
+  if (connected) return;
+  disconnect(now, poller, connected.error());
+  // The note does not say which job ended, so it is only for a process that has been in none.
+  if (const auto status = job() == JobId() ? read_end_note(directory_) : std::nullopt) {
+    client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", *status});
+    wakers_.nudge();
+  }
 }
 
 void DaemonLink::greet(Time now, Poller& poller) {

@@ -5,6 +5,7 @@
 #include "base/overloaded.hpp"
 #include "daemon/metrics.hpp"
 #include "daemon/status.hpp"
+#include "local/end_note.hpp"
 
 namespace pset {
 namespace {
@@ -42,6 +43,7 @@ Result<> Daemon::run() {
 // The admin socket comes last, so a daemon that answers there is ready.
 Result<> Daemon::start() {
   for (const int signal : {SIGTERM, SIGINT}) signals_.push_back(stop_on_signal(signal));
+  remove_end_note(options_.dir);
   return begin_life()
       .and_then(
           [&] { return options_.metrics ? metrics_.listen_on(*options_.metrics) : Result<>(); })

@@ -1,6 +1,7 @@
 #include "daemon/life.hpp"
 
 #include "base/address.hpp"
+#include "local/end_note.hpp"
 #include "local/greeting.hpp"
 
 namespace pset {
@@ -114,7 +115,10 @@ Time Life::deadline() const {
 }
 
 void Life::halt() {
-  halted_ = true;
+  if (std::exchange(halted_, true)) return;
+  if (const std::optional<End>& end = node_.directory().ended()) {
+    leave_end_note(around_.options.dir, end->status);
+  }
   operations_.abandon();
   local_.reset();
 }

@@ -8,6 +8,7 @@ import stat
 import subprocess
 import urllib.request
 
+import pset
 import pytest
 from harness import BIN, PATIENCE_S, eventually, run_pset
 
@@ -132,6 +133,20 @@ def test_a_stopped_daemons_log_shows_its_last_commit(daemons):
     daemon.terminate()
     assert daemon.wait(PATIENCE_S) == 0
     assert "ice@1" in daemons.pset("log").stdout
+
+
+def test_an_attach_after_the_end_is_told_so_until_the_log_is_gone(daemons):
+    daemon, folder = daemons.start(), daemons.folder / "a"
+    assert daemons.init().returncode == 0
+    assert daemons.pset("end", "--status", 7).returncode == 0
+    assert daemon.wait(PATIENCE_S) == 0
+    with pytest.raises(pset.Ended):
+        pset.attach(directory=folder, rank=0, timeout=PATIENCE_S)
+    (folder / "log").unlink()
+    with pytest.raises(pset.Unreachable):
+        pset.attach(directory=folder, rank=0, timeout=0.2)
+    daemons.start()
+    assert not (folder / "ended").exists()
 
 
 def test_a_directory_belongs_to_one_address(daemons):

@@ -1,0 +1,18 @@
+// What a daemon leaves in its directory when the job ends. Without it, a process that comes late
+// could not tell a daemon that has gone for good from one that has yet to start.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+namespace pset {
+
+// A failure is ignored: late processes then wait until their deadlines.
+void leave_end_note(const std::filesystem::path& dir, int32_t job_status);
+// A starting daemon calls this before it opens or makes its log.
+void remove_end_note(const std::filesystem::path& dir);
+// The job's status. A note without a log is void, since that directory is free for a new job.
+[[nodiscard]] std::optional<int32_t> read_end_note(const std::filesystem::path& dir);
+
+}  // namespace pset
