@@ -42,6 +42,10 @@ Result<std::string> read_text_file(const std::filesystem::path& path, size_t lim
     return fail(PSET_BAD_ARGUMENT, "{} holds zero bytes, so it is binary or in UTF-16, not UTF-8",
                 path.string());
   }
+  if (text->find('\r') != std::string::npos && text->find('\n') == std::string::npos) {
+    return fail(PSET_BAD_ARGUMENT, "{} ends its lines with CR alone; save it with LF or CRLF",
+                path.string());
+  }
   if (text->starts_with(kUtf8Mark)) text->erase(0, kUtf8Mark.size());
   return text;
 }

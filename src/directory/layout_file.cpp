@@ -152,6 +152,7 @@ Layout read_layout(const Table& file) {
 Result<Layout> parse_layout(std::string_view text, std::string_view file_name) {
   try {
     const toml::table file = toml::parse(text);
+    if (file.empty()) return fail(PSET_BAD_ARGUMENT, "{} is empty: it has no [[set]]", file_name);
     return read_layout(Table(file));
   } catch (const toml::parse_error& error) {
     return fail(PSET_BAD_ARGUMENT, "{}:{}: {}", file_name, error.source().begin.line,

@@ -134,6 +134,10 @@ class HostCollector {
     if (words.empty()) return {};
     if (words.size() > 2) return fail(PSET_BAD_ARGUMENT, "expected HOST[:PORT] [RACK]");
     const std::string_view rack = words.size() == 2 ? words[1] : "";
+    // Neither a list with spaces in it nor an MPI host file's "slots=16" names a rack.
+    if (!rack.empty() && (words[0].ends_with(',') || rack.find('=') != kNowhere)) {
+      return fail(PSET_BAD_ARGUMENT, "expected HOST[:PORT] [RACK], and {:?} is no rack", rack);
+    }
     if (rack.size() > kMaxNameBytes) {
       return fail(PSET_BAD_ARGUMENT, "the rack's name is longer than {} bytes", kMaxNameBytes);
     }

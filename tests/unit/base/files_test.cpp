@@ -27,6 +27,7 @@ TEST(TextFile, LosesOnlyItsByteOrderMark) {
 TEST(TextFile, NamesWhyItCannotBeRead) {
   EXPECT_THAT(read_back("\xFF\xFEx\0"sv).error().message, HasSubstr("UTF-16"));
   EXPECT_THAT(read_back("x\0y\0"sv).error().message, HasSubstr("zero bytes"));
+  EXPECT_THAT(read_back("nid1\rnid2\r").error().message, HasSubstr("CR alone"));
   EXPECT_THAT(read_back("12345", 4).error().message, HasSubstr("longer than 4 bytes"));
   EXPECT_THAT(read_text_file(testing::TempDir() + "pset-absent").error().message,
               HasSubstr("No such file"));

@@ -32,6 +32,7 @@ TEST(LayoutFile, NamesTheLineAndKeyOfAMistake) {
   const std::string set = "[[set]]\nname = 'a'\n";
   const std::string then = set + "ranks = '0'\n[[set]]\n";
   const std::pair<std::string, const char*> cases[] = {
+      {"# nothing yet\n", "f is empty"},
       {"\nspares = ", "f:2: "},
       {"\nsets = 1", "f:2: sets: unknown key"},
       {"startup_limit = 60", "f:1: startup_limit: expected a duration"},

@@ -63,6 +63,8 @@ TEST(Hosts, ErrorsInAFileNameTheLine) {
   EXPECT_ERROR(parse_hosts_file("127.0.0.1\n\n127.0.0.2 a b\n", "f"), "f:3: expected HOST");
   EXPECT_ERROR(parse_hosts_file("127.0.0.1\n127.0.0.1\n", "f"),
                "f:2: 127.0.0.1:7738 is listed twice");
+  EXPECT_ERROR(parse_hosts_file("127.0.0.1, 127.0.0.2\n", "f"), "\"127.0.0.2\" is no rack");
+  EXPECT_ERROR(parse_hosts_file("127.0.0.1 slots=16\n", "f"), "\"slots=16\" is no rack");
   EXPECT_ERROR(parse_hosts_file("# nothing\n", "f"), "f names no host");
 }
 
