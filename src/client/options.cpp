@@ -38,7 +38,8 @@ Result<Label> resolve_label(const pset_options& options) {
       "rank", options.rank,
       {"PSET_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID"});
   if (!rank) return tl::unexpected(rank.error());
-  if (!*rank && options.role == PSET_ROLE_LAYOUT) {
+  // The layout names only ranks of launch 0.
+  if (!*rank && options.role == PSET_ROLE_LAYOUT && launch->value_or(0) == 0) {
     return fail(PSET_BAD_ARGUMENT,
                 "this process has no rank: set one in its options or in $PSET_RANK, or start it "
                 "with mpirun or srun");

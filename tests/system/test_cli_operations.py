@@ -6,7 +6,7 @@ import re
 import signal
 import termios
 
-from harness import BIN, PATIENCE_S, ROOT, eventually, is_running, run_pset
+from harness import BIN, PATIENCE_S, ROOT, WORKER, eventually, is_running, run_pset
 
 
 def has_met(job, version):
@@ -40,6 +40,11 @@ def test_status_names_vacancies_and_whom_a_meeting_waits_for(job):
     eventually(lambda: "meeting 1 of coupled@4 lacks 1 rank: 5" in job.pset("status").stdout)
     text = job.pset("status").stdout
     assert "atmosphere@2 ranks 1" in text and "spares left  0" in text
+
+
+def test_a_process_of_a_later_launch_needs_no_rank_to_be_a_spare(job):
+    job.start_rank("", 0, ["env", "PSET_LAUNCH=1", *WORKER])
+    eventually(lambda: job.status()["processes"] == 9)
 
 
 def test_a_minority_refuses_latest_but_tells_what_is_missing(job):
