@@ -29,6 +29,7 @@ program one_loop
     case (PSET_EVICTED)
       step = PSET_NO_VALUE
       call pset_rejoin(me, ierr=ierr)
+      if (ierr == PSET_EVICTED) error stop 'one-loop: this node has been retired'
     case (PSET_NO_QUORUM)
       cycle
     case (PSET_ENDED)

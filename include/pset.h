@@ -83,7 +83,8 @@ typedef struct pset_options {
 pset_status pset_attach(const pset_options* options, int64_t timeout_ms, pset_process** process);
 /* Leaves cleanly: the process's ranks are given up and use no spare. */
 pset_status pset_leave(pset_process* process, int64_t timeout_ms);
-/* Comes back as a spare with a new id. A process that is still in the job leaves first. */
+/* Comes back as a spare with a new id. A process that is still in the job leaves first.
+ * PSET_EVICTED means that its node has been retired, so it can't come back. */
 pset_status pset_rejoin(pset_process* process, int64_t timeout_ms);
 /* Frees the handle. If the process has not left, the job treats it as crashed. */
 void pset_detach(pset_process* process);

@@ -51,7 +51,8 @@ class Member {
         continue;
       } catch (const pset::Error& error) {
         if (error.status() == PSET_ENDED) return error.job_status();
-        if (!is_passing(error.status())) throw;
+        const bool node_retired = evicted_ && error.status() == PSET_EVICTED;
+        if (node_retired || !is_passing(error.status())) throw;
         evicted_ = evicted_ || error.status() == PSET_EVICTED;
       }
     }

@@ -2,7 +2,7 @@ import signal
 import sys
 
 import pytest
-from harness import BIN, ROOT
+from harness import BIN, LAYOUT, PATIENCE_S, ROOT, eventually
 
 EXAMPLES = ROOT / "examples"
 
@@ -14,6 +14,15 @@ def test_the_one_loop_survives_a_crash(launch, program):
     job.send(job.launched_pid(2), signal.SIGKILL)
     job.await_line("rank 2 of 4 in world@[23]")  # vacant in 2 if the spare is still starting
     assert job.finish() == 0
+
+
+@pytest.mark.parametrize("program", ["one-loop", "one-loop-fortran", "tidewater"])
+def test_a_process_on_a_retired_node_exits(make_cluster, program):
+    cluster = make_cluster().up(layout=LAYOUT + '[[set]]\nname = "world"\nranks = "0-3"')
+    spare = cluster.start_rank(9, 2, [BIN / program], cwd=cluster.folder)
+    eventually(lambda: cluster.status()["processes"] == 1)
+    cluster.json("retire", 2)
+    assert spare.wait(PATIENCE_S) == 1
 
 
 def test_elastic_workers_grow_shrink_and_count_right(launch, tmp_path):
