@@ -19,6 +19,7 @@ namespace pset::cli {
 namespace {
 
 constexpr Duration kTimeToTerminate = std::chrono::seconds(2);
+constexpr int kSignalBase = 128;
 
 std::vector<std::string> environment_with(const std::map<std::string, std::string>& variables) {
   std::vector<std::string> settings;
@@ -73,6 +74,12 @@ pid_t spawn(const Launch& launch) {
 
 }  // namespace
 
+std::string Exit::describe() const {
+  const char* signal = killed ? sigabbrev_np(status - kSignalBase) : nullptr;
+  return signal ? fmt::format("was killed by SIG{}", signal)
+                : fmt::format("exited with status {}", status);
+}
+
 Children::Children() {
   std::signal(SIGCHLD, SIG_DFL);
   sigemptyset(&held_);
@@ -113,7 +120,8 @@ std::vector<Exit> Children::reap() {
     if (running_.erase(pid) != 0) {
       // Until it is reaped, its id can't name anybody else's process group.
       kill(-pid, SIGKILL);
-      exits.push_back({pid, info.si_status + (info.si_code == CLD_EXITED ? 0 : 128)});
+      const bool killed = info.si_code != CLD_EXITED;
+      exits.push_back({pid, info.si_status + (killed ? kSignalBase : 0), killed});
     }
     waitpid(pid, nullptr, 0);
   }

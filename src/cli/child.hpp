@@ -24,6 +24,10 @@ struct Launch {
 struct Exit {
   pid_t pid = 0;
   int status = 0;  // as a shell gives it: 128 + the signal, if one killed it
+  bool killed = false;
+
+  // "exited with status 1", or "was killed by SIGSEGV".
+  [[nodiscard]] std::string describe() const;
 };
 
 // Our child processes. Each leads a session of its own, so that a terminal's signals reach only us,

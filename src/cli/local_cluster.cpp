@@ -191,8 +191,8 @@ void LocalCluster::await_daemons(Children& children, Duration patience, bool wit
     }
     for (const Exit& exit : children.reap()) {
       const uint32_t node = node_of(exit.pid).value_or(0);
-      throw Failure(PSET_SYSTEM_ERROR, "node {}'s daemon exited with status {}: {}", node,
-                    exit.status, last_line(node_directory(state_, node) / "psetd.log"));
+      throw Failure(PSET_SYSTEM_ERROR, "node {}'s daemon {}: {}", node, exit.describe(),
+                    last_line(node_directory(state_, node) / "psetd.log"));
     }
     if (current_time() > deadline) {
       throw Failure(PSET_TIMED_OUT, "node {}'s daemon is not ready; see {}/psetd.log", ready,

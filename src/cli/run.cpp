@@ -126,9 +126,21 @@ class Supervisor {
     if (rank && exit.status == 0) ++finished_;
     if (rank && first_failure_ == 0) first_failure_ = exit.status;
     if (!tell || exit.status == 0) return;
-    progress(rank ? fmt::format("rank {} exited with status {}", rank.mapped(), exit.status)
-                  : fmt::format("node {}'s daemon exited with status {}",
-                                cluster_.node_of(exit.pid).value_or(0), exit.status));
+    progress(rank ? fmt::format("rank {} {}", rank.mapped(), exit.describe())
+                  : fmt::format("node {}'s daemon {}", cluster_.node_of(exit.pid).value_or(0),
+                                exit.describe()));
+  }
+
+  // Says once why nothing moves, since the patience is long.
+  void warn_of(const std::string& why) {
+    if (why.empty()) {
+      unhindered_ = current_time();
+      warned_ = false;
+    } else if (current_time() - unhindered_ > kProgressInterval && !std::exchange(warned_, true)) {
+      progress(fmt::format("for {}, {}; the job ends if that lasts {} (--patience)",
+                           format_duration(kProgressInterval), why,
+                           format_duration(options_.patience)));
+    }
   }
 
   // How the job ends, if its program will never end it.
@@ -138,7 +150,7 @@ class Supervisor {
     const Result<Daemon> daemon = find_daemon(state_);
     const std::string why =
         obstacle(daemon, current_time() - launched_ < init_.layout.startup_limit);
-    if (why.empty()) unhindered_ = current_time();
+    warn_of(why);
     if (current_time() - unhindered_ > options_.patience) {
       return End{status, fmt::format("for {}, {}", format_duration(options_.patience), why)};
     }
@@ -185,6 +197,7 @@ class Supervisor {
   std::map<pid_t, uint32_t> running_;  // with their ranks
   size_t finished_ = 0;                // ranks that exited with 0
   int first_failure_ = 0;
+  bool warned_ = false;  // of the present obstacle
   Time launched_;
   Time unhindered_;  // when the job last had no obstacle
   Time working_;     // when it last had more than idle spares
@@ -206,6 +219,7 @@ void add_run(Commands& commands) {
       ->check(CLI::Range(0U, kMaxProcesses));
   add_duration(app, "--patience", options.patience, "End a job that can't go on for this long");
   add_duration(app, "--grace", options.grace, "How long processes may outlive the job's end");
+  app.positionals_at_end();  // the program's flags are never ours, with or without "--"
   app.add_option("program", options.program, "After --, the program and its arguments")->required();
 }
 

@@ -135,6 +135,19 @@ def test_run_gives_up_when_the_spares_run_out(make_cluster):
     signal_rank(cluster, 1, signal.SIGKILL)
     assert job.wait(PATIENCE_S) == 128 + signal.SIGKILL
     assert "vacant rank" in json.loads(job.stdout.read())["reason"]
+    assert "rank 1 was killed by SIGKILL" in job.stderr.read()
+
+
+def test_run_says_early_why_it_waits(make_cluster):
+    cluster = make_cluster()
+    job = start_run(cluster, "--patience", "50s")
+    signal_rank(cluster, 1, signal.SIGKILL)
+    assert any("no spare for it; the job ends if that lasts 50s" in line for line in job.stderr)
+
+
+def test_run_leaves_the_programs_flags_to_it(make_cluster):
+    done = run(make_cluster(), "echo", "--spares", "many", "--", "x")
+    assert done.returncode == 0 and "--spares many -- x" in done.stdout
 
 
 def test_run_gives_up_without_a_quorum(make_cluster):
