@@ -80,6 +80,7 @@ int Commands::parse_and_run(int argc, char** argv) {
     fmt::print(stderr, "{}", app_.help());
     return kExitBadInput;
   }
+  json_ = app_.get_subcommands()[0]->count("--json") > 0;  // not if it was for run's program
   return chosen_({checked(chosen_directory(dir_)), Output(json_)});
 }
 

@@ -146,8 +146,8 @@ def test_run_says_early_why_it_waits(make_cluster):
 
 
 def test_run_leaves_the_programs_flags_to_it(make_cluster):
-    done = run(make_cluster(), "echo", "--spares", "many", "--", "x")
-    assert done.returncode == 0 and "--spares many -- x" in done.stdout
+    done = run(make_cluster(), "echo", "--spares", "many", "--json")
+    assert done.returncode == 0 and "--spares many --json\nthe job has ended" in done.stdout
 
 
 def test_run_gives_up_without_a_quorum(make_cluster):
