@@ -66,9 +66,11 @@ bool Relay::receive(Time now, Address from, const Down& down) {
   passage->news = true;
   passage->partial_at = std::min(passage->partial_at, now + kPartialWait);
   if (!voter_.worth_relaying(now, wave)) return fresh;
-  if (wave.segment() && down.arc != Arc()) in_tree_at_ = now;
+  const bool by_tree = wave.segment() && down.arc != Arc();
+  if (by_tree) in_tree_at_ = now;
   spread(now, *passage, down.arc, Reach::kEveryone);
-  if (fresh && wave.segment()) observe(now, *passage);
+  // Two daemons can be each other's observers. They must not pass a forgotten wave back and forth.
+  if (fresh && by_tree) observe(now, *passage);
   return fresh;
 }
 

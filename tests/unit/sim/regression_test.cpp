@@ -135,6 +135,33 @@ TEST(Regression, NothingCirclesBetweenTwoDaemonsThatFollowEachOther) {
   EXPECT_THAT(daemon.messages() - before, ::testing::AllOf(::testing::Gt(4), ::testing::Lt(30)));
 }
 
+TEST(Regression, NoWaveCirclesBetweenTwoDaemonsThatObserveEachOther) {
+  Stage stage(3);
+  const Machines pair = stage.leaves();
+  const NodeStatus status = stage.daemon(stage.coordinator()).status();
+  stage.cluster.isolate(pair);
+  const auto deliver = [&](Machine machine, uint64_t number, pset::Question question) {
+    const auto wave = std::make_shared<const Wave>(
+        Wave{{Incarnation(7), number}, status.job, status.self.value(), {}, std::move(question)});
+    Daemon& daemon = stage.daemon(machine);
+    daemon.post([&] {
+      daemon.node().receive(daemon.now(), address_of(stage.coordinator()),
+                            {status.job, Down{wave, {0, 1}}});
+    });
+  };
+  for (const auto& [machine, late] : {std::pair(pair[0], pair[1]), {pair[1], pair[0]}}) {
+    Beat beat{{status.term}};
+    beat.bulletin.late.set(NodeId(late));
+    deliver(machine, 1, beat);
+  }
+  const uint64_t before = stage.daemon(pair[0]).messages();
+  for (uint64_t number = 2; number < 22; ++number)
+    deliver(pair[0], number, Decision{{status.term}});
+  stage.run_for(100ms);
+  EXPECT_THAT(stage.daemon(pair[0]).messages() - before,
+              ::testing::AllOf(::testing::Ge(20), ::testing::Lt(60)));
+}
+
 TEST(Regression, ADaemonRetiredWithAllOfItsUsualPeersLearnsOfIt) {
   constexpr Machine kNodes = 80;
   constexpr Machine kFirstRetired = 41;
