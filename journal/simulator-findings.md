@@ -17,6 +17,12 @@ the protocol's timing makes a seed play out differently.
 | Requests circled and multiplied | 1 in 20,000 | A restarted daemon was given a wave by its own child, and each took the other for its parent. | What goes up carries a hop count. |
 | A retired daemon never exited | 2 in 25,000 | It missed the commit, and its twelve usual peers were all retired with it. | It also pulls from a peer that refuses its wave. |
 
+A run of a million seeds, after the tuning, found one more: seed 176,953 never ended. Two daemons had
+become each other's observers, and passed waves back and forth once more were under way than a relay
+remembers. An observer now passes on only what came to it by the tree. Seed 181,491 was the
+simulator's own: a delayed request seated a daemon that had exited, and the healed phase did not
+start it again.
+
 The joiner's fix widens "readable" a little: a wiped daemon that pulls from a peer which still takes
 its join for uncommitted becomes readable early. It is then no worse than an old disk, which the
 bound on lost disks already counts.

@@ -127,9 +127,19 @@ class Run {
     require(timeline_.run_until(over, kHealingLimit, 50ms), "a daemon outlives the job");
   }
 
+  // A delayed request can seat a daemon that has since exited as retired. It is started like any
+  // other that is down.
+  void start_late_joiners() {
+    for (const Machine voter : cluster_.voters()) {
+      Daemon& daemon = cluster_.daemon(voter);
+      if (!daemon.running() && cluster_.was_retired(voter)) daemon.start();
+    }
+  }
+
   void converge(Time limit) {
     std::optional<std::string> reason;
     const auto agreed = [&] {
+      start_late_joiners();
       reason = cluster_.disagreement();
       if (!reason) reason = population_.disagreement();
       if (!reason) reason = workload_.unfinished();
