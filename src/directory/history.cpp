@@ -1,12 +1,14 @@
 #include "directory/history.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace pset {
 namespace {
 
 constexpr uint64_t kMarkEvery = 32;
-constexpr size_t kIrregularRuns = 1024;
+constexpr uint64_t kRunsForEachMark = 512;
+constexpr uint64_t kMostMarksBetweenWholes = 32;
 
 struct Step {
   Index index;
@@ -43,7 +45,9 @@ Result<std::vector<Step>> trace_back(const SetName& set, Index index,
 }  // namespace
 
 bool is_due_whole(Version version, size_t run_count) {
-  return version.value % (run_count < kIrregularRuns ? kMarkEvery : 3 * kMarkEvery) == 1;
+  // Powers of two, so that a list whose length wavers can't miss its turn for ever.
+  const uint64_t marks = std::bit_ceil(run_count / kRunsForEachMark);
+  return version.value % (kMarkEvery * std::min(marks, kMostMarksBetweenWholes)) == 1;
 }
 
 void History::record(const SetName& set, Index index) {

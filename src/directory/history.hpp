@@ -11,8 +11,8 @@
 namespace pset {
 
 // Whether this version should be logged as a whole list of `run_count` runs. That bounds the
-// entries read for an old version: to 32, or to 96 for a list so irregular that it is costly to
-// send.
+// entries read for an old version: to 32, or up to 1,024 for a list so irregular that it is costly
+// to send.
 [[nodiscard]] bool is_due_whole(Version version, size_t run_count);
 
 class History {
