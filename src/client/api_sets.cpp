@@ -101,7 +101,8 @@ size_t pset_set_members(const pset_set* set, uint32_t* members, size_t capacity)
   if (!members || capacity == 0) return pset_set_size(set);
   return guarded_or(size_t{0}, [&] {
     Filler<uint32_t> all{members, capacity};
-    for_each_number(set_of(set).members.runs(), [&](uint32_t id) { all.add(id); });
+    set_of(set).members.tree().for_each_slot(
+        [&](uint32_t /*rank*/, Slot slot) { all.add(holder(slot).value); });
     return all.count;
   });
 }

@@ -11,7 +11,13 @@ namespace {
 
 // A list of fewer runs is scanned in under a microsecond, and never gets an index.
 constexpr uint32_t kMinIndexedRuns = 512;
+constexpr size_t kMaxNewcomers = 512;
 constexpr uint32_t kNoRank = UINT32_MAX;
+
+struct Placed {
+  Slot slot = 0;
+  uint32_t rank = 0;
+};
 
 uint32_t position_in(const Run& run, Slot slot) {
   if (slot == run.first) return 0;
@@ -48,31 +54,64 @@ std::vector<uint32_t> ranks_by_id(const RunTree& tree) {
   return ranks;
 }
 
-}  // namespace
+// Where each process is in one list. It is built once scans have cost about as much as that will.
+class RankIndex {
+ public:
+  explicit RankIndex(RunTree list) : list_(std::move(list)) {}
 
-struct Members::Storage {
-  explicit Storage(RunTree list) : tree(std::move(list)) {}
-
-  // Scans until they have cost about as much as the index will.
-  [[nodiscard]] bool index_pays() const {
-    if (tree.run_count() < kMinIndexedRuns) return false;
-    if (scans.load(std::memory_order_relaxed) > tree.size() / tree.run_count()) return true;
-    scans.fetch_add(1, std::memory_order_relaxed);
+  [[nodiscard]] bool pays() const {
+    if (scans_.load(std::memory_order_relaxed) > list_.size() / list_.run_count()) return true;
+    scans_.fetch_add(1, std::memory_order_relaxed);
     return false;
   }
 
   [[nodiscard]] uint32_t look_up(Slot slot) const {
-    std::call_once(indexed, [this] { ranks = ranks_by_id(tree); });
-    return slot < ranks.size() ? ranks[slot] : kNoRank;
+    std::call_once(built_, [this] { ranks_ = ranks_by_id(list_); });
+    return slot < ranks_.size() ? ranks_[slot] : kNoRank;
   }
 
-  RunTree tree;
-  mutable std::atomic<uint32_t> scans = 0;
-  mutable std::once_flag indexed;
-  mutable std::vector<uint32_t> ranks;
+ private:
+  RunTree list_;
+  mutable std::atomic<uint32_t> scans_ = 0;
+  mutable std::once_flag built_;
+  mutable std::vector<uint32_t> ranks_;
 };
 
-Members::Members(RunTree tree) : storage_(std::make_shared<Storage>(std::move(tree))) {}
+bool keeps_ranks(std::span<const Splice> splices, size_t most_replaced) {
+  uint64_t replaced = 0;
+  for (const Splice& splice : splices) {
+    if (splice.removed != length(splice.inserted)) return false;
+    replaced += splice.removed;
+  }
+  return replaced <= most_replaced;
+}
+
+}  // namespace
+
+// A repair moves nobody, so a list goes on using the index of the one that it came from. Building
+// a new one would cost every process the whole list at every repair.
+struct Members::Storage {
+  RunTree tree;
+  std::shared_ptr<const RankIndex> index;  // null if the list has few runs
+  std::vector<Placed> newcomers;           // since the indexed list
+
+  void inherit_index(const Storage& before, std::span<const Splice> splices) {
+    index = before.index;
+    newcomers = before.newcomers;
+    for (const Splice& splice : splices) {
+      uint32_t rank = splice.rank;
+      for_each_number(splice.inserted, [&](Slot slot) { newcomers.push_back({slot, rank++}); });
+    }
+  }
+
+  [[nodiscard]] uint32_t look_up(Slot slot) const {
+    for (const Placed& placed : newcomers) {
+      if (placed.slot == slot && tree.at(placed.rank) == slot) return placed.rank;
+    }
+    const uint32_t rank = index->look_up(slot);
+    return rank != kNoRank && tree.at(rank) == slot ? rank : kNoRank;
+  }
+};
 
 Members::Members(const Runs& runs) {
   const Splice everything{0, 0, runs};
@@ -96,7 +135,7 @@ ProcessId Members::at(uint32_t rank) const {
 
 std::optional<uint32_t> Members::rank_of(ProcessId process) const {
   if (!storage_ || is_vacant(process.value)) return std::nullopt;
-  const bool indexed = process.value <= kMaxProcesses && storage_->index_pays();
+  const bool indexed = process.value <= kMaxProcesses && storage_->index && storage_->index->pays();
   const uint32_t rank = indexed ? storage_->look_up(process.value) : scan(tree(), process.value);
   return rank == kNoRank ? std::nullopt : std::optional(rank);
 }
@@ -139,7 +178,14 @@ Result<Members> Members::spliced(std::span<const Splice> splices) const {
     }
     list.splice(rank, removed, inserted);
   }
-  return Members(std::move(list));
+  auto next = std::make_shared<Storage>(Storage{std::move(list)});
+  if (storage_ && storage_->index &&
+      keeps_ranks(splices, kMaxNewcomers - storage_->newcomers.size())) {
+    next->inherit_index(*storage_, splices);
+  } else if (next->tree.run_count() >= kMinIndexedRuns) {
+    next->index = std::make_shared<RankIndex>(next->tree);
+  }
+  return Members(std::move(next));
 }
 
 uint64_t digest_of(Slots slots) {

@@ -21,7 +21,8 @@ class Members {
   [[nodiscard]] uint32_t vacancies() const;
   // 0 if the rank is vacant or out of range.
   [[nodiscard]] ProcessId at(uint32_t rank) const;
-  // Scans the runs. A long, irregular list that is asked often builds an index.
+  // Scans the runs. A long, irregular list that is asked often builds an index, which outlives
+  // repairs.
   [[nodiscard]] std::optional<uint32_t> rank_of(ProcessId process) const;
   // As users see the list: a vacant rank is 0.
   [[nodiscard]] Runs runs() const;
@@ -35,7 +36,7 @@ class Members {
 
  private:
   struct Storage;
-  explicit Members(RunTree tree);
+  explicit Members(std::shared_ptr<const Storage> storage) : storage_(std::move(storage)) {}
 
   std::shared_ptr<const Storage> storage_;
 };

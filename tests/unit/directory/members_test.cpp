@@ -76,6 +76,26 @@ RC_GTEST_PROP(Members, SpliceLikeAVectorAndLeaveOldCopiesAlone, (uint64_t seed))
   for (const auto& [members, slots] : versions) check(members, slots, source);
 }
 
+RC_GTEST_PROP(Members, KnowRanksThroughRepairsAndExchanges, (uint64_t seed)) {
+  SlotSource source(seed);
+  Slots twin = source.fresh(3000);
+  std::ranges::shuffle(twin, source.random);
+  Members members(to_runs(twin));
+  Slots touched;
+  for (int version = 0; version < 300; ++version) {
+    // One member moves to another's rank, and a new one takes its own.
+    const uint32_t from = source.up_to(20);
+    const uint32_t to = 21 + source.up_to(20);
+    touched.push_back(std::exchange(twin[to], std::exchange(twin[from], source.fresh(1)[0])));
+    const std::vector<Splice> splices{{to, 1, {{twin[to], 1}}}, {from, 1, {{twin[from], 1}}}};
+    members = members.spliced(splices).value();
+    for (const Slot slot : {twin[from], twin[to], touched[source.up_to(version)], twin[100]}) {
+      const size_t place = std::ranges::find(twin, owner(slot).value) - twin.begin();
+      RC_ASSERT(members.rank_of(owner(slot)).value_or(twin.size()) == place);
+    }
+  }
+}
+
 RC_GTEST_PROP(Members, WearDownToNothingAndGrowAgain, (uint64_t seed)) {
   SlotSource source(seed);
   Slots twin = source.fresh(3000);
