@@ -1,0 +1,42 @@
+# Real machines
+
+The plan was the full job on about 128 machines, then 1,000. No machines could be had: requests for 17
+and, half an hour later, for 8 were both refused. So real machines have shown nothing yet, and what
+follows comes from rehearsals on one.
+
+## A drill with nobody in charge
+
+A machine that steers the others would be lost to the very faults under test, so each plays its own
+part by the clock. The one-machine drill chose victims by looking at the job. Now they are drawn from
+the plan alone, and only what one machine can see by itself is left to it: whether it has the
+coordinator, or a relay. The price is that a victim drawn from ocean may have become a spare by then.
+In the first rehearsal a lone kill after a partition hit such a process, and made no version.
+
+Wall clocks that agree within tens of milliseconds can't time a 50 ms recovery, so each machine
+measures its clock by UDP pings and the report states the bound.
+
+Outages are inferred from where a machine's record stops, not declared: nobody knows to the second
+when an outside tool will strike, and a machine that is replaced comes back when it does.
+
+## Wrong guesses
+
+- **A slow heal that was the rig.** With 128 pretend machines as loopback addresses of one network
+  namespace, evicted processes took up to 7.1 s to learn of it after a heal, close to the promised 10 s.
+  I blamed the tree's mending and reported it. The fault's own record showed that the 128 nftables
+  updates had queued up: the cut took 4.8 s to make and 8 s to lift. With a namespace for each, the same
+  heal took 0.2 s. Hence `tools/drill/rehearse`.
+- **Losing a machine's record costs more than its own calls.** I expected only its arrivals at meetings
+  to be missing. Its proposals were missing too, so the checker took their swaps for evictions, and
+  reported 71 violations in a run of ten nodes. The report now names such machines, and the manual the
+  checks that are left out.
+- **The audit read a sixth of the versions.** It counted the 64 scratch names, which it never reads,
+  towards its sample. That showed as soon as the report printed versions seen beside versions read back.
+
+## Sizes
+
+With a host for each node, a machine's part of a 70 s run with 20 nodes was about 27 KB. With an OS
+process each, 160 processes and 49 repairs made up to 80 KB.
+
+Stopping all 2,550 daemons and 40,800 processes and starting them again on their disks took 7.6 s from
+the restart to the rebuild, and all 34 versions were read back. 140 daemons took 6.2 s, so most of that
+time does not depend on the size.
