@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "base/stride.hpp"
 
 namespace pset {
 namespace {
@@ -66,12 +67,21 @@ std::optional<Address> CatchUp::next_peer() {
   const Roster& roster = membership.latest();
   const bool seated = log_.last() != Index(0) && membership.self();
   if (seated && !behind() && turn_ >= kUsualPeers) turn_ = 0;
+  // Neighbours in the list share a rack, and fail together.
+  const uint64_t stride = scattering_stride(roster.seats());
   for (uint32_t tried = 0; tried < roster.seats(); ++tried) {
-    const NodeId peer((hash_number(self_.value) + turn_++) % roster.seats());
+    const NodeId peer((hash_number(self_.value) % roster.seats() + stride * turn_++) %
+                      roster.seats());
     const Address address = roster.host(peer).address;
     if (address != self_ && membership.audience().test(peer)) return address;
   }
   return std::nullopt;
+}
+
+uint32_t CatchUp::longest_pause() const {
+  // No wave comes to a daemon without a seat, so only its own pulls can find the job.
+  if (behind() || !log_.membership().self()) return 1;
+  return log_.last() == Index(0) ? 16 : 4;
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
@@ -84,8 +94,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
 
   const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer();
   const Duration interval = 2 * log_.settings().beat_interval();
-  pull_at_ =
-      now + interval * (behind() ? 1 : std::min(attempts_ + 1, log_.last() == Index(0) ? 16U : 4U));
+  pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause());
   if (++attempts_ > 2) more_ = false;
   if (!peer) return std::nullopt;
   const bool seatless = log_.last() != Index(0) && !log_.membership().self();

@@ -1,7 +1,8 @@
 #include "overlay/observers.hpp"
 
 #include <algorithm>
-#include <numeric>
+
+#include "base/stride.hpp"
 
 namespace pset {
 namespace {
@@ -14,8 +15,7 @@ constexpr uint32_t kCandidates = 24;
 // daemons below one dead relay have their observers all over the tree.
 std::vector<NodeId> at_strides(const Roster& roster, NodeId node, bool forward) {
   const uint32_t seats = roster.seats();
-  uint32_t stride = std::max(1U, seats * 408 / 985);  // the square root of two, less one
-  while (std::gcd(stride, seats) != 1) ++stride;
+  uint32_t stride = scattering_stride(seats);
   if (!forward) stride = seats - stride % seats;
   std::vector<NodeId> found;
   for (uint32_t step = 1; step < seats && found.size() < kCandidates; ++step) {

@@ -1,0 +1,34 @@
+#include "agreement/catch_up.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fixtures.hpp"
+
+namespace pset::test {
+namespace {
+
+constexpr uint32_t kSeats = 1000;
+
+// How long a joiner takes to pull from a seat outside the first `dead` ones.
+Duration time_to_reach_the_living(uint32_t joiner, uint32_t dead) {
+  std::vector<Host> hosts;
+  hosts.reserve(kSeats);
+  for (uint32_t seat = 0; seat < kSeats; ++seat) hosts.push_back(new_seat(seat).host);
+  MemoryDisk disk;
+  Log log(Membership(address_of(joiner), first_incarnation_of(joiner), hosts), {}, disk);
+  CatchUp catch_up(log, address_of(joiner), kStart);
+  while (true) {
+    const Time now = catch_up.deadline();
+    const auto pull = catch_up.take_pull(now, false);
+    if (pull && pull->first >= address_of(dead)) return now - kStart;
+  }
+}
+
+TEST(CatchUpTest, AJoinerIsNotHeldUpByARowOfDeadRacks) {
+  for (uint32_t joiner = kSeats; joiner < kSeats + 100; ++joiner) {
+    EXPECT_LE(time_to_reach_the_living(joiner, kSeats / 2 - 1), std::chrono::milliseconds(400));
+  }
+}
+
+}  // namespace
+}  // namespace pset::test
