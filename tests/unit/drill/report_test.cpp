@@ -45,6 +45,13 @@ TEST_F(Figures, AreSharedByEventsOfOneBurst) {
   EXPECT_FALSE(events[2].contains("rebuilt_ms"));
 }
 
+TEST_F(Figures, CoverAWholeWindowAlthoughTheJobSettledInIt) {
+  history.strikes.insert(history.strikes.begin(), {0, Action::kKillProcess, false, at(1), at(1)});
+  const Json event = report().json["events"][0];
+  EXPECT_EQ(event["rebuilt_ms"], 30.0);
+  EXPECT_EQ(event["rebuilt_from_first_ms"], 1030.0);
+}
+
 TEST_F(Figures, DoNotBlameAnEventForTheNextOnesFault) {
   history.strikes.insert(history.strikes.begin(), {1, Action::kHeal, false, at(1), at(1)});
   history.strikes.back().time = at(2.001);

@@ -10,6 +10,7 @@ struct Trigger {
   Nanos began{};
   Nanos time{};
   uint32_t occurrence = 0;
+  Nanos last_victim{};  // when the occurrence's last strike began, not counting its reliefs
 };
 
 std::vector<Trigger> find_triggers(const Evidence& evidence) {
@@ -17,12 +18,17 @@ std::vector<Trigger> find_triggers(const Evidence& evidence) {
   for (const Proposal& proposal : evidence.history.proposals) {
     if (proposal.occurrence) publish_calls.try_emplace(*proposal.occurrence, proposal.time);
   }
+  std::map<uint32_t, Nanos> last_victims;
+  for (const Strike& strike : evidence.history.strikes) {
+    Nanos& last = last_victims[strike.occurrence];
+    if (!strike.relief) last = std::max(last, strike.began);
+  }
   std::vector<Trigger> triggers;
   for (const Strike& strike : evidence.history.strikes) {
     if (strike.action == Action::kStorm) continue;
     const auto call = publish_calls.find(strike.occurrence);
     triggers.push_back({strike.began, call != publish_calls.end() ? call->second : strike.time,
-                        strike.occurrence});
+                        strike.occurrence, last_victims[strike.occurrence]});
   }
   std::ranges::stable_sort(triggers, {}, &Trigger::began);
   return triggers;
@@ -203,9 +209,11 @@ std::vector<Burst> find_bursts(const Evidence& evidence) {
   const std::vector<Trigger> triggers = find_triggers(evidence);
   const Settling settling(evidence);
   std::vector<Burst> bursts;
+  Nanos window_end{};
   for (size_t index = 0; index < triggers.size(); ++index) {
-    if (bursts.empty() || bursts.back().settled())
+    if (bursts.empty() || (bursts.back().settled() && triggers[index - 1].began >= window_end))
       bursts.push_back({.first = triggers[index].began});
+    window_end = std::max(window_end, triggers[index].last_victim);
     Burst& burst = bursts.back();
     burst.occurrences.insert(triggers[index].occurrence);
     burst.last = std::max(burst.last, triggers[index].time);

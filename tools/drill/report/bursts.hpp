@@ -7,7 +7,8 @@
 
 namespace pset::drill {
 
-// Strikes that each came before the job had settled from the one before.
+// Strikes that each came before the job had settled from the one before, or within the
+// `over_s` window of one of them.
 struct Burst {
   std::set<uint32_t> occurrences;
   Nanos first{};

@@ -103,7 +103,7 @@ Json describe(const Evidence& evidence, const std::vector<const Strike*>& strike
   return entry;
 }
 
-// An occurrence is in several bursts if the job settled before its window or its `for_s` was over.
+// An occurrence is in several bursts if the job settled before its `for_s` was over.
 // It shows the last one's times, the largest counts, and the first one's figures as its onset.
 void add_burst(const Burst& burst, size_t number, Json& entry) {
   Json shown = figures(burst);
