@@ -86,6 +86,13 @@ TEST(Plan, GivesOnlyLikelyVictimsAnOsProcess) {
   EXPECT_LT(std::ranges::count(plan.alone, true), 50);
 }
 
+TEST(Plan, LetsTheSparesThatFillASmallSetBeVictimsToo) {
+  const Plan plan =
+      plan_with("[[set]]\nname = \"pair\"\nsample = 2\n" +
+                event("kill_process", "count = 1\nset = \"pair\"\nrepeat = 9\nevery_s = 1"));
+  EXPECT_EQ(std::count(plan.alone.begin() + 400, plan.alone.end(), true), 120);
+}
+
 // Node 7 coordinates, every tenth node is a relay, and rack 0 is dead.
 class KnownJob : public Knowledge {
  public:

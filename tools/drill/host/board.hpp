@@ -51,7 +51,7 @@ struct SlotState {
   std::atomic<bool> finished;
   // ---- Written by the drill ----
   std::atomic<bool> woken;    // from a freeze; the host clears it
-  std::atomic<bool> protect;  // a publish should swap out another, if it can
+  std::atomic<bool> protect;  // a publish or a change should swap out another, if it can
 };
 
 class Board {

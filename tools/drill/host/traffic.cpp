@@ -85,6 +85,28 @@ uint32_t Traffic::someone(const pset_view* view) {
   return size == 0 ? PSET_VACANT : pset_set_member(set.get(), random_.below(size));
 }
 
+std::vector<uint32_t> Traffic::ids_of(bool protect) const {
+  std::vector<uint32_t> ids;
+  for (uint32_t slot = 0; slot < stage_.job().slots(); ++slot) {
+    const SlotState& state = stage_.board.slot(slot);
+    if (state.protect == protect) ids.push_back(state.id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+uint32_t Traffic::rank_to_swap(uint32_t set, const pset_set* held) {
+  const uint32_t size = pset_set_size(held);
+  const uint32_t drawn = random_.below(size);
+  if (std::ranges::count(stage_.board.script().watched, set) == 0) return drawn;
+  const std::vector<uint32_t> kept = ids_of(true);
+  for (uint32_t step = 0; step < size; ++step) {
+    const uint32_t rank = (drawn + step) % size;
+    if (!std::ranges::binary_search(kept, pset_set_member(held, rank))) return rank;
+  }
+  return drawn;
+}
+
 void Traffic::swap_one(Actor& actor, uint32_t set) {
   const pset_view* view = actor.held()->view.get();
   const SetHandle held = set_in(view, stage_.name_of(set));
@@ -92,7 +114,7 @@ void Traffic::swap_one(Actor& actor, uint32_t set) {
   for (uint32_t draw = 0; draw < kDraws; ++draw) {
     const uint32_t incoming = draw + 1 < kDraws ? someone(view) : actor.id();
     if (incoming == PSET_VACANT || pset_set_rank(held.get(), incoming) >= 0) continue;
-    const uint32_t rank = random_.below(pset_set_size(held.get()));
+    const uint32_t rank = rank_to_swap(set, held.get());
     const ProposedEdit edit{ProposedEdit::Kind::kSwap,         set,
                             pset_set_version(held.get()),      rank,
                             pset_set_member(held.get(), rank), {incoming}};
@@ -104,9 +126,11 @@ void Traffic::create_or_delete(Actor& actor, uint32_t set) {
   const pset_view* view = actor.held()->view.get();
   ProposedEdit edit{ProposedEdit::Kind::kDelete, set, pset_view_version(view, stage_.name_of(set))};
   if (edit.version == 0) {
-    std::set<uint32_t> members = {actor.id()};
-    for (uint32_t draw = 1; draw < kScratchSize; ++draw) members.insert(someone(view));
+    // Not the caller: it may be a spare, and would be lost to the pool.
+    std::set<uint32_t> members;
+    for (uint32_t draw = 0; draw < kScratchSize; ++draw) members.insert(someone(view));
     members.erase(PSET_VACANT);
+    if (members.empty()) return;
     edit.kind = ProposedEdit::Kind::kCreate;
     edit.incoming.assign(members.begin(), members.end());
   }
@@ -114,13 +138,7 @@ void Traffic::create_or_delete(Actor& actor, uint32_t set) {
 }
 
 std::vector<ProposedEdit> Traffic::swaps_for_spares(const pset_view* view, const Order& order) {
-  std::vector<uint32_t> free_to_go;
-  for (uint32_t slot = 0; slot < stage_.job().slots(); ++slot) {
-    const SlotState& state = stage_.board.slot(slot);
-    if (!state.protect) free_to_go.push_back(state.id);
-  }
-  std::ranges::sort(free_to_go);
-
+  const std::vector<uint32_t> free_to_go = ids_of(false);
   std::vector<ProposedEdit> choices[2];  // the second only if the first has too few
   for (const uint32_t leaf : leaves_of(stage_.job().sets, order.set)) {
     const SetHandle set = set_in(view, stage_.name_of(leaf));

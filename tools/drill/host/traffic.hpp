@@ -25,6 +25,10 @@ class Traffic {
   void create_or_delete(Actor& actor, uint32_t set);
   // A member of a random share or sample set; PSET_VACANT if the draw missed.
   uint32_t someone(const pset_view* view);
+  // In order, the processes whose slots have that value of `protect`.
+  [[nodiscard]] std::vector<uint32_t> ids_of(bool protect) const;
+  // A set that events draw from keeps the members that can be hit alone, if it has others.
+  uint32_t rank_to_swap(uint32_t set, const pset_set* held);
   std::vector<ProposedEdit> swaps_for_spares(const pset_view* view, const Order& order);
 
   const Stage& stage_;

@@ -10,6 +10,7 @@ constexpr size_t kSmallJob = 256;      // processes
 constexpr size_t kStandIns = 8;        // for each event, at least
 constexpr size_t kMostStandIns = 512;  // for each event
 constexpr size_t kLoneSpares = 4;
+constexpr size_t kMostLoneSpares = 1024;
 // An event that takes whole nodes needs no isolation to be exact, so it gets it only up to here.
 constexpr size_t kMostForWholeNodes = 4096;
 
@@ -34,7 +35,8 @@ void isolate_on_every_node(const Plan& plan, const std::vector<uint32_t>& pool, 
   }
 }
 
-void isolate_draws(const Plan& plan, const Event& event, Random random, std::vector<bool>& alone) {
+// False if there were too few to have stand-ins.
+bool isolate_draws(const Plan& plan, const Event& event, Random random, std::vector<bool>& alone) {
   const Selector& selector = event.victims;
   std::vector<uint32_t> pool =
       selector.set ? plan.first_members[*selector.set] : sequence(0, alone.size());
@@ -45,7 +47,9 @@ void isolate_draws(const Plan& plan, const Event& event, Random random, std::vec
     isolate_on_every_node(plan, pool, std::max<size_t>(each, std::min(event.repeat, 4U)), alone);
   }
   std::erase_if(pool, [&](uint32_t slot) { return alone[slot]; });
-  mark(alone, random.sample(pool, wanted + std::clamp(wanted, kStandIns, kMostStandIns)));
+  const size_t with_stand_ins = wanted + std::clamp(wanted, kStandIns, kMostStandIns);
+  mark(alone, random.sample(pool, with_stand_ins));
+  return pool.size() >= with_stand_ins;
 }
 
 }  // namespace
@@ -58,17 +62,21 @@ std::vector<bool> choose_lone_slots(const Plan& plan) {
   if (alone.size() <= kSmallJob) return std::vector<bool>(alone.size(), true);
 
   const Random random(scenario.seed);
+  size_t lone_spares = kLoneSpares;
   for (size_t index = 0; index < scenario.events.size(); ++index) {
     const Event& event = scenario.events[index];
     if (!hits_processes(event.action)) continue;
     if (event.victims.draws()) {
-      isolate_draws(plan, event, random.stream("alone", index), alone);
+      // The victims in a small set will be the spares that have come into it.
+      if (!isolate_draws(plan, event, random.stream("alone", index), alone)) {
+        lone_spares = kMostLoneSpares;
+      }
     } else {
       isolate_whole_nodes(plan, event.victims, alone);
     }
   }
   const size_t spares = size_t{cluster.spare_nodes} * cluster.processes_per_node;
-  mark(alone, sequence(cluster.working_processes(), std::min(spares, kLoneSpares)));
+  mark(alone, sequence(cluster.working_processes(), std::min(spares, lone_spares)));
   return alone;
 }
 
