@@ -109,6 +109,20 @@ def processes_that_name(folder):
     return found
 
 
+def test_a_run_waits_for_the_repair_after_a_late_reboot(drill):
+    command = drill.command(1, event(0.5, "kill_node", which="all"), event(1, "restart"))
+    timeouts = "process_timeout_s = 4\nnode_timeout_s = 0.6"
+    drill.scenario.write_text(drill.scenario.read_text().replace("process_timeout_s = 1", timeouts))
+    subprocess.run(command, check=True, timeout=180)
+    assert all("rebuilt_ms" in each for each in drill.report["events"])
+
+
+def test_the_load_uses_up_no_spares(drill):
+    load = '[[load]]\nop = "create_delete"\nrate_per_s = 300\n'
+    (crash,) = drill.play(2, load, event(1.5, "kill_process", count=4, set="ocean"))
+    assert "rebuilt_ms" in crash
+
+
 def test_a_crash_is_repaired_and_reported(drill):
     first, second = drill.play(2, event(0.5, "kill_process", count=1, set="ocean", repeat=2,
                                         every_s=1), "[expect]\nmax_versions = 2\n")

@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include "agreement/entry.hpp"
 #include "base/address.hpp"
 #include "disk/controls.hpp"
 #include "rig/child.hpp"
@@ -136,9 +137,12 @@ void Cluster::start_hosts(const std::vector<uint32_t>& nodes, pset_role role) {
 void Cluster::init_job() const {
   const auto milliseconds = [](Nanos time) { return fmt::format("{}ms", time.count() / 1000000); };
   const ClusterSpec& cluster = plan_.scenario.cluster;
+  // A short node timeout needs an election timeout to match.
+  const Nanos election = std::min<Nanos>(Settings().election_timeout, cluster.node_timeout / 2);
   run_to_end({{program_folder() / "pset", "init", "--dir", folders_.node(0), "--layout",
                folders_.disks / "layout.toml", "--node-timeout", milliseconds(cluster.node_timeout),
-               "--process-timeout", milliseconds(cluster.process_timeout)},
+               "--process-timeout", milliseconds(cluster.process_timeout), "--election-timeout",
+               milliseconds(election)},
               folders_.logs() / "init.log"});
 }
 

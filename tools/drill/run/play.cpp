@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kStartLimit = 120s;
-// After the last strike: time for a silence to be noticed, beyond the node timeout.
+// After the last strike: time for a silence to be noticed, beyond its timeout.
 constexpr Nanos kNoticeMargin = 1500ms;
 constexpr Nanos kCalmFor = 100ms;
 constexpr Nanos kAuditLimit = 15s;
@@ -40,9 +40,23 @@ void start(Company& company) {
                            company.job.start + std::min(first, kLeastSettleTime));
 }
 
+// A daemon that starts afresh gives its processes their whole timeout to come back.
+bool may_wait_for_processes(const Event& event) {
+  return event.action == Action::kRestart || event.action == Action::kPauseProcess ||
+         event.limp.disk_full;
+}
+
+Nanos time_to_notice(const Scenario& scenario) {
+  Nanos timeout = scenario.cluster.node_timeout;
+  if (std::ranges::any_of(scenario.events, may_wait_for_processes)) {
+    timeout = std::max(timeout, scenario.cluster.process_timeout);
+  }
+  return std::min(timeout + kNoticeMargin, kSettleLimit);
+}
+
 // Late events get the time that the promises allow them, and no more.
 void settle(Company& company) {
-  const Nanos notice = std::min(company.job.cluster.node_timeout + kNoticeMargin, kSettleLimit);
+  const Nanos notice = time_to_notice(company.plan.scenario);
   if (!company.plan.occurrences.empty()) company.agenda.run_until(company.last_strike() + notice);
   Nanos calm_since = now();
   const auto stays_calm = [&] {

@@ -25,9 +25,9 @@ ClusterSpec parse_cluster(const Section& section) {
   cluster.processes_per_node = section.integer("processes_per_node", 1, most).value_or(1);
   cluster.nodes_per_rack = section.integer("nodes_per_rack", 1, kMostNodes).value_or(1);
   cluster.node_timeout =
-      section.seconds("node_timeout_s", 0.01, 86400).value_or(defaults.node_timeout);
+      section.seconds("node_timeout_s", 0.2, 86400).value_or(defaults.node_timeout);
   cluster.process_timeout =
-      section.seconds("process_timeout_s", 0.01, 86400).value_or(defaults.process_timeout);
+      section.seconds("process_timeout_s", 0.1, 86400).value_or(defaults.process_timeout);
   return cluster;
 }
 
