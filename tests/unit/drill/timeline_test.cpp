@@ -65,6 +65,18 @@ TEST_F(Reach, RestartedDaemonsNeedNineTenthsToCountAgain) {
   EXPECT_EQ(states(10), "ccccc");
 }
 
+TEST_F(Reach, EmptiedDisksNeedAMajorityOfOthersToCountAgain) {
+  fault(FaultKind::kDaemonDead, {0, 1, 2, 3, 4}, 5, 7);
+  history.strikes.push_back({.began = at(7), .victims = {0, 1}, .wiped = true});
+  EXPECT_EQ(states(8), "ccccc");
+  fault(FaultKind::kDaemonDead, {2, 3, 4}, 9, 10);
+  history.strikes.push_back({.began = at(10), .victims = {2, 3}, .wiped = true});
+  EXPECT_EQ(states(10.5), "ccccc");
+  fault(FaultKind::kDaemonDead, {0, 1, 2}, 12, 13);
+  history.strikes.push_back({.began = at(13), .victims = {0, 1, 2}, .wiped = true});
+  EXPECT_EQ(states(15), "-----");
+}
+
 TEST(Firewall, LeavesNoHookWithoutDrops) {
   EXPECT_EQ(firewall_script({{Addresses::only({}), {}}}).find("hook"), std::string::npos);
 }

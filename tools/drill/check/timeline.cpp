@@ -66,7 +66,11 @@ Timeline::Timeline(const History& history)
 
   std::vector<bool> founders(job_.cluster.first_nodes(), true);
   founders.resize(nodes_.size());
-  Standing standing{founders, founders, std::vector<Nanos>(nodes_.size(), kForever)};
+  Standing standing{founders, founders, founders, std::vector<Nanos>(nodes_.size(), kForever), {}};
+  for (const Strike& strike : history.strikes) {
+    if (!strike.wiped) continue;
+    for (const uint32_t node : strike.victims) standing.wipes.emplace(strike.began, node);
+  }
   for_each_situation(
       history, &Fault::from, &Fault::until,
       [&](const auto& situation, Period period) { add_troubles(situation, period, standing); });
@@ -79,25 +83,38 @@ Timeline::Timeline(const History& history)
                      });
 }
 
+void Timeline::Standing::advance_to(Nanos time) {
+  for (uint32_t node = 0; node < seated.size(); ++node) {
+    if (connected_since[node] + kAdmissionTime <= time) {
+      seated[node] = good[node] = readable[node] = true;
+    }
+  }
+  while (!wipes.empty() && wipes.begin()->first <= time) {
+    const uint32_t node = wipes.extract(wipes.begin()).mapped();
+    if (node < readable.size()) readable[node] = false;
+  }
+}
+
 std::vector<bool> Timeline::find_connected(const Situation& situation, Period period,
                                            Standing& standing) const {
   std::vector<bool> answering(nodes_.size());
   std::vector<bool> good(nodes_.size());
+  std::vector<bool> readable(nodes_.size());
+  standing.advance_to(period.from);
   for (uint32_t node = 0; node < nodes_.size(); ++node) {
-    if (standing.connected_since[node] + kAdmissionTime <= period.from) {
-      standing.seated[node] = standing.good[node] = true;
-    }
     if (situation.node(node).dead || situation.node(node).full_disk) standing.good[node] = false;
     answering[node] = situation.works(node) && standing.seated[node];
     good[node] = answering[node] && standing.good[node];
+    readable[node] = answering[node] && standing.readable[node];
   }
   const uint32_t roster = std::ranges::count(standing.seated, true);
   const std::vector<uint32_t> answers = situation.count_neighbours(answering);
   const std::vector<uint32_t> good_answers = situation.count_neighbours(good);
+  const std::vector<uint32_t> readable_answers = situation.count_neighbours(readable);
   std::vector<bool> connected(nodes_.size());
   for (uint32_t node = 0; node < nodes_.size(); ++node) {
-    connected[node] = situation.works(node) &&
-                      (good_answers[node] * 2 > roster || answers[node] * 10 >= roster * 9);
+    const bool recovers = answers[node] * 10 >= roster * 9 && readable_answers[node] * 2 > roster;
+    connected[node] = situation.works(node) && (good_answers[node] * 2 > roster || recovers);
     Nanos& since = standing.connected_since[node];
     since = connected[node] ? std::min(since, period.from) : kForever;
   }

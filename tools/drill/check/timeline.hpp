@@ -1,6 +1,8 @@
 // When each node and process was in trouble, worked out from a history's faults.
 #pragma once
 
+#include <map>
+
 #include "check/situation.hpp"
 
 namespace pset::drill {
@@ -55,7 +57,11 @@ class Timeline {
   struct Standing {
     std::vector<bool> seated;
     std::vector<bool> good;
+    std::vector<bool> readable;
     std::vector<Nanos> connected_since;
+    std::multimap<Nanos, uint32_t> wipes;  // of nodes' disks, still to come
+
+    void advance_to(Nanos time);
   };
 
   [[nodiscard]] std::vector<bool> find_connected(const Situation& situation, Period period,

@@ -168,8 +168,9 @@ struct Strike {
   Nanos began{};  // nothing had been done before
   Nanos time{};   // the last victim was hit
   std::vector<uint32_t> victims;
-  Nanos held{};  // how long the round or meeting that it struck in was kept from ending
-  PSET_FIELDS(occurrence, action, relief, began, time, victims, held)
+  Nanos held{};        // how long the round or meeting that it struck in was kept from ending
+  bool wiped = false;  // a restart, on empty disks
+  PSET_FIELDS(occurrence, action, relief, began, time, victims, held, wiped)
 };
 
 // A look at one daemon's status.

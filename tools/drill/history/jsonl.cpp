@@ -51,7 +51,8 @@ PSET_NAMES(ViewSeen, "view", "slot", "epoch", "digest", "versions");
 PSET_NAMES(Proposal, "proposal", "id", "time", "epoch", "occurrence", "edits");
 PSET_NAMES(Fault, "fault", "id", "kind", "targets", "others", "direction", "amount", "from",
            "sure_from", "sure_until", "until");
-PSET_NAMES(Strike, "strike", "occurrence", "do", "relief", "began", "time", "victims", "held");
+PSET_NAMES(Strike, "strike", "occurrence", "do", "relief", "began", "time", "victims", "held",
+           "wiped");
 PSET_NAMES(Sample, "sample", "time", "commit", "term");
 PSET_NAMES(Usage, "usage", "node", "occurrence", "span", "cpu", "memory_kib", "peers", "messages");
 PSET_NAMES(Crash, "crash", "node", "time", "what");

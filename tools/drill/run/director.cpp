@@ -215,6 +215,7 @@ void Director::hit(uint32_t occurrence, const Targets& victims, const Targets& c
 
 void Director::record(Strike strike) {
   strike.action = crew_.plan.event_of(strike.occurrence).action;
+  strike.wiped = crew_.plan.event_of(strike.occurrence).disk == Disk::kEmpty;
   crew_.journal.add(strike);
   last_strike_ = std::max(last_strike_, strike.time);
   const bool on_slots = hits_processes(strike.action) || strike.action == Action::kPublish;
