@@ -118,7 +118,9 @@ Effects Node::Machine::flush(Time now) {
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
 
-  if (auto pull = catch_up_.take_pull(now, in_touch(now))) outbox_.send(pull->first, pull->second);
+  // Observers may still pass waves to a daemon that has lost its seat; it must pull to get another.
+  const bool served = in_touch(now) && log_.membership().self();
+  if (auto pull = catch_up_.take_pull(now, served)) outbox_.send(pull->first, pull->second);
   for (auto& [peer, pulled] : catch_up_.take_replies(now)) outbox_.send(peer, std::move(pulled));
   consider_stopping(now);
 

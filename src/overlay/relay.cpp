@@ -51,6 +51,14 @@ const Wave& Relay::launch(Time now, Launch launch) {
   Passage& passage =
       remember(now, std::make_shared<const Wave>(std::move(wave)), log_.term().value);
   spread(now, passage, kWholeRing, launch.reach);
+  if (!passage.wave->segment()) {
+    // A candidate may need the seats that its log adds, and a relay can't pull what is uncommitted.
+    const Roster& roster = membership.latest();
+    for (NodeId seat(membership.committed().seats()); seat.value < roster.seats();
+         seat = seat.next()) {
+      if (seat != membership.self()) outbox_.send(roster.host(seat).address, Down{passage.wave});
+    }
+  }
   return *passage.wave;
 }
 

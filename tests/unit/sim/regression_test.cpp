@@ -162,6 +162,19 @@ TEST(Regression, NoWaveCirclesBetweenTwoDaemonsThatObserveEachOther) {
               ::testing::AllOf(::testing::Ge(20), ::testing::Lt(60)));
 }
 
+TEST(Regression, AnEmptiedDaemonThatObserversStillServeJoinsAgain) {
+  Stage stage(5);
+  const Machine orphan = stage.leaves().front();
+  stage.cluster.network().cut({stage.coordinator()}, {orphan}, true);
+  stage.run_for(1s);
+  stage.cluster.retire(stage.coordinator(), {orphan});
+  stage.run_for(20ms);
+  stage.power_off(orphan);
+  stage.daemon(orphan).disk().roll_back(0);
+  stage.daemon(orphan).start();
+  EXPECT_TRUE(stage.eventually([&] { return stage.daemon(orphan).status().good_standing; }));
+}
+
 TEST(Regression, ADaemonRetiredWithAllOfItsUsualPeersLearnsOfIt) {
   constexpr Machine kNodes = 80;
   constexpr Machine kFirstRetired = 41;
