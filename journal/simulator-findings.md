@@ -23,6 +23,14 @@ remembers. An observer now passes on only what came to it by the tree. Seed 181,
 simulator's own: a delayed request seated a daemon that had exited, and the healed phase did not
 start it again.
 
+Later in that run, four failed on progress while nodes joined. Two were the system's: a candidate
+could not reach a joiner through relays that lacked the uncommitted join, and a retired, emptied
+daemon that observers still served never pulled, and so never asked for a seat. Two were the
+simulator's: it took a node that had been retired once and had joined again for gone, and counted a
+disk as sound for a seat that was later overwritten, which put three of five outside the bound.
+The script for the emptied daemon passes without its fix too; that fix was checked by replaying seed
+530,189 at `d57b36e` with and without it.
+
 The joiner's fix widens "readable" a little: a wiped daemon that pulls from a peer which still takes
 its join for uncommitted becomes readable early. It is then no worse than an old disk, which the
 bound on lost disks already counts.

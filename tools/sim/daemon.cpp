@@ -129,7 +129,8 @@ void Daemon::step() {
   if (effects.stop) return exit(*effects.stop);
 
   if (disk_lost_ && !disk_.writing() && disk_.state().readable && disk_.state().last >= applied_) {
-    disk_lost_ = !status().good_standing;
+    // Standing in a seat that may yet be overwritten says nothing of the seat that it will get.
+    disk_lost_ = !status().good_standing || !node_->self();
   }
   const Time deadline = std::min(node_->deadline(), local_->desk().deadline());
   check_progress(deadline);

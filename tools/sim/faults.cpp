@@ -81,7 +81,9 @@ bool Faults::roster_settled() const {
     const bool joining = seat && seat->value >= cluster_.ledger().roster().seats();
     return cluster_.was_retired(machine) && !daemon.disk_lost() && !joining;
   };
-  return std::ranges::all_of(outside, gone) && std::ranges::all_of(bound_.leaving(), gone);
+  // One that was retired before and has joined again is not gone.
+  const auto left = [&](Machine machine) { return std::ranges::count(outside, machine) != 0; };
+  return std::ranges::all_of(outside, gone) && std::ranges::all_of(bound_.leaving(), left);
 }
 
 void Faults::next_fault() {
