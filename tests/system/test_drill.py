@@ -123,6 +123,13 @@ def test_the_load_uses_up_no_spares(drill):
     assert "rebuilt_ms" in crash
 
 
+def test_a_restart_does_not_overtake_a_window_that_opened_late(drill):
+    deaths = event(0.5, "kill_daemon", count=4, over_s=2, during="agreement")
+    events = drill.play(3, deaths, event(1.8, "publish", set="ocean", count=1),
+                        event(2.6, "restart"))
+    assert events[0]["victims"] == events[2]["victims"] == 4
+
+
 def test_a_crash_is_repaired_and_reported(drill):
     first, second = drill.play(2, event(0.5, "kill_process", count=1, set="ocean", repeat=2,
                                         every_s=1), "[expect]\nmax_versions = 2\n")

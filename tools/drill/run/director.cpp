@@ -42,7 +42,7 @@ void Director::begin(Casting& casting, Nanos start, Nanos from) {
     if (event.action == Action::kStorm) {
       crew_.agenda.at(time - kNotice, [this, occurrence] { prepare_storm(occurrence); });
     } else {
-      crew_.agenda.at(time, [this, occurrence] { come_due(occurrence); });
+      crew_.agenda.at(time, [this, occurrence, time] { take_turn(occurrence, time); });
     }
   }
 }
@@ -85,6 +85,22 @@ void Director::release_storm(uint32_t occurrence, Nanos time) {
 Gate& Director::gate_for(During during) const {
   return during == During::kAgreement ? crew_.injector.controls().syncs
                                       : crew_.board.shared().meetings;
+}
+
+// A drill that is short of CPU runs late, but keeps the file's order: a restart must not overtake
+// the deaths that it is for.
+void Director::take_turn(uint32_t occurrence, Nanos time) {
+  std::erase_if(spans_, [&](const Span& span) { return span.end <= time; });
+  Nanos turn = time;
+  for (const Span& span : spans_) {
+    if (span.planned_end <= crew_.plan.occurrences[occurrence].at) turn = std::max(turn, span.end);
+  }
+  if (turn == time) return come_due(occurrence);
+  ++strikes_to_come_;
+  crew_.agenda.at(turn, [this, occurrence, turn] {
+    --strikes_to_come_;
+    take_turn(occurrence, turn);
+  });
 }
 
 void Director::come_due(uint32_t occurrence) {
@@ -153,7 +169,8 @@ void Director::strike(uint32_t occurrence, Nanos held_since) {
     const bool at_once = window.empty() && held_since != Nanos{};
     window.emplace(opens + Nanos(at_once ? 0 : random.below(event.over.count())), victim);
   }
-  ++windows_open_;
+  ++strikes_to_come_;
+  spans_.push_back({crew_.plan.occurrences[occurrence].at + event.over, opens + event.over});
   hit_due(occurrence, chosen, std::move(window), held_since);
 }
 
@@ -171,7 +188,7 @@ void Director::hit_due(uint32_t occurrence, const Targets& chosen, Window window
   std::ranges::sort(victims);
   if (!victims.empty()) hit(occurrence, victims, chosen, held_since);
   if (window.empty()) {
-    --windows_open_;
+    --strikes_to_come_;
     return;
   }
   const Nanos next = window.begin()->first;
@@ -199,6 +216,8 @@ void Director::hit(uint32_t occurrence, const Targets& victims, const Targets& c
           .victims = victims,
           .held = held_since == Nanos{} ? Nanos{} : now() - held_since});
   if (!event.lasts) return;
+  spans_.push_back(
+      {crew_.plan.occurrences[occurrence].at + event.over + *event.lasts, hit.time + *event.lasts});
   crew_.agenda.at(hit.time + *event.lasts, [this, occurrence, victims, relieve = hit.relieve] {
     // What is due at the very end still happens, although the strike was a little late.
     const Nanos due =

@@ -33,16 +33,22 @@ class Director {
   void end();
 
   [[nodiscard]] Nanos last_strike() const { return last_strike_; }
-  // Whether victims of an `over_s` window are still to be hit.
-  [[nodiscard]] bool is_striking() const { return windows_open_ > 0; }
+  // Whether victims of an `over_s` window are still to be hit, or an event waits for its turn.
+  [[nodiscard]] bool is_striking() const { return strikes_to_come_ > 0; }
 
  private:
   using Targets = std::vector<uint32_t>;
   using Window = std::multimap<Nanos, uint32_t>;  // victims, by when they are hit
+  // An `over_s` or a `for_s` that has begun.
+  struct Span {
+    Nanos planned_end;  // after the start
+    Nanos end;
+  };
 
   void prepare_storm(uint32_t occurrence);
   void wait_at_gate(uint32_t occurrence);
   void follow_coordinator();
+  void take_turn(uint32_t occurrence, Nanos time);
   void come_due(uint32_t occurrence);
   void watch_gate(During during, Gate& gate);
   void strike(uint32_t occurrence, Nanos held_since);
@@ -62,7 +68,8 @@ class Director {
   bool following_ = false;
   std::map<During, std::vector<uint32_t>> at_gate_;
   std::set<uint32_t> without_coordinator_;
-  uint32_t windows_open_ = 0;
+  std::vector<Span> spans_;
+  uint32_t strikes_to_come_ = 0;
 };
 
 }  // namespace pset::drill
