@@ -52,3 +52,36 @@ one held round, and gave up. The second now waits for the next coordinator. Test
   although a majority was connected. 'Latest' already took 0.4 s before the first fault, so the
   likely cause is that waves outlasted the election timeout. Nothing was changed for these; the runs
   in the table differ only in having more cores.
+
+## Scenarios written from the format alone
+
+The generator has its author's habits, so 41 scenarios were written as a stranger might write them,
+and played with 1 to 245 nodes. Thirteen are kept in `scenarios/hard/`. None broke a safety promise.
+
+| Seen in | Cause | Fix |
+| --- | --- | --- |
+| `pool-runs-dry`: 25 of 130 joiners were still out after 10 s | The product. A joiner tried its hosts in list order, with a growing pause, and 39 in a row were dead | Peers are a stride apart, and a daemon without a seat does not back off. All 130 were in after 0.53 s |
+| `blackout` passed with no figures | The drill ended before restarted daemons had given up on their dead processes | It waits for the process timeout after a restart, a full disk or a frozen process |
+| `thousand-sets` had no `rebuilt_ms` | `create_delete` put its caller in the new set, and so drained the spare pool | It draws from members of sets only |
+| `busy-set`, and repeated kills in a set of two, ended with code 2 | No member was left that had its own OS process | `change` keeps those members, and the spares of a small set get their own |
+| 20 kills over 1 s showed 1 version, for 2 | The window was split into bursts, and the largest was shown | A window is one burst |
+| `majority-wiped` broke `catch_up` | The checker's quorum rule lacked the majority of readable logs. The product was right to wait | The checker has the whole rule |
+| `node_timeout_s = 0.5` ended with code 2 | The election timeout stayed at 400 ms | The drill shortens it |
+| `blackout` with 2,550 nodes restarted one of them | The drill was 10 s late, at a load average near 500, and the restart overtook a window of deaths | A late drill keeps the file's order |
+
+Still open:
+
+- A process that dies while its daemon is down, or out with a full disk, is found only by the process
+  timeout. A blackout is therefore repaired 5.8 s after the restart, and with `process_timeout_s = 15`
+  a quick reboot misses `agreed_within_s = 10`. Keeping pids on disk would find it at once, but a pid
+  means nothing in another PID namespace or after a fork, and a wrong guess evicts a live process.
+- With 2,550 nodes, 250 changes a second saturate one machine, since each view wakes 40,800 processes.
+  At load averages of 430 to 900, events struck up to 9 s late. `pool-runs-dry`, `relays-cut` and
+  `coordinator-hunt` passed there all the same.
+- `blackout` with 2,550 nodes then failed `catch_up` and `agreed_within_s`, on cores shared with a
+  campaign and two test runs. The 40,800 new spares attached at about 3,500 a second, the coordinator
+  was replaced once on the way, and 6,027 were still out 10 s after the restart. The job then
+  rebuilt, with every version intact. Lack of CPU is the likely cause, since even the start took 13 s, but
+  that is not shown.
+- One kill at 0 s took 568 ms to show, while a build ran, and 18 ms in a second run. The first run's
+  history was not kept, so the cause is not known.
