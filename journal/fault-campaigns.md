@@ -81,7 +81,8 @@ Still open:
 - `blackout` with 2,550 nodes then failed `catch_up` and `agreed_within_s`, on cores shared with a
   campaign and two test runs. The 40,800 new spares attached at about 3,500 a second, the coordinator
   was replaced once on the way, and 6,027 were still out 10 s after the restart. The job then
-  rebuilt, with every version intact. Lack of CPU is the likely cause, since even the start took 13 s, but
-  that is not shown.
+  rebuilt, with every version intact. Played without that other work, it kept `catch_up` but had not
+  settled 10.8 s after the restart, and so failed again. No core was idle at any sample, with up to
+  2,976 tasks runnable. Five of those seconds are the process timeout above.
 - One kill at 0 s took 568 ms to show, while a build ran, and 18 ms in a second run. The first run's
   history was not kept, so the cause is not known.
