@@ -62,7 +62,12 @@ class PsetJob(System):
                 for role, number, node in cast if node in self.placement.own_nodes()]
 
     def sees_leader(self) -> int | None:
-        status = json.loads(output_of(self._command("status", "--json"), [NO_QUORUM]))
+        # Two are asked, since one may be a woken leader that has not yet heard of the next.
+        first, last = self._leader_seen_by(0), self._leader_seen_by(-1)
+        return first if first == last else None
+
+    def _leader_seen_by(self, place: int) -> int | None:
+        status = json.loads(output_of(self._command("status", "--json", place=place), [NO_QUORUM]))
         if not status["quorum"]["present"] or status["stragglers"]:
             return None
         leader: int | None = status["coordinator"]
@@ -81,8 +86,8 @@ class PsetJob(System):
     def _home(self, node: int) -> Path:
         return self.directory / str(node)
 
-    def _command(self, verb: str, *arguments: object) -> list[object]:
-        home = self._home(self.placement.own_nodes()[0])
+    def _command(self, verb: str, *arguments: object, place: int = 0) -> list[object]:
+        home = self._home(self.placement.own_nodes()[place])
         return [self.options.bin / "pset", verb, "--dir", home, *arguments]
 
     def _write_hosts(self) -> Path:
