@@ -1,7 +1,7 @@
 # Real machines
 
-The plan was the full job on about 128 machines, then 1,000. No machines could be had: requests for 17
-and, half an hour later, for 8 were both refused. So real machines have shown nothing yet, and what
+The plan was the full job on about 128 machines, then 1,000. No machines could be had: requests for 17,
+8 and 5, half an hour apart, were all refused. So real machines have shown nothing yet, and what
 follows comes from rehearsals on one.
 
 ## A drill with nobody in charge
