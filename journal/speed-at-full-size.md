@@ -32,8 +32,8 @@ The gap between whole lists now grows with their size, from 32 to 1,024 versions
 rarer and no smaller, and reading an old version of such a list walks further. The scenario now has 20
 crashes like its siblings, so it no longer meets a whole list.
 
-Runs are also packed now, where each had been a nested message. With 1,000 sets, start-up went from
-9.9 to 7.2 s, in one run each, with other changes in between.
+Runs are also packed now, where each had been a nested message. With 1,000 sets, start-up took 9.9 s
+before, and 7.2 and 8.9 s after, which is too few runs to show a gain.
 
 ## The drill timed its own stall
 
@@ -60,4 +60,4 @@ processes used about 16 cores and the daemons 6, mostly in handing each view to 
 - The whole lists were expected to be the random layout's main cost. They touched one repair in 96.
 - One pass of the benchmark failed with "the stopped leader was not replaced". The harness asked only
   the first daemon, which is also the first leader, and a woken leader claims to lead until it hears of
-  the next. That is the likely cause, so it now asks two daemons.
+  the next. That is the likely cause, so it now asks two daemons; five further passes held.
