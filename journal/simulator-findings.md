@@ -31,6 +31,11 @@ disk as sound for a seat that was later overwritten, which put three of five out
 The script for the emptied daemon passes without its fix too; that fix was checked by replaying seed
 530,189 at `d57b36e` with and without it.
 
+The next million found one (seed 352,093 at `4694139`). A retired daemon left once any entry after its
+retirement was committed. But a new term's first entry can commit the retirement without recording
+it, and the last daemon of two then needed the leaver's vote for ever. It now waits for an entry that
+records the commit, and the coordinator makes sure that there is one.
+
 The joiner's fix widens "readable" a little: a wiped daemon that pulls from a peer which still takes
 its join for uncommitted becomes readable early. It is then no worse than an old disk, which the
 bound on lost disks already counts.

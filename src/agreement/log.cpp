@@ -47,6 +47,11 @@ Result<EntryPointer> Log::read(Index index) {
   return entry;
 }
 
+Index Log::recorded_commit(Index index) {
+  const auto entry = read(index);
+  return entry ? (*entry)->committed : Index();
+}
+
 void Log::adopt(Term term) {
   if (term <= term_) return;
   term_ = term;

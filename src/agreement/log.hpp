@@ -27,6 +27,8 @@ class Log {
   [[nodiscard]] const Genesis& genesis() const { return genesis_; }
   [[nodiscard]] const Settings& settings() const { return genesis_.settings; }
   [[nodiscard]] Result<EntryPointer> read(Index index);
+  // The commit index that the entry at `index` records.
+  [[nodiscard]] Index recorded_commit(Index index);
   // Set once the disk has failed a read, or a coordinator has contradicted a committed entry.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 

@@ -220,7 +220,8 @@ void Node::Machine::consider_stopping(Time now) {
     effects_.stop = Error{PSET_EVICTED, "a daemon that started later has taken this seat"};
   }
   // It stays until the others no longer need it to tell them that it is retired.
-  const bool retired = is_retired() && log_.commit() > membership.retired_at();
+  const bool retired =
+      is_retired() && log_.recorded_commit(log_.commit()) >= membership.retired_at();
   const auto& ended = applier_.directory().ended();
   if (!retired && !ended) {
     stop_at_ = kNever;

@@ -80,7 +80,10 @@ void Steward::propose(Time now) {
                                    std::exchange(roster_requests_, {}), silence_.standing());
   const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
-  const bool after_retirement = std::exchange(retiring_, roster && !roster->retired.empty());
+  const Membership& membership = log_.membership();
+  const bool after_retirement =
+      log_.recorded_commit(log_.last()) < membership.committed_index() &&
+      membership.committed().voters().count() < membership.committed().seats();
   if (roster || after_retirement || !batch.changes.empty()) {
     coordinator_.propose(wall_time, std::move(roster), encode(batch));
   }

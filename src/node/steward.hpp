@@ -43,7 +43,6 @@ class Steward {
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;
-  bool retiring_ = false;  // the last entry retires a seat
   Index retired_seen_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;

@@ -175,6 +175,33 @@ TEST(Regression, AnEmptiedDaemonThatObserversStillServeJoinsAgain) {
   EXPECT_TRUE(stage.eventually([&] { return stage.daemon(orphan).status().good_standing; }));
 }
 
+TEST(Regression, ARetiredCoordinatorStaysUntilTheLastDaemonKnows) {
+  // The length of the absence decides which of the two is elected.
+  for (Duration absence = 1s; absence < 2s; absence += 100ms) {
+    Stage stage(2);
+    stage.run_for(2s);
+    const Machine leaver = stage.coordinator();
+    const Machine stayer = 1 - leaver;
+    const Index retirement = stage.cluster.ledger().last().next();
+    const auto holds = [&](Machine machine, Index index) {
+      return stage.cluster.timeline().run_until(
+          [&] { return stage.daemon(machine).status().last >= index; }, 5s, 5us);
+    };
+    stage.cluster.retire(leaver, {leaver});
+    ASSERT_TRUE(holds(leaver, retirement));
+    // The next term's first entry commits the retirement, and so does not record it.
+    stage.power_off(stayer);
+    stage.run_for(absence);
+    stage.daemon(stayer).start();
+    ASSERT_TRUE(holds(stayer, retirement.next()));
+    stage.cluster.network().cut({leaver}, {stayer}, false);
+    stage.run_for(4s);
+    stage.cluster.network().mend_all();
+    EXPECT_TRUE(stage.eventually([&] { return stage.daemon(stayer).status().in_touch; }))
+        << absence.count();
+  }
+}
+
 TEST(Regression, ADaemonRetiredWithAllOfItsUsualPeersLearnsOfIt) {
   constexpr Machine kNodes = 80;
   constexpr Machine kFirstRetired = 41;
