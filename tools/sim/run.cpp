@@ -128,11 +128,12 @@ class Run {
   }
 
   // A delayed request can seat a daemon that has since exited as retired. It is started like any
-  // other that is down.
+  // other that is down, but only once: a second exit has no excuse.
   void start_late_joiners() {
     for (const Machine voter : cluster_.voters()) {
       Daemon& daemon = cluster_.daemon(voter);
-      if (!daemon.running() && cluster_.was_retired(voter)) daemon.start();
+      if (daemon.running() || !cluster_.was_retired(voter)) continue;
+      if (started_late_.insert(voter).second) daemon.start();
     }
   }
 
@@ -153,6 +154,7 @@ class Run {
   Population population_{cluster_};
   Workload workload_{cluster_, population_};
   Faults faults_{cluster_, population_, workload_};
+  std::set<Machine> started_late_;
   Random& random_ = cluster_.random();
   Timeline& timeline_ = cluster_.timeline();
 };

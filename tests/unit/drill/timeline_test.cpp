@@ -75,6 +75,8 @@ TEST_F(Reach, EmptiedDisksNeedAMajorityOfOthersToCountAgain) {
   fault(FaultKind::kDaemonDead, {0, 1, 2}, 12, 13);
   history.strikes.push_back({.began = at(13), .victims = {0, 1, 2}, .wiped = true});
   EXPECT_EQ(states(15), "-----");
+  history.add(Call{.op = Op::kLatest, .begin = at(14), .end = at(14.1)});
+  EXPECT_EQ(states(15), "ccccc");
 }
 
 TEST(Firewall, LeavesNoHookWithoutDrops) {

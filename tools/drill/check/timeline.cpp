@@ -66,7 +66,8 @@ Timeline::Timeline(const History& history)
 
   std::vector<bool> founders(job_.cluster.first_nodes(), true);
   founders.resize(nodes_.size());
-  Standing standing{founders, founders, founders, std::vector<Nanos>(nodes_.size(), kForever), {}};
+  Standing standing{founders, founders, founders, std::vector<Nanos>(nodes_.size(), kForever),
+                    {},       history};
   for (const Strike& strike : history.strikes) {
     if (!strike.wiped) continue;
     for (const uint32_t node : strike.victims) standing.wipes.emplace(strike.began, node);
@@ -95,6 +96,13 @@ void Timeline::Standing::advance_to(Nanos time) {
   }
 }
 
+bool Timeline::Standing::was_served(Period period) const {
+  return std::ranges::any_of(history.calls, [&](const Call& call) {
+    return call.op == Op::kLatest && call.ok() && call.begin >= period.from &&
+           call.end <= period.until;
+  });
+}
+
 std::vector<bool> Timeline::find_connected(const Situation& situation, Period period,
                                            Standing& standing) const {
   std::vector<bool> answering(nodes_.size());
@@ -110,6 +118,9 @@ std::vector<bool> Timeline::find_connected(const Situation& situation, Period pe
   const uint32_t roster = std::ranges::count(standing.seated, true);
   const std::vector<uint32_t> answers = situation.count_neighbours(answering);
   const std::vector<uint32_t> good_answers = situation.count_neighbours(good);
+  // Wiped daemons may have been admitted sooner than is assumed.
+  if (std::ranges::count(readable, true) * 2 <= roster && standing.was_served(period))
+    readable = answering;
   const std::vector<uint32_t> readable_answers = situation.count_neighbours(readable);
   std::vector<bool> connected(nodes_.size());
   for (uint32_t node = 0; node < nodes_.size(); ++node) {

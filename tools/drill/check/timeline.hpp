@@ -61,7 +61,11 @@ class Timeline {
     std::vector<Nanos> connected_since;
     std::multimap<Nanos, uint32_t> wipes;  // of nodes' disks, still to come
 
+    const History& history;
+
     void advance_to(Nanos time);
+    // Whether a 'latest' succeeded within the period, which takes a majority of readable logs.
+    [[nodiscard]] bool was_served(Period period) const;
   };
 
   [[nodiscard]] std::vector<bool> find_connected(const Situation& situation, Period period,
