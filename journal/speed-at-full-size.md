@@ -29,8 +29,9 @@ is of the two together.
 Before that, 100 crashes 0.5 s apart failed the random scenario's limit of one version for each: the
 repair that made version 97 carried whole lists and took so long that it ran into the next three.
 The gap between whole lists now grows with their size, from 32 to 1,024 versions. That makes the spike
-rarer and no smaller, and reading an old version of such a list walks further. The scenario now has 20
-crashes like its siblings, so it no longer meets a whole list.
+rarer and no smaller, and reading an old version of such a list walks further. The scenario was cut to
+20 crashes for a while, which hid nothing but proved nothing. With its 100 again it passes: median
+83 ms, worst 149. It would still fail on the 513th.
 
 Runs are also packed now, where each had been a nested message. With 1,000 sets, start-up took 9.9 s
 before, and 7.2 and 8.9 s after, which is too few runs to show a gain.

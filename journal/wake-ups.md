@@ -24,10 +24,14 @@ client twice. A peer's agent wakes about three times, and has no daemon beside i
 | Huge pages for the heap | 58 |
 | Link-time optimisation and a static C library | 50 and 49. Not kept: name resolution needs the shared library |
 
+At the end, three alternating runs against the baseline gave 60, 55 and 60 ms for a crash against 74, 83
+and 76, and 39, 37 and 36 for 'latest' against 42, 48 and 47. ZooKeeper, which I had not yet timed on
+a quiet machine while tuning, turned out to be the better peer, at 50 ms.
+
 **Wrong guess.** I budgeted 50 us a wake-up and full use of the cores, and so 36 ms. Each wave ramps
 up and drains, and the cores are busy for about two thirds of it.
 
-**What is left.** Half of 64 ms is less than two commits cost on a bare tree plus waking the clients.
+**What is left.** Half of 50 ms is less than two commits cost on a bare tree plus waking the clients.
 Fewer wake-ups would need fewer voters or an undecided meeting, and the promises allow neither. On a
 cluster each daemon has its own cores and the peers still have five servers, so the balance should
 differ there; this machine can't show it.
