@@ -239,6 +239,30 @@ INSTANTIATE_TEST_SUITE_P(, Eviction,
                                          Excuse{FaultKind::kSlowDisk, 2, 50000000, false},
                                          Excuse{FaultKind::kBusyCores, 2, 1, false}));
 
+// Nodes 0 and 1 restart, and nodes 2 and 3 die before that is a second old. Slot 4 is untouched.
+class AfterQuickDeaths : public SampleHistory {
+ protected:
+  AfterQuickDeaths() {
+    fault(FaultKind::kDaemonDead, {0, 1}, 3, 4);
+    fault(FaultKind::kDaemonDead, {2, 3}, 4.5);
+  }
+};
+
+TEST_F(AfterQuickDeaths, AServedJobMustEvictNobodyFalsely) {
+  call(Op::kWait, 4, 25).status = PSET_EVICTED;
+  EXPECT_THAT(broken(), IsEmpty());
+  latest(1, 2, 6);
+  EXPECT_THAT(broken(), ElementsAre("false_eviction"));
+}
+
+TEST_F(AfterQuickDeaths, AServedJobMustCatchUp) {
+  view(3, {2, 1, 2, 2, 0});
+  call(Op::kWait, 1, 5).epoch = 3;
+  EXPECT_THAT(broken(), IsEmpty());
+  latest(1, 3, 6);
+  EXPECT_THAT(broken(), ElementsAre("catch_up"));
+}
+
 TEST_F(Checker, ACutFromAFewExcusesNoEviction) {
   history.faults.clear();
   fault(FaultKind::kCut, {0}, 0.5).others = {1, 2};

@@ -79,6 +79,66 @@ TEST_F(Reach, EmptiedDisksNeedAMajorityOfOthersToCountAgain) {
   EXPECT_EQ(states(15), "ccccc");
 }
 
+// Two daemons restart, and two others die for good before the first two are surely admitted.
+class QuickDeaths : public Reach {
+ protected:
+  QuickDeaths() {
+    fault(FaultKind::kDaemonDead, {0, 1}, 5, 7);
+    fault(FaultKind::kDaemonDead, {3, 4}, 7.5).sure_from = at(7.6);
+  }
+};
+
+TEST_F(QuickDeaths, LeaveAQuorumIfACallThatNeedsOneSucceeds) {
+  EXPECT_EQ(states(20), "-----");
+  for (const Op op : {Op::kLatest, Op::kPublish, Op::kAttach}) {
+    call(op, 1, 9, 0.1);
+    EXPECT_EQ(states(8), "ccc--");
+    EXPECT_EQ(states(20), "ccc--");
+    history.calls.pop_back();
+  }
+}
+
+TEST_F(QuickDeaths, LeaveNoQuorumOnLesserEvidence) {
+  call(Op::kLookup, 1, 9, 0.1);
+  call(Op::kRepublish, 1, 9, 0.1);
+  latest(1, 0, 9).status = PSET_NO_QUORUM;
+  latest(1, 2, 9, 1.45);  // the dying may have answered it
+  EXPECT_EQ(states(20), "-----");
+  latest(1, 2, 7.65);
+  EXPECT_EQ(states(20), "ccc--");
+  history.job.skew = from_seconds(0.1);
+  EXPECT_EQ(states(20), "-----");
+}
+
+TEST_F(QuickDeaths, LeaveAQuorumBeforeAndAfterAWorseTimeThatHadOne) {
+  fault(FaultKind::kLoss, {2}, 7.7, 7.9).amount = 10000;
+  latest(1, 2, 7.8);
+  EXPECT_EQ(states(7.65), "ccc--");
+  EXPECT_EQ(states(20), "ccc--");
+}
+
+TEST_F(QuickDeaths, LeaveNoProofThatOutlivesAFurtherRestart) {
+  latest(1, 2, 9);
+  fault(FaultKind::kDaemonDead, {2}, 12, 13);
+  EXPECT_EQ(states(11), "ccc--");
+  EXPECT_EQ(states(20), "-----");
+}
+
+TEST_F(Reach, AJobThatIsServedMayRestOnItsNewestJoiners) {
+  history.job.all_nodes = 7;
+  fault(FaultKind::kNotJoined, {5, 6}, -1, 3).from = {};
+  fault(FaultKind::kDaemonDead, {0, 1, 2}, 3.5);
+  EXPECT_EQ(states(6), "-------");
+  latest(3, 2, 5);
+  EXPECT_EQ(states(6), "---cccc");
+}
+
+TEST_F(Reach, ServiceConnectsNobodyWhoIsCutOff) {
+  fault(FaultKind::kCut, {0, 1}, 5);
+  latest(3, 2, 6);
+  EXPECT_EQ(states(7), "mmccc");
+}
+
 TEST(Firewall, LeavesNoHookWithoutDrops) {
   EXPECT_EQ(firewall_script({{Addresses::only({}), {}}}).find("hook"), std::string::npos);
 }

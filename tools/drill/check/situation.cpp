@@ -72,30 +72,31 @@ bool Situation::works(uint32_t node) const {
   return state.runs() && !state.full_disk && state.loss <= kCripplingLoss;
 }
 
-std::vector<uint32_t> Situation::count_neighbours(const std::vector<bool>& counted) const {
+std::vector<uint32_t> Situation::count_neighbours(
+    const std::function<bool(uint32_t)>& counts) const {
   std::vector<uint32_t> on_side(hears_.size());
-  for (uint32_t node = 0; node < nodes_.size(); ++node) on_side[side_[node]] += counted[node];
+  for (uint32_t node = 0; node < nodes_.size(); ++node) on_side[side_[node]] += counts(node);
   std::vector<uint32_t> by_side(hears_.size());
   for (size_t one = 0; one < hears_.size(); ++one) {
     for (size_t other = 0; other < hears_.size(); ++other) {
       if (hears_[one][other] && hears_[other][one]) by_side[one] += on_side[other];
     }
   }
-  std::vector<uint32_t> counts(nodes_.size());
+  std::vector<uint32_t> neighbours(nodes_.size());
   for (uint32_t node = 0; node < nodes_.size(); ++node) {
     const uint32_t side = side_[node];
-    counts[node] = by_side[side] + (counted[node] && !hears_[side][side] ? 1 : 0);
+    neighbours[node] = by_side[side] + (counts(node) && !hears_[side][side] ? 1 : 0);
   }
-  return counts;
+  return neighbours;
 }
 
 std::vector<bool> Situation::reaches_majority() const {
+  const std::vector<uint32_t> neighbours =
+      count_neighbours([&](uint32_t node) { return works(node); });
   std::vector<bool> result(nodes_.size());
-  for (uint32_t node = 0; node < nodes_.size(); ++node) result[node] = works(node);
-  const std::vector<uint32_t> neighbours = count_neighbours(result);
   const uint32_t joined = std::ranges::count(nodes_, true, &Node::joined);
   for (uint32_t node = 0; node < nodes_.size(); ++node) {
-    result[node] = result[node] && neighbours[node] * 2 > joined;
+    result[node] = works(node) && neighbours[node] * 2 > joined;
   }
   return result;
 }

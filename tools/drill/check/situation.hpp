@@ -1,6 +1,8 @@
 // Which daemons can reach which, while certain faults are in force.
 #pragma once
 
+#include <functional>
+
 #include "history/history.hpp"
 
 namespace pset::drill {
@@ -29,8 +31,9 @@ class Situation {
   // It runs, and neither its disk nor its network is too bad for it to take part.
   [[nodiscard]] bool works(uint32_t node) const;
 
-  // For each node, how many of `counted` it exchanges packets with directly, itself included.
-  [[nodiscard]] std::vector<uint32_t> count_neighbours(const std::vector<bool>& counted) const;
+  // For each node, with how many that count it exchanges packets directly, itself included.
+  [[nodiscard]] std::vector<uint32_t> count_neighbours(
+      const std::function<bool(uint32_t)>& counts) const;
   // For each node: it works, and so do a majority of the joined nodes among its neighbours.
   [[nodiscard]] std::vector<bool> reaches_majority() const;
   // For each node: it runs, and no path of running nodes joins it both ways to a majority of any

@@ -1,32 +1,10 @@
 // When each node and process was in trouble, worked out from a history's faults.
 #pragma once
 
-#include <map>
-
+#include "check/periods.hpp"
 #include "check/situation.hpp"
 
 namespace pset::drill {
-
-struct Period {
-  Nanos from{};
-  Nanos until{};
-};
-
-// Periods in order of time, apart from each other.
-class Periods {
- public:
-  // It must begin no earlier than those added before.
-  void add(Period period);
-
-  [[nodiscard]] bool touches(Nanos from, Nanos until) const;
-  [[nodiscard]] bool covers(Nanos from, Nanos until) const;
-  // The last that began by `time`.
-  [[nodiscard]] std::optional<Period> last_by(Nanos time) const;
-  [[nodiscard]] const std::vector<Period>& all() const { return periods_; }
-
- private:
-  std::vector<Period> periods_;
-};
 
 class Timeline {
  public:
@@ -53,24 +31,8 @@ class Timeline {
   [[nodiscard]] bool has_majority(Nanos time) const { return majority_.covers(time, time); }
 
  private:
-  // The quorum rule's memory: which daemons have a seat, and which of them count.
-  struct Standing {
-    std::vector<bool> seated;
-    std::vector<bool> good;
-    std::vector<bool> readable;
-    std::vector<Nanos> connected_since;
-    std::multimap<Nanos, uint32_t> wipes;  // of nodes' disks, still to come
-
-    const History& history;
-
-    void advance_to(Nanos time);
-    // Whether a 'latest' succeeded within the period, which takes a majority of readable logs.
-    [[nodiscard]] bool was_served(Period period) const;
-  };
-
-  [[nodiscard]] std::vector<bool> find_connected(const Situation& situation, Period period,
-                                                 Standing& standing) const;
-  void add_troubles(const Situation& situation, Period period, Standing& standing);
+  void add_troubles(const Situation& situation, Period period, const std::vector<bool>& connected,
+                    uint32_t roster);
 
   const Job& job_;
   std::vector<Node> nodes_;
