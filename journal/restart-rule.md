@@ -63,3 +63,36 @@ that we had expected. Three terms, two further entries and two restarts of any k
 
 Our first mutation of the own-term rule passed. It kept every new coordinator from appending, but the
 known counter-example needs one that appends and one that doesn't.
+
+## Giving up "any 90%"
+
+The independent check lost commits with 44 of 91 disks empty or old and two sound nodes cut off
+([its journal](independent-check.md)). That is outside the design's bound, which counts silent nodes, and at
+first we only documented it and lowered the check's number of bad disks. That was wrong: it let a
+network cut, which should cost only time, decide whether data survives.
+
+No rule has all three of these. If 45% lose power and the rest commit, then all lose power, 49% come
+back rolled back and 6% stay away, those who answer hold exactly what they would after one clean power
+cut at the start.
+
+| Give up | Rule | Cost |
+| --- | --- | --- |
+| Safety under any minority of bad disks | Any 90% | The loss above. The simulator, given a fault that aims at it, lost commits in 3 of 3,000 seeds |
+| Progress with a bare majority | Commit at 60% | A side of 51% to 60% waits, and "committed" no longer means a majority, which is the contract |
+| A restart without everyone | 100% | Dead daemons stay in the roster, so in a long job nearly every restart would need an operator |
+| A restart without those who die *in* it | 100% of the seats not recorded absent | Chosen. 0 of 40,000 seeds |
+
+The last works because the first entry that a candidate lacks was committed under a roster that the
+candidate has, by a majority with no absent seat in it. One of those disks is sound, and must answer.
+So an absent seat must not count towards a majority. To keep that from costing progress after a large
+cut, nobody is marked once a tenth would be absent.
+
+We dropped two ideas on paper. Having a cut-off side note the cut on disk depends on a clock, and
+fails if that side lost power. Telling an old copy by its inode misses a snapshot of the device.
+
+Absence is judged by the origin alone. The first sketch cleared the seat's incarnation, so that the
+daemon would ask to be admitted again; but then a delayed request from a dead incarnation matches the
+cleared seat, and pushes out the live one.
+
+What is left: a node that fails to boot after a power cut blocks the job until an operator acts, and
+at 2,500 nodes that is likely. So `pset recover` now waits for all who answer and takes the best log.

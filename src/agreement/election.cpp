@@ -83,6 +83,12 @@ Vote Election::vote(Term term) const {
   return {term, log_.end(), log_.membership().latest().incarnations()};
 }
 
+void Election::call_vote(Time now, NodeId self, Questions& questions) {
+  const Term term = next_term_of(self, log_.term());
+  phase_ = Voting{term, now, now, now + timeout() / 2};
+  questions.push_back({vote(term)});
+}
+
 void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   if (now < deadline()) return;
   const auto self = log_.membership().self();
@@ -92,7 +98,8 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
     if (!waiting->ranked) *waiting = {waiting->until + delay_for_rank(*self, late), true};
     if (now >= deadline()) stand(now, false, questions);
   } else if (const auto* pre_voting = std::get_if<PreVoting>(&phase_)) {
-    questions.push_back({Shortfall{pre_voting->turnout}});
+    if (pre_voting->unopposed) return call_vote(now, *self, questions);
+    questions.push_back({pre_voting->shortfall});
     wait(now, *self);
   } else {
     auto& voting = std::get<Voting>(phase_);
@@ -105,20 +112,19 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   }
 }
 
-bool Election::count(Time now, const Wave& wave, const Tally& tally, bool quorum,
+bool Election::count(Time now, const Wave& wave, const Tally& tally, bool forced,
                      Questions& questions) {
-  const auto self = log_.membership().self();
+  const Membership& membership = log_.membership();
+  const auto self = membership.self();
   if (self != wave.origin) return false;
 
   auto* pre_voting = std::get_if<PreVoting>(&phase_);
   if (pre_voting && std::holds_alternative<PreVote>(wave.question) &&
       Time(wave.started) >= pre_voting->since) {
-    pre_voting->turnout = tally.turnout();
+    pre_voting->shortfall = membership.shortfall(tally);
     pre_voting->news_at = now;
-    if (!quorum) return false;
-    const Term term = next_term_of(*self, log_.term());
-    phase_ = Voting{term, now, now, now + timeout() / 2};
-    questions.push_back({vote(term)});
+    pre_voting->unopposed = forced && tally.no.empty() && membership.quorum(tally, true);
+    if (membership.quorum(tally, false)) call_vote(now, *self, questions);
     return false;
   }
 
@@ -131,8 +137,8 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally, bool quorum
     voting->most_votes = tally.yes.count();
     voting->news_at = now;
   }
-  voting->hopeful |= log_.membership().quorum(at_best(tally), false);
-  return quorum;
+  voting->hopeful |= membership.quorum(at_best(tally), forced);
+  return membership.quorum(tally, forced);
 }
 
 Time Election::deadline() const {

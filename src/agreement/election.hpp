@@ -24,8 +24,9 @@ class Election {
   void stand(Time now, bool forced, Questions& questions);
   // `late` daemons are passed over in the order.
   void tick(Time now, const Bitmap& late, Questions& questions);
-  // Takes the tally so far of one of this daemon's waves. True if it is elected.
-  [[nodiscard]] bool count(Time now, const Wave& wave, const Tally& tally, bool quorum,
+  // Takes the tally so far of one of this daemon's waves. True if it is elected. If `forced`, any
+  // majority will do, provided that nobody who answers has a better log.
+  [[nodiscard]] bool count(Time now, const Wave& wave, const Tally& tally, bool forced,
                            Questions& questions);
   [[nodiscard]] Time deadline() const;
 
@@ -37,7 +38,8 @@ class Election {
   struct PreVoting {
     Time since;
     Time news_at;  // it goes on for as long as replies come
-    Turnout turnout;
+    Shortfall shortfall;
+    bool unopposed = false;  // forced, with a majority and no refusal so far
   };
   struct Voting {
     Term term;
@@ -51,6 +53,7 @@ class Election {
   void postpone(Time now);
   void wait(Time now, NodeId after);
   void draw_patience(Time now);
+  void call_vote(Time now, NodeId self, Questions& questions);
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
   [[nodiscard]] Vote vote(Term term) const;
   [[nodiscard]] Duration timeout() const { return log_.settings().election_timeout; }

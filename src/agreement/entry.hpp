@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bitmap.hpp"
 #include "base/codec.hpp"
 #include "base/ids.hpp"
 
@@ -53,7 +54,9 @@ struct RosterChange {
   std::vector<NewSeat> added;
   std::vector<NodeId> retired;
   std::vector<Admission> admitted;
-  PSET_FIELDS(added, retired, admitted)
+  Bitmap absent;    // become absent
+  Bitmap returned;  // are no longer absent, and have not restarted
+  PSET_FIELDS(added, retired, admitted, absent, returned)
 };
 
 struct Genesis {

@@ -58,9 +58,16 @@ bool Membership::good_standing() const {
 
 bool Membership::quorum(const Tally& tally, bool forced) const {
   const auto holds = [&](const Roster& roster) {
-    return forced ? is_majority(tally.yes, roster.voters()) : is_quorum(tally, roster.voters());
+    return forced ? is_majority(tally.yes, roster.voters()) : is_quorum(tally, roster);
   };
   return holds(committed_) && (!pending_ || holds(*pending_));
+}
+
+Shortfall Membership::shortfall(const Tally& tally) const {
+  Shortfall shortfall{tally.turnout(), awaited(tally.alive, committed_)};
+  shortfall.turnout.standing = (tally.standing - committed_.absent()).count();
+  if (pending_) shortfall.awaited.merge(awaited(tally.alive, *pending_));
+  return shortfall;
 }
 
 }  // namespace pset

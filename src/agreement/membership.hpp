@@ -42,6 +42,8 @@ class Membership {
 
   // Of both rosters while a change is under way. If `forced`, any majority will do.
   [[nodiscard]] bool quorum(const Tally& tally, bool forced) const;
+  // Why a tally is no quorum.
+  [[nodiscard]] Shortfall shortfall(const Tally& tally) const;
 
  private:
   void refresh();

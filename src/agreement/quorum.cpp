@@ -20,10 +20,16 @@ bool is_majority(const Bitmap& some, const Bitmap& voters) {
   return 2 * (some & voters).count() > voters.count();
 }
 
-bool is_quorum(const Tally& tally, const Bitmap& voters) {
-  if (is_majority(tally.standing, voters)) return true;
-  const bool nearly_all = 10 * (tally.yes & voters).count() >= 9 * voters.count();
-  return nearly_all && is_majority(tally.readable, voters);
+Bitmap awaited(const Bitmap& heard, const Roster& roster) {
+  Bitmap unheard = roster.voters() - heard;
+  Bitmap expected = unheard - roster.absent();
+  const bool too_many = unheard.count() > absence_limit(roster.voters().count());
+  return expected.empty() && too_many ? unheard : expected;
+}
+
+bool is_quorum(const Tally& tally, const Roster& roster) {
+  if (is_majority(tally.standing - roster.absent(), roster.voters())) return true;
+  return is_majority(tally.readable, roster.voters()) && awaited(tally.yes, roster).empty();
 }
 
 }  // namespace pset

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "agreement/roster.hpp"
 #include "agreement/wave.hpp"
 #include "base/bitmap.hpp"
 
@@ -29,7 +30,17 @@ struct Tally {
 
 [[nodiscard]] bool is_majority(const Bitmap& some, const Bitmap& voters);
 
-// A majority in good standing; or else 90%, among them a majority with a readable log.
-[[nodiscard]] bool is_quorum(const Tally& tally, const Bitmap& voters);
+// How many of so many voters a restart can do without, if they are absent.
+[[nodiscard]] constexpr uint32_t absence_limit(uint32_t voters) { return voters / 10; }
+
+// A majority in good standing and not absent; or else everyone who is not absent, and all but the
+// absence limit, among them a majority with a readable log.
+//
+// Any restarted daemon's disk may be old, so a commit may survive on one disk alone. The second
+// case therefore hears from every seat that a commit could have rested on.
+[[nodiscard]] bool is_quorum(const Tally& tally, const Roster& roster);
+// The seats that the second case still lacks: those that are not absent, or if there are none and
+// too many are absent, those.
+[[nodiscard]] Bitmap awaited(const Bitmap& heard, const Roster& roster);
 
 }  // namespace pset

@@ -17,11 +17,14 @@ constexpr uint32_t ring_key(NodeId node) { return node.value * 2654435769U; }
 
 class Roster {
  public:
-  // Retirements and admissions of seats that don't exist are ignored.
+  // What it says of seats that don't vote is ignored.
   [[nodiscard]] Roster changed(const RosterChange& change) const;
 
   // The seats that vote: all but the retired.
   [[nodiscard]] const Bitmap& voters() const { return voters_; }
+  // Voters that missed `pset init` or have long been silent. No commit may rest on their disks, so
+  // a restart need not wait for them. They stay in the denominator.
+  [[nodiscard]] const Bitmap& absent() const { return absent_; }
   // Seats ever given out; they are numbered from 0.
   [[nodiscard]] uint32_t seats() const { return static_cast<uint32_t>(incarnations_.size()); }
   [[nodiscard]] const Host& host(NodeId node) const { return hosts_->at(node.value); }
@@ -34,6 +37,7 @@ class Roster {
   std::shared_ptr<const std::vector<Host>> hosts_ = std::make_shared<std::vector<Host>>();
   std::vector<Incarnation> incarnations_;
   Bitmap voters_;
+  Bitmap absent_;
 };
 
 }  // namespace pset

@@ -18,6 +18,16 @@ std::vector<Admission> plan_admissions(const Roster& roster, const RosterRequest
   return admitted;
 }
 
+// The first to be gone takes along all who are judged, so that a rack costs one round. Past the
+// limit an absence would not help a restart, and would only keep those seats from voting after a
+// heal.
+Bitmap plan_absences(const Roster& roster, const Hearing& hearing) {
+  Bitmap fresh = (hearing.judged & roster.voters()) - roster.absent();
+  const bool room =
+      roster.absent().count() + fresh.count() <= absence_limit(roster.voters().count());
+  return room && !(fresh & hearing.gone).empty() ? fresh : Bitmap();
+}
+
 std::vector<NodeId> plan_retirements(const Roster& roster, const RosterRequests& requests,
                                      const Bitmap& standing) {
   std::vector<NodeId> retired;
@@ -59,15 +69,16 @@ void RosterRequests::merge(const RosterRequests& other) {
 
 std::shared_ptr<const RosterChange> plan_roster_change(const Roster& roster,
                                                        const RosterRequests& requests,
-                                                       const Bitmap& standing) {
-  if (requests.size() == 0) return nullptr;
-  RosterChange change;
-  change.admitted = plan_admissions(roster, requests);
-  // One kind at a time, and admissions first: they raise the margin that the others use up.
-  if (change.admitted.empty()) change.retired = plan_retirements(roster, requests, standing);
-  if (change.admitted.empty() && change.retired.empty()) {
-    change.added = plan_joins(roster, requests, standing);
-    if (change.added.empty()) return nullptr;
+                                                       const Hearing& hearing) {
+  RosterChange change{.admitted = plan_admissions(roster, requests),
+                      .absent = plan_absences(roster, hearing),
+                      .returned = roster.absent() & hearing.standing};
+  // One kind at a time, and these first: they raise the margin that the others use up.
+  if (change.admitted.empty() && change.absent.empty() && change.returned.empty()) {
+    if (requests.size() == 0) return nullptr;
+    change.retired = plan_retirements(roster, requests, hearing.standing);
+    if (change.retired.empty()) change.added = plan_joins(roster, requests, hearing.standing);
+    if (change.retired.empty() && change.added.empty()) return nullptr;
   }
   return std::make_shared<const RosterChange>(std::move(change));
 }

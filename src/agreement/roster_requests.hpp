@@ -30,10 +30,17 @@ struct RosterRequests {
   PSET_FIELDS(admit, join, retire)
 };
 
-// Null if nothing is to change. `standing` are the daemons now heard in good standing: joins and
-// retirements that would leave them short of a majority are left out, to be asked for again.
+// What the coordinator hears of the daemons now.
+struct Hearing {
+  const Bitmap& standing;  // heard in good standing
+  const Bitmap& judged;    // silent for the timeout
+  const Bitmap& gone;      // silent for much longer
+};
+
+// Null if nothing is to change. Joins and retirements that would leave those in good standing short
+// of a majority are left out, to be asked for again.
 [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster_change(const Roster& roster,
                                                                      const RosterRequests& requests,
-                                                                     const Bitmap& standing);
+                                                                     const Hearing& hearing);
 
 }  // namespace pset

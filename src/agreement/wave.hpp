@@ -92,7 +92,8 @@ struct Decision {
 // A candidate's report that it found no quorum, for `pset status`.
 struct Shortfall {
   Turnout turnout;
-  PSET_FIELDS(turnout)
+  Bitmap awaited;  // by the quorum rule's second case
+  PSET_FIELDS(turnout, awaited)
 };
 
 using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall>;

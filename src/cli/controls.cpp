@@ -75,11 +75,12 @@ int retire(const Context& context, const std::vector<std::string>& words) {
 
 int recover(const Context& context, const bool& risk_accepted) {
   if (!risk_accepted) {
-    throw Failure(PSET_BAD_ARGUMENT,
-                  "recovery goes on without the missing daemons' logs, so it can lose committed "
-                  "versions and use their numbers again. If those daemons can't be brought back, "
-                  "repeat this with {}",
-                  kRiskFlag);
+    throw Failure(
+        PSET_BAD_ARGUMENT,
+        "recovery goes on without the missing daemons' logs. If those and the empty or old "
+        "disks make half of the roster, it can lose committed versions and use their numbers "
+        "again. If the daemons can't be brought back, repeat this with {}",
+        kRiskFlag);
   }
   const Daemon daemon = find_job(context.dir);
   if (daemon.status.in_touch) {

@@ -33,19 +33,6 @@ const char* word_for(Cause cause) {
   return "departed";
 }
 
-// "node 3", "nodes 3-5".
-std::string named(const char* one, const char* many, uint64_t count, std::string ranges) {
-  return fmt::format("{} {}", count == 1 ? one : many, abridged(std::move(ranges)));
-}
-
-std::string name_nodes(const Bitmap& nodes) {
-  return named("node", "nodes", nodes.count(), ranges_of(nodes));
-}
-
-std::string name_processes(const Runs& ids) {
-  return named("process", "processes", length(ids), format_ranges(ids));
-}
-
 std::string explain_attachments(const Change& change) {
   std::vector<uint32_t> ids;
   bool spares = true;
@@ -164,6 +151,8 @@ std::vector<Event> Replay::apply_to_roster(const Entry& entry) {
   note(roster_.voters() - before.voters(), " joined", kCoordinator);
   note(before.voters() - roster_.voters(), " retired", kOperator);
   note(restarted, " admitted after a new start", kCoordinator);
+  note(entry.roster->absent, " marked absent", kCoordinator);
+  note(entry.roster->returned, " no longer absent", kCoordinator);
   return events;
 }
 

@@ -22,22 +22,20 @@ Json host_of(const admin::Status& status, std::optional<NodeId> node) {
   return status.roster[node->value].host.name;
 }
 
-// In the terms of the quorum rule: a majority in good standing; or else 90% of the roster, among
-// them a majority with a readable log.
+// In the terms of the quorum rule, as agreement/quorum.hpp has it.
 std::string what_is_missing(const admin::Status& status) {
   const uint32_t majority = status.roster_size / 2 + 1;
-  const uint32_t most = (status.roster_size * 9 + 9) / 10;
   if (status.answering < majority) {
     return fmt::format("{} more must answer: restart them, or mend the network",
                        counted(majority - status.answering, "daemon"));
   }
-  if (status.standing >= majority || (status.answering >= most && status.readable >= majority)) {
+  if (status.standing >= majority || (status.awaited.empty() && status.readable >= majority)) {
     return "nothing that this daemon knows of: an election should end soon";
   }
-  if (status.answering < most) {
+  if (!status.awaited.empty()) {
     return fmt::format(
-        "too many daemons have restarted, so {} more must answer; or see pset recover",
-        most - status.answering);
+        "too many daemons have restarted, so the job waits for {}; or see pset recover",
+        name_nodes(status.awaited));
   }
   return fmt::format("too many logs are lost: {} more must be readable; or see pset recover",
                      majority - status.readable);
@@ -51,6 +49,7 @@ Json describe_quorum(const admin::Status& status) {
           {"answering", status.answering},
           {"standing", status.standing},
           {"readable", status.readable},
+          {"awaited", ranges_of(status.awaited)},
           {"missing", lacking ? Json(what_is_missing(status)) : Json(nullptr)}};
 }
 
@@ -102,7 +101,7 @@ std::string render_quorum(const Json& quorum) {
 
 std::string render_nodes(const Json& job) {
   std::string text;
-  for (const std::string key : {"stragglers", "drained", "retired"}) {
+  for (const std::string key : {"stragglers", "absent", "drained", "retired"}) {
     const std::string nodes = abridged(job[key]);
     if (!nodes.empty()) text += line(key, "nodes " + nodes);
     if (nodes.empty() && key == "stragglers") text += line(key, "none");
@@ -166,6 +165,7 @@ Json describe_job(const Daemon& daemon) {
           {"epoch", status.epoch.value},
           {"quorum", describe_quorum(status)},
           {"stragglers", ranges_of(status.late)},
+          {"absent", ranges_of(status.absent)},
           {"drained", ranges_of(status.drained)},
           {"retired", ranges_of(retired)},
           {"held", status.held},

@@ -27,6 +27,10 @@ size_t edit_distance(std::string_view from, std::string_view to) {
   return row.back();
 }
 
+std::string named(const char* one, const char* many, uint64_t count, std::string ranges) {
+  return fmt::format("{} {}", count == 1 ? one : many, abridged(std::move(ranges)));
+}
+
 }  // namespace
 
 SetName parse_set_name(std::string_view text) {
@@ -113,6 +117,14 @@ std::string format_time(Duration time) {
   const int64_t milliseconds = std::chrono::floor<std::chrono::milliseconds>(time).count();
   return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(milliseconds / 1000),
                      milliseconds % 1000);
+}
+
+std::string name_nodes(const Bitmap& nodes) {
+  return named("node", "nodes", nodes.count(), ranges_of(nodes));
+}
+
+std::string name_processes(const Runs& ids) {
+  return named("process", "processes", length(ids), format_ranges(ids));
 }
 
 }  // namespace pset::cli

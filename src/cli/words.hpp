@@ -37,4 +37,8 @@ namespace pset::cli {
 // A time since the Unix epoch as ISO 8601, in UTC, to the millisecond.
 [[nodiscard]] std::string format_time(Duration time);
 
+// "node 3", "nodes 3-5".
+[[nodiscard]] std::string name_nodes(const Bitmap& nodes);
+[[nodiscard]] std::string name_processes(const Runs& ids);
+
 }  // namespace pset::cli

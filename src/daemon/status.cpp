@@ -19,6 +19,7 @@ void add_agreement(admin::Status& status, NodeStatus node) {
   status.answering = node.answering;
   status.standing = node.standing;
   status.readable = node.readable;
+  status.awaited = std::move(node.awaited);
   status.elections_won = node.elections_won;
 }
 
@@ -48,6 +49,7 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   add_directory(status, node.directory());
   status.settings = node.settings();
   status.roster_size = node.roster().voters().count();
+  status.absent = node.roster().absent();
   if (with_roster) status.roster = list_seats(node.roster(), node.directory());
 }
 

@@ -8,6 +8,7 @@ namespace {
 constexpr int kStretchLastsInTimeouts = 5;
 constexpr int kLongestStretchInTimeouts = 3;
 constexpr int kStandingInTimeouts = 5;
+constexpr int kGoneInTimeouts = 3;
 
 }  // namespace
 
@@ -42,7 +43,7 @@ void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration bea
 
   // After its own stall, or one of the majority, the coordinator knows nothing of who is silent.
   const bool blind = !has_quorum || elapsed > 2 * settings_.beat_interval();
-  late_ = judged_ = {};
+  late_ = judged_ = gone_ = {};
   roster.for_each([&](NodeId node) {
     if (node.value >= watches_.size()) watches_.resize(node.value + 1, Watch{head_start_});
     Watch& watch = watches_[node.value];
@@ -73,6 +74,7 @@ void Silence::update(Time now, NodeId node, Duration elapsed) {
   if (watch.silent >= timeout_ || watch.out_of_standing >= kStandingInTimeouts * timeout_) {
     judged_.set(node);
   }
+  if (watch.silent >= kGoneInTimeouts * settings_.node_timeout) gone_.set(node);
   if (watch.silent >= settings_.election_timeout / 2 || judged_.test(node)) late_.set(node);
 }
 

@@ -28,6 +28,8 @@ class Silence {
   [[nodiscard]] const Bitmap& late() const { return late_; }
   // Silent for the timeout, or long out of good standing.
   [[nodiscard]] const Bitmap& judged() const { return judged_; }
+  // Silent for three timeouts.
+  [[nodiscard]] const Bitmap& gone() const { return gone_; }
   // Rises with every beat while a verdict is open, and slowly otherwise.
   [[nodiscard]] uint32_t shift() const {
     return static_cast<uint32_t>(shifted_ / settings_.beat_interval());
@@ -53,6 +55,7 @@ class Silence {
   Bitmap heard_standing_;
   Bitmap late_;
   Bitmap judged_;
+  Bitmap gone_;
   Bitmap standing_;
   Duration shifted_{};
   Time ticked_at_;

@@ -92,12 +92,14 @@ struct Status {
   uint32_t answering = 0;
   uint32_t standing = 0;
   uint32_t readable = 0;
+  Bitmap awaited;
   uint64_t elections_won = 0;
 
   // ---- As committed ----
   Settings settings;
   uint32_t roster_size = 0;  // seats that vote; before `pset init`, the host list's length
   std::vector<Seat> roster;  // by NodeId, retired seats too; only if asked for
+  Bitmap absent;
   Epoch epoch;
   uint32_t live = 0;  // processes, as Directory::live_count()
   uint32_t spares = 0;
@@ -108,7 +110,7 @@ struct Status {
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
-              ended)
+              ended, awaited, absent)
 };
 
 struct Failure {

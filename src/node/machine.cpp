@@ -64,7 +64,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
     catch_up_.want(now, from, segment->last(), segment->commit);
     follow_coordinator(now, from, wave, down.route);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
-    if (!in_touch(now)) bulletin_.turnout = shortfall->turnout;
+    if (!in_touch(now)) last_count_ = *shortfall;
   } else if (const auto* pre_vote = std::get_if<PreVote>(&wave.question)) {
     if (pre_vote->forced) forced_until_ = now + kForcedFor;
   }
@@ -77,6 +77,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave,
   upstream_.follow(now, from, route);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
+    last_count_ = {bulletin_.turnout};
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
     doubtful.set(wave.origin);
@@ -160,12 +161,13 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
     return;
   }
   log_.adopt(tally.term);
-  const bool quorum = log_.membership().quorum(tally, now < forced_until_);
+  const bool forced = now < forced_until_;
   if (steward_) {
+    const bool quorum = log_.membership().quorum(tally, forced);
     if (const auto confirmed = steward_->count(now, wave, tally, quorum)) {
       upstream_.answer({{wave.id.origin, confirmed->ticket}, confirmed->index});
     }
-  } else if (election_.count(now, wave, tally, quorum, questions_)) {
+  } else if (election_.count(now, wave, tally, forced, questions_)) {
     const bool unbroken = voter_.coordinator(now, 2 * log_.settings().election_timeout).has_value();
     steward_.emplace(log_, applier_, now, wall_offset_, unbroken);
     ++elections_won_;
@@ -187,8 +189,7 @@ void Node::Machine::run_role(Time now) {
   }
   election_.tick(now, bulletin_.late, questions_);
   for (const Launch& launch : questions_) {
-    if (const auto* shortfall = std::get_if<Shortfall>(&launch.question))
-      bulletin_.turnout = shortfall->turnout;
+    if (const auto* shortfall = std::get_if<Shortfall>(&launch.question)) last_count_ = *shortfall;
   }
 }
 
@@ -246,7 +247,7 @@ bool Node::Machine::in_touch(Time now) const {
 
 NodeStatus Node::Machine::status(Time now) const {
   const bool founding = founding_ && log_.last() == Index(0);
-  const Turnout turnout = founding ? founding_->turnout() : bulletin_.turnout;
+  const Turnout turnout = founding ? founding_->turnout() : last_count_.turnout;
   return {.job = log_.genesis().job,
           .self = log_.membership().self(),
           .good_standing = log_.membership().good_standing(),
@@ -262,6 +263,7 @@ NodeStatus Node::Machine::status(Time now) const {
           .answering = turnout.answering,
           .standing = turnout.standing,
           .readable = turnout.readable,
+          .awaited = last_count_.awaited,
           .elections_won = elections_won_,
           .init = founding_ ? founding_->fate() : std::nullopt};
 }

@@ -61,7 +61,8 @@ class Node::Machine {
   Questions questions_;  // to launch in this flush
   Effects effects_;
   Bulletin bulletin_;
-  WaveId newest_;  // of the coordinator's waves
+  Shortfall last_count_;  // of the last beat, or of a later failed election
+  WaveId newest_;         // of the coordinator's waves
   Time forced_until_{};
   Time seat_request_at_{};
   Time stop_at_ = kNever;

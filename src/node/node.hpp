@@ -65,6 +65,7 @@ struct NodeStatus {
   uint32_t answering = 0;
   uint32_t standing = 0;
   uint32_t readable = 0;
+  Bitmap awaited;              // whom that attempt lacked, if too many have restarted
   uint64_t elections_won = 0;  // by this incarnation
   // The fate of this daemon's init(): nothing while it is under way.
   std::optional<Result<>> init;

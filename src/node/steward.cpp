@@ -76,8 +76,9 @@ void Steward::propose(Time now) {
   release_deaths(now);
   evict_retired();
   const Duration wall_time = now.time_since_epoch() + wall_offset_;
-  auto roster = plan_roster_change(log_.membership().committed(),
-                                   std::exchange(roster_requests_, {}), silence_.standing());
+  auto roster =
+      plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
+                         {silence_.standing(), silence_.judged(), silence_.gone()});
   const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
   const Membership& membership = log_.membership();

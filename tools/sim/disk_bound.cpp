@@ -3,11 +3,8 @@
 namespace pset::sim {
 namespace {
 
-// A recovery may go ahead without a tenth of the roster, and needs a majority that is readable.
-bool tolerates(size_t voters, size_t lost) {
-  const size_t majority = majority_of(voters);
-  return lost + voters / 10 < majority && lost + majority <= voters;
-}
+// A recovery needs a majority that is readable.
+bool tolerates(size_t voters, size_t lost) { return lost + majority_of(voters) <= voters; }
 
 }  // namespace
 

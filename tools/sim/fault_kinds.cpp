@@ -178,6 +178,26 @@ void Faults::damage_disk(const Machines& victims) {
   lose_disks(victims, [&](Disk& disk) { disk.damage(random_.between(0, disk.records())); });
 }
 
+// The worst case for a restart: a bare majority goes on alone, then as many of it as may be are
+// rolled back and put with the others, while those who remember are cut off.
+void Faults::forget_narrow_commits(const Machines& /*victims*/) {
+  const Machines side = random_.sample(cluster_.voters(), majority_of(cluster_.voters().size()));
+  std::map<Machine, size_t> records;
+  for (const Machine machine : side) records[machine] = cluster_.daemon(machine).disk().records();
+  later(random_.between(100ms, 2s), [=, this, cut = cluster_.isolate(side)] {
+    Machines remembering;
+    for (const Machine machine : side) {
+      if (!bound_.allows_loss(machine)) remembering.push_back(machine);
+      lose_disks({machine}, [&](Disk& disk) {
+        disk.roll_back(std::min(disk.records(), records.at(machine)));
+      });
+    }
+    cluster_.mend(cut);
+    later(2s + draw_length(),
+          [this, next = cluster_.isolate(remembering)] { cluster_.mend(next); });
+  });
+}
+
 // ---- The roster ----
 
 void Faults::join(const Machines& victims) {

@@ -26,6 +26,7 @@ const Faults::Kind Faults::kKinds[] = {
     {"flap", &Faults::flap_links, false},
     {"network storm", &Faults::storm, false},
     {"skew the clock", &Faults::skew_clock, false},
+    {"commit narrowly, then forget", &Faults::forget_narrow_commits, false},
 };
 
 Faults::Faults(Cluster& cluster, Population& population, Workload& workload)

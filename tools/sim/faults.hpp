@@ -66,6 +66,7 @@ class Faults {
   void empty_disk(const Machines& victims);
   void roll_back_disk(const Machines& victims);
   void damage_disk(const Machines& victims);
+  void forget_narrow_commits(const Machines& victims);
   void skew_clock(const Machines& victims);
   void join(const Machines& victims);
   void retire(const Machines& victims);

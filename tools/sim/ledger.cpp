@@ -11,6 +11,7 @@ void Ledger::synced(Machine machine, const Write& write) {
       std::vector<bool>& holders = holders_[{index, entry->term}];
       if (machine >= holders.size()) holders.resize(machine + 1);
       holders[machine] = true;
+      if (entry->roster) absences_[index].merge(entry->roster->absent);
     }
     index = index.next();
   }
@@ -44,6 +45,14 @@ bool Ledger::applied(Machine machine, const Applied& applied) {
   }
   entries_.push_back(applied.entry);
   return true;
+}
+
+Bitmap Ledger::absent_or_nearly() const {
+  Bitmap absent = roster_.absent();
+  for (const auto& [index, seats] : absences_) {
+    if (index > last()) absent.merge(seats);
+  }
+  return absent;
 }
 
 void Ledger::check_write(Machine machine, Index applied, const Write& write) const {

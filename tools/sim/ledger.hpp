@@ -19,6 +19,8 @@ class Ledger {
 
   [[nodiscard]] Index last() const { return Index(entries_.size()); }
   [[nodiscard]] const Roster& roster() const { return roster_; }
+  // The seats that are absent, or that some entry beyond last() would make so.
+  [[nodiscard]] Bitmap absent_or_nearly() const;
   // The voters' machines in each roster that the job has had; the current one is last.
   [[nodiscard]] const std::vector<Machines>& electorates() const { return electorates_; }
 
@@ -29,6 +31,7 @@ class Ledger {
   std::vector<EntryPointer> entries_;
   // Who has ever synced each entry. Losing a disk later does not undo a commit.
   std::map<std::pair<Index, Term>, std::vector<bool>> holders_;
+  std::map<Index, Bitmap> absences_;  // that any synced entry at that index makes
   Roster roster_;
   std::vector<Machines> electorates_;
 };

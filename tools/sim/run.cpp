@@ -82,11 +82,13 @@ class Run {
   void leave_only_a_majority() {
     Machines sound = cluster_.voters();
     const size_t majority = majority_of(sound.size());
+    const Roster& roster = cluster_.ledger().roster();
     std::erase_if(sound, [&](Machine machine) {
       const Daemon& daemon = cluster_.daemon(machine);
       // One that has not heard that a roster change is committed needs the old roster too.
-      return !daemon.awake() || !daemon.status().good_standing ||
-             daemon.node().roster().voters() != cluster_.ledger().roster().voters();
+      return !daemon.awake() || !daemon.status().good_standing || is_absent(machine) ||
+             daemon.node().roster().voters() != roster.voters() ||
+             daemon.node().roster().absent() != roster.absent();
     });
     if (sound.size() < majority || !faults_.roster_settled()) return;
     sound = random_.sample(sound, sound.size());
@@ -99,8 +101,16 @@ class Run {
     population_.excuse_all();
     faults_.calm(sound);
     cluster_.isolate(sound);
-    require(timeline_.run_until(workload_.probe(random_.pick(sound)), kHealingLimit),
+    const bool served = timeline_.run_until(workload_.probe(random_.pick(sound)), kHealingLimit);
+    // One that has only now been woken may be marked absent before it is heard.
+    require(served || std::ranges::any_of(sound, [&](Machine one) { return is_absent(one); }),
             "a connected majority in good standing does not serve");
+  }
+
+  [[nodiscard]] bool is_absent(Machine machine) {
+    const Daemon& daemon = cluster_.daemon(machine);
+    const auto seat = daemon.running() ? daemon.status().self : std::nullopt;
+    return seat && cluster_.ledger().absent_or_nearly().test(*seat);
   }
 
   void heal() {

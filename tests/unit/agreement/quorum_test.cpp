@@ -9,41 +9,58 @@
 namespace pset::test {
 namespace {
 
+Roster roster_of(uint32_t size) { return Roster().changed(*genesis(size)->roster); }
+
+Bitmap first_seats(uint32_t count) { return roster_of(count).voters(); }
+
+auto plan(const Roster& roster, const RosterRequests& requests, const Bitmap& standing) {
+  return plan_roster_change(roster, requests, {standing, {}, {}});
+}
+
 RC_GTEST_PROP(Quorum, AgreesWithCountingOneByOne, ()) {
   const auto size = *rc::gen::inRange(1U, 200U);
-  const auto absent_percent = *rc::gen::element(0, 10, 50);
+  const auto silent_percent = *rc::gen::element(0, 10, 50);
+  const auto noted_percent = *rc::gen::element(0, 90, 100);
   const auto chance = [](int percent) {
     return *rc::gen::resize(100, rc::gen::inRange(0, 100)) < percent;
   };
-  Bitmap voters;
+  RosterChange change;
   Tally tally;
   double roster = 0;
   double yes = 0;
   double standing = 0;
   double readable = 0;
+  int unexcused = 0;
   for (NodeId node; node.value < size; node = node.next()) {
     const int votes = node.value == 0 || chance(90) ? 1 : 0;
-    if (votes != 0) voters.set(node);
+    if (votes == 0) change.retired.push_back(node);
     roster += votes;
-    if (chance(absent_percent)) continue;
+    const bool silent = chance(silent_percent);
+    const bool absent = chance(silent ? noted_percent : 5);
+    if (absent) change.absent.set(node);
+    if (silent) {
+      unexcused += absent ? 0 : votes;
+      continue;
+    }
     tally.yes.set(node);
     yes += votes;
     if (chance(50)) {
       tally.standing.set(node);
-      standing += votes;
+      standing += absent ? 0 : votes;
     }
     if (chance(55)) {
       tally.readable.set(node);
       readable += votes;
     }
   }
-  RC_ASSERT(is_quorum(tally, voters) ==
-            (standing > roster / 2 || (yes >= roster * 0.9 - 1e-9 && readable > roster / 2)));
+  const bool restart = unexcused == 0 && yes >= roster * 0.9 - 1e-9 && readable > roster / 2;
+  RC_ASSERT(is_quorum(tally, roster_of(size).changed(change)) ==
+            (standing > roster / 2 || restart));
 }
 
 TEST(Quorum, AnExactHalfIsNone) {
   const Bitmap half = seats({0, 1});
-  EXPECT_FALSE(is_quorum({half, half, half, half}, seats({0, 1, 2, 3})));
+  EXPECT_FALSE(is_quorum({half, half, half, half}, roster_of(4)));
 }
 
 TEST(Quorum, AReplyHeardTwiceCountsOnce) {
@@ -51,7 +68,7 @@ TEST(Quorum, AReplyHeardTwiceCountsOnce) {
   Tally tally;
   EXPECT_TRUE(tally.merge(reply));
   EXPECT_FALSE(tally.merge(reply));
-  EXPECT_FALSE(is_quorum(tally, seats({0, 1, 2})));
+  EXPECT_FALSE(is_quorum(tally, roster_of(3)));
 }
 
 TEST(Quorum, ARosterChangeNeedsBothRostersUntilItIsCommitted) {
@@ -69,20 +86,42 @@ TEST(Quorum, ARosterChangeNeedsBothRostersUntilItIsCommitted) {
 }
 
 TEST(RosterChanges, ADelayedAdmissionCannotPushOutALaterIncarnation) {
-  const Roster roster =
-      Roster().changed(*genesis(3)->roster).changed({.admitted = {{NodeId(1), Incarnation(9)}}});
+  const Roster roster = roster_of(3).changed({.admitted = {{NodeId(1), Incarnation(9)}}});
   const RosterRequests stale{.admit = {{{NodeId(1), Incarnation(8)}, first_incarnation_of(1)}}};
-  EXPECT_EQ(plan_roster_change(roster, stale, seats({0, 1, 2})), nullptr);
+  EXPECT_EQ(plan(roster, stale, seats({0, 1, 2})), nullptr);
 }
 
 TEST(RosterChanges, NoChangeLeavesTheLivingWithoutAMajority) {
-  const Roster roster = Roster().changed(*genesis(5)->roster);
+  const Roster roster = roster_of(5);
   const Bitmap living = seats({0, 1, 2});
-  EXPECT_EQ(plan_roster_change(roster, {.retire = {NodeId(0)}}, living), nullptr);
-  EXPECT_NE(plan_roster_change(roster, {.retire = {NodeId(4)}}, living), nullptr);
+  EXPECT_EQ(plan(roster, {.retire = {NodeId(0)}}, living), nullptr);
+  EXPECT_NE(plan(roster, {.retire = {NodeId(4)}}, living), nullptr);
   RosterRequests joins;
   for (uint32_t seat = 5; seat < 15; ++seat) joins.join.push_back({new_seat(seat), 5});
-  EXPECT_EQ(plan_roster_change(roster, joins, roster.voters())->added.size(), 4U);
+  EXPECT_EQ(plan(roster, joins, roster.voters())->added.size(), 4U);
+}
+
+TEST(RosterChanges, TheFirstToBeGoneTakesAlongAllWhoAreJudged) {
+  const Roster roster = roster_of(20);
+  const Bitmap living = first_seats(18);
+  const Bitmap judged = seats({18, 19});
+  EXPECT_EQ(plan_roster_change(roster, {}, {living, judged, {}}), nullptr);
+  const auto change = plan_roster_change(roster, {}, {living, judged, seats({19})});
+  const Roster next = roster.changed(*change);
+  EXPECT_EQ(next.absent(), judged);
+  EXPECT_EQ(plan_roster_change(next, {}, {living, judged, judged}), nullptr);
+}
+
+TEST(RosterChanges, NobodyIsMarkedAbsentPastATenth) {
+  const Bitmap gone = seats({17, 18, 19});
+  EXPECT_EQ(plan_roster_change(roster_of(20), {}, {first_seats(17), gone, gone}), nullptr);
+}
+
+TEST(RosterChanges, AnAbsenceEndsWithAReturnAnAdmissionOrARetirement) {
+  const Roster roster = roster_of(30).changed({.absent = seats({27, 28, 29})});
+  EXPECT_EQ(roster.changed(*plan(roster, {}, first_seats(28))).absent(), seats({28, 29}));
+  EXPECT_EQ(roster.changed({.admitted = {{NodeId(28), Incarnation(9)}}}).absent(), seats({27, 29}));
+  EXPECT_EQ(roster.changed({.retired = {NodeId(29)}}).absent(), seats({27, 28}));
 }
 
 }  // namespace

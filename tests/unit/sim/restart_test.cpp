@@ -1,0 +1,112 @@
+// Whom a job waits for after half of its daemons or more have restarted.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+using ::testing::AnyOf;
+
+// The smallest odd roster that can have an absent seat.
+constexpr uint32_t kNodes = 11;
+constexpr Machine kLast = kNodes - 1;
+
+void restart_all_but(Stage& stage, Machine dead) {
+  for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);
+  for (const Machine machine : stage.cluster.all_but({dead})) stage.daemon(machine).start();
+}
+
+bool is_absent(Stage& stage, Machine machine) {
+  return stage.cluster.ledger().roster().absent().test(NodeId(machine));
+}
+
+TEST(Restart, AMinorityOfOldDisksLosesNothingWhileTheLastWitnessIsCutOff) {
+  Stage stage(kNodes);
+  const Machines forgetful = {1, 2, 3, 4, 5};
+  Process& witness = stage.observer(0);
+  Process& outsider = stage.observer(kLast);
+  stage.run_for(2s);
+  std::map<Machine, size_t> records;
+  for (const Machine machine : forgetful) records[machine] = stage.daemon(machine).disk().records();
+  stage.population.excuse_all();
+  stage.cluster.isolate({0, 1, 2, 3, 4, 5});
+  ASSERT_EQ(stage.publish(witness, create("ice")).status, PSET_OK);
+
+  for (const Machine machine : forgetful) {
+    stage.power_off(machine);
+    stage.daemon(machine).disk().roll_back(records[machine]);
+    stage.daemon(machine).start();
+  }
+  stage.cluster.mend_all();
+  stage.cluster.isolate({0});
+  stage.run_for(20s);
+  EXPECT_THAT(stage.call(outsider, create("ice"), 3s).status, AnyOf(PSET_NO_QUORUM, PSET_UNKNOWN));
+  stage.cluster.mend_all();
+  stage.settle();
+  EXPECT_EQ(stage.publish(stage.observer(kLast), create("ice")).status, PSET_CONFLICT);
+}
+
+TEST(Restart, ANodeThatDiedEarlierIsNotWaitedFor) {
+  Stage stage(kNodes);
+  stage.power_off(kLast);
+  ASSERT_TRUE(stage.eventually([&] { return is_absent(stage, kLast); }, 4s));
+  stage.run_for(100ms);
+  restart_all_but(stage, kLast);
+  EXPECT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
+}
+
+TEST(Restart, ANodeThatDiesWithTheRestIsNamedAndAnEmptyOneWillDo) {
+  Stage stage(kNodes);
+  restart_all_but(stage, kLast);
+  stage.run_for(20s);
+  const NodeStatus status = stage.daemon(0).status();
+  EXPECT_FALSE(status.in_touch);
+  EXPECT_EQ(status.awaited.count(), 1);
+  EXPECT_TRUE(status.awaited.test(NodeId(kLast)));
+
+  stage.daemon(kLast).disk().roll_back(0);
+  stage.daemon(kLast).start();
+  stage.settle();
+  EXPECT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
+}
+
+TEST(Restart, AnAbsentSeatMakesNoMajorityUntilItsReturnIsCommitted) {
+  Stage stage(kNodes);
+  const Machines bare_majority = {0, 1, 2, 3, 4, kLast};
+  Process& tool = stage.observer(0);
+  stage.population.excuse_all();
+  stage.cluster.isolate({kLast});
+  ASSERT_TRUE(stage.eventually([&] { return is_absent(stage, kLast); }));
+  stage.run_for(100ms);
+  stage.cluster.mend_all();
+  stage.cluster.isolate(bare_majority);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.call(tool, create("ice"), 3s).status, PSET_NO_QUORUM);
+
+  stage.cluster.mend_all();
+  ASSERT_TRUE(stage.eventually([&] { return !is_absent(stage, kLast); }));
+  stage.settle();
+  stage.cluster.isolate(bare_majority);
+  EXPECT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
+}
+
+TEST(Restart, AForcedRecoveryTakesTheBestLogThatAnswers) {
+  Stage stage(5);
+  stage.population.excuse_all();
+  stage.power_off(3);
+  stage.power_off(4);
+  ASSERT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
+  for (const Machine machine : {0, 1, 2}) stage.power_off(machine);
+  // Of the three that committed, one is dead, one has forgotten, and one is slow to answer.
+  stage.daemon(1).disk().roll_back(2);
+  for (const Machine machine : {1, 2, 3, 4}) stage.daemon(machine).start();
+  stage.daemon(2).pause();
+  stage.run_for(1s);
+  stage.daemon(4).post([&] { stage.daemon(4).node().force_recovery(stage.daemon(4).now()); });
+  stage.run_for(200ms);
+  stage.daemon(2).resume();
+  ASSERT_TRUE(stage.eventually([&] { return stage.daemon(4).status().in_touch; }));
+  EXPECT_EQ(stage.publish(stage.observer(4), create("ice")).status, PSET_CONFLICT);
+}
+
+}  // namespace
+}  // namespace pset::sim
