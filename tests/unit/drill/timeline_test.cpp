@@ -57,7 +57,7 @@ TEST_F(Reach, AJoinerMayOrMayNotHaveASeat) {
   EXPECT_EQ(states(6), "---cccc");
 }
 
-TEST_F(Reach, RestartedDaemonsNeedNineTenthsToCountAgain) {
+TEST_F(Reach, RestartedDaemonsNeedEveryoneToCountAgain) {
   fault(FaultKind::kDaemonDead, {0, 1}, 5, 7);
   fault(FaultKind::kDaemonDead, {2}, 5, 9);
   EXPECT_EQ(states(6), "---mm");
@@ -137,6 +137,110 @@ TEST_F(Reach, ServiceConnectsNobodyWhoIsCutOff) {
   fault(FaultKind::kCut, {0, 1}, 5);
   latest(3, 2, 6);
   EXPECT_EQ(states(7), "mmccc");
+}
+
+// Twenty nodes, so two may be absent. The node timeout is 1 s.
+class Absence : public Reach {
+ protected:
+  Absence() {
+    history.job.all_nodes = 20;
+    history.job.cluster.spare_nodes = 16;
+  }
+
+  static Ids all_from(uint32_t first) { return sequence(first, 20 - first); }
+
+  // Whether a quorum is owed after all but the first `missing` nodes are down from 10 s to 12 s.
+  bool must_recover_without(uint32_t missing) {
+    fault(FaultKind::kDaemonDead, all_from(missing), 10, 12);
+    const bool owed = Timeline(history).has_majority(at(13));
+    history.faults.pop_back();
+    return owed;
+  }
+};
+
+TEST_F(Absence, ARestartDoesWithoutThoseLongSilent) {
+  for (const FaultKind kind : {FaultKind::kDaemonDead, FaultKind::kDaemonFrozen, FaultKind::kCut}) {
+    history.faults.clear();
+    fault(kind, {0, 1}, 4.9);
+    EXPECT_TRUE(must_recover_without(2));
+  }
+}
+
+TEST_F(Absence, ARestartWaitsForOneThatWentWithTheRestOrJustBefore) {
+  for (const double since : {10.0, 5.1}) {
+    history.faults.clear();
+    fault(FaultKind::kDaemonDead, {0}, since);
+    EXPECT_FALSE(must_recover_without(1)) << since;
+  }
+}
+
+TEST_F(Absence, TakesThreeNodeTimeouts) {
+  fault(FaultKind::kDaemonDead, {0}, 1.9);
+  history.job.cluster.node_timeout = std::chrono::seconds(2);
+  EXPECT_TRUE(must_recover_without(1));
+  history.job.cluster.node_timeout = std::chrono::milliseconds(2100);
+  EXPECT_FALSE(must_recover_without(1));
+}
+
+TEST_F(Absence, IsNotRecordedOfOverATenth) {
+  fault(FaultKind::kDaemonDead, {0}, 1);
+  fault(FaultKind::kDaemonDead, {1, 2}, 1, 12);
+  EXPECT_FALSE(must_recover_without(3));
+}
+
+TEST_F(Absence, OutlastsLaterDeaths) {
+  fault(FaultKind::kDaemonDead, {0}, 1);
+  fault(FaultKind::kDaemonDead, {1, 2, 3}, 7, 12);
+  EXPECT_TRUE(must_recover_without(4));
+}
+
+TEST_F(Absence, NeedsAnUnbrokenQuorum) {
+  fault(FaultKind::kDaemonDead, {0}, 1);
+  fault(FaultKind::kBusyCores, {1}, 4, 5);
+  EXPECT_TRUE(must_recover_without(1));
+  fault(FaultKind::kCut, all_from(10), 3, 8);
+  EXPECT_FALSE(must_recover_without(1));
+}
+
+TEST_F(Absence, IsNotSureOfOneThatOthersCanRelayTo) {
+  fault(FaultKind::kCut, {0}, 1).others = all_from(2);
+  fault(FaultKind::kDaemonDead, {0}, 10);
+  EXPECT_FALSE(must_recover_without(1));
+}
+
+TEST_F(Absence, MayEndAsSoonAsItsDaemonIsBack) {
+  fault(FaultKind::kDaemonDead, {0}, 1, 9.9);
+  fault(FaultKind::kDaemonDead, {0}, 10);
+  EXPECT_FALSE(must_recover_without(1));
+}
+
+TEST_F(Absence, HoldsUntilItsDaemonMayBeBack) {
+  fault(FaultKind::kDaemonDead, {0}, 1, 25).sure_until = at(24.9);
+  EXPECT_TRUE(must_recover_without(1));
+}
+
+TEST_F(Absence, KeepsItsSeatFromABareMajorityUntilItHasEnded) {
+  const auto bare_majority_counts = [&](double cut_from, double cut_until) {
+    history.faults.clear();
+    fault(FaultKind::kCut, {0}, cut_from, cut_until);
+    fault(FaultKind::kDaemonDead, all_from(11), 10);
+    return Timeline(history).has_majority(at(13));
+  };
+  EXPECT_FALSE(bare_majority_counts(1, 9.9));
+  EXPECT_TRUE(bare_majority_counts(1, 8.9));
+  EXPECT_TRUE(bare_majority_counts(8.9, 9.9));
+}
+
+TEST_F(Absence, CostsAMajorityATenthAtMost) {
+  fault(FaultKind::kCut, sequence(0, 9), 1, 10);
+  fault(FaultKind::kDaemonDead, all_from(13), 10);
+  EXPECT_TRUE(Timeline(history).has_majority(at(13)));
+}
+
+TEST_F(Absence, IsNotRecordedWhileNoSideHasAMajority) {
+  fault(FaultKind::kCut, sequence(0, 10), 1, 10);
+  fault(FaultKind::kDaemonDead, all_from(11), 10);
+  EXPECT_TRUE(Timeline(history).has_majority(at(13)));
 }
 
 TEST(Firewall, LeavesNoHookWithoutDrops) {

@@ -18,6 +18,11 @@ struct Period {
   }
 };
 
+// Keeps `since` at the start of the unbroken time for which something has held, or at kForever.
+inline void track(Nanos& since, bool holds, Period period) {
+  since = holds ? std::min(since, period.from) : kForever;
+}
+
 // Periods in order of time, apart from each other.
 class Periods {
  public:

@@ -23,6 +23,8 @@ class Situation {
     double loss = 0;
 
     [[nodiscard]] bool runs() const { return joined && !dead && !frozen; }
+    // It loses over 1% of its packets.
+    [[nodiscard]] bool is_lossy() const { return loss > 0.01 + 1e-9; }
   };
 
   Situation(const Job& job, const std::vector<const Fault*>& faults);

@@ -3,15 +3,15 @@
 
 #include <map>
 
-#include "check/periods.hpp"
-#include "check/situation.hpp"
+#include "check/absences.hpp"
 
 namespace pset::drill {
 
 // It holds only what is sure, so a job may have a quorum that does not follow from it.
 class Standing {
  public:
-  explicit Standing(const History& history);
+  // `silences` are as for Absences.
+  Standing(const History& history, std::vector<Periods> silences);
 
   // Lets a period go by, and says for each node whether it is owed a quorum then. Periods must come
   // in order, with no gaps. If the job was `served`, the record overrules this memory, and a
@@ -28,14 +28,14 @@ class Standing {
   };
 
   void advance_to(Nanos time);
-  // For each node, how many of its neighbours work and have such a seat.
-  [[nodiscard]] std::vector<uint32_t> count_working(const Situation& situation,
-                                                    bool Seat::*such) const;
-  [[nodiscard]] std::vector<bool> meets_rule(const Situation& situation) const;
+  // For each node, whether its neighbours meet the first case of the rule, and the second.
+  [[nodiscard]] std::vector<bool> has_standing_majority(const Situation& situation) const;
+  [[nodiscard]] std::vector<bool> can_restart(const Situation& situation) const;
   [[nodiscard]] std::vector<bool> has_majority_in_reach(const Situation& situation) const;
 
   std::vector<Seat> seats_;               // by node
   std::multimap<Nanos, uint32_t> wipes_;  // of nodes' disks, still to come
+  Absences absences_;
 };
 
 }  // namespace pset::drill

@@ -9,8 +9,6 @@
 namespace pset::drill {
 namespace {
 
-constexpr double kHarmlessLoss = 0.01 + 1e-9;
-
 using Faults = std::vector<const Fault*>;
 
 // Calls `visit` for each period in which the same faults of nodes are in force.
@@ -47,16 +45,20 @@ Timeline::Timeline(const History& history)
       (slots_[slot].*periods).add({fault->from, fault->until});
   }
 
+  std::vector<Periods> silences(nodes_.size());
   for_each_period(history, &Fault::sure_from, &Fault::sure_until,
                   [&](const Faults& faults, Period period) {
-                    const std::vector<bool> minority = Situation(job_, faults).in_minority();
+                    const Situation situation(job_, faults);
+                    const std::vector<bool> minority = situation.in_minority();
                     for (uint32_t node = 0; node < nodes_.size(); ++node) {
                       if (minority[node]) nodes_[node].minority.add(period);
+                      if (minority[node] || !situation.node(node).runs())
+                        silences[node].add(period);
                     }
                   });
 
   const Service service(history);
-  Standing standing(history);
+  Standing standing(history, std::move(silences));
   bool served = false;
   for_each_period(history, &Fault::from, &Fault::until, [&](const Faults& faults, Period period) {
     // Only a new fault can take a quorum away.
@@ -72,7 +74,7 @@ void Timeline::add_troubles(const Situation& situation, Period period,
                             const std::vector<bool>& connected, uint32_t roster) {
   uint32_t well_heard = 0;
   for (uint32_t node = 0; node < nodes_.size(); ++node) {
-    well_heard += connected[node] && situation.node(node).loss <= kHarmlessLoss;
+    well_heard += connected[node] && !situation.node(node).is_lossy();
   }
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
     const Situation::Node& state = situation.node(index);
@@ -82,7 +84,7 @@ void Timeline::add_troubles(const Situation& situation, Period period,
       node.failing_disk.add(period);
     }
     (connected[index] ? majority_ : node.away).add(period);
-    if (!connected[index] || state.loss > kHarmlessLoss || well_heard * 2 <= roster) {
+    if (!connected[index] || state.is_lossy() || well_heard * 2 <= roster) {
       node.unheard.add(period);
     }
   }
