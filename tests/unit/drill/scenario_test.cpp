@@ -110,19 +110,37 @@ TEST(Generator, MakesValidScenariosOfEveryKind) {
     EXPECT_GE(scenario->cluster.first_nodes(), 5);
     EXPECT_LE(scenario->all_nodes(), 250);
     uint32_t faults = 0;
-    uint32_t lost_disks = 0;
     for (const Event& one : scenario->events) {
       actions.insert(one.action);
       faults += one.action <= Action::kDegrade && one.action != Action::kRestart ? 1 : 0;
-      if (one.disk == Disk::kEmpty || one.disk == Disk::kOld) lost_disks += one.victims.count;
       EXPECT_LE(one.at + one.over + one.lasts.value_or(0s), scenario->events.back().at) << seed;
     }
     EXPECT_GE(faults, 5) << seed;
-    EXPECT_LT(lost_disks * 2, scenario->cluster.first_nodes()) << seed;
     EXPECT_EQ(scenario->events.back().action, Action::kRestart);
   }
   EXPECT_EQ(actions.size(), kActionNames.size());
   EXPECT_EQ(generate_scenario(7), generate_scenario(7));
+}
+
+TEST(Generator, SpoilsUpToABareMinorityOfDisksAlsoDuringCuts) {
+  uint32_t at_the_limit = 0;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    const auto scenario = parse_scenario(generate_scenario(seed), "generated");
+    ASSERT_TRUE(scenario) << seed;
+    size_t lost = 0;
+    Nanos cut_until{};
+    bool during_cut = false;
+    for (const Event& one : scenario->events) {
+      if (one.action == Action::kPartition && one.lasts) cut_until = one.at + *one.lasts;
+      if (one.disk != Disk::kEmpty && one.disk != Disk::kOld) continue;
+      lost += one.victims.draws() ? one.victims.count : one.victims.numbers.size();
+      during_cut |= one.at < cut_until;
+    }
+    const uint32_t nodes = scenario->cluster.first_nodes();
+    EXPECT_LT(lost * 2, nodes) << seed;
+    at_the_limit += during_cut && nodes >= 10 && (lost + 1) * 2 >= nodes ? 1 : 0;
+  }
+  EXPECT_GE(at_the_limit, 100);
 }
 
 }  // namespace

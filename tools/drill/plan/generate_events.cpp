@@ -1,5 +1,7 @@
 #include "plan/generate_events.hpp"
 
+#include <span>
+
 #include "plan/plan.hpp"
 
 namespace pset::drill {
@@ -11,6 +13,10 @@ constexpr double kLastStrike = 8.5;  // seconds, as are all times here
 constexpr double kAllClear = 11;
 constexpr uint32_t kMostJoiners = 10;
 
+std::string naming(std::span<const uint32_t> nodes) {
+  return fmt::format("nodes = [{}]\n", fmt::join(nodes, ", "));
+}
+
 // Victims are drawn only when the scenario is played, so this keeps upper bounds on the damage, and
 // asks only for what can be had within them.
 class Story {
@@ -19,8 +25,8 @@ class Story {
       : random_(random),
         cluster_(cluster),
         total_(cluster.first_nodes()),
-        // Up to a tenth of the disks may be missing from a quorum, on top of the lost ones.
-        losable_disks_((total_ - 1) / 2 - (total_ + kMostJoiners) / 10) {}
+        bare_minority_((total_ - 1) / 2),
+        losable_disks_(bare_minority_) {}
 
   std::string write() {
     const uint64_t faults = random_.between(5, 10);
@@ -76,8 +82,7 @@ class Story {
       count = cluster_.nodes_per_rack;
       keys = fmt::format("racks = [{}]\n", random_.below(total_ / count));
     } else if (way == 3 && down_ < count) {
-      keys = fmt::format("nodes = [{}]\n",
-                         fmt::join(random_.sample(sequence(0, total_), count), ", "));
+      keys = naming(random_.sample(sequence(0, total_), count));
     } else if (way == 4 && has_members()) {
       count = 1;
       keys = "count = 1\nset = \"coupled\"\nexcluding = \"coordinator\"\n";
@@ -99,7 +104,8 @@ class Story {
     if (!has_room()) return degrade_all();
     const uint64_t kind = random_.below(20);
     if (kind < 4) return harm_processes();
-    if (kind < 8) return kill_nodes();
+    if (kind < 7) return kill_nodes();
+    if (kind < 9 && can_hide_commits()) return hide_commits();
     if (kind < 10) return lose_disks();
     if (kind < 12) return pause_nodes();
     if (kind < 16) return partition();
@@ -131,13 +137,38 @@ class Story {
   }
 
   void lose_disks() {
-    const auto disk = losable_disks_ > 0 ? random_.pick(Words{"empty", "old"}) : "torn";
-    const uint64_t count = random_.between(1, std::clamp(losable_disks_, 1U, total_ - down_ - 1));
+    if (random_.chance(0.5)) partition();
+    const auto disk = losable_disks_ > 0 ? random_.pick(kLostDisks) : "torn";
+    const uint32_t most = std::clamp(losable_disks_, 1U, total_ - down_ - 1);
+    const uint64_t count = random_.chance(0.3) ? most : random_.between(1, most);
     losable_disks_ -= std::min<uint32_t>(count, losable_disks_);
     harmed_ += count;
     add(random_.pick(kKills), fmt::format("count = {}\n", count));
     time_ += step_ * 0.3 * random_.unit();
     add("restart", fmt::format("count = {}\ndisk = \"{}\"\n", count, disk));
+  }
+
+  [[nodiscard]] bool can_hide_commits() const {
+    return down_ == 0 && losable_disks_ == bare_minority_ && time_ < kLastStrike - 3;
+  }
+
+  // The worst that the quorum rule allows: a bare majority commits, all but one or two of it lose
+  // their disks, and those are cut off just as the others, who missed the commits, come back.
+  void hide_commits() {
+    const std::vector<uint32_t> nodes = random_.sample(sequence(0, total_), total_);
+    const std::span<const uint32_t> all(nodes);
+    const std::string behind = naming(all.first(bare_minority_));
+    const std::string forgetful = naming(all.last(bare_minority_));
+    const std::string mindful = naming(all.subspan(bare_minority_, total_ - 2 * bare_minority_));
+    const double committing = 0.8 + random_.unit();
+    add("partition", fmt::format("{}for_s = {:.3f}\n", behind, committing + 0.2));
+    time_ += committing;
+    add(random_.pick(kKills), forgetful);
+    add("partition", mindful + lasting());
+    time_ += 0.3 * random_.unit();
+    add("restart", fmt::format("{}disk = \"{}\"\n", forgetful, random_.pick(kLostDisks)));
+    losable_disks_ = 0;
+    harmed_ += total_;
   }
 
   void pause_nodes() {
@@ -195,10 +226,12 @@ class Story {
   }
 
   inline static const Words kKills = {"kill_daemon", "kill_node", "power_off"};
+  inline static const Words kLostDisks = {"empty", "old"};
 
   Random& random_;
   const ClusterSpec& cluster_;
   uint32_t total_;
+  uint32_t bare_minority_;
   uint32_t losable_disks_;
   std::string text_;
   double time_ = 0.5;
