@@ -1,0 +1,39 @@
+"""The scenarios that hold the restart rule to both of its sides: it recovers, and loses nothing."""
+
+import json
+import subprocess
+
+from harness import BIN, ROOT
+
+
+def play(name, folder):
+    """The report and the history of a run in which all held."""
+    report, history = folder / "report.json", folder / "history.jsonl"
+    done = subprocess.run([BIN / "pset-drill", "run", ROOT / f"scenarios/hard/{name}.toml",
+                           "--report", report, "--history", history],
+                          capture_output=True, text=True, timeout=180)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return json.loads(report.read_text()), list(map(json.loads, history.read_text().splitlines()))
+
+
+def test_a_blackout_needs_no_operator_for_a_rack_that_was_long_dead(tmp_path):
+    report, _ = play("rack-then-blackout", tmp_path)
+    restart = report["events"][-1]
+    assert restart["victims"] == 27 and "rebuilt_ms" in restart
+
+
+def test_commits_that_few_remember_are_waited_for(tmp_path):
+    report, records = play("few-remember", tmp_path)
+    strikes = [each for each in records if each["record"] == "strike" and "relief" not in each]
+    cut, power_off, _, restart, _, heal = strikes
+    served = [each for each in records if each["record"] == "call" and "status" not in each
+              and each.get("op") in ("latest", "publish")]
+
+    def ops_served(after, before):
+        return {call["op"] for call in served
+                if after["time"] < call["begin"] and call["end"] < before["began"]}
+
+    assert "publish" in ops_served(cut, power_off)
+    assert not ops_served(restart, heal)
+    assert report["events"][-1]["settled"]
+    assert report["audit"]["versions_read_back"] == report["audit"]["versions_seen"]
