@@ -65,7 +65,7 @@ std::optional<Address> CatchUp::caught_up_with(Time now) const {
 std::optional<Address> CatchUp::next_peer() {
   const Membership& membership = log_.membership();
   const Roster& roster = membership.latest();
-  const bool seated = log_.last() != Index(0) && membership.self();
+  const bool seated = !log_.empty() && membership.self();
   if (seated && !behind() && turn_ >= kUsualPeers) turn_ = 0;
   // Neighbours in the list share a rack, and fail together.
   const uint64_t stride = scattering_stride(roster.seats());
@@ -81,7 +81,7 @@ std::optional<Address> CatchUp::next_peer() {
 uint32_t CatchUp::longest_pause() const {
   // No wave comes to a daemon without a seat, so only its own pulls can find the job.
   if (behind() || !log_.membership().self()) return 1;
-  return log_.last() == Index(0) ? 16 : 4;
+  return log_.empty() ? 16 : 4;
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
@@ -97,7 +97,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
   pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause());
   if (++attempts_ > 2) more_ = false;
   if (!peer) return std::nullopt;
-  const bool seatless = log_.last() != Index(0) && !log_.membership().self();
+  const bool seatless = !log_.empty() && !log_.membership().self();
   return std::pair(*peer, Pull{log_.matched(), log_.commit(), log_.term(), seatless});
 }
 
@@ -117,7 +117,7 @@ std::vector<std::pair<Address, Pulled>> CatchUp::take_replies(Time now) {
     const Index usable = pull.term > log_.term() ? log_.commit() : log_.matched();
     const bool news = usable > after || log_.commit() > pull.commit;
     if (!news && !pull.seatless && now < waiter.until) return false;
-    if (log_.last() == Index(0)) return true;
+    if (log_.empty()) return true;
     Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
     pulled.more = pulled.log.last() < usable;
     if (pull.seatless && log_.matched() < log_.last()) {

@@ -16,9 +16,9 @@ Term next_term_of(NodeId seat, Term current) {
 // The tally if all who still wait for their disks say yes, in good standing.
 Tally at_best(Tally tally) {
   const Bitmap undecided = tally.alive - tally.yes - tally.no;
-  tally.yes |= undecided;
-  tally.standing |= undecided;
-  tally.readable |= undecided;
+  tally.yes.merge(undecided);
+  tally.standing.merge(undecided);
+  tally.readable.merge(undecided);
   return tally;
 }
 
@@ -62,7 +62,7 @@ void Election::heard(Time now, const Wave& wave) {
 }
 
 void Election::stand(Time now, bool forced, Questions& questions) {
-  if (log_.last() == Index(0) || !log_.membership().self()) return postpone(now);
+  if (log_.empty() || !log_.membership().self()) return postpone(now);
   phase_ = PreVoting{now, now};
   draw_patience(now);
   questions.push_back({PreVote{log_.end(), forced}});
@@ -92,7 +92,7 @@ void Election::call_vote(Time now, NodeId self, Questions& questions) {
 void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   if (now < deadline()) return;
   const auto self = log_.membership().self();
-  if (!self || log_.last() == Index(0)) return postpone(now);
+  if (!self || log_.empty()) return postpone(now);
 
   if (auto* waiting = std::get_if<Waiting>(&phase_)) {
     if (!waiting->ranked) *waiting = {waiting->until + delay_for_rank(*self, late), true};

@@ -47,7 +47,7 @@ bool Founding::tick(Time now, Questions& questions) {
 
   const Bitmap& hosts = log_.membership().latest().voters();
   const bool impatient = now >= give_up_at_;
-  if (log_.last() != Index(0)) {
+  if (!log_.empty()) {
     fate_ = fail(PSET_CONFLICT, "these daemons already belong to a job");
   } else if ((hosts - census_.yes).empty() || (impatient && is_majority(census_.yes, hosts))) {
     append_first_entry();

@@ -80,8 +80,7 @@ void Log::index_entry(const Entry& entry) {
 
 bool Log::accept(const Segment& segment) {
   // An empty log belongs to no job yet, so a term means nothing to it.
-  if (last_ == Index(0) && (segment.after.index != Index(0) || segment.entries.empty()))
-    return false;
+  if (empty() && (segment.after.index != Index(0) || segment.entries.empty())) return false;
   adopt(segment.term);
   // From an older term, only what is committed is sure to be in this term's log.
   const Index through =
@@ -108,7 +107,7 @@ bool Log::contradicts(const Segment& segment) const {
 }
 
 void Log::speculate(const Segment& segment) {
-  if (last_ == Index(0) || membership_.self() || segment.term > term_) return;
+  if (empty() || membership_.self() || segment.term > term_) return;
   const Index matched = matched_;
   if (splice(segment, segment.last())) matched_ = std::max(matched, commit_);
 }

@@ -17,6 +17,7 @@ class Log {
 
   [[nodiscard]] Term term() const { return term_; }
   [[nodiscard]] Index last() const { return last_; }
+  [[nodiscard]] bool empty() const { return last_ == Index(0); }
   [[nodiscard]] Index commit() const { return commit_; }
   // Through here, this log is known to equal that of the current term's coordinator.
   [[nodiscard]] Index matched() const { return matched_; }

@@ -51,11 +51,10 @@ bool Voter::counts_in(const Wave& wave, NodeId self) const {
 
 Voter::Answer Voter::answer(Time now, const Wave& wave) {
   const auto yes_if = [](bool condition) { return condition ? Answer::kYes : Answer::kNo; };
-  const bool empty = log_.last() == Index(0);
   if (const auto* census = std::get_if<Census>(&wave.question)) {
-    return yes_if(empty && census->hosts_digest == hosts_digest_);
+    return yes_if(log_.empty() && census->hosts_digest == hosts_digest_);
   }
-  if (empty) return Answer::kNotYet;
+  if (log_.empty()) return Answer::kNotYet;
   if (wave.job != log_.genesis().job) return Answer::kAbstain;
 
   if (const Segment* segment = wave.segment()) {
@@ -110,7 +109,7 @@ bool Voter::loyal(Time now, NodeId candidate) const {
 bool Voter::worth_relaying(Time now, const Wave& wave) const {
   if (const Segment* segment = wave.segment()) return segment->term >= log_.term();
   if (const auto* vote = std::get_if<Vote>(&wave.question)) return vote->term >= log_.term();
-  if (std::holds_alternative<Census>(wave.question)) return log_.last() == Index(0);
+  if (std::holds_alternative<Census>(wave.question)) return log_.empty();
   return !loyal(now, wave.origin);
 }
 

@@ -19,10 +19,6 @@ class Bitmap {
 
   // ORs `other` in. True if that set any bit.
   bool merge(const Bitmap& other);
-  Bitmap& operator|=(const Bitmap& other) {
-    merge(other);
-    return *this;
-  }
   [[nodiscard]] Bitmap operator&(const Bitmap& other) const;
   [[nodiscard]] Bitmap operator-(const Bitmap& other) const;
   bool operator==(const Bitmap&) const = default;

@@ -19,13 +19,13 @@ Silence::Silence(const Settings& settings, Time now, Duration head_start)
       timeout_(settings.node_timeout) {}
 
 void Silence::heard(const Tally& tally) {
-  heard_ |= tally.alive;
-  heard_standing_ |= tally.standing;
+  heard_.merge(tally.alive);
+  heard_standing_.merge(tally.standing);
   // A verdict must not outlast its cause, even until the next tick: new processes may have come.
   (judged_ & tally.alive).for_each([&](NodeId node) {
     if (watches_[node.value].silent >= timeout_ || tally.standing.test(node)) judged_.clear(node);
   });
-  standing_ |= tally.standing;
+  standing_.merge(tally.standing);
 }
 
 // A delay that a live daemon has really had must stay well inside the timeout.

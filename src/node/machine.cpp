@@ -10,9 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kForcedFor = 5s;
-// Before it exits, a daemon goes on relaying, so that the last decision reaches every process and
-// every disk.
-constexpr Duration kFarewell = 1500ms;
 constexpr int kStepsInAFlush = 8;
 
 }  // namespace
@@ -21,7 +18,6 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
     : self_(std::move(config.self)),
       wall_offset_(config.wall_offset),
       hosts_digest_(digest_of(config.hosts)),
-      had_past_(recovered.readable),
       log_(Membership(self_.address, config.incarnation, config.hosts), recovered, disk),
       voter_(log_, hosts_digest_),
       catch_up_(log_, self_.address, now),
@@ -30,6 +26,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       relay_(log_, voter_, tree_, outbox_),
       upstream_(log_, self_.address, outbox_),
       applier_(log_),
+      tenure_(log_, catch_up_, upstream_, outbox_, self_, recovered.readable),
       deadline_(now) {}
 
 void Node::Machine::receive(Time now, Address from, const Message& message) {
@@ -55,10 +52,9 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
 void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   const Wave& wave = *down.wave;
   if (!relay_.receive(now, from, down) || wave.job == JobId()) return;
-  const bool empty = log_.last() == Index(0);
-  if (!empty && wave.job != log_.genesis().job) return;
+  if (!log_.empty() && wave.job != log_.genesis().job) return;
   election_.heard(now, wave);
-  if (empty) return catch_up_.want(now, from, Index(1), Index(1));
+  if (log_.empty()) return catch_up_.want(now, from, Index(1), Index(1));
   if (const Segment* segment = wave.segment()) {
     if (segment->term != log_.term()) return;
     catch_up_.want(now, from, segment->last(), segment->commit);
@@ -92,7 +88,7 @@ void Node::Machine::link_lost(Time now, Address peer) {
 
 Result<> Node::Machine::init(Time now, const Genesis& genesis, const Layout& layout,
                              Duration patience) {
-  if (log_.last() != Index(0)) {
+  if (!log_.empty()) {
     return fail(PSET_CONFLICT, "this daemon already belongs to job {:016x}",
                 log_.genesis().job.value);
   }
@@ -115,7 +111,7 @@ void Node::Machine::force_recovery(Time now) {
 
 Effects Node::Machine::flush(Time now) {
   notice_stall(now);
-  ask_for_seat(now);
+  tenure_.ask_for_seat(now, in_touch(now));
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
 
@@ -123,7 +119,8 @@ Effects Node::Machine::flush(Time now) {
   const bool served = in_touch(now) && log_.membership().self();
   if (auto pull = catch_up_.take_pull(now, served)) outbox_.send(pull->first, pull->second);
   for (auto& [peer, pulled] : catch_up_.take_replies(now)) outbox_.send(peer, std::move(pulled));
-  consider_stopping(now);
+  if (auto reason = tenure_.reason_to_stop(now, applier_.directory().ended()))
+    effects_.stop = std::move(reason);
 
   effects_.sends = outbox_.take(log_.genesis().job);
   effects_.write = log_.take_write(now);
@@ -193,52 +190,10 @@ void Node::Machine::run_role(Time now) {
   }
 }
 
-// An empty daemon at a retired address is not: it is a repaired node, and joins anew.
-bool Node::Machine::is_retired() const {
-  return log_.membership().retired() && (had_past_ || log_.membership().admitted());
-}
-
-void Node::Machine::ask_for_seat(Time now) {
-  const Membership& membership = log_.membership();
-  if (log_.last() == Index(0) || now < seat_request_at_ || stop_at_ != kNever) return;
-  const Roster& roster = membership.latest();
-  const Incarnation incarnation = membership.incarnation();
-  if (const auto self = membership.self()) {
-    if (roster.incarnation(*self) == incarnation || membership.admitted() || !in_touch(now)) return;
-    upstream_.add(now, {.roster = {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}}});
-  } else {
-    const auto sponsor = catch_up_.caught_up_with(now);
-    if (!sponsor || is_retired()) return;
-    outbox_.send(*sponsor, Upward{.roster = {.join = {{{self_, incarnation}, roster.seats()}}}});
-  }
-  seat_request_at_ = now + log_.settings().beat_interval() / 2;
-}
-
-void Node::Machine::consider_stopping(Time now) {
-  const Membership& membership = log_.membership();
-  if (log_.failure()) effects_.stop = Error{PSET_SYSTEM_ERROR, log_.failure()->message};
-  if (membership.replaced()) {
-    effects_.stop = Error{PSET_EVICTED, "a daemon that started later has taken this seat"};
-  }
-  // It stays until the others no longer need it to tell them that it is retired.
-  const bool retired =
-      is_retired() && log_.recorded_commit(log_.commit()) >= membership.retired_at();
-  const auto& ended = applier_.directory().ended();
-  if (!retired && !ended) {
-    stop_at_ = kNever;
-    return;
-  }
-  stop_at_ = std::min(stop_at_, now + kFarewell);
-  if (now < stop_at_) return;
-  effects_.stop =
-      ended ? Error{PSET_ENDED, fmt::format("the job has ended with status {}", ended->status)}
-            : Error{PSET_EVICTED, "this node has been retired"};
-}
-
 Time Node::Machine::next_deadline(Time now) const {
   return std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
                    upstream_.deadline(), steward_ ? steward_->deadline(now) : election_.deadline(),
-                   founding_ ? founding_->deadline() : kNever, stop_at_});
+                   founding_ ? founding_->deadline() : kNever, tenure_.deadline()});
 }
 
 bool Node::Machine::in_touch(Time now) const {
@@ -246,7 +201,7 @@ bool Node::Machine::in_touch(Time now) const {
 }
 
 NodeStatus Node::Machine::status(Time now) const {
-  const bool founding = founding_ && log_.last() == Index(0);
+  const bool founding = founding_ && log_.empty();
   const Turnout turnout = founding ? founding_->turnout() : last_count_.turnout;
   return {.job = log_.genesis().job,
           .self = log_.membership().self(),

@@ -10,6 +10,7 @@
 #include "node/applier.hpp"
 #include "node/node.hpp"
 #include "node/steward.hpp"
+#include "node/tenure.hpp"
 #include "node/upstream.hpp"
 #include "overlay/relay.hpp"
 
@@ -37,15 +38,11 @@ class Node::Machine {
   bool step(Time now);
   void count(Time now, const Wave& wave, const Tally& tally);
   void run_role(Time now);
-  [[nodiscard]] bool is_retired() const;
-  void ask_for_seat(Time now);
-  void consider_stopping(Time now);
   [[nodiscard]] Time next_deadline(Time now) const;
 
   Host self_;
   Duration wall_offset_;
   uint64_t hosts_digest_;
-  bool had_past_;  // the disk was readable at the start
   Outbox outbox_;
   Log log_;
   Voter voter_;
@@ -55,6 +52,7 @@ class Node::Machine {
   Relay relay_;
   Upstream upstream_;
   Applier applier_;
+  Tenure tenure_;
   std::optional<Steward> steward_;
   std::optional<Founding> founding_;
 
@@ -64,8 +62,6 @@ class Node::Machine {
   Shortfall last_count_;  // of the last beat, or of a later failed election
   WaveId newest_;         // of the coordinator's waves
   Time forced_until_{};
-  Time seat_request_at_{};
-  Time stop_at_ = kNever;
   Time deadline_;
   uint64_t elections_won_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "base/lists.hpp"
 #include "overlay/observers.hpp"
 
 namespace pset {
@@ -11,13 +12,6 @@ namespace {
 constexpr size_t kRememberedOfAKind = 6;
 constexpr size_t kMaxParents = 8;
 constexpr Duration kPartialWait = std::chrono::milliseconds(20);
-
-template <class T>
-bool add_once(std::vector<T>& list, const T& item) {
-  if (std::ranges::count(list, item) != 0 || list.size() == kMaxParents) return false;
-  list.push_back(item);
-  return true;
-}
 
 }  // namespace
 
@@ -70,7 +64,7 @@ bool Relay::receive(Time now, Address from, const Down& down) {
       !passage && (wave.id.origin != forgotten_.origin || wave.id.number > forgotten_.number);
   if (!passage) passage = &remember(now, down.wave, down.route);
 
-  add_once(passage->parents, from);
+  if (passage->parents.size() < kMaxParents) add_once(passage->parents, from);
   passage->news = true;
   passage->partial_at = std::min(passage->partial_at, now + kPartialWait);
   if (!voter_.worth_relaying(now, wave)) return fresh;
@@ -83,7 +77,8 @@ bool Relay::receive(Time now, Address from, const Down& down) {
 }
 
 void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
-  if (arc.end - arc.begin <= 1 || !add_once(passage.served, arc)) return;
+  if (arc.end - arc.begin <= 1 || passage.served.size() == kMaxParents) return;
+  if (!add_once(passage.served, arc)) return;
   std::vector<Child> children = tree_.children(now, arc, passage.wave->origin);
   if (reach == Reach::kMajority) {
     // Ten arcs of sixteen still make a majority if one of them is slow.

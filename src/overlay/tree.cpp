@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "base/stride.hpp"
+
 namespace pset {
 namespace {
 
 constexpr uint32_t kPingsAtOnce = 3;
 constexpr uint32_t kQuickPings = 12;
-// Above any arc's size, and prime: stepping by it visits every member, in a scattered order.
-constexpr uint64_t kScatter = 65537;
 constexpr int kSearchInPatiences = 8;
 constexpr int kForgetInPatiences = 200;
 
@@ -147,9 +147,10 @@ void Tree::look_for_relay(Time now, Branch& branch) {
   branch.due = now + patience() * (branch.pinged < kQuickPings ? 1 : 3);
   // Successive roots try the same members first, and so tend to find the links already open.
   const bool picky = branch.pinged < seats.size();
+  const uint64_t stride = scattering_stride(seats.size());
   uint32_t sent = 0;
   for (size_t tried = 0; tried < seats.size() && sent < kPingsAtOnce; ++tried) {
-    const NodeId member = seats[++branch.pinged * kScatter % seats.size()];
+    const NodeId member = seats[++branch.pinged * stride % seats.size()];
     if (member == branch.relay || member == branch.origin) continue;
     if (picky && avoided_.test(member)) continue;
     outbox_.send(address_of(member), Ping{});

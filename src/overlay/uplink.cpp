@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/lists.hpp"
+
 namespace pset {
 namespace {
 
@@ -14,16 +16,10 @@ constexpr Duration kSpacing = 1ms;
 constexpr Duration kGatheringQuiet = 8ms;
 constexpr size_t kRememberedSets = 8;
 
-bool add_sender(std::vector<Address>& senders, Address from) {
-  const bool fresh = std::ranges::count(senders, from) == 0;
-  if (fresh) senders.push_back(from);
-  return fresh;
-}
-
 }  // namespace
 
 void Uplink::add(Time now, Address from, Upward upward) {
-  add_sender(senders_, from);
+  add_once(senders_, from);
   if (upward.urgent || !upward.deaths.empty()) due_ = now;
   if (!upward.requests.empty() || upward.roster.size() != 0) {
     due_ = std::min(due_, sent_at_ + kSpacing);
@@ -59,7 +55,7 @@ void Uplink::gather(Time now, Address from, const Arrival& arrival) {
     gathering->expected = gathering->senders.size();
     gathering->senders.clear();
   }
-  const bool fresh = add_sender(gathering->senders, from);
+  const bool fresh = add_once(gathering->senders, from);
   if (fresh || gathered_at_ == kNever) gathered_at_ = now + kGatheringQuiet;
 }
 

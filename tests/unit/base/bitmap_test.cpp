@@ -43,7 +43,9 @@ RC_GTEST_PROP(Bitmap, CombinesLikeASet, ()) {
     either.insert(seat);
     (right.contains(seat) ? both : only_left).insert(seat);
   }
-  check(bitmap_of(left) |= bitmap_of(right), either);
+  Bitmap merged = bitmap_of(left);
+  merged.merge(bitmap_of(right));
+  check(merged, either);
   check(bitmap_of(left) & bitmap_of(right), both);
   check(bitmap_of(left) - bitmap_of(right), only_left);
 }

@@ -1,0 +1,63 @@
+#include "node/tenure.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Before it exits, a daemon goes on relaying, so that the last decision reaches every process and
+// every disk.
+constexpr Duration kFarewell = 1500ms;
+
+}  // namespace
+
+Tenure::Tenure(Log& log, const CatchUp& catch_up, Upstream& upstream, Outbox& outbox, Host self,
+               bool had_past)
+    : log_(log),
+      catch_up_(catch_up),
+      upstream_(upstream),
+      outbox_(outbox),
+      self_(std::move(self)),
+      had_past_(had_past) {}
+
+// An empty daemon at a retired address is not: it is a repaired node, and joins anew.
+bool Tenure::is_retired() const {
+  return log_.membership().retired() && (had_past_ || log_.membership().admitted());
+}
+
+void Tenure::ask_for_seat(Time now, bool in_touch) {
+  const Membership& membership = log_.membership();
+  if (log_.empty() || now < ask_at_ || stop_at_ != kNever) return;
+  const Roster& roster = membership.latest();
+  const Incarnation incarnation = membership.incarnation();
+  if (const auto self = membership.self()) {
+    if (roster.incarnation(*self) == incarnation || membership.admitted() || !in_touch) return;
+    upstream_.add(now, {.roster = {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}}});
+  } else {
+    const auto sponsor = catch_up_.caught_up_with(now);
+    if (!sponsor || is_retired()) return;
+    outbox_.send(*sponsor, Upward{.roster = {.join = {{{self_, incarnation}, roster.seats()}}}});
+  }
+  ask_at_ = now + log_.settings().beat_interval() / 2;
+}
+
+std::optional<Error> Tenure::reason_to_stop(Time now, const std::optional<End>& ended) {
+  const Membership& membership = log_.membership();
+  // It stays until the others no longer need it to tell them that it is retired.
+  const bool retired =
+      is_retired() && log_.recorded_commit(log_.commit()) >= membership.retired_at();
+  stop_at_ = retired || ended ? std::min(stop_at_, now + kFarewell) : kNever;
+  if (now >= stop_at_) {
+    return ended ? Error{PSET_ENDED, fmt::format("the job has ended with status {}", ended->status)}
+                 : Error{PSET_EVICTED, "this node has been retired"};
+  }
+  if (membership.replaced()) {
+    return Error{PSET_EVICTED, "a daemon that started later has taken this seat"};
+  }
+  if (log_.failure()) return Error{PSET_SYSTEM_ERROR, log_.failure()->message};
+  return std::nullopt;
+}
+
+}  // namespace pset

@@ -1,0 +1,36 @@
+// A daemon's hold on its own seat: asks to be seated or admitted, and says when it must go.
+#pragma once
+
+#include <optional>
+
+#include "agreement/catch_up.hpp"
+#include "directory/directory.hpp"
+#include "node/upstream.hpp"
+
+namespace pset {
+
+class Tenure {
+ public:
+  // `had_past`: the disk was readable at the start.
+  Tenure(Log& log, const CatchUp& catch_up, Upstream& upstream, Outbox& outbox, Host self,
+         bool had_past);
+
+  void ask_for_seat(Time now, bool in_touch);
+  // Why the daemon must exit now, if it must.
+  [[nodiscard]] std::optional<Error> reason_to_stop(Time now, const std::optional<End>& ended);
+  [[nodiscard]] Time deadline() const { return stop_at_; }
+
+ private:
+  [[nodiscard]] bool is_retired() const;
+
+  Log& log_;
+  const CatchUp& catch_up_;
+  Upstream& upstream_;
+  Outbox& outbox_;
+  Host self_;
+  bool had_past_;
+  Time ask_at_{};
+  Time stop_at_ = kNever;
+};
+
+}  // namespace pset
