@@ -29,7 +29,7 @@ daemon that observers still served never pulled, and so never asked for a seat. 
 simulator's: it took a node that had been retired once and had joined again for gone, and counted a
 disk as sound for a seat that was later overwritten, which put three of five outside the bound.
 The script for the emptied daemon passes without its fix too; that fix was checked by replaying seed
-530,189 at `d57b36e` with and without it.
+530,189 at `d57b36e` with and without it, and later by a test of one node that does fail without it.
 
 The next million found one (seed 352,093 at `4694139`). A retired daemon left once any entry after its
 retirement was committed. But a new term's first entry can commit the retirement without recording
