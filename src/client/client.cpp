@@ -15,9 +15,9 @@ Answer ended(int32_t status, std::string message) {
 
 }  // namespace
 
-void Client::connected() {
+void Client::connected(TetherId tether) {
   session_.stage = Stage::kGreeting;
-  outbox_.emplace_back(Hello{session_.job, session_.replica.index()});
+  outbox_.emplace_back(Hello{session_.job, session_.replica.index(), tether});
   for (const ProcessId process : member_ids_) outbox_.emplace_back(Claim{process});
 }
 

@@ -19,7 +19,7 @@ class Client {
   explicit Client(uint64_t seed) : petitions_(seed) {}
 
   // ---- From the daemon ----
-  void connected();
+  void connected(TetherId tether = {});
   void disconnected(Time now, std::string reason);
   void receive(Time now, ToClient message);
   // The entry stream. Entries may be left out or repeated; all are ignored before the Welcome.

@@ -15,7 +15,7 @@ Time deadline_after(Time now, int64_t timeout_ms) {
 }  // namespace
 
 DaemonLink::DaemonLink(std::filesystem::path directory, uint64_t seed, int keeper_bell)
-    : directory_(std::move(directory)), keeper_bell_(keeper_bell), client_(seed) {}
+    : directory_(std::move(directory)), keeper_bell_(keeper_bell), client_(seed), tether_(seed) {}
 
 void DaemonLink::attach(Member& member, AttachOptions options) {
   const Lock lock(mutex_);

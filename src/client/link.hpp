@@ -13,6 +13,7 @@
 #include "client/endpoint.hpp"
 #include "client/wakers.hpp"
 #include "local/board.hpp"
+#include "local/tether.hpp"
 
 namespace pset {
 
@@ -105,6 +106,7 @@ class DaemonLink {
   std::mutex mutex_;  // guards the rest
   Client client_;
   Wakers wakers_;
+  Tether tether_;                     // only the keeper changes it
   std::optional<Endpoint> endpoint_;  // only the keeper makes and ends it
   std::optional<BoardReader> board_;  // outlives its daemon, so that pset_describe still works
   std::set<Member*> manual_;          // those with a manual heartbeat

@@ -68,7 +68,8 @@ void DaemonLink::greet(Time now, Poller& poller) {
     return disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   }
   connect_gap_ = {};
-  client_.connected();
+  tether_.fasten(directory_);
+  client_.connected(tether_.id());
 }
 
 void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
@@ -115,6 +116,7 @@ void DaemonLink::disown() {
   disowned_ = true;
   serving_ = false;
   if (endpoint_) endpoint_->disown();
+  tether_.disown();
 }
 
 }  // namespace pset

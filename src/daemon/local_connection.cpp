@@ -55,7 +55,11 @@ Result<> LocalConnection::receive(const std::function<void(ToDesk)>& take) {
     return fail(PSET_BAD_ARGUMENT, "unexpected bytes: only libpset can use {}", kClientSocket);
   }
   mailbox_.answer_ring();
-  return mailbox_.receive<ToDesk>(take).map([&](bool blocked) { made_room_ |= blocked; });
+  const auto pass_on = [&](ToDesk message) {
+    if (const auto* hello = std::get_if<Hello>(&message)) tether_ = hello->tether;
+    take(std::move(message));
+  };
+  return mailbox_.receive<ToDesk>(pass_on).map([&](bool blocked) { made_room_ |= blocked; });
 }
 
 void LocalConnection::post(const ToClient& message) {

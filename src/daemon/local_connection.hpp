@@ -43,10 +43,12 @@ class LocalConnection {
 
   [[nodiscard]] bool take_pulse() { return mailbox_.take_pulse(); }
   [[nodiscard]] bool is_debugged() const;
+  [[nodiscard]] TetherId tether() const { return tether_; }
 
  private:
   Descriptor socket_;
   pid_t peer_;
+  TetherId tether_;  // from its Hello
   Mailbox mailbox_;
   Descriptor bell_;
   std::optional<ReadWatch> watch_;

@@ -8,6 +8,7 @@
 #include "daemon/local_connection.hpp"
 #include "local/board.hpp"
 #include "local/greeting.hpp"
+#include "local/tether.hpp"
 #include "local/unix_socket.hpp"
 #include "node/desk.hpp"
 
@@ -15,13 +16,15 @@ namespace pset {
 
 class LocalServer::Server {
  public:
-  Server(uv_loop_t* loop, Node& node, Descriptor listener, BoardWriter board, Descriptor bell)
+  Server(uv_loop_t* loop, Node& node, Descriptor listener, BoardWriter board, Descriptor bell,
+         TetherBook tethers)
       : loop_(loop),
         node_(node),
-        desk_(node, [this](ConnectionId id) { return is_debugged(id); }),
+        desk_(node, kernel()),
         listener_(std::move(listener)),
         board_(std::move(board)),
-        bell_(std::move(bell)) {
+        bell_(std::move(bell)),
+        tethers_(std::move(tethers)) {
     listen();
   }
 
@@ -122,9 +125,15 @@ class LocalServer::Server {
     desk_.closed(id);
   }
 
-  [[nodiscard]] bool is_debugged(ConnectionId id) const {
-    const LocalConnection* connection = find(id);
-    return connection && connection->is_debugged();
+  [[nodiscard]] Kernel kernel() {
+    const auto is_debugged = [this](ConnectionId id) {
+      const LocalConnection* connection = find(id);
+      return connection && connection->is_debugged();
+    };
+    const auto tie = [this](RequestId attach, ConnectionId id) {
+      if (const LocalConnection* connection = find(id)) tethers_.tie(attach, connection->tether());
+    };
+    return {is_debugged, tie, [this](RequestId attach) { return tethers_.is_gone(attach); }};
   }
 
   [[nodiscard]] LocalConnection* find(ConnectionId id) const {
@@ -138,6 +147,7 @@ class LocalServer::Server {
   Descriptor listener_;
   BoardWriter board_;
   Descriptor bell_;
+  TetherBook tethers_;
   std::optional<ReadWatch> listening_;
   std::map<ConnectionId, std::unique_ptr<LocalConnection>> connections_;
   std::vector<ConnectionId> readable_;
@@ -154,10 +164,12 @@ Result<std::unique_ptr<LocalServer>> LocalServer::open(uv_loop_t* loop,
   if (!board) return tl::unexpected(board.error());
   Result<Descriptor> bell = create_bell();
   if (!bell) return tl::unexpected(bell.error());
+  Result<TetherBook> tethers = TetherBook::open(directory);
+  if (!tethers) return tl::unexpected(tethers.error());
   Result<Descriptor> listener = listen_at(directory, kClientSocket);
   if (!listener) return tl::unexpected(listener.error());
   return std::make_unique<LocalServer>(std::make_unique<Server>(
-      loop, node, std::move(*listener), std::move(*board), std::move(*bell)));
+      loop, node, std::move(*listener), std::move(*board), std::move(*bell), std::move(*tethers)));
 }
 
 LocalServer::LocalServer(std::unique_ptr<Server> server) : server_(std::move(server)) {}

@@ -23,8 +23,8 @@ bool concerns_processes(const Change& change) {
 
 }  // namespace
 
-Desk::Desk(Node& node, Residents::Debugged debugged)
-    : node_(node), residents_(node, std::move(debugged)), requests_(node), meetings_(node) {}
+Desk::Desk(Node& node, Kernel kernel)
+    : node_(node), residents_(node, std::move(kernel)), requests_(node), meetings_(node) {}
 
 void Desk::receive(Time now, ConnectionId from, ToDesk message) {
   if (const auto* hello = std::get_if<Hello>(&message)) {

@@ -5,7 +5,6 @@
 // so again no later than deadline(). A new Node needs a new Desk, from its first flush on.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 
@@ -23,8 +22,7 @@ struct DeskEffects {
 
 class Desk {
  public:
-  // `debugged` is asked before a connection's process is reported as frozen.
-  explicit Desk(Node& node, Residents::Debugged debugged = {});
+  explicit Desk(Node& node, Kernel kernel = {});
 
   // Any decodable message is safe. One that is out of turn is ignored.
   void receive(Time now, ConnectionId from, ToDesk message);

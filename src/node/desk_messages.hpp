@@ -19,11 +19,14 @@ struct News {
 
 // ---- To the desk ----
 
+using TetherId = Tagged<struct TetherTag, uint64_t>;  // see local/tether.hpp
+
 // Comes first. Only Claim and Recall may follow before the Welcome.
 struct Hello {
-  JobId job;    // 0 from a newcomer
-  Index index;  // that the client has applied
-  PSET_FIELDS(job, index)
+  JobId job;        // 0 from a newcomer
+  Index index;      // that the client has applied
+  TetherId tether;  // 0 if the process has none
+  PSET_FIELDS(job, index, tether)
 };
 
 // The process lives and dies with this connection.

@@ -4,9 +4,17 @@
 
 namespace pset {
 
+void Residents::expect(ConnectionId from, RequestId request) {
+  expected_[request] = from;
+  kernel_.tie(request, from);
+}
+
 void Residents::claim(ConnectionId from, ProcessId process) {
   if (!live_.contains(process) && node_.directory().process(process)) return;
-  residents_[process] = {from, watch_};
+  Resident& resident = residents_[process];
+  resident.owner = from;
+  resident.heard = watch_;
+  if (live_.contains(process)) kernel_.tie(resident.attach, from);
 }
 
 void Residents::release(ConnectionId from, ProcessId process) {
@@ -53,10 +61,15 @@ void Residents::admit(const Attached& attached) {
   live_.insert(attached.process);
   Resident& resident = residents_[attached.process];
   resident.heard = watch_;
-  const auto expected = expected_.extract(attached.request);
-  if (!expected) return;
-  resident.owner = expected.mapped();
-  if (resident.owner == ConnectionId()) doom(attached.process, Cause::kCrashed);
+  resident.attach = attached.request;
+  if (const auto expected = expected_.extract(attached.request)) {
+    resident.owner = expected.mapped();
+    if (resident.owner == ConnectionId()) doom(attached.process, Cause::kCrashed);
+  } else if (resident.owner != ConnectionId()) {
+    kernel_.tie(resident.attach, resident.owner);
+  } else {
+    look_at_ = Time();
+  }
 }
 
 void Residents::forget(ProcessId process) {
@@ -66,6 +79,7 @@ void Residents::forget(ProcessId process) {
 }
 
 void Residents::flush(Time now) {
+  if (now >= look_at_) look_for_unclaimed(now);
   advance_watch(now);
   const bool repeating = repeater_.fire(now);
   for (auto& [process, doom] : doomed_) {
@@ -80,6 +94,19 @@ Time Residents::deadline() const {
     if (!doom.reported && live_.contains(process)) return {};
   }
   return repeater_.deadline();
+}
+
+// One that is frozen may yet be killed before it comes back, so the looking goes on.
+void Residents::look_for_unclaimed(Time now) {
+  look_at_ = kNever;
+  for (const auto& [process, resident] : residents_) {
+    if (resident.owner != ConnectionId() || doomed_.contains(process)) continue;
+    if (kernel_.is_gone(resident.attach)) {
+      doom(process, Cause::kCrashed);
+    } else {
+      look_at_ = now + node_.settings().beat_interval();
+    }
+  }
 }
 
 void Residents::advance_watch(Time now) {
@@ -103,7 +130,7 @@ void Residents::judge_silence() {
     if (watch_ - resident.heard < timeout || doomed_.contains(process)) continue;
     if (resident.owner == ConnectionId()) {
       doom(process, Cause::kCrashed);
-    } else if (is_debugged(resident.owner)) {
+    } else if (kernel_.is_debugged(resident.owner)) {
       resident.heard = watch_;
     } else {
       doom(process, Cause::kFrozen);

@@ -10,14 +10,22 @@
 
 namespace pset {
 
+// What only the node's kernel knows of its OS processes. By default it tells nothing.
+struct Kernel {
+  // Asked before a connection's process is reported as frozen.
+  std::function<bool(ConnectionId)> is_debugged = [](ConnectionId) { return false; };
+  // The process that this attach makes, or has made, lives in that connection's OS process.
+  std::function<void(RequestId, ConnectionId)> tie = [](RequestId, ConnectionId) {};
+  // True only if the process is certainly dead. It may have been tied under an earlier daemon.
+  std::function<bool(RequestId)> is_gone = [](RequestId) { return false; };
+};
+
 class Residents {
  public:
-  using Debugged = std::function<bool(ConnectionId)>;
-
-  Residents(Node& node, Debugged debugged) : node_(node), debugged_(std::move(debugged)) {}
+  Residents(Node& node, Kernel kernel) : node_(node), kernel_(std::move(kernel)) {}
 
   // The process that this attach makes will be the connection's.
-  void expect(ConnectionId from, RequestId request) { expected_[request] = from; }
+  void expect(ConnectionId from, RequestId request);
   // The directory may not know the process yet.
   void claim(ConnectionId from, ProcessId process);
   void release(ConnectionId from, ProcessId process);
@@ -39,6 +47,7 @@ class Residents {
   struct Resident {
     ConnectionId owner;  // 0 if nobody has claimed it
     Duration heard{};    // on the watch
+    RequestId attach;    // 0 until the directory knows the process
   };
   struct Doom {
     Cause cause = Cause::kCrashed;
@@ -47,20 +56,21 @@ class Residents {
 
   void admit(const Attached& attached);
   void forget(ProcessId process);
+  void look_for_unclaimed(Time now);
   void advance_watch(Time now);
   void judge_silence();
   void doom(ProcessId process, Cause cause);
   [[nodiscard]] bool owns(ConnectionId connection, ProcessId process) const;
-  [[nodiscard]] bool is_debugged(ConnectionId owner) const { return debugged_ && debugged_(owner); }
 
   Node& node_;
-  Debugged debugged_;
+  Kernel kernel_;
   std::set<ProcessId> live_;
   std::map<ProcessId, Resident> residents_;
   std::map<ConnectionId, Duration> pulses_;     // on the watch
   std::map<RequestId, ConnectionId> expected_;  // 0 once the connection has closed
   std::map<ProcessId, Doom> doomed_;
   Repeater repeater_;
+  Time look_at_ = kNever;  // for the dead among those whom nobody has claimed
   // The watch runs only while this daemon does, is in touch, and evictions are not held.
   Duration watch_{};
   Duration judged_{};

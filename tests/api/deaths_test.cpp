@@ -12,7 +12,10 @@
 namespace api_test {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr Timeouts kQuick{.process = 2s};
+constexpr Timeouts kEndless{.process = 1h};
 
 class Deaths : public Job {
  protected:
@@ -46,6 +49,14 @@ class Deaths : public Job {
     Process canary = attach(6, PSET_ROLE_SPARE, true);
     const pset::Set ocean = latest(canary).view.set("ocean");
     eventually([&] { return canary.check(ocean) == PSET_STATE_EVICTED; });
+  }
+
+  // Returns once any death that rank 3's daemon knows of now has been published.
+  void await_verdicts() {
+    Process canary = attach(6, PSET_ROLE_SPARE);
+    publish(canary, Change().create("canary", {canary.id()}));
+    canary = Process();
+    wait_for(ranks[0], "canary", 2);
   }
 
   uint32_t ice_vacancies() { return wait_for(ranks[0], "ice", 2).view.set("ice").vacancies(); }
@@ -126,14 +137,68 @@ TEST_F(Deaths, AManualHeartbeatCatchesAHangButNotAWait) {
   EXPECT_GE(latest(ranks[3]).view.version("ice"), 2U);
 }
 
-TEST_F(Deaths, AProcessThatDiedWithItsDaemonIsMissedAfterTheRestart) {
-  begin(3, kQuick);
+TEST_F(Deaths, ADeathDuringTheDaemonsAbsenceNeedsNoTimeout) {
+  begin(3, kEndless);
   Child& child = start_idle_rank_3();
   cluster.kill(0);
   child.signal(SIGKILL);
   cluster.start(0);
   EXPECT_EQ(ice_vacancies(), 1U);
   EXPECT_EQ(latest(ranks[0]).view.version("ocean"), 1U);
+}
+
+TEST_F(Deaths, ADeathThatAnEmptiedDirectoryHidesIsFoundByTheTimeout) {
+  begin(3, kQuick);
+  Child& child = start_idle_rank_3();
+  cluster.kill(0);
+  child.signal(SIGKILL);
+  fs::remove_all(cluster.directory(0));
+  cluster.start(0);
+  EXPECT_EQ(ice_vacancies(), 1U);
+  EXPECT_EQ(latest(ranks[0]).view.version("ocean"), 1U);
+}
+
+TEST_F(Deaths, AProcessThatOutlivedAnEmptiedDirectoryIsTiedAgain) {
+  begin(3, kEndless);
+  Child& child = start_rank_3(PSET_OK, [](Process& process) {
+    wait_for(process, "ocean", 2);
+    latest(process);
+    ::raise(SIGSTOP);
+  });
+  cluster.kill(0);
+  fs::remove_all(cluster.directory(0));
+  cluster.start(0);
+  touch(ranks[1], "ocean");
+  ::waitpid(child.pid(), nullptr, WUNTRACED);
+  cluster.kill(0);
+  child.signal(SIGKILL);
+  cluster.start(0);
+  EXPECT_EQ(ice_vacancies(), 1U);
+}
+
+TEST_F(Deaths, AFrozenProcessOutlastsItsDaemonsRestartUntilItIsKilled) {
+  begin(3, kEndless);
+  Child& child = start_idle_rank_3();
+  child.stop();
+  cluster.kill(0);
+  cluster.start(0);
+  await_verdicts();
+  EXPECT_EQ(latest(ranks[0]).view.version("ice"), 1U);
+  child.signal(SIGKILL);
+  EXPECT_EQ(ice_vacancies(), 1U);
+}
+
+TEST_F(Deaths, AFrozenProcessOutlastsARestartOnACopyOfTheDirectory) {
+  begin(3, kEndless);
+  start_idle_rank_3().stop();
+  cluster.kill(0);
+  for (const char* name : {"log", "tethers"}) {
+    fs::copy(cluster.directory(0) / name, cluster.directory(0) / "copy");
+    fs::rename(cluster.directory(0) / "copy", cluster.directory(0) / name);
+  }
+  cluster.start(0);
+  await_verdicts();
+  EXPECT_EQ(latest(ranks[0]).view.version("ice"), 1U);
 }
 
 TEST_F(Deaths, ALappedSleeperStillGetsItsMeetingsExactView) {

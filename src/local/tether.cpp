@@ -1,0 +1,101 @@
+#include "local/tether.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "base/hash.hpp"
+
+namespace pset {
+namespace {
+
+struct Tie {
+  RequestId attachment;
+  TetherId tether;
+  uint64_t seal = 0;
+};
+
+uint64_t seal_of(RequestId attachment, TetherId tether, uint64_t identity) {
+  return hash_number(attachment.value, hash_number(tether.value, identity));
+}
+
+// No other file can get these numbers while a process has this one open.
+std::optional<uint64_t> identity_of(const Descriptor& file) {
+  struct stat status {};
+  if (::fstat(file.get(), &status) != 0) return std::nullopt;
+  return hash_number(status.st_ino, status.st_dev);
+}
+
+// These locks belong to the open file, so closing another descriptor of it does not end them.
+struct flock lock_on(TetherId tether, int16_t type) {
+  return {.l_type = type,
+          .l_whence = SEEK_SET,
+          .l_start = static_cast<off_t>(tether.value),
+          .l_len = 1};
+}
+
+// Nothing if the kernel won't say.
+std::optional<bool> is_held(const Descriptor& file, TetherId tether) {
+  struct flock lock = lock_on(tether, F_WRLCK);
+  if (::fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return std::nullopt;
+  return lock.l_type != F_UNLCK;
+}
+
+}  // namespace
+
+// Never 0, and within the range of a file's offsets.
+Tether::Tether(uint64_t seed) : id_((hash_number(seed) >> 2) + 1) {}
+
+void Tether::fasten(const std::filesystem::path& directory) {
+  Descriptor file(::open((directory / kTetherFile).c_str(), O_RDONLY | O_CLOEXEC));
+  const std::optional<uint64_t> identity = identity_of(file);
+  if (!identity || files_.contains(*identity)) return;
+  const struct flock lock = lock_on(id_, F_RDLCK);
+  if (::fcntl(file.get(), F_OFD_SETLK, &lock) == 0) files_.emplace(*identity, std::move(file));
+}
+
+Result<TetherBook> TetherBook::open(const std::filesystem::path& directory) {
+  const std::string path = directory / kTetherFile;
+  Descriptor file(::open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file) return fail_errno("open " + path);
+  const std::optional<uint64_t> identity = identity_of(file);
+  utsname host{};
+  if (!identity || ::uname(&host) != 0) return fail_errno("identify " + path);
+  // A shared file system may not show one host the locks of another.
+  TetherBook book(std::move(file), hash_bytes(host.nodename, *identity));
+  if (!book.load()) return fail_errno("read " + path);
+  return book;
+}
+
+bool TetherBook::load() {
+  std::array<Tie, 128> ties;
+  for (off_t whole = 0;;) {
+    const ssize_t size = ::pread(file_.get(), ties.data(), sizeof ties, whole);
+    if (size <= 0) return size == 0;
+    const std::span read(ties.data(), size / sizeof(Tie));
+    if (read.empty()) return ::ftruncate(file_.get(), whole) == 0;  // a torn write
+    whole += static_cast<off_t>(read.size_bytes());
+    for (const auto& [attachment, tether, seal] : read) {
+      if (seal == seal_of(attachment, tether, identity_)) ties_[attachment] = tether;
+    }
+  }
+}
+
+void TetherBook::tie(RequestId attachment, TetherId tether) {
+  if (ties_.contains(attachment) || is_held(file_, tether) != true) return;
+  ties_[attachment] = tether;
+  // It is neither synced nor checked: a tie that is lost costs only the wait for a timeout.
+  const Tie tie{attachment, tether, seal_of(attachment, tether, identity_)};
+  std::ignore = ::write(file_.get(), &tie, sizeof tie);
+}
+
+bool TetherBook::is_gone(RequestId attachment) const {
+  const auto tie = ties_.find(attachment);
+  return tie != ties_.end() && is_held(file_, tie->second) == false;
+}
+
+}  // namespace pset
