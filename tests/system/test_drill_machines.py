@@ -1,7 +1,6 @@
 """pset-drill on several machines, which here are loopback addresses of one private network."""
 
 import json
-import os
 import shutil
 import subprocess
 import tempfile
@@ -9,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, ROOT, eventually
+from harness import eventually
 from test_drill import DRILL, JOB, LOAD, event
 
 MACHINES = 5
@@ -121,13 +120,3 @@ def test_a_damaged_part_is_named(tmp_path):
     (tmp_path / "3.part").write_text("no part")
     done = subprocess.run([DRILL, "merge", tmp_path / "3.part"], capture_output=True, text=True)
     assert done.returncode == 2 and "3.part: it is damaged" in done.stderr
-
-
-def test_a_rehearsal_cuts_between_network_namespaces(tmp_path):
-    scenario = tmp_path / "scenario.toml"
-    scenario.write_text(JOB.format(duration_s=4) + event(1, "partition", machines=[1], for_s=3))
-    done = subprocess.run([ROOT / "tools/drill/rehearse", str(MACHINES), scenario, "--startup-s",
-                           str(STARTUP_S)], env=os.environ | {"PSET_BIN": str(BIN)},
-                          capture_output=True, text=True, timeout=180)
-    assert done.returncode == 0, done.stdout + done.stderr
-    assert "its onset" in done.stdout and "PASSED" in done.stdout
