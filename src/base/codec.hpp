@@ -6,8 +6,10 @@
 //
 // A struct of scalars may declare `kPacked`. A vector of it is then one packed field with each
 // element's members in turn, which is smaller and quicker, but the struct can never gain a member.
+// A small struct that comes in thousands may declare `kNumerous`, which changes only the speed.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <limits>
 #include <memory>
@@ -29,6 +31,13 @@
   auto fields() const { return std::tie(__VA_ARGS__); }
 
 namespace pset {
+
+// A field that decoding skips, whatever it holds.
+template <class T>
+struct Unread {
+  T value;
+};
+
 namespace codec {
 
 template <class T, template <class...> class Template>
@@ -42,6 +51,9 @@ concept Scalar =
 
 template <class T>
 concept Packable = Scalar<T> || T::kPacked;
+
+template <class T>
+concept Numerous = T::kNumerous;
 
 struct Writer {
   const std::string& bytes;
@@ -119,6 +131,8 @@ void write_field(Writer& out, uint32_t number, const T& value) {
     out.fields.add_uint64(number, to_wire(value));
   } else if constexpr (std::is_same_v<T, std::string>) {
     out.fields.add_bytes(number, value);
+  } else if constexpr (kIs<T, Unread>) {
+    write_field(out, number, value.value);
   } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
     if (value) write_field(out, number, *value);
   } else if constexpr (kIs<T, std::vector>) {
@@ -140,11 +154,40 @@ void write_field(Writer& out, uint32_t number, const T& value) {
   }
 }
 
+template <Packable T>
+[[gnu::flatten]] void read_packed(protozero::data_view packed, std::vector<T>& values) {
+  const char* const end = packed.data() + packed.size();
+  if (values.empty()) {
+    size_t numbers = std::count_if(packed.data(), end, [](uint8_t byte) { return byte < 0x80; });
+    if constexpr (!Scalar<T>) numbers /= std::tuple_size_v<decltype(T().fields())>;
+    values.reserve(numbers);
+  }
+  for (const char* next = packed.data(); next != end;) unpack(next, end, values.emplace_back());
+}
+
+// Reads the field that `in` is at, and those of the same number that come straight after it.
+template <Numerous T>
+[[gnu::flatten]] void read_numerous(protozero::pbf_reader& in, std::vector<T>& values) {
+  const uint32_t key = in.tag_and_type();
+  size_t count = 0;
+  protozero::pbf_reader ahead = in;
+  do {
+    ahead.skip();
+    ++count;
+  } while (ahead.next() && ahead.tag_and_type() == key);
+  if (values.empty()) values.reserve(count);
+  do {
+    read_body(in.get_message(), values.emplace_back());
+  } while (--count > 0 && in.next());
+}
+
 template <class T>
 void read_field(protozero::pbf_reader& in, T& value) {
   if constexpr (Scalar<T>) {
     require(in.wire_type() == protozero::pbf_wire_type::varint);
     value = from_wire<T>(in.get_uint64());
+  } else if constexpr (kIs<T, Unread>) {
+    in.skip();
   } else if constexpr (kIs<T, std::optional>) {
     read_field(in, value.emplace());
   } else if constexpr (kIs<T, std::shared_ptr>) {
@@ -154,13 +197,14 @@ void read_field(protozero::pbf_reader& in, T& value) {
   } else {
     require(in.wire_type() == protozero::pbf_wire_type::length_delimited);
     if constexpr (std::is_same_v<T, std::string>) {
-      value = in.get_bytes();
+      const protozero::data_view bytes = in.get_view();
+      value.assign(bytes.data(), bytes.size());
     } else if constexpr (!kIs<T, std::vector>) {
       read_body(in.get_message(), value);
     } else if constexpr (Packable<typename T::value_type>) {
-      const protozero::data_view packed = in.get_view();
-      const char* const end = packed.data() + packed.size();
-      for (const char* next = packed.data(); next != end;) unpack(next, end, value.emplace_back());
+      read_packed(in.get_view(), value);
+    } else if constexpr (Numerous<typename T::value_type>) {
+      read_numerous(in, value);
     } else {
       read_field(in, value.emplace_back());
     }

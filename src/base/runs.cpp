@@ -28,12 +28,6 @@ bool take_number(std::string_view& text, uint32_t& number) {
 
 }  // namespace
 
-bool Run::valid() const {
-  if (count == 0 || count > kMaxProcesses) return false;
-  const int64_t last = first + int64_t{count - 1} * stride;
-  return last >= 0 && last <= std::numeric_limits<uint32_t>::max();
-}
-
 void append(Runs& runs, uint32_t number) {
   if (!runs.empty()) {
     Run& run = runs.back();

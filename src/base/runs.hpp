@@ -22,7 +22,10 @@ struct Run {
   }
   bool operator==(const Run&) const = default;
   // At most kMaxProcesses numbers, none of which wraps around.
-  [[nodiscard]] bool valid() const;
+  [[nodiscard]] bool valid() const {
+    const int64_t last = first + (int64_t{count} - 1) * stride;
+    return count > 0 && count <= kMaxProcesses && last >= 0 && last <= int64_t{UINT32_MAX};
+  }
   static constexpr bool kPacked = true;
   PSET_FIELDS(first, count, stride)
 };

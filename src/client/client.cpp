@@ -166,11 +166,11 @@ void Client::admit(const Attached& attached) {
 }
 
 void Client::depart(const Departed& departed) {
-  for (const uint32_t id : expand(departed.processes)) {
-    released_.erase(ProcessId(id));
-    const auto member = members_.extract(ProcessId(id));
+  for (const ProcessId process : departed.among(released_)) released_.erase(process);
+  for (const ProcessId process : departed.among(member_ids_)) {
+    const auto member = members_.extract(process);
     if (!member) continue;
-    member_ids_.erase(ProcessId(id));
+    member_ids_.erase(process);
     member.mapped()->state = departed.cause == Cause::kLeft ? State::kLeft : State::kEvicted;
     member.mapped()->cause = departed.cause;
   }

@@ -100,6 +100,7 @@ class LocalServer::Server {
       }
     }
     for (const News& news : entries) board_.post(news);
+    if (!effects.applied.empty()) board_.announce(effects.applied.back().index);
     return std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
   }
 

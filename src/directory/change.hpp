@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,12 +20,15 @@ struct Attached {
   Label label;
   std::string contact;
   bool spare = false;
+  static constexpr bool kNumerous = true;
   PSET_FIELDS(request, process, node, label, contact, spare)
 };
 
 struct Departed {
   Runs processes;
   Cause cause = Cause::kCrashed;
+  // Which of `some` it names. This costs in proportion to its runs, not to its processes.
+  [[nodiscard]] std::vector<ProcessId> among(const std::set<ProcessId>& some) const;
   PSET_FIELDS(processes, cause)
 };
 
@@ -32,6 +36,7 @@ struct Departed {
 struct Enlisted {
   ProcessId spare;
   ProcessId predecessor;  // whose ranks it takes; 0 if a publish placed it
+  static constexpr bool kNumerous = true;
   PSET_FIELDS(spare, predecessor)
 };
 

@@ -1,33 +1,24 @@
 #include "directory/fault_memory.hpp"
 
-#include <algorithm>
-
 namespace pset {
 
 void FaultMemory::crashed(ProcessId process, Duration time) {
-  if (time >= next_sweep_) {
-    std::erase_if(crashes_, [&](const auto& rank) {
-      return rank.second.times.front() + kCrashWindow <= time;
-    });
-    next_sweep_ = time + kCrashWindow;
-  }
-  Crashes& crashes = crashes_[process];
-  std::shift_right(crashes.times.begin(), crashes.times.end(), 1);
-  crashes.times.front() = time;
-  ++crashes.count;
+  uint32_t& last = last_crash_[process];
+  const Crash crash{time, last};
+  if (crashes_.empty() || crashes_.back() != crash) crashes_.push_back(crash);
+  last = crashes_.size();
 }
 
 void FaultMemory::succeeded(ProcessId predecessor, ProcessId successor) {
-  auto rank = crashes_.extract(predecessor);
-  if (rank.empty()) return;
-  rank.key() = successor;
-  crashes_.insert(std::move(rank));
+  if (const uint32_t last = last_crash_.get(predecessor); last != 0) last_crash_[successor] = last;
 }
 
 Duration FaultMemory::vacant_until(ProcessId former) const {
-  const auto rank = crashes_.find(former);
-  if (rank == crashes_.end() || rank->second.count < kMaxCrashes) return Duration::min();
-  return rank->second.times.back() + kCrashWindow;
+  uint32_t crash = last_crash_.get(former);
+  for (size_t count = 1; count < kMaxCrashes && crash != 0; ++count) {
+    crash = crashes_[crash - 1].earlier;
+  }
+  return crash == 0 ? Duration::min() : crashes_[crash - 1].time + kCrashWindow;
 }
 
 bool FaultMemory::flaps(NodeId node, Duration now) const {

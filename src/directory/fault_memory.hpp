@@ -1,10 +1,10 @@
 // Recent faults, which make repair more careful. Times are entries' own, since the Unix epoch.
 #pragma once
 
-#include <array>
+#include <deque>
 #include <unordered_map>
 
-#include "base/ids.hpp"
+#include "directory/id_table.hpp"
 #include "directory/limits.hpp"
 
 namespace pset {
@@ -21,13 +21,15 @@ class FaultMemory {
   [[nodiscard]] bool flaps(NodeId node, Duration now) const;
 
  private:
-  struct Crashes {
-    std::array<Duration, kMaxCrashes> times{};  // the newest first
-    size_t count = 0;
+  // Ranks with the same past share these, so a blackout adds a few and not one for each process.
+  struct Crash {
+    Duration time;
+    uint32_t earlier = 0;  // the rank's crash before
+    bool operator==(const Crash&) const = default;
   };
 
-  std::unordered_map<ProcessId, Crashes> crashes_;
-  Duration next_sweep_{};
+  std::deque<Crash> crashes_;     // numbered from 1
+  IdTable<uint32_t> last_crash_;  // of the rank that the process holds, or held
   std::unordered_map<NodeId, Duration> silences_;
 };
 

@@ -10,8 +10,8 @@ Result<> ProcessTable::claim(ProcessId id, const Row& fresh) {
   if (id.value == 0 || id.value > kMaxProcesses || !is_unused(id)) {
     return fail(PSET_BAD_ARGUMENT, "the process id {} is not free", id.value);
   }
-  if (id > highest()) rows_.resize(id.value);
-  rows_[id.value - 1] = fresh;
+  highest_ = std::max(highest_, id);
+  rows_[id] = fresh;
   return {};
 }
 
@@ -35,7 +35,7 @@ Result<> ProcessTable::depart(ProcessId id, Cause cause) {
     if (cause == Cause::kNeverCame) return claim(id, {.state = State::kNeverCame, .cause = cause});
     return fail(PSET_BAD_ARGUMENT, "process {} departs but is not in the job", id.value);
   }
-  Row& gone = rows_[id.value - 1];
+  Row& gone = rows_[id];
   if (gone.state == State::kSpare) --spare_count_;
   --live_count_;
   gone.state = State::kDeparted;
@@ -47,14 +47,14 @@ Result<> ProcessTable::depart(ProcessId id, Cause cause) {
 
 Result<> ProcessTable::enlist(ProcessId spare) {
   if (!is_spare(spare)) return fail(PSET_BAD_ARGUMENT, "process {} is not a spare", spare.value);
-  rows_[spare.value - 1].state = State::kWorker;
+  rows_[spare].state = State::kWorker;
   --spare_count_;
   return {};
 }
 
 void ProcessTable::unlink_dead(Chain& chain) {
   for (ProcessId* link = &chain.first; link->value != 0;) {
-    Row& linked = rows_[link->value - 1];
+    Row& linked = rows_[*link];
     if (linked.live()) {
       link = &linked.next;
     } else {

@@ -1,11 +1,11 @@
 // Every process that the job has had, in 16 bytes each.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
 #include "directory/change.hpp"
+#include "directory/id_table.hpp"
 
 namespace pset {
 
@@ -33,7 +33,7 @@ class ProcessTable {
   // Why it is out of the job, if it is.
   [[nodiscard]] std::optional<Cause> departure(ProcessId id) const;
   // No id above this one has been used.
-  [[nodiscard]] ProcessId highest() const { return ProcessId(rows_.size()); }
+  [[nodiscard]] ProcessId highest() const { return highest_; }
 
   // In rising order.
   [[nodiscard]] std::vector<ProcessId> live_on(NodeId node) const;
@@ -59,13 +59,12 @@ class ProcessTable {
     uint32_t dead = 0;
   };
 
-  [[nodiscard]] Row row(ProcessId id) const {
-    return id.value - 1 < rows_.size() ? rows_[id.value - 1] : Row();
-  }
+  [[nodiscard]] Row row(ProcessId id) const { return rows_.get(id); }
   [[nodiscard]] Result<> claim(ProcessId id, const Row& fresh);
   void unlink_dead(Chain& chain);
 
-  std::deque<Row> rows_;  // by id, from 1; a vector would need twice the room while it grows
+  IdTable<Row> rows_;
+  ProcessId highest_;
   std::vector<Chain> chains_;
   uint32_t live_count_ = 0;
   uint32_t spare_count_ = 0;

@@ -44,7 +44,7 @@ void BoardWriter::post(const News& news) {
     board().news.write(start, frame);
     board().written.store(start + frame.size());
   }
-  board().applied.store(news.index.value);
+  announce(news.index);
 }
 
 void BoardWriter::stamp(Time now, bool in_touch) {

@@ -44,6 +44,7 @@ class BoardWriter {
   void record(const Attached& attached);
   // A very large entry is only announced; readers fetch it.
   void post(const News& news);
+  void announce(Index applied) { board().applied.store(applied.value); }
   void stamp(Time now, bool in_touch);
 
  private:

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
+#include "node/desk_news.hpp"
 
 namespace pset {
 namespace {
@@ -14,11 +15,6 @@ constexpr size_t kMissedEntries = 1024;
 Recalled to_recalled(uint64_t query, const Result<SetPointer>& found) {
   if (!found) return {query, found.error().status, found.error().message};
   return {query, PSET_OK, "", encode_set(**found)};
-}
-
-bool concerns_processes(const Change& change) {
-  return !change.attached.empty() || !change.departed.empty() || !change.sets.empty() ||
-         !change.met.empty() || !change.outcomes.empty() || change.end;
 }
 
 }  // namespace
@@ -87,9 +83,11 @@ DeskEffects Desk::after_flush(Time now, const Effects& effects) {
   const Term earlier_term = term_;
   for (const Applied& applied : effects.applied) {
     absorb(applied);
-    out.news.push_back(to_news(applied.index, *applied.entry, applied.batch));
+    if (has_audience_)
+      out.news.push_back(to_news(node_, applied.index, *applied.entry, applied.batch));
   }
   if (!effects.applied.empty()) meetings_.prune();
+  replayed_ = replayed_ || (node_.applied() != Index() && !node_.is_replaying());
   if (effects.confirmed) requests_.confirm(*effects.confirmed, replies_);
 
   // A new coordinator knows nothing of what the last one was told.
@@ -138,8 +136,10 @@ void Desk::attend(ConnectionId id, Connection& connection) {
   for (const ProcessId process : std::exchange(connection.claims, {})) {
     residents_.claim(id, process);
   }
-  if (!connection.welcomed && node_.applied() >= connection.hello.index) {
-    connection.welcomed = true;
+  // A newcomer that was given a view from the midst of a replay would have to follow the rest.
+  const bool ready = newcomer ? replayed_ : node_.applied() >= connection.hello.index;
+  if (!connection.welcomed && ready) {
+    has_audience_ = connection.welcomed = true;
     told_stuck_.clear();
     replies_.push_back(
         {id, Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
@@ -175,7 +175,7 @@ void Desk::send_missed(ConnectionId to, Index first) {
     const Result<Batch> batch = decode<Batch>((*entry)->batch);
     if (!batch) break;
     bytes += (*entry)->batch.size();
-    missed.entries.push_back(to_news(index, **entry, *batch));
+    missed.entries.push_back(to_news(node_, index, **entry, *batch));
   }
   // An unreadable log ends this daemon, and the client then asks the next one.
   if (!missed.entries.empty()) replies_.push_back({to, std::move(missed)});
@@ -199,26 +199,6 @@ void Desk::tell_stuck() {
   for (const auto& [id, connection] : connections_) {
     if (connection.welcomed) replies_.push_back({id, stuck});
   }
-}
-
-// At start-up nearly all of the log is other nodes' attachments, which no process needs to read.
-News Desk::to_news(Index index, const Entry& entry, const Batch& batch) const {
-  const bool bulky = std::ranges::any_of(batch.changes, [](const Change& change) {
-    return change.layout || !change.attached.empty();
-  });
-  if (!bulky) return {index, entry.batch};
-  Batch slim;
-  for (const Change& change : batch.changes) {
-    Change kept{.departed = change.departed,
-                .sets = change.sets,
-                .met = change.met,
-                .outcomes = change.outcomes,
-                .end = change.end};
-    std::ranges::copy_if(change.attached, std::back_inserter(kept.attached),
-                         [&](const Attached& attached) { return node_.is_own(attached.node); });
-    if (concerns_processes(kept)) slim.changes.push_back(std::move(kept));
-  }
-  return {index, encode(slim)};
 }
 
 }  // namespace pset

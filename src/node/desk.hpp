@@ -16,7 +16,8 @@
 namespace pset {
 
 struct DeskEffects {
-  std::vector<News> news;  // for every welcomed client; show it before the replies
+  // For every welcomed client; show it before the replies. There is none until the first Welcome.
+  std::vector<News> news;
   DeskReplies replies;
 };
 
@@ -52,7 +53,6 @@ class Desk {
   void answer_recalls(ConnectionId to, std::vector<Recall>& recalls);
   void dismiss_all(const Error& reason);
   void tell_stuck();
-  [[nodiscard]] News to_news(Index index, const Entry& entry, const Batch& batch) const;
 
   Node& node_;
   Residents residents_;
@@ -65,6 +65,8 @@ class Desk {
   std::string told_stuck_;
   Term term_;  // of the last applied entry
   bool in_touch_ = false;
+  bool replayed_ = false;      // the node has once applied all that it held
+  bool has_audience_ = false;  // some client has been welcomed
 };
 
 }  // namespace pset

@@ -47,7 +47,7 @@ void Residents::absorb(const Change& change) {
   }
   for (const Outcome& outcome : change.outcomes) expected_.erase(outcome.request);
   for (const Departed& departed : change.departed) {
-    for_each_number(departed.processes, [&](uint32_t id) { forget(ProcessId(id)); });
+    for (const ProcessId process : departed.among(live_)) forget(process);
   }
   if (change.hold && change.hold->held) {
     // Silence is counted afresh after a release.

@@ -60,6 +60,8 @@ const Directory& Node::directory() const { return machine_->applier_.directory()
 
 Index Node::applied() const { return machine_->applier_.index(); }
 
+bool Node::is_replaying() const { return machine_->applier_.behind(); }
+
 Result<EntryPointer> Node::entry(Index index) {
   if (index > applied()) return fail(PSET_NOT_YET, "entry {} is not applied yet", index.value);
   return machine_->log_.read(index);

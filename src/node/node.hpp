@@ -110,6 +110,8 @@ class Node {
 
   [[nodiscard]] const Directory& directory() const;
   [[nodiscard]] Index applied() const;
+  // Whether it holds committed entries that it has yet to apply.
+  [[nodiscard]] bool is_replaying() const;
   // An applied entry, from memory or the disk.
   [[nodiscard]] Result<EntryPointer> entry(Index index);
   [[nodiscard]] Result<SetPointer> history(const SetName& set);

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "node/desk_news.hpp"
 #include "support/small_job.hpp"
 
 namespace pset {
@@ -91,6 +92,54 @@ TEST_F(DeskTest, WelcomesNobodyWhoIsAheadOfItOrOfAnotherJob) {
   say(kFirst, create());
   run(100ms);
   EXPECT_EQ(heard<Welcome>(ConnectionId(3)).size(), 1U);
+}
+
+// The entries that another node has applied, as a disk.
+class BorrowedLog : public LogReader {
+ public:
+  explicit BorrowedLog(Node& lender) : lender_(lender) {}
+  Result<EntryPointer> read(Index index) override { return lender_.entry(index); }
+
+ private:
+  Node& lender_;
+};
+
+TEST_F(DeskTest, SparesANewcomerTheReplayOfTheLog) {
+  while (job.node(0).applied() < Index(1200)) {
+    say(kFirst, Renew{directory().view().find("a")->id});
+    run(10ms);
+  }
+  const Index last = job.node(0).applied();
+  BorrowedLog disk(job.node(0));
+  Node restarted({{.address = Address(1)}, {}, Incarnation(9)}, {Term(1), true, last, last}, disk,
+                 job.now());
+  Desk fresh(restarted);
+  fresh.receive(job.now(), kFirst, Hello{});
+  DeskEffects out;
+  while (out.replies.empty()) {
+    out = fresh.after_flush(job.now(), restarted.flush(job.now()));
+    EXPECT_TRUE(out.news.empty());
+  }
+  EXPECT_EQ(std::get<Welcome>(out.replies.at(0).message).index, last);
+}
+
+TEST_F(DeskTest, TellsProcessesOnlyWhatTheyNeedOfABulkyEntry) {
+  const Attached own{.process = ProcessId(9), .node = NodeId(0), .contact = "here"};
+  const Attached foreign{.process = ProcessId(8), .node = NodeId(1)};
+  const Change needed{.departed = {{{{1, 3, 2}}}},
+                      .sets = {{.set = {"a", Version(2)}, .splices = {{0, 1, {{9, 1}}}}}},
+                      .met = {{{"b", Version(1)}, 1}},
+                      .outcomes = {{RequestId(5)}},
+                      .end = End{3, "done"}};
+  Change repair = needed;
+  repair.enlisted.resize(1000);
+  const auto told = [&](const Batch& batch) {
+    const News news = to_news(job.node(0), Index(1), {.batch = encode(batch)}, batch);
+    return encode(decode<Batch>(news.batch).value());
+  };
+  EXPECT_EQ(told({{repair}}), encode(Batch{{needed}}));
+  EXPECT_EQ(told({{{.layout = small_layout()}, {.attached = {foreign, own, foreign, own}}}}),
+            encode(Batch{{{.attached = {own, own}}}}));
 }
 
 TEST_F(DeskTest, RepeatsAnArrivalThatWasLost) {

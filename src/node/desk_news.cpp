@@ -1,0 +1,65 @@
+#include "node/desk_news.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+// Fewer than this cost processes less to read than the daemon to take out.
+constexpr size_t kManyEnlisted = 64;
+
+// The first fields of a Change. Those that processes get whole stay encoded.
+struct Abridged {
+  Unread<std::optional<Layout>> layout;
+  Unread<std::vector<Attached>> attached;
+  std::vector<std::string> departed;
+  std::vector<std::string> sets;
+  std::vector<std::string> met;
+  std::vector<std::string> outcomes;
+  std::optional<std::string> end;
+  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end)
+
+  [[nodiscard]] bool empty() const {
+    return attached.value.empty() && departed.empty() && sets.empty() && met.empty() &&
+           outcomes.empty() && !end;
+  }
+};
+
+struct AbridgedBatch {
+  std::vector<Abridged> changes;
+  PSET_FIELDS(changes)
+};
+
+bool is_bulky(const Change& change) {
+  return change.layout || !change.attached.empty() || change.enlisted.size() >= kManyEnlisted;
+}
+
+std::vector<Attached> own_attachments(const Node& node, const Change& change) {
+  std::vector<Attached> own;
+  std::optional<NodeId> foreign;  // a node's attachments mostly come together
+  for (const Attached& attached : change.attached) {
+    if (attached.node == foreign) continue;
+    if (node.is_own(attached.node)) {
+      own.push_back(attached);
+    } else {
+      foreign = attached.node;
+    }
+  }
+  return own;
+}
+
+}  // namespace
+
+// At start-up nearly all of the log is other nodes' attachments, which no process needs to read.
+News to_news(const Node& node, Index index, const Entry& entry, const Batch& batch) {
+  if (std::ranges::none_of(batch.changes, is_bulky)) return {index, entry.batch};
+  Result<AbridgedBatch> abridged = decode<AbridgedBatch>(entry.batch);
+  PSET_ASSERT(abridged && abridged->changes.size() == batch.changes.size());
+  for (size_t position = 0; position < batch.changes.size(); ++position) {
+    abridged->changes[position].attached.value = own_attachments(node, batch.changes[position]);
+  }
+  std::erase_if(abridged->changes, [](const Abridged& change) { return change.empty(); });
+  return {index, encode(*abridged)};
+}
+
+}  // namespace pset

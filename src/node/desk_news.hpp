@@ -1,0 +1,12 @@
+// What a node's processes are told of an entry.
+#pragma once
+
+#include "node/desk_messages.hpp"
+#include "node/node.hpp"
+
+namespace pset {
+
+// `batch` is the entry's, decoded.
+[[nodiscard]] News to_news(const Node& node, Index index, const Entry& entry, const Batch& batch);
+
+}  // namespace pset
