@@ -48,6 +48,14 @@ struct Splice {
   PSET_FIELDS(rank, removed, inserted)
 };
 
+// Part of a version's list, said again for those who read history (see history.hpp).
+struct Excerpt {
+  uint32_t rank = 0;  // where it begins
+  Runs slots;
+  uint32_t list_size = 0;
+  PSET_FIELDS(rank, slots, list_size)
+};
+
 // One new version of one set. Deleting a set uses up no version.
 struct SetChange {
   SetName set;
@@ -57,9 +65,10 @@ struct SetChange {
   uint64_t digest = 0;          // of the resulting list
   Index previous;               // the entry that made the version before
   pset_repair repair = PSET_REPAIR_REPLACE;
-  std::vector<std::string> parents;  // a union's; given only with a whole list
+  std::vector<std::string> parents;  // a union's; given only with a whole list or a first excerpt
   Epoch epoch;                       // that this version belongs to
-  PSET_FIELDS(set, deleted, whole, splices, digest, previous, repair, parents, epoch)
+  std::optional<Excerpt> excerpt;
+  PSET_FIELDS(set, deleted, whole, splices, digest, previous, repair, parents, epoch, excerpt)
 };
 
 // Every member arrived. The meeting's view is the one at this point of the log.

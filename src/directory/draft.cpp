@@ -116,7 +116,10 @@ SetChange Draft::describe(const std::string& name, Working set) const {
   change.whole =
       set.created || is_due_whole(change.set.version, before->members.tree().run_count());
   change.splices = diff(change.whole ? Slots() : before->members.slots(), set.slots);
-  if (change.whole) change.parents = std::move(set.parents);
+  if (!change.whole) change.excerpt = excerpt_for(change, before->members, set.slots);
+  if (change.whole || (change.excerpt && change.excerpt->rank == 0)) {
+    change.parents = std::move(set.parents);
+  }
   change.digest = digest_of(std::move(set.slots));
   return change;
 }

@@ -7,18 +7,60 @@ namespace pset {
 namespace {
 
 constexpr uint64_t kMarkEvery = 32;
-constexpr uint64_t kRunsForEachMark = 512;
-constexpr uint64_t kMostMarksBetweenWholes = 32;
+constexpr size_t kMostRunsLoggedWhole = 1024;
+constexpr size_t kRunsInAnExcerpt = 16;
+constexpr size_t kLongestSweep = 512;  // in versions
 
 struct Step {
   Index index;
   SetChange change;
 };
 
-// The changes from `set` back to a whole list, newest first. `index` made `set` or a later version.
+// No member's rank falls by more than this.
+uint64_t shrinkage(const SetChange& change) {
+  uint64_t total = 0;
+  for (const Splice& splice : change.splices) {
+    total += splice.removed - std::min<uint64_t>(splice.removed, length(splice.inserted));
+  }
+  return total;
+}
+
+// Takes a set's changes from the newest back, until their excerpts have named every member.
+class Sweep {
+ public:
+  // True if no earlier change is needed.
+  bool ends_with(const SetChange& change) {
+    if (const auto& excerpt = change.excerpt) {
+      const uint64_t end = excerpt->rank + length(excerpt->slots);
+      if (end >= std::min<uint64_t>(unknown_, excerpt->list_size)) {
+        unknown_ = std::min<uint64_t>(unknown_, excerpt->rank);
+      }
+    }
+    if (unknown_ == 0) return true;
+    unknown_ += shrinkage(change);
+    return false;
+  }
+
+ private:
+  uint64_t unknown_ = kMaxProcesses;  // the members not yet named are all below this rank
+};
+
+// Makes the change also write its excerpt over the list. The oldest of a sweep begins with a list
+// of blanks, which the others then fill.
+void fold_excerpt(SetChange& change, bool oldest) {
+  if (!change.excerpt) return;
+  auto& [rank, slots, list_size] = *change.excerpt;
+  if (oldest) {
+    change.splices.assign(list_size > 0 ? 1 : 0, {0, 0, {{0, list_size, 0}}});
+  }
+  change.splices.push_back({rank, static_cast<uint32_t>(length(slots)), std::move(slots)});
+}
+
+// The changes that make `set` from nothing, newest first. `index` made `set` or a later version.
 Result<std::vector<Step>> trace_back(const SetName& set, Index index,
                                      const History::ReadBatch& read) {
   std::vector<Step> steps;
+  Sweep sweep;
   for (;;) {
     Result<Batch> batch = read(index);
     if (!batch) return tl::unexpected(batch.error());
@@ -29,7 +71,8 @@ Result<std::vector<Step>> trace_back(const SetName& set, Index index,
         if (made.set.name != set.name || made.deleted) continue;
         previous = made.previous;
         if (made.set.version > set.version) continue;
-        const bool first = made.whole || made.set.version == Version(1);
+        const bool first = made.whole || made.set.version == Version(1) || sweep.ends_with(made);
+        fold_excerpt(made, first);
         steps.push_back({index, std::move(made)});
         if (first) return steps;
       }
@@ -45,9 +88,23 @@ Result<std::vector<Step>> trace_back(const SetName& set, Index index,
 }  // namespace
 
 bool is_due_whole(Version version, size_t run_count) {
-  // Powers of two, so that a list whose length wavers can't miss its turn for ever.
-  const uint64_t marks = std::bit_ceil(run_count / kRunsForEachMark);
-  return version.value % (kMarkEvery * std::min(marks, kMostMarksBetweenWholes)) == 1;
+  return run_count <= kMostRunsLoggedWhole && version.value % kMarkEvery == 1;
+}
+
+std::optional<Excerpt> excerpt_for(const SetChange& change, const Members& before,
+                                   std::span<const Slot> after) {
+  // They begin well before whole lists end, so that a list on the border has one or the other.
+  const size_t run_count = before.tree().run_count();
+  if (run_count <= kMostRunsLoggedWhole / 2) return std::nullopt;
+  // Powers of two, so that a list whose length wavers seldom breaks a sweep.
+  const uint64_t parts = std::min(std::bit_ceil(run_count / kRunsInAnExcerpt), kLongestSweep);
+  if (change.set.version.value < parts) return std::nullopt;  // version 1 is as near as a sweep
+  const uint64_t part = change.set.version.value % parts;
+  const uint64_t swept = before.size() * part / parts;
+  const uint64_t end = after.size() * (part + 1) / parts;
+  const uint64_t begin = std::min(end, swept - std::min(swept, shrinkage(change)));
+  return Excerpt{static_cast<uint32_t>(begin), to_runs(after.subspan(begin, end - begin)),
+                 static_cast<uint32_t>(after.size())};
 }
 
 void History::record(const SetName& set, Index index) {

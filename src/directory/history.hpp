@@ -1,4 +1,8 @@
 // Finds old versions in the log, where each names the entry that made the one before.
+//
+// The walk back must end somewhere. A list of few runs is logged whole every 32 versions. One of
+// many would stall the repair that carried it, so each of its versions has a short excerpt instead.
+// The excerpts sweep the list from end to end, and a sweep says as much as a whole list.
 #pragma once
 
 #include <functional>
@@ -10,10 +14,11 @@
 
 namespace pset {
 
-// Whether this version should be logged as a whole list of `run_count` runs. That bounds the
-// entries read for an old version: to 32, or up to 1,024 for a list so irregular that it is costly
-// to send.
+// Whether this version should be logged whole. `run_count` is that of the version before.
 [[nodiscard]] bool is_due_whole(Version version, size_t run_count);
+// What a version that is not logged whole should repeat of `after`, its list, if anything.
+[[nodiscard]] std::optional<Excerpt> excerpt_for(const SetChange& change, const Members& before,
+                                                 std::span<const Slot> after);
 
 class History {
  public:

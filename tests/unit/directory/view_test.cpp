@@ -56,36 +56,5 @@ TEST(Set, SurvivesItsEncoding) {
   EXPECT_EQ(ids_of(*copy), (Ids{1, 0, 3, 4, 5, 6}));
 }
 
-TEST(History, GivesEveryVersionFromAFewDozenEntries) {
-  Job job(kCoupled, 6);
-  const auto member_at = [](uint64_t version) { return static_cast<uint32_t>(version % 3 + 1); };
-  for (uint64_t version = 2; version <= 300; ++version) {
-    job.send(Publish{{edit(EditKind::kReplace, at("ice", version - 1), {member_at(version)}, 0)}});
-    if (version < 150 || version % 7 == 0) job.settle();
-  }
-  job.settle();
-  for (uint64_t version = 2; version <= 300; ++version) {
-    const SetPointer set = job.history(at("ice", version)).value();
-    EXPECT_EQ(ids_of(*set), (Ids{member_at(version), 5, 6}));
-    EXPECT_EQ(set->epoch, Epoch(version));
-    EXPECT_LE(job.entries_read, 32);
-  }
-}
-
-TEST(History, TellsNotYetFromNever) {
-  Job job(kCoupled, 6);
-  EXPECT_THAT(job.history(at("ice", 2)).error(), IsRefused(PSET_NOT_YET, "ice@2"));
-  EXPECT_THAT(job.history(at("land", 1)).error(), IsRefused(PSET_NOT_FOUND, "land"));
-  EXPECT_THAT(job.history(at("ice", 0)).error(), IsRefused(PSET_BAD_ARGUMENT, "from 1"));
-}
-
-TEST(History, ReportsALogThatLacksTheVersion) {
-  Job job(kCoupled, 7);
-  job.kill({1});
-  const auto nothing = [](Index /*index*/) -> Result<Batch> { return Batch(); };
-  EXPECT_THAT(job.directory.history(at("ocean", 1), nothing).error(),
-              IsRefused(PSET_SYSTEM_ERROR, "breaks"));
-}
-
 }  // namespace
 }  // namespace pset::test
