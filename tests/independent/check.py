@@ -6,6 +6,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Callable
 
+import lives
 import meetings
 import partitions
 import versions
@@ -16,9 +17,11 @@ PROMISES: dict[str, Callable[[Record], versions.Verdicts]] = {check.__name__: ch
     versions.durable_majority, versions.nothing_lost, versions.never_older, versions.fresh_latest,
     versions.explicit_gaps, versions.honest_publish, partitions.learns_after_heal,
     partitions.recovers, partitions.meetings_resume, partitions.minority_refuses,
-    partitions.prompt_refusal, partitions.minority_answers, meetings.no_mixed_versions,
-    meetings.everyone_arrived, meetings.all_or_none, meetings.nothing_later_first,
-    versions.no_library_errors)}
+    partitions.prompt_refusal, partitions.minority_answers, partitions.restart_waits,
+    partitions.torn_tails_are_cut, meetings.no_mixed_versions, meetings.everyone_arrived,
+    meetings.all_or_none, meetings.nothing_later_first, lives.no_false_eviction,
+    lives.outlives_restart, lives.dead_are_replaced, lives.leaving_uses_no_spare,
+    lives.ends_for_all, versions.no_library_errors)}
 
 
 def report(record: Record) -> bool:
@@ -34,7 +37,7 @@ def report(record: Record) -> bool:
         verdicts = list(promise(record))
         broken = [verdict for verdict in verdicts if verdict]
         word = "BROKEN" if broken else "held" if verdicts else "untried"
-        print(f"{word:8}{name:21}{len(verdicts) - len(broken)} of {len(verdicts)} cases")
+        print(f"{word:8}{name:23}{len(verdicts) - len(broken)} of {len(verdicts)} cases")
         for verdict in broken[:3]:
             print("   ", verdict)
         passed = passed and not broken

@@ -4,8 +4,11 @@
 member    meets on `coupled`, and meanwhile reads, waits and publishes from four more threads
 listener  only waits: it never polls, and writes only to rejoin
 auditor   an observer that asks for every version and token in the records, and exits
+waiter    blocks in pset_wait and pset_rebuild, and exits when both say that the job has ended
+ender     ends the job, and exits
 
-SIGUSR1 makes a member stop writing and asking for 'latest'; SIGUSR2 makes it go on.
+SIGUSR1 makes a member stop writing and asking for 'latest'; SIGUSR2 makes it go on. SIGHUP makes it
+leave after its next meeting, and rejoin.
 """
 import argparse
 import os
@@ -25,6 +28,8 @@ from record import CLOCKS, TOKEN_PREFIX, load
 from session import Session
 
 LONG_MS = 6000  # well above the promised 2 s, so that the library's own limit is what shows
+OTHER_LAUNCH = 1  # the layout takes no spare from it
+END_STATUS = 42
 HOT_SETS = ["hot0"] * 6 + ["hot1"] * 2 + ["hot2"]
 
 
@@ -35,6 +40,7 @@ class Member:
         self.pause = pause
         self.loud = threading.Event()
         self.loud.set()
+        self.leaving = threading.Event()
 
     def rest(self, scale: float) -> None:
         time.sleep(self.random.expovariate(1 / (self.pause * scale)))
@@ -120,7 +126,16 @@ class Member:
             held = met
             if status == "EVICTED":
                 self.session.rejoin()
+            elif status == "OK" and self.leaving.is_set():
+                self._leave()
+                self.library.result_clear(byref(held))
             self._compute(held)
+
+    def _leave(self) -> None:
+        self.leaving.clear()
+        while self.session.leave().status not in ("OK", "EVICTED"):
+            time.sleep(0.1)
+        self.session.rejoin()
 
     def _arrive(self, op: str, held: Result, value: int, met: Result) -> str:
         version = self.library.set_version(held.set) if held.set else 0
@@ -150,6 +165,16 @@ def listen(session: Session) -> None:
         time.sleep(0.2)
 
 
+def await_end(session: Session) -> None:
+    def views() -> None:
+        while session.call("wait", FOREVER).status == "OK":
+            pass
+    thread = threading.Thread(target=views)
+    thread.start()
+    session.call("rebuild", b"coupled", 0, 0, FOREVER, value=0, version=0)
+    thread.join()
+
+
 def audit(session: Session, records: Path) -> None:
     record = load(records)
     wanted = set(record.versions())
@@ -176,7 +201,7 @@ def repeat_in_thread(step: Callable[[], None]) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("role", choices=["member", "listener", "auditor"])
+    parser.add_argument("role", choices=["member", "listener", "auditor", "waiter", "ender"])
     parser.add_argument("--dir", required=True, help="the node's daemon directory")
     parser.add_argument("--node", type=int, required=True, help="the node's number")
     parser.add_argument("--records", type=Path, required=True, help="the folder to record in")
@@ -191,20 +216,33 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def run_once(session: Session, options: argparse.Namespace) -> None:
+    """The roles that exit by themselves. The record shows how they fared."""
+    role = libpset.ROLE_OBSERVER if options.role == "auditor" else libpset.ROLE_LAYOUT
+    if session.attach(options.dir, OTHER_LAUNCH, options.rank, role, 30_000).status != "OK":
+        return
+    if options.role == "auditor":
+        audit(session, options.records)
+    elif options.role == "waiter":
+        await_end(session)
+    else:
+        session.end(END_STATUS)
+
+
 def main() -> int:
     options = parse_arguments()
     name = options.name or f"{options.role}-{options.node}-{os.urandom(4).hex()}"
     options.records.mkdir(parents=True, exist_ok=True)
     session = Session(Library(options.library), options.records / f"{name}.jsonl", options.node,
                       options.role, options.clock)
-    if options.role == "auditor":
-        if session.attach(options.dir, 0, 0, libpset.ROLE_OBSERVER, 30_000).status == "OK":
-            audit(session, options.records)
+    if options.role not in ("member", "listener"):
+        run_once(session, options)
         return 0
     member = Member(session, f"{options.seed} {options.rank}", options.pause)
     signal.signal(signal.SIGUSR1, lambda *_: member.loud.clear())
     signal.signal(signal.SIGUSR2, lambda *_: member.loud.set())
-    launch = int(options.role == "listener")  # the layout takes no spare from another launch
+    signal.signal(signal.SIGHUP, lambda *_: member.leaving.set())
+    launch = OTHER_LAUNCH if options.role == "listener" else 0
     attached = session.attach(options.dir, launch, options.rank, libpset.ROLE_LAYOUT, FOREVER)
     if attached.status != "OK":
         print(attached, file=sys.stderr)

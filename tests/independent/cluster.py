@@ -9,11 +9,12 @@ import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Iterable
+from typing import Any, Callable, Iterable
 
-from record import events
+from record import Writer, events
 
 HERE = Path(__file__).resolve().parent
+PATIENCE = 60
 LAYOUT = """
 [[set]]
 name = "ocean"
@@ -42,6 +43,7 @@ class Client:
     name: str
     role: str
     node: int
+    rank: int
     process: subprocess.Popen[bytes]
 
 
@@ -58,6 +60,8 @@ class Cluster:
     def __init__(self, build: Path, folder: Path, nodes: int, seed: int) -> None:
         self.build, self.folder, self.seed = build, folder, seed
         self.records = folder / "records"
+        self.records.mkdir(parents=True)
+        self.writer = Writer(self.records / "faults.jsonl")
         self.random = random.Random(f"cluster {seed}")
         self.roster = list(range(nodes))
         self.racks = [self.roster[i:i + max(1, nodes // 6)]
@@ -68,7 +72,6 @@ class Cluster:
         self._ranks = 0
 
     def start(self) -> None:
-        self.records.mkdir(parents=True)
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", self.folder / "disk.so",
                         HERE / "disk.c"], check=True)
@@ -88,10 +91,14 @@ class Cluster:
     def directory(self, node: int) -> Path:
         return self.folder / f"node{node}"
 
+    def failing_flag(self, node: int) -> Path:
+        return self.folder / f"failing{node}"
+
     def start_daemons(self, nodes: Iterable[int]) -> None:
         for node in nodes:
             disk = {"LD_PRELOAD": str(self.folder / "disk.so"), "DISK_NODE": str(node),
                     "DISK_RECORD": str(self.records / f"disk{node}.jsonl"),
+                    "DISK_FAILING": str(self.failing_flag(node)),
                     "DISK_DELAY_US": str(self.random.choice([500, 5_000, 20_000, 60_000]))}
             with (self.folder / f"psetd{node}.log").open("a") as log:
                 print(f"-- started at {time.monotonic():.3f}", file=log, flush=True)
@@ -103,11 +110,9 @@ class Cluster:
     def kill_daemons(self, nodes: Iterable[int]) -> None:
         self._kill({f"daemon {node}": self.daemons.pop(node) for node in nodes})
 
-    def drop_unsynced(self, node: int) -> None:
+    def synced_size(self, node: int) -> int:
         *_, last = events(self.records / f"disk{node}.jsonl")
-        log = self.directory(node) / "log"
-        if log.exists():
-            os.truncate(log, min(last["size"], log.stat().st_size))
+        return int(last["size"])
 
     def start_client(self, role: str, node: int) -> Client:
         """Rank 0 and every fifth after it are busy, and the rest mostly idle."""
@@ -118,11 +123,12 @@ class Cluster:
              str(node), "--records", self.records, "--name", name, "--rank", str(rank), "--library",
              self.build / "lib/libpset.so", "--clock", "monotonic", "--seed", str(self.seed),
              "--pause", "0.2" if rank % 5 else "0.02"])
-        self.clients.append(Client(name, role, node, process))
+        self.clients.append(Client(name, role, node, rank, process))
         return self.clients[-1]
 
     def kill_clients(self, clients: list[Client]) -> None:
-        self._kill({client.name: client.process for client in clients})
+        with self.writer.span("killed", clients=[client.name for client in clients]):
+            self._kill({client.name: client.process for client in clients})
         self.clients = [client for client in self.clients if client not in clients]
 
     def _kill(self, processes: dict[str, subprocess.Popen[bytes]]) -> None:
@@ -148,29 +154,49 @@ class Cluster:
 
     def operate(self, *words: str, node: int | None = None) -> str:
         """Repeats a command until it works."""
-        deadline = time.monotonic() + 60
+        deadline = time.monotonic() + PATIENCE
         while True:
             done = self.pset(self.random.choice(self.roster) if node is None else node, *words)
             if done.returncode == 0:
                 return done.stdout
             if time.monotonic() > deadline:
-                raise Stuck(f"pset {' '.join(words)} failed for 60 s: {done.stdout}{done.stderr}")
+                raise Stuck(f"pset {' '.join(words)} kept failing: {done.stdout}{done.stderr}")
             time.sleep(0.2)
+
+    def status(self, node: int) -> dict[str, Any]:
+        return dict(json.loads(self.pset(node, "status").stdout))
+
+    def await_daemon(self, node: int) -> None:
+        _until(lambda: "error" not in self.status(node), f"an answer from daemon {node}")
+
+    def settle(self) -> None:
+        """Returns once earlier faults have left no trace: all are in good standing, none absent."""
+        def settled(node: int) -> bool:
+            status = self.status(node)
+            return (status.get("good_standing", False) and status["quorum"]["present"]
+                    and not status["stragglers"] and not status["absent"])
+        for node in self.roster:
+            _until(lambda: settled(node), f"daemon {node} to settle")
+        self.operate("ls")
+
+    def launch_ranks(self, name: str) -> list[int]:
+        """Of the set's members."""
+        ranks = json.loads(self.operate("get", name, "--long"))["ranks"]
+        return [int(rank["label"].partition(":")[2]) for rank in ranks if rank["process"]]
 
     def retire(self, node: int) -> None:
         """Returns once the daemon has stopped, as a retired one must."""
         daemon = self.daemons.pop(node)
         for _ in range(6):
             said = self.pset(self.random.choice(self.roster), "retire", address(node)).stdout
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                daemon.wait(10)
+            if _exit_status(daemon, time.monotonic() + 10) is not None:
                 return
         raise Stuck(f"node {node} still runs 60 s after pset retire: {said}")
 
     def coordinator(self) -> int:
         """The coordinator, or any node if one can't be named just now."""
         asked = self.random.choice(list(self.daemons))
-        named = json.loads(self.pset(asked, "status").stdout).get("coordinator")
+        named = self.status(asked).get("coordinator")
         return int(named) if named in self.daemons else asked
 
     def audit(self) -> None:
@@ -178,14 +204,48 @@ class Cluster:
         self.kill_clients(self.clients)
         for node in self.random.sample(self.roster, min(5, len(self.roster))):
             self.start_client("auditor", node)
+        self._await_clients()
+
+    def end(self) -> None:
+        """A process ends the job while others wait. One more comes after the daemons have gone."""
+        first, second, *rest = self.random.sample(self.roster, len(self.roster))
+        for waiter in [self.start_client("waiter", node) for node in [first, second, *rest[:3]]]:
+            record = self.records / f"{waiter.name}.jsonl"
+            _until(lambda: record.exists() and '"op":"wait"' in record.read_text(), "a first view")
+        self.start_client("ender", first)
+        self._await_clients()
+        with self.writer.span("stopping") as found:
+            deadline = time.monotonic() + 10
+            found["nodes"] = [node for node, daemon in self.daemons.items()
+                              if _exit_status(daemon, deadline) != 0]
+        self.daemons = {node: self.daemons[node] for node in found["nodes"]}
+        self.start_client("waiter", second)
+        self._await_clients()
+
+    def _await_clients(self) -> None:
+        deadline = time.monotonic() + 5 * PATIENCE
         while self.clients:
-            auditor = self.clients.pop()
-            if auditor.process.wait() != 0:
-                self.surprises.append(f"{auditor.name} exited with {auditor.process.returncode}")
+            if (status := _exit_status(self.clients[-1].process, deadline)) != 0:
+                raise Stuck(f"{self.clients[-1].name} should have exited with 0, not {status}")
+            self.clients.pop()
 
     def stop(self) -> None:
         self.kill_clients(self.clients)
         self.kill_daemons(list(self.daemons))
+
+
+def _until(holds: Callable[[], bool], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not holds():
+        if time.monotonic() > deadline:
+            raise Stuck(f"waited {PATIENCE} s for {what}")
+        time.sleep(0.05)
+
+
+def _exit_status(process: subprocess.Popen[bytes], deadline: float) -> int | None:
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(max(0, deadline - time.monotonic()))
+    return process.poll()
 
 
 def freeze(processes: list[subprocess.Popen[bytes]]) -> None:

@@ -2,8 +2,9 @@
  * how much of the file it covered, which a power cut keeps, and which tokens were in that part.
  *
  * DISK_RECORD: the file to append to. DISK_NODE: the node's number. DISK_DELAY_US: the longest
- * sync. Times are CLOCK_MONOTONIC. */
+ * sync. DISK_FAILING: while this file exists, syncs fail. Times are CLOCK_MONOTONIC. */
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -39,6 +40,10 @@ int fdatasync(int descriptor) {
   struct stat file;
   if (fstat(descriptor, &file) != 0) return -1;
   if (!S_ISREG(file.st_mode)) return 0;
+  if (access(getenv("DISK_FAILING"), F_OK) == 0) {
+    errno = EIO;
+    return -1;
+  }
   if (file.st_ino != synced_file || file.st_size < synced_size) synced_size = 0;
 
   char* text = NULL;

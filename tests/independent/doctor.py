@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Shows that the checker can fail: forges a sound record in many ways, and expects each caught."""
 import argparse
+import gc
+import pickle
 import sys
 from dataclasses import replace
 from pathlib import Path
@@ -28,11 +30,26 @@ def alter_set(call: Call, name: str, **fields: Any) -> None:
     call.sets[name] = call.sets[name]._replace(**fields)
 
 
-def add_in_minority(record: Record, like: Call, took: float, **fields: Any) -> None:
+def after_all_else(record: Record) -> float:
+    return max(span.end for span in record.spans) + 100
+
+
+def add_in_minority(record: Record, like: Call, took: float, kind: str = "minority",
+                    **fields: Any) -> None:
     """Adds a cut after all else, and a call in it."""
-    start = max(span.end for span in record.spans) + 100
-    record.spans.append(Span("minority", start, start + 5, nodes=[like.node]))
+    start = after_all_else(record)
+    record.spans.append(Span(kind, start, start + 5, nodes=[like.node]))
     record.calls.append(replace(like, start=start + 1, end=start + 1 + took, **fields))
+
+
+def add_eviction(record: Record, *faults: tuple[str, float, float]) -> None:
+    """Adds a process that is evicted 3 s after it attached, with faults timed from the attach."""
+    like, start = good(record, "attach")[0], after_all_else(record)
+    entry = replace(like, client="new", id=10**6, start=start, end=start)
+    record.roles["new"] = "listener"
+    record.calls += [entry, replace(entry, op="wait", status="EVICTED", end=start + 3)]
+    record.spans += [Span(kind, start + since, start + until, [like.node], ["new"])
+                     for kind, since, until in faults]
 
 
 def last_calm(record: Record) -> Span:
@@ -170,6 +187,21 @@ def history_refused_in_a_minority(record: Record) -> None:
     add_in_minority(record, good(record, "history")[0], 0.01, status="NO_QUORUM")
 
 
+@breaks("restart_waits")
+def went_on_without_a_seat(record: Record) -> None:
+    add_in_minority(record, good(record, "latest")[0], 0.01, kind="blocked")
+
+
+@breaks("torn_tails_are_cut")
+def a_synced_byte_cut_too(record: Record) -> None:
+    record.spans.append(Span("torn", 0, 0, nodes=[0], size=1))
+
+
+@breaks("torn_tails_are_cut")
+def a_torn_log_taken_for_damaged(record: Record) -> None:
+    record.spans.append(Span("torn", 0, 0, nodes=[0], name="log.damaged.1"))
+
+
 @breaks("no_mixed_versions")
 def met_with_another_view(record: Record) -> None:
     call = second_collector(record)
@@ -207,6 +239,78 @@ def a_later_view_before_the_outcome(record: Record) -> None:
     record.calls.insert(0, replace(call, op="wait", start=0, end=0, epoch=call.newest_epoch + 1))
 
 
+@breaks("no_false_eviction")
+def evicted_after_a_short_cut(record: Record) -> None:
+    add_eviction(record, ("cut_off", 1, 1.4))
+
+
+@breaks("no_false_eviction")
+def evicted_for_a_cut_long_past(record: Record) -> None:
+    add_eviction(record, ("cut_off", -20, -4))
+
+
+@breaks("no_false_eviction")
+def evicted_under_hold(record: Record) -> None:
+    add_eviction(record, ("held", 0, 5), ("cut_off", 1, 4))
+
+
+@breaks("no_false_eviction")
+def a_rank_lost_without_a_word(record: Record) -> None:
+    """Those that were killed, had nothing happened to them."""
+    record.spans = record.during("episode")
+    record.calls = [call for call in record.calls if call.status != "EVICTED"]
+
+
+@breaks("outlives_restart")
+def evicted_after_a_quick_restart(record: Record) -> None:
+    add_eviction(record, ("down", 1, 1.1))
+
+
+@breaks("dead_are_replaced")
+def a_death_that_nobody_noticed(record: Record) -> None:
+    calm = last_calm(record)
+    death = [span for span in record.during("killed") if span.end < calm.start][-1]
+    dead = next(call.id for call in record.ops("attach") if call.client in death.clients)
+    for call in good(record, "latest"):
+        if call.start > calm.start:
+            alter_set(call, "coupled", members=(dead, *call.sets["coupled"].members[1:]))
+
+
+@breaks("leaving_uses_no_spare")
+def a_spare_in_the_leavers_rank(record: Record) -> None:
+    for call in record.calls:
+        if "coupled" in call.sets:
+            members = call.sets["coupled"].members
+            alter_set(call, "coupled", members=tuple(member or 10**6 for member in members))
+
+
+@breaks("leaving_uses_no_spare")
+def left_but_still_ranked(record: Record) -> None:
+    ask = good(record, "latest")[-1]
+    record.calls.append(replace(good(record, "attach")[0], op="leave",
+                                id=max(ask.sets["coupled"].members)))
+
+
+@breaks("ends_for_all")
+def a_rebuild_that_waits_on(record: Record) -> None:
+    next(call for call in record.ops("rebuild") if call.status == "ENDED").status = "OPEN"
+
+
+@breaks("ends_for_all")
+def ended_with_another_status(record: Record) -> None:
+    next(call for call in record.ops("wait") if call.status == "ENDED").got["value"] = 0
+
+
+@breaks("ends_for_all")
+def a_late_attach_not_told(record: Record) -> None:
+    record.ops("attach")[-1].status = "TIMED_OUT"
+
+
+@breaks("ends_for_all")
+def a_daemon_that_runs_on(record: Record) -> None:
+    record.during("stopping")[0].nodes = [0]
+
+
 @breaks("no_library_errors")
 def a_view_that_cannot_be_read(record: Record) -> None:
     good(record, "latest")[0].status = "SYSTEM_ERROR"
@@ -215,14 +319,16 @@ def a_view_that_cannot_be_read(record: Record) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", type=Path, help="of a run that passed")
-    folder = parser.parse_args().records
+    gc.disable()  # a record has no cycles, and searching it for some would take most of the time
+    record = load(parser.parse_args().records)
+    original = pickle.dumps(record)  # the quickest deep copy
+    sound = {name for name, promise in PROMISES.items() if not any(promise(record))}
     unproven = set(PROMISES) - {promise for promise, _ in FORGERIES}
     for promise, forge in FORGERIES:
-        record = load(folder)
-        sound = not any(PROMISES[promise](record))
+        record = pickle.loads(original)
         forge(record)
-        caught = sound and any(PROMISES[promise](record))
-        print(f"{'caught' if caught else 'MISSED':8}{promise:21}{forge.__name__}")
+        caught = promise in sound and any(PROMISES[promise](record))
+        print(f"{'caught' if caught else 'MISSED':8}{promise:23}{forge.__name__}")
         if not caught:
             unproven.add(promise)
     if unproven:

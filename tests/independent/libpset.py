@@ -28,6 +28,8 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "result_clear": (None, [POINTER(Result)]),
     "attach": (c_int, [POINTER(Options), c_int64, POINTER(c_void_p)]),
     "rejoin": (c_int, [c_void_p, c_int64]),
+    "leave": (c_int, [c_void_p, c_int64]),
+    "end": (c_int, [c_void_p, c_int, c_char_p, c_int64]),
     "id": (c_uint32, [c_void_p]),
     "latest": (c_int, [c_void_p, *_WAITS]),
     "wait": (c_int, [c_void_p, *_WAITS]),

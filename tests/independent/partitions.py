@@ -1,7 +1,7 @@
 """Promises that hold during or after a fault, and so need the injector's spans."""
 from typing import Iterator
 
-from record import Call, Record, Span
+from record import LOAD_ROLES, Call, Record, Span
 from versions import Frontier, Verdicts, first_sightings
 
 REFUSAL_LIMIT = 2.0
@@ -23,23 +23,33 @@ def stalled(record: Record, client: str, start: float, end: float) -> float:
 
 
 def minority_refuses(record: Record) -> Verdicts:
+    return _refusals(record, record.during("minority", "one_way"))
+
+
+def restart_waits(record: Record) -> Verdicts:
+    """Nothing moves while a seat that is not absent is awaited, or too few logs are readable."""
+    return _refusals(record, record.during("blocked"))
+
+
+def _refusals(record: Record, spans: list[Span]) -> Verdicts:
     began: dict[str, float] = {}
     for call in record.ops("publish"):
         began.setdefault(call.args["token"], call.start)
     sightings = first_sightings(record)
-    for span, call in _inside(record, record.during("minority", "one_way"), "latest", "publish"):
+    for span, call in _inside(record, spans, "latest", "publish"):
         healed = span.end - record.skew
         if call.op == "publish" and began[call.args["token"]] != call.start:
             continue  # its first try may have come before the cut
         if call.end < healed:
             yield f"{call} in {span}" if call.status == "OK" else None
         # Across a one-way cut, a request may reach the majority.
-        if span.kind == "minority" and (seen := sightings.get(call.args.get("token", ""))):
+        if span.kind != "one_way" and (seen := sightings.get(call.args.get("token", ""))):
             yield f"{call} took effect in {span}: {seen}" if seen.end < healed else None
 
 
 def prompt_refusal(record: Record) -> Verdicts:
-    for span, call in _inside(record, record.during("minority", "one_way"), "latest", "publish"):
+    spans = record.during("minority", "one_way", "blocked")
+    for span, call in _inside(record, spans, "latest", "publish"):
         if call.status != "OPEN" and call.start + REFUSAL_LIMIT < span.end - record.skew:
             took = min(call.end, span.end) - call.start
             # A stall is noted up to one sample after it happened.
@@ -56,10 +66,17 @@ def minority_answers(record: Record) -> Verdicts:
             given.setdefault((call.client, got.name, got.version), call.end)
     for span, call in _inside(record, record.during("minority", "one_way"), "history"):
         since = given.get((call.client, call.args["name"], call.args["version"]), call.end)
-        restarted = max((down.end for down in record.during("down")
+        restarted = max((down.end for down in record.during("down", "failing")
                          if call.node in down.nodes and down.start < call.end), default=0)
         if since < call.start and restarted + LEARNING_LIMIT < span.start:
             yield None if call.status == "OK" else f"{call} in {span}"
+
+
+def torn_tails_are_cut(record: Record) -> Verdicts:
+    """The restarted daemon keeps every synced byte, and does not take its log for damaged."""
+    for span in record.during("torn"):
+        yield f"node {span.nodes} lost {span.size} synced bytes" if span.size else (
+            f"node {span.nodes} set its log aside as {span.name}" if span.name else None)
 
 
 def _full_calms(record: Record) -> Iterator[tuple[Span, str, list[Call]]]:
@@ -67,7 +84,7 @@ def _full_calms(record: Record) -> Iterator[tuple[Span, str, list[Call]]]:
     for calm in record.during("calm"):
         if calm.end - calm.start >= LEARNING_LIMIT + record.skew:
             for client in calm.clients or by_client:
-                if by_client.get(client) and record.roles[client] != "auditor":
+                if by_client.get(client) and record.roles[client] in LOAD_ROLES:
                     yield calm, client, by_client[client]
 
 

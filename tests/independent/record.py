@@ -2,12 +2,14 @@
 import json
 import os
 import time
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
 CLOCKS = {"monotonic": time.monotonic, "realtime": time.time}
 TOKEN_PREFIX = "tok."  # and 12 hex digits; disk.c looks for these
+LOAD_ROLES = ("member", "listener")  # the others come once these have gone
 
 
 class Writer:
@@ -19,6 +21,15 @@ class Writer:
     def note(self, kind: str, **fields: Any) -> None:
         line = json.dumps({"kind": kind, **fields}, separators=(",", ":"))
         os.write(self._file, line.encode() + b"\n")
+
+    @contextmanager
+    def span(self, kind: str, **fields: Any) -> Iterator[dict[str, Any]]:
+        """Notes the block as a Span. The block can add to the fields."""
+        start = time.monotonic()
+        try:
+            yield fields
+        finally:
+            self.note(kind, start=start, end=time.monotonic(), **fields)
 
 
 class Version(NamedTuple):

@@ -32,10 +32,16 @@ class Session:
 
     def attach(self, directory: str, launch: int, rank: int, role: int, timeout_ms: int) -> Call:
         options = Options(directory.encode(), launch, rank, None, role, 0)
-        return self._enter("attach", byref(options), timeout_ms, byref(self.handle))
+        return self._act("attach", byref(options), timeout_ms, byref(self.handle))
 
     def rejoin(self) -> Call:
-        return self._enter("rejoin", self.handle, FOREVER)
+        return self._act("rejoin", self.handle, FOREVER)
+
+    def leave(self) -> Call:
+        return self._act("leave", self.handle, FOREVER)
+
+    def end(self, status: int) -> Call:
+        return self._act("end", self.handle, status, b"the check is over", FOREVER, status=status)
 
     def call(self, op: str, *c_args: Any, keep: Result | None = None, **args: Any) -> Call:
         """Calls pset_<op>(handle, *c_args, result), and notes `args` as what was sent."""
@@ -47,6 +53,8 @@ class Session:
         self._finish(call, getattr(self.library, op)(self.handle, *c_args, byref(result)))
         if call.status == "OK":
             self._read_result(call, result)
+        if call.status == "ENDED":
+            call.got["value"] = result.value
         self._note(number, call)
         if not keep:
             self.library.result_clear(byref(result))
@@ -64,10 +72,12 @@ class Session:
                 self._writer.note("stall", start=now - lost, end=now, clients=[self._name])
             before = now
 
-    def _enter(self, op: str, *c_args: Any) -> Call:
-        call = Call(self._name, self._node, op, 0, self.now())
+    def _act(self, op: str, *c_args: Any, **args: Any) -> Call:
+        """For the calls that have no result."""
+        call = Call(self._name, self._node, op, self.id, self.now(), args=args)
         self._finish(call, getattr(self.library, op)(*c_args))
-        call.id = self.id
+        if op in ("attach", "rejoin"):
+            call.id = self.id
         self._note(next(self._numbers), call)
         return call
 

@@ -1,0 +1,166 @@
+"""Promises about who is in the job: evictions, deaths, leaving and the end."""
+from bisect import bisect_left
+from dataclasses import dataclass
+from itertools import accumulate
+from typing import Iterator
+
+from partitions import LEARNING_LIMIT
+from record import TOKEN_PREFIX, Call, Record, Span
+from versions import Verdicts
+
+NODE_TIMEOUT, PROCESS_TIMEOUT = 1.0, 5.0
+LONGEST_BURST = 3.0  # a verdict can be held this long before it is published
+NEVER = float("inf")
+
+
+@dataclass
+class Life:
+    """One process id. If it went out, that was between `last_in` and the end of `out`."""
+    entry: Call
+    last_in: float
+    out: Call | None
+
+    def overlaps(self, span: Span) -> bool:
+        out_at = self.out.end if self.out else NEVER
+        return span.start <= out_at and self.last_in - LONGEST_BURST <= span.end
+
+    def __str__(self) -> str:
+        return (f"{self.entry.client} (id {self.entry.id}, node {self.entry.node}) was in at "
+                f"{self.last_in:.3f}, and out by {self.out}")
+
+
+def _views(record: Record) -> list[Call]:
+    """The first call to give each epoch's view, in the order of epochs."""
+    first = {call.epoch: call for call in reversed(record.calls)
+             if call.epoch is not None and "coupled" in call.sets}
+    return [first[epoch] for epoch in sorted(first)]
+
+
+def _lives(record: Record) -> Iterator[Life]:
+    """An id is out once it is told so, or has lost its rank. Those that chose to leave aside."""
+    if not record.during("episode"):
+        return  # the record does not tell of every fault, so any eviction may have had its cause
+    in_at_epoch: dict[int, int] = {}
+    signs: dict[int, list[Call]] = {}
+    ranked: set[int] = set()
+    for view in _views(record):
+        members = set(view.sets["coupled"].members)
+        for lost in ranked - members:
+            signs.setdefault(lost, []).append(view)
+        in_at_epoch.update(dict.fromkeys(ranked := members, view.newest_epoch))
+    authors: dict[str, int] = {}
+    for call in record.calls:
+        # A change that is repeated after a rejoin is answered for the id that first sent it.
+        about = authors.setdefault(call.args["token"], call.id) if call.op == "publish" else call.id
+        if call.status == "EVICTED":
+            signs.setdefault(about, []).append(call)
+        elif call.op == "wait" and call.epoch is not None:
+            in_at_epoch[call.id] = max(call.epoch, in_at_epoch.get(call.id, 0))
+    # An epoch was committed after the start of every 'latest' that gave an earlier one.
+    asks = sorted((call.epoch, call.start) for call in record.ops("latest") if call.epoch)
+    starts = list(accumulate((start for _, start in asks), max, initial=0.0))
+    left = {call.id for call in record.ops("leave") if call.status != "EVICTED"}
+    for entry in record.ops("attach", "rejoin"):
+        if entry.status == "OK" and entry.id and entry.id not in left:
+            since = starts[bisect_left(asks, (in_at_epoch.get(entry.id, 0),))]
+            yield Life(entry, max(entry.start, since - record.skew),
+                       min(signs.get(entry.id, []), key=lambda call: call.end, default=None))
+
+
+def _lasting(spans: list[Span], limit: float) -> list[Span]:
+    """Joins the spans that touch, and keeps those longer than the limit."""
+    joined: list[Span] = []
+    for span in sorted(spans, key=lambda span: span.start):
+        if joined and span.start <= joined[-1].end:
+            joined[-1].end = max(joined[-1].end, span.end)
+        else:
+            joined.append(Span("fault", span.start, span.end))
+    return [span for span in joined if span.end - span.start > limit]
+
+
+def _deserved(record: Record, life: Life) -> bool:
+    """Death, a failing disk, or silence for half a timeout outside `pset hold`."""
+    holds = record.during("held")
+    spans = [span for span in record.spans
+             if not any(hold.start <= span.start and span.end <= hold.end for hold in holds)]
+    own = [span for span in spans if life.entry.client in span.clients]
+    daemons = [span for span in spans if life.entry.node in span.nodes]
+    causes = [
+        *(Span("dead", span.start, NEVER) for span in own if span.kind == "killed"),
+        *(span for span in daemons if span.kind == "failing"),
+        *_lasting([s for s in own if s.kind in ("frozen", "stall")], PROCESS_TIMEOUT / 2),
+        *_lasting([s for s in daemons if s.kind in ("frozen", "cut_off", "down")],
+                  NODE_TIMEOUT / 2)]
+    return any(map(life.overlaps, causes))
+
+
+def _restarts(record: Record, life: Life) -> list[Span]:
+    return [span for span in record.during("down") if life.entry.node in span.nodes]
+
+
+def no_false_eviction(record: Record) -> Verdicts:
+    """By the manual's definition, in which any death of the daemon is cause enough."""
+    for life in _lives(record):
+        if life.out:
+            fair = _deserved(record, life) or any(map(life.overlaps, _restarts(record, life)))
+            yield None if fair else str(life)
+
+
+def outlives_restart(record: Record) -> Verdicts:
+    """A daemon that is back within half the node timeout costs its live processes nothing."""
+    for life in _lives(record):
+        for down in _restarts(record, life):
+            if life.entry.end < down.start and down.end - down.start <= NODE_TIMEOUT / 2:
+                if life.out and life.overlaps(down) and not _deserved(record, life):
+                    yield f"after {down}: {life}"
+                elif down.end < life.last_in:
+                    yield None
+
+
+def dead_are_replaced(record: Record) -> Verdicts:
+    """Even if no daemon saw the death: then it takes a process timeout, and perhaps a burst."""
+    ids = {call.id: call.client for call in record.ops("attach", "rejoin") if call.status == "OK"}
+    asks = [call for call in record.ops("latest") if call.status == "OK"]
+    for death in record.during("killed"):
+        due = (call for calm in record.during("calm") if death.end <= calm.start for call in asks
+               if calm.start + PROCESS_TIMEOUT + LONGEST_BURST < call.start < calm.end)
+        if call := next(due, None):
+            dead = [m for m in call.sets["coupled"].members if ids.get(m) in death.clients]
+            yield f"{dead} died at {death.end:.3f}, and hold ranks in {call}" if dead else None
+
+
+def leaving_uses_no_spare(record: Record) -> Verdicts:
+    """The rank stays vacant until a client fills it, which it does with a token."""
+    views, versions = _views(record), record.versions()
+    published = {made.epoch for made in versions.values() if made.name.startswith(TOKEN_PREFIX)}
+    for call in record.ops("leave"):
+        held = [view for view in views if call.id in view.sets["coupled"].members]
+        if call.status != "OK" or not held:
+            continue
+        stale = [ask for ask in record.ops("latest") if ask.start > call.end + record.skew
+                 and ask.epoch is not None and ask.epoch <= held[-1].newest_epoch]
+        yield f"{call}, but it holds a rank in {stale[0]}" if stale else None
+        last = held[-1].sets["coupled"]
+        rank, version = last.members.index(call.id), last.version + 1
+        # Only an unbroken run of versions shows who filled the rank.
+        while (after := versions.get(("coupled", version))) and not after.members[rank]:
+            version += 1
+        if after:
+            chosen = version > last.version + 1 and after.epoch in published
+            yield None if chosen else f"{call}, and then a spare got its rank in {after!r}"
+
+
+def ends_for_all(record: Record) -> Verdicts:
+    """Waiting calls get the status, the daemons exit with 0, and a late attach is told."""
+    for end in record.ops("end"):
+        yield None if end.status == "OK" else str(end)
+        for client, calls in record.by_client().items():
+            if record.roles[client] == "waiter":
+                for op in ("wait", "rebuild") if calls[0].status == "OK" else ("attach",):
+                    last = [call for call in calls if call.op == op][-1]
+                    told = (last.status == "ENDED"
+                            and end.start < last.end + record.skew < end.end + LEARNING_LIMIT
+                            and (op == "attach" or last.got["value"] == end.args["status"]))
+                    yield None if told else f"{end}, but {last}"
+        for running in record.during("stopping"):
+            yield f"daemons {running.nodes} did not exit with 0" if running.nodes else None
