@@ -126,7 +126,10 @@ class Story {
     const bool kills = random_.chance(0.5);
     add(kills ? "kill_process" : "pause_process", kills ? keys : keys + lasting());
     lost_processes_ += count;
-    if (in_meeting) publish();
+    if (!in_meeting) return;
+    publish();
+    // The next fault must not forestall the publish, or the meeting would never begin.
+    time_ += step_ * 0.3;
   }
 
   void kill_nodes() {
