@@ -40,15 +40,9 @@ contains
     integer, intent(in) :: how
     integer(int64), intent(in) :: versions(size(parents))
     integer, intent(out), optional :: ierr
-    character(len(parents) + 1), target :: names(size(parents))
-    type(c_ptr) :: pointers(size(parents))
-    integer :: i
-    do i = 1, size(parents)
-      names(i) = to_c(parents(i))
-      pointers(i) = c_loc(names(i))
-    end do
-    call report(c_change_combine(change%handle, to_c(name), how, pointers, versions, &
-                                 size(parents, kind=c_size_t)), ierr)
+    character(len(parents) + 1), target :: storage(size(parents))
+    call report(c_change_combine(change%handle, to_c(name), how, to_c_array(parents, storage), &
+                                 versions, size(parents, kind=c_size_t)), ierr)
   end subroutine
 
   subroutine pset_change_delete(change, name, version, ierr)

@@ -13,6 +13,18 @@ contains
     to_c = trim(text)//c_null_char
   end function
 
+  ! The pointers lead into `storage`: a target like `texts`, with strings one letter longer.
+  function to_c_array(texts, storage) result(pointers)
+    character(*), intent(in) :: texts(:)
+    character(*), intent(out), target :: storage(:)
+    type(c_ptr) :: pointers(size(texts))
+    integer :: i
+    do i = 1, size(texts)
+      storage(i) = to_c(texts(i))
+      pointers(i) = c_loc(storage(i))
+    end do
+  end function
+
   function from_c(pointer) result(text)
     type(c_ptr), intent(in) :: pointer
     character(:), allocatable :: text
@@ -37,14 +49,17 @@ contains
   end function
 
   ! As with stat= and iostat=, a failure that the caller has not asked to see stops the program.
-  subroutine report(status, ierr)
+  ! `explain` gives the message of a failure in another library than libpset.
+  subroutine report(status, ierr, explain)
     integer(c_int), intent(in) :: status
     integer, intent(out), optional :: ierr
+    procedure(c_error_message), optional :: explain
     character(:), allocatable :: message
     if (present(ierr)) then
       ierr = status
     else if (status /= PSET_OK) then
       message = from_c(c_error_message())
+      if (present(explain)) message = from_c(explain())
       write (error_unit, '(4a)') 'pset: ', from_c(c_status_name(status)), ': ', message
       error stop 1
     end if

@@ -46,7 +46,7 @@ contains
 
   subroutine pset_mpi_init(ierr)
     integer, intent(out), optional :: ierr
-    call report_own(c_mpi_init(), ierr)
+    call report(c_mpi_init(), ierr, c_mpi_error_message)
   end subroutine
 
   subroutine pset_mpi_open(mpi, process, whole, names, ierr)
@@ -54,15 +54,9 @@ contains
     type(pset_process), intent(in) :: process
     character(*), intent(in) :: whole, names(:)
     integer, intent(out), optional :: ierr
-    character(len(names) + 1), target :: c_names(size(names))
-    type(c_ptr) :: pointers(size(names))
-    integer :: i
-    do i = 1, size(names)
-      c_names(i) = to_c(names(i))
-      pointers(i) = c_loc(c_names(i))
-    end do
-    call report_own(c_mpi_open(process%handle, to_c(whole), pointers, size(names, kind=c_size_t), &
-                               mpi%handle), ierr)
+    character(len(names) + 1), target :: storage(size(names))
+    call report(c_mpi_open(process%handle, to_c(whole), to_c_array(names, storage), &
+                           size(names, kind=c_size_t), mpi%handle), ierr, c_mpi_error_message)
   end subroutine
 
   subroutine pset_mpi_rebuild(mpi, comms, set, value, least, view, meeting, job_status, &
@@ -81,7 +75,7 @@ contains
     status = c_mpi_rebuild(mpi%handle, or_else(value, PSET_NO_VALUE), c_timeout(timeout_ms), &
                            handles, size(comms, kind=c_size_t), result)
     comms%MPI_VAL = handles
-    call report_own(status, ierr)
+    call report(status, ierr, c_mpi_error_message)
     call deliver(status, result, ierr, view=view, set=set, least=least, meeting=meeting, &
                  job_status=job_status)
   end subroutine
@@ -96,18 +90,4 @@ contains
     character(:), allocatable :: message
     message = from_c(c_mpi_error_message())
   end function
-
-  ! As report, with this library's message.
-  subroutine report_own(status, ierr)
-    integer(c_int), intent(in) :: status
-    integer, intent(out), optional :: ierr
-    character(:), allocatable :: message
-    if (present(ierr)) then
-      ierr = status
-    else if (status /= PSET_OK) then
-      message = from_c(c_status_name(status))//': '//pset_mpi_error_message()
-      write (error_unit, '(2a)') 'pset: ', message
-      error stop 1
-    end if
-  end subroutine
 end module
