@@ -8,7 +8,7 @@ cmake_path(GET libmpi PARENT_PATH mpi_libraries)
 find_library(PMIX_LIBRARY pmix HINTS ${mpi_libraries} REQUIRED)
 find_library(OPAL_LIBRARY open-pal HINTS ${mpi_libraries} REQUIRED)
 target_link_libraries(pset_mpi PUBLIC pset::pset MPI::MPI_C ${PMIX_LIBRARY} ${OPAL_LIBRARY}
-                      PRIVATE fmt::fmt-header-only Threads::Threads)
+                      PRIVATE fmt::fmt-header-only Threads::Threads ${CMAKE_DL_LIBS})
 
 if(PSET_FORTRAN)
   add_library(pset_mpi_f08 STATIC pset_mpi_f08.f90)

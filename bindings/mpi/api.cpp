@@ -18,8 +18,9 @@ namespace {
 
 // A death fails a creation once. One that fails this often in one call has another cause.
 constexpr int kMostFailures = 10;
-// After a death, a creation now and then hangs with everyone alive. The wait for one doubles each
-// time that it runs out, so that a job whose creations are merely slow gets through.
+// A creation can hang with everyone alive, if another thread of the program is in MPI meanwhile.
+// The wait doubles each time that it runs out, so that a job whose creations are merely slow gets
+// through.
 constexpr Timeout kFirstPatience = std::chrono::seconds(15);
 
 bool initialized = false;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <thread>
+#include <utility>
 
 #include "open_mpi.hpp"
 
@@ -11,13 +12,24 @@ namespace pset::mpi {
 namespace {
 
 thread_local const Generation* being_created = nullptr;
+std::mutex polling;  // held by a creation's thread while it polls
 
-// A creation that was left behind would spin for ever. Worse, it would take in the first messages
-// of later communicators before they exist, and those creations then hang.
-int park_if_abandoned() {
-  while (being_created != nullptr && being_created->is_revoked()) ::pause();
-  return 0;
+// A creation that was left behind must not poll even once more: it could take in the first message
+// of a later communicator just before that exists, and Open MPI loses such a message.
+int poll_unless_abandoned(Poll poll) {
+  if (being_created == nullptr) return poll();
+  std::unique_lock lock(polling);
+  if (being_created->is_revoked()) {
+    lock.unlock();
+    for (;;) ::pause();
+  }
+  const Generation* const generation = std::exchange(being_created, nullptr);  // polls can nest
+  const int events = poll();
+  being_created = generation;
+  return events;
 }
+
+void outwait_abandoned_poll() { const std::scoped_lock lock(polling); }
 
 // Not freed either, since a creation that has failed may still refer to it.
 MPI_Group group_of(const std::vector<int>& ranks) {
@@ -42,26 +54,36 @@ int create_one(const Blueprint& blueprint, MPI_Comm* comm) {
 
 }  // namespace
 
-void Generation::prepare_mpi() { call_while_waiting(park_if_abandoned); }
+void Generation::prepare_mpi() { wrap_polling(poll_unless_abandoned); }
 
 void Generation::start(std::vector<Blueprint> blueprints) {
   std::thread(&Generation::create, shared_from_this(), std::move(blueprints)).detach();
 }
 
 void Generation::create(const std::vector<Blueprint>& blueprints) {
+  outwait_abandoned_poll();
   being_created = this;
+  int error = MPI_SUCCESS;
   for (const Blueprint& blueprint : blueprints) {
-    if (is_revoked()) return;
-    MPI_Comm comm = MPI_COMM_NULL;
-    const int error = create_one(blueprint, &comm);
-    const std::scoped_lock lock(mutex_);
-    error_ = error;
-    if (error != MPI_SUCCESS) break;
-    comms_.push_back(comm);
+    if (is_revoked() || (error = add(blueprint)) != MPI_SUCCESS) break;
   }
   const std::scoped_lock lock(mutex_);
-  if (phase_ == Phase::kCreating) phase_ = error_ == MPI_SUCCESS ? Phase::kReady : Phase::kFailed;
+  error_ = error;
+  if (phase_ == Phase::kCreating) phase_ = error == MPI_SUCCESS ? Phase::kReady : Phase::kFailed;
   changed_.notify_all();
+}
+
+// A long send ends only if its receiver takes it or has revoked the communicator. So nobody may use
+// one until every member has it where revoke() finds it.
+int Generation::add(const Blueprint& blueprint) {
+  MPI_Comm comm = MPI_COMM_NULL;
+  if (const int error = create_one(blueprint, &comm); error != MPI_SUCCESS) return error;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (is_revoked()) return MPIX_ERR_REVOKED;
+    comms_.push_back(comm);
+  }
+  return comm == MPI_COMM_NULL ? MPI_SUCCESS : MPI_Barrier(comm);
 }
 
 Generation::Phase Generation::await(Clock::time_point deadline) {
@@ -72,7 +94,7 @@ Generation::Phase Generation::await(Clock::time_point deadline) {
 
 void Generation::revoke() {
   const std::scoped_lock lock(mutex_);
-  if (phase_.exchange(Phase::kRevoked) == Phase::kReady) {
+  if (phase_.exchange(Phase::kRevoked) != Phase::kRevoked) {
     for (MPI_Comm comm : comms_) {
       if (comm != MPI_COMM_NULL) MPIX_Comm_revoke(comm);
     }

@@ -38,6 +38,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
 
  private:
   void create(const std::vector<Blueprint>& blueprints);
+  int add(const Blueprint& blueprint);  // MPI's code
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -1,6 +1,9 @@
 #include "open_mpi.hpp"
 
+#include <dlfcn.h>
+
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdlib>
 
@@ -32,6 +35,8 @@ constexpr const char* kAffectedProcess = "pmix.evproc";  // PMIX_EVENT_AFFECTED_
 constexpr uint16_t kProcess = 22;                        // PMIX_PROC
 constexpr uint8_t kThisProcessOnly = 7;                  // PMIX_RANGE_PROC_LOCAL
 
+std::atomic<int (*)(Poll)> poll_wrapper = +[](Poll poll) { return poll(); };
+
 pmix_proc process_at(uint32_t world_rank) {
   pmix_proc process{};
   PMIx_Load_procid(&process, std::getenv("PMIX_NAMESPACE"), world_rank);
@@ -50,11 +55,13 @@ void tune_open_mpi() {
   // The broadcast of a revocation names the communicator by the sender's own number for it. Those
   // made from groups have other numbers elsewhere, so it could hit the wrong one.
   ::setenv("OMPI_MCA_mpi_ft_reliable_bcast", "0", 1);
-  // By default one waiting thread works for all, and a hook may have stopped that one.
+  // By default one waiting thread works for all, and a wrapper may have stopped that one.
   ::setenv("OMPI_MCA_opal_max_thread_in_progress", "1000000", 1);
 }
 
 void call_while_waiting(int (*hook)()) { opal_progress_register(hook); }
+
+void wrap_polling(int (*wrapper)(Poll)) { poll_wrapper = wrapper; }
 
 void kill_rank(uint32_t world_rank) {
   const pmix_proc target = process_at(world_rank);
@@ -75,6 +82,12 @@ void report_death(uint32_t world_rank) {
 }
 
 }  // namespace pset::mpi
+
+// Stands in front of Open MPI's poll. A hook would not do: it runs after the messages are taken in.
+extern "C" [[gnu::visibility("default")]] int opal_progress() {
+  static const auto poll = reinterpret_cast<pset::mpi::Poll>(::dlsym(RTLD_NEXT, "opal_progress"));
+  return pset::mpi::poll_wrapper.load()(poll);
+}
 
 // Takes the place of Open MPI's function of this name, which ends the collectives of each
 // communicator that a death touches, and crashes on one that is half made. The watcher's revocation

@@ -5,3 +5,6 @@ endif()
 
 add_library(fault_in_creation MODULE fault_in_creation.c)
 target_link_libraries(fault_in_creation PRIVATE MPI::MPI_C)
+
+add_executable(death-after-death death_after_death.c fault_in_creation.c)
+target_link_libraries(death-after-death PRIVATE pset::mpi m)

@@ -1,7 +1,7 @@
-/* Preloaded into a rank, this signals it in the middle of making a communicator.
+/* Preloaded or linked into a rank, this signals it in the middle of making a communicator.
  *
- * FAULT="CALL MICROSECONDS SIGNAL" counts the calls below from 1. The signal comes that long after
- * the chosen call has begun, or else just before it returns. */
+ * FAULT="CALL MICROSECONDS SIGNAL" counts the calls below from 1, once it is set. The signal comes
+ * that long after the chosen call has begun, or else just before it returns. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -16,9 +16,10 @@ static int signal_number;
 
 static bool arm(void) {
   const char* fault = getenv("FAULT");
+  if (fault == NULL) return false;
   int call = 0;
   long delay_us = 0;
-  if (fault == NULL || sscanf(fault, "%d %ld %d", &call, &delay_us, &signal_number) != 3) abort();
+  if (sscanf(fault, "%d %ld %d", &call, &delay_us, &signal_number) != 3) abort();
   if (++calls != call) return false;
   struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = signal_number};
   const struct itimerspec once = {.it_value = {delay_us / 1000000, delay_us % 1000000 * 1000 + 1}};

@@ -9,6 +9,8 @@ import subprocess
 import tempfile
 import threading
 import time
+from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -18,6 +20,7 @@ LAYOUT = ROOT / "examples/tidewater-mpi/layout.toml"
 ROLES = [f"{name}/{rank}" for name, size in [("ocean", 8), ("atmosphere", 6), ("coupler", 2)]
          for rank in range(size)]
 PATIENCE_S = 120
+CREATION_LIMIT_S = 15  # the library's
 
 # Many ranks share each core, so one that waits must sleep. All traffic stays on loopback.
 SETTINGS = {
@@ -86,6 +89,13 @@ class MpiJob(contextlib.ExitStack):
             if not self._news.wait_for(lambda: self._over, PATIENCE_S):
                 raise Failed("mpirun did not exit")
 
+    def stalls(self):
+        """How often the library gave up a creation because its time had run out."""
+        events = re.findall(r"^(\S+)Z +(.*coupled@.*)", self.pset("log", "--all").stdout, re.M)
+        timed = [(datetime.fromisoformat(when).timestamp(), what) for when, what in events]
+        return sum("renewed" in what and round(when - before) >= CREATION_LIMIT_S
+                   for (before, _), (when, what) in pairwise(timed))
+
     def send(self, rank, number):
         """Signals a rank, unless it has gone: its pid may be another's by now."""
         pid = int(self.await_lines(rf"^rank {rank}: pid (\d+)")[0][1])
@@ -97,7 +107,7 @@ class MpiJob(contextlib.ExitStack):
         with self._mpirun.stdout as output:
             for line in output:
                 with self._news:
-                    self.lines.append(line.rstrip())
+                    self.lines.append(line.strip("\0").rstrip())  # mpirun's notices end in a NUL
                     self._news.notify_all()
         with self._news:
             self._over = True
@@ -166,3 +176,13 @@ def death_in_creation(job, steps, dice, call=None):
     victim = dice.randrange(len(ROLES))
     fault = f"{call or dice.randint(1, 3)} {10 ** dice.uniform(2, 5):.0f} {signal.SIGKILL:d}"
     return job.launch(steps, step_ms=0, faults={victim: fault}).verdict([victim])
+
+
+def death_after_death(job, deaths, dice):
+    """Many deaths in creations in one job, each followed by a creation that must succeed."""
+    job.start([BIN / "death-after-death", deaths, dice.randrange(10 ** 6)], len(ROLES) + deaths)
+    for done in range(deaths + 1):
+        job.await_lines(f"^round {done} is done")
+    job.await_exit()
+    if (crashes := job.pset("log", "--all").stdout.count(" crashed")) != deaths:
+        raise Failed(f"{crashes} ranks crashed, and not {deaths}")

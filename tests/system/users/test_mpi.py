@@ -49,6 +49,11 @@ def test_tidewater_survives_a_death_in_creation(job, expected, call):
     assert mpi_job.death_in_creation(job, STEPS, random.Random(call), call) == expected
 
 
+def test_no_creation_hangs_after_a_death_in_the_one_before(job):
+    mpi_job.death_after_death(job, 16, random.Random(1))
+    assert job.stalls() == 0
+
+
 def test_senders_of_long_messages_get_away_from_a_frozen_receiver(job, expected):
     job.launch(STEPS)
     job.await_lines("saved step")
