@@ -77,6 +77,37 @@ TEST_F(Parts, ThatAreMissingAreNamed) {
   EXPECT_EQ(merge_parts(some).value().job.unrecorded, std::vector<uint32_t>{2});
 }
 
+TEST_F(Parts, ShowAnOutageAsSureFromASecondAfterTheLastTrace) {
+  std::vector<Part> all = parts();
+  Sitting& sitting = all[2].sittings.front();
+  sitting.finished = false;
+  sitting.ended = at(20);
+  sitting.history.calls = {{.slot = 2, .begin = at(20), .end = at(21)}};
+  const History merged = merge_parts(all).value();
+  const auto outage = std::ranges::find(merged.faults, FaultKind::kDaemonDead, &Fault::kind);
+  ASSERT_NE(outage, merged.faults.end());
+  EXPECT_EQ(outage->sure_from, at(22));
+  EXPECT_EQ(outage->sure_until, kForever);
+}
+
+TEST_F(Parts, ShowWhichMachinesCameBackWithEmptyDisks) {
+  std::vector<Part> all = parts();
+  for (const uint32_t machine : {1, 2, 3}) {
+    Sitting& sitting = all[machine].sittings.front();
+    sitting.began = at(20);
+    sitting.is_late = true;
+    sitting.has_empty_disks = machine != 2;
+  }
+  std::map<bool, Strike> restarts;
+  const History merged = merge_parts(all).value();
+  for (const Strike& strike : merged.strikes) {
+    if (strike.action == Action::kRestart) restarts[strike.wiped] = strike;
+  }
+  EXPECT_EQ(restarts[true].victims, (std::vector<uint32_t>{1, 3}));
+  EXPECT_EQ(restarts[false].victims, std::vector<uint32_t>{2});
+  EXPECT_EQ(restarts[true].occurrence, restarts[false].occurrence);
+}
+
 TEST_F(Parts, FailARunWhoseEventNeverHappened) {
   history.strikes.clear();
   EXPECT_EQ(judge(merge_parts(parts()).value()).exit_code, 2);

@@ -27,6 +27,7 @@ struct Logbook {
   std::atomic<Nanos> alive;
   bool is_late = false;  // the job was under way when it began
   bool finished = false;
+  bool has_empty_disks = false;  // when it began
   std::atomic<uint32_t> fix_count;
   Fix fixes[kMostFixes];
 

@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr Nanos kOneEventWithin = 10s;
 // A drill may see its children die of a power cut just before it does.
 constexpr Nanos kDyingTime = 200ms;
+// A machine is surely down when it has left no trace for this long.
+constexpr Nanos kSurelyDownAfter = 1s;
 
 using Sittings = std::map<Nanos, Sitting>;  // one machine's, by when they began
 
@@ -27,6 +29,12 @@ void add_victims(Strike& whole, const Strike& part) {
   // A storm is timed from the first call, and a fault from the last victim.
   whole.time = part.action == Action::kStorm ? whole.began : std::max(whole.time, part.time);
   whole.held = std::max(whole.held, part.held);
+}
+
+Nanos last_trace(const Sitting& sitting) {
+  Nanos last = sitting.ended;
+  for (const Call& call : sitting.history.calls) last = std::max(last, call.end);
+  return last;
 }
 
 class Merger {
@@ -51,11 +59,16 @@ class Merger {
     };
     if (sittings.empty() || sittings.begin()->second.is_late) {
       job.unrecorded.push_back(machine);
-      add_outage({}, next_begin(sittings.begin()));
+      add_outage({}, kForever, next_begin(sittings.begin()));
     }
     for (auto entry = sittings.begin(); entry != sittings.end(); ++entry) {
       Sitting& sitting = entry->second;
-      if (sitting.is_late) add_outside_strike(Action::kRestart, sitting.began, sitting.began);
+      if (sitting.is_late) {
+        add_outside_strike({.action = Action::kRestart,
+                            .began = sitting.began,
+                            .time = sitting.began,
+                            .wiped = sitting.has_empty_disks});
+      }
       if (!sitting.finished) cut_short(sitting, next_begin(std::next(entry)));
       add_sitting(sitting);
     }
@@ -76,12 +89,11 @@ class Merger {
   }
 
  private:
-  // Exactly when it began is not known, so it is never sure.
-  void add_outage(Nanos from, Nanos until) {
+  void add_outage(Nanos from, Nanos sure_from, Nanos until) {
     Fault fault{.kind = FaultKind::kDaemonDead,
                 .targets = nodes_,
                 .from = from,
-                .sure_from = until,
+                .sure_from = std::min(sure_from, until),
                 .sure_until = until,
                 .until = until};
     add_fault(fault);
@@ -106,29 +118,33 @@ class Merger {
       // The machines that are still there tell when a cut ends.
       fault.until = fault.kind >= FaultKind::kCut ? sitting.ended : back;
     }
-    add_outage(sitting.ended - kDyingTime, back);
-    add_outside_strike(Action::kPowerOff, sitting.ended - kDyingTime, sitting.ended);
+    const Nanos from = sitting.ended - kDyingTime;
+    add_outage(from, last_trace(sitting) + kSurelyDownAfter, back);
+    add_outside_strike({.action = Action::kPowerOff, .began = from, .time = sitting.ended});
   }
 
-  void add_outside_strike(Action action, Nanos began, Nanos time) {
-    if (time > whole_.job.end) return;
-    outside_.push_back({.action = action, .began = began, .time = time, .victims = nodes_});
+  void add_outside_strike(Strike strike) {
+    if (strike.time > whole_.job.end) return;
+    strike.victims = nodes_;
+    outside_.push_back(std::move(strike));
   }
 
+  // An occurrence has a strike for the machines that kept their disks, and one for the others.
   void group_outside_strikes() {
     std::ranges::sort(outside_, {},
                       [](const Strike& one) { return std::pair(one.action, one.time); });
     uint32_t occurrence = occurrences_;
-    Strike* open = nullptr;
+    const Strike* last = nullptr;
+    std::map<std::pair<uint32_t, bool>, Strike> grouped;
     for (Strike& strike : outside_) {
-      if (open != nullptr && open->action == strike.action &&
-          strike.time < open->time + kOneEventWithin) {
-        add_victims(*open, strike);
-      } else {
-        strike.occurrence = occurrence++;
-        open = &whole_.strikes.emplace_back(std::move(strike));
-      }
+      const bool goes_on = last != nullptr && last->action == strike.action &&
+                           strike.time < last->time + kOneEventWithin;
+      strike.occurrence = goes_on ? last->occurrence : occurrence++;
+      add_victims(grouped.try_emplace({strike.occurrence, strike.wiped}, strike).first->second,
+                  strike);
+      last = &strike;
     }
+    for (auto& [key, strike] : grouped) whole_.add(std::move(strike));
   }
 
   // Every machine that has a part in a cut or a limp records all of it.

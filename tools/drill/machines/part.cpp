@@ -54,6 +54,7 @@ Result<Sitting> gather_sitting(const std::filesystem::path& folder, const Logboo
   const Clock clock = logbook.clock();
   Sitting sitting{clock.to_common(logbook.began), clock.to_common(logbook.alive), logbook.is_late,
                   logbook.finished, clock.error(logbook.began, logbook.alive)};
+  sitting.has_empty_disks = logbook.has_empty_disks;
   return read_journals(folder / "journals", sitting.history)
       .and_then([&] { return sitting.history.arrange(); })
       .map([&] {

@@ -13,7 +13,8 @@ struct Sitting {
   bool finished = false;
   Nanos clock_error{};
   History history;
-  PSET_FIELDS(began, ended, is_late, finished, clock_error, history)
+  bool has_empty_disks = false;
+  PSET_FIELDS(began, ended, is_late, finished, clock_error, history, has_empty_disks)
 };
 
 struct Part {

@@ -53,7 +53,7 @@ class Performer {
         company_(plan, folders),
         casting_(plan, foreseen, company_.cluster, company_.survey, company_.injector.controls()),
         file_(Mapping::create(folders.memory / Logbook::kFileName, sizeof(Logbook))),
-        logbook_(open_logbook()),
+        logbook_(open_logbook(folders)),
         timekeeping_(plan.site, [this](const Fix& fix) { logbook_.add(fix); }) {}
 
   // Whatever ends it, the machine's packets flow again.
@@ -76,7 +76,7 @@ class Performer {
   }
 
  private:
-  Logbook& open_logbook() {
+  Logbook& open_logbook(const Folders& folders) {
     Logbook& logbook = *file_.at<Logbook>(0);
     logbook.run = digest_run(plan_, foreseen_, tour_);
     logbook.machine = plan_.site.index();
@@ -90,6 +90,8 @@ class Performer {
     logbook.alive = logbook.began = now();
     logbook.add(fix_by_wall_clock());
     logbook.is_late = logbook.clock().to_common(now()) > tour_.start;
+    logbook.has_empty_disks =
+        !std::filesystem::exists(folders.node(plan_.site.first_node_of(plan_.site.index())));
     return logbook;
   }
 
