@@ -10,6 +10,8 @@ namespace {
 // A write that finishes at once lets the node answer without a poll between. The limit keeps a long
 // chain of them from starving the sockets.
 constexpr int kMaxFlushesPerStep = 4;
+// It goes out at once, so that a relay's copies for its children take turns in the same memory.
+constexpr size_t kLargeMessageBytes = 16 << 10;
 
 NodeConfig make_config(const DaemonOptions& options) {
   const auto wall = std::chrono::system_clock::now().time_since_epoch();
@@ -100,6 +102,7 @@ void Life::send(Time now, const std::vector<Send>& sends) {
     encode_to(body, message);
     if (body.size() <= kMaxFrameBytes) {
       transport_->send(now, to, body);
+      if (body.size() > kLargeMessageBytes) transport_->flush(now);
     } else {
       around_.logger.complain(now, "dropped a message to " + to_string(to), "it is over 64 MiB");
     }

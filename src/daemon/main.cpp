@@ -1,5 +1,6 @@
 // psetd: one runs on each node of a job.
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -10,6 +11,8 @@
 
 namespace pset {
 namespace {
+
+constexpr int kKeptHeapBytes = 3 << 20;
 
 int report(const Result<>& outcome) {
   if (outcome) return 0;
@@ -29,6 +32,10 @@ void prepare_process() {
     ::setrlimit(RLIMIT_NOFILE, &files);
   }
   ::setenv("UV_THREADPOOL_SIZE", "1", 1);
+  // Each large entry passes through several buffers. Memory that went back to the kernel after one
+  // would be faulted in again for the next.
+  for (const int threshold : {M_MMAP_THRESHOLD, M_TRIM_THRESHOLD})
+    ::mallopt(threshold, kKeptHeapBytes);
 }
 
 int serve(DaemonOptions options) {
