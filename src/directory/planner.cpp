@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kStartupGrace = std::chrono::seconds(1);
 // Each may cost a pass over long lists, and a death that comes meanwhile has to wait for them all.
 constexpr size_t kMaxEpochsPerBatch = 64;
+// Every epoch wakes every process, so a flood of attaches gets one at its end, or after this long.
+constexpr Duration kLongestFlood = std::chrono::seconds(3);
 
 Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
 
@@ -57,7 +59,8 @@ struct Planner::State {
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;
   Time startup_due = kNever;
-  Time review_at;  // when the passing of time alone may change a set
+  Time flooded_since = kNever;  // attaches have filled every batch, and have had no epoch
+  Time review_at;               // when the passing of time alone may change a set
 };
 
 // Plans one batch.
@@ -80,7 +83,7 @@ class Planner::Round {
     hold_meetings();
     while (has_room() && !state_.renewals.empty()) renew_one();
     while (has_room() && state_.inbox.front() != nullptr) {
-      if (!is_coming_or_going(*state_.inbox.front())) {
+      if (!next_is_coming_or_going()) {
         serve(state_.inbox.pop(moment_.index));
         settle();
       }
@@ -99,10 +102,17 @@ class Planner::Round {
 
   // They share one change, and so one epoch, with any deaths before them.
   void take_comings_and_goings() {
-    while (!writer_.full() && state_.inbox.front() && is_coming_or_going(*state_.inbox.front())) {
-      serve(state_.inbox.pop(moment_.index));
-    }
-    settle();
+    while (!writer_.full() && next_is_coming_or_going()) serve(state_.inbox.pop(moment_.index));
+    state_.flooded_since = std::min(state_.flooded_since, moment_.now);
+    const bool can_wait = next_is_coming_or_going() && departed_.empty() &&
+                          moment_.now < state_.flooded_since + kLongestFlood;
+    if (!can_wait) return settle();
+    if (unsettled_) state_.review_at = moment_.now;
+    writer_.close();
+  }
+
+  [[nodiscard]] bool next_is_coming_or_going() const {
+    return state_.inbox.front() != nullptr && is_coming_or_going(*state_.inbox.front());
   }
 
   void hold_meetings() {
@@ -208,6 +218,7 @@ class Planner::Round {
 
   // Closes the open change, with the epoch that its comings and goings call for.
   void settle() {
+    state_.flooded_since = kNever;
     if (std::exchange(unsettled_, false) && !directory_.ended()) {
       const Time startup_due = give_up_on_missing_ranks();
       Draft draft(directory_.view());

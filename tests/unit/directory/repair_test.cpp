@@ -155,6 +155,50 @@ TEST(Repair, AttachesNobodyOnANodeThatIsEvictedMeanwhile) {
   EXPECT_FALSE(job.directory.has_live_processes(NodeId(2)));
 }
 
+// Every rank of the ocean is vacant, and a spare for each is waiting to attach.
+class Flood : public testing::Test {
+ protected:
+  static constexpr uint32_t kRanks = 20'000;
+
+  Flood() {
+    job.kill(expand({{3, kRanks}}));
+    for (uint32_t rank = 0; rank < kRanks; ++rank) job.send(Attach{.spare = true});
+  }
+  uint32_t vacancies() { return job.view().find("ocean")->members.vacancies(); }
+
+  Job job{R"(set = [{name = "ice", ranks = "0-1"}, {name = "ocean", ranks = "2-20001"}])",
+          kRanks + 2};
+};
+
+TEST_F(Flood, FillsTheVacanciesInOneEpoch) {
+  job.settle();
+  EXPECT_EQ(job.current("ocean"), at("ocean", 3));
+  EXPECT_EQ(vacancies(), 0);
+}
+
+TEST_F(Flood, DelaysNoRepairOfADeath) {
+  job.step();
+  job.planner->evict({ProcessId(2)});
+  job.step();
+  EXPECT_EQ(job.show("ice"), "ice@2: 1 20003");
+}
+
+TEST_F(Flood, HoldsBackItsSparesForAWhileOnly) {
+  job.step();
+  EXPECT_EQ(vacancies(), kRanks);
+  job.now += 3s;
+  job.step();
+  EXPECT_LT(vacancies(), kRanks);
+  EXPECT_GT(vacancies(), 0);
+}
+
+TEST_F(Flood, GetsItsEpochFromTheNextCoordinator) {
+  job.step();
+  job.elect();
+  job.settle();
+  EXPECT_LT(vacancies(), kRanks);
+}
+
 TEST(Repair, LogsAFewBytesForOneRankOfALongShuffledUnion) {
   Job job(R"(set = [{name = "all", ranks = "0-39999"}])", 40800);
   Ids shuffled(30000);
