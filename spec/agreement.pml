@@ -129,6 +129,7 @@ inline decide(c) {
 inline copy_roster() {
   changes = changes | bit(entry);
   roster[entry].voters = roster[me.change].voters;
+  roster[entry].absent = roster[me.change].absent;
   for (i : 0 .. MACHINES - 1) { roster[entry].holder[i] = roster[me.change].holder[i] }
   skip
 }
@@ -148,7 +149,8 @@ inline enrol(daemons) {
        :: else
        fi;
        printf("%d is listed for seat %d\n", i, place);
-       roster[entry].holder[place] = daemon[i].incarnation
+       roster[entry].holder[place] = daemon[i].incarnation;
+       roster[entry].absent = roster[entry].absent & ~bit(place)
     :: else
     fi
   }
@@ -167,6 +169,19 @@ inline find_unlisted() {
     fi
   }
   skip
+}
+
+/* Any seats may be judged silent, and any may return, rightly or not. */
+#define can_record(seats) (seats != roster[me.change].absent && \
+  within(seats, roster[me.change].voters & ABSENCES) && \
+  (within(seats, roster[me.change].absent) || nearly_all(~seats, roster[me.change].voters)))
+
+/* The same entry may admit everyone who waits. */
+inline record_absent(seats, admitting) {
+  printf("the absent seats are now mask %d\n", seats);
+  find_unlisted();
+  enrol(members * admitting);
+  roster[entry].absent = seats
 }
 
 #define can_acknowledge(c) (c < DAEMONS && daemon[c].role == APPENDING && \
@@ -338,6 +353,24 @@ active [DAEMONS] proctype psetd() provided (me.incarnation != 0 && !beyond) {
             next_entry(_pid);
             copy_roster();
             roster[entry].voters = roster[entry].voters & ~x;
+            roster[entry].absent = roster[entry].absent & ~x;
+            append(_pid);
+            check_bound()
+         :: else
+         fi;
+         x = 0
+       }
+     }
+#endif
+#ifdef ABSENCES
+  :: atomic {
+       can_extend -> select(x : 0 .. 2 * bit(MACHINES) - 1);
+       d_step {
+         if
+         :: can_record((x / 2)) ->
+            extras++;
+            next_entry(_pid);
+            record_absent(x / 2, (x % 2));
             append(_pid);
             check_bound()
          :: else
@@ -383,11 +416,12 @@ init {
     sent[0] = 1;
     decided[0] = 1;
     roster[0].voters = bit(SEATS) - 1;
+    roster[0].absent = ABSENT | MISSED;
     for (i : 0 .. MACHINES - 1) {
-      daemon[i].incarnation = NEXT_LIFE + i;
+      daemon[i].incarnation = NEXT_LIFE + i + has(MISSED, i) * NEXT_LIFE;
       daemon[i].log = 1;
       daemon[i].role = (i == 0 -> IDLE : FOLLOWING);
-      roster[0].holder[i] = (i < SEATS -> daemon[i].incarnation : 0)
+      roster[0].holder[i] = (i < SEATS -> NEXT_LIFE + i : 0)
     }
     for (i : 0 .. MACHINES - 1) { derive(i) }
     skip

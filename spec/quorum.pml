@@ -9,16 +9,48 @@
 #define enough_readable(w, voters) majority(tally[w].readable, voters)
 #endif
 
-#define quorum(w, voters) (majority(tally[w].standing, voters) || \
-  (nearly_all(tally[w].yes, voters) && enough_readable(w, voters)))
+#ifdef DROP_PRESENT
+#define first_case(w, voters, absent) majority(tally[w].standing, voters)
+#else
+#define first_case(w, voters, absent) majority(tally[w].standing & ~(absent), voters)
+#endif
+
+#ifdef DROP_EVERY_SEAT
+#define every_seat(w, voters, absent) true
+#else
+#define every_seat(w, voters, absent) within((voters) & ~(absent), tally[w].yes)
+#endif
+
+#ifdef DROP_NEARLY_ALL
+#define enough_yes(w, voters) true
+#else
+#define enough_yes(w, voters) nearly_all(tally[w].yes, voters)
+#endif
+
+#define second_case(w, voters, absent) \
+  (every_seat(w, voters, absent) && enough_yes(w, voters) && enough_readable(w, voters))
+
+#define quorum(w, voters, absent) (first_case(w, voters, absent) || second_case(w, voters, absent))
+
+/* While a change is under way, each of the two rosters is weighed with its own absent seats. */
+#ifdef DROP_NEW_ABSENCE
+#define new_absent(d) roster[daemon[d].settled].absent
+#else
+#define new_absent(d) roster[daemon[d].change].absent
+#endif
+#ifdef DROP_OLD_ABSENCE
+#define old_absent(d) roster[daemon[d].change].absent
+#else
+#define old_absent(d) roster[daemon[d].settled].absent
+#endif
 
 /* Sets `met`: whether tally w is a quorum of the rosters in force at daemon d. */
 inline weigh(w, d) {
   members = roster[daemon[d].change].voters;
-  met = quorum(w, members);
+  met = quorum(w, members, new_absent(d));
 #ifndef DROP_OLD_ROSTER
   members = roster[daemon[d].settled].voters;
-  met = met && quorum(w, members)
+  met = met && quorum(w, members, old_absent(d))
 #endif
 }
 
@@ -42,10 +74,8 @@ inline say_yes(w, in_good_standing) {
   (daemon[d].standing && !has(tally[w].standing, daemon[d].seat)) || \
   (daemon[d].readable && !has(tally[w].readable, daemon[d].seat))))
 
-#define may_be_missing(voters) (count(voters) * (100 - PERCENT) / 100)
-
-/* Ends the run if the missing, empty and old disks are a majority of some roster. Runs in which
- * disks are only ever emptied have no bound: the readable bit alone must keep them safe. */
+/* Ends the run if the empty and old disks are a majority of some roster. Runs that only empty the
+ * first roster's disks have no bound: the readable bit alone must keep them safe. */
 inline check_bound() {
 #if defined(BOUNDED) && !defined(DROP_BOUND)
   suspect = lost;
@@ -61,7 +91,7 @@ inline check_bound() {
       members = members +
                 (has(roster[i].voters, j) && has(suspect, machine_of(roster[i].holder[j])))
     }
-    beyond = beyond || 2 * (members + may_be_missing(roster[i].voters)) > count(roster[i].voters)
+    beyond = beyond || 2 * members > count(roster[i].voters)
   }
 #endif
   skip

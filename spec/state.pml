@@ -18,6 +18,12 @@
 #ifndef PERCENT
 #define PERCENT 90
 #endif
+#ifndef ABSENT
+#define ABSENT 0
+#endif
+#ifndef MISSED
+#define MISSED 0
+#endif
 #ifndef CANDIDATES
 #define CANDIDATES 255
 #endif
@@ -32,7 +38,8 @@
 #define DAEMONS MACHINES
 #endif
 #define NONE 7
-#if defined(OLD) || defined(SLEEPER)
+/* An emptied joiner that is given the entry which made its seat again is as bad as an old disk. */
+#if defined(OLD) || defined(SLEEPER) || (defined(EMPTY) && FAULTY % (1 << MACHINES) >= 1 << SEATS)
 #define BOUNDED
 #endif
 
@@ -55,6 +62,7 @@
 
 typedef Roster {
   byte voters;
+  byte absent;
   byte holder[MACHINES] /* the incarnation listed for each seat */
 }
 
@@ -139,6 +147,7 @@ inline find_seat(at, machine, result) {
 }
 
 #define machine(d) machine_of(daemon[d].incarnation)
+#define seat_is_new(d) (daemon[d].seat != NONE && daemon[d].settled_seat == NONE)
 #define lists(at, s, d) (roster[at].holder[s] == daemon[d].incarnation)
 
 #if defined(DROP_STANDING)
@@ -165,7 +174,7 @@ inline derive(d) {
   find_seat(daemon[d].change, machine(d), daemon[d].seat);
   find_seat(daemon[d].settled, machine(d), daemon[d].settled_seat);
   daemon[d].standing = daemon[d].seat != NONE && (in_standing(d));
-  daemon[d].readable = daemon[d].readable || daemon[d].standing;
+  daemon[d].readable = daemon[d].readable || daemon[d].standing || seat_is_new(d);
 #ifdef BOUNDED
   if
   :: has(lost, d) && daemon[d].standing && daemon[d].settled_seat != NONE -> mend(d)
