@@ -22,9 +22,7 @@ void Silence::heard(const Tally& tally) {
   heard_.merge(tally.alive);
   heard_standing_.merge(tally.standing);
   // A verdict must not outlast its cause, even until the next tick: new processes may have come.
-  (judged_ & tally.alive).for_each([&](NodeId node) {
-    if (watches_[node.value].silent >= timeout_ || tally.standing.test(node)) judged_.clear(node);
-  });
+  if (!judged_.empty()) judged_ = judged_ - (tally.alive - unvouched_) - tally.standing;
   standing_.merge(tally.standing);
 }
 
@@ -43,7 +41,7 @@ void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration bea
 
   // After its own stall, or one of the majority, the coordinator knows nothing of who is silent.
   const bool blind = !has_quorum || elapsed > 2 * settings_.beat_interval();
-  late_ = judged_ = gone_ = {};
+  late_ = judged_ = unvouched_ = gone_ = {};
   roster.for_each([&](NodeId node) {
     if (node.value >= watches_.size()) watches_.resize(node.value + 1, Watch{head_start_});
     Watch& watch = watches_[node.value];
@@ -71,9 +69,8 @@ void Silence::update(Time now, NodeId node, Duration elapsed) {
   if (watch.silent >= timeout_) watch.out_of_standing = {};
   if (watch.out_of_standing >= settings_.election_timeout) standing_.clear(node);
 
-  if (watch.silent >= timeout_ || watch.out_of_standing >= kStandingInTimeouts * timeout_) {
-    judged_.set(node);
-  }
+  if (watch.out_of_standing >= kStandingInTimeouts * timeout_) unvouched_.set(node);
+  if (watch.silent >= timeout_ || unvouched_.test(node)) judged_.set(node);
   if (watch.silent >= kGoneInTimeouts * settings_.node_timeout) gone_.set(node);
   if (watch.silent >= settings_.election_timeout / 2 || judged_.test(node)) late_.set(node);
 }

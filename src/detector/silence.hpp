@@ -55,6 +55,7 @@ class Silence {
   Bitmap heard_standing_;
   Bitmap late_;
   Bitmap judged_;
+  Bitmap unvouched_;  // judged for being out of good standing, not for silence
   Bitmap gone_;
   Bitmap standing_;
   Duration shifted_{};

@@ -41,6 +41,15 @@ TEST_F(SilenceTest, DropsAVerdictTheMomentTheDaemonIsHeard) {
   EXPECT_TRUE(silence_.judged().empty());
 }
 
+TEST_F(SilenceTest, DropsAVerdictThatCameJustBeforeTheTimeoutStretched) {
+  pass(50ms, all_, all_);
+  pass(950ms, seats({0}), seats({0}));
+  pass(50ms, seats({0, 2}), seats({0}));
+  ASSERT_EQ(silence_.judged(), seats({1}));
+  silence_.heard({.alive = seats({1})});
+  EXPECT_TRUE(silence_.judged().empty());
+}
+
 TEST_F(SilenceTest, DoesNotCountWithoutAQuorumOrAcrossItsOwnStall) {
   pass(10s, most_, most_, false);
   pass(700ms, most_, most_);
