@@ -9,7 +9,7 @@ import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable, Iterable
+from typing import Any, Callable, Iterable, Iterator, Literal
 
 from record import Writer, events
 
@@ -70,6 +70,7 @@ class Cluster:
         self.clients: list[Client] = []
         self.surprises: list[str] = []  # exits that nobody asked for
         self._ranks = 0
+        self._started: dict[int, float] = {}
 
     def start(self) -> None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -91,17 +92,25 @@ class Cluster:
     def directory(self, node: int) -> Path:
         return self.folder / f"node{node}"
 
-    def failing_flag(self, node: int) -> Path:
-        return self.folder / f"failing{node}"
+    @contextlib.contextmanager
+    def syncs(self, how: Literal["failing", "hanging"], nodes: list[int]) -> Iterator[None]:
+        flags = [self.folder / f"{how}{node}" for node in nodes]
+        for flag in flags:
+            flag.touch()
+        yield
+        for flag in flags:
+            flag.unlink()
 
     def start_daemons(self, nodes: Iterable[int]) -> None:
         for node in nodes:
             disk = {"LD_PRELOAD": str(self.folder / "disk.so"), "DISK_NODE": str(node),
                     "DISK_RECORD": str(self.records / f"disk{node}.jsonl"),
-                    "DISK_FAILING": str(self.failing_flag(node)),
+                    "DISK_FAILING": str(self.folder / f"failing{node}"),
+                    "DISK_HANGING": str(self.folder / f"hanging{node}"),
                     "DISK_DELAY_US": str(self.random.choice([500, 5_000, 20_000, 60_000]))}
             with (self.folder / f"psetd{node}.log").open("a") as log:
-                print(f"-- started at {time.monotonic():.3f}", file=log, flush=True)
+                self._started[node] = time.monotonic()
+                print(f"-- started at {self._started[node]:.3f}", file=log, flush=True)
                 self.daemons[node] = subprocess.Popen(
                     [self.build / "bin/psetd", "--dir", self.directory(node), "--listen",
                      address(node), "--hosts-file", self.folder / "hosts", "--key",
@@ -110,9 +119,10 @@ class Cluster:
     def kill_daemons(self, nodes: Iterable[int]) -> None:
         self._kill({f"daemon {node}": self.daemons.pop(node) for node in nodes})
 
-    def synced_size(self, node: int) -> int:
+    def synced_size(self, node: int) -> int | None:
+        """Where the synced records end; None if the daemon has not synced since it started."""
         *_, last = events(self.records / f"disk{node}.jsonl")
-        return int(last["size"])
+        return int(last["size"]) if last["at"] > self._started[node] else None
 
     def start_client(self, role: str, node: int) -> Client:
         """Rank 0 and every fifth after it are busy, and the rest mostly idle."""

@@ -42,12 +42,15 @@ def add_in_minority(record: Record, like: Call, took: float, kind: str = "minori
     record.calls.append(replace(like, start=start + 1, end=start + 1 + took, **fields))
 
 
-def add_eviction(record: Record, *faults: tuple[str, float, float]) -> None:
-    """Adds a process that is evicted 3 s after it attached, with faults timed from the attach."""
+def add_eviction(record: Record, *faults: tuple[str, float, float], attached: float = -30) -> None:
+    """Adds a process that is seen to be in at time 0 and out at 3, and faults on that clock."""
     like, start = good(record, "attach")[0], after_all_else(record)
-    entry = replace(like, client="new", id=10**6, start=start, end=start)
+    call = replace(like, client="new", id=10**6, start=start, end=start)
     record.roles["new"] = "listener"
-    record.calls += [entry, replace(entry, op="wait", status="EVICTED", end=start + 3)]
+    record.calls += [replace(call, start=start + attached, end=start + attached),
+                     replace(call, op="latest", epoch=10**6),
+                     replace(call, op="wait", epoch=10**6 + 1),
+                     replace(call, op="wait", status="EVICTED", end=start + 3)]
     record.spans += [Span(kind, start + since, start + until, [like.node], ["new"])
                      for kind, since, until in faults]
 
@@ -247,6 +250,11 @@ def evicted_after_a_short_cut(record: Record) -> None:
 @breaks("no_false_eviction")
 def evicted_for_a_cut_long_past(record: Record) -> None:
     add_eviction(record, ("cut_off", -20, -4))
+
+
+@breaks("no_false_eviction")
+def evicted_for_a_cut_before_its_time(record: Record) -> None:
+    add_eviction(record, ("cut_off", -5, -0.1), attached=0)
 
 
 @breaks("no_false_eviction")

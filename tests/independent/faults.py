@@ -69,12 +69,8 @@ def lose_majority(job: Injector) -> None:
 def failing_disks(job: Injector) -> None:
     """Syncs fail on a minority of nodes, or on a bare majority."""
     nodes = job.random.choice([job.minority(), job.pick(len(job.cluster.roster) // 2 + 1)])
-    with job.span("failing", nodes=nodes):
-        for node in nodes:
-            job.cluster.failing_flag(node).touch()
+    with job.span("failing", nodes=nodes), job.cluster.syncs("failing", nodes):
         job.linger()
-        for node in nodes:
-            job.cluster.failing_flag(node).unlink()
 
 
 def lose_rack(job: Injector) -> None:
@@ -86,7 +82,7 @@ def lose_rack(job: Injector) -> None:
         for count, node in enumerate(rack, 1):
             dark = rack[:count]
             job.cut([(dark, cluster.roster), (cluster.roster, dark)], dark)
-            outages.enter_context(job.powerless([node]))
+            outages.enter_context(job.powerless([node], mid_sync=False))
             cluster.kill_clients(job.clients_on([node]))
             time.sleep(job.random.random() * 2 / len(rack))
         kill_coordinator(job)

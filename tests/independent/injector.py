@@ -74,19 +74,20 @@ class Injector:
                 client.process.send_signal(number)
 
     @contextmanager
-    def down(self, nodes: list[int]) -> Iterator[None]:
+    def down(self, nodes: list[int], mid_sync: bool = False) -> Iterator[None]:
         with self.span("down", nodes=nodes):
-            self.cluster.kill_daemons(nodes)
+            with self.cluster.syncs("hanging", nodes if mid_sync else []):
+                time.sleep(0.15 * mid_sync)
+                self.cluster.kill_daemons(nodes)
             yield
             self.cluster.start_daemons(nodes)
 
     @contextmanager
-    def powerless(self, nodes: list[int]) -> Iterator[None]:
+    def powerless(self, nodes: list[int], mid_sync: bool = True) -> Iterator[None]:
         """As `down`, and each log loses what was not synced, or is left with a torn tail."""
-        with self.down(nodes):
-            kept = {node: disks.cut_power(self.cluster.directory(node),
-                                          self.cluster.synced_size(node), self.random)
-                    for node in nodes}
+        with self.down(nodes, mid_sync and self.random.random() < 0.5):
+            kept = {node: disks.cut_power(self.cluster.directory(node), size, self.random)
+                    for node in nodes if (size := self.cluster.synced_size(node))}
             yield
             # A disk that was spoilt meanwhile has more wrong with it than its tail.
             torn = {node: tail for node, tail in kept.items() if tail and tail.is_as_left()}

@@ -22,7 +22,8 @@ class Life:
 
     def overlaps(self, span: Span) -> bool:
         out_at = self.out.end if self.out else NEVER
-        return span.start <= out_at and self.last_in - LONGEST_BURST <= span.end
+        since = max(self.entry.start, self.last_in - LONGEST_BURST)
+        return span.start <= out_at and since <= span.end
 
     def __str__(self) -> str:
         return (f"{self.entry.client} (id {self.entry.id}, node {self.entry.node}) was in at "
