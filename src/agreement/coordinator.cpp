@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // this many. A few may come back to back.
 constexpr int kRestFactor = 5;
 constexpr Duration kRestCredit = 100ms;
+constexpr int kQuietsInAGathering = 12;
 
 }  // namespace
 
@@ -28,10 +29,18 @@ void Coordinator::propose(Duration wall_time, std::shared_ptr<const RosterChange
   log_.append(unsent_);
 }
 
-void Coordinator::ask(Time now, Ticket ticket) {
+// While asks keep coming, as in a storm, one beat can serve them all.
+void Coordinator::ask(Time now, Ticket ticket, bool last) {
   if (asked_ == in_beat_) first_ask_at_ = now;
-  last_ask_at_ = now;
+  const Duration longest = longest_gathering();
+  gathered_at_ =
+      last ? now : std::min(now + longest / kQuietsInAGathering, first_ask_at_ + longest);
   asked_ = std::max(asked_, ticket);
+}
+
+// Also about how long a storm lasts after its beat has begun.
+Duration Coordinator::longest_gathering() const {
+  return 3 * std::min(beat_time_, log_.settings().beat_interval() / 10);
 }
 
 void Coordinator::make_way(Time now) {
@@ -63,13 +72,12 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
   return Confirmation{beat->ticket, sent->commit};
 }
 
+// A routine beat in mid-storm would compete with the storm and serve only part of it. So one that
+// is due meanwhile comes a little late or early, and is the storm's own beat.
 Time Coordinator::beat_due() const {
   const Time routine = routine_beat_at_;
   if (asked_ == in_beat_ || in_beat_ > confirmed_ || log_.commit() < first_) return routine;
-  // While asks keep coming, as in a storm, one beat can serve them all.
-  const Duration gather = std::min<Duration>(beat_time_, 10ms);
-  const Time gathered = std::min(last_ask_at_ + gather / 4, first_ask_at_ + 3 * gather);
-  return std::min(routine, std::max(gathered, rested_at_));
+  return std::max(gathered_at_, std::min(routine, rested_at_));
 }
 
 void Coordinator::tick(Time now, uint32_t standing, const std::function<Bulletin()>& bulletin,
@@ -77,7 +85,7 @@ void Coordinator::tick(Time now, uint32_t standing, const std::function<Bulletin
   tick_round(now, questions);
   if (now < beat_due()) return;
 
-  const bool routine = now >= routine_beat_at_;
+  const bool routine = now + longest_gathering() >= routine_beat_at_;
   if (routine) routine_beat_at_ = now + log_.settings().beat_interval();
   if (log_.commit() >= first_) in_beat_ = asked_;
   // With nearly all of a large roster in good standing, a part of it is enough for a quorum.

@@ -30,7 +30,8 @@ class Coordinator {
 
   // Only when idle.
   void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
-  void ask(Time now, Ticket ticket);
+  // `last` says that no more asks are expected, so that the beat need not wait for any.
+  void ask(Time now, Ticket ticket, bool last);
   // Puts the next routine beat off by up to one interval, so that it won't compete with a repair.
   void make_way(Time now);
   [[nodiscard]] bool making_way(Time now) const { return now < way_until_; }
@@ -45,6 +46,7 @@ class Coordinator {
   [[nodiscard]] Segment segment() const { return {term_, log_.end(), {}, log_.commit()}; }
   void tick_round(Time now, Questions& questions);
   [[nodiscard]] Time beat_due() const;
+  [[nodiscard]] Duration longest_gathering() const;
   [[nodiscard]] Duration patience() const;
 
   Log& log_;
@@ -63,8 +65,8 @@ class Coordinator {
   Ticket in_beat_;  // the newest ticket that a beat carries
   Ticket confirmed_;
   Time first_ask_at_{};  // of those that no beat carries yet
-  Time last_ask_at_{};
-  Time rested_at_{};  // when the roster has had its rest from earlier beats for 'latest'
+  Time gathered_at_{};   // when to stop waiting for more of them
+  Time rested_at_{};     // when the roster has had its rest from earlier beats for 'latest'
 };
 
 }  // namespace pset

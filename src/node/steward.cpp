@@ -21,7 +21,7 @@ Steward::Steward(Log& log, const Applier& applier, Time now, Duration wall_offse
       burst_(log.settings()) {}
 
 void Steward::receive(Time now, Upward upward) {
-  if (upward.ask) coordinator_.ask(now, upward.ask->ticket);
+  if (upward.ask) coordinator_.ask(now, upward.ask->ticket, upward.ask->last);
   roster_requests_.merge(upward.roster);
   move_all(upward.requests, inbox_.requests);
   move_all(upward.arrivals, inbox_.arrivals);

@@ -50,7 +50,8 @@ struct Pong {};
 struct Ask {
   Incarnation asker;
   Ticket ticket;
-  PSET_FIELDS(asker, ticket)
+  bool last = false;  // a hint: its sender expects no more asks, so none need be waited for
+  PSET_FIELDS(asker, ticket, last)
 };
 
 struct AskAnswer {

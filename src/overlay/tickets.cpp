@@ -14,6 +14,7 @@ void Tickets::hold(Time now, Address from, Ask ask) {
   const auto recent = [&](const Held& held) { return now < held.since + kLongestHold; };
   held_.erase(held_.begin(), std::ranges::find_if(held_, recent));
   held_.push_back({from, ask, now, Ticket()});
+  askers_[from] = ask.last || from == self_;
 }
 
 std::optional<Ask> Tickets::cover() {
@@ -22,11 +23,12 @@ std::optional<Ask> Tickets::cover() {
   for (auto held = held_.rbegin(); held != held_.rend() && held->covered_by == Ticket(); ++held) {
     held->covered_by = last_;
   }
-  return Ask{incarnation_, last_};
+  return Ask{incarnation_, last_, all_in()};
 }
 
 std::optional<Ticket> Tickets::answer(const AskAnswer& answer) {
   if (answer.ask.asker != incarnation_) return std::nullopt;
+  expect_the_same();
   const auto unserved = std::ranges::find_if(held_, [&](const Held& held) {
     return held.covered_by == Ticket() || held.covered_by > answer.ask.ticket;
   });
@@ -44,6 +46,12 @@ std::optional<Ticket> Tickets::answer(const AskAnswer& answer) {
   }
   held_.erase(held_.begin(), unserved);
   return own;
+}
+
+void Tickets::expect_the_same() {
+  if (askers_.empty()) return;
+  expected_ = std::exchange(askers_, {});
+  for (auto& [asker, last] : expected_) last = true;
 }
 
 }  // namespace pset

@@ -4,6 +4,7 @@
 // it holds at that moment, and an answer to that ticket, or a later one, serves just those.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -18,6 +19,9 @@ class Tickets {
 
   // `from` is a child, or this daemon itself.
   void hold(Time now, Address from, Ask ask);
+  // Whether just those have asked who did before the last answer, and each has said that it expects
+  // no more. A job tends to repeat itself, be it with one reader or with a storm.
+  [[nodiscard]] bool all_in() const { return !askers_.empty() && askers_ == expected_; }
   // One ask that stands for all that are held and not yet covered.
   [[nodiscard]] std::optional<Ask> cover();
   // Passes the answer on to children. Returns the newest of this daemon's own asks that it serves.
@@ -30,12 +34,17 @@ class Tickets {
     Time since;
     Ticket covered_by;
   };
+  using Askers = std::map<Address, bool>;  // each with its newest Ask::last
+
+  void expect_the_same();
 
   Address self_;
   Incarnation incarnation_;
   Outbox& outbox_;
   std::vector<Held> held_;  // oldest first
   Ticket last_;
+  Askers askers_;  // since the last answer
+  Askers expected_;
 };
 
 }  // namespace pset

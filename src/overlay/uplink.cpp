@@ -25,8 +25,8 @@ void Uplink::add(Time now, Address from, Upward upward) {
     due_ = std::min(due_, sent_at_ + kSpacing);
   }
   if (upward.ask) {
-    due_ = std::min(due_, now + kSpacing);
     tickets_.hold(now, from, *upward.ask);
+    due_ = std::min(due_, tickets_.all_in() ? now : now + kSpacing);
   }
   for (Arrival& arrival : upward.arrivals) {
     if (!upward.urgent) gather(now, from, arrival);

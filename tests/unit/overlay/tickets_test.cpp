@@ -31,5 +31,33 @@ TEST_F(TicketsTest, AnAnswerForAnEarlierIncarnationServesNothing) {
             std::nullopt);
 }
 
+class RepeatedAsksTest : public TicketsTest {
+ protected:
+  void ask(uint32_t seat, bool last = true) {
+    tickets_.hold(kStart, address_of(seat), {Incarnation(seat), Ticket(1), last});
+  }
+  void SetUp() override {
+    for (const uint32_t seat : {0, 5, 6}) ask(seat, false);
+    const Ask first = tickets_.cover().value();
+    ASSERT_FALSE(first.last);
+    tickets_.answer({first, Index(7)});
+  }
+};
+
+TEST_F(RepeatedAsksTest, AreAllInWhenTheSameDaemonsHaveSaidTheirLast) {
+  ask(0, false);
+  ask(5);
+  EXPECT_FALSE(tickets_.cover().value().last);
+  ask(6, false);
+  EXPECT_FALSE(tickets_.cover().value().last);
+  ask(6);
+  EXPECT_TRUE(tickets_.cover().value().last);
+}
+
+TEST_F(RepeatedAsksTest, AreNotAllInOnceANewcomerHasAsked) {
+  for (const uint32_t seat : {0, 5, 6, 7}) ask(seat);
+  EXPECT_FALSE(tickets_.all_in());
+}
+
 }  // namespace
 }  // namespace pset::test

@@ -1,0 +1,73 @@
+#include "agreement/coordinator.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fixtures.hpp"
+
+namespace pset::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Its first beat took 8 ms, and the next routine one is due 100 ms after the start.
+class CoordinatorTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    log_.adopt(Term(1));
+    coordinator_.emplace(log_, kStart, Duration());
+    for (Launch& launch : tick(0ms)) {
+      const Wave wave{{Incarnation(1), 1},
+                      kJob,
+                      NodeId(0),
+                      kStart.time_since_epoch(),
+                      std::move(launch.question)};
+      ASSERT_EQ(coordinator_->count(kStart + 8ms, wave), std::nullopt);
+    }
+    ASSERT_TRUE(coordinator_->idle());
+    tick(8ms);
+  }
+
+  Questions tick(Duration at) {
+    Questions questions;
+    coordinator_->tick(
+        kStart + at, 3, [] { return Bulletin(); }, questions);
+    return questions;
+  }
+  Beat beat(Duration at) { return std::get<Beat>(tick(at).at(0).question); }
+  void ask(Duration at, bool last = false) {
+    coordinator_->ask(kStart + at, ticket_ = ticket_.next(), last);
+  }
+  [[nodiscard]] Duration due() const { return coordinator_->deadline() - kStart; }
+
+  MemoryDisk disk_;
+  Log log_ = disk_.found(0, genesis(3));
+  std::optional<Coordinator> coordinator_;
+  Ticket ticket_;
+};
+
+TEST_F(CoordinatorTest, WaitsForMoreAsksUntilTheLastOne) {
+  ask(20ms);
+  EXPECT_EQ(due(), 22ms);
+  ask(21ms, true);
+  const Beat sent = beat(21ms);
+  EXPECT_EQ(sent.ticket, Ticket(2));
+  EXPECT_FALSE(sent.routine);
+}
+
+TEST_F(CoordinatorTest, AStormsBeatStandsInForARoutineOneThatIsNearlyDue) {
+  ask(80ms, true);
+  EXPECT_TRUE(beat(80ms).routine);
+  EXPECT_EQ(due(), 180ms);
+}
+
+TEST_F(CoordinatorTest, AStormPutsOffARoutineBeatByThreeBeatTimesAtMost) {
+  for (Duration at = 99ms; at < 123ms; at += 1ms) {
+    ask(at);
+    EXPECT_TRUE(tick(at).empty());
+  }
+  ask(123ms);
+  EXPECT_TRUE(beat(123ms).routine);
+}
+
+}  // namespace
+}  // namespace pset::test
