@@ -7,7 +7,9 @@ namespace pset {
 void Gatherings::add(Time now, const SetName& set, uint64_t meeting, ProcessId process,
                      int64_t value) {
   Gathering& gathering = open_[{set, meeting}];
-  if (!gathering.arrived.insert(process).second) return;
+  const auto place = std::ranges::lower_bound(gathering.arrived, process.value);
+  if (place != gathering.arrived.end() && *place == process.value) return;
+  gathering.arrived.insert(place, process.value);
   gathering.value = std::min(gathering.value, value);
   gathering.send_at = std::min(gathering.send_at, now + kLinger);
 }
@@ -28,7 +30,7 @@ std::vector<Arrival> Gatherings::take_ready(Time now, const View& view,
     const SetPointer set = view.find(key.first.name);
     if (set && now < gathering.send_at && !gathering.complete(set->members, locals)) continue;
     gathering.send_at = kNever;
-    ready.push_back({key.first, key.second, gathering.processes(), gathering.value});
+    ready.push_back({key.first, key.second, to_runs(gathering.arrived), gathering.value});
   }
   return ready;
 }
@@ -45,21 +47,13 @@ Time Gatherings::deadline() const {
 
 bool Gatherings::Gathering::complete(const Members& members, const std::set<ProcessId>& locals) {
   for (auto local = locals.lower_bound(awaited); local != locals.end(); ++local) {
-    if (arrived.contains(*local)) continue;
+    if (std::ranges::binary_search(arrived, local->value)) continue;
     if (*local == awaited || members.rank_of(*local)) {
       awaited = *local;
       return false;
     }
   }
   return true;
-}
-
-Runs Gatherings::Gathering::processes() const {
-  std::vector<uint32_t> ids;
-  ids.reserve(arrived.size());
-  for (const ProcessId process : arrived) ids.push_back(process.value);
-  std::ranges::sort(ids);
-  return to_runs(ids);
 }
 
 }  // namespace pset

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <set>
-#include <unordered_set>
 #include <vector>
 
 #include "directory/view.hpp"
@@ -31,13 +30,12 @@ class Gatherings {
 
  private:
   struct Gathering {
-    std::unordered_set<ProcessId> arrived;
+    std::vector<uint32_t> arrived;  // ids, sorted
     int64_t value = PSET_NO_VALUE;
     ProcessId awaited;  // a local member; every one below it has arrived
     Time send_at = kNever;
 
     [[nodiscard]] bool complete(const Members& members, const std::set<ProcessId>& locals);
-    [[nodiscard]] Runs processes() const;
   };
 
   std::map<std::pair<SetName, uint64_t>, Gathering> open_;
