@@ -11,8 +11,9 @@ set_target_properties(pset PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PRO
 
 add_library(pset_static STATIC $<TARGET_OBJECTS:pset_client> $<TARGET_OBJECTS:pset_local>
             $<TARGET_OBJECTS:pset_directory> $<TARGET_OBJECTS:pset_base>)
-# Named outright, since a C or Fortran project has no C++ compiler to add them.
-target_link_libraries(pset_static INTERFACE stdc++ m pthread)
+# Named outright, since a C or Fortran project has no C++ compiler to add them. For a C++ program
+# that would override its -static-libstdc++.
+target_link_libraries(pset_static INTERFACE $<$<NOT:$<LINK_LANGUAGE:CXX>>:stdc++> m pthread)
 set_target_properties(pset_static PROPERTIES OUTPUT_NAME pset EXPORT_NAME static)
 
 foreach(target IN ITEMS pset pset_static)
