@@ -96,16 +96,15 @@ void Life::flush_node(Time now) {
 }
 
 void Life::send(Time now, const std::vector<Send>& sends) {
-  std::string body;
   for (const auto& [to, message] : sends) {
-    body.clear();
-    encode_to(body, message);
-    if (body.size() <= kMaxFrameBytes) {
-      transport_->send(now, to, body);
-      if (body.size() > kLargeMessageBytes) transport_->flush(now);
+    encode_to(body_, message);
+    if (body_.size() <= kMaxFrameBytes) {
+      transport_->send(now, to, body_);
+      if (body_.size() > kLargeMessageBytes) transport_->flush(now);
     } else {
       around_.logger.complain(now, "dropped a message to " + to_string(to), "it is over 64 MiB");
     }
+    recycle(body_);
   }
   transport_->flush(now);
 }

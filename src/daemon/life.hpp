@@ -58,6 +58,7 @@ class Life final : private Transport::Receiver {
   Operations operations_{node_};
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<LocalServer> local_;
+  std::string body_;  // of the message being sent
   std::optional<Error> verdict_;
   bool halted_ = false;
   bool news_ = false;  // the node has had an event since its last flush

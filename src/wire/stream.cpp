@@ -10,7 +10,7 @@ namespace pset {
 namespace {
 
 constexpr size_t kReadBufferBytes = 64 << 10;
-constexpr size_t kKeptCapacityBytes = 2 << 10;
+constexpr size_t kKeptCapacityBytes = 4 << 10;
 constexpr int kBacklog = 4096;
 
 struct PendingWrite {
@@ -35,6 +35,11 @@ const sockaddr* generic(const sockaddr_in& address) {
 }
 
 }  // namespace
+
+void recycle(std::string& buffer) {
+  if (buffer.capacity() > kKeptCapacityBytes) std::string().swap(buffer);
+  buffer.clear();
+}
 
 void HandleCloser::operator()(uv_any_handle* handle) const {
   handle->handle.data = nullptr;
@@ -106,8 +111,7 @@ int Stream::write(std::string& bytes) {
   if (result == UV_EAGAIN) result = 0;
   if (result >= 0 && result < std::ssize(bytes))
     return write_later(std::exchange(bytes, {}), result);
-  if (bytes.capacity() > kKeptCapacityBytes) std::string().swap(bytes);
-  bytes.clear();
+  recycle(bytes);
   return std::min(result, 0);
 }
 

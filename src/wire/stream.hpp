@@ -16,6 +16,9 @@ namespace pset {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
 }
 
+// Empties a buffer for its next message. It keeps its memory, unless that is more than most need.
+void recycle(std::string& buffer);
+
 struct HandleCloser {
   void operator()(uv_any_handle* handle) const;
 };
