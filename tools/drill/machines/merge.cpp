@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Outages, or returns, that are no further apart than this are one event of the report.
+// Outages, or returns, that follow each other within this time are one event of the report.
 constexpr Nanos kOneEventWithin = 10s;
 // A drill may see its children die of a power cut just before it does.
 constexpr Nanos kDyingTime = 200ms;
@@ -131,8 +131,7 @@ class Merger {
 
   // An occurrence has a strike for the machines that kept their disks, and one for the others.
   void group_outside_strikes() {
-    std::ranges::sort(outside_, {},
-                      [](const Strike& one) { return std::pair(one.action, one.time); });
+    std::ranges::sort(outside_, {}, &Strike::time);
     uint32_t occurrence = occurrences_;
     const Strike* last = nullptr;
     std::map<std::pair<uint32_t, bool>, Strike> grouped;

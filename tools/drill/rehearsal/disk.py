@@ -14,6 +14,8 @@ SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, 2
 IMAGE_BYTES = 4 << 30  # sparse
 # Between two stalls, the writes that have queued up get through in this time.
 STALL_GAP_S = 0.02
+# Mounts that race for the first free loop device give up after a few tries.
+CHOOSING_A_DEVICE = threading.Lock()
 
 
 class Disk:
@@ -31,7 +33,8 @@ class Disk:
 
     def mount(self) -> None:
         self.folder.mkdir()
-        run("mount", "-t", "ext4", "-o", "loop,noinit_itable", self.image, self.folder)
+        with CHOOSING_A_DEVICE:
+            run("mount", "-t", "ext4", "-o", "loop,noinit_itable", self.image, self.folder)
 
     def cut_power(self) -> None:
         """What the kernel has not yet written to the device never gets there."""

@@ -110,7 +110,7 @@ class World:
     def _end_outage(self, machines: Sequence[Machine]) -> str:
         self._outages.subtract(machines)
         back = [machine for machine in machines if not self._outages[machine]]
-        lost = sum(machine.power_on() for machine in back)
+        lost = sum(self._threads.map(Machine.power_on, back))
         for machine in back:
             machine.boot(self._command)
         return f"machines back: {len(back)}; unsynced bytes that their files lost: {lost}"
