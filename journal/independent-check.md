@@ -18,7 +18,13 @@ protocol's bound to mean lost ones. Its first large run lost commits. With 91 no
 epochs. Then 44 of those came back with empty or old disks beside the 45 that had been cut off, while
 the other two were cut off in turn. 89 of 91 is over 90%, so they elected a coordinator, and one
 version of a set got two member lists. From inside, this can't be told from an intact restart with two
-nodes down. Silent nodes count against the bound, and runs now leave room for them.
+nodes down.
+
+The first response was the wrong one: the manual counted silent nodes against the bound, and the check
+spoilt fewer disks, so it passed. Later the restart rule itself changed, and the check went back to a
+bare minority. `--nodes 11 --bad-disks 5 --faults forgetful_majority` broke nine checks on the old
+rule and passes on the new. Two faults written against the new rule were also played to the old
+daemon, to see that they bite: with 21 nodes one lost commits, and in the other the job did not wait.
 
 Processes that had seen the lost epochs then got `PSET_SYSTEM_ERROR` from their calls. The two nodes
 that held those epochs stayed out of the job, and logged no reason. Now they stop and say why.
@@ -29,9 +35,26 @@ another thread was given a later view, and the retried `pset_meet` returned `PSE
 alone did not reproduce it; eviction and then one `pset_latest` or `pset_lookup` did. Later views are
 now held back from an evicted process too.
 
+## Judging an eviction from outside
+
+The manual excuses an eviction by a fault, but does not say how long before. With a fault every few
+seconds, "any earlier fault" would excuse nearly all. The record gives a bracket instead: an id was in
+at the newest epoch that it waited for or held a rank in, and that epoch was committed after any
+'latest' that gave an earlier one began. A cause must reach to within 3 s, the longest burst, of that.
+
+## Tearing a write
+
+Random power cuts seldom met a write under way: 8 tears in three runs, with a log that ends in room,
+where a made-up tail is not a legal tear. Hanging the syncs for 0.15 s before half of the cuts gave 78
+in three runs of that length.
+
 ## Mistakes in the check
 
 - Listeners were spares, so they were given ranks and never came to a meeting. The first run passed
   with four meetings in a minute. They now have their own launch, and meetings must resume after a heal.
 - A forged record showed that changes made before the injector began were not checked for durability.
 - A listener that retried an error at once wrote over a gigabyte of records.
+- The first false evictions that it reported were changes repeated after a rejoin. `PSET_EVICTED` then
+  speaks of the id that first sent the change, not of the caller's new one.
+- A member filled a vacancy in `ocean` just after a repair had given it a rank in `atmosphere`. The
+  union rightly dropped the repeat, and `whole_repairs` failed. That change now depends on both versions.

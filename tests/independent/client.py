@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any, Callable
 
 import libpset
-from libpset import FOREVER, Library, Result, member_array
+from libpset import FOREVER, Library, Result, member_array, parent_arrays
 from record import CLOCKS, TOKEN_PREFIX, load
 from session import Session
 
@@ -70,8 +70,10 @@ class Member:
         self.rest(6)
         change = self.library.change_new()
         token = TOKEN_PREFIX + os.urandom(6).hex()
-        self.library.change_create(change, token.encode(), None, 0, libpset.REPAIR_SHRINK)
-        edit = self._add_edit(change)
+        edit: dict[str, Any] = {}
+        if not self._take_vacancy(change, token):
+            self.library.change_create(change, token.encode(), None, 0, libpset.REPAIR_SHRINK)
+            edit = self._add_edit(change)
         for _ in range(self.random.choice([1, 1, 2])):  # a settled change is repeated too
             timeout = self.random.choice([1, 5, LONG_MS, LONG_MS])
             while self.session.call("publish", change, timeout, token=token, edit=edit,
@@ -80,18 +82,28 @@ class Member:
                 timeout = LONG_MS
         self.library.change_free(change)
 
+    def _take_vacancy(self, change: Any, token: str) -> bool:
+        """A rank that was left, or has crashed often, stays vacant, which would end meetings."""
+        view, me = self.session.view, self.session.id
+        if "coupled" not in view or me in view["coupled"].members:
+            return False
+        parents = [view["ocean"], view["atmosphere"]]
+        for name, version, _, members in parents:
+            if 0 in members:
+                # As their intersection, the token depends on both versions. Otherwise a repair
+                # could give this process a rank in the other set first.
+                self.library.change_combine(change, token.encode(), libpset.INTERSECTION,
+                                            *parent_arrays(parents))
+                self.library.change_replace(change, name.encode(), version, members.index(0), me)
+                return True
+        return False
+
     def _add_edit(self, change: Any) -> dict[str, Any]:
         """Adds an edit that depends on the view in hand. Returns what it should make, if known."""
-        view, library, me = self.session.view, self.library, self.session.id
+        view, library = self.session.view, self.library
         tokens = [s for s in view.values() if s.name.startswith(TOKEN_PREFIX)]
         if "coupled" not in view:
             return {}
-        for name in ("ocean", "atmosphere"):
-            if 0 in view[name].members and me not in view["coupled"].members:
-                # A rank that has crashed often stays vacant, which would end all meetings.
-                library.change_replace(change, name.encode(), view[name].version,
-                                       view[name].members.index(0), me)
-                return {}
         if len(tokens) > 3:
             for token in tokens:
                 library.change_delete(change, token.name.encode(), token.version)

@@ -47,7 +47,7 @@ def add_eviction(record: Record, *faults: tuple[str, float, float], attached: fl
     like, start = good(record, "attach")[0], after_all_else(record)
     call = replace(like, client="new", id=10**6, start=start, end=start)
     record.roles["new"] = "listener"
-    record.calls += [replace(call, start=start + attached, end=start + attached),
+    record.calls += [replace(call, start=start + attached, end=start + attached + 1),
                      replace(call, op="latest", epoch=10**6),
                      replace(call, op="wait", epoch=10**6 + 1),
                      replace(call, op="wait", status="EVICTED", end=start + 3)]
@@ -254,7 +254,12 @@ def evicted_for_a_cut_long_past(record: Record) -> None:
 
 @breaks("no_false_eviction")
 def evicted_for_a_cut_before_its_time(record: Record) -> None:
-    add_eviction(record, ("cut_off", -5, -0.1), attached=0)
+    add_eviction(record, ("cut_off", -5, -1.1), attached=-1)
+
+
+@breaks("no_false_eviction")
+def evicted_for_the_daemon_before(record: Record) -> None:
+    add_eviction(record, ("down", -2, -0.1), attached=-1)
 
 
 @breaks("no_false_eviction")

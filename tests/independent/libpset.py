@@ -3,11 +3,14 @@ import ctypes
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from typing import Any
 
+from record import Version
+
 STATUSES = ("OK PENDING NO_QUORUM UNKNOWN CONFLICT SUPERSEDED EVICTED ENDED NOT_FOUND NOT_YET "
             "TIMED_OUT UNREACHABLE BAD_ARGUMENT SYSTEM_ERROR").split()
 FOREVER = -1
 ROLE_LAYOUT, ROLE_OBSERVER = 0, 2
 REPAIR_SHRINK = 1
+INTERSECTION = 1
 
 
 class Result(ctypes.Structure):
@@ -42,6 +45,8 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "change_new": (c_void_p, []),
     "change_free": (None, [c_void_p]),
     "change_create": (c_int, [c_void_p, c_char_p, *_MEMBERS, c_int]),
+    "change_combine": (c_int, [c_void_p, c_char_p, c_int, POINTER(c_char_p), POINTER(c_uint64),
+                               c_size_t]),
     "change_delete": (c_int, _VERSION),
     "change_add": (c_int, [*_VERSION, *_MEMBERS]),
     "change_remove": (c_int, [*_VERSION, *_MEMBERS]),
@@ -79,3 +84,9 @@ class Library:
 
 def member_array(members: list[int]) -> tuple[Any, int]:
     return (c_uint32 * len(members))(*members), len(members)
+
+
+def parent_arrays(parents: list[Version]) -> tuple[Any, Any, int]:
+    count = len(parents)
+    return ((c_char_p * count)(*(parent.name.encode() for parent in parents)),
+            (c_uint64 * count)(*(parent.version for parent in parents)), count)

@@ -25,6 +25,11 @@ class Life:
         since = max(self.entry.start, self.last_in - LONGEST_BURST)
         return span.start <= out_at and since <= span.end
 
+    def on_its_daemon(self, span: Span) -> bool:
+        """A daemon that was dead when the attach began was not this process's."""
+        earlier = span.kind == "down" and span.start < self.entry.start < span.end < self.entry.end
+        return self.entry.node in span.nodes and not earlier
+
     def __str__(self) -> str:
         return (f"{self.entry.client} (id {self.entry.id}, node {self.entry.node}) was in at "
                 f"{self.last_in:.3f}, and out by {self.out}")
@@ -85,7 +90,7 @@ def _deserved(record: Record, life: Life) -> bool:
     spans = [span for span in record.spans
              if not any(hold.start <= span.start and span.end <= hold.end for hold in holds)]
     own = [span for span in spans if life.entry.client in span.clients]
-    daemons = [span for span in spans if life.entry.node in span.nodes]
+    daemons = [span for span in spans if life.on_its_daemon(span)]
     causes = [
         *(Span("dead", span.start, NEVER) for span in own if span.kind == "killed"),
         *(span for span in daemons if span.kind == "failing"),
@@ -96,7 +101,7 @@ def _deserved(record: Record, life: Life) -> bool:
 
 
 def _restarts(record: Record, life: Life) -> list[Span]:
-    return [span for span in record.during("down") if life.entry.node in span.nodes]
+    return [span for span in record.during("down") if life.on_its_daemon(span)]
 
 
 def no_false_eviction(record: Record) -> Verdicts:

@@ -24,6 +24,18 @@ def quick_restart(job: Injector) -> None:
     job.calm(FULL_CALM)
 
 
+def back_at_the_timeout(job: Injector) -> None:
+    """Daemons return just as they are judged, with new processes that must not pay for that."""
+    nodes = job.minority()
+    with job.down(nodes):
+        back = time.monotonic() + job.random.uniform(0.85, 1.35)
+        lost = job.clients_on(nodes)
+        job.cluster.kill_clients(lost)
+        for client in lost:
+            job.cluster.start_client(client.role, client.node)
+        time.sleep(max(0, back - time.monotonic()))
+
+
 def restart_with_bad_disks(job: Injector) -> None:
     nodes = job.random.sample(job.fragile, job.random.randint(1, len(job.fragile)))
     with job.down(nodes):
@@ -159,6 +171,7 @@ def disks_come_back(job: Injector) -> None:
     cluster.settle()
 
 
-EPISODES = [quick_restart, restart_with_bad_disks, power_cut, lose_all_that_may_be_lost,
-            forgetful_majority, empty_daemon_ends_the_wait, recover_ends_the_wait, disks_come_back]
+EPISODES = [quick_restart, back_at_the_timeout, restart_with_bad_disks, power_cut,
+            lose_all_that_may_be_lost, forgetful_majority, empty_daemon_ends_the_wait,
+            recover_ends_the_wait, disks_come_back]
 FROM_TEN_NODES = [power_cut_with_absentees, forgetful_majority_with_absentees]
