@@ -13,6 +13,9 @@ constexpr size_t kRememberedOfAKind = 6;
 constexpr size_t kMaxParents = 8;
 constexpr Duration kPartialWait = std::chrono::milliseconds(20);
 
+// Enough of the parts to make a majority with some to spare: of sixteen arcs, ten.
+constexpr size_t most_of(size_t parts) { return (parts * 5 + 7) / 8; }
+
 }  // namespace
 
 Relay::Passage* Relay::find(WaveId id) {
@@ -81,10 +84,14 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
   if (!add_once(passage.served, arc)) return;
   std::vector<Child> children = tree_.children(now, arc, passage.wave->origin);
   if (reach == Reach::kMajority) {
-    // Ten arcs of sixteen still make a majority if one of them is slow.
     std::stable_partition(children.begin(), children.end(),
                           [&](const Child& child) { return !tree_.late(child.arc); });
-    children.resize((children.size() * 5 + 7) / 8);
+    children.resize(most_of(children.size()));
+  }
+  // Every arc has seats all over the machine room. If relays told only of whole arcs, a commit
+  // would wait for the slowest disks, which a majority can do without.
+  if (std::holds_alternative<Append>(passage.wave->question)) {
+    passage.quota += most_of(tree_.seats_in(arc));
   }
   for (const Child& child : children) {
     if (std::ranges::count(passage.branches, child.arc) != 0) continue;
@@ -153,6 +160,9 @@ void Relay::add(Time now, Passage& passage, const Tally& tally) {
   if (!passage.tally.merge(tally)) return;
   passage.news = true;
   passage.partial_at = std::min(passage.partial_at, now + kPartialWait);
+  if (passage.quota == 0 || passage.tally.yes.count() < passage.quota) return;
+  passage.quota = 0;
+  passage.partial_at = now;
 }
 
 void Relay::flush(Time now) {

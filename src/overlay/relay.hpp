@@ -44,6 +44,7 @@ class Relay {
     bool news = false;      // in the tally, since it was last passed on
     bool complete = false;  // as last said to the parents
     Time partial_at = kNever;
+    size_t quota = 0;  // so many yeses go up at once, one time only; 0 if there is no such number
   };
   struct Ward {
     Address address;
