@@ -58,7 +58,18 @@ void Election::heard(Time now, const Wave& wave) {
     postpone(now);
   } else if (pre_vote && pre_vote->last >= log_.end() && std::holds_alternative<Waiting>(phase_)) {
     wait(now, wave.origin);
+  } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
+    come_forward(now, shortfall->refused);
   }
+}
+
+// A restart needs the very best log, and its turn in the whole roster may be many seconds away.
+void Election::come_forward(Time now, const Bitmap& refused) {
+  auto* waiting = std::get_if<Waiting>(&phase_);
+  const auto self = log_.membership().self();
+  if (!waiting || !waiting->ranked || !self || !refused.test(*self)) return;
+  const Bitmap others = log_.membership().audience() - refused;
+  waiting->until = std::min(waiting->until, now + delay_for_rank(*self, others));
 }
 
 void Election::stand(Time now, bool forced, Questions& questions) {

@@ -52,6 +52,7 @@ class Election {
 
   void postpone(Time now);
   void wait(Time now, NodeId after);
+  void come_forward(Time now, const Bitmap& refused);
   void draw_patience(Time now);
   void call_vote(Time now, NodeId self, Questions& questions);
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;

@@ -64,7 +64,7 @@ bool Membership::quorum(const Tally& tally, bool forced) const {
 }
 
 Shortfall Membership::shortfall(const Tally& tally) const {
-  Shortfall shortfall{tally.turnout(), awaited(tally.alive, committed_)};
+  Shortfall shortfall{tally.turnout(), awaited(tally.alive, committed_), tally.no};
   shortfall.turnout.standing = (tally.standing - committed_.absent()).count();
   if (pending_) shortfall.awaited.merge(awaited(tally.alive, *pending_));
   return shortfall;

@@ -93,7 +93,8 @@ struct Decision {
 struct Shortfall {
   Turnout turnout;
   Bitmap awaited;  // by the quorum rule's second case
-  PSET_FIELDS(turnout, awaited)
+  Bitmap refused;  // have a better log, or a coordinator
+  PSET_FIELDS(turnout, awaited, refused)
 };
 
 using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall>;

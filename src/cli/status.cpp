@@ -34,7 +34,7 @@ std::string what_is_missing(const admin::Status& status) {
   }
   if (!status.awaited.empty()) {
     return fmt::format(
-        "too many daemons have restarted, so the job waits for {}; or see pset recover",
+        "too many have restarted or been absent, so the job waits for {}; or see pset recover",
         name_nodes(status.awaited));
   }
   return fmt::format("too many logs are lost: {} more must be readable; or see pset recover",

@@ -101,9 +101,7 @@ class Run {
     population_.excuse_all();
     faults_.calm(sound);
     cluster_.isolate(sound);
-    const bool served = timeline_.run_until(workload_.probe(random_.pick(sound)), kHealingLimit);
-    // One that has only now been woken may be marked absent before it is heard.
-    require(served || std::ranges::any_of(sound, [&](Machine one) { return is_absent(one); }),
+    require(timeline_.run_until(workload_.probe(random_.pick(sound)), kHealingLimit),
             "a connected majority in good standing does not serve");
   }
 

@@ -89,6 +89,31 @@ TEST(Restart, AnAbsentSeatMakesNoMajorityUntilItsReturnIsCommitted) {
   EXPECT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
 }
 
+// An entry of a past term can't be pulled, so nobody but its one holder can win.
+TEST(Restart, TheOneBestLogDoesNotWaitForItsTurnInALargeRoster) {
+  Stage stage(1000);
+  const Machine deposed = stage.coordinator();
+  Process& tool = stage.observer(deposed);
+  stage.population.excuse_all();
+  stage.cluster.isolate({deposed});
+  stage.start(tool, create("ice"), 3s);
+  Machines winners;
+  const auto elected = [&] {
+    winners = stage.cluster.select([&](const Daemon& daemon) {
+      return daemon.machine() != deposed && daemon.status().elections_won > 0;
+    });
+    return !winners.empty();
+  };
+  ASSERT_TRUE(stage.cluster.timeline().run_until(elected, 5s, 50us));
+  for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);
+  stage.cluster.mend_all();
+  stage.run_for(2s);
+
+  stage.daemon(winners.front()).disk().roll_back(0);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  EXPECT_TRUE(stage.eventually([&] { return stage.daemon(deposed).status().in_touch; }, 3s));
+}
+
 TEST(Restart, AForcedRecoveryTakesTheBestLogThatAnswers) {
   Stage stage(5);
   stage.population.excuse_all();

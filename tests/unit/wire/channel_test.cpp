@@ -51,7 +51,7 @@ TEST_F(Channels, BothEndsNameAWrongKeyAddressOrVersion) {
   };
   expect_refusal({{a_.address, derive_key("another secret")}, b_.address, 1}, "different key");
   expect_refusal({a_, Address(3), 1}, "not the daemon's --listen");
-  dialer_.channel.output()[4] = 2;
+  dialer_.channel.output()[4] = 1;
   expect_refusal(dialer_, "another version");
 }
 
