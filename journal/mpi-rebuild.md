@@ -47,13 +47,61 @@ A preloaded library kills one rank inside one of its first three creations.
 | A new version after 15 s | 200 of 200 | |
 
 The hangs of the second row fit one cause: the abandoned thread kept polling, and so took in a new
-communicator's first messages before it existed. Parking also stops it from burning a core. I did not
-find the cause of the last hangs.
+communicator's first messages before it existed. Parking also stops it from burning a core. The last
+hangs are explained below.
 
 Before that last change, TCP in place of shared memory passed 50 of 50 of these, and 20 of 20 runs with
 two kills and a freeze. One run under Slurm, with `mpirun` over five simulated nodes, survived a kill
 and a freeze. When Slurm took those nodes back, `mpirun` said that it can't recover from losing a
-daemon; I did not try a node's loss apart from that.
+daemon.
+
+## The last hangs
+
+200 more runs gave no 15 s wait at all, but 2 hung for good, in a way that the 200 of 200 had not shown.
+One death for each `mpirun` was too slow a way to look, so I wrote a job with 24 deaths, each followed by
+a creation that must succeed. My first version of it gave every death to one rank, which pset left vacant
+after the fifth; those 70 runs were void. The second stalled 4 times in 192 deaths. There were two causes.
+
+**The 15 s wait.** In the dumps, one set's members all waited in the barrier that ends a creation. In
+Open MPI's source (5.0.7, from Debian), the first message between two members of a communicator made from
+a group has a longer header. If it is taken in before the receiver has the communicator, it is put aside
+with that header, and later matched as if it had the short one, so it is never found. The creating thread
+doesn't poll at that moment, but any other may. Plain MPI shows it without a death: four ranks made 300
+communicators in a row, and with a second thread calling `MPI_Iprobe` they hung after 67, 45 and 29.
+
+Our second thread was the abandoned one. It was parked from a progress hook, but hooks run after the
+shared-memory poll, so a thread that woke late from PMIx polled once more. The library now wraps
+`opal_progress`, and parks before the poll. A lock makes a new creation wait for a poll that has already
+begun. I also suspected the numbers that Open MPI reuses after a failed creation; that needed no change.
+
+**The hang for good.** A rank that had finished creating began a long send to one that had not. That one
+revoked nothing, since its communicators were not all made, so it never declined the send. Revoking those
+made so far is not enough, because the receiver may be parked inside the very creation. So each
+communicator also gets a barrier before anyone uses it.
+
+| | Before | After |
+| --- | --- | --- |
+| `trials series`: waits of 15 s | 21 in 682 deaths | 0 in 1,920 |
+| `trials series`: jobs hung for good | 2 of 30 | 0 of 80 |
+| One death a job: hung for good | 2 of 200 | 0 of 400 |
+| The draft of the series, without long messages: waits | 4 in 192 | 0 in 768 |
+
+Both fixes went in together, and I did not measure them apart. The 15 s limit stays, for programs with
+threads of their own in MPI.
+
+Over TCP, 2 of 16 series lost a rank to a segmentation fault in `PMIx_Group_destruct_nb`, and so ran out
+of spares at the end. That function walks PMIx's list of groups without a lock, while PMIx's own thread may
+be removing the group of another creation. I take the other to be an abandoned one, but did not prove it.
+It is not fixed. Skipping the destruction might avoid it, at the price of a leak in `mpirun`; at 2 in
+2,704 deaths, telling would take a much longer trial than these.
+
+## Losing a node
+
+I expected `mpirun` to end the job in every case, and looked for a setting to stop it. In the source of its
+runtime, a lost daemon ends everything before the job's "recoverable" flag is read. But a silent node is
+not noticed until TCP gives up, and until then the rebuild works, since it needs only the daemons that
+have members. [docs/mpi.md](../docs/mpi.md#losing-a-node) has the runs. My first launch agent spoiled the
+silent case by exiting when the node's processes died, which `ssh` could not know.
 
 ## Not taken
 
