@@ -235,6 +235,8 @@ void Actor::review_sets(const std::vector<uint32_t>& changed) {
   std::set<uint32_t>& homes = homes_ ? *homes_ : homes_.emplace();
   const bool had_home = !homes.empty();
   for (const uint32_t set : to_review) {
+    // After a slow start it may not have been read yet, and the planned members still hold.
+    if (stage_.reader.newest(set) == nullptr) continue;
     const bool member = contains(stage_.reader.newest(set), id_);
     if (std::ranges::count(watched, set) > 0) stage_.board.is_member(slot_, set) = member;
     if (member && sets[set].kind <= SetKind::kSample) {
