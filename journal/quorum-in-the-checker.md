@@ -54,3 +54,7 @@ In the last campaign, none of which was played again:
 - Seed 99 could not be played: after a start of 3.35 s, no member of a set was found to kill. By
   reading, a host that reviews its sets before it has read one marks its processes as outside it.
   That is fixed, but was not reproduced.
+
+One of three runs of `few-remember` under the new rule broke `minority_refuses` too, by up to 0.7 s,
+and nothing else. For those 3 s the drill's own 50 ms sampler ran 0.2 to 1 s late, and so did the
+clients' 1.9 s timers. The 2 s limit does not survive a starved machine.
