@@ -12,6 +12,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint64_t kRoomBytes = 32 << 10;
+// So that the file still ends in room if a power cut destroys the block that is being written.
+constexpr uint64_t kLeastRoomBytes = 8 << 10;
+// For longer records, writing each byte twice would cost more than it saves.
+constexpr uint64_t kLongestRecordGivenRoom = 4 << 10;
+
 // Writes `bytes` at `offset`, and syncs the file.
 Result<> write_durably(const Descriptor& file, const fs::path& path, uint64_t offset,
                        std::string_view bytes) {
@@ -127,11 +133,13 @@ Result<std::unique_ptr<DurableLog>> DurableLog::open(const Options& options) {
   if (!stored) return tl::unexpected(stored.error());
 
   // This syncs even an intact file: its last writer may have died between a write and its sync.
-  Result<Descriptor> file = replace_tail(path, (*stored)->end().offset, {});
+  Result<Descriptor> file = replace_tail(path, (*stored)->intact_size(), {});
   if (!file) return tl::unexpected(file.error());
 
   std::unique_ptr<DurableLog> log(new DurableLog(path, std::move(*file), std::move(*stored)));
   log->repair_note_ = std::move(note);
+  log->makes_room_ = options.makes_room.value_or(!log->in_memory());
+  log->room_end_ = log->stored_->intact_size();
   if (!options.resume_at) return log;
   return log->append(restating(log->stored_->state())).map([&] { return std::move(log); });
 }
@@ -147,8 +155,24 @@ void DurableLog::prepare(const Write& write) {
   PSET_ASSERT(stored_->fits(prepared_.record));
 }
 
+// Room has a sync of its own. Otherwise a power cut could leave a torn record followed by blocks
+// that were never written, which is what damage looks like.
+Result<> DurableLog::make_room() {
+  if (!makes_room_ || prepared_.bytes.size() > kLongestRecordGivenRoom) return {};
+  // A record without entries is seldom waited for, so it makes room early, for those that are.
+  const uint64_t least = prepared_.record.entry_offsets.empty() ? kRoomBytes / 2 : kLeastRoomBytes;
+  const uint64_t record_end = synced_bytes() + prepared_.bytes.size();
+  if (record_end + least <= room_end_) return {};
+
+  const uint64_t file_end = std::max(room_end_, synced_bytes());
+  room_end_ = record_end + kRoomBytes;
+  const std::string room(room_end_ - file_end, log_format::kRoomByte);
+  return write_durably(file_, path_, file_end, room);
+}
+
 Result<> DurableLog::sync() {
-  Result<> written = write_durably(file_, path_, synced_bytes(), prepared_.bytes);
+  Result<> written = make_room().and_then(
+      [&] { return write_durably(file_, path_, synced_bytes(), prepared_.bytes); });
   // In case this process ends before it opens the log again. The first error is the one to report.
   if (!written) std::ignore = cut_back(path_, synced_bytes());
   return written;

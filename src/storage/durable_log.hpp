@@ -17,6 +17,9 @@ class DurableLog {
     // After a failed append: what synced_bytes() was. The file is cut back to that, and must then
     // take a record and sync it.
     std::optional<uint64_t> resume_at;
+    // Whether to write room ahead of the records, which makes a sync cheaper on a journalling file
+    // system. By default it does, unless in_memory().
+    std::optional<bool> makes_room;
   };
 
   // Makes the file if it is missing, and cuts a torn tail. A damaged file is kept under another
@@ -43,11 +46,15 @@ class DurableLog {
   DurableLog(std::filesystem::path path, Descriptor file, std::unique_ptr<StoredLog> stored)
       : path_(std::move(path)), file_(std::move(file)), stored_(std::move(stored)) {}
 
+  [[nodiscard]] Result<> make_room();
+
   std::filesystem::path path_;
   Descriptor file_;
   std::unique_ptr<StoredLog> stored_;
   std::string repair_note_;
   log_format::EncodedRecord prepared_;
+  bool makes_room_ = false;
+  uint64_t room_end_ = 0;  // long records may have gone past it
 };
 
 }  // namespace pset

@@ -27,6 +27,19 @@ Result<std::string_view> FileWindow::view(uint64_t offset, uint64_t length) {
   return std::string_view(buffer_).substr(offset - start_, length);
 }
 
+Result<uint64_t> FileWindow::size_without_trailing(char byte) {
+  for (uint64_t end = size_; end > 0;) {
+    const uint64_t start = end - std::min(end, kReadAheadBytes);
+    const Result<> filled = fill(start, end - start);
+    const size_t last = buffer_.find_last_not_of(byte);
+    buffer_.clear();
+    if (!filled) return tl::unexpected(filled.error());
+    if (last != std::string::npos) return start + last + 1;
+    end = start;
+  }
+  return 0;
+}
+
 void FileWindow::trim() {
   if (buffer_.capacity() > 2 * kReadAheadBytes) std::string().swap(buffer_);
 }

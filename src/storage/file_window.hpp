@@ -18,6 +18,9 @@ class FileWindow {
 
   // Valid until the next call. Fails if the range ends beyond size().
   [[nodiscard]] Result<std::string_view> view(uint64_t offset, uint64_t length);
+  // The size less any run of `byte` at the end. Later views read the file anew, so those bytes may
+  // be changing.
+  [[nodiscard]] Result<uint64_t> size_without_trailing(char byte);
   // Gives back the memory that a long view took.
   void trim();
 

@@ -87,6 +87,15 @@ std::optional<uint64_t> record_size(Place place, std::string_view header) {
   return kRecordHeaderBytes + length;
 }
 
+bool is_unwritten(Place place, std::string_view header) {
+  const auto is_room = [](std::string_view bytes) {
+    return bytes.find_first_not_of(kRoomByte) == std::string_view::npos;
+  };
+  constexpr size_t kLastCheckedByte = 7;
+  return is_room(header.substr(kLastCheckedByte)) ||
+         is_room(header.substr(0, kSectorBytes - place.offset % kSectorBytes));
+}
+
 std::optional<Record> parse_record(Place place, std::string_view bytes) {
   std::string_view rest = bytes.substr(kRecordHeaderBytes);
   if (load_fixed<uint64_t>(bytes, 8) != hash_bytes(rest, place.salt)) return std::nullopt;

@@ -15,6 +15,10 @@ constexpr uint32_t kVersion = 1;
 constexpr size_t kFileHeaderBytes = 36;
 constexpr size_t kRecordHeaderBytes = 16;
 constexpr size_t kPieceHeaderBytes = 8;
+constexpr size_t kSectorBytes = 512;
+// The file may end in room for later records, made of this byte. A wiped sector reads as 0x00 or
+// 0xff, and must not pass for one that was never written.
+constexpr char kRoomByte = '\xa5';
 
 struct FileHeader {
   Address owner;
@@ -49,6 +53,8 @@ struct EncodedRecord {
 [[nodiscard]] EncodedRecord make_record(Place place, const Write& write);
 // The whole record's size, if these kRecordHeaderBytes are an intact header.
 [[nodiscard]] std::optional<uint64_t> record_size(Place place, std::string_view header);
+// Whether a write into room, cut short or missing its first sector, explains this bad header.
+[[nodiscard]] bool is_unwritten(Place place, std::string_view header);
 // From all of a record's bytes; nothing if they are damaged.
 [[nodiscard]] std::optional<Record> parse_record(Place place, std::string_view bytes);
 

@@ -40,27 +40,31 @@ Result<> StoredLog::replay() {
     return {};
   }
   end_ = {.salt = header_->salt, .offset = log_format::kFileHeaderBytes};
-  return replay_records();
+  const Result<uint64_t> written = file_.size_without_trailing(log_format::kRoomByte);
+  if (!written) return tl::unexpected(written.error());
+  return replay_records(*written).map(
+      [&] { intact_size_ = *written <= end_.offset ? file_.size() : end_.offset; });
 }
 
 // A record is begun only after the one before is synced. So only the last can be torn, and a bad
-// one with anything after it is damage.
-Result<> StoredLog::replay_records() {
+// one with anything but room after it is damage. `written` is where the room began when the file
+// was opened: a running daemon may be filling it, and a record's own last bytes may look like it.
+Result<> StoredLog::replay_records(uint64_t written) {
   const auto damaged_if = [&](bool damaged) {
     if (damaged) damage_ = fmt::format("the record at byte {} is damaged", end_.offset);
   };
-  while (end_.offset + kRecordHeaderBytes <= file_.size()) {
+  while (end_.offset < written && end_.offset + kRecordHeaderBytes <= file_.size()) {
     const auto found = record_size_at(end_.offset);
     if (!found) return tl::unexpected(found.error());
     const std::optional<uint64_t> size = *found;
-    if (!size) return later_record_exists().map(damaged_if);
+    if (!size) return bad_header_is_damage(written).map(damaged_if);
     if (end_.offset + *size > file_.size()) break;
 
     const auto bytes = file_.view(end_.offset, *size);
     if (!bytes) return tl::unexpected(bytes.error());
     const std::optional<Record> record = log_format::parse_record(end_, *bytes);
     if (!record || !fits(*record)) {
-      damaged_if(record || end_.offset + *size < file_.size());
+      damaged_if(record || end_.offset + *size < written);
       break;
     }
     apply(*record, *size);
@@ -68,8 +72,18 @@ Result<> StoredLog::replay_records() {
   return {};
 }
 
-Result<bool> StoredLog::later_record_exists() {
-  for (uint64_t offset = end_.offset + 1; offset + kRecordHeaderBytes <= file_.size(); ++offset) {
+// A torn append can leave any bytes, but a torn write into room leaves only its own, and room.
+Result<bool> StoredLog::bad_header_is_damage(uint64_t written) {
+  const auto header = file_.view(end_.offset, kRecordHeaderBytes);
+  if (!header) return tl::unexpected(header.error());
+  const bool ends_in_room = written + log_format::kSectorBytes <= file_.size();
+  if (ends_in_room && !log_format::is_unwritten(end_, *header)) return true;
+  return later_record_exists(written);
+}
+
+Result<bool> StoredLog::later_record_exists(uint64_t written) {
+  const uint64_t limit = std::min(written, file_.size() - kRecordHeaderBytes + 1);
+  for (uint64_t offset = end_.offset + 1; offset < limit; ++offset) {
     const auto size = record_size_at(offset);
     if (!size) return tl::unexpected(size.error());
     if (size->has_value()) return true;

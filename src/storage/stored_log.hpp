@@ -29,6 +29,9 @@ class StoredLog : public LogReader {
   [[nodiscard]] const std::optional<log_format::FileHeader>& header() const { return header_; }
   // Where the record after the last intact one belongs.
   [[nodiscard]] log_format::Place end() const { return end_; }
+  // How much of the file, as it was opened, is to be kept: through end(), and any room if nothing
+  // else follows.
+  [[nodiscard]] uint64_t intact_size() const { return intact_size_; }
   // Whether the record can come next: it leaves no hole in the log.
   [[nodiscard]] bool fits(const log_format::Record& record) const;
   // A record of `size` bytes has been made durable at end().
@@ -38,8 +41,9 @@ class StoredLog : public LogReader {
   explicit StoredLog(FileWindow file) : file_(std::move(file)) {}
 
   [[nodiscard]] Result<> replay();
-  [[nodiscard]] Result<> replay_records();
-  [[nodiscard]] Result<bool> later_record_exists();
+  [[nodiscard]] Result<> replay_records(uint64_t written);
+  [[nodiscard]] Result<bool> bad_header_is_damage(uint64_t written);
+  [[nodiscard]] Result<bool> later_record_exists(uint64_t written);
   [[nodiscard]] Result<std::optional<uint64_t>> record_size_at(uint64_t offset);
   [[nodiscard]] Result<Entry> read_entry(uint64_t offset);
   void apply(const log_format::Record& record, uint64_t size);
@@ -47,6 +51,7 @@ class StoredLog : public LogReader {
   FileWindow file_;
   std::optional<log_format::FileHeader> header_;
   log_format::Place end_;
+  uint64_t intact_size_ = 0;
   Recovered state_;
   OffsetTable entries_;
   std::string damage_;

@@ -50,12 +50,15 @@ std::string spoil(std::string file, Dice& dice) {
 
 PSET_FUZZER(bytes) {
   static const Scratch dir("/dev/shm");
-  const DurableLog::Options options{.dir = dir.path(), .salt = 1};
   for (const char* name : {"log", "log.damaged.1"}) std::filesystem::remove(dir.path() / name);
 
   Dice dice(bytes);
+  const DurableLog::Options options{.dir = dir.path(), .salt = 1, .makes_room = dice.roll(2) == 1};
   const std::vector<Contents> history = fill(*DurableLog::open(options).value(), dice);
-  dir.write("log", spoil(dir.read("log"), dice));
+  // The edits are aimed at the records and the start of the room, not lost in the rest of it.
+  const std::string file = dir.read("log");
+  const size_t aim = std::min(file.size(), file.find_last_not_of(log_format::kRoomByte) + 64);
+  dir.write("log", spoil(file.substr(0, aim), dice) + file.substr(aim));
   const auto log = DurableLog::open(options);
   if (!log) {
     PSET_ASSERT(log.error().message.find("format version") != std::string::npos);

@@ -202,7 +202,7 @@ def test_it_comes_back_when_a_full_disk_has_room_again(daemons):
     assert daemons.init().returncode == 0
     assert daemons.pset("hold").returncode == 0
     usual = resource.prlimit(daemon.pid, resource.RLIMIT_FSIZE)
-    full = (daemons.folder / "a/log").stat().st_size + 5
+    full = len((daemons.folder / "a/log").read_bytes().rstrip(b"\xa5")) + 5  # less its room
     resource.prlimit(daemon.pid, resource.RLIMIT_FSIZE, (full, usual[1]))
     assert daemons.pset("release").returncode != 0
     eventually(lambda: metrics()["pset_disk_failures_total"] >= 2)

@@ -3,102 +3,60 @@
 
 #include <csignal>
 
-#include "base/address.hpp"
+#include "fixtures.hpp"
 #include "storage/data_directory.hpp"
-#include "storage/durable_log.hpp"
-#include "support/results.hpp"
-#include "support/scratch.hpp"
-
-namespace {
-int syncs = 0;
-bool syncs_fail = false;
-}  // namespace
 
 // Takes the C library's place in this program.
 extern "C" int fdatasync(int /*file*/) {
-  ++syncs;
+  ++pset::syncs;
   errno = EIO;
-  return syncs_fail ? -1 : 0;
+  return pset::syncs_fail ? -1 : 0;
 }
 
 namespace pset {
 namespace {
 
-using Batches = std::vector<std::string>;
 using log_format::kFileHeaderBytes;
 
-constexpr Address kOwner = make_address(0x7f000001, 7738);
-
-Write write_of(uint64_t first, const Batches& batches) {
-  Write write{.term = Term(7), .readable = true, .commit = Index(first - 1), .first = Index(first)};
-  for (const std::string& batch : batches) {
-    write.entries.push_back(std::make_shared<Entry>(Entry{.term = Term(7), .batch = batch}));
-  }
-  return write;
-}
-
-Batches contents(StoredLog& log) {
-  Batches batches;
-  for (Index index(1); index <= log.state().last; index = index.next()) {
-    batches.push_back(must(log.read(index))->batch);
-  }
-  return batches;
-}
-
-class Log : public testing::Test {
+// What must hold with room and without.
+class AnyLog : public Log, public testing::WithParamInterface<bool> {
  protected:
-  ~Log() override { syncs_fail = false; }
-
-  Result<std::unique_ptr<DurableLog>> open(std::optional<uint64_t> resume_at = {},
-                                           Address owner = kOwner) {
-    return DurableLog::open({dir_.path(), owner, ++salt_, resume_at});
-  }
-
-  // One record each; returns where each begins, and where the last ends.
-  std::vector<size_t> fill(const Batches& batches) {
-    const auto log = must(open());
-    std::vector<size_t> bounds{log->synced_bytes()};
-    for (const std::string& batch : batches) {
-      must(log->append(write_of(bounds.size(), {batch})));
-      bounds.push_back(log->synced_bytes());
-    }
-    return bounds;
-  }
-
-  void expect_log(const Batches& batches, bool readable) {
-    const auto log = must(open());
-    EXPECT_EQ(contents(log->stored()), batches);
-    EXPECT_EQ(log->stored().state().readable, readable);
-    EXPECT_LE(log->stored().state().commit, log->stored().state().last);
-  }
-
-  // The verdict must outlast a second restart, and the damaged bytes must be kept.
-  void expect_damage(const std::string& bytes, const Batches& intact) {
-    dir_.write("log", bytes);
-    EXPECT_NE(must(StoredLog::open_read_only(dir_.path()))->damage(), "");
-    EXPECT_THAT(must(open())->repair_note(), testing::HasSubstr("log.damaged.1"));
-    expect_log(intact, false);
-    EXPECT_EQ(dir_.read("log.damaged.1"), bytes);
-    std::filesystem::remove(dir_.path() / "log.damaged.1");
-  }
-
-  Scratch dir_;
-  uint64_t salt_ = 0;
+  AnyLog() { makes_room_ = GetParam(); }
 };
 
-TEST_F(Log, AFreshOrEmptiedDiskIsUnreadable) {
+INSTANTIATE_TEST_SUITE_P(Room, AnyLog, testing::Bool());
+
+TEST_P(AnyLog, AFreshOrEmptiedDiskIsUnreadable) {
   expect_log({}, false);
   fill({"a"});
   dir_.write("log", "");
   expect_log({}, false);
 }
 
-TEST_F(Log, TheLastRecordsStateComesBack) {
+TEST_P(AnyLog, TheLastRecordsStateComesBack) {
   fill({"a", "b"});
   must(must(open())->append({.term = Term(9), .readable = true, .commit = Index(2)}));
   const Recovered state = must(open())->stored().state();
   EXPECT_EQ(std::tie(state.term, state.readable, state.commit, state.last),
             std::tuple(Term(9), true, Index(2), Index(2)));
+}
+
+// The file is from a job of three nodes, run by psetd at commit 1eec5c7. It must never be remade.
+TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
+  std::filesystem::copy(std::filesystem::path(__FILE__).replace_filename("released_log.bin"),
+                        dir_.path() / "log");
+  const std::string released = dir_.read("log");
+  const Address owner = make_address(0x7fd58002, 15966);
+  const auto log = must(open({}, owner));
+  const Recovered state = log->stored().state();
+  EXPECT_EQ(std::tie(state.term, state.readable, state.commit, state.last),
+            std::tuple(Term(0x20002), true, Index(18), Index(18)));
+  Batches batches = contents(log->stored());
+  EXPECT_THAT(batches.back(), testing::HasSubstr("finished"));
+
+  must(log->append(write_of(19, {batches.emplace_back("later")})));
+  EXPECT_EQ(contents(must(open({}, owner))->stored()), batches);
+  EXPECT_TRUE(dir_.read("log").starts_with(released));
 }
 
 TEST_F(Log, ARecordCostsOneSync) {
@@ -108,7 +66,7 @@ TEST_F(Log, ARecordCostsOneSync) {
   EXPECT_EQ(syncs, 1);
 }
 
-TEST_F(Log, MatchesAListUnderCutsAndRestarts) {
+TEST_P(AnyLog, MatchesAListUnderCutsAndRestarts) {
   EXPECT_TRUE(rc::check([&](const std::vector<std::pair<uint8_t, Batches>>& steps) {
     dir_.write("log", "");
     auto log = must(open());
@@ -123,7 +81,7 @@ TEST_F(Log, MatchesAListUnderCutsAndRestarts) {
   }));
 }
 
-TEST_F(Log, HoldsManyEntriesAndLargeOnes) {
+TEST_P(AnyLog, HoldsManyEntriesAndLargeOnes) {
   Batches batches;
   for (int number = 0; number < 100'000; ++number) batches.push_back(std::to_string(number));
   batches[500] = std::string(5 << 20, 'x');
@@ -155,7 +113,7 @@ TEST_F(Log, GarbageOrACopiedRecordAfterTheEndIsCut) {
   }
 }
 
-TEST_F(Log, AFlippedBitInAnyEarlierRecordIsDamage) {
+TEST_P(AnyLog, AFlippedBitInAnyEarlierRecordIsDamage) {
   const auto bounds = fill({"a", "b", "c"});
   const std::string whole = dir_.read("log");
   for (size_t at = bounds[0]; at < bounds[2]; ++at) {
@@ -165,13 +123,13 @@ TEST_F(Log, AFlippedBitInAnyEarlierRecordIsDamage) {
   }
 }
 
-TEST_F(Log, AZeroedStretchIsDamage) {
+TEST_P(AnyLog, AZeroedStretchIsDamage) {
   const auto bounds = fill({"a", "b", "c", "d"});
   const size_t length = bounds[3] - bounds[1];
   expect_damage(dir_.read("log").replace(bounds[1], length, length, '\0'), {"a"});
 }
 
-TEST_F(Log, ABadHeaderOrAForeignFileIsDamage) {
+TEST_P(AnyLog, ABadHeaderOrAForeignFileIsDamage) {
   fill({"a"});
   const std::string whole = dir_.read("log");
   expect_damage(std::string(whole).replace(20, 1, "?"), {});
@@ -187,7 +145,7 @@ TEST_F(Log, EarlierDamagedFilesAreKept) {
   EXPECT_EQ(dir_.read("log.damaged.1") + dir_.read("log.damaged.2"), "firstsecond");
 }
 
-TEST_F(Log, ARepairThatFailsLeavesTheDamageToBeFoundAgain) {
+TEST_P(AnyLog, ARepairThatFailsLeavesTheDamageToBeFoundAgain) {
   const auto bounds = fill({"a", "b", "c"});
   const std::string bytes = dir_.read("log").replace(bounds[1], 1, "?");
   dir_.write("log", bytes);
@@ -197,7 +155,7 @@ TEST_F(Log, ARepairThatFailsLeavesTheDamageToBeFoundAgain) {
   expect_damage(bytes, {"a"});
 }
 
-TEST_F(Log, DamageAfterOpeningFailsTheRead) {
+TEST_P(AnyLog, DamageAfterOpeningFailsTheRead) {
   fill({"precious", std::string(1 << 20, 'x')});  // so that the first is no longer buffered
   const auto log = must(open());
   std::string bytes = dir_.read("log");
@@ -214,13 +172,13 @@ TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   EXPECT_EQ(dir_.read("log"), bytes);
 }
 
-TEST_F(Log, BelongsToOneAddressOnceItHasARecord) {
+TEST_P(AnyLog, BelongsToOneAddressOnceItHasARecord) {
   must(open({}, kOwner.next()));
   fill({"a"});
   EXPECT_ERROR(open({}, kOwner.next()), "belongs to the daemon at 127.0.0.1:7738");
 }
 
-TEST_F(Log, AFailedSyncLeavesNothingAndResumesOnlyWhenSyncsWork) {
+TEST_P(AnyLog, AFailedSyncLeavesNothingAndResumesOnlyWhenSyncsWork) {
   fill({"a"});
   const auto log = must(open());
   syncs_fail = true;
@@ -232,7 +190,7 @@ TEST_F(Log, AFailedSyncLeavesNothingAndResumesOnlyWhenSyncsWork) {
   expect_log({"a", "b"}, true);
 }
 
-TEST_F(Log, AFullDiskLeavesNoHoleAndResumesOnlyWhenWritesWork) {
+TEST_P(AnyLog, AFullDiskLeavesNoHoleAndResumesOnlyWhenWritesWork) {
   fill({"a"});
   const auto log = must(open());
   std::signal(SIGXFSZ, SIG_IGN);
@@ -250,7 +208,7 @@ TEST_F(Log, AFullDiskLeavesNoHoleAndResumesOnlyWhenWritesWork) {
   expect_log({"a", "b"}, true);
 }
 
-TEST_F(Log, ResumingDropsWholeRecordsPastTheLastSync) {
+TEST_P(AnyLog, ResumingDropsWholeRecordsPastTheLastSync) {
   const auto bounds = fill({"a", "unsynced"});
   EXPECT_EQ(contents(must(open(bounds[1]))->stored()), Batches{"a"});
 }

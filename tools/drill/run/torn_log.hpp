@@ -5,7 +5,8 @@
 
 namespace pset::drill {
 
-// Appends the first half of a well-formed record. A log with no intact header stays as it is.
+// Writes the first half of a well-formed record after the last one. A log with no intact header
+// stays as it is.
 void tear_log(const std::filesystem::path& log);
 
 }  // namespace pset::drill
