@@ -69,7 +69,7 @@ and played with 1 to 245 nodes. Thirteen are kept in `scenarios/hard/`. None bro
 | `node_timeout_s = 0.5` ended with code 2 | The election timeout stayed at 400 ms | The drill shortens it |
 | `blackout` with 2,550 nodes restarted one of them | The drill was 10 s late, at a load average near 500, and the restart overtook a window of deaths | A late drill keeps the file's order |
 
-Still open:
+Open then (for what became of the first and third, see [the blackout](blackout.md)):
 
 - A process that dies while its daemon is down, or out with a full disk, is found only by the process
   timeout. A blackout is therefore repaired 5.8 s after the restart, and with `process_timeout_s = 15`

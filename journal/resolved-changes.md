@@ -57,7 +57,7 @@ An old version is rebuilt by walking back to a whole list, which is logged every
 list of over 1,024 runs it is every 96, because that entry is large: 225 kB for the random job above,
 and 1.1 to 1.5 ms on each daemon in place of 6 to 11 us. It falls on whichever repair makes that
 version. Logging the whole list later, in an entry of its own, would move the cost off that repair;
-it was not built. The gap has since been made longer; see [speed at full size](speed-at-full-size.md).
+it was not built. Such a list is now logged in excerpts; see [the blackout](blackout.md#whole-lists).
 
 ## Wrong guesses
 
