@@ -13,7 +13,6 @@ namespace pset {
 namespace {
 
 constexpr int kKeptHeapBytes = 3 << 20;
-constexpr int kNiceness = -10;
 
 int report(const Result<>& outcome) {
   if (outcome) return 0;
@@ -32,8 +31,6 @@ void prepare_process() {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
   }
-  // A daemon that queues behind its node's processes looks dead. This needs root or `ulimit -e`.
-  if (::getpriority(PRIO_PROCESS, 0) == 0) ::setpriority(PRIO_PROCESS, 0, kNiceness);
   ::setenv("UV_THREADPOOL_SIZE", "1", 1);
   // Each large entry passes through several buffers. Memory that went back to the kernel after one
   // would be faulted in again for the next.
