@@ -127,11 +127,20 @@ void Relay::receive(Time now, Address from, const Up& up) {
   const auto ward = std::ranges::find(wards_, from, &Ward::address);
   if (up.orphan && ward != wards_.end()) ward->until = now + log_.settings().election_timeout;
   Passage* passage = find(up.wave);
-  if (!passage) return;
+  if (!passage) return pass_on_life(now, up.tally.alive);
   add(now, *passage, up.tally);
   if (up.complete) {
     std::erase_if(passage->awaited, [&](const Child& child) { return child.address == from; });
   }
+}
+
+// A daemon that is starved of CPU answers every wave after it has been forgotten. That is no vote,
+// but neither is it silence.
+void Relay::pass_on_life(Time now, const Bitmap& alive) {
+  const auto newest = std::find_if(
+      passages_.rbegin(), passages_.rend(),
+      [](const Passage& passage) { return std::holds_alternative<Beat>(passage.wave->question); });
+  if (newest != passages_.rend()) add(now, *newest, {.alive = alive});
 }
 
 void Relay::receive_pong(Time now, Address from) {

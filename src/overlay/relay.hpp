@@ -55,6 +55,7 @@ class Relay {
   void spread(Time now, Passage& passage, Arc arc, Reach reach);
   void send_down(Time now, Passage& passage, const Child& child);
   void observe(Time now, const Passage& passage);
+  void pass_on_life(Time now, const Bitmap& alive);
   void consult_voter(Time now, Passage& passage);
   void add(Time now, Passage& passage, const Tally& tally);
   void report(Time now, Passage& passage);
