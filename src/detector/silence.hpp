@@ -16,7 +16,7 @@ class Silence {
   // `head_start` is silence that may be assumed already, of those who turn out not to answer.
   Silence(const Settings& settings, Time now, Duration head_start);
 
-  // Takes the tally so far of one of this term's waves. Call it only for news.
+  // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& tally);
   // Silence counts only while the job has a quorum. `beat_time` is what the last beat took.
   void tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time);

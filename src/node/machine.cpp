@@ -138,7 +138,10 @@ void Node::Machine::notice_stall(Time now) {
 bool Node::Machine::step(Time now) {
   tree_.tick(now);
   relay_.flush(now);
-  relay_.collect([&](const Wave& wave, const Tally& tally) { count(now, wave, tally); });
+  relay_.collect([&](const Wave& wave, const Tally& tally, const Tally& fresh) {
+    if (steward_) steward_->heard(wave, fresh);
+    count(now, wave, tally);
+  });
   if (auto applied = applier_.advance(effects_.applied); !applied) effects_.stop = applied.error();
   auto upward = upstream_.flush(now, tree_.working_children(now));
   if (upward && steward_) steward_->receive(now, std::move(*upward));

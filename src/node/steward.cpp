@@ -28,11 +28,17 @@ void Steward::receive(Time now, Upward upward) {
   move_all(upward.deaths, inbox_.deaths);
 }
 
+bool Steward::is_own(const Wave& wave) const {
+  return wave.segment() && wave.segment()->term == coordinator_.term();
+}
+
+void Steward::heard(const Wave& wave, const Tally& fresh) {
+  if (is_own(wave)) silence_.heard(fresh);
+}
+
 std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tally& tally,
                                            bool quorum) {
-  const Segment* segment = wave.segment();
-  if (!segment || segment->term != coordinator_.term()) return std::nullopt;
-  silence_.heard(tally);
+  if (!is_own(wave)) return std::nullopt;
   const auto* beat = std::get_if<Beat>(&wave.question);
   if (beat && beat->routine && wave.id.number >= turnout_wave_) {
     turnout_wave_ = wave.id.number;

@@ -18,6 +18,8 @@ class Steward {
   Steward(Log& log, const Applier& applier, Time now, Duration wall_offset, bool unbroken);
 
   void receive(Time now, Upward upward);
+  // Takes only the replies that have just come: a straggler must not renew a wave's older ones.
+  void heard(const Wave& wave, const Tally& fresh);
   // Takes the tally so far of one of this daemon's waves.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave, const Tally& tally,
                                                   bool quorum);
@@ -26,6 +28,7 @@ class Steward {
   [[nodiscard]] bool must_step_down(Time now) const { return coordinator_.must_step_down(now); }
 
  private:
+  [[nodiscard]] bool is_own(const Wave& wave) const;
   void hand_over(Time now);
   void propose(Time now);
   void release_deaths(Time now);

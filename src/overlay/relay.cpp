@@ -127,7 +127,7 @@ void Relay::receive(Time now, Address from, const Up& up) {
   const auto ward = std::ranges::find(wards_, from, &Ward::address);
   if (up.orphan && ward != wards_.end()) ward->until = now + log_.settings().election_timeout;
   Passage* passage = find(up.wave);
-  if (!passage) return pass_on_life(now, up.tally.alive);
+  if (!passage) return pass_on_life(now, from, up.tally.alive);
   add(now, *passage, up.tally);
   if (up.complete) {
     std::erase_if(passage->awaited, [&](const Child& child) { return child.address == from; });
@@ -135,12 +135,17 @@ void Relay::receive(Time now, Address from, const Up& up) {
 }
 
 // A daemon that is starved of CPU answers every wave after it has been forgotten. That is no vote,
-// but neither is it silence.
-void Relay::pass_on_life(Time now, const Bitmap& alive) {
+// but neither is it silence. It speaks for its sender alone: the rest of it may be of any age.
+void Relay::pass_on_life(Time now, Address from, const Bitmap& alive) {
+  const auto sender = log_.membership().latest().seat_at(from);
+  if (!sender || !alive.test(*sender)) return;
   const auto newest = std::find_if(
       passages_.rbegin(), passages_.rend(),
       [](const Passage& passage) { return std::holds_alternative<Beat>(passage.wave->question); });
-  if (newest != passages_.rend()) add(now, *newest, {.alive = alive});
+  if (newest == passages_.rend()) return;
+  Tally life;
+  life.alive.set(*sender);
+  add(now, *newest, life);
 }
 
 void Relay::receive_pong(Time now, Address from) {
@@ -211,10 +216,15 @@ void Relay::report(Time now, Passage& passage) {
   passage.partial_at = kNever;
 }
 
-void Relay::collect(const std::function<void(const Wave&, const Tally&)>& visit) {
+void Relay::collect(const std::function<void(const Wave&, const Tally&, const Tally&)>& visit) {
   for (Passage& passage : passages_) {
     if (!passage.parents.empty() || !std::exchange(passage.news, false)) continue;
-    if (passage.wave->wants_reply()) visit(*passage.wave, passage.tally);
+    if (!passage.wave->wants_reply()) continue;
+    const Tally& tally = passage.tally;
+    const Tally before =
+        std::exchange(passage.collected, {.alive = tally.alive, .standing = tally.standing});
+    visit(*passage.wave, tally,
+          {.alive = tally.alive - before.alive, .standing = tally.standing - before.standing});
   }
 }
 

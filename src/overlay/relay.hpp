@@ -26,8 +26,9 @@ class Relay {
 
   // Lets the voter answer what it could not before, and sends what is due.
   void flush(Time now);
-  // Visits this daemon's own waves whose tallies have grown. `visit` must not launch.
-  void collect(const std::function<void(const Wave&, const Tally&)>& visit);
+  // Visits this daemon's own waves whose tallies have grown, with each whole tally and with the
+  // daemons that are newly alive or standing in it. `visit` must not launch.
+  void collect(const std::function<void(const Wave&, const Tally&, const Tally& fresh)>& visit);
   [[nodiscard]] Time deadline() const;
 
  private:
@@ -44,6 +45,7 @@ class Relay {
     bool news = false;      // in the tally, since it was last passed on
     bool complete = false;  // as last said to the parents
     Time partial_at = kNever;
+    Tally collected;   // its alive and standing bits, at the last visit
     size_t quota = 0;  // so many yeses go up at once, one time only; 0 if there is no such number
   };
   struct Ward {
@@ -55,7 +57,7 @@ class Relay {
   void spread(Time now, Passage& passage, Arc arc, Reach reach);
   void send_down(Time now, Passage& passage, const Child& child);
   void observe(Time now, const Passage& passage);
-  void pass_on_life(Time now, const Bitmap& alive);
+  void pass_on_life(Time now, Address from, const Bitmap& alive);
   void consult_voter(Time now, Passage& passage);
   void add(Time now, Passage& passage, const Tally& tally);
   void report(Time now, Passage& passage);

@@ -23,6 +23,24 @@ TEST(Relay, ACandidateAsksItsUncommittedJoinersDirectly) {
   for (const uint32_t joiner : {9, 10, 11}) EXPECT_TRUE(asked.contains(address_of(joiner)));
 }
 
+TEST(Relay, AReplyToAForgottenWaveShowsThatItsSenderIsAlive) {
+  MemoryDisk disk;
+  Log log = disk.found(0, genesis(5));
+  Outbox outbox;
+  Voter voter(log, 0);
+  Tree tree(log, outbox);
+  Relay relay(log, voter, tree, outbox);
+  const Launch beat{Beat{{Term(), log.end()}}};
+  const WaveId first = relay.launch(kStart, beat).id;
+  for (int later = 0; later < 10; ++later) relay.launch(kStart, beat);
+
+  relay.receive(kStart, address_of(3), Up{first, {.alive = seats({3, 4}), .yes = seats({3, 4})}});
+  Tally all;
+  relay.collect([&](const Wave&, const Tally& tally, const Tally&) { all.merge(tally); });
+  EXPECT_EQ(all.alive, seats({0, 3}));
+  EXPECT_EQ(all.yes, seats({0}));
+}
+
 TEST(Relay, TellsOfMostOfItsArcsSyncsWithoutWaitingForTheRest) {
   MemoryDisk disk;
   Log log = disk.found(1, genesis(16));

@@ -54,6 +54,20 @@ TEST(Restart, ANodeThatDiedEarlierIsNotWaitedFor) {
   EXPECT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
 }
 
+TEST(Restart, ASlowDisksLateReplyDoesNotBringTheDeadBack) {
+  Stage stage(kNodes);
+  const Machine slow = stage.leaves().front();
+  const Machine dead = stage.leaves().back();
+  Process& tool = stage.observer(stage.coordinator());
+  stage.run_for(2s);
+  stage.daemon(slow).set_sync_time(10s);
+  ASSERT_EQ(stage.publish(tool, create("ice")).status, PSET_OK);
+  stage.run_for(50ms);
+  stage.power_off(dead);
+  ASSERT_TRUE(stage.eventually([&] { return is_absent(stage, dead); }, 4s));
+  EXPECT_FALSE(stage.eventually([&] { return !is_absent(stage, dead); }, 30s));
+}
+
 TEST(Restart, ANodeThatDiesWithTheRestIsNamedAndAnEmptyOneWillDo) {
   Stage stage(kNodes);
   restart_all_but(stage, kLast);
