@@ -35,6 +35,10 @@ another thread was given a later view, and the retried `pset_meet` returned `PSE
 alone did not reproduce it; eviction and then one `pset_latest` or `pset_lookup` did. Later views are
 now held back from an evicted process too.
 
+Two runs on starved cores kept a dead node's processes in their ranks for over 10 s. In one, a single
+coordinator answered 'latest' all that time. Load is not needed: with 11 nodes, a dead one was recorded
+absent after 3.2 s, but not within 25 s when the coordinator was stopped for 0.2 s in every 0.8 s.
+
 ## Judging an eviction from outside
 
 The manual excuses an eviction by a fault, but does not say how long before. With a fault every few
