@@ -145,8 +145,23 @@ class Performer {
       }
     }
     progress("{:7.3f} s  back after an outage", to_seconds(now() - company_.job.start));
+    launch(company_.cluster.own(nodes));
+  }
+
+  // A busy machine may take many seconds over it, and what is not yet launched is still dead.
+  void launch(const std::vector<uint32_t>& nodes) {
+    std::vector<uint32_t> slots;
+    for (const uint32_t node : nodes) {
+      std::ranges::copy(plan_.slots_of(node), std::back_inserter(slots));
+    }
+    FaultLog& faults = company_.faults;
+    const Moment back{logbook_.began, logbook_.began};
+    const uint64_t daemons = faults.begin({.kind = FaultKind::kDaemonDead, .targets = nodes}, back);
+    const uint64_t hosts = faults.begin({.kind = FaultKind::kProcessDead, .targets = slots}, back);
     company_.cluster.start_daemons(nodes);
+    faults.end(daemons, {logbook_.began, now()});
     company_.cluster.start_hosts(nodes, PSET_ROLE_SPARE);
+    faults.end(hosts, {logbook_.began, now()});
   }
 
   void leave() {
