@@ -32,6 +32,30 @@ when an outside tool will strike, and a machine that is replaced comes back when
 - **The audit read a sixth of the versions.** It counted the 64 scratch names, which it never reads,
   towards its sample. That showed as soon as the report printed versions seen beside versions read back.
 
+## Faults from outside, on one machine
+
+A power cut had only been imitated, by cutting files short. The rehearsal now gives each pretend machine
+ext4 on a loop device and shuts it down without a flush. With syncs disabled, 270 daemons lost 44 MB and
+the check failed under `catch_up`; ten daemons came back old, and it failed under `no_reuse` and seven
+more. I had expected `no_loss`, but the lost versions were made again with other members.
+
+For a slow disk, I weighed a cgroup's throttle, which differs between cgroup versions and sets a rate
+where the scenario gives a time, and freezing the machine's file system, which blocks buffered writes
+too. The image lies on a second file system instead, and that one is frozen: a write took under 0.1 ms,
+and its sync 607 ms.
+
+The first runs found two faults in the drill's own record, and none in pset:
+
+- **An outage was never sure.** With one machine gone for good, the checker saw no quorum after a power
+  cut of the rest, stopped checking progress, and passed. Only "not settled" in the report gave it away.
+  An outage is now sure from a second after the machine's last trace.
+- **Processes were blamed before they existed.** One full-size run failed with 2,587 `catch_up`
+  violations. Starting programs had stalled on the whole machine, for a reason that I did not find, and
+  3,002 processes were born over 9 s after their drill came back. With each counted dead until its
+  birth, the same history passed. A returning drill now records its launches.
+
+Another full-size run was stopped with no verdict, when the machine's memory reached 81 GiB.
+
 ## Sizes
 
 With a host for each node, a machine's part of a 70 s run with 20 nodes was about 27 KB. With an OS
