@@ -14,6 +14,27 @@
 
 namespace pset {
 
+namespace {
+
+// A node's processes attach together, and one sync should serve them all.
+constexpr Duration kTetherSyncInterval = std::chrono::seconds(2);
+
+// Nobody waits for it, and it may outlive the caller.
+void sync_in_background(uv_loop_t* loop, Descriptor file) {
+  struct Sync {
+    uv_fs_t request;
+    Descriptor file;
+  };
+  auto* sync = new Sync{{}, std::move(file)};
+  sync->request.data = sync;
+  uv_fs_fdatasync(loop, &sync->request, sync->file.get(), [](uv_fs_t* request) {
+    uv_fs_req_cleanup(request);
+    delete static_cast<Sync*>(request->data);
+  });
+}
+
+}  // namespace
+
 class LocalServer::Server {
  public:
   Server(uv_loop_t* loop, Node& node, Descriptor listener, BoardWriter board, Descriptor bell,
@@ -34,6 +55,7 @@ class LocalServer::Server {
     if (std::exchange(exhausted_, false)) listening_.reset();
     for (const ConnectionId id : readable_) receive(now, id);
     desk_.before_flush(now);
+    if (now >= next_tether_sync_) sync_tethers(now);
   }
 
   void after_flush(Time now, const Effects& effects) {
@@ -82,6 +104,11 @@ class LocalServer::Server {
     for (const auto& [id, connection] : connections_) {
       if (connection->take_pulse()) desk_.pulse(id);
     }
+  }
+
+  void sync_tethers(Time now) {
+    next_tether_sync_ = now + kTetherSyncInterval;
+    if (Descriptor file = tethers_.take_unsynced()) sync_in_background(loop_, std::move(file));
   }
 
   void receive(Time now, ConnectionId id) {
@@ -154,6 +181,7 @@ class LocalServer::Server {
   std::vector<ConnectionId> readable_;
   ConnectionId last_connection_;
   Time next_pulse_check_;
+  Time next_tether_sync_;
   Time stamped_;
   bool exhausted_ = false;
 };

@@ -7,6 +7,7 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/hash.hpp"
 
@@ -88,9 +89,15 @@ bool TetherBook::load() {
 void TetherBook::tie(RequestId attachment, TetherId tether) {
   if (ties_.contains(attachment) || is_held(file_, tether) != true) return;
   ties_[attachment] = tether;
-  // It is neither synced nor checked: a tie that is lost costs only the wait for a timeout.
+  unsynced_ = true;
+  // It is not checked: a tie that is lost costs only the wait for a timeout.
   const Tie tie{attachment, tether, seal_of(attachment, tether, identity_)};
   std::ignore = ::write(file_.get(), &tie, sizeof tie);
+}
+
+Descriptor TetherBook::take_unsynced() {
+  return Descriptor(std::exchange(unsynced_, false) ? ::fcntl(file_.get(), F_DUPFD_CLOEXEC, 0)
+                                                    : -1);
 }
 
 bool TetherBook::is_gone(RequestId attachment) const {

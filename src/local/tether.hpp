@@ -44,6 +44,8 @@ class TetherBook {
 
   // Does nothing unless the tether is held now.
   void tie(RequestId attachment, TetherId tether);
+  // The file, if there are ties since the last call: once it is synced, they outlive a power cut.
+  [[nodiscard]] Descriptor take_unsynced();
   // Whether the attachment's OS process has certainly gone, or has dropped all of its handles.
   [[nodiscard]] bool is_gone(RequestId attachment) const;
 
@@ -54,6 +56,7 @@ class TetherBook {
   Descriptor file_;
   uint64_t identity_;
   std::map<RequestId, TetherId> ties_;
+  bool unsynced_ = false;
 };
 
 }  // namespace pset

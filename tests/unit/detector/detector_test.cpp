@@ -50,6 +50,14 @@ TEST_F(SilenceTest, DropsAVerdictThatCameJustBeforeTheTimeoutStretched) {
   EXPECT_TRUE(silence_.judged().empty());
 }
 
+TEST_F(SilenceTest, JudgesTheDeadThoughItStutters) {
+  for (int stutter = 0; stutter < 4; ++stutter) {
+    now_ += 200ms;
+    pass(600ms, most_, most_);
+  }
+  EXPECT_EQ(silence_.judged(), seats({2}));
+}
+
 TEST_F(SilenceTest, DoesNotCountWithoutAQuorumOrAcrossItsOwnStall) {
   pass(10s, most_, most_, false);
   pass(700ms, most_, most_);
