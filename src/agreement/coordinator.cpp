@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // this many. A few may come back to back.
 constexpr int kRestFactor = 5;
 constexpr Duration kRestCredit = 100ms;
+// A gathering of asks ends early after a lull of one part in this many of its longest time.
 constexpr int kQuietsInAGathering = 12;
 
 }  // namespace

@@ -17,7 +17,7 @@ bool Tally::merge(const Tally& other) {
 }
 
 bool is_majority(const Bitmap& some, const Bitmap& voters) {
-  return 2 * (some & voters).count() > voters.count();
+  return (some & voters).count() >= majority_of(voters.count());
 }
 
 Bitmap awaited(const Bitmap& heard, const Roster& roster) {

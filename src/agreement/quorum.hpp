@@ -28,6 +28,7 @@ struct Tally {
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations)
 };
 
+[[nodiscard]] constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }
 [[nodiscard]] bool is_majority(const Bitmap& some, const Bitmap& voters);
 
 // How many of so many voters a restart can do without, if they are absent.

@@ -1,6 +1,7 @@
 // pset status
 #include "cli/status.hpp"
 
+#include "agreement/quorum.hpp"
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_log.hpp"
@@ -24,7 +25,7 @@ Json host_of(const admin::Status& status, std::optional<NodeId> node) {
 
 // In the terms of the quorum rule, as agreement/quorum.hpp has it.
 std::string what_is_missing(const admin::Status& status) {
-  const uint32_t majority = status.roster_size / 2 + 1;
+  const uint32_t majority = majority_of(status.roster_size);
   if (status.answering < majority) {
     return fmt::format("{} more must answer: restart them, or mend the network",
                        counted(majority - status.answering, "daemon"));
@@ -45,7 +46,7 @@ Json describe_quorum(const admin::Status& status) {
   const bool lacking = status.job != JobId() && !status.in_touch && !status.ended;
   return {{"present", status.in_touch},
           {"voters", status.roster_size},
-          {"majority", status.roster_size / 2 + 1},
+          {"majority", majority_of(status.roster_size)},
           {"answering", status.answering},
           {"standing", status.standing},
           {"readable", status.readable},

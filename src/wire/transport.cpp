@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/lists.hpp"
+
 namespace pset {
 
 Transport::Transport(uv_loop_t* loop, const Identity& self, Receiver& receiver,
@@ -79,9 +81,7 @@ bool Transport::drained() const {
   });
 }
 
-void Transport::note_loss(Address peer) {
-  if (std::ranges::find(lost_, peer) == lost_.end()) lost_.push_back(peer);
-}
+void Transport::note_loss(Address peer) { add_once(lost_, peer); }
 
 // ---- Accepting ----
 

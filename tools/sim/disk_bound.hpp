@@ -1,5 +1,5 @@
-// The bound on lost disks within which the promises hold: the empty and old disks together
-// are fewer than half of every roster that the job has had.
+// The bound on lost disks within which the promises hold: the empty and old disks together are
+// fewer than half of every roster that the job has had.
 #pragma once
 
 #include <set>

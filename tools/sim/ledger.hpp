@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "agreement/quorum.hpp"
 #include "node/node.hpp"
 #include "sim/network.hpp"
 
@@ -35,7 +36,5 @@ class Ledger {
   Roster roster_;
   std::vector<Machines> electorates_;
 };
-
-constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }
 
 }  // namespace pset::sim

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/lists.hpp"
 #include "base/runs.hpp"
 #include "plan/isolation.hpp"
 #include "plan/placement.hpp"
@@ -115,10 +116,7 @@ Result<Plan> make_plan(Scenario scenario, bool all_alone, Site site) {
   plan.site = std::move(site);
   plan.first_members = std::move(*members);
   for (const SetSpec& set : scenario.sets) plan.sets.push_back({set.name, set.kind, set.parents});
-  for (const auto& sets : scenario.rebuilds) {
-    const uint32_t group = group_for(plan, sets);
-    if (std::ranges::count(plan.groups, group) == 0) plan.groups.push_back(group);
-  }
+  for (const auto& sets : scenario.rebuilds) add_once(plan.groups, group_for(plan, sets));
   fill_unions(plan);
   if (std::ranges::count(scenario.loads, LoadOp::kCreateDelete, &Load::op) > 0) {
     for (uint32_t number = 0; number < kScratchNames; ++number) {

@@ -1,5 +1,6 @@
 #include "run/company.hpp"
 
+#include "base/lists.hpp"
 #include "rig/system.hpp"
 #include "run/progress.hpp"
 
@@ -20,8 +21,7 @@ Script make_script(const Plan& plan) {
                             std::min(load.until, scenario.duration)});
   }
   for (const Event& event : scenario.events) {
-    const auto set = event.victims.set;
-    if (set && std::ranges::count(script.watched, *set) == 0) script.watched.push_back(*set);
+    if (event.victims.set) add_once(script.watched, *event.victims.set);
   }
   return script;
 }
