@@ -62,6 +62,6 @@ in three runs of that length.
   speaks of the id that first sent the change, not of the caller's new one.
 - A member filled a vacancy in `ocean` just after a repair had given it a rank in `atmosphere`. The
   union rightly dropped the repeat, and `whole_repairs` failed. That change now depends on both versions.
-- A fault assumed that 6 s of silence makes a node absent. On starved cores the coordinator lost its
-  quorum and recorded nothing, so the job rightly waited after the power cut, and the run failed. The
-  fault now waits for `pset status` to show the absence.
+- A run on starved cores failed because 6 s of silence had not made a node absent. The fault was
+  blamed, and made to wait up to a minute for the absence. That hid a symptom of the stuttering
+  coordinator above. The 6 s are back, and `absence_is_recorded` names such a failure.

@@ -18,10 +18,10 @@ PROMISES: dict[str, Callable[[Record], versions.Verdicts]] = {check.__name__: ch
     versions.explicit_gaps, versions.honest_publish, partitions.learns_after_heal,
     partitions.recovers, partitions.meetings_resume, partitions.minority_refuses,
     partitions.prompt_refusal, partitions.minority_answers, partitions.restart_waits,
-    partitions.torn_tails_are_cut, meetings.no_mixed_versions, meetings.everyone_arrived,
-    meetings.all_or_none, meetings.nothing_later_first, lives.no_false_eviction,
-    lives.outlives_restart, lives.dead_are_replaced, lives.leaving_uses_no_spare,
-    lives.ends_for_all, versions.no_library_errors)}
+    partitions.absence_is_recorded, partitions.torn_tails_are_cut, meetings.no_mixed_versions,
+    meetings.everyone_arrived, meetings.all_or_none, meetings.nothing_later_first,
+    lives.no_false_eviction, lives.outlives_restart, lives.dead_are_replaced,
+    lives.leaving_uses_no_spare, lives.ends_for_all, versions.no_library_errors)}
 
 
 def report(record: Record) -> bool:

@@ -3,6 +3,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -179,13 +180,10 @@ class Cluster:
     def await_daemon(self, node: int) -> None:
         _until(lambda: "error" not in self.status(node), f"an answer from daemon {node}")
 
-    def await_absence(self, observers: list[int]) -> None:
-        """Returns once these daemons call all the stragglers absent, and there are some."""
-        def recorded(node: int) -> bool:
-            status = self.status(node)
-            return bool(status["absent"]) and status["absent"] == status["stragglers"]
-        for node in observers:
-            _until(lambda: recorded(node), f"daemon {node} to show the silent nodes as absent")
+    def count_absent(self, observer: int) -> int:
+        runs = re.findall(r"(\d+)-?(\d*):?(\d*)", self.status(observer)["absent"])
+        return sum(len(range(int(first), int(last or first) + 1, int(step or 1)))
+                   for first, last, step in runs)
 
     def settle(self) -> None:
         """Returns once earlier faults have left no trace: all are in good standing, none absent."""

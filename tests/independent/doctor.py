@@ -195,6 +195,11 @@ def went_on_without_a_seat(record: Record) -> None:
     add_in_minority(record, good(record, "latest")[0], 0.01, kind="blocked")
 
 
+@breaks("absence_is_recorded")
+def a_silent_seat_still_awaited(record: Record) -> None:
+    record.spans.append(Span("silent", 0, 6, nodes=[0, 1], size=1))
+
+
 @breaks("torn_tails_are_cut")
 def a_synced_byte_cut_too(record: Record) -> None:
     record.spans.append(Span("torn", 0, 0, nodes=[0], size=1))

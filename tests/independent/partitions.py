@@ -31,6 +31,14 @@ def restart_waits(record: Record) -> Verdicts:
     return _refusals(record, record.during("blocked"))
 
 
+def absence_is_recorded(record: Record) -> Verdicts:
+    """Or else a power cut would leave the job waiting for nodes that had long been silent."""
+    for span in record.during("silent"):
+        yield None if span.size == len(span.nodes) else (
+            f"{span.size} seats were absent at {span.end:.3f}, when nodes {span.nodes} had been "
+            f"silent for {span.end - span.start:.1f} s")
+
+
 def _refusals(record: Record, spans: list[Span]) -> Verdicts:
     began: dict[str, float] = {}
     for call in record.ops("publish"):

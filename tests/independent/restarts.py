@@ -89,14 +89,15 @@ def _up_to_a_tenth(job: Injector) -> int:
 
 @contextmanager
 def _absent(job: Injector, nodes: list[int]) -> Iterator[None]:
-    """The nodes have been dead, frozen or cut off until they were recorded absent."""
+    """The nodes have been dead, frozen or cut off for long enough to be recorded absent."""
     job.cluster.settle()
     how = job.random.choice(["dead", "frozen", "cut off"])
     if how == "cut off":
         job.isolate(nodes)
     with job.down(nodes if how == "dead" else []), job.frozen(nodes if how == "frozen" else [], []):
-        job.cluster.await_absence(job.others(nodes))
-        time.sleep(2)  # the commit index on a disk can lag by about a second
+        with job.span("silent", nodes=nodes) as found:
+            time.sleep(ABSENT_AFTER)
+            found["size"] = job.cluster.count_absent(job.random.choice(job.others(nodes)))
         yield
 
 
