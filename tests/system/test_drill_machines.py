@@ -3,12 +3,13 @@
 import json
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import BIN, eventually
 from test_drill import DRILL, JOB, LOAD, event
 
 MACHINES = 5
@@ -20,13 +21,14 @@ class Machines:
         self.folder = folder
         self.enter = ["nsenter", "--preserve-credentials", "-U", "-n", "-t", str(network.pid)]
         self.start = int(time.time())
+        self.program = DRILL
         self.drills = {}
         (folder / "key").write_text("sixteen bytes and more")
         (folder / "key").chmod(0o600)
 
     def command(self, index):
-        return [*self.enter, DRILL, "run", self.folder / "scenario.toml", "--os-process-each",
-                "--machines", f"127.0.0.[1-{MACHINES}]", "--index", str(index),
+        return [*self.enter, self.program, "run", self.folder / "scenario.toml",
+                "--os-process-each", "--machines", f"127.0.0.[1-{MACHINES}]", "--index", str(index),
                 "--start", str(self.start), "--startup-s", str(STARTUP_S),
                 "--key", self.folder / "key", "--dir", self.folder, "--records", self.folder,
                 "--history", self.part(index)]
@@ -43,6 +45,20 @@ class Machines:
             with open(self.folder / f"{index}.log", "a") as log:
                 self.drills[index] = subprocess.Popen(self.command(index), stderr=log)
 
+    def delay(self, name, seconds):
+        """Drills that are launched from now on start a program of that name that is slow to act."""
+        programs = self.folder / "bin"
+        programs.mkdir()
+        self.program = shutil.copy(DRILL, programs)  # it runs the programs that lie beside it
+        # A shell would unblock the signals that the drill has blocked.
+        (programs / name).write_text(f"#!{sys.executable}\nimport os, sys, time\n"
+                                     f"time.sleep({seconds})\n"
+                                     f"os.execv({str(BIN / name)!r}, sys.argv)\n")
+        (programs / name).chmod(0o700)
+        for program in BIN.iterdir():
+            if not (programs / program.name).exists():
+                (programs / program.name).symlink_to(program)
+
     def await_strike(self, action):
         logs = [self.folder / f"{index}.log" for index in range(MACHINES)]
         eventually(lambda: any(f" s  {action}" in log.read_text() for log in logs))
@@ -53,12 +69,12 @@ class Machines:
         for index in indexes:
             self.drills[index].wait(60)
 
-    def merge(self):
+    def merge(self, code=0):
         for index, drill in self.drills.items():
             assert drill.wait(120) == 0, (self.folder / f"{index}.log").read_text()
         done = subprocess.run([DRILL, "merge", *map(self.part, self.drills), "--report",
                                self.folder / "report.json"], capture_output=True, text=True)
-        assert done.returncode == 0, done.stdout + done.stderr
+        assert done.returncode == code, done.stdout + done.stderr
         return json.loads((self.folder / "report.json").read_text())
 
 
@@ -102,6 +118,17 @@ def test_the_job_comes_back_from_an_outage_of_every_machine(machines):
     assert [entry["do"] for entry in report["events"]] == ["storm", "power_off", "restart"]
     assert report["events"][-1]["settled"]
     assert report["audit"]["versions_read_back"] == report["audit"]["versions_seen"]
+
+
+@pytest.mark.parametrize("program", ["psetd", "pset-drill-host"])
+def test_an_outage_excuses_no_slowness_after_the_launch(machines, program):
+    machines.write(14, LOAD, event(2, "storm", set="ocean"))
+    machines.launch()
+    machines.await_strike("storm")
+    machines.stop([1])
+    machines.delay(program, 12)
+    machines.launch([1])
+    assert any("after 10 s in reach" in one["detail"] for one in machines.merge(1)["violations"])
 
 
 @pytest.mark.parametrize("fault, cause", [
