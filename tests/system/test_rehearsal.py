@@ -65,8 +65,11 @@ def test_nothing_committed_is_lost_when_every_machine_loses_its_unsynced_writes(
 @needs_root
 def test_the_same_power_cut_breaks_a_promise_when_syncs_do_nothing(rehearsal):
     rehearsal.start(18, LOAD, "--power-cut", "7-8", under=["eatmydata"])
+    report = rehearsal.finish(1)
+    broken, audit = report["violation_counts"], report["audit"]
     # The logs are left old or empty, by what the kernel happened to write back.
-    assert rehearsal.finish(1)["violation_counts"].keys() & {"no_reuse", "catch_up"}
+    emptied = "catch_up" in broken and audit["versions_read_back"] < audit["versions_seen"]
+    assert "no_reuse" in broken or emptied
 
 
 @needs_root
