@@ -39,14 +39,17 @@ void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration bea
   if (now >= stretched_until_) timeout_ = settings_.node_timeout;
   stretch(now, 2 * beat_time);
 
-  // After its own stall, or one of the majority, the coordinator knows less of who is silent:
-  // each blind moment cancels one of silence. Forgetting all would let a stutter hide the dead.
-  const bool blind = !has_quorum || elapsed > 2 * settings_.beat_interval();
+  // After a loss of the majority or a long stall of its own, the coordinator knows less of who is
+  // silent: each such moment cancels one of silence. A short stall only does not count, or a
+  // stutter would hide the dead.
+  const bool stalled = elapsed > 2 * settings_.beat_interval();
+  const bool blind = stalled || !has_quorum;
+  const bool forgetting = stalled ? elapsed > settings_.election_timeout : !has_quorum;
   late_ = judged_ = unvouched_ = gone_ = {};
   roster.for_each([&](NodeId node) {
     if (node.value >= watches_.size()) watches_.resize(node.value + 1, Watch{head_start_});
     Watch& watch = watches_[node.value];
-    if (blind) {
+    if (forgetting) {
       watch.silent =
           std::max(watch.silent - elapsed, std::min(watch.silent, settings_.election_timeout / 2));
     }

@@ -52,8 +52,8 @@ TEST_F(SilenceTest, DropsAVerdictThatCameJustBeforeTheTimeoutStretched) {
 
 TEST_F(SilenceTest, JudgesTheDeadThoughItStutters) {
   for (int stutter = 0; stutter < 4; ++stutter) {
-    now_ += 200ms;
-    pass(600ms, most_, most_);
+    now_ += 300ms;
+    pass(300ms, most_, most_);
   }
   EXPECT_EQ(silence_.judged(), seats({2}));
 }
