@@ -7,6 +7,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -46,6 +47,14 @@ static void print_tokens(FILE* line, int reader, off_t from, off_t to) {
   free(bytes);
 }
 
+/* A sync of any other file, such as `tethers`, says nothing of what a power cut keeps. */
+static int is_log(const char* link) {
+  char target[PATH_MAX] = "";
+  if (readlink(link, target, sizeof target - 1) < 0) abort();
+  const char* name = basename(target);
+  return strcmp(name, "log") == 0 || strcmp(name, "log.new") == 0;
+}
+
 int fdatasync(int descriptor) {
   struct stat file;
   if (fstat(descriptor, &file) != 0) return -1;
@@ -54,10 +63,11 @@ int fdatasync(int descriptor) {
     errno = EIO;
     return -1;
   }
-  if (file.st_ino != synced_file || file.st_size < synced_size) synced_size = 0;
-
   char path[32];
   snprintf(path, sizeof path, "/proc/self/fd/%d", descriptor);
+  if (!is_log(path)) return 0;
+  if (file.st_ino != synced_file || file.st_size < synced_size) synced_size = 0;
+
   const int reader = open(path, O_RDONLY | O_CLOEXEC);
   const off_t end = end_of_records(reader, synced_size, file.st_size);
 
