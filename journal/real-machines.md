@@ -1,8 +1,68 @@
 # Real machines
 
-The plan was the full job on about 128 machines, then 1,000. No machines could be had: requests for 17,
-8 and 5, half an hour apart, were all refused. So real machines have shown nothing yet, and what
-follows comes from rehearsals on one.
+Four requests for machines, of 17, 8, 5 and 4, were refused. The fifth, for 3, was granted, and we grew
+that cluster to 20, 128, 256 and 1,000. The tools had been built and rehearsed on one machine meanwhile,
+and ran unchanged. [The manual](../docs/real-machines.md) has the current figures.
+
+## What they showed that one machine had not
+
+Every full-size drill, in order:
+
+| Machines | Scenario | Commit | Result |
+| --- | --- | --- | --- |
+| 128 | `faults` | before `dd946a1` | **Failed**: 39 false evictions during start-up |
+| 128 | `recovery` | `dd946a1` | Passed; a crash took 291 ms |
+| 128 | `faults` | about `c122669` | **Failed**: 64 processes of new nodes had no view after 10 s; 643 peers |
+| 128 | `outside` | the same | **Failed**: 15.7 and 18.8 s to rebuild after the power cuts |
+| 256 | `faults`, `outside` | about `8464a05` | Passed |
+| 256 | `recovery` | `6b2ebbf` | Passed |
+| 1,000 | `faults` | `6b2ebbf` | Passed |
+
+The fixes below came together with twice the machines, so the passes don't show that they would have
+been enough at 128.
+
+**A starved daemon looks dead.** In the first run two machines' daemons were silent for 5 to 7 s while
+their 320 processes started, and came back one by one. Busy loops on three machines gave the same
+pattern. A relay forgets a wave after six beats, so a daemon that gets a slice every second can answer for ever
+and never be heard. That cause is inferred: on one machine, 400 busy loops on a core made no absence with
+or without a change.
+
+| Option | Result |
+| --- | --- |
+| Run the daemon at nice -10 (`5b5fce3`) | 'Latest' for 40,000 took 105 and 91 ms against 53 and 61, and a crash 127 and 142 against 111 and 122. It needs privilege, too |
+| Count every seat in a late reply as alive (`c122669`) | Worse: old bits went round and round, and verdicts on a cut came up to 4 s late |
+| Count only the reply's sender (**kept**) | No such delay in the later runs |
+
+**A straggler revived the dead.** The log showed twelve nodes "no longer absent" six seconds after their
+power was cut. The detector took a wave's whole tally whenever it grew, so one late reply renewed all
+the older ones. That could have blocked a restart. It now takes only the new bits.
+
+**A power cut lost the tethers.** They were never synced, so each dead process cost the 5 s timeout:
+6.2 and 7.1 s to rebuild with only 220 nodes. They are now synced in the background.
+
+**The bottleneck is the slowest machine.** At 128 machines I blamed CPU, and expected 55 ms from 256. It
+gave 113, against 96. Time stamps in every daemon showed two things. Commits took 13 to 67 ms while the
+coordinator shared one core with the benchmark's barrier, and 13 to 19 ms on a four-core machine. And a
+decision reached the median node in 6 ms but the last in 15 to 60, a different machine each time. No
+tree helps a node that is itself stalled. With 2 or 3 nodes a core instead of 10, a repair took 52 ms,
+and its worst 63.
+
+| Tried for a crash, ms | Before | After |
+| --- | --- | --- |
+| Relays report at five syncs in eight, with the other changes of that hour; 128 machines | 124, 121 | 111, 122 |
+| The same, 256 machines | 91 | 96 |
+| Fan-out 50; fan-out 8 (both at nice -10) | 127, 142 | 141; 140 |
+
+So nothing that we changed made a measurable difference there. The peers' times moved too: ZooKeeper
+took 118 ms on 128 machines, 128 and then 154 to 161 on 256, and 194 on 1,000. The etcd pass on 1,000 ran
+into the time limit that our budget set.
+
+**Clocks were worse than I had assumed.** With a guessed skew of 0.1 s, the independent check failed
+`fresh_latest` and `everyone_arrived` on one machine. Measured, the clocks spanned 0.24 s. With each
+offset taken out, the same record passed at 4 ms.
+
+**A wrong fear.** Above 256 machines this network delays the first packet to a cold peer, and we keep no
+standby links warm. I expected false evictions when relays died. There were none.
 
 ## A drill with nobody in charge
 

@@ -96,3 +96,9 @@ cleared seat, and pushes out the live one.
 
 What is left: a node that fails to boot after a power cut blocks the job until an operator acts, and
 at 2,500 nodes that is likely. So `pset recover` now waits for all who answer and takes the best log.
+
+Spin holds the new rule at 3 to 5 seats with no allowance for missing daemons, and breaks the old one
+under that bound in 631 states. It also disproved a claim above: an emptied joiner that gets its seat's
+entry again acts as an old disk, so emptied disks do need the bound. Review found what the simulator's
+small rosters had hidden: the one best log could wait 15 s for its turn among 2,500. A failed candidate
+now names those who refused it, and they stand next. 1,000,000 seeds pass at `6b2ebbf`.
