@@ -9,62 +9,65 @@
 namespace pset::test {
 namespace {
 
-TEST(Relay, ACandidateAsksItsUncommittedJoinersDirectly) {
+// One founding daemon's relay, with the parts that it needs.
+struct Relaying {
+  Relaying(uint32_t seat, const EntryPointer& first) : log(disk.found(seat, first)) {}
+
   MemoryDisk disk;
-  Log log = disk.found(0, genesis(9, 2));
-  log.append(entry(0, RosterChange{.added = {new_seat(9), new_seat(10), new_seat(11)}}));
+  Log log;
   Outbox outbox;
-  Voter voter(log, 0);
-  Tree tree(log, outbox);
-  Relay(log, voter, tree, outbox).launch(kStart, {PreVote{log.end()}});
+  Voter voter{log, 0};
+  Tree tree{log, outbox};
+  Relay relay{log, voter, tree, outbox};
+};
+
+TEST(Relay, ACandidateAsksItsUncommittedJoinersDirectly) {
+  Relaying node(0, genesis(9, 2));
+  node.log.append(entry(0, RosterChange{.added = {new_seat(9), new_seat(10), new_seat(11)}}));
+  node.relay.launch(kStart, {PreVote{node.log.end()}});
 
   std::set<Address> asked;
-  for (const Send& send : outbox.take(kJob)) asked.insert(send.to);
+  for (const Send& send : node.outbox.take(kJob)) asked.insert(send.to);
   for (const uint32_t joiner : {9, 10, 11}) EXPECT_TRUE(asked.contains(address_of(joiner)));
 }
 
 TEST(Relay, AReplyToAForgottenWaveShowsThatItsSenderIsAlive) {
-  MemoryDisk disk;
-  Log log = disk.found(0, genesis(5));
-  Outbox outbox;
-  Voter voter(log, 0);
-  Tree tree(log, outbox);
-  Relay relay(log, voter, tree, outbox);
-  const Launch beat{Beat{{Term(), log.end()}}};
-  const WaveId first = relay.launch(kStart, beat).id;
-  for (int later = 0; later < 10; ++later) relay.launch(kStart, beat);
+  Relaying node(0, genesis(5));
+  const Launch beat{Beat{{Term(), node.log.end()}}};
+  const WaveId first = node.relay.launch(kStart, beat).id;
+  for (int later = 0; later < 10; ++later) node.relay.launch(kStart, beat);
 
-  relay.receive(kStart, address_of(3), Up{first, {.alive = seats({3, 4}), .yes = seats({3, 4})}});
+  node.relay.receive(kStart, address_of(3),
+                     Up{first, {.alive = seats({3, 4}), .yes = seats({3, 4})}});
   Tally all;
-  relay.collect([&](const Wave&, const Tally& tally, const Tally&) { all.merge(tally); });
+  node.relay.collect([&](const Wave&, const Tally& tally, const Tally&) { all.merge(tally); });
   EXPECT_EQ(all.alive, seats({0, 3}));
   EXPECT_EQ(all.yes, seats({0}));
 }
 
 TEST(Relay, TellsOfMostOfItsArcsSyncsWithoutWaitingForTheRest) {
-  MemoryDisk disk;
-  Log log = disk.found(1, genesis(16));
-  Outbox outbox;
-  Voter voter(log, 0);
-  Tree tree(log, outbox);
-  Relay relay(log, voter, tree, outbox);
-  const auto wave = std::make_shared<const Wave>(Wave{
-      {first_incarnation_of(0), 1}, kJob, NodeId(0), {}, Append{{Term(1), log.end(), {entry(1)}}}});
-  relay.receive(kStart, address_of(0), Down{wave, kWholeRing});
-  ASSERT_EQ(outbox.take(kJob).size(), 14U);
+  Relaying node(1, genesis(16));
+  const auto wave =
+      std::make_shared<const Wave>(Wave{{first_incarnation_of(0), 1},
+                                        kJob,
+                                        NodeId(0),
+                                        {},
+                                        Append{{Term(1), node.log.end(), {entry(1)}}}});
+  node.relay.receive(kStart, address_of(0), Down{wave, kWholeRing});
+  ASSERT_EQ(node.outbox.take(kJob).size(), 14U);
 
   std::vector<uint32_t> reported;
   for (uint32_t seat = 2; seat < 16; ++seat) {
-    relay.receive(kStart, address_of(seat), Up{wave->id, {.yes = seats({seat})}, true});
-    relay.flush(kStart);
-    for (const Send& send : outbox.take(kJob)) {
+    node.relay.receive(kStart, address_of(seat), Up{wave->id, {.yes = seats({seat})}, true});
+    node.relay.flush(kStart);
+    for (const Send& send : node.outbox.take(kJob)) {
       reported.push_back(std::get<Up>(send.message.body).tally.yes.count());
     }
   }
-  disk.sync(log);
-  relay.flush(kStart);
+  node.disk.sync(node.log);
+  node.relay.flush(kStart);
   EXPECT_EQ(reported, std::vector<uint32_t>{10});
-  EXPECT_TRUE(std::get<Up>(outbox.take(kJob).at(0).message.body).complete);
+  EXPECT_TRUE(std::get<Up>(node.outbox.take(kJob).at(0).message.body).complete);
 }
 
 }  // namespace
