@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include "disk/controls.hpp"
 #include "storage/format.hpp"
@@ -19,7 +20,7 @@ using pset::drill::DiskControls;
 
 DiskControls* controls = nullptr;
 DiskControls::Node* disk = nullptr;
-thread_local bool wrote_entries = false;
+thread_local int unsynced_entries = -1;  // the descriptor to which this thread has just written some
 
 [[gnu::constructor]] void map_controls() {
   const char* file = std::getenv(pset::drill::kControlsVariable);
@@ -74,7 +75,7 @@ int fsync(int descriptor) {
 
 int fdatasync(int descriptor) {
   const bool announces = controls->any_announces || disk - controls->nodes == controls->coordinator;
-  if (wrote_entries && announces) controls->syncs.announce();
+  if (std::exchange(unsynced_entries, -1) == descriptor && announces) controls->syncs.announce();
   controls->syncs.wait(pset::drill::kLongestSyncHold);
   be_slow();
   return hidden<fdatasync>("fdatasync")(descriptor);
@@ -85,8 +86,9 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
-  wrote_entries = holds_entries(bytes, size);
-  return has_no_room(descriptor) ? -1 : hidden<pwrite>("pwrite")(descriptor, bytes, size, offset);
+  if (has_no_room(descriptor)) return -1;
+  unsynced_entries = holds_entries(bytes, size) ? descriptor : -1;
+  return hidden<pwrite>("pwrite")(descriptor, bytes, size, offset);
 }
 
 ssize_t pwrite64(int descriptor, const void* bytes, size_t size, off64_t offset) {
