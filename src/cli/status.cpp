@@ -103,8 +103,8 @@ std::string render_quorum(const Json& quorum) {
 std::string render_nodes(const Json& job) {
   std::string text;
   for (const std::string key : {"stragglers", "absent", "drained", "retired"}) {
-    const std::string nodes = abridged(job[key]);
-    if (!nodes.empty()) text += line(key, "nodes " + nodes);
+    const std::string nodes = job[key];
+    if (!nodes.empty()) text += line(key, named("node", nodes));
     if (nodes.empty() && key == "stragglers") text += line(key, "none");
   }
   if (job["held"]) text += line("held", "nobody is evicted for silence until pset release");
@@ -114,10 +114,10 @@ std::string render_nodes(const Json& job) {
 std::string render_trouble(const Json& job) {
   std::string text;
   for (const Json& set : job["sets"]) {
-    const std::string vacant = abridged(set["vacant"]);
+    const std::string vacant = set["vacant"];
     if (vacant.empty()) continue;
-    text += line("vacant", fmt::format("{}@{} ranks {}", text_of(set["name"]),
-                                       text_of(set["version"]), vacant));
+    text += line("vacant", fmt::format("{}@{} {}", text_of(set["name"]),
+                                       text_of(set["version"]), named("rank", vacant)));
   }
   if (text.empty()) text = line("vacant", "none");
   for (const Json& stuck : job["stuck"]) {

@@ -27,8 +27,9 @@ size_t edit_distance(std::string_view from, std::string_view to) {
   return row.back();
 }
 
-std::string named(const char* one, const char* many, uint64_t count, std::string ranges) {
-  return fmt::format("{} {}", count == 1 ? one : many, abridged(std::move(ranges)));
+std::string inflected(std::string_view noun, bool one) {
+  const char* const plural = noun.ends_with('s') ? "es" : "s";
+  return fmt::format("{}{}", noun, one ? "" : plural);
 }
 
 }  // namespace
@@ -107,8 +108,12 @@ std::string list_some(const std::vector<std::string>& names) {
 }
 
 std::string counted(uint64_t count, std::string_view noun) {
-  const char* const plural = noun.ends_with('s') ? "es" : "s";
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : plural);
+  return fmt::format("{} {}", count, inflected(noun, count == 1));
+}
+
+std::string named(std::string_view noun, const std::string& ranges) {
+  const bool one = !ranges.empty() && ranges.find_first_of(",-") == std::string::npos;
+  return fmt::format("{} {}", inflected(noun, one), abridged(ranges));
 }
 
 std::string to_text(JobId job) { return fmt::format("{:016x}", job.value); }
@@ -120,11 +125,11 @@ std::string format_time(Duration time) {
 }
 
 std::string name_nodes(const Bitmap& nodes) {
-  return named("node", "nodes", nodes.count(), ranges_of(nodes));
+  return named("node", ranges_of(nodes));
 }
 
 std::string name_processes(const Runs& ids) {
-  return named("process", "processes", length(ids), format_ranges(ids));
+  return named("process", format_ranges(ids));
 }
 
 }  // namespace pset::cli

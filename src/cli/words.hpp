@@ -38,6 +38,7 @@ namespace pset::cli {
 [[nodiscard]] std::string format_time(Duration time);
 
 // "node 3", "nodes 3-5".
+[[nodiscard]] std::string named(std::string_view noun, const std::string& ranges);
 [[nodiscard]] std::string name_nodes(const Bitmap& nodes);
 [[nodiscard]] std::string name_processes(const Runs& ids);
 

@@ -39,7 +39,7 @@ def test_status_names_vacancies_and_whom_a_meeting_waits_for(job):
         crash(job, rank)
     eventually(lambda: "meeting 1 of coupled@4 lacks 1 rank: 5" in job.pset("status").stdout)
     text = job.pset("status").stdout
-    assert "atmosphere@2 ranks 1" in text and "spares left  0" in text
+    assert "atmosphere@2 rank 1\n" in text and "spares left  0" in text
 
 
 def test_a_process_of_a_later_launch_needs_no_rank_to_be_a_spare(job):
@@ -71,6 +71,7 @@ def test_hold_keeps_a_frozen_node_and_status_names_it(job):
 
 def test_drain_moves_a_nodes_members(job):
     assert job.json("drain", 2)["drained"] == "2"
+    eventually(lambda: "drained      node 2\n" in job.pset("status").stdout)
     eventually(lambda: job.json("get", "coupled")["nodes"] == "0-1")
     assert job.json("drain", "--undo", 2)["drained"] == ""
 

@@ -35,6 +35,14 @@ TEST(Words, AbridgesRangesOnlyAtAComma) {
   EXPECT_EQ(abridged("1-4"), "1-4");
 }
 
+TEST(Words, NamesOneInTheSingular) {
+  EXPECT_EQ(named("node", "5"), "node 5");
+  EXPECT_EQ(named("node", "2549"), "node 2549");
+  EXPECT_EQ(named("node", "5-6"), "nodes 5-6");
+  EXPECT_EQ(named("rank", "0-8:2"), "ranks 0-8:2");
+  EXPECT_EQ(named("process", "5,9"), "processes 5,9");
+}
+
 TEST(Words, WritesTimesInUtc) {
   EXPECT_EQ(format_time(86'400s + 61s + 7999us), "1970-01-02T00:01:01.007Z");
   EXPECT_EQ(rough_duration(41'234us), "41.2ms");
