@@ -34,17 +34,18 @@ restarted, or reopened its log on a full disk, set both counts back to zero.
 | Give up at 1.9 s unless the daemon says that a majority has answered | Chosen: the `Underway` message |
 
 Tests: `ARestartOfTheDaemonDoesNotPutOffARefusal`, `ACallThatHasFoundAMajorityWaitsWhileItsDaemonLives`
-and `AChangeOutwaitsDisksSlowerThanTheRefusalLimit`.
+and `AChangeOutwaitsDisksSlowerThanTheRefusalLimit`. The two times have since become
+[1.4 s and 1.5 s](late-refusals.md).
 
 **The drill aimed at a coordinator that it had just killed** (seed 116), when two events struck in
 one held round, and gave up. The second now waits for the next coordinator. Test:
 `test_a_second_strike_on_the_coordinator_in_one_round_waits_for_the_next`.
 
-## Not explained
+## Not explained then
 
 - Seed 99: refusals in a storm took up to 2.17 s, with no restart. They were spread from 1.6 s up, which
   suggests a lack of CPU. It passed after the fix above, but that helps only if the daemon was late,
-  and not the caller.
+  and not the caller. It was later [reproduced, traced to the run queue and fixed](late-refusals.md).
 - The first sanitizer runs shared 4 cores with the campaign, at about 50 runnable tasks a core, and
   were stopped after six. Two passed. Three could not be played: seed 1 under ASan, and seeds 1 and 3
   under TSan; 236 daemons took 36 s to start, or never did. Seed 2 under TSan broke `catch_up`: a

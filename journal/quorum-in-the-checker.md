@@ -46,15 +46,16 @@ Each ran on 8 cores of a shared 32-core AMD EPYC, four runs at a time, with memo
 - Seed 68 could not be played. A kill waited for the meeting after a publish, whose caller was cut off
   10 ms later. The generator now leaves time for it.
 
-In the last campaign, none of which was played again:
+In the last campaign:
 
 - Seeds 1, 10, 13 and 14 broke `minority_refuses`, with refusals of up to 2.4 s against a limit of 2 s.
   All began within one minute. In three of them even a successful call took a median of 300 to 540 ms,
-  and in the fourth the p99 was 830 ms, so the likely cause is a lack of CPU. That is not proved.
+  and in the fourth the p99 was 830 ms, which suggested a lack of CPU.
 - Seed 99 could not be played: after a start of 3.35 s, no member of a set was found to kill. By
   reading, a host that reviews its sets before it has read one marks its processes as outside it.
   That is fixed, but was not reproduced.
 
 One of three runs of `few-remember` under the new rule broke `minority_refuses` too, by up to 0.7 s,
 and nothing else. For those 3 s the drill's own 50 ms sampler ran 0.2 to 1 s late, and so did the
-clients' 1.9 s timers. The 2 s limit does not survive a starved machine.
+clients' 1.9 s timers. [Late refusals](late-refusals.md) has the proof of the cause, the fix, and
+what a starved machine can still do.

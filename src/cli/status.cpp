@@ -116,8 +116,8 @@ std::string render_trouble(const Json& job) {
   for (const Json& set : job["sets"]) {
     const std::string vacant = set["vacant"];
     if (vacant.empty()) continue;
-    text += line("vacant", fmt::format("{}@{} {}", text_of(set["name"]),
-                                       text_of(set["version"]), named("rank", vacant)));
+    text += line("vacant", fmt::format("{}@{} {}", text_of(set["name"]), text_of(set["version"]),
+                                       named("rank", vacant)));
   }
   if (text.empty()) text = line("vacant", "none");
   for (const Json& stuck : job["stuck"]) {

@@ -124,12 +124,8 @@ std::string format_time(Duration time) {
                      milliseconds % 1000);
 }
 
-std::string name_nodes(const Bitmap& nodes) {
-  return named("node", ranges_of(nodes));
-}
+std::string name_nodes(const Bitmap& nodes) { return named("node", ranges_of(nodes)); }
 
-std::string name_processes(const Runs& ids) {
-  return named("process", format_ranges(ids));
-}
+std::string name_processes(const Runs& ids) { return named("process", format_ranges(ids)); }
 
 }  // namespace pset::cli

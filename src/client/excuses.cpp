@@ -6,6 +6,8 @@ namespace pset {
 namespace {
 
 constexpr size_t kListedRuns = 32;
+// A daemon that has shown life this recently is only late, and not gone.
+constexpr Duration kRecently = std::chrono::seconds(1);
 
 std::string list_ranks(Runs ranks, uint64_t total) {
   ranks.resize(std::min(ranks.size(), kListedRuns));
@@ -61,7 +63,10 @@ Answer describe_delay(const Session& session, const OpenCall& open, Time now) {
     return {status, session.job == JobId() ? "the daemon has no job yet; has `pset init` been run?"
                                            : "the daemon has restarted and is still catching up"};
   }
-  if (status == PSET_UNREACHABLE) return {status, "the daemon does not answer"};
+  if (status == PSET_UNREACHABLE) {
+    if (now > session.heard + kRecently) return {status, "the daemon does not answer"};
+    return {PSET_NO_QUORUM, "no majority of the daemons answered in time"};
+  }
   if (open.meeting_name) return {status, describe_meeting(session, open)};
   if (std::holds_alternative<WaitCall>(open.call)) return {status, "no new view came in time"};
   return {status, "no answer came in time"};

@@ -43,16 +43,15 @@ CallId DaemonLink::begin(Time now, const Member& member, Call call, int64_t time
 }
 
 CallId DaemonLink::start(const Member& member, Call call, int64_t timeout_ms) {
+  const Time now = read_clock();  // a wait for the lock is part of the call
   const Lock lock(mutex_);
-  const Time now = read_clock();
   const CallId id = begin(now, member, std::move(call), timeout_ms);
   give_out(now);
   if (!wakers_.exposed()) return id;
   if (client_.is_ready(now, id)) {
     wakers_.nudge();
-  } else if (const Time due = client_.give_up_time(id); due < tend_at_) {
-    tend_at_ = due;
-    ring_bell(keeper_bell_);
+  } else if (const Time due = client_.give_up_time(id); due < wakers_.alarm()) {
+    wakers_.set_alarm(due);
   }
   return id;
 }
@@ -72,8 +71,9 @@ Answer DaemonLink::finish(Member& member, CallId id) {
 }
 
 Answer DaemonLink::run(Member& member, Call call, int64_t timeout_ms) {
+  const Time now = read_clock();
   Lock lock(mutex_);
-  return await(lock, member, begin(read_clock(), member, std::move(call), timeout_ms));
+  return await(lock, member, begin(now, member, std::move(call), timeout_ms));
 }
 
 Answer DaemonLink::await(Lock& lock, Member& member, CallId id) {
@@ -123,11 +123,7 @@ std::optional<pset_member_info> DaemonLink::describe(ProcessId process) {
 
 int DaemonLink::descriptor() {
   const Lock lock(mutex_);
-  if (!wakers_.exposed()) {
-    // From now on the keeper must wake the program when a request times out.
-    tend_at_ = Time();
-    ring_bell(keeper_bell_);
-  }
+  if (!wakers_.exposed()) reset_alarm(read_clock());
   return wakers_.expose();
 }
 
@@ -137,7 +133,11 @@ void DaemonLink::acknowledge() {
   const Time now = read_clock();
   take_in(now);
   give_out(now);
+  // The program tests its requests next, and so finds those that have given up by now.
+  if (wakers_.alarm() <= now) reset_alarm(now);
 }
+
+void DaemonLink::reset_alarm(Time now) { wakers_.set_alarm(client_.next_give_up_time(now)); }
 
 void DaemonLink::catch_up() {
   if (serving_ && board_->applied() == client_.session().replica.index()) return;

@@ -84,6 +84,7 @@ class DaemonLink {
     const bool in_touch = board_->in_touch(read_clock(CLOCK_MONOTONIC_COARSE));
     return in_touch ? PSET_STATE_UNCHANGED : PSET_STATE_OUT_OF_TOUCH;
   }
+  void reset_alarm(Time now);
   void catch_up();
   void take_in(Time now);
   void give_out(Time now);
@@ -111,7 +112,6 @@ class DaemonLink {
   std::optional<BoardReader> board_;  // outlives its daemon, so that pset_describe still works
   std::set<Member*> manual_;          // those with a manual heartbeat
   Time tend_at_;
-  Time tended_;
   Time beaten_;
   Time connect_at_;
   Duration connect_gap_{};

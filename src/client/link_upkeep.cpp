@@ -35,10 +35,8 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
 
   tend_at_ =
       std::min({now + beat_interval(), endpoint_ ? kNever : connect_at_, client_.deadline()});
-  if (wakers_.exposed()) {
-    if (client_.next_give_up_time(std::exchange(tended_, now)) <= now) wakers_.nudge();
-    tend_at_ = std::min(tend_at_, client_.next_give_up_time(now));
-  }
+  // Calls may have ended, or lost their daemon. An alarm that has rung is the program's to reset.
+  if (wakers_.exposed() && now < wakers_.alarm()) reset_alarm(now);
   return tend_at_;
 }
 

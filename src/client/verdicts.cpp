@@ -10,8 +10,12 @@ namespace {
 using Verdict = std::optional<Answer>;
 using State = Attachment::State;
 
-// How long a call outlasts a silent daemon. One that a live daemon answers within two seconds gives
-// up about then. One that waits for other processes sits out a restart, but not for ever.
+// How long a call waits for a sign of a majority. The rest of the promised two seconds is for the
+// caller to be given a core.
+constexpr Duration kMajorityPatience = std::chrono::milliseconds(1500);
+
+// How long a call outlasts a silent daemon. One that a live daemon answers promptly gives up within
+// two seconds. One that waits for other processes sits out a restart, but not for ever.
 constexpr Duration kPromptPatience = std::chrono::milliseconds(1900);
 constexpr Duration kRestartPatience = std::chrono::seconds(10);
 
@@ -171,7 +175,9 @@ std::optional<Answer> judge(const Session& session, const OpenCall& open, Time n
 Time give_up_time(const Session& session, const OpenCall& open) {
   if (std::holds_alternative<JoinCall>(open.call)) return open.deadline;
   // The daemon refuses sooner, but its count starts anew when it restarts, and late if it stalls.
-  if (lacks_majority(session, open)) return std::min(open.deadline, open.started + kPromptPatience);
+  if (lacks_majority(session, open)) {
+    return std::min(open.deadline, open.started + kMajorityPatience);
+  }
   const Time silent_since = std::max(open.started, session.heard);
   if (!open.meeting_name && !std::holds_alternative<WaitCall>(open.call)) {
     return std::min(open.deadline, silent_since + kPromptPatience);

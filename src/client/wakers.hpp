@@ -29,9 +29,15 @@ class Wakers {
   [[nodiscard]] int expose();
   [[nodiscard]] bool exposed() const { return exposed_; }
   void acknowledge();
+  // The kernel makes the descriptor readable at that time, so the program waits for no other thread
+  // to be given a core. This takes back an earlier alarm, even one that has rung.
+  void set_alarm(Time time);
+  [[nodiscard]] Time alarm() const { return alarm_; }
 
  private:
   Descriptor own_bell_;
+  Descriptor timer_;
+  Time alarm_ = kNever;
   std::vector<int> bells_;
   std::optional<Poller> callers_;
   std::optional<Poller> program_;

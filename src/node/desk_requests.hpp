@@ -11,9 +11,10 @@ namespace pset {
 
 class DeskRequests {
  public:
-  // How long a caller waits for a sign of a quorum: well over an election, and under the promised
-  // two seconds. An attach is never refused.
-  static constexpr Duration kPatience = std::chrono::milliseconds(1600);
+  // How long a caller waits for a sign of a quorum: well over an election, and just under the
+  // library's own limit, since only the desk knows whether a change has left the node. An attach is
+  // never refused.
+  static constexpr Duration kPatience = std::chrono::milliseconds(1400);
 
   explicit DeskRequests(Node& node) : node_(node) {}
 

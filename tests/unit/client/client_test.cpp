@@ -181,13 +181,28 @@ TEST_F(ClientTest, ARestartOfTheDaemonDoesNotPutOffARefusal) {
   const CallId latest = start(LatestCall{});
   const CallId leave = start(LeaveCall{});
   std::ignore = client.flush(now);
-  now += 1500ms;
+  now += 1100ms;
   reconnect();
   std::ignore = client.flush(now);
-  now += 450ms;
+  now += 400ms;
   client.observe(last, now);
+  EXPECT_EQ(status(latest), PSET_NO_QUORUM);
+  EXPECT_EQ(status(leave), PSET_UNKNOWN);
+}
+
+TEST_F(ClientTest, ARefusalLeavesHalfASecondForTheCallerToRun) {
+  const CallId latest = start(LatestCall{});
+  const CallId leave = start(LeaveCall{});
+  client.learn(entry(version(2)));
+  const CallId history = start(LookupCall{{"a", Version(1)}, true});
+  std::ignore = client.flush(now);
+  now += 1499ms;
+  EXPECT_EQ(status(latest), PSET_PENDING);
+  EXPECT_EQ(status(leave), PSET_PENDING);
+  now += 1ms;
   EXPECT_EQ(status(latest), PSET_UNREACHABLE);
   EXPECT_EQ(status(leave), PSET_UNKNOWN);
+  EXPECT_EQ(status(history), PSET_PENDING);  // it needs no majority
 }
 
 TEST_F(ClientTest, ACallThatHasFoundAMajorityWaitsWhileItsDaemonLives) {

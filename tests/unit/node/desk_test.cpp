@@ -179,6 +179,18 @@ TEST_F(DeskTest, RefusesWithinTwoSecondsAndSaysWhetherItSent) {
   EXPECT_FALSE(heard<Refused>().at(1).sent);
 }
 
+TEST_F(DeskTest, RefusesBeforeTheLibraryGivesUp) {
+  cut_off();
+  say(kFirst, create());
+  say(kFirst, AskLatest{1});
+  run(1390ms);
+  EXPECT_TRUE(heard<Refused>().empty());
+  EXPECT_TRUE(heard<LatestAnswer>().empty());
+  run(20ms);
+  EXPECT_EQ(heard<Refused>().size(), 1U);
+  EXPECT_EQ(heard<LatestAnswer>().at(0).index, Index());
+}
+
 TEST_F(DeskTest, RidesOutAShortCut) {
   cut_off();
   say(kFirst, create());

@@ -20,7 +20,8 @@ using pset::drill::DiskControls;
 
 DiskControls* controls = nullptr;
 DiskControls::Node* disk = nullptr;
-thread_local int unsynced_entries = -1;  // the descriptor to which this thread has just written some
+thread_local int unsynced_entries =
+    -1;  // the descriptor to which this thread has just written some
 
 [[gnu::constructor]] void map_controls() {
   const char* file = std::getenv(pset::drill::kControlsVariable);
