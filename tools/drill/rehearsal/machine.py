@@ -28,8 +28,10 @@ def file_sizes(folder: Path) -> dict[Path, int]:
 class Machine:
     """Its record is kept off its disk, as an observer's would be, and so survives all outages."""
 
-    def __init__(self, index: int, results: Path, kind_of_disk: type[Disk] | None) -> None:
+    def __init__(self, index: int, results: Path, kind_of_disk: type[Disk] | None,
+                 cores: Sequence[int]) -> None:
         self.index = index
+        self._cores = ",".join(map(str, cores))
         self.log = results / f"{index}.log"
         self.part = results / f"{index}.part"
         self._saved = results / str(index)
@@ -61,7 +63,7 @@ class Machine:
         self._boots += 1
         with self.log.open("a") as log:
             self._process = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL",
+                ["setpriv", "--pdeathsig", "KILL", "taskset", "--cpu-list", self._cores,
                  "nsenter", f"--net={network.namespace(self.index)}",
                  "unshare", "--pid", "--kill-child",
                  *command, "--index", str(self.index), "--keep",
