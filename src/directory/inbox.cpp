@@ -9,11 +9,17 @@ constexpr size_t kMaxAnswered = 1U << 15;       // some twenty full batches
 
 }  // namespace
 
+bool is_coming_or_going(const Request& request) {
+  return std::holds_alternative<Attach>(request.action) ||
+         std::holds_alternative<Leave>(request.action);
+}
+
 void Inbox::push(Request request) {
   if (request.base < floor_ || waiting_.size() >= kMaxWaiting) return;
   if (waiting_bytes_ >= kMaxWaitingBytes || !known_.insert(request.id).second) return;
   const size_t bytes = encode(request.action).size();
   waiting_bytes_ += bytes;
+  if (is_coming_or_going(request)) ++comings_and_goings_;
   waiting_.push_back({std::move(request), bytes});
 }
 
@@ -25,6 +31,7 @@ Request Inbox::pop(Index index) {
   Waiting oldest = std::move(waiting_.front());
   waiting_.pop_front();
   waiting_bytes_ -= oldest.bytes;
+  if (is_coming_or_going(oldest.request)) --comings_and_goings_;
   answered_.push_back({oldest.request.id, index});
   if (answered_.size() > kMaxAnswered) {
     // Whoever has seen that entry without finding an outcome in it is not repeating this request.
@@ -41,6 +48,7 @@ void Inbox::drop_attaches(NodeId node) {
     if (request.node != node || !std::holds_alternative<Attach>(request.action)) return false;
     known_.erase(request.id);
     waiting_bytes_ -= waiting.bytes;
+    --comings_and_goings_;
     return true;
   });
 }

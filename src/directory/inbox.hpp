@@ -8,6 +8,8 @@
 
 namespace pset {
 
+[[nodiscard]] bool is_coming_or_going(const Request& request);
+
 class Inbox {
  public:
   // No entry after `floor` holds an outcome yet.
@@ -17,6 +19,8 @@ class Inbox {
   void push(Request request);
   // Null if there is none.
   [[nodiscard]] const Request* front() const;
+  [[nodiscard]] size_t size() const { return waiting_.size(); }
+  [[nodiscard]] size_t comings_and_goings() const { return comings_and_goings_; }
   // Takes the oldest request, whose outcome will be in entry `index`.
   [[nodiscard]] Request pop(Index index);
   // Forgets a node's waiting attaches as if they had been lost on the way.
@@ -34,6 +38,7 @@ class Inbox {
 
   std::deque<Waiting> waiting_;
   size_t waiting_bytes_ = 0;
+  size_t comings_and_goings_ = 0;
   std::deque<Answered> answered_;        // every outcome in an entry after floor_, and maybe more
   std::unordered_set<RequestId> known_;  // those waiting and those answered
   Index floor_;

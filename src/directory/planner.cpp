@@ -5,6 +5,7 @@
 
 #include "directory/batch_writer.hpp"
 #include "directory/inbox.hpp"
+#include "directory/influx.hpp"
 #include "directory/meetings.hpp"
 #include "directory/publish.hpp"
 #include "directory/repair.hpp"
@@ -18,12 +19,15 @@ constexpr Duration kStartupGrace = std::chrono::seconds(1);
 constexpr size_t kMaxEpochsPerBatch = 64;
 // Every epoch wakes every process, so a flood of attaches gets one at its end, or after this long.
 constexpr Duration kLongestFlood = std::chrono::seconds(3);
+// So many attaches about fill a batch, and gain nothing by waiting for more.
+constexpr size_t kAmpleCrowd = 1024;
 
 Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
 
-bool is_coming_or_going(const Request& request) {
-  return std::holds_alternative<Attach>(request.action) ||
-         std::holds_alternative<Leave>(request.action);
+uint32_t most_vacancies(const View& view) {
+  uint32_t most = 0;
+  view.for_each([&](const SetPointer& set) { most = std::max(most, set->members.vacancies()); });
+  return most;
 }
 
 }  // namespace
@@ -39,11 +43,16 @@ struct Planner::State {
     for (ProcessId id = ahead.processes().highest(); id != ProcessId(); id = id.previous()) {
       if (ahead.processes().is_spare(id)) spares.push_back(id);
     }
+    // The last coordinator knew who was launching.
+    if (startup.due()) influx.note_launch_everywhere(now);
   }
 
-  [[nodiscard]] bool has_work() const {
-    return inbox.front() != nullptr || !deaths.empty() || !renewals.empty() ||
-           meetings.any_complete();
+  [[nodiscard]] Time work_at() const {
+    const size_t crowd = inbox.comings_and_goings();
+    const bool pressing = inbox.size() > crowd || crowd >= kAmpleCrowd || !deaths.empty() ||
+                          !renewals.empty() || meetings.any_complete();
+    if (pressing) return began;
+    return crowd == 0 ? review_at : std::min(review_at, std::max(began, influx.rested_at()));
   }
   [[nodiscard]] bool is_current(const SetName& set) const {
     const SetPointer current = ahead.view().find(set.name);
@@ -53,13 +62,14 @@ struct Planner::State {
   Directory ahead;  // with every planned batch applied
   Startup startup;
   Inbox inbox;
+  Influx influx;
   Meetings meetings;
   std::vector<ProcessId> spares;
   std::map<ProcessId, Cause> deaths;
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;
   Time startup_due = kNever;
-  Time flooded_since = kNever;  // attaches have filled every batch, and have had no epoch
+  Time flooded_since = kNever;  // attaches have kept coming, and have had no epoch
   Time review_at;               // when the passing of time alone may change a set
 };
 
@@ -71,7 +81,7 @@ class Planner::Round {
         directory_(state.ahead),
         moment_(moment),
         writer_(state.ahead, moment.index, moment.wall_time),
-        unsettled_(moment.now >= state.review_at) {}
+        unsettled_(moment.now >= state.review_at || state.flooded_since != kNever) {}
 
   Batch run() && {
     const uint64_t last_epoch = directory_.view().epoch().value + kMaxEpochsPerBatch;
@@ -102,13 +112,22 @@ class Planner::Round {
 
   // They share one change, and so one epoch, with any deaths before them.
   void take_comings_and_goings() {
-    while (!writer_.full() && next_is_coming_or_going()) serve(state_.inbox.pop(moment_.index));
+    while (!writer_.full() && next_is_coming_or_going()) {
+      state_.influx.count(moment_.now);
+      serve(state_.inbox.pop(moment_.index));
+    }
+    if (!unsettled_ || !departed_.empty() || !is_flood_going_on()) return settle();
     state_.flooded_since = std::min(state_.flooded_since, moment_.now);
-    const bool can_wait = next_is_coming_or_going() && departed_.empty() &&
-                          moment_.now < state_.flooded_since + kLongestFlood;
-    if (!can_wait) return settle();
-    if (unsettled_) state_.review_at = moment_.now;
+    state_.review_at =
+        std::min(state_.influx.expected_until(), state_.flooded_since + kLongestFlood);
+    if (moment_.now >= state_.review_at) return settle();
     writer_.close();
+  }
+
+  // Nobody can meet on a set with a vacancy, so there is no hurry to fill only some.
+  [[nodiscard]] bool is_flood_going_on() const {
+    if (state_.inbox.front() != nullptr) return next_is_coming_or_going();
+    return most_vacancies(directory_.view()) > directory_.spare_count();
   }
 
   [[nodiscard]] bool next_is_coming_or_going() const {
@@ -158,6 +177,7 @@ class Planner::Round {
       depart(attach.previous, Cause::kRejoined);
       writer_.add({.attached = {attached}});
       if (attached.spare) state_.spares.push_back(attached.process);
+      if (attach.previous == ProcessId()) state_.influx.note_launch(moment_.now, request.node);
       unsettled_ = true;
     });
   }
@@ -232,6 +252,9 @@ class Planner::Round {
       }
       state_.review_at =
           std::min(state_.startup.due() ? startup_due : kNever, steady_time(verdict.next_chance));
+      if (!state_.startup.due() && most_vacancies(directory_.view()) == 0) {
+        state_.influx.forget_launches();
+      }
     }
     if (directory_.ended()) state_.review_at = kNever;
     writer_.close();
@@ -310,11 +333,16 @@ void Planner::evict_node(NodeId node, Cause cause) {
 }
 
 Batch Planner::plan(const Moment& moment) {
-  if (moment.now < state_->review_at && !state_->has_work()) return {};
+  state_->influx.note_idle(moment.now, state_->inbox.comings_and_goings() != 0);
+  if (moment.now < state_->work_at()) return {};
   return Round(*state_, moment).run();
 }
 
-Time Planner::deadline() const { return state_->has_work() ? state_->began : state_->review_at; }
+Time Planner::deadline() const { return state_->work_at(); }
+
+bool Planner::is_launching(Time now, NodeId node) const {
+  return state_->influx.is_launching(now, node);
+}
 
 std::vector<StuckMeeting> Planner::stuck_meetings(Time now) const {
   return state_->meetings.stuck(now);

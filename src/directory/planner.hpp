@@ -35,11 +35,15 @@ class Planner {
     Bitmap late;         // nodes whose spares are the last choice
   };
   // About 64 KiB at most, unless one change is larger; the rest waits for the next call. Empty, and
-  // quickly so, if there is nothing to do.
+  // quickly so, if there is nothing to do yet. Call it as soon as the last batch is applied.
   [[nodiscard]] Batch plan(const Moment& moment);
   // When plan() may have work although nothing more is submitted; kNever if not. It is in the past
   // while work waits.
   [[nodiscard]] Time deadline() const;
+
+  // Whether the node has lately started processes, and the job still waits for more. It then loses
+  // nothing by a slow verdict on that node.
+  [[nodiscard]] bool is_launching(Time now, NodeId node) const;
 
   // The few oldest meetings that have been open for over 200 ms.
   [[nodiscard]] std::vector<StuckMeeting> stuck_meetings(Time now) const;

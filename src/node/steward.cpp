@@ -102,7 +102,7 @@ void Steward::release_deaths(Time now) {
   bool suspects = false;
   if (!directory.held() && !directory.ended()) {
     silence_.late().for_each([&](NodeId node) {
-      if (!directory.has_live_processes(node)) return;
+      if (!directory.has_live_processes(node) || planner_->is_launching(now, node)) return;
       if (silence_.judged().test(node)) {
         judged.push_back(node);
       } else {

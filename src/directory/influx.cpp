@@ -1,0 +1,44 @@
+#include "directory/influx.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kRestInRounds = 4;
+// A crowd is over when nobody has come for this long. No rest is longer.
+constexpr Duration kQuiet = 500ms;
+// Under the ten seconds in which a job is promised to settle.
+constexpr Duration kLaunchLasts = 8s;
+
+}  // namespace
+
+void Influx::count(Time now) {
+  crowd_ = now <= quiet_at_;
+  quiet_at_ = now + kQuiet;
+  round_began_ = now;
+}
+
+// One who attaches only after another has been answered is no crowd, and never waits.
+void Influx::note_idle(Time now, bool crowded) {
+  const Time began = std::exchange(round_began_, kNever);
+  if (began == kNever) return;
+  quiet_at_ = now + kQuiet;
+  rested_at_ = crowded ? now + std::min(kRestInRounds * (now - began), kQuiet) : now;
+}
+
+void Influx::forget_launches() {
+  launches_.clear();
+  launched_everywhere_ = kNever;
+}
+
+bool Influx::is_launching(Time now, NodeId node) const {
+  const auto own = launches_.find(node);
+  const Time since = own != launches_.end() ? own->second : launched_everywhere_;
+  return since <= now && now < since + kLaunchLasts;
+}
+
+}  // namespace pset

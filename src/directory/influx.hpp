@@ -1,0 +1,37 @@
+// Processes come and go in crowds, as at a launch. That is when nodes are busiest, while each round
+// wakes every daemon and each epoch every process. This says what can wait for more of the crowd.
+#pragma once
+
+#include <unordered_map>
+
+#include "base/ids.hpp"
+
+namespace pset {
+
+class Influx {
+ public:
+  // The batch now being planned has one more attach or leave.
+  void count(Time now);
+  // No round is under way. `crowded`: attaches or leaves are waiting.
+  void note_idle(Time now, bool crowded);
+  // Until then, attaches and leaves alone are not worth a round.
+  [[nodiscard]] Time rested_at() const { return rested_at_; }
+  // Until then, more are expected. None are after one that came alone.
+  [[nodiscard]] Time expected_until() const { return crowd_ ? quiet_at_ : Time(); }
+
+  // A node that is starting processes may stall for seconds, and not be dead.
+  void note_launch(Time now, NodeId node) { launches_[node] = now; }
+  void note_launch_everywhere(Time now) { launched_everywhere_ = now; }
+  void forget_launches();
+  [[nodiscard]] bool is_launching(Time now, NodeId node) const;
+
+ private:
+  Time round_began_ = kNever;  // of one with attaches or leaves that is still under way
+  Time rested_at_{};
+  Time quiet_at_{};
+  bool crowd_ = false;
+  std::unordered_map<NodeId, Time> launches_;
+  Time launched_everywhere_ = kNever;
+};
+
+}  // namespace pset
