@@ -48,7 +48,8 @@ struct Bulletin {
   std::vector<StuckMeeting> stuck;
   Turnout turnout;
   uint32_t shift = 0;  // which of its candidates now observe each late daemon
-  PSET_FIELDS(late, stuck, turnout, shift)
+  uint32_t pace = 0;
+  PSET_FIELDS(late, stuck, turnout, shift, pace)
 };
 
 struct Census {
