@@ -26,9 +26,7 @@ class Log {
   [[nodiscard]] const Membership& membership() const { return membership_; }
   // Before `pset init`: job 0 and the default settings.
   [[nodiscard]] const Genesis& genesis() const { return genesis_; }
-  [[nodiscard]] const Settings& settings() const { return stretched_ ? *stretched_ : genesis_.settings; }
-  void stretch(uint32_t percent) { stretched_ = genesis_.settings; percent = std::clamp(percent,100u,250u); stretched_->election_timeout = stretched_->election_timeout * percent / 100; stretched_->node_timeout = stretched_->node_timeout * percent / 100; }
-  std::optional<Settings> stretched_;
+  [[nodiscard]] const Settings& settings() const { return genesis_.settings; }
   [[nodiscard]] Result<EntryPointer> read(Index index);
   // The commit index that the entry at `index` records.
   [[nodiscard]] Index recorded_commit(Index index);

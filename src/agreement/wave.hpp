@@ -48,8 +48,7 @@ struct Bulletin {
   std::vector<StuckMeeting> stuck;
   Turnout turnout;
   uint32_t shift = 0;  // which of its candidates now observe each late daemon
-  uint32_t pace = 0;
-  PSET_FIELDS(late, stuck, turnout, shift, pace)
+  PSET_FIELDS(late, stuck, turnout, shift)
 };
 
 struct Census {

@@ -31,7 +31,6 @@ void prepare_process() {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
   }
-  if (const char* s = getenv("X_SLICE")) { struct { uint32_t size, policy; uint64_t flags; int32_t nice; uint32_t prio; uint64_t runtime, deadline, period; } a{48,0,0,0,0,strtoull(s,0,10)*1000,0,0}; if (syscall(314,0,&a,0)) abort(); }
   ::setenv("UV_THREADPOOL_SIZE", "1", 1);
   // Each large entry passes through several buffers. Memory that went back to the kernel after one
   // would be faulted in again for the next.

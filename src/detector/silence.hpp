@@ -49,8 +49,6 @@ class Silence {
   void update(Time now, NodeId node, Duration elapsed);
 
   Settings settings_;
- public: void set(const Settings& s) { settings_ = s; timeout_ = std::max(timeout_, s.node_timeout); }
- private:
   Duration head_start_;
   std::vector<Watch> watches_;
   Bitmap heard_;  // since the last tick

@@ -48,10 +48,6 @@ std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tal
 }
 
 void Steward::tick(Time now, Questions& questions) {
-  static const bool on = getenv("X_PACE");
-  const uint32_t want = std::min<int64_t>(250, 100 * coordinator_.beat_time() / log_.genesis().settings.beat_interval());
-  if (on && (want >= pace_ || now >= pace_until_)) { pace_ = std::max(want, 100u); pace_until_ = now + std::chrono::seconds(5); }
-  silence_.set(log_.settings());
   if (coordinator_.making_way(now)) silence_.skip_to(now);
   const bool has_quorum = coordinator_.has_quorum(now, 2 * log_.settings().beat_interval());
   silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time());
@@ -61,7 +57,7 @@ void Steward::tick(Time now, Questions& questions) {
   const auto bulletin = [&] {
     return Bulletin{silence_.late(),
                     planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
-                    turnout_, silence_.shift(), pace_};
+                    turnout_, silence_.shift()};
   };
   coordinator_.tick(now, silence_.standing().count(), bulletin, questions);
 }

@@ -47,7 +47,6 @@ class Steward {
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;
   Index retired_seen_at_;
-  uint32_t pace_ = 100; Time pace_until_{};
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
 };
