@@ -36,6 +36,7 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
   for (const Attached& attached : change.attached) {
     if (Result<> done = processes_.attach(attached); !done) return done;
     if (!first_attach_time_) first_attach_time_ = time;
+    last_attach_time_ = time;
   }
   for (const Departed& departed : change.departed) {
     if (Result<> done = apply_departed(departed, time); !done) return done;

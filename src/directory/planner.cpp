@@ -43,8 +43,6 @@ struct Planner::State {
     for (ProcessId id = ahead.processes().highest(); id != ProcessId(); id = id.previous()) {
       if (ahead.processes().is_spare(id)) spares.push_back(id);
     }
-    // The last coordinator knew who was launching.
-    if (startup.due()) influx.note_launch_everywhere(now);
   }
 
   [[nodiscard]] Time work_at() const {
@@ -68,6 +66,7 @@ struct Planner::State {
   std::map<ProcessId, Cause> deaths;
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;
+  bool has_planned = false;
   Time startup_due = kNever;
   Time flooded_since = kNever;  // attaches have kept coming, and have had no epoch
   Time review_at;               // when the passing of time alone may change a set
@@ -84,6 +83,7 @@ class Planner::Round {
         unsettled_(moment.now >= state.review_at || state.flooded_since != kNever) {}
 
   Batch run() && {
+    if (!std::exchange(state_.has_planned, true)) inherit_launches();
     const uint64_t last_epoch = directory_.view().epoch().value + kMaxEpochsPerBatch;
     const auto has_room = [&] {
       return !writer_.full() && directory_.view().epoch().value < last_epoch;
@@ -103,6 +103,13 @@ class Planner::Round {
   }
 
  private:
+  // Only the last coordinator knew which nodes they were on. Its clock may be ahead of this one.
+  void inherit_launches() {
+    if (const std::optional<Duration> last = directory_.last_attach_time()) {
+      state_.influx.note_launch_everywhere(std::min(moment_.now, steady_time(last)));
+    }
+  }
+
   void take_deaths() {
     for (const auto& [process, cause] : std::exchange(state_.deaths, {})) {
       const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;

@@ -217,6 +217,31 @@ TEST(KnownDaemonFaults, AFrozenDaemonIsNamedAndHoldsUpNeitherAPublishNorTheEnd) 
   EXPECT_TRUE(stage.eventually([&] { return stage.cluster.select(&Daemon::awake).empty(); }));
 }
 
+TEST(KnownDaemonFaults, ADaemonStarvedByItsNodesLaunchLosesNoProcess) {
+  Stage stage({.nodes = 5}, ocean_of(2));
+  const Machine starved = stage.leaves().front();
+  stage.attach(starved, 0);
+  stage.daemon(starved).pause();
+  stage.run_for(7s);
+  stage.daemon(starved).resume();
+  stage.attach(starved, 1);
+  stage.settle();
+  EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(1, 2));
+}
+
+TEST(KnownDaemonFaults, ANodeThatDiesInItsLaunchIsEvictedWhenTheOthersHaveCome) {
+  Stage stage({.nodes = 5}, ocean_of(2));
+  const Machines leaves = stage.leaves();
+  stage.attach(leaves[0], 0);
+  stage.attach(leaves[1], 0, PSET_ROLE_SPARE);
+  stage.population.excuse(leaves[0]);
+  stage.power_off(leaves[0]);
+  stage.run_for(2s);
+  stage.attach(leaves[1], 1);
+  stage.run_for(100ms);
+  EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(3, 2));
+}
+
 TEST(KnownDaemonFaults, OnlyAMajorityOfTheCommittedRosterActsInARosterChange) {
   Stage stage(5);
   const Machine leader = stage.coordinator();
