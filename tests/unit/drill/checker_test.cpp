@@ -151,6 +151,17 @@ TEST_F(Checker, RejectsAMeetingThatHeldBeforeAllHadArrived) {
   EXPECT_THAT(broken(), ElementsAre("meeting_complete"));
 }
 
+TEST_F(Checker, DoesNotTakeAnUnfinishedArrivalWithinTheSkewForTheOneBefore) {
+  history.job.skew = std::chrono::milliseconds(2);
+  call(Op::kArrive, 3, 2.031).set = kCoupled;
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, RejectsAMeetingThatSucceededForOneWhoIsNoMember) {
+  meet(2, 2, {0}, 1.9, 2.03);
+  EXPECT_THAT(broken(), Contains("meeting_complete"));
+}
+
 TEST_F(Checker, CountsAnArrivalWhoseProcessDiedBeforeTheOutcome) {
   last(Op::kRebuild, 0).op = Op::kWait;
   last(Op::kWait, 0).epoch = 0;

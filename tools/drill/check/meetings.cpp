@@ -97,8 +97,7 @@ class MeetingCheck {
     size_t collected = 0;
     bool complete = true;
     for (const uint32_t id : members) {
-      const Visit* visit = visits.find(id, name_.set, decided,
-                                       [&](const Visit& one) { return one.may_count_for(name_); });
+      const Visit* visit = find_attendance(visits, id, decided);
       if (visit == nullptr) {
         complete = false;
         const bool unrecorded =
@@ -123,6 +122,18 @@ class MeetingCheck {
   }
 
  private:
+  // One of the first to leave may have begun a further visit by `decided`, which is not the one.
+  [[nodiscard]] const Visit* find_attendance(const Visits& visits, uint32_t id,
+                                             Nanos decided) const {
+    const auto find = [&](bool collected) {
+      return visits.find(id, name_.set, decided, [&](const Visit& visit) {
+        return visit.may_count_for(name_) && (visit.outcome != nullptr) == collected;
+      });
+    };
+    const Visit* collected = find(true);
+    return collected != nullptr ? collected : find(false);
+  }
+
   void explain_absence(const Visits& visits, uint32_t id, Nanos decided) const {
     const Visit* other = visits.find(id, name_.set, decided, [&](const Visit& visit) {
       const Call* outcome = visit.outcome;
