@@ -9,6 +9,10 @@ namespace {
 
 constexpr int kLongestVoteInTimeouts = 25;
 
+// Candidates stand in this order, round and round. Steps of the golden ratio put neighbours in the
+// host list, which share racks, far apart.
+constexpr uint32_t turn_of(NodeId node) { return node.value * 2654435769U; }
+
 Term next_term_of(NodeId seat, Term current) {
   return Term((current.value / kMaxNodes + 1) * kMaxNodes + seat.value);
 }
@@ -80,7 +84,7 @@ void Election::stand(Time now, bool forced, Questions& questions) {
 }
 
 Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
-  const auto distance = [&](NodeId node) { return ring_key(node) - ring_key(after_) - 1; };
+  const auto distance = [&](NodeId node) { return turn_of(node) - turn_of(after_) - 1; };
   uint32_t rank = 0;
   (log_.membership().audience() - late).for_each([&](NodeId other) {
     rank += distance(other) < distance(self) ? 1 : 0;

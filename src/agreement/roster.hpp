@@ -10,11 +10,6 @@
 
 namespace pset {
 
-// A seat's place on a ring of 2^32, which orders the tree and the candidates. Steps of the golden
-// ratio put neighbours in the host list, which share racks, far apart, and keep every arc evenly
-// filled however many seats there are.
-constexpr uint32_t ring_key(NodeId node) { return node.value * 2654435769U; }
-
 class Roster {
  public:
   // What it says of seats that don't vote is ignored.

@@ -16,9 +16,7 @@ struct Arc {
   uint64_t begin = 0;
   uint64_t end = 0;
 
-  [[nodiscard]] bool holds(NodeId node) const {
-    return ring_key(node) >= begin && ring_key(node) < end;
-  }
+  [[nodiscard]] bool holds(uint32_t key) const { return key >= begin && key < end; }
   bool operator==(const Arc&) const = default;
   [[nodiscard]] bool valid() const { return begin <= end && end <= uint64_t{1} << 32; }
   PSET_FIELDS(begin, end)

@@ -13,8 +13,8 @@ constexpr size_t kRememberedOfAKind = 6;
 constexpr size_t kMaxParents = 8;
 constexpr Duration kPartialWait = std::chrono::milliseconds(20);
 
-// Enough of the parts to make a majority with some to spare: of sixteen arcs, ten.
-constexpr size_t most_of(size_t parts) { return (parts * 5 + 7) / 8; }
+// Enough to make a majority with some to spare.
+constexpr size_t most_of(size_t seats) { return (seats * 5 + 7) / 8; }
 
 }  // namespace
 
@@ -86,7 +86,12 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
   if (reach == Reach::kMajority) {
     std::stable_partition(children.begin(), children.end(),
                           [&](const Child& child) { return !tree_.late(child.arc); });
-    children.resize(most_of(children.size()));
+    const size_t enough = most_of(tree_.seats_in(arc));
+    auto end = children.begin();
+    for (size_t seats = 0; end != children.end() && seats < enough; ++end) {
+      seats += tree_.seats_in(end->arc);
+    }
+    children.erase(end, children.end());
   }
   // Every arc has seats all over the machine room. If relays told only of whole arcs, a commit
   // would wait for the slowest disks, which a majority can do without.

@@ -11,6 +11,19 @@ constexpr uint32_t kPingsAtOnce = 3;
 constexpr uint32_t kQuickPings = 12;
 constexpr int kSearchInPatiences = 8;
 constexpr int kForgetInPatiences = 200;
+// Not the fan-out: a daemon with no log knows no settings, and must still relay.
+constexpr uint32_t kBlockSeats = 16;
+
+// Neighbours in the host list share a rack, so a block of them stays together under its middle
+// seat, and most links never leave the rack. Reversing the bits of a block's number fills all arcs
+// evenly, however many blocks there are; the shift then draws the arcs' first blocks from all over
+// the list.
+constexpr uint32_t ring_key(NodeId node) {
+  const uint32_t block = node.value / kBlockSeats;
+  uint32_t reversed = 0;
+  for (int bit = 0; bit < 16; ++bit) reversed = reversed << 1 | (block >> bit & 1);
+  return (reversed ^ reversed >> 4) << 16 | (node.value + kBlockSeats / 2) % kBlockSeats;
+}
 
 }  // namespace
 
@@ -53,7 +66,7 @@ void Tree::split(Time now, Arc arc, NodeId origin, std::vector<Child>& children)
   for (uint32_t part = 0; part < fanout; ++part) {
     const Arc piece{boundary(part), boundary(part + 1)};
     // The origin hands over its own part too, so that the links below it outlive it.
-    if (self && *self != origin && piece.holds(*self)) {
+    if (self && *self != origin && piece.holds(ring_key(*self))) {
       own = piece;
     } else {
       delegate(now, piece, origin, children);

@@ -14,6 +14,8 @@ struct Shape {
   std::multiset<Address> reached;
   size_t widest = 0;
   int depth = 0;
+  uint32_t far_links = 0;           // between seats that are over eight apart
+  std::set<uint32_t> top_cabinets;  // of 128 seats, that hold the root's children
 };
 
 void walk(const EntryPointer& first, uint32_t seat, Arc arc, NodeId origin, int depth,
@@ -27,7 +29,10 @@ void walk(const EntryPointer& first, uint32_t seat, Arc arc, NodeId origin, int 
   const auto children = Tree(log, outbox).children(kStart, arc, origin);
   shape.widest = std::max(shape.widest, children.size());
   for (const Child& child : children) {
-    walk(first, child.address.value - address_of(0).value, child.arc, origin, depth + 1, shape);
+    const uint32_t below = child.address.value - address_of(0).value;
+    if (std::max(seat, below) - std::min(seat, below) > 8) ++shape.far_links;
+    if (depth == 0) shape.top_cabinets.insert(below / 128);
+    walk(first, below, child.arc, origin, depth + 1, shape);
   }
 }
 
@@ -52,6 +57,12 @@ TEST(Tree, IsThreeDeepAndNarrowAtFullSize) {
   EXPECT_EQ(shape.reached.size(), 2550U);
   EXPECT_EQ(shape.depth, 3);
   EXPECT_LE(shape.widest, 26U);
+}
+
+TEST(Tree, KeepsMostLinksAmongNeighboursAndSpreadsTheTopRelays) {
+  const Shape shape = shape_of(2550, 16, 0);
+  EXPECT_LE(shape.far_links, 2550U / 15);
+  EXPECT_GE(shape.top_cabinets.size(), 8U);
 }
 
 TEST(Tree, HandsALateRelaysArcToTheMemberThatAnswers) {
