@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/desk_requests.hpp"
 #include "wire/key.hpp"
 
 namespace pset {
@@ -9,7 +10,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPatience = 1800ms;  // operators are promised an answer within 2 s
+// Operators are promised an answer within 2 s. Without a majority they are refused as soon as
+// processes are.
+constexpr Duration kPatience = 1800ms;
 constexpr Duration kRepeatInterval = 250ms;
 
 std::optional<Result<>> find_outcome(RequestId id, const Effects& effects) {
@@ -65,8 +68,11 @@ void Operations::start(Time now, const admin::Submit& submit, Answer answer) {
 }
 
 void Operations::enqueue(Time now, Action action, Answer answer) {
-  pending_.push_back(
-      {std::move(action), std::move(answer), node_.ask_latest(now), now + kPatience});
+  pending_.push_back({std::move(action), std::move(answer), node_.ask_latest(now), now});
+}
+
+Time Operations::Pending::give_up() const {
+  return since + (next_send == kNever ? DeskRequests::kPatience : kPatience);
 }
 
 void Operations::before_flush(Time now) {
@@ -106,7 +112,7 @@ std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Ef
     pending.next_send = now;
   }
   if (node_.directory().ended()) return fail(PSET_ENDED, "the job has ended");
-  if (now >= pending.give_up) return unanswered(pending);
+  if (now >= pending.give_up()) return unanswered(pending);
   return std::nullopt;
 }
 
@@ -140,7 +146,7 @@ Result<> Operations::unanswered(const Pending& pending) const {
 Time Operations::deadline() const {
   Time earliest = kNever;
   for (const Pending& pending : pending_) {
-    earliest = std::min({earliest, pending.give_up, pending.next_send});
+    earliest = std::min({earliest, pending.give_up(), pending.next_send});
   }
   return earliest;
 }

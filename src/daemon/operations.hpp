@@ -34,9 +34,11 @@ class Operations {
     Action action;
     Answer answer;
     Ticket ticket;
-    Time give_up;
-    Time next_send = kNever;
+    Time since;
+    Time next_send = kNever;  // until a majority has answered
     bool sent = false;
+
+    [[nodiscard]] Time give_up() const;
   };
 
   void enqueue(Time now, Action action, Answer answer);
