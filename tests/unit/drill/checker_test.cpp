@@ -160,6 +160,26 @@ TEST_F(Checker, DoesNotTakeAnUnfinishedArrivalWithinTheSkewForTheOneBefore) {
 TEST_F(Checker, RejectsAMeetingThatSucceededForOneWhoIsNoMember) {
   meet(2, 2, {0}, 1.9, 2.03);
   EXPECT_THAT(broken(), Contains("meeting_complete"));
+  history.job.skew = std::chrono::milliseconds(2);
+  call(Op::kArrive, 3, 2.031).set = kCoupled;
+  EXPECT_THAT(broken(), Contains("meeting_complete"));
+}
+
+TEST_F(Checker, RejectsAMeetingThatOneProcessCollectedTwiceWithinTheSkew) {
+  history.job.skew = std::chrono::milliseconds(2);
+  meet(2, 2, {1}, 2.0305, 2.031);
+  EXPECT_THAT(broken(), ElementsAre("meeting_complete"));
+  call(Op::kArrive, 1, 2.0315).set = kCoupled;
+  EXPECT_THAT(broken(), ElementsAre("meeting_complete"));
+}
+
+TEST_F(Checker, RejectsAMinimumThatOnlyALaterArrivalGave) {
+  history.job.skew = std::chrono::milliseconds(2);
+  last(Op::kArrive, 1).given = 20;
+  Call& later = call(Op::kArrive, 1, 2.031);
+  later.set = kCoupled;
+  later.given = 11;
+  EXPECT_THAT(broken(), ElementsAre("meeting_minimum"));
 }
 
 TEST_F(Checker, CountsAnArrivalWhoseProcessDiedBeforeTheOutcome) {
