@@ -36,7 +36,9 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
   for (const Attached& attached : change.attached) {
     if (Result<> done = processes_.attach(attached); !done) return done;
     if (!first_attach_time_) first_attach_time_ = time;
-    last_attach_time_ = time;
+    const uint32_t node = attached.node.value;
+    if (node >= last_attach_times_.size()) last_attach_times_.resize(node + 1);
+    last_attach_times_[node] = time;
   }
   for (const Departed& departed : change.departed) {
     if (Result<> done = apply_departed(departed, time); !done) return done;

@@ -30,15 +30,9 @@ void Influx::note_idle(Time now, bool crowded) {
   rested_at_ = crowded ? now + std::min(kRestInRounds * (now - began), kQuiet) : now;
 }
 
-void Influx::forget_launches() {
-  launches_.clear();
-  launched_everywhere_ = kNever;
-}
-
 bool Influx::is_launching(Time now, NodeId node) const {
-  const auto own = launches_.find(node);
-  const Time since = own != launches_.end() ? own->second : launched_everywhere_;
-  return since <= now && now < since + kLaunchLasts;
+  const auto launch = launches_.find(node);
+  return launch != launches_.end() && launch->second <= now && now < launch->second + kLaunchLasts;
 }
 
 }  // namespace pset

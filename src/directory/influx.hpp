@@ -21,8 +21,8 @@ class Influx {
 
   // A node that is starting processes may stall for seconds, and not be dead.
   void note_launch(Time now, NodeId node) { launches_[node] = now; }
-  void note_launch_everywhere(Time now) { launched_everywhere_ = now; }
-  void forget_launches();
+  void forget_launches() { launches_.clear(); }
+  [[nodiscard]] bool remembers_launches() const { return !launches_.empty(); }
   [[nodiscard]] bool is_launching(Time now, NodeId node) const;
 
  private:
@@ -31,7 +31,6 @@ class Influx {
   Time quiet_at_{};
   bool crowd_ = false;
   std::unordered_map<NodeId, Time> launches_;
-  Time launched_everywhere_ = kNever;
 };
 
 }  // namespace pset

@@ -99,15 +99,22 @@ class Planner::Round {
       }
       take_comings_and_goings();
     }
+    if (state_.influx.remembers_launches() && is_job_whole()) state_.influx.forget_launches();
     return std::move(writer_).finish();
   }
 
  private:
-  // Only the last coordinator knew which nodes they were on. Its clock may be ahead of this one.
+  // One that another clock has put in the future is left there, or each election would renew it.
   void inherit_launches() {
-    if (const std::optional<Duration> last = directory_.last_attach_time()) {
-      state_.influx.note_launch_everywhere(std::min(moment_.now, steady_time(last)));
+    NodeId node;
+    for (const Duration time : directory_.last_attach_times()) {
+      if (time != Duration()) state_.influx.note_launch(steady_time(time), node);
+      node = node.next();
     }
+  }
+
+  [[nodiscard]] bool is_job_whole() const {
+    return !state_.startup.due() && most_vacancies(directory_.view()) == 0;
   }
 
   void take_deaths() {
@@ -259,9 +266,6 @@ class Planner::Round {
       }
       state_.review_at =
           std::min(state_.startup.due() ? startup_due : kNever, steady_time(verdict.next_chance));
-      if (!state_.startup.due() && most_vacancies(directory_.view()) == 0) {
-        state_.influx.forget_launches();
-      }
     }
     if (directory_.ended()) state_.review_at = kNever;
     writer_.close();

@@ -134,13 +134,20 @@ TEST_F(Crowd, NoNodeIsLaunchingOnceTheJobIsWhole) {
   EXPECT_FALSE(is_launching(100));
 }
 
+TEST_F(Crowd, NoNodeIsLaunchingOnceAPublishHasMadeTheJobWhole) {
+  lose(2);
+  job.attach({.spare = true}, 100);
+  EXPECT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
+  EXPECT_FALSE(is_launching(100));
+}
+
 TEST_F(Crowd, ARejoinIsNoLaunch) {
   lose(2);
   job.attach({.spare = true, .previous = ProcessId(1)}, 0);
   EXPECT_FALSE(is_launching(0));
 }
 
-TEST_F(Crowd, ANewCoordinatorAllowsForTheLastLaunchOnAnyNode) {
+TEST_F(Crowd, ANewCoordinatorAllowsForTheRestOfALaunch) {
   lose(2);
   job.attach({.spare = true}, 100);
   job.pass(5s);
@@ -148,6 +155,26 @@ TEST_F(Crowd, ANewCoordinatorAllowsForTheLastLaunchOnAnyNode) {
   job.settle();
   EXPECT_TRUE(is_launching(100));
   job.pass(3s);
+  EXPECT_FALSE(is_launching(100));
+}
+
+TEST_F(Crowd, ANewCoordinatorAllowsForNoLaunchOnANodeThatHadNone) {
+  lose(2);
+  job.attach({.spare = true}, 100);
+  job.elect();
+  job.settle();
+  EXPECT_FALSE(is_launching(10));
+}
+
+TEST_F(Crowd, ElectionsDoNotRenewALaunchThatAFastClockTimed) {
+  lose(2);
+  job.attach({.spare = true}, 100);
+  job.wall_offset -= 1h;
+  for (int election = 0; election < 3; ++election) {
+    job.pass(5s);
+    job.elect();
+    job.settle();
+  }
   EXPECT_FALSE(is_launching(100));
 }
 

@@ -55,6 +55,7 @@ class Job {
   Directory directory;
   std::optional<Planner> planner;
   Time now = Time(1h);
+  Duration wall_offset = 500'000h;
   Bitmap late;
   std::vector<std::string> log;
   std::multimap<RequestId, Outcome> outcomes;
@@ -65,7 +66,7 @@ class Job {
 
  private:
   void commit(const Batch& planned);
-  [[nodiscard]] Duration wall_time() const { return now.time_since_epoch() + 500'000h; }
+  [[nodiscard]] Duration wall_time() const { return now.time_since_epoch() + wall_offset; }
 
   std::vector<Duration> times_;
   RequestId last_request_;

@@ -242,6 +242,53 @@ TEST(KnownDaemonFaults, ANodeThatDiesInItsLaunchIsEvictedWhenTheOthersHaveCome) 
   EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(3, 2));
 }
 
+TEST(KnownDaemonFaults, ANodeThatDiesInItsLaunchIsEvictedThoughARankStaysVacant) {
+  Stage stage({.nodes = 5}, ocean_of(2));
+  const Machines leaves = stage.leaves();
+  stage.attach(leaves[1], 0).program().kill();
+  stage.attach(leaves[0], 1);
+  stage.power_off(leaves[0]);
+  stage.run_for(8200ms);
+  EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(PSET_VACANT, PSET_VACANT));
+}
+
+TEST(KnownDaemonFaults, ElectionsAndLaunchesElsewhereDoNotSpareADeadNode) {
+  constexpr uint32_t kRanks = 16;
+  Stage stage({.nodes = 5}, ocean_of(kRanks));
+  const Machine dead = stage.coordinator();
+  const Machine busy = stage.leaves().front();
+  stage.attach(dead, kRanks - 1);
+  for (uint32_t rank = 0; rank < kRanks - 1; ++rank) stage.attach(busy, rank).program().kill();
+  stage.run_for(60s);
+
+  stage.attach(busy, 0, PSET_ROLE_SPARE);
+  stage.power_off(dead);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.members("ocean").back(), PSET_VACANT);
+  for (int election = 0; election < 10; ++election) {
+    stage.attach(busy, 0, PSET_ROLE_SPARE);
+    const Machine leader = stage.coordinator();
+    stage.kill_daemon(leader);
+    stage.daemon(leader).start();
+    stage.run_for(5s);
+  }
+  EXPECT_EQ(stage.members("ocean").back(), PSET_VACANT);
+}
+
+TEST(KnownDaemonFaults, TheLastDaemonOfABlockOfSeatsKeepsItsProcess) {
+  for (Machine survivor = 16; survivor < 32; ++survivor) {
+    SCOPED_TRACE(survivor);
+    Stage stage({.nodes = 48, .nodes_per_rack = 16}, ocean_of(1));
+    Process& process = stage.attach(survivor, 0);
+    for (Machine machine = 16; machine < 32; ++machine) {
+      if (machine != survivor) stage.power_off(machine);
+    }
+    EXPECT_EQ(stage.call(process, LatestCall{}).status, PSET_OK);
+    stage.run_for(3s);
+    EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(1));
+  }
+}
+
 TEST(KnownDaemonFaults, OnlyAMajorityOfTheCommittedRosterActsInARosterChange) {
   Stage stage(5);
   const Machine leader = stage.coordinator();
