@@ -93,8 +93,8 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
     }
     children.erase(end, children.end());
   }
-  // Every arc has seats all over the machine room. If relays told only of whole arcs, a commit
-  // would wait for the slowest disks, which a majority can do without.
+  // If relays told only of whole arcs, a commit would wait for the slowest disks, which a majority
+  // can do without.
   if (std::holds_alternative<Append>(passage.wave->question)) {
     passage.quota += most_of(tree_.seats_in(arc));
   }
