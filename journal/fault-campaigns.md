@@ -87,3 +87,24 @@ Open then (for what became of the first and third, see [the blackout](blackout.m
   2,976 tasks runnable. Five of those seconds are the process timeout above.
 - One kill at 0 s took 568 ms to show, while a build ran, and 18 ms in a second run. The first run's
   history was not kept, so the cause is not known.
+
+## A cut that gave no version
+
+`test_a_fault_gets_its_victims_replaced` failed once on a busy machine: a 4 s cut of one rack, inwards
+only, gave no version. The record of that run was lost. The scenario was then played 2,330 times at
+546a494, cut inwards, outwards and both ways, with the detector's counts traced, on 4 or 8 cores with
+up to 225 busy loops a core. Six runs failed in that way: one inwards, three outwards and two both ways.
+
+**The cause in all six was the drill.** It counted `for_s` from when it started `nft`. That takes 30 ms
+on a quiet machine, and took 3.7 to 5.6 s in these runs, so the cut had surely held for only 0 to 0.26 s
+when the heal began. The history shows it, in the cut's `from`, `sure_from` and `sure_until`. With a
+wrapper that delays `nft` by 3.5 or 6 s, 12 of 12 runs failed.
+
+| Suspect | Seen |
+| --- | --- |
+| A stretched timeout | In the other runs the verdict came at most 1.16 s after `nft` returned. The timeout never passed 1.19 s |
+| A victim that can still send counts as alive | The median verdict was the same for the three directions, within 30 ms, at every load |
+| The allowance for a launching node | It never held back a verdict. Launches are forgotten once all sets are made and none has a vacancy |
+
+These loads starved new programs far more than daemons, which mostly sleep. They do not rule out that
+a threefold timeout and a long stall of the coordinator together outlast a 4 s cut.
