@@ -24,6 +24,7 @@ Desk::Desk(Node& node, Kernel kernel)
 
 void Desk::receive(Time now, ConnectionId from, ToDesk message) {
   if (const auto* hello = std::get_if<Hello>(&message)) {
+    if (hello->job != JobId()) residents_.note_return();
     if (connections_.try_emplace(from, Connection{*hello}).second) unattended_.insert(from);
     return;
   }

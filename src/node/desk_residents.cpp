@@ -49,6 +49,7 @@ void Residents::absorb(const Change& change) {
   for (const Departed& departed : change.departed) {
     for (const ProcessId process : departed.among(live_)) forget(process);
   }
+  if (change.hold) deserted_for_.reset();
   if (change.hold && change.hold->held) {
     // Silence is counted afresh after a release.
     std::erase_if(doomed_, [](const auto& item) { return item.second.cause == Cause::kFrozen; });
@@ -93,7 +94,9 @@ Time Residents::deadline() const {
   for (const auto& [process, doom] : doomed_) {
     if (!doom.reported && live_.contains(process)) return {};
   }
-  return repeater_.deadline();
+  const bool counting = deserted_for_ && *deserted_for_ < node_.settings().process_timeout;
+  if (!counting || last_flush_ == kNever) return repeater_.deadline();
+  return std::min(repeater_.deadline(), last_flush_ + longest_step());
 }
 
 // One that is frozen may yet be killed before it comes back, so the looking goes on.
@@ -109,13 +112,19 @@ void Residents::look_for_unclaimed(Time now) {
   }
 }
 
+// Beats or a deadline wake the daemon. A longer gap means that it was stopped, and its processes
+// may have been too.
+Duration Residents::longest_step() const { return 2 * node_.settings().beat_interval(); }
+
 void Residents::advance_watch(Time now) {
   const Time last = std::exchange(last_flush_, now);
-  if (last > now || live_.empty() || !node_.in_touch(now) || node_.directory().held()) return;
-  // Beats wake a daemon that is in touch. A longer gap means that it was stopped, and its
-  // processes may have been too.
-  const Duration beat = node_.settings().beat_interval();
-  watch_ += std::min(now - last, 2 * beat);
+  if (last > now || node_.directory().held()) return;
+  const Duration ran = std::min(now - last, longest_step());
+  if (live_.empty() || !node_.in_touch(now)) {
+    if (deserted_for_) *deserted_for_ += ran;
+    return;
+  }
+  watch_ += ran;
   if (watch_ - judged_ < node_.settings().process_timeout / 32) return;
   judged_ = watch_;
   judge_silence();
@@ -124,13 +133,16 @@ void Residents::advance_watch(Time now) {
 void Residents::judge_silence() {
   const Duration timeout = node_.settings().process_timeout;
   for (auto& [process, resident] : residents_) {
+    if (resident.owner == ConnectionId()) {
+      const Duration missing = watch_ - resident.heard + deserted_for_.value_or(Duration());
+      if (missing >= timeout) doom(process, Cause::kCrashed);
+      continue;
+    }
     if (watch_ - resident.heard < timeout) continue;
     const auto pulse = pulses_.find(resident.owner);
     if (pulse != pulses_.end()) resident.heard = std::max(resident.heard, pulse->second);
     if (watch_ - resident.heard < timeout || doomed_.contains(process)) continue;
-    if (resident.owner == ConnectionId()) {
-      doom(process, Cause::kCrashed);
-    } else if (kernel_.is_debugged(resident.owner)) {
+    if (kernel_.is_debugged(resident.owner)) {
       resident.heard = watch_;
     } else {
       doom(process, Cause::kFrozen);

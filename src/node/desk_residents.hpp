@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "node/desk_types.hpp"
@@ -26,6 +27,8 @@ class Residents {
 
   // The process that this attach makes will be the connection's.
   void expect(ConnectionId from, RequestId request);
+  // An OS process that knew an earlier daemon has connected.
+  void note_return() { deserted_for_.reset(); }
   // The directory may not know the process yet.
   void claim(ConnectionId from, ProcessId process);
   void release(ConnectionId from, ProcessId process);
@@ -37,7 +40,7 @@ class Residents {
   void absorb(const Change& change);
   void hurry(Time now) { repeater_.hurry(now); }
 
-  // Silence is judged whenever the daemon is awake anyway, so it sets no deadline.
+  // Silence is judged whenever the daemon is awake anyway, so it sets no deadline while in touch.
   void flush(Time now);
   [[nodiscard]] Time deadline() const;
   // As the directory has them.
@@ -57,6 +60,7 @@ class Residents {
   void admit(const Attached& attached);
   void forget(ProcessId process);
   void look_for_unclaimed(Time now);
+  [[nodiscard]] Duration longest_step() const;
   void advance_watch(Time now);
   void judge_silence();
   void doom(ProcessId process, Cause cause);
@@ -74,6 +78,9 @@ class Residents {
   // The watch runs only while this daemon does, is in touch, and evictions are not held.
   Duration watch_{};
   Duration judged_{};
+  // While nobody has come back to this daemon, its running time off the watch counts against the
+  // unclaimed too. After a power cut, their timeout and the election then run side by side.
+  std::optional<Duration> deserted_for_ = Duration();
   Time last_flush_ = kNever;
 };
 

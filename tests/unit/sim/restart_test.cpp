@@ -5,6 +5,8 @@ namespace pset::sim {
 namespace {
 
 using ::testing::AnyOf;
+using ::testing::Each;
+using ::testing::ElementsAre;
 
 // The smallest odd roster that can have an absent seat.
 constexpr uint32_t kNodes = 11;
@@ -145,6 +147,48 @@ TEST(Restart, AForcedRecoveryTakesTheBestLogThatAnswers) {
   stage.daemon(2).resume();
   ASSERT_TRUE(stage.eventually([&] { return stage.daemon(4).status().in_touch; }));
   EXPECT_EQ(stage.publish(stage.observer(4), create("ice")).status, PSET_CONFLICT);
+}
+
+TEST(Restart, TheTimeoutOfTheDeadRunsWhileTheJobWaitsForAQuorum) {
+  Stage stage({.nodes = 3}, ocean_of(2));
+  stage.attach_ranks(2);
+  restart_all_but(stage, 2);
+  stage.run_for(5s);
+  stage.daemon(2).start();
+  stage.run_for(2s);
+  EXPECT_THAT(stage.members("ocean"), Each(PSET_VACANT));
+}
+
+TEST(Restart, ASleeperKeepsItsWholeTimeoutOnceANeighbourIsBack) {
+  Stage stage({.nodes = 3}, ocean_of(2));
+  stage.attach(0, 0);
+  Process& sleeper = stage.attach(0, 1);
+  sleeper.program().pause();
+  for (const Machine machine : {0, 1, 2}) stage.kill_daemon(machine);
+  stage.daemon(0).start();
+  stage.run_for(10s);
+  for (const Machine machine : {1, 2}) stage.daemon(machine).start();
+  stage.run_for(4s);
+  sleeper.program().resume();
+  stage.settle();
+  EXPECT_THAT(stage.members("ocean"), ElementsAre(1, 2));
+}
+
+TEST(Restart, APauseOfTheWholeNodeCountsAgainstNobody) {
+  Stage stage({.nodes = 3}, ocean_of(1));
+  Process& sleeper = stage.attach(0, 0);
+  sleeper.program().pause();
+  for (const Machine machine : {0, 1, 2}) stage.kill_daemon(machine);
+  stage.daemon(0).start();
+  stage.run_for(100ms);
+  stage.daemon(0).pause();
+  stage.run_for(10s);
+  stage.daemon(0).resume();
+  for (const Machine machine : {1, 2}) stage.daemon(machine).start();
+  stage.run_for(3s);
+  sleeper.program().resume();
+  stage.settle();
+  EXPECT_THAT(stage.members("ocean"), ElementsAre(1));
 }
 
 }  // namespace
