@@ -98,7 +98,9 @@ up to 225 busy loops a core. Six runs failed in that way: one inwards, three out
 **The cause in all six was the drill.** It counted `for_s` from when it started `nft`. That takes 30 ms
 on a quiet machine, and took 3.7 to 5.6 s in these runs, so the cut had surely held for only 0 to 0.26 s
 when the heal began. The history shows it, in the cut's `from`, `sure_from` and `sure_until`. With a
-wrapper that delays `nft` by 3.5 or 6 s, 12 of 12 runs failed.
+wrapper that delays `nft` by 3.5 or 6 s, 12 of 12 runs failed. `for_s` now counts from when `nft` has
+returned, and the run waits for the heal; all 12 then passed. Test:
+`test_a_cut_lasts_its_time_however_long_it_took_to_make`.
 
 | Suspect | Seen |
 | --- | --- |

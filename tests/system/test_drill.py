@@ -155,6 +155,12 @@ def test_a_fault_gets_its_victims_replaced(drill, action, keys):
     assert fault["versions"] >= 1 and "rebuilt_ms" in fault
 
 
+def test_a_cut_lasts_its_time_however_long_it_took_to_make(drill):
+    drill.play(1, event(0.5, "partition", racks=[1], for_s=0.5))
+    *_, cut = (fault for fault in drill.records("fault") if fault.get("kind") == "cut")
+    assert cut["sure_until"] - cut["sure_from"] >= 0.5e9
+
+
 @pytest.mark.parametrize("disk", ["intact", "empty", "old", "torn"])
 def test_a_restart_under_load(drill, disk):
     _, restart = drill.play(4, LOAD, event(1, "power_off", count=2, including="coordinator"),

@@ -216,13 +216,16 @@ void Director::hit(uint32_t occurrence, const Targets& victims, const Targets& c
           .victims = victims,
           .held = held_since == Nanos{} ? Nanos{} : now() - held_since});
   if (!event.lasts) return;
-  spans_.push_back(
-      {crew_.plan.occurrences[occurrence].at + event.over + *event.lasts, hit.time + *event.lasts});
-  crew_.agenda.at(hit.time + *event.lasts, [this, occurrence, victims, relieve = hit.relieve] {
-    // What is due at the very end still happens, although the strike was a little late.
-    const Nanos due =
-        crew_.plan.occurrences[occurrence].at + *crew_.plan.event_of(occurrence).lasts;
-    if (ended_ && due > crew_.plan.scenario.duration) return;
+  // On a busy machine nft can take seconds, which must not come out of the fault's time.
+  const Nanos end = std::max(hit.time, hit.in_force_by) + *event.lasts;
+  const Nanos due = crew_.plan.occurrences[occurrence].at + *event.lasts;
+  spans_.push_back({due + event.over, end});
+  // What is due within the scenario still happens, however late the strike was.
+  const bool owed = due <= crew_.plan.scenario.duration;
+  if (owed) ++strikes_to_come_;
+  crew_.agenda.at(end, [this, occurrence, victims, owed, relieve = hit.relieve] {
+    if (owed) --strikes_to_come_;
+    if (ended_ && !owed) return;
     crew_.meter.sample();
     record({.occurrence = occurrence,
             .relief = true,

@@ -33,7 +33,8 @@ class Director {
   void end();
 
   [[nodiscard]] Nanos last_strike() const { return last_strike_; }
-  // Whether victims of an `over_s` window are still to be hit, or an event waits for its turn.
+  // Whether victims of an `over_s` window are still to be hit, an event waits for its turn, or a
+  // `for_s` that is planned to end within the scenario has not.
   [[nodiscard]] bool is_striking() const { return strikes_to_come_ > 0; }
 
  private:

@@ -188,7 +188,7 @@ Injector::Hit Injector::impose(std::vector<Fault> faults, std::optional<Nanos> o
   }
   const Moment moment = enforce();
   for (const Fault& fault : faults) faults_.begin(fault, moment);
-  return {moment.from, [this, ids] { return lift(ids); }};
+  return {moment.from, [this, ids] { return lift(ids); }, moment.by};
 }
 
 Injector::Hit Injector::declare(const std::vector<Fault>& faults, Nanos slack) {

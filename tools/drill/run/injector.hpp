@@ -16,6 +16,7 @@ class Injector {
   struct Hit {
     Nanos time{};                    // at which the last victim was hit
     std::function<Nanos()> relieve;  // ends it, for `for_s`, and says when
+    Nanos in_force_by{};             // if that may be later than `time`
   };
 
   Injector(const Plan& plan, const Folders& folders, Cluster& cluster, FaultLog& faults);
