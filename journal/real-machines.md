@@ -17,9 +17,11 @@ Every full-size drill, in order:
 | 256 | `faults`, `outside` | about `8464a05` | Passed |
 | 256 | `recovery` | `6b2ebbf` | Passed |
 | 1,000 | `faults` | `6b2ebbf` | Passed |
+| 128, a second cluster | `faults` | `1f93448` | Passed |
+| 128 | `outside` | `1f93448` | **Failed**: 13.6 and 18.3 s to rebuild after the power cuts |
 
-The fixes below came together with twice the machines, so the passes don't show that they would have
-been enough at 128.
+The fixes below came together with twice the machines, so the passes on 256 showed nothing about 128.
+The second cluster came after the [work on launches](crowds.md), with machine time for one run of each.
 
 **A starved daemon looks dead.** In the first run two machines' daemons were silent for 5 to 7 s while
 their 320 processes started, and came back one by one. Busy loops on three machines gave the same
@@ -53,7 +55,9 @@ and its worst 63.
 | The same, 256 machines | 91 | 96 |
 | Fan-out 50; fan-out 8 (both at nice -10) | 127, 142 | 141; 140 |
 
-So nothing that we changed made a measurable difference there. The peers' times moved too: ZooKeeper
+None of those made a measurable difference. What did, later, was to [keep neighbours together](tree.md#blocks-of-neighbours)
+in the tree: 92 ms became 67 on 128 machines. So I had been wrong to blame only stalls; a good part was the
+CPU that each message between machines costs. The peers' times moved too: ZooKeeper
 took 118 ms on 128 machines, 128 and then 154 to 161 on 256, and 194 on 1,000. The etcd pass on 1,000 ran
 into the time limit that our budget set.
 
@@ -63,6 +67,32 @@ offset taken out, the same record passed at 4 ms.
 
 **A wrong fear.** Above 256 machines this network delays the first packet to a cold peer, and we keep no
 standby links warm. I expected false evictions when relays died. There were none.
+
+## The power cut on 128 machines, not fixed
+
+The second of the two cuts, in seconds from the restart:
+
+| | |
+| --- | --- |
+| 0.7; 2.2 | The median daemon listens; the last one does |
+| 8.2 | A coordinator is elected |
+| 10.0 | The old processes are all out |
+| 13.3 | Another coordinator is elected. The first notices 1.3 s later, so it had stalled |
+| 19.1 | All have rebuilt |
+
+Eight real machines with the same 20 nodes on each core took 1.2 to 2.4 s, and 6.8 s with emptied disks. So
+most of the time grows with the job: every daemon stores and applies every process's record. My rehearsals
+of 450 nodes had a fifth of that, which is why they passed and I expected this to.
+
+`tools/drill/rehearse 120` with `--one-core-each --power-cut 3-8`, on the full job with a host for each
+node, fails in the same way on 24 and 28 cores: 12.3 and 12.9 s. Each daemon used about 90 ms of CPU. A third
+of it was page faults and writes to the log, mostly the first touch of fresh pages, and our largest function
+had 5%. I saw nothing that would halve it, short of the packed attachments and snapshots that
+[the blackout's notes](blackout.md#the-cpu) put off. With a node to a machine it is 90 ms in all.
+
+**A lost record looked like a false eviction.** In a trial on eight machines, the one that I destroyed had
+made the scenario's publish. The log shows that the swapped-out process left to rejoin, and was not evicted.
+I left the checker as it is, and packed the machine's record before destroying it.
 
 ## A drill with nobody in charge
 

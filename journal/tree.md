@@ -10,11 +10,31 @@ design gave each daemon a parent and standby parents, and had orphans move.
 | A shape agreed through the log | The tree is needed to elect whoever would agree on it. |
 | Hand each *arc* of a ring to any member that answers | The fan-out stays bounded whatever dies, nothing needs agreement, and any daemon can be the root. Chosen. |
 
-Only the third was built. Keys are seat numbers times the golden ratio. Positions in a list would
+Only the third was built. Keys were at first seat numbers times the golden ratio. Positions in a list would
 shift every boundary at each join and reopen every link, and random keys give uneven arcs.
 
 The origin hands over its own arc too. Serving it would give the root 39 children in place of 16,
 and would make the coordinator a relay whose death also breaks the tree for the election.
+
+## Blocks of neighbours
+
+The golden ratio put every link between two racks, and on 128 real machines between two machines, whose
+tunnels use the machines' one core. So each of a repair's waves cost every core some 40 tunnelled
+messages. Blocks of 16 consecutive seats now stay together (`546a494`), which by count leaves about a
+quarter of them.
+
+| A crash until all have rebuilt; median and worst of 20, ms | Golden ratio (`d88dcbd`) | Blocks (**kept**) |
+| --- | --- | --- |
+| 128 machines, alternating | 89, 137; 92, 151; 94, 197 | 74, 172; 69, 110; 65, 86 |
+| One machine, alternating; medians, with the other changes since `5209861` | 63, 57, 58 | 59, 57, 64 |
+| The same for 40,000 readers of 'latest' | 42, 36, 40 | 40, 43, 49 |
+
+That gain comes from neighbours sharing a machine. A cluster with a machine for each node keeps only the
+smaller one of staying under one switch, which was not measured. I feared that a rack's loss, which now
+takes whole blocks with their relays, would be slower to mend: it took 1,037 to 1,177 ms against 1,030 to 1,167.
+
+A block was at first as large as the fan-out. That failed 43 of 30,000 simulator seeds, since a daemon with
+no log knows no settings, and cut the ring differently from its parent.
 
 ## Detection rides on the same waves
 
