@@ -39,6 +39,12 @@ Two runs on starved cores kept a dead node's processes in their ranks for over 1
 coordinator answered 'latest' all that time. Load is not needed: with 11 nodes, a dead one was recorded
 absent after 3.2 s, but not within 25 s when the coordinator was stopped for 0.2 s in every 0.8 s.
 
+Reading the code found a bug that the check can't. Once a deserted daemon's wait for a quorum counted
+against its missing processes, a restart could evict a frozen process under `pset hold`. If the hold is
+the last entry, no disk says that it is committed, and the daemon is in touch a sync or two before it
+applies it. With syncs of up to 300 ms, four of six real restarts evicted. The check never restarts a
+daemon under a hold, and takes any daemon's death as cause enough.
+
 ## Judging an eviction from outside
 
 The manual excuses an eviction by a fault, but does not say how long before. With a fault every few
