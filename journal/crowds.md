@@ -43,6 +43,9 @@ together, which made 2 to 6 versions in place of 2 or 3.
 - **A new coordinator gave every node the grace of the job's last attach**, since it did not know where
   that had been. A reviewer showed that with a vacancy, a spare and an election every 5 s, a dead node
   kept its rank for ever. The directory now remembers each node's last attach.
+- **A daemon that is in touch knows of any hold.** It may not have applied it yet, so my first version of
+  the earlier timeout [evicted frozen processes under one](independent-check.md). The wait now counts only
+  once the daemon has applied its own admission.
 - **The rehearsal's power cuts were 5 s slower than I expected.** Its disks come back on other loop
   devices, and a tether's seal includes the device's number. So they all behave like emptied disks.
 - On 3 cores, about twice the load of the 128 machines, one full run missed `catch_up`, and one short run

@@ -127,15 +127,20 @@ void Residents::advance_watch(Time now) {
   watch_ += ran;
   if (watch_ - judged_ < node_.settings().process_timeout / 32) return;
   judged_ = watch_;
-  judge_silence();
+  judge_silence(now);
 }
 
-void Residents::judge_silence() {
+// Until it has applied its own admission, the daemon may have yet to learn of a hold.
+Duration Residents::head_start(Time now) const {
+  const bool up_to_date = !node_.is_replaying() && node_.status(now).good_standing;
+  return deserted_for_ && up_to_date ? *deserted_for_ : Duration();
+}
+
+void Residents::judge_silence(Time now) {
   const Duration timeout = node_.settings().process_timeout;
   for (auto& [process, resident] : residents_) {
     if (resident.owner == ConnectionId()) {
-      const Duration missing = watch_ - resident.heard + deserted_for_.value_or(Duration());
-      if (missing >= timeout) doom(process, Cause::kCrashed);
+      if (watch_ - resident.heard + head_start(now) >= timeout) doom(process, Cause::kCrashed);
       continue;
     }
     if (watch_ - resident.heard < timeout) continue;

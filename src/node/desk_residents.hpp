@@ -62,7 +62,8 @@ class Residents {
   void look_for_unclaimed(Time now);
   [[nodiscard]] Duration longest_step() const;
   void advance_watch(Time now);
-  void judge_silence();
+  [[nodiscard]] Duration head_start(Time now) const;
+  void judge_silence(Time now);
   void doom(ProcessId process, Cause cause);
   [[nodiscard]] bool owns(ConnectionId connection, ProcessId process) const;
 

@@ -191,5 +191,27 @@ TEST(Restart, APauseOfTheWholeNodeCountsAgainstNobody) {
   EXPECT_THAT(stage.members("ocean"), ElementsAre(1));
 }
 
+// The hold is the last entry, and no disk says yet that it is committed.
+TEST(Restart, AHoldKeepsASleeperThroughASlowRestart) {
+  Stage stage({.nodes = 3, .sync_time = 100ms}, ocean_of(1));
+  Process& sleeper = stage.attach(0, 0);
+  stage.run_for(2s);
+  Daemon& asked = stage.daemon(1);
+  asked.post([&] {
+    asked.node().submit(asked.now(),
+                        {.id = RequestId(1), .base = asked.node().applied(), .action = Hold{}});
+  });
+  ASSERT_TRUE(stage.eventually([&] { return asked.node().directory().held(); }));
+  sleeper.program().pause();
+  for (const Machine machine : {0, 1, 2}) stage.kill_daemon(machine);
+  stage.daemon(0).start();
+  stage.run_for(6500ms);
+  for (const Machine machine : {1, 2}) stage.daemon(machine).start();
+  stage.run_for(4s);
+  sleeper.program().resume();
+  stage.settle();
+  EXPECT_THAT(stage.members("ocean"), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace pset::sim
