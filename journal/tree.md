@@ -25,7 +25,7 @@ quarter of them.
 
 | A crash until all have rebuilt; median and worst of 20, ms | Golden ratio (`d88dcbd`) | Blocks (**kept**) |
 | --- | --- | --- |
-| 128 machines, alternating | 89, 137; 92, 151; 94, 197 | 74, 172; 69, 110; 65, 86 |
+| 128 machines, alternating | 89, 137; 92, 151; 94, 197 | 73, 172; 69, 110; 65, 86 |
 | One machine, alternating; medians, with the other changes since `5209861` | 63, 57, 58 | 59, 57, 64 |
 | The same for 40,000 readers of 'latest' | 42, 36, 40 | 40, 43, 49 |
 
