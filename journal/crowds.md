@@ -27,6 +27,9 @@ like the 256 machines, and about 6 like the 128. These runs are noisy, and most 
 The rest is a multiple of the round, not a fixed time, so a quiet job hardly feels it. One who attaches
 only after the last has been answered never waits.
 
+On one machine with cores to spare it gains nothing. The full job's blackout took 4.1, 5.3 and 3.9 s, against
+3.7, 4.2 and 4.6 s for `5209861` in alternate runs, with 91 to 117 peers against 134 to 149.
+
 ## The timeout after a power cut
 
 An emptied disk has no tethers, so its dead processes cost the 5 s process timeout. That began only when
