@@ -1,6 +1,6 @@
 // When and how a daemon that hears no coordinator tries to become one.
 //
-// Daemons stand in ring order after the last coordinator or candidate, in groups that double. One
+// Daemons stand in turn after the last coordinator or candidate, in groups that double. One
 // that hears a candidate with a log as good as its own starts its wait again, so there is about one
 // candidate at a time, and the better logs come forward by themselves.
 #pragma once
