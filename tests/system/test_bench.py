@@ -32,11 +32,15 @@ def rounds_by_case(path):
     return {row["case"]: len(row["samples_ms"]) for row in json.loads(path.read_text())["figures"]}
 
 
-def test_a_failed_system_is_reported_and_the_rest_is_measured(tmp_path):
+def test_a_failed_system_is_reported_and_the_rest_is_measured(tmp_path, tmp_path_factory):
+    # If all five servers failed, any of them could be the first.
+    etcd = tmp_path_factory.mktemp("programs") / "etcd"
+    etcd.write_text('#!/bin/sh\n[ "$1" = --name=s2 ] || exec sleep 600\necho no room\nexit 1\n')
+    etcd.chmod(0o755)
     report = tmp_path / "report.json"
     status, text = finish(start(*SMALL, "--dir", tmp_path, "--json", report,
-                                "--systems", "pset,etcd", "--etcd", "/bin/false"))
-    assert status == 1 and "FAILED: etcd: server 0 exited with 1" in text, text
+                                "--systems", "pset,etcd", "--etcd", etcd))
+    assert status == 1 and "FAILED: etcd: server 2 exited with 1: no room" in text, text
     assert rounds_by_case(report) == {
         "publish": 2, "latest": 2, "latest-all": 2, "crash": 2, "silence": 1}, text
     assert list(tmp_path.iterdir()) == [report]
