@@ -6,7 +6,9 @@
 //
 // A struct of scalars may declare `kPacked`. A vector of it is then one packed field with each
 // element's members in turn, which is smaller and quicker, but the struct can never gain a member.
-// A small struct that comes in thousands may declare `kNumerous`, which changes only the speed.
+//
+// A struct that comes in thousands may declare a `Table`. A long vector of it is then written as one
+// element, which has only that table, as field 15.
 #pragma once
 
 #include <algorithm>
@@ -53,7 +55,9 @@ template <class T>
 concept Packable = Scalar<T> || T::kPacked;
 
 template <class T>
-concept Numerous = T::kNumerous;
+concept Tabular = requires { typename T::Table; };
+
+constexpr uint32_t kTableField = 15;
 
 struct Writer {
   const std::string& bytes;
@@ -141,6 +145,13 @@ void write_field(Writer& out, uint32_t number, const T& value) {
       protozero::packed_field_uint64 packed(out.fields, number);
       for (const auto& element : value) pack(packed, element);
     } else {
+      if constexpr (Tabular<typename T::value_type>) {
+        using Table = typename T::value_type::Table;
+        if (value.size() >= Table::kFewestRows) {
+          Writer nested{out.bytes, protozero::pbf_writer(out.fields, number)};
+          return write_field(nested, kTableField, Table::of(value));
+        }
+      }
       for (const auto& element : value) write_field(out, number, element);
     }
   } else {
@@ -165,20 +176,14 @@ template <Packable T>
   for (const char* next = packed.data(); next != end;) unpack(next, end, values.emplace_back());
 }
 
-// Reads the field that `in` is at, and those of the same number that come straight after it.
-template <Numerous T>
-[[gnu::flatten]] void read_numerous(protozero::pbf_reader& in, std::vector<T>& values) {
-  const uint32_t key = in.tag_and_type();
-  size_t count = 0;
-  protozero::pbf_reader ahead = in;
-  do {
-    ahead.skip();
-    ++count;
-  } while (ahead.next() && ahead.tag_and_type() == key);
-  if (values.empty()) values.reserve(count);
-  do {
-    read_body(in.get_message(), values.emplace_back());
-  } while (--count > 0 && in.next());
+template <Tabular T>
+void read_rows(protozero::pbf_reader element, std::vector<T>& rows) {
+  protozero::pbf_reader ahead = element;
+  if (!ahead.next() || ahead.tag() != kTableField) return read_body(element, rows.emplace_back());
+  require(ahead.wire_type() == protozero::pbf_wire_type::length_delimited);
+  typename T::Table table;
+  read_body(ahead.get_message(), table);
+  table.append_to(rows);
 }
 
 template <class T>
@@ -203,8 +208,8 @@ void read_field(protozero::pbf_reader& in, T& value) {
       read_body(in.get_message(), value);
     } else if constexpr (Packable<typename T::value_type>) {
       read_packed(in.get_view(), value);
-    } else if constexpr (Numerous<typename T::value_type>) {
-      read_numerous(in, value);
+    } else if constexpr (Tabular<typename T::value_type>) {
+      read_rows(in.get_message(), value);
     } else {
       read_field(in, value.emplace_back());
     }

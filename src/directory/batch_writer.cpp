@@ -30,12 +30,18 @@ void merge(Change& change, Change& part) {
   if (part.author != ProcessId()) change.author = part.author;
 }
 
+// About what it adds to the batch. So many attaches as fill one are sure to go in a table.
+size_t size_of(const Change& part) {
+  if (part.attached.empty()) return encode(part).size();
+  return Attached::Table::kUsualRowBytes + part.attached.front().contact.size();
+}
+
 }  // namespace
 
 void BatchWriter::add(Change part) {
   const Result<> applied = ahead_.apply(index_, wall_time_, part);
   PSET_ASSERT(applied.has_value());
-  bytes_ += encode(part).size();
+  bytes_ += size_of(part);
   if (!open_) batch_.changes.emplace_back();
   open_ = true;
   merge(batch_.changes.back(), part);

@@ -17,4 +17,17 @@ std::vector<ProcessId> Departed::among(const std::set<ProcessId>& some) const {
   return named;
 }
 
+void append(std::vector<Enlisted>& enlisted, ProcessId spare, ProcessId predecessor) {
+  if (!enlisted.empty()) {
+    Enlisted& last = enlisted.back();
+    const uint32_t step = last.followers + 1;
+    if (spare.value == last.spare.value + step &&
+        predecessor.value == last.predecessor.value + step) {
+      last.followers = step;
+      return;
+    }
+  }
+  enlisted.push_back({spare, predecessor});
+}
+
 }  // namespace pset

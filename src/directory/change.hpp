@@ -8,21 +8,11 @@
 #include <vector>
 
 #include "base/runs.hpp"
+#include "directory/attached.hpp"
 #include "directory/layout.hpp"
 #include "directory/request.hpp"
 
 namespace pset {
-
-struct Attached {
-  RequestId request;  // this record is that request's outcome
-  ProcessId process;
-  NodeId node;
-  Label label;
-  std::string contact;
-  bool spare = false;
-  static constexpr bool kNumerous = true;
-  PSET_FIELDS(request, process, node, label, contact, spare)
-};
 
 struct Departed {
   Runs processes;
@@ -36,9 +26,13 @@ struct Departed {
 struct Enlisted {
   ProcessId spare;
   ProcessId predecessor;  // whose ranks it takes; 0 if a publish placed it
-  static constexpr bool kNumerous = true;
-  PSET_FIELDS(spare, predecessor)
+  uint32_t followers = 0;  // so many more pairs, each with both ids one higher than the last
+  [[nodiscard]] bool valid() const { return followers < kMaxProcesses; }
+  PSET_FIELDS(spare, predecessor, followers)
 };
+
+// Adds a pair at the end, as a follower if it can.
+void append(std::vector<Enlisted>& enlisted, ProcessId spare, ProcessId predecessor);
 
 // At `rank`, takes out `removed` members and puts in `inserted`, which are slots (see slot.hpp).
 struct Splice {

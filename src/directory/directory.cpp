@@ -32,6 +32,19 @@ Result<> Directory::apply_departed(const Departed& departed, Duration time) {
   return {};
 }
 
+Result<> Directory::apply_enlisted(const Enlisted& enlisted) {
+  for (uint32_t step = 0; step <= enlisted.followers; ++step) {
+    const ProcessId spare(enlisted.spare.value + step);
+    const ProcessId predecessor(enlisted.predecessor.value + step);
+    if (Result<> done = processes_.enlist(spare); !done) return done;
+    // Only the dead have successors, so no line of them is a circle.
+    if (!processes_.departure(predecessor)) continue;
+    faults_.succeeded(predecessor, spare);
+    if (!layout_.sets.empty()) successors_[predecessor] = spare;
+  }
+  return {};
+}
+
 Result<> Directory::apply_processes(const Change& change, Duration time) {
   for (const Attached& attached : change.attached) {
     if (Result<> done = processes_.attach(attached); !done) return done;
@@ -43,12 +56,8 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
   for (const Departed& departed : change.departed) {
     if (Result<> done = apply_departed(departed, time); !done) return done;
   }
-  for (const auto& [spare, predecessor] : change.enlisted) {
-    if (Result<> done = processes_.enlist(spare); !done) return done;
-    // Only the dead have successors, so no line of them is a circle.
-    if (!processes_.departure(predecessor)) continue;
-    faults_.succeeded(predecessor, spare);
-    if (!layout_.sets.empty()) successors_[predecessor] = spare;
+  for (const Enlisted& enlisted : change.enlisted) {
+    if (Result<> done = apply_enlisted(enlisted); !done) return done;
   }
   return {};
 }

@@ -56,6 +56,7 @@ class Directory {
  private:
   [[nodiscard]] Result<> apply_layout(const Layout& layout);
   [[nodiscard]] Result<> apply_departed(const Departed& departed, Duration time);
+  [[nodiscard]] Result<> apply_enlisted(const Enlisted& enlisted);
   [[nodiscard]] Result<> apply_processes(const Change& change, Duration time);
   [[nodiscard]] Result<> apply_sets(const Change& change, Index index);
   [[nodiscard]] Result<> apply_controls(const Change& change);

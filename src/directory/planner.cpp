@@ -20,7 +20,7 @@ constexpr size_t kMaxEpochsPerBatch = 64;
 // Every epoch wakes every process, so a flood of attaches gets one at its end, or after this long.
 constexpr Duration kLongestFlood = std::chrono::seconds(3);
 // So many attaches about fill a batch, and gain nothing by waiting for more.
-constexpr size_t kAmpleCrowd = 1024;
+constexpr size_t kAmpleCrowd = 4096;
 
 Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
 

@@ -55,7 +55,7 @@ void Repair::fill(ProcessId former, Place& place, SparePicker& spares, Duration 
   const uint32_t launch = directory_.process(former).value_or(ProcessRecord()).label.launch;
   if (const auto spare = spares.take(place.same_launch ? std::optional(launch) : std::nullopt)) {
     place.filling = spare->value;
-    verdict_.enlisted.push_back({*spare, former});
+    append(verdict_.enlisted, *spare, former);
   }
 }
 

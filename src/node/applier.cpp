@@ -4,7 +4,7 @@ namespace pset {
 namespace {
 
 constexpr size_t kSliceEntries = 512;
-constexpr size_t kSliceBytes = size_t{128} * 1024;
+constexpr size_t kSliceBytes = size_t{32} * 1024;
 
 }  // namespace
 

@@ -11,7 +11,7 @@ constexpr size_t kManyEnlisted = 64;
 // The first fields of a Change. Those that processes get whole stay encoded.
 struct Abridged {
   Unread<std::optional<Layout>> layout;
-  Unread<std::vector<Attached>> attached;
+  Unread<std::vector<std::string>> attached;  // never a table, which an older libpset can't read
   std::vector<std::string> departed;
   std::vector<std::string> sets;
   std::vector<std::string> met;
@@ -34,13 +34,13 @@ bool is_bulky(const Change& change) {
   return change.layout || !change.attached.empty() || change.enlisted.size() >= kManyEnlisted;
 }
 
-std::vector<Attached> own_attachments(const Node& node, const Change& change) {
-  std::vector<Attached> own;
+std::vector<std::string> own_attachments(const Node& node, const Change& change) {
+  std::vector<std::string> own;
   std::optional<NodeId> foreign;  // a node's attachments mostly come together
   for (const Attached& attached : change.attached) {
     if (attached.node == foreign) continue;
     if (node.is_own(attached.node)) {
-      own.push_back(attached);
+      own.push_back(encode(attached));
     } else {
       foreign = attached.node;
     }

@@ -40,15 +40,39 @@ Result<Descriptor> replace_tail(const fs::path& path, uint64_t offset, std::stri
 
 fs::path draft_path(const fs::path& dir) { return dir / "log.new"; }
 
+Result<> copy_to_draft(const fs::path& dir) {
+  const fs::path path = dir / log_format::kFileName;
+  std::error_code error;
+  fs::copy_file(path, draft_path(dir), fs::copy_options::overwrite_existing, error);
+  if (error) return fail(PSET_SYSTEM_ERROR, "cannot copy {}: {}", path.string(), error.message());
+  return {};
+}
+
 // The draft replaces the log in one step, so a crash leaves the old file or the whole new one.
-Result<> install_draft(const fs::path& dir, uint64_t offset, std::string_view tail) {
+Result<> rename_draft(const fs::path& dir) {
   const fs::path draft = draft_path(dir);
-  return replace_tail(draft, offset, tail).and_then([&](const Descriptor&) -> Result<> {
-    if (::rename(draft.c_str(), (dir / log_format::kFileName).c_str()) != 0) {
-      return fail_errno("rename " + draft.string());
-    }
-    return sync_directory(dir);
+  if (::rename(draft.c_str(), (dir / log_format::kFileName).c_str()) != 0) {
+    return fail_errno("rename " + draft.string());
+  }
+  return sync_directory(dir);
+}
+
+Result<> install_draft(const fs::path& dir, uint64_t offset, std::string_view tail) {
+  return replace_tail(draft_path(dir), offset, tail).and_then([&](const Descriptor&) {
+    return rename_draft(dir);
   });
+}
+
+// Older records are valid as they are. The header keeps older releases from misreading new ones.
+Result<> upgrade(const fs::path& dir, const log_format::FileHeader& old) {
+  const fs::path draft = draft_path(dir);
+  return copy_to_draft(dir)
+      .and_then([&]() -> Result<> {
+        const Descriptor file(::open(draft.c_str(), O_WRONLY | O_CLOEXEC));
+        if (!file) return fail_errno("write " + draft.string());
+        return write_durably(file, draft, 0, log_format::make_file_header({old.owner, old.salt}));
+      })
+      .and_then([&] { return rename_draft(dir); });
 }
 
 Result<> create(const DurableLog::Options& options) {
@@ -71,12 +95,10 @@ Write restating(const Recovered& state) {
 }
 
 Result<> install_intact_part(const fs::path& dir, const StoredLog& damaged) {
-  const fs::path path = dir / log_format::kFileName;
-  std::error_code error;
-  fs::copy_file(path, draft_path(dir), fs::copy_options::overwrite_existing, error);
-  if (error) return fail(PSET_SYSTEM_ERROR, "cannot copy {}: {}", path.string(), error.message());
-  return install_draft(dir, damaged.end().offset,
-                       log_format::make_record(damaged.end(), restating(damaged.state())).bytes);
+  return copy_to_draft(dir).and_then([&] {
+    return install_draft(dir, damaged.end().offset,
+                         log_format::make_record(damaged.end(), restating(damaged.state())).bytes);
+  });
 }
 
 // Returns what it did, for a person.
@@ -92,7 +114,7 @@ Result<std::string> repair(const DurableLog::Options& options, const StoredLog& 
   });
 }
 
-// Reads the log, after making or repairing the file if need be.
+// Reads the log, after making, repairing or upgrading the file if need be.
 Result<std::unique_ptr<StoredLog>> recover(const DurableLog::Options& options, std::string& note) {
   const auto reread = [&] { return StoredLog::open_read_only(options.dir); };
   auto found = reread();
@@ -107,7 +129,11 @@ Result<std::unique_ptr<StoredLog>> recover(const DurableLog::Options& options, s
     return fail(PSET_BAD_ARGUMENT, "{} belongs to the daemon at {}, not to one at {}",
                 options.dir.string(), to_string(header->owner), to_string(options.owner));
   }
-  if (log.damage().empty()) return ours ? std::move(found) : create(options).and_then(reread);
+  if (log.damage().empty()) {
+    if (!ours) return create(options).and_then(reread);
+    if (header->version == log_format::kVersion) return found;
+    return upgrade(options.dir, *header).and_then(reread);
+  }
   return repair(options, log).and_then([&](std::string done) {
     note = std::move(done);
     return recover(options, note);

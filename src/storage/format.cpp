@@ -42,7 +42,7 @@ std::optional<std::string_view> take_piece(std::string_view& bytes) {
 
 std::string make_file_header(const FileHeader& header) {
   std::string bytes(kMagic);
-  append_fixed(bytes, kVersion);
+  append_fixed(bytes, header.version);
   append_fixed(bytes, header.owner.value);
   append_fixed(bytes, header.salt);
   append_fixed(bytes, hash_bytes(bytes));
@@ -53,7 +53,7 @@ Result<std::optional<FileHeader>> parse_file_header(std::string_view bytes) {
   if (bytes.size() < kOwnerAt || !bytes.starts_with(kMagic)) return std::nullopt;
   const auto version = load_fixed<uint32_t>(bytes, kVersionAt);
   if (version > kVersion) {
-    return fail(PSET_BAD_ARGUMENT, "it has format version {}, and this pset reads only version {}",
+    return fail(PSET_BAD_ARGUMENT, "it has format version {}, and this pset reads none above {}",
                 version, kVersion);
   }
   if (bytes.size() < kFileHeaderBytes ||
@@ -61,7 +61,8 @@ Result<std::optional<FileHeader>> parse_file_header(std::string_view bytes) {
     return std::nullopt;
   }
   return FileHeader{.owner = Address(load_fixed<uint64_t>(bytes, kOwnerAt)),
-                    .salt = load_fixed<uint64_t>(bytes, kSaltAt)};
+                    .salt = load_fixed<uint64_t>(bytes, kSaltAt),
+                    .version = version};
 }
 
 EncodedRecord make_record(Place place, const Write& write) {

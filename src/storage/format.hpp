@@ -11,7 +11,7 @@
 namespace pset::log_format {
 
 constexpr const char* kFileName = "log";
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 constexpr size_t kFileHeaderBytes = 36;
 constexpr size_t kRecordHeaderBytes = 16;
 constexpr size_t kPieceHeaderBytes = 8;
@@ -23,6 +23,7 @@ constexpr char kRoomByte = '\xa5';
 struct FileHeader {
   Address owner;
   uint64_t salt = 0;  // random, so that nothing but this file's own records passes for one
+  uint32_t version = kVersion;
 };
 
 [[nodiscard]] std::string make_file_header(const FileHeader& header);

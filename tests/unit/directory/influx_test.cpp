@@ -54,7 +54,7 @@ TEST_F(Crowd, WaitsHalfASecondAtMost) {
 
 TEST_F(Crowd, DoesNotWaitOnceItFillsABatch) {
   overlap(10ms);
-  for (int spare = 0; spare < 2000; ++spare) send_spare();
+  for (int spare = 0; spare < 5200; ++spare) send_spare();
   EXPECT_TRUE(job.step());
 }
 

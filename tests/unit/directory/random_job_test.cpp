@@ -26,9 +26,11 @@ class Twin {
       }
     }
     std::map<ProcessId, ProcessId> successors;
-    for (const auto& [spare, predecessor] : change.enlisted) {
-      RC_ASSERT(spares_.erase(spare.value) == 1U);
-      if (predecessor != ProcessId()) RC_ASSERT(successors.emplace(predecessor, spare).second);
+    for (auto [spare, predecessor, followers] : change.enlisted) {
+      for (uint32_t pair = 0; pair <= followers; ++pair, ++spare.value, ++predecessor.value) {
+        RC_ASSERT(spares_.erase(spare.value) == 1U);
+        if (predecessor != ProcessId()) RC_ASSERT(successors.emplace(predecessor, spare).second);
+      }
     }
     const std::map<std::string, Slots> before = lists_;
     for (const SetChange& changed : change.sets) follow(changed, job);

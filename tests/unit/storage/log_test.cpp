@@ -56,7 +56,10 @@ TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
 
   must(log->append(write_of(19, {batches.emplace_back("later")})));
   EXPECT_EQ(contents(must(open({}, owner))->stored()), batches);
-  EXPECT_TRUE(dir_.read("log").starts_with(released));
+  const std::string upgraded = dir_.read("log");
+  EXPECT_EQ(upgraded[8], 2);
+  const size_t header = log_format::kFileHeaderBytes;
+  EXPECT_TRUE(upgraded.substr(header).starts_with(released.substr(header)));
 }
 
 TEST_F(Log, ARecordCostsOneSync) {
@@ -166,9 +169,9 @@ TEST_P(AnyLog, DamageAfterOpeningFailsTheRead) {
 
 TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   fill({"a"});
-  const std::string bytes = dir_.read("log").replace(8, 1, "\x02");
+  const std::string bytes = dir_.read("log").replace(8, 1, "\x03");
   dir_.write("log", bytes);
-  EXPECT_ERROR(open(), "format version 2");
+  EXPECT_ERROR(open(), "format version 3");
   EXPECT_EQ(dir_.read("log"), bytes);
 }
 
