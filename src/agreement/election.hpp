@@ -57,7 +57,9 @@ class Election {
   void call_vote(Time now, NodeId self, Questions& questions);
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
   [[nodiscard]] Vote vote(Term term) const;
-  [[nodiscard]] Duration timeout() const { return log_.settings().election_timeout; }
+  [[nodiscard]] Duration timeout() const {
+    return log_.settings().election_timeout * log_.membership().slowness();
+  }
 
   const Log& log_;
   std::variant<Waiting, PreVoting, Voting> phase_;

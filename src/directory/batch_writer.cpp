@@ -6,6 +6,8 @@
 namespace pset {
 namespace {
 
+constexpr size_t kFullBytes = 60 << 10;
+
 template <class T>
 void move_onto(std::vector<T>& target, std::vector<T>& source) {
   std::ranges::move(source, std::back_inserter(target));
@@ -30,18 +32,27 @@ void merge(Change& change, Change& part) {
   if (part.author != ProcessId()) change.author = part.author;
 }
 
-// About what it adds to the batch. So many attaches as fill one are sure to go in a table.
-size_t size_of(const Change& part) {
-  if (part.attached.empty()) return encode(part).size();
-  return Attached::Table::kUsualRowBytes + part.attached.front().contact.size();
+// So many attaches as fill a batch are sure to go in a table.
+size_t size_of(const Attached& attached) {
+  return Attached::Table::kUsualRowBytes + attached.contact.size();
 }
 
 }  // namespace
 
+bool is_full_of_attaches(const Batch& batch) {
+  size_t bytes = 0;
+  for (const Change& change : batch.changes) {
+    for (const Attached& attached : change.attached) bytes += size_of(attached);
+  }
+  return bytes >= kFullBytes / 2;
+}
+
+bool BatchWriter::full() const { return bytes_ >= kFullBytes; }
+
 void BatchWriter::add(Change part) {
   const Result<> applied = ahead_.apply(index_, wall_time_, part);
   PSET_ASSERT(applied.has_value());
-  bytes_ += size_of(part);
+  bytes_ += part.attached.empty() ? encode(part).size() : size_of(part.attached.front());
   if (!open_) batch_.changes.emplace_back();
   open_ = true;
   merge(batch_.changes.back(), part);

@@ -5,6 +5,9 @@
 
 namespace pset {
 
+// Whether more attaches were probably waiting when this batch was made.
+[[nodiscard]] bool is_full_of_attaches(const Batch& batch);
+
 class BatchWriter {
  public:
   BatchWriter(Directory& ahead, Index index, Duration wall_time)
@@ -17,12 +20,10 @@ class BatchWriter {
   // Ends the open change, if there is one.
   void close() { open_ = false; }
 
-  [[nodiscard]] bool full() const { return bytes_ >= kFullBytes; }
+  [[nodiscard]] bool full() const;
   [[nodiscard]] Batch finish() && { return std::move(batch_); }
 
  private:
-  static constexpr size_t kFullBytes = 60 << 10;
-
   Directory& ahead_;
   Index index_;
   Duration wall_time_;

@@ -83,7 +83,7 @@ DeskEffects Desk::after_flush(Time now, const Effects& effects) {
   DeskEffects out;
   const Term earlier_term = term_;
   for (const Applied& applied : effects.applied) {
-    absorb(applied);
+    absorb(now, applied);
     if (has_audience_)
       out.news.push_back(to_news(node_, applied.index, *applied.entry, applied.batch));
   }
@@ -115,9 +115,9 @@ Time Desk::deadline() const {
   return std::min({residents_.deadline(), requests_.deadline(), meetings_.deadline()});
 }
 
-void Desk::absorb(const Applied& applied) {
+void Desk::absorb(Time now, const Applied& applied) {
   term_ = applied.entry->term;
-  requests_.absorb(applied.index, applied.batch);
+  requests_.absorb(now, applied);
   for (const Change& change : applied.batch.changes) {
     residents_.absorb(change);
     if (!change.layout) continue;

@@ -48,7 +48,7 @@ class Desk {
 
   void serve(Time now, ConnectionId from, ToDesk message);
   void send_missed(ConnectionId to, Index first);
-  void absorb(const Applied& applied);
+  void absorb(Time now, const Applied& applied);
   void attend(ConnectionId id, Connection& connection);
   void answer_recalls(ConnectionId to, std::vector<Recall>& recalls);
   void dismiss_all(const Error& reason);

@@ -1,7 +1,13 @@
 #include "node/desk_requests.hpp"
 
+#include "directory/batch_writer.hpp"
+
 namespace pset {
 namespace {
+
+// A whole job attaches at once, and each repeat of that is 40,000 requests for the coordinator. So
+// an attach rests for longer than the planner may rightly keep it, unless the coordinator changes.
+constexpr Duration kAttachRest = std::chrono::seconds(1);
 
 template <class Visit>
 void for_each_settled(const Batch& batch, Visit visit) {
@@ -48,9 +54,20 @@ void DeskRequests::closed(ConnectionId connection) {
   std::erase_if(asks_, [&](const Ask& ask) { return ask.from == connection; });
 }
 
-void DeskRequests::absorb(Index index, const Batch& batch) {
-  seen_ = index;
-  if (!pending_.empty()) for_each_settled(batch, [&](RequestId id) { pending_.erase(id); });
+void DeskRequests::absorb(Time now, const Applied& applied) {
+  seen_ = applied.index;
+  const bool new_term = term_ != applied.entry->term;
+  term_ = applied.entry->term;
+  if (pending_.empty()) return;
+  for_each_settled(applied.batch, [&](RequestId id) { pending_.erase(id); });
+  const bool queueing = is_full_of_attaches(applied.batch);
+  for (auto& [id, pending] : pending_) {
+    if (new_term) {
+      pending.resting_until = {};
+    } else if (queueing && pending.resting_until != Time()) {
+      pending.resting_until = now + kAttachRest;
+    }
+  }
 }
 
 void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
@@ -93,6 +110,7 @@ void DeskRequests::flush(Time now, DeskReplies& replies) {
 }
 
 void DeskRequests::send_if_due(Time now, Pending& pending) {
+  if (now < pending.resting_until) return;
   const bool repeating = pending.repeater.fire(now);
   if (lost_touch_ != kNever || (pending.sent && !repeating)) return;
   Request& request = pending.submit.request;
@@ -102,6 +120,7 @@ void DeskRequests::send_if_due(Time now, Pending& pending) {
   // from a one-way cut.
   if (pending.sent && can_be_refused(request)) ask_latest(now, ConnectionId(), 0);
   if (!pending.sent || can_be_refused(request)) pending.repeater.start(now);
+  if (!can_be_refused(request)) pending.resting_until = now + kAttachRest;
   pending.sent = true;
 }
 
@@ -132,7 +151,8 @@ Time DeskRequests::refusal_time(Time since) const {
 Time DeskRequests::deadline() const {
   Time earliest = asks_.empty() ? kNever : refusal_time(asks_.front().since);
   for (const auto& [id, pending] : pending_) {
-    earliest = std::min({earliest, pending.repeater.deadline(), refusal_time(pending)});
+    const Time repeat_at = std::max(pending.repeater.deadline(), pending.resting_until);
+    earliest = std::min({earliest, repeat_at, refusal_time(pending)});
   }
   return earliest;
 }

@@ -24,7 +24,7 @@ class DeskRequests {
   void closed(ConnectionId connection);
 
   // Takes every applied entry, in order.
-  void absorb(Index index, const Batch& batch);
+  void absorb(Time now, const Applied& applied);
   void confirm(Ticket ticket, DeskReplies& replies);
   void hurry(Time now);
 
@@ -38,6 +38,7 @@ class DeskRequests {
     Time since;
     bool sent = false;
     Repeater repeater;
+    Time resting_until{};  // an attach is not repeated before
   };
   struct Ask {
     ConnectionId from;  // 0 for the desk's own probe
@@ -55,6 +56,7 @@ class DeskRequests {
   Node& node_;
   std::map<RequestId, Pending> pending_;
   std::deque<Ask> asks_;  // oldest first
+  Term term_;             // of the entry at `seen_`
   Index seen_;            // no pending request has an outcome up to here
   Time proven_;           // a quorum answered an ask made at this time
   Time lost_touch_ = kNever;

@@ -58,7 +58,9 @@ class Tree {
   void look_for_relay(Time now, Branch& branch);
   [[nodiscard]] std::span<const NodeId> members(Arc arc);
   [[nodiscard]] Address address_of(NodeId node) const;
-  [[nodiscard]] Duration patience() const { return log_.settings().beat_interval(); }
+  [[nodiscard]] Duration patience() const {
+    return log_.settings().beat_interval() * log_.membership().slowness();
+  }
 
   const Log& log_;
   Outbox& outbox_;
