@@ -52,7 +52,9 @@ bool BatchWriter::full() const { return bytes_ >= kFullBytes; }
 void BatchWriter::add(Change part) {
   const Result<> applied = ahead_.apply(index_, wall_time_, part);
   PSET_ASSERT(applied.has_value());
-  bytes_ += part.attached.empty() ? encode(part).size() : size_of(part.attached.front());
+  for (const Attached& attached : part.attached) bytes_ += size_of(attached);
+  // Departures merge into runs, and must not crowd out the attaches that fill their ranks.
+  if (part.attached.empty() && part.departed.empty()) bytes_ += encode(part).size();
   if (!open_) batch_.changes.emplace_back();
   open_ = true;
   merge(batch_.changes.back(), part);

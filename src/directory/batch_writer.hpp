@@ -15,7 +15,7 @@ class BatchWriter {
 
   // Applies `part` at once, and makes it part of the open change. Only the last part of a change
   // may have `sets` or `enlisted`, and only one part each of `end`, `hold`, `drain` and `author`.
-  // An attach is a part by itself.
+  // Attaches and departures are parts by themselves.
   void add(Change part);
   // Ends the open change, if there is one.
   void close() { open_ = false; }

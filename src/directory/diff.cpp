@@ -1,7 +1,9 @@
 #include "directory/diff.hpp"
 
 #include <algorithm>
-#include <unordered_map>
+#include <optional>
+
+#include "directory/id_table.hpp"
 
 namespace pset {
 namespace {
@@ -11,42 +13,68 @@ struct Gap {
   size_t inserted = 0;
 };
 
+// A list from some rank on, and where the slots are that have been looked at.
+class Rest {
+ public:
+  explicit Rest(std::span<const Slot> list) : list_(list) {}
+
+  [[nodiscard]] uint32_t rank() const { return rank_; }
+  [[nodiscard]] std::span<const Slot> slots() const { return list_.subspan(rank_); }
+  void skip(size_t count) { rank_ += count; }
+
+  void look_at(size_t depth) { ranks_[key_of(slots()[depth])] = rank_ + depth + 1; }
+  // Of a slot that has been looked at, if it is less deep than `limit`.
+  [[nodiscard]] std::optional<size_t> depth_of(Slot slot, size_t limit) const {
+    const uint32_t after = ranks_.get(key_of(slot));
+    if (after <= rank_ || after - rank_ > limit) return std::nullopt;
+    return after - rank_ - 1;
+  }
+
+ private:
+  static ProcessId key_of(Slot slot) {
+    return ProcessId(2 * owner(slot).value + (is_vacant(slot) ? 1 : 0));
+  }
+
+  std::span<const Slot> list_;
+  uint32_t rank_ = 0;
+  IdTable<uint32_t> ranks_;  // each plus one
+};
+
 // How far into each list the nearest slot that they share is. Looking in both at the same pace
 // keeps a slot that has moved far from being taken for the place where the lists agree again.
-Gap find_gap(std::span<const Slot> before, std::span<const Slot> after) {
-  if (before.empty() || after.empty()) return {before.size(), after.size()};
-  std::unordered_map<Slot, size_t> seen_before;
-  std::unordered_map<Slot, size_t> seen_after;
-  for (size_t depth = 0; depth < std::max(before.size(), after.size()); ++depth) {
-    if (depth < before.size()) {
-      const auto shared = seen_after.find(before[depth]);
-      if (shared != seen_after.end()) return {depth, shared->second};
-      seen_before.emplace(before[depth], depth);
+Gap find_gap(Rest& before, Rest& after) {
+  const Gap all{before.slots().size(), after.slots().size()};
+  if (all.removed == 0 || all.inserted == 0) return all;
+  for (size_t depth = 0; depth < std::max(all.removed, all.inserted); ++depth) {
+    if (depth < all.removed) {
+      if (const auto shared = after.depth_of(before.slots()[depth], depth)) return {depth, *shared};
+      before.look_at(depth);
     }
-    if (depth < after.size()) {
-      const auto shared = seen_before.find(after[depth]);
-      if (shared != seen_before.end()) return {shared->second, depth};
-      seen_after.emplace(after[depth], depth);
+    if (depth < all.inserted) {
+      const auto shared = before.depth_of(after.slots()[depth], depth + 1);
+      if (shared) return {*shared, depth};
+      after.look_at(depth);
     }
   }
-  return {before.size(), after.size()};
+  return all;
 }
 
 }  // namespace
 
 std::vector<Splice> diff(std::span<const Slot> before, std::span<const Slot> after) {
   std::vector<Splice> splices;
-  const size_t size = after.size();
+  Rest old(before);
+  Rest fresh(after);
   for (;;) {
-    const size_t equal = std::ranges::mismatch(before, after).in1 - before.begin();
-    before = before.subspan(equal);
-    after = after.subspan(equal);
-    if (before.empty() && after.empty()) return splices;
-    const Gap gap = find_gap(before, after);
-    splices.push_back({static_cast<uint32_t>(size - after.size()),
-                       static_cast<uint32_t>(gap.removed), to_runs(after.first(gap.inserted))});
-    before = before.subspan(gap.removed);
-    after = after.subspan(gap.inserted);
+    const size_t equal = std::ranges::mismatch(old.slots(), fresh.slots()).in1 - old.slots().begin();
+    old.skip(equal);
+    fresh.skip(equal);
+    if (old.slots().empty() && fresh.slots().empty()) return splices;
+    const Gap gap = find_gap(old, fresh);
+    splices.push_back({fresh.rank(), static_cast<uint32_t>(gap.removed),
+                       to_runs(fresh.slots().first(gap.inserted))});
+    old.skip(gap.removed);
+    fresh.skip(gap.inserted);
   }
 }
 

@@ -38,6 +38,7 @@ void Repair::note(Damage damage) {
   if (damage.repair != PSET_REPAIR_SHRINK) {
     for (const auto& [rank, slot] : damage.holes) {
       Place& place = places_[owner(slot)];
+      if (place.filling == 0) formers_.push_back(owner(slot));
       place.filling = vacancy_of(owner(slot));
       place.same_launch = place.same_launch || damage.repair == PSET_REPAIR_REPLACE_LAUNCH;
     }
@@ -66,20 +67,26 @@ void Repair::mend(const Damage& damage) {
     std::erase(slots, 0);
     return;
   }
+  Slots* slots = nullptr;  // a set that is not edited gets no new version
   for (const auto& [rank, slot] : damage.holes) {
-    const Slot filling = places_.at(owner(slot)).filling;
-    if (filling != slot) draft_.edit(damage.name).slots[rank] = filling;
+    const Slot filling = places_.get(owner(slot)).filling;
+    if (filling == slot) continue;
+    if (slots == nullptr) slots = &draft_.edit(damage.name).slots;
+    (*slots)[rank] = filling;
   }
 }
 
 Repair::Verdict Repair::run(SparePicker& spares, const Startup& startup, Duration wall_time) && {
-  const IdSet bound = places_.empty() ? IdSet() : startup.bound_to_launch();
+  const IdSet bound = formers_.empty() ? IdSet() : startup.bound_to_launch();
+  std::ranges::sort(formers_);
   // Places that only some spares can take choose first.
-  for (auto& [former, place] : places_) {
+  for (const ProcessId former : formers_) {
+    Place& place = places_[former];
     place.same_launch = place.same_launch || bound.contains(former);
     if (place.same_launch) fill(former, place, spares, wall_time);
   }
-  for (auto& [former, place] : places_) {
+  for (const ProcessId former : formers_) {
+    Place& place = places_[former];
     if (!place.same_launch) fill(former, place, spares, wall_time);
   }
   for (const Damage& damage : damage_) mend(damage);

@@ -1,11 +1,11 @@
 // Takes the dead out of every set, and gives their ranks, and vacant ones, to spares.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
 #include "directory/draft.hpp"
+#include "directory/id_table.hpp"
 #include "directory/spares.hpp"
 #include "directory/startup.hpp"
 
@@ -36,7 +36,7 @@ class Repair {
   // All the ranks that one process held in sets that replace.
   struct Place {
     bool same_launch = false;
-    Slot filling = 0;
+    Slot filling = 0;  // 0 if there is no such place
   };
 
   void inspect(const Set& set, const IdSet& departed);
@@ -50,7 +50,8 @@ class Repair {
   const Directory& directory_;
   Draft& draft_;
   std::vector<Damage> damage_;
-  std::map<ProcessId, Place> places_;
+  std::vector<ProcessId> formers_;  // who held the places
+  IdTable<Place> places_;
   Verdict verdict_;
 };
 
