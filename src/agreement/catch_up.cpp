@@ -89,12 +89,12 @@ uint32_t CatchUp::longest_pause() const {
 // Waves will come to a seated daemon. Each pull that only looks for the job opens a link.
 Duration CatchUp::restraint() const {
   if (behind() || log_.empty() || !log_.membership().self()) return {};
-  return 3 * log_.settings().election_timeout * (log_.membership().slowness() - 1);
+  return 3 * log_.settings().election_timeout * (log_.slowness() - 1);
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
   if (in_touch && !behind()) {
-    pull_at_ = now + 2 * log_.settings().election_timeout;
+    pull_at_ = now + 2 * log_.settings().election_timeout + restraint();
     attempts_ = 0;
     return std::nullopt;
   }

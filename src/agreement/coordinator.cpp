@@ -113,7 +113,7 @@ void Coordinator::tick_round(Time now, Questions& questions) {
 }
 
 Duration Coordinator::patience() const {
-  const Duration timeout = log_.settings().election_timeout * log_.membership().slowness();
+  const Duration timeout = log_.settings().election_timeout * log_.slowness();
   return 3 * timeout / 2 + std::min(2 * beat_time_, timeout);
 }
 

@@ -58,7 +58,7 @@ class Election {
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
   [[nodiscard]] Vote vote(Term term) const;
   [[nodiscard]] Duration timeout() const {
-    return log_.settings().election_timeout * log_.membership().slowness();
+    return log_.settings().election_timeout * log_.slowness();
   }
 
   const Log& log_;

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kTailEntries = 64;
 constexpr size_t kTailBytes = size_t{256} * 1024;
 constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
+constexpr int kSeatsPerSlowness = 512;
+constexpr int kSlowest = 3;
 
 }  // namespace
 
@@ -37,6 +39,11 @@ LogPosition Log::position(Index index) const {
   PSET_ASSERT(index <= last_);
   const auto next = std::ranges::upper_bound(term_starts_, index, {}, &LogPosition::index);
   return {next == term_starts_.begin() ? Term() : std::prev(next)->term, index};
+}
+
+int Log::slowness() const {
+  if (!launching_ && membership_.good_standing()) return 1;
+  return std::min(1 + static_cast<int>(membership_.latest().seats()) / kSeatsPerSlowness, kSlowest);
 }
 
 Result<EntryPointer> Log::read(Index index) {

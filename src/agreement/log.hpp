@@ -27,6 +27,12 @@ class Log {
   // Before `pset init`: job 0 and the default settings.
   [[nodiscard]] const Genesis& genesis() const { return genesis_; }
   [[nodiscard]] const Settings& settings() const { return genesis_.settings; }
+  // How many times longer than the settings say to wait for others: 1 to 3, by the job's size, while
+  // it is starting. Nodes are busiest then, and impatience would add candidates, relays, observers
+  // and links to their work. A daemon that has restarted must assume that all have.
+  [[nodiscard]] int slowness() const;
+  // As the coordinator last said.
+  void note_launch(bool launching) { launching_ = launching; }
   [[nodiscard]] Result<EntryPointer> read(Index index);
   // The commit index that the entry at `index` records.
   [[nodiscard]] Index recorded_commit(Index index);
@@ -72,6 +78,7 @@ class Log {
   Index commit_;
   Index matched_;
   bool readable_;
+  bool launching_ = false;
   std::vector<LogPosition> term_starts_;
   std::deque<EntryPointer> tail_;  // ends at last_, and holds all that is not durable
   size_t tail_bytes_ = 0;

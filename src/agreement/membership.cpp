@@ -1,7 +1,5 @@
 #include "agreement/membership.hpp"
 
-#include <algorithm>
-
 namespace pset {
 
 Membership::Membership(Address self, Incarnation incarnation, const std::vector<Host>& hosts)
@@ -56,11 +54,6 @@ bool Membership::good_standing() const {
   if (!seat || latest().incarnation(*seat) != incarnation_) return false;
   // A seat that is only now being made has no past that this incarnation could have forgotten.
   return seat_is_new() || committed_.incarnation(*seat) == incarnation_;
-}
-
-int Membership::slowness() const {
-  constexpr uint32_t kSeatsPerStep = 512;
-  return good_standing() ? 1 : static_cast<int>(std::min(1 + latest().seats() / kSeatsPerStep, 3U));
 }
 
 bool Membership::quorum(const Tally& tally, bool forced) const {

@@ -40,11 +40,6 @@ class Membership {
   // A later incarnation of this seat has been admitted.
   [[nodiscard]] bool replaced() const { return replaced_; }
 
-  // How many times longer than usual to wait for others: 1 to 3. A daemon that has restarted may be
-  // one of all, whose waves then need every seat, over new links, on nodes that are starting their
-  // processes. Impatience would add candidates, relays and links to that.
-  [[nodiscard]] int slowness() const;
-
   // Of both rosters while a change is under way. If `forced`, any majority will do.
   [[nodiscard]] bool quorum(const Tally& tally, bool forced) const;
   // Why a tally is no quorum.

@@ -48,7 +48,8 @@ struct Bulletin {
   std::vector<StuckMeeting> stuck;
   Turnout turnout;
   uint32_t shift = 0;  // which of its candidates now observe each late daemon
-  PSET_FIELDS(late, stuck, turnout, shift)
+  bool launching = false;  // processes are attaching in hundreds, or are expected to
+  PSET_FIELDS(late, stuck, turnout, shift, launching)
 };
 
 struct Census {

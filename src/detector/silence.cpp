@@ -33,7 +33,7 @@ void Silence::stretch(Time now, Duration delay) {
   stretched_until_ = now + kStretchLastsInTimeouts * settings_.node_timeout;
 }
 
-void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time) {
+void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time, int slowness) {
   if (now < deadline()) return;
   const Duration elapsed = now - std::exchange(ticked_at_, now);
   if (now >= stretched_until_) timeout_ = settings_.node_timeout;
@@ -53,9 +53,9 @@ void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration bea
       watch.silent =
           std::max(watch.silent - elapsed, std::min(watch.silent, settings_.election_timeout / 2));
     }
-    update(now, node, blind ? Duration() : std::min(elapsed, 2 * interval()));
+    update(now, node, blind ? Duration() : std::min(elapsed, 2 * interval()) / slowness);
   });
-  shifted_ += late_ == judged_ ? interval() / 8 : interval();
+  shifted_ += (late_ == judged_ ? interval() / 8 : interval()) / slowness;
   head_start_ = {};
   standing_ = standing_ - late_;
   heard_ = heard_standing_ = {};

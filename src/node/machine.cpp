@@ -74,6 +74,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave,
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     last_count_ = {bulletin_.turnout};
+    log_.note_launch(bulletin_.launching);
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
     doubtful.set(wave.origin);

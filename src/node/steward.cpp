@@ -1,9 +1,14 @@
 #include "node/steward.hpp"
 
+#include <algorithm>
 #include <iterator>
 
 namespace pset {
 namespace {
+
+// So many attaches in one round are a launch, whose work goes on for about this long.
+constexpr size_t kLaunchSize = 512;
+constexpr Duration kLaunchEcho = std::chrono::seconds(2);
 
 template <class T>
 void move_all(std::vector<T>& from, std::vector<T>& to) {
@@ -50,14 +55,16 @@ std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tal
 void Steward::tick(Time now, Questions& questions) {
   if (coordinator_.making_way(now)) silence_.skip_to(now);
   const bool has_quorum = coordinator_.has_quorum(now, 2 * log_.settings().beat_interval());
-  silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time());
+  silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time(),
+                log_.slowness());
+  if (!log_.membership().good_standing()) launching_until_ = now + kLaunchEcho;
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
   if (planner_) hand_over(now);
   if (can_propose()) propose(now);
   const auto bulletin = [&] {
     return Bulletin{silence_.late(),
                     planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
-                    turnout_, silence_.shift()};
+                    turnout_, silence_.shift(), now < launching_until_};
   };
   coordinator_.tick(now, silence_.standing().count(), bulletin, questions);
 }
@@ -86,6 +93,8 @@ void Steward::propose(Time now) {
       plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
                          {silence_.standing(), silence_.judged(), silence_.gone()});
   const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
+  const auto is_launch = [](const Change& change) { return change.attached.size() >= kLaunchSize; };
+  if (std::ranges::any_of(batch.changes, is_launch)) launching_until_ = now + kLaunchEcho;
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
   const Membership& membership = log_.membership();
   const bool after_retirement =

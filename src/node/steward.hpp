@@ -47,6 +47,7 @@ class Steward {
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;
   Index retired_seen_at_;
+  Time launching_until_{};
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
 };

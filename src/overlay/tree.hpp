@@ -59,7 +59,7 @@ class Tree {
   [[nodiscard]] std::span<const NodeId> members(Arc arc);
   [[nodiscard]] Address address_of(NodeId node) const;
   [[nodiscard]] Duration patience() const {
-    return log_.settings().beat_interval() * log_.membership().slowness();
+    return log_.settings().beat_interval() * log_.slowness();
   }
 
   const Log& log_;
