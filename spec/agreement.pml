@@ -20,7 +20,7 @@ inline step_down() {
 
 inline adopt(heard) {
   if
-  :: heard > me.term -> me.term = heard; step_down()
+  :: heard > me.term -> me.term = heard; me.unpledged = true; step_down()
   :: else
   fi
 }
@@ -208,10 +208,12 @@ inline acknowledge(c) {
 #endif
 
 #define can_vote(c) (c < DAEMONS && daemon[c].role == CAMPAIGNING && daemon[c].log >= me.log && \
-  (daemon[c].term > me.term || (daemon[c].term == me.term && has(daemon[c].backers, _pid))) && \
+  (daemon[c].term > me.term || \
+   (daemon[c].term == me.term && (me.unpledged || has(daemon[c].backers, _pid)))) && \
   me.seat != NONE && same_seat(c))
 inline vote(c) {
   adopt(daemon[c].term);
+  me.unpledged = false;
   daemon[c].backers = daemon[c].backers | bit(_pid);
   say_yes(c, (me.standing && listed_by(c)))
 }
@@ -266,6 +268,7 @@ inline begin_beat() {
 inline restart() {
   printf("%d restarts\n", _pid);
   restarts++;
+  me.unpledged = false;
   me.incarnation = me.incarnation + NEXT_LIFE;
   for (i : 0 .. DAEMONS - 1) { daemon[i].backers = daemon[i].backers & ~bit(_pid) }
 #ifdef DROP_WAVE_NAME
@@ -309,6 +312,7 @@ inline leave_sleeper() {
   sleeper.settled = me.settled;
   sleeper.incarnation = me.incarnation;
   sleeper.readable = me.readable;
+  sleeper.unpledged = me.unpledged;
   sleeper.role = (coordinates(_pid) -> me.role : FOLLOWING);
   derive(MACHINES)
 }

@@ -84,6 +84,7 @@ typedef Daemon {
   byte incarnation;
   mtype role;
   byte backers; /* the living daemons that may repeat their vote for it */
+  bool unpledged; /* this incarnation has taken up its term, and has not voted in it */
   bool readable;
   /* These follow from the above. */
   bool standing;

@@ -42,7 +42,7 @@ void CatchUp::want(Time now, Address source, Index last, Index commit) {
 
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   const auto before = std::pair(log_.matched(), log_.commit());
-  // A term picked up for nothing would cost that term's candidate this daemon's vote.
+  // A term picked up for nothing would cost a sync, and might depose the coordinator.
   const bool idle =
       pulled.log.entries.empty() && pulled.log.commit <= log_.commit() && !pulled.unmatched;
   const bool joined = idle || log_.accept(pulled.log);

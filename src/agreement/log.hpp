@@ -27,9 +27,9 @@ class Log {
   // Before `pset init`: job 0 and the default settings.
   [[nodiscard]] const Genesis& genesis() const { return genesis_; }
   [[nodiscard]] const Settings& settings() const { return genesis_.settings; }
-  // How many times longer than the settings say to wait for others: 1 to 3, by the job's size, while
-  // it is starting. Nodes are busiest then, and impatience would add candidates, relays, observers
-  // and links to their work. A daemon that has restarted must assume that all have.
+  // How many times longer than the settings say to wait for others: 1 to 3, by the job's size,
+  // while it is starting. Nodes are busiest then, and impatience would add candidates, relays,
+  // observers and links to their work. A daemon that has restarted must assume that all have.
   [[nodiscard]] int slowness() const;
   // As the coordinator last said.
   void note_launch(bool launching) { launching_ = launching; }

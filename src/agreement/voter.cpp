@@ -80,8 +80,9 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
 }
 
 Voter::Answer Voter::vote(const Vote& vote, Incarnation candidate) {
-  if (vote.term > log_.term()) {
-    log_.adopt(vote.term);
+  log_.adopt(vote.term);
+  // The term may have come first by another way. A refusal for that would sink a restart.
+  if (vote.term == log_.term() && vote.term > voted_in_) {
     voted_in_ = vote.term;
     voted_for_ = candidate;
   }

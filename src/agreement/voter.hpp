@@ -16,7 +16,8 @@ struct Reply {
 class Voter {
  public:
   // `hosts_digest` stands for this daemon's host list, in a census.
-  Voter(Log& log, uint64_t hosts_digest) : log_(log), hosts_digest_(hosts_digest) {}
+  Voter(Log& log, uint64_t hosts_digest)
+      : log_(log), hosts_digest_(hosts_digest), voted_in_(log.term()) {}
 
   // Takes in what the wave brings, and answers it. It may be given one wave many times.
   Reply consider(Time now, const Wave& wave);
@@ -40,7 +41,7 @@ class Voter {
   uint64_t hosts_digest_;
   // The last vote. It is not stored: a restarted daemon gives none in its stored term.
   Term voted_in_;
-  Incarnation voted_for_;
+  std::optional<Incarnation> voted_for_;
   std::optional<NodeId> coordinator_;
   Time coordinator_heard_{};
 };

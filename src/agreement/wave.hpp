@@ -47,7 +47,7 @@ struct Bulletin {
   Bitmap late;
   std::vector<StuckMeeting> stuck;
   Turnout turnout;
-  uint32_t shift = 0;  // which of its candidates now observe each late daemon
+  uint32_t shift = 0;      // which of its candidates now observe each late daemon
   bool launching = false;  // processes are attaching in hundreds, or are expected to
   PSET_FIELDS(late, stuck, turnout, shift, launching)
 };

@@ -7,8 +7,8 @@
 // A struct of scalars may declare `kPacked`. A vector of it is then one packed field with each
 // element's members in turn, which is smaller and quicker, but the struct can never gain a member.
 //
-// A struct that comes in thousands may declare a `Table`. A long vector of it is then written as one
-// element, which has only that table, as field 15.
+// A struct that comes in thousands may declare a `Table`. A long vector of it is then written as
+// one element, which has only that table, as field 15.
 #pragma once
 
 #include <algorithm>
@@ -55,7 +55,9 @@ template <class T>
 concept Packable = Scalar<T> || T::kPacked;
 
 template <class T>
-concept Tabular = requires { typename T::Table; };
+concept Tabular = requires {
+  typename T::Table;
+};
 
 constexpr uint32_t kTableField = 15;
 

@@ -33,7 +33,8 @@ void Silence::stretch(Time now, Duration delay) {
   stretched_until_ = now + kStretchLastsInTimeouts * settings_.node_timeout;
 }
 
-void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time, int slowness) {
+void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time,
+                   int slowness) {
   if (now < deadline()) return;
   const Duration elapsed = now - std::exchange(ticked_at_, now);
   if (now >= stretched_until_) timeout_ = settings_.node_timeout;

@@ -19,7 +19,8 @@ class Silence {
   // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& tally);
   // Silence counts only while the job has a quorum. `beat_time` is what the last beat took.
-  void tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time, int slowness = 1);
+  // It counts `slowness` times more slowly than time passes.
+  void tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time, int slowness);
   // Time in which no beat was sent is not silence.
   void skip_to(Time now) { ticked_at_ = now; }
   [[nodiscard]] Time deadline() const { return ticked_at_ + interval(); }

@@ -25,7 +25,7 @@ struct Departed {
 // A spare stops being one.
 struct Enlisted {
   ProcessId spare;
-  ProcessId predecessor;  // whose ranks it takes; 0 if a publish placed it
+  ProcessId predecessor;   // whose ranks it takes; 0 if a publish placed it
   uint32_t followers = 0;  // so many more pairs, each with both ids one higher than the last
   [[nodiscard]] bool valid() const { return followers < kMaxProcesses; }
   PSET_FIELDS(spare, predecessor, followers)

@@ -66,7 +66,8 @@ std::vector<Splice> diff(std::span<const Slot> before, std::span<const Slot> aft
   Rest old(before);
   Rest fresh(after);
   for (;;) {
-    const size_t equal = std::ranges::mismatch(old.slots(), fresh.slots()).in1 - old.slots().begin();
+    const size_t equal =
+        std::ranges::mismatch(old.slots(), fresh.slots()).in1 - old.slots().begin();
     old.skip(equal);
     fresh.skip(equal);
     if (old.slots().empty() && fresh.slots().empty()) return splices;

@@ -62,7 +62,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
     if (!in_touch(now)) last_count_ = *shortfall;
   } else if (const auto* pre_vote = std::get_if<PreVote>(&wave.question)) {
-    if (pre_vote->forced) forced_until_ = now + kForcedFor;
+    if (pre_vote->forced) forced_until_ = now + kForcedFor * log_.slowness();
   }
 }
 
@@ -106,7 +106,7 @@ Result<> Node::Machine::init(Time now, const Genesis& genesis, const Layout& lay
 }
 
 void Node::Machine::force_recovery(Time now) {
-  forced_until_ = now + kForcedFor;
+  forced_until_ = now + kForcedFor * log_.slowness();
   if (!steward_) election_.stand(now, true, questions_);
 }
 

@@ -29,6 +29,7 @@ class Steward {
 
  private:
   [[nodiscard]] bool is_own(const Wave& wave) const;
+  [[nodiscard]] bool is_launching(Time now) const;
   void hand_over(Time now);
   void propose(Time now);
   void release_deaths(Time now);
@@ -47,7 +48,7 @@ class Steward {
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;
   Index retired_seen_at_;
-  Time launching_until_{};
+  std::optional<Time> launched_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
 };

@@ -125,7 +125,12 @@ void Relay::observe(Time now, const Passage& passage) {
         wards_.push_back({address, now});
     }
   }
-  for (const Ward& ward : wards_) outbox_.send(ward.address, Down{passage.wave, {}, passage.route});
+  // Entries go only to orphans. One that is merely slow would be slowed further by more copies.
+  const bool light = passage.wave->segment()->entries.empty();
+  for (const Ward& ward : wards_) {
+    if (light || now < ward.until)
+      outbox_.send(ward.address, Down{passage.wave, {}, passage.route});
+  }
 }
 
 void Relay::receive(Time now, Address from, const Up& up) {
@@ -212,7 +217,8 @@ void Relay::report(Time now, Passage& passage) {
         return tree_.late(child.arc);
       });
   if (!complete && now < passage.partial_at) return;
-  const bool orphan = now >= in_tree_at_ + 3 * log_.settings().beat_interval() / 2;
+  const bool orphan =
+      now >= in_tree_at_ + 3 * log_.settings().beat_interval() * log_.slowness() / 2;
   for (const Address parent : passage.parents) {
     outbox_.send(parent, Up{passage.wave->id, passage.tally, complete, orphan});
   }

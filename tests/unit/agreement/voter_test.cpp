@@ -55,6 +55,15 @@ TEST_F(VoterTest, RefusesAnotherIncarnationOfTheCandidateInTheSameTerm) {
   EXPECT_EQ(voter.consider(kStart, wave(vote_in(5, log_), 2)).tally.no, seats({1}));
 }
 
+TEST_F(VoterTest, VotesOnceInATermThatItHasHeardOfFromAThirdParty) {
+  Voter voter(log_, 0);
+  log_.adopt(Term(5));
+  disk_.sync(log_);
+  EXPECT_EQ(voter.consider(kStart, wave(vote_in(4, log_), 1)).tally.no, seats({1}));
+  EXPECT_EQ(voter.consider(kStart, wave(vote_in(5, log_), 1)).tally.yes, seats({1}));
+  EXPECT_EQ(voter.consider(kStart, wave(vote_in(5, log_), 2)).tally.no, seats({1}));
+}
+
 TEST_F(VoterTest, ARestartedDaemonStandsOnlyOnceItsAdmissionIsCommitted) {
   Log log = disk_.open(kSelf.value, Incarnation(9));
   const auto admission = entry(5, RosterChange{.admitted = {{kSelf, Incarnation(9)}}});

@@ -15,13 +15,14 @@ class SilenceTest : public testing::Test {
     for (const Time end = now_ + span; now_ < end;) {
       silence_.heard({.alive = alive, .standing = standing});
       now_ += 50ms;
-      silence_.tick(now_, all_, has_quorum, 1ms);
+      silence_.tick(now_, all_, has_quorum, 1ms, slowness_);
     }
   }
 
   Bitmap all_ = seats({0, 1, 2});
   Bitmap most_ = seats({0, 1});
   Time now_ = kStart;
+  int slowness_ = 1;
   Silence silence_{Settings(), now_, {}};
 };
 
@@ -33,6 +34,18 @@ TEST_F(SilenceTest, IsLateFirstAndJudgedAtTheTimeout) {
   EXPECT_EQ(silence_.judged(), seats({2}));
   pass(50ms, all_, all_);
   EXPECT_TRUE(silence_.late().empty());
+}
+
+TEST_F(SilenceTest, CountsSlowlyInALaunchAndKeepsItsCountAfterIt) {
+  slowness_ = 2;
+  pass(350ms, most_, most_);
+  EXPECT_TRUE(silence_.late().empty());
+  pass(1450ms, most_, most_);
+  slowness_ = 1;
+  pass(50ms, most_, most_);
+  EXPECT_TRUE(silence_.judged().empty());
+  pass(50ms, most_, most_);
+  EXPECT_EQ(silence_.judged(), seats({2}));
 }
 
 TEST_F(SilenceTest, DropsAVerdictTheMomentTheDaemonIsHeard) {

@@ -1,6 +1,7 @@
 #include "directory/change.hpp"
 
 #include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
 
 namespace pset {
 namespace {
@@ -17,7 +18,7 @@ TEST(Departed, FindsThoseThatItNamesInRunsOfAnyStride) {
   }
 }
 
-TEST(Change, KeepsNumerousRecordsThatOtherFieldsComeBetween) {
+TEST(Change, KeepsRecordsThatOtherFieldsComeBetween) {
   const Change first{
       .attached = {{.process = ProcessId(1), .contact = "a"}, {.process = ProcessId(2)}},
       .enlisted = {{ProcessId(1), ProcessId(9)}}};
@@ -28,6 +29,42 @@ TEST(Change, KeepsNumerousRecordsThatOtherFieldsComeBetween) {
   const std::string bytes = encode(first) + encode(second);
   EXPECT_EQ(encode(decode<Change>(bytes).value()), encode(both));
   EXPECT_FALSE(decode<Change>(encode(first).substr(0, 20)));
+}
+
+std::vector<std::string> each_encoded(const std::vector<Attached>& rows) {
+  std::vector<std::string> encoded(rows.size());
+  std::ranges::transform(rows, encoded.begin(), encode<Attached>);
+  return encoded;
+}
+
+RC_GTEST_PROP(Change, KeepsAnyAttachmentsInATableOrOut, ()) {
+  const auto number = rc::gen::oneOf(rc::gen::inRange(0U, 4U), rc::gen::arbitrary<uint32_t>());
+  Change change;
+  change.attached.resize(*rc::gen::inRange(0U, 100U));
+  for (Attached& row : change.attached) {
+    row = {RequestId(*rc::gen::arbitrary<uint64_t>()),
+           ProcessId(*number),
+           NodeId(*number),
+           {*number, *number},
+           *rc::gen::arbitrary<std::string>(),
+           *rc::gen::arbitrary<bool>()};
+  }
+  RC_ASSERT(each_encoded(decode<Change>(encode(change)).value().attached) ==
+            each_encoded(change.attached));
+}
+
+TEST(AttachedTable, IsRefusedIfItsColumnsDisagree) {
+  const auto whole = Attached::Table::of(std::vector<Attached>(20, {.contact = "here"}));
+  const auto decodes_after = [&](auto spoil) {
+    Attached::Table table = whole;
+    spoil(table);
+    return decode<Attached::Table>(encode(table)).has_value();
+  };
+  EXPECT_TRUE(decodes_after([](auto&) {}));
+  EXPECT_FALSE(decodes_after([](auto& table) { table.requests.pop_back(); }));
+  EXPECT_FALSE(decodes_after([](auto& table) { table.contacts.pop_back(); }));
+  EXPECT_FALSE(decodes_after([](auto& table) { ++table.nodes.front().count; }));
+  EXPECT_FALSE(decodes_after([](auto& table) { table.spares.clear(); }));
 }
 
 }  // namespace

@@ -85,5 +85,15 @@ TEST(Startup, TakesAWholeJobsAttachesAtOnceInBoundedBatches) {
   for (const std::string& entry : job.log) EXPECT_LT(entry.size(), 64 << 10);
 }
 
+TEST(Startup, ReplacesAWholeJobInFewSmallEntries) {
+  Job job(R"(set = [{name = "all", ranks = "0-39999"}])", 40000);
+  const size_t before = job.log.size();
+  for (uint32_t rank = 0; rank < 40000; ++rank) job.send(Attach{.label = {0, rank}}, 0, rank / 16);
+  job.kill(expand({{1, 40000}}));
+  EXPECT_EQ(format_ranges(job.view().find("all")->members.runs()), "40001-80000");
+  EXPECT_LE(job.log.size() - before, 8);
+  for (const std::string& entry : job.log) EXPECT_LT(entry.size(), 64 << 10);
+}
+
 }  // namespace
 }  // namespace pset::test

@@ -142,6 +142,24 @@ TEST_F(DeskTest, TellsProcessesOnlyWhatTheyNeedOfABulkyEntry) {
             encode(Batch{{{.attached = {own, own}}}}));
 }
 
+TEST_F(DeskTest, RepeatsAnAttachThatWasLostAfterASecond) {
+  cut_off();  // so that another daemon is the coordinator
+  run(700ms);
+  heal();
+  run(500ms);
+  int sent = 0;
+  lost = [&](const SmallJob::Letter& letter) {
+    const auto* upward = std::get_if<Upward>(&letter.send.message.body);
+    return upward && !upward->requests.empty() && ++sent == 1;
+  };
+  say(kFirst, attach(2));
+  run(990ms);
+  EXPECT_EQ(sent, 1);
+  EXPECT_FALSE(is_live(3));
+  run(100ms);
+  EXPECT_TRUE(is_live(3));
+}
+
 TEST_F(DeskTest, RepeatsAnArrivalThatWasLost) {
   const SetName set{"a", Version(1)};
   cut_off();

@@ -105,9 +105,9 @@ TEST(Restart, AnAbsentSeatMakesNoMajorityUntilItsReturnIsCommitted) {
   EXPECT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
 }
 
-// An entry of a past term can't be pulled, so nobody but its one holder can win.
-TEST(Restart, TheOneBestLogDoesNotWaitForItsTurnInALargeRoster) {
-  Stage stage(1000);
+// Leaves all without power, and returns the one that holds an entry of a past term. That can't be
+// pulled, so nobody else can win.
+Machine leave_one_best_log(Stage& stage) {
   const Machine deposed = stage.coordinator();
   Process& tool = stage.observer(deposed);
   stage.population.excuse_all();
@@ -120,14 +120,32 @@ TEST(Restart, TheOneBestLogDoesNotWaitForItsTurnInALargeRoster) {
     });
     return !winners.empty();
   };
-  ASSERT_TRUE(stage.cluster.timeline().run_until(elected, 5s, 50us));
+  EXPECT_TRUE(stage.cluster.timeline().run_until(elected, 5s, 50us));
   for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);
   stage.cluster.mend_all();
   stage.run_for(2s);
 
-  stage.daemon(winners.front()).disk().roll_back(0);
+  stage.daemon(winners.at(0)).disk().roll_back(0);
+  return deposed;
+}
+
+TEST(Restart, TheOneBestLogDoesNotWaitForItsTurnInALargeRoster) {
+  Stage stage(1000);
+  const Machine deposed = leave_one_best_log(stage);
   for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
   EXPECT_TRUE(stage.eventually([&] { return stage.daemon(deposed).status().in_touch; }, 3s));
+}
+
+TEST(Restart, AForcedRecoveryLastsLongEnoughToFindTheOneBestLogInALargeRoster) {
+  Stage stage(1100);
+  const Machine deposed = leave_one_best_log(stage);
+  for (const Machine machine : stage.cluster.all_but({500})) stage.daemon(machine).start();
+  Daemon& asked = stage.daemon(7);
+  stage.run_for(5s);
+  ASSERT_FALSE(asked.status().in_touch);
+  asked.post([&] { asked.node().force_recovery(asked.now()); });
+  ASSERT_TRUE(stage.eventually([&] { return asked.status().good_standing; }));
+  EXPECT_EQ(stage.coordinator(), deposed);
 }
 
 TEST(Restart, AForcedRecoveryTakesTheBestLogThatAnswers) {

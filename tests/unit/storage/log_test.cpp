@@ -47,6 +47,11 @@ TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
                         dir_.path() / "log");
   const std::string released = dir_.read("log");
   const Address owner = make_address(0x7fd58002, 15966);
+  syncs_fail = true;
+  EXPECT_ERROR(open({}, owner), "cannot sync");
+  syncs_fail = false;
+  EXPECT_EQ(dir_.read("log"), released);
+
   const auto log = must(open({}, owner));
   const Recovered state = log->stored().state();
   EXPECT_EQ(std::tie(state.term, state.readable, state.commit, state.last),
