@@ -16,9 +16,7 @@ constexpr uint32_t kUsualPeers = 12;
 
 }  // namespace
 
-CatchUp::CatchUp(Log& log, Address self, Time now) : log_(log), self_(self) {
-  pull_at_ = now + restraint();
-}
+CatchUp::CatchUp(Log& log, Address self, Time now) : log_(log), self_(self), pull_at_(now) {}
 
 bool CatchUp::behind() const {
   return more_ || log_.commit() < wanted_commit_ ||
@@ -86,15 +84,9 @@ uint32_t CatchUp::longest_pause() const {
   return log_.empty() ? 16 : 4;
 }
 
-// Waves will come to a seated daemon. Each pull that only looks for the job opens a link.
-Duration CatchUp::restraint() const {
-  if (behind() || log_.empty() || !log_.membership().self()) return {};
-  return 3 * log_.settings().election_timeout * (log_.slowness() - 1);
-}
-
 std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
   if (in_touch && !behind()) {
-    pull_at_ = now + 2 * log_.settings().election_timeout + restraint();
+    pull_at_ = now + 2 * log_.settings().election_timeout;
     attempts_ = 0;
     return std::nullopt;
   }
@@ -102,7 +94,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
 
   const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer();
   const Duration interval = 2 * log_.settings().beat_interval();
-  pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause()) + restraint();
+  pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause());
   if (++attempts_ > 2) more_ = false;
   if (!peer) return std::nullopt;
   const bool seatless = !log_.empty() && !log_.membership().self();

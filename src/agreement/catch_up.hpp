@@ -56,7 +56,6 @@ class CatchUp {
   [[nodiscard]] bool behind() const;
   [[nodiscard]] std::optional<Address> next_peer();
   [[nodiscard]] uint32_t longest_pause() const;  // between pulls, in intervals
-  [[nodiscard]] Duration restraint() const;
   [[nodiscard]] Segment read(Index after, Index through);
 
   Log& log_;
