@@ -31,7 +31,7 @@ class Log {
   // while it is starting. Nodes are busiest then, and impatience would add candidates, relays,
   // observers and links to their work. A daemon that has restarted must assume that all have.
   [[nodiscard]] int slowness() const;
-  // As the coordinator last said.
+  // As a coordinator has lately said.
   void note_launch(bool launching) { launching_ = launching; }
   [[nodiscard]] Result<EntryPointer> read(Index index);
   // The commit index that the entry at `index` records.

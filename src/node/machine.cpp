@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kForcedFor = 5s;
 constexpr int kStepsInAFlush = 8;
+// After so long without a coordinator the trouble is not a launch, and mending must go at full
+// pace.
+constexpr int kLaunchTrustedInTimeouts = 4;
 
 }  // namespace
 
@@ -74,7 +77,6 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave,
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     last_count_ = {bulletin_.turnout};
-    log_.note_launch(bulletin_.launching);
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
     doubtful.set(wave.origin);
@@ -112,6 +114,8 @@ void Node::Machine::force_recovery(Time now) {
 
 Effects Node::Machine::flush(Time now) {
   notice_stall(now);
+  const Duration trust = kLaunchTrustedInTimeouts * log_.settings().election_timeout;
+  log_.note_launch(bulletin_.launching && voter_.coordinator(now, trust));
   tenure_.ask_for_seat(now, in_touch(now));
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
