@@ -32,7 +32,7 @@ class Rest {
 
  private:
   static ProcessId key_of(Slot slot) {
-    return ProcessId(2 * owner(slot).value + (is_vacant(slot) ? 1 : 0));
+    return ProcessId(2 * owner(slot).value + (slot >= kVacantBit ? 1 : 0));
   }
 
   std::span<const Slot> list_;

@@ -13,8 +13,8 @@
 namespace pset {
 namespace {
 
-// Ranks that waited out an election get this long to reach the new coordinator.
-constexpr Duration kStartupGrace = std::chrono::seconds(1);
+// Ranks that waited out an election get this long to reach the new coordinator, in three tries.
+constexpr Duration kStartupGrace = std::chrono::milliseconds(2500);
 // Each may cost a pass over long lists, and a death that comes meanwhile has to wait for them all.
 constexpr size_t kMaxEpochsPerBatch = 64;
 // Every epoch wakes every process, so a flood of attaches gets one at its end, or after this long.

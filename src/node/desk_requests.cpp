@@ -6,7 +6,7 @@ namespace pset {
 namespace {
 
 // A whole job attaches at once, and each repeat of that is 40,000 requests for the coordinator. So
-// an attach rests for longer than the planner may rightly keep it, unless the coordinator changes.
+// one that is not alone rests for longer than the planner may rightly keep it, or until a new term.
 constexpr Duration kAttachRest = std::chrono::seconds(1);
 
 template <class Visit>
@@ -120,7 +120,7 @@ void DeskRequests::send_if_due(Time now, Pending& pending) {
   // from a one-way cut.
   if (pending.sent && can_be_refused(request)) ask_latest(now, ConnectionId(), 0);
   if (!pending.sent || can_be_refused(request)) pending.repeater.start(now);
-  if (!can_be_refused(request)) pending.resting_until = now + kAttachRest;
+  if (!can_be_refused(request) && pending_.size() > 1) pending.resting_until = now + kAttachRest;
   pending.sent = true;
 }
 

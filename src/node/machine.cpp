@@ -9,11 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kForcedFor = 5s;
 constexpr int kStepsInAFlush = 8;
 // After so long without a coordinator the trouble is not a launch, and mending must go at full
 // pace.
 constexpr int kLaunchTrustedInTimeouts = 4;
+
+// No longer than `pset recover` waits.
+Duration forced_for(const Log& log) { return log.slowness() == 1 ? 5s : 10s; }
 
 }  // namespace
 
@@ -65,7 +67,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
     if (!in_touch(now)) last_count_ = *shortfall;
   } else if (const auto* pre_vote = std::get_if<PreVote>(&wave.question)) {
-    if (pre_vote->forced) forced_until_ = now + kForcedFor * log_.slowness();
+    if (pre_vote->forced) forced_until_ = now + forced_for(log_);
   }
 }
 
@@ -108,7 +110,7 @@ Result<> Node::Machine::init(Time now, const Genesis& genesis, const Layout& lay
 }
 
 void Node::Machine::force_recovery(Time now) {
-  forced_until_ = now + kForcedFor * log_.slowness();
+  forced_until_ = now + forced_for(log_);
   if (!steward_) election_.stand(now, true, questions_);
 }
 

@@ -54,7 +54,7 @@ Result<> rename_draft(const fs::path& dir) {
   if (::rename(draft.c_str(), (dir / log_format::kFileName).c_str()) != 0) {
     return fail_errno("rename " + draft.string());
   }
-  return sync_directory(dir);
+  return {};
 }
 
 Result<> install_draft(const fs::path& dir, uint64_t offset, std::string_view tail) {
@@ -158,7 +158,8 @@ Result<std::unique_ptr<DurableLog>> DurableLog::open(const Options& options) {
   });
   if (!stored) return tl::unexpected(stored.error());
 
-  // This syncs even an intact file: its last writer may have died between a write and its sync.
+  // Even an intact file is synced, and its name: its last writer may have died before doing so.
+  if (Result<> named = sync_directory(options.dir); !named) return tl::unexpected(named.error());
   Result<Descriptor> file = replace_tail(path, (*stored)->intact_size(), {});
   if (!file) return tl::unexpected(file.error());
 

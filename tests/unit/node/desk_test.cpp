@@ -142,22 +142,37 @@ TEST_F(DeskTest, TellsProcessesOnlyWhatTheyNeedOfABulkyEntry) {
             encode(Batch{{{.attached = {own, own}}}}));
 }
 
-TEST_F(DeskTest, RepeatsAnAttachThatWasLostAfterASecond) {
-  cut_off();  // so that another daemon is the coordinator
-  run(700ms);
-  heal();
-  run(500ms);
+class LostAttach : public DeskTest {
+ protected:
+  // The first message of requests is lost, on its way to another daemon.
+  LostAttach() {
+    cut_off();
+    run(700ms);
+    heal();
+    run(500ms);
+    lost = [this](const SmallJob::Letter& letter) {
+      const auto* upward = std::get_if<Upward>(&letter.send.message.body);
+      return upward && !upward->requests.empty() && ++sent == 1;
+    };
+  }
+
   int sent = 0;
-  lost = [&](const SmallJob::Letter& letter) {
-    const auto* upward = std::get_if<Upward>(&letter.send.message.body);
-    return upward && !upward->requests.empty() && ++sent == 1;
-  };
+};
+
+TEST_F(LostAttach, IsRepeatedSoonIfItIsAlone) {
   say(kFirst, attach(2));
+  run(400ms);
+  EXPECT_EQ(sent, 2);
+  EXPECT_TRUE(is_live(3));
+}
+
+TEST_F(LostAttach, RestsForASecondAmongOthers) {
+  say(kFirst, attach(2));
+  say(kSecond, attach(3));
   run(990ms);
   EXPECT_EQ(sent, 1);
-  EXPECT_FALSE(is_live(3));
   run(100ms);
-  EXPECT_TRUE(is_live(3));
+  EXPECT_TRUE(is_live(3) && is_live(4));
 }
 
 TEST_F(DeskTest, RepeatsAnArrivalThatWasLost) {

@@ -1,4 +1,4 @@
-// A large job is more patient while it starts, and only then.
+// How patient a job is while it starts.
 #include "stage.hpp"
 
 namespace pset::sim {
@@ -28,6 +28,32 @@ TEST(Launch, ALargeJobWaitsLongerForASilentNodeUntilItsRestartIsOver) {
   EXPECT_LT(in_launch, 3500ms);
   stage.run_for(6s);
   EXPECT_LT(time_to_evict(stage, leaves[200]), 1300ms);
+}
+
+TEST(Launch, RanksThatWaitedOutAnOutageSurviveALostAttach) {
+  Layout layout = ocean_of(3);
+  layout.startup_limit = 3s;
+  Stage stage({.nodes = 5}, layout);
+  stage.population.excuse_all();
+  const Machines others = stage.cluster.all_but({stage.coordinator()});
+  const Machine late = others[0];
+  stage.attach(others[1], 0);
+  for (const Machine machine : {stage.coordinator(), others[2], others[3]}) {
+    stage.cluster.isolate({machine});
+  }
+  stage.run_for(1s);
+  for (const uint32_t rank : {1, 2}) {
+    stage.start(stage.population.launch(late).open(rank, PSET_ROLE_LAYOUT), JoinCall{});
+  }
+  stage.run_for(4s);
+  stage.cluster.mend_all();
+  stage.cluster.cut({late}, stage.cluster.all_but({late}), false);
+  const Index before = stage.daemon(late).status().applied;
+  ASSERT_TRUE(stage.eventually([&] { return stage.daemon(late).status().applied > before; }));
+  stage.run_for(50ms);
+  stage.cluster.mend_all();
+  stage.run_for(4s);
+  EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(1, 2, 3));
 }
 
 }  // namespace

@@ -13,6 +13,13 @@ extern "C" int fdatasync(int /*file*/) {
   return pset::syncs_fail ? -1 : 0;
 }
 
+// The same for directories.
+bool directory_syncs_fail = false;
+extern "C" int fsync(int /*file*/) {
+  errno = EIO;
+  return directory_syncs_fail ? -1 : 0;
+}
+
 namespace pset {
 namespace {
 
@@ -65,6 +72,14 @@ TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
   EXPECT_EQ(upgraded[8], 2);
   const size_t header = log_format::kFileHeaderBytes;
   EXPECT_TRUE(upgraded.substr(header).starts_with(released.substr(header)));
+}
+
+TEST_F(Log, DoesNotOpenUntilItsNameIsSynced) {
+  directory_syncs_fail = true;
+  EXPECT_ERROR(open(), "cannot sync");
+  EXPECT_ERROR(open(), "cannot sync");
+  directory_syncs_fail = false;
+  expect_log({}, false);
 }
 
 TEST_F(Log, ARecordCostsOneSync) {
