@@ -46,12 +46,18 @@ def eventually(probe, patience_s=PATIENCE_S):
     return result
 
 
-def is_running(pid):
-    """False for a zombie too."""
+def stat_fields(pid):
+    """Those of /proc/PID/stat from the state on, or none if the process is gone."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
     except (FileNotFoundError, ProcessLookupError):
-        return False
+        return []
+
+
+def is_running(pid):
+    """False for a zombie too, but only once its last thread has let go of its files and ports."""
+    fields = stat_fields(pid)
+    return bool(fields) and (fields[0] != "Z" or int(fields[17]) > 1)
 
 
 def run_pset(*arguments, **options):
