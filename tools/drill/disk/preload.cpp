@@ -76,7 +76,9 @@ int fsync(int descriptor) {
 
 int fdatasync(int descriptor) {
   const bool announces = controls->any_announces || disk - controls->nodes == controls->coordinator;
-  if (std::exchange(unsynced_entries, -1) == descriptor && announces) controls->syncs.announce();
+  const bool in_round = std::exchange(unsynced_entries, -1) == descriptor;
+  if (in_round && announces) controls->syncs.announce();
+  if (in_round && !announces) controls->syncs.linger(pset::drill::kLongestSyncHold / 2);
   controls->syncs.wait(pset::drill::kLongestSyncHold);
   be_slow();
   return hidden<fdatasync>("fdatasync")(descriptor);

@@ -45,6 +45,11 @@ class Gate {
     uint32_t expected = kReached;
     return state_ == kReached && state_.compare_exchange_strong(expected, kManned);
   }
+  // For one who may be ahead of the announcer. Returns at a release, or after `limit`.
+  void linger(std::chrono::nanoseconds limit) {
+    const timespec left = time_until(now() + limit);
+    if (state_ == kClosed) syscall(SYS_futex, &state_, FUTEX_WAIT, kClosed, &left, nullptr, 0);
+  }
   // Returns when the drill has struck, or `limit` after the announcement.
   void wait(std::chrono::nanoseconds limit) {
     for (uint32_t state = state_; state >= kReached && now() < reached_at() + limit;
