@@ -16,6 +16,7 @@ ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("PSET_BIN", ROOT / "build/bin")).resolve()
 WORKER = [sys.executable, Path(__file__).with_name("worker.py")]
 PATIENCE_S = 60
+PF_EXITING = 0x4  # among a process's flags in /proc/PID/stat
 
 LAYOUT = """
 [[set]]
@@ -58,6 +59,12 @@ def is_running(pid):
     """False for a zombie too, but only once its last thread has let go of its files and ports."""
     fields = stat_fields(pid)
     return bool(fields) and (fields[0] != "Z" or int(fields[17]) > 1)
+
+
+def has_exited(pid):
+    """Its program is over, though the kernel may still be tearing the process down."""
+    fields = stat_fields(pid)
+    return not fields or bool(int(fields[6]) & PF_EXITING)
 
 
 def run_pset(*arguments, **options):

@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from harness import BIN, LAYOUT, PATIENCE_S, WORKER, eventually, is_running, run_pset
+from harness import BIN, LAYOUT, PATIENCE_S, WORKER, eventually, has_exited, is_running, run_pset
 
 
 def pids_in(cluster):
@@ -69,7 +69,8 @@ def test_down_stops_frozen_daemons_and_spares_a_reused_pid(cluster):
     (cluster.node(0) / "pid").write_text(str(bystander.pid))
     os.kill(cluster.daemon_pid(1), signal.SIGSTOP)
     assert cluster.json("down")["stopped"] == 2
-    assert not any(map(is_running, pids))
+    assert all(map(has_exited, pids))
+    eventually(lambda: not any(map(is_running, pids)))
     assert bystander.poll() is None
 
 
