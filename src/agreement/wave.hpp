@@ -42,14 +42,23 @@ struct Turnout {
   PSET_FIELDS(answering, standing, readable)
 };
 
+// A longer node timeout, in force because live daemons have been slow.
+struct Stretch {
+  Duration timeout{};
+  Duration lasts{};
+  [[nodiscard]] bool valid() const { return lasts > Duration() && lasts <= std::chrono::days(5); }
+  PSET_FIELDS(timeout, lasts)
+};
+
 // What the coordinator tells every daemon with each beat.
 struct Bulletin {
   Bitmap late;
   std::vector<StuckMeeting> stuck;
   Turnout turnout;
-  uint32_t shift = 0;      // which of its candidates now observe each late daemon
-  bool launching = false;  // processes are attaching in hundreds, or are expected to
-  PSET_FIELDS(late, stuck, turnout, shift, launching)
+  uint32_t shift = 0;              // which of its candidates now observe each late daemon
+  bool launching = false;          // processes are attaching in hundreds, or are expected to
+  std::optional<Stretch> stretch;  // for its successor
+  PSET_FIELDS(late, stuck, turnout, shift, launching, stretch)
 };
 
 struct Census {

@@ -18,6 +18,16 @@ Silence::Silence(const Settings& settings, Time now, Duration head_start)
       ticked_at_(now),
       timeout_(settings.node_timeout) {}
 
+void Silence::inherit(Time now, const Stretch& last) {
+  stretch(now, last.timeout / 2);
+  stretched_until_ = now + last.lasts;
+}
+
+std::optional<Stretch> Silence::bequest(Time now) const {
+  if (now >= stretched_until_) return std::nullopt;
+  return Stretch{timeout_, stretched_until_ - now};
+}
+
 void Silence::heard(const Tally& tally) {
   heard_.merge(tally.alive);
   heard_standing_.merge(tally.standing);

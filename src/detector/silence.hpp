@@ -4,6 +4,7 @@
 // It lives for one term, so no suspicion outlives its coordinator.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "agreement/entry.hpp"
@@ -15,6 +16,10 @@ class Silence {
  public:
   // `head_start` is silence that may be assumed already, of those who turn out not to answer.
   Silence(const Settings& settings, Time now, Duration head_start);
+
+  // Whatever slowed the daemons may well have cost the last coordinator its term.
+  void inherit(Time now, const Stretch& last);
+  [[nodiscard]] std::optional<Stretch> bequest(Time now) const;
 
   // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& tally);

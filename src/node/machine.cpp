@@ -177,6 +177,8 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
   } else if (election_.count(now, wave, tally, forced, questions_)) {
     const bool unbroken = voter_.coordinator(now, 2 * log_.settings().election_timeout).has_value();
     steward_.emplace(log_, applier_, now, wall_offset_, unbroken);
+    const std::optional<Stretch>& stretch = bulletin_.stretch;
+    if (stretch && voter_.coordinator(now, stretch->lasts)) steward_->inherit(now, *stretch);
     ++elections_won_;
     effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
   }

@@ -64,9 +64,10 @@ void Steward::tick(Time now, Questions& questions) {
   if (planner_) hand_over(now);
   if (can_propose()) propose(now);
   const auto bulletin = [&] {
-    return Bulletin{silence_.late(),
-                    planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
-                    turnout_, silence_.shift(), is_launching(now)};
+    return Bulletin{
+        silence_.late(),   planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
+        turnout_,          silence_.shift(),
+        is_launching(now), silence_.bequest(now)};
   };
   coordinator_.tick(now, silence_.standing().count(), bulletin, questions);
 }

@@ -17,6 +17,8 @@ class Steward {
   // `unbroken`: the job had a coordinator until about one election ago.
   Steward(Log& log, const Applier& applier, Time now, Duration wall_offset, bool unbroken);
 
+  void inherit(Time now, const Stretch& last) { silence_.inherit(now, last); }
+
   void receive(Time now, Upward upward);
   // Takes only the replies that have just come: a straggler must not renew a wave's older ones.
   void heard(const Wave& wave, const Tally& fresh);

@@ -30,6 +30,30 @@ TEST(Launch, ALargeJobWaitsLongerForASilentNodeUntilItsRestartIsOver) {
   EXPECT_LT(time_to_evict(stage, leaves[200]), 1300ms);
 }
 
+TEST(Launch, AnElectionNeitherEndsNorRenewsTheAllowanceForSlowNodes) {
+  Stage stage({.nodes = 7}, ocean_of(1));
+  const Machine slow = stage.leaves().back();
+  stage.attach(slow, 0);
+  stage.run_for(1s);
+  stage.population.excuse(slow);
+  const auto stall = [&](Duration span) {
+    stage.daemon(slow).pause();
+    stage.run_for(span);
+    stage.daemon(slow).resume();
+    stage.run_for(200ms);
+  };
+  stall(900ms);
+  stage.power_off(stage.coordinator());
+  stall(1600ms);
+  EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(1));
+
+  ASSERT_NE(stage.coordinator(), slow);
+  stage.power_off(stage.coordinator());
+  stage.run_for(4500ms);
+  ASSERT_NE(stage.coordinator(), slow);
+  EXPECT_LT(time_to_evict(stage, slow), 1300ms);
+}
+
 TEST(Launch, RanksThatWaitedOutAnOutageSurviveALostAttach) {
   Layout layout = ocean_of(3);
   layout.startup_limit = 3s;
