@@ -30,21 +30,9 @@ void Influx::note_idle(Time now, bool crowded) {
   rested_at_ = crowded ? now + std::min(kRestInRounds * (now - began), kQuiet) : now;
 }
 
-void Influx::note_launch(Time now, NodeId node) {
-  launches_[node] = {now, era_};
-  awaiting_ = true;
-}
-
-void Influx::note_whole_job() {
-  ++era_;
-  awaiting_ = false;
-}
-
-bool Influx::is_launching(Time now, NodeId node, bool has_members) const {
-  const auto found = launches_.find(node);
-  if (found == launches_.end()) return false;
-  const auto& [time, era] = found->second;
-  return time <= now && now < time + kLaunchLasts && (era == era_ || !has_members);
+bool Influx::is_launching(Time now, NodeId node) const {
+  const auto launch = launches_.find(node);
+  return launch != launches_.end() && launch->second <= now && now < launch->second + kLaunchLasts;
 }
 
 }  // namespace pset

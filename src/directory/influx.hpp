@@ -20,25 +20,17 @@ class Influx {
   [[nodiscard]] Time expected_until() const { return crowd_ ? quiet_at_ : Time(); }
 
   // A node that is starting processes may stall for seconds, and not be dead.
-  void note_launch(Time now, NodeId node);
-  // From now on, a slow verdict on a node with members would keep a set from working.
-  void note_whole_job();
-  [[nodiscard]] bool awaits_whole_job() const { return awaiting_; }
-  [[nodiscard]] bool is_launching(Time now, NodeId node, bool has_members) const;
+  void note_launch(Time now, NodeId node) { launches_[node] = now; }
+  void forget_launches() { launches_.clear(); }
+  [[nodiscard]] bool remembers_launches() const { return !launches_.empty(); }
+  [[nodiscard]] bool is_launching(Time now, NodeId node) const;
 
  private:
-  struct Launch {
-    Time time;
-    uint64_t era = 0;
-  };
-
   Time round_began_ = kNever;  // of one with attaches or leaves that is still under way
   Time rested_at_{};
   Time quiet_at_{};
   bool crowd_ = false;
-  std::unordered_map<NodeId, Launch> launches_;
-  uint64_t era_ = 0;       // rises when the job becomes whole
-  bool awaiting_ = false;  // there has been a launch in this era
+  std::unordered_map<NodeId, Time> launches_;
 };
 
 }  // namespace pset

@@ -1,6 +1,5 @@
 #include "directory/planner.hpp"
 
-#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -100,7 +99,7 @@ class Planner::Round {
       }
       take_comings_and_goings();
     }
-    if (state_.influx.awaits_whole_job() && is_job_whole()) state_.influx.note_whole_job();
+    if (state_.influx.remembers_launches() && is_job_whole()) state_.influx.forget_launches();
     return std::move(writer_).finish();
   }
 
@@ -353,10 +352,7 @@ Batch Planner::plan(const Moment& moment) {
 Time Planner::deadline() const { return state_->work_at(); }
 
 bool Planner::is_launching(Time now, NodeId node) const {
-  const ProcessTable& processes = state_->ahead.processes();
-  const bool has_members = !std::ranges::all_of(
-      processes.live_on(node), [&](ProcessId id) { return processes.is_spare(id); });
-  return state_->influx.is_launching(now, node, has_members);
+  return state_->influx.is_launching(now, node);
 }
 
 std::vector<StuckMeeting> Planner::stuck_meetings(Time now) const {

@@ -41,8 +41,8 @@ class Planner {
   // while work waits.
   [[nodiscard]] Time deadline() const;
 
-  // Whether the node has lately started processes, and either they are all spares or the job still
-  // waits for more. A slow verdict on that node then costs little.
+  // Whether the node has lately started processes, and the job still waits for more. A slow verdict
+  // on that node then costs little.
   [[nodiscard]] bool is_launching(Time now, NodeId node) const;
 
   // The few oldest meetings that have been open for over 200 ms.

@@ -141,19 +141,6 @@ TEST_F(Crowd, NoNodeIsLaunchingOnceAPublishHasMadeTheJobWhole) {
   EXPECT_FALSE(is_launching(100));
 }
 
-TEST_F(Crowd, ANodeOfNewSparesIsLaunchingInAWholeJobUntilOneIsEnlisted) {
-  lose(1);
-  for (const uint32_t node : {100, 101, 102}) job.attach({.spare = true}, node);
-  job.pass(1s);
-  ASSERT_EQ(vacancies(), 0);
-  EXPECT_TRUE(is_launching(101));
-  job.kill({2});
-  EXPECT_FALSE(is_launching(101));
-  EXPECT_TRUE(is_launching(102));
-  job.pass(7s);
-  EXPECT_FALSE(is_launching(102));
-}
-
 TEST_F(Crowd, ARejoinIsNoLaunch) {
   lose(2);
   job.attach({.spare = true, .previous = ProcessId(1)}, 0);
