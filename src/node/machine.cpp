@@ -78,6 +78,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave,
   upstream_.follow(now, from, route);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
+    bulletin_at_ = now;
     last_count_ = {bulletin_.turnout};
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
@@ -117,7 +118,7 @@ void Node::Machine::force_recovery(Time now) {
 Effects Node::Machine::flush(Time now) {
   notice_stall(now);
   const Duration trust = kLaunchTrustedInTimeouts * log_.settings().election_timeout;
-  log_.note_launch(bulletin_.launching && voter_.coordinator(now, trust));
+  log_.note_launch(bulletin_.launching && now < bulletin_at_ + trust);
   tenure_.ask_for_seat(now, in_touch(now));
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
@@ -177,8 +178,9 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
   } else if (election_.count(now, wave, tally, forced, questions_)) {
     const bool unbroken = voter_.coordinator(now, 2 * log_.settings().election_timeout).has_value();
     steward_.emplace(log_, applier_, now, wall_offset_, unbroken);
-    const std::optional<Stretch>& stretch = bulletin_.stretch;
-    if (stretch && voter_.coordinator(now, stretch->lasts)) steward_->inherit(now, *stretch);
+    if (const auto& stretch = bulletin_.stretch) {
+      steward_->inherit(now, {stretch->timeout, bulletin_at_ + stretch->lasts - now});
+    }
     ++elections_won_;
     effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
   }

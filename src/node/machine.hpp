@@ -59,6 +59,7 @@ class Node::Machine {
   Questions questions_;  // to launch in this flush
   Effects effects_;
   Bulletin bulletin_;
+  Time bulletin_at_{};
   Shortfall last_count_;  // of the last beat, or of a later failed election
   WaveId newest_;         // of the coordinator's waves
   Time forced_until_{};
