@@ -22,7 +22,8 @@ struct DiskControls {
   };
 
   // The coordinator syncs an entry just after sending it out, and so announces the round. Then
-  // every sync waits here, and the round can't end. One that comes sooner waits for the announcement.
+  // every sync waits here, and the round can't end. One that comes sooner waits for the
+  // announcement.
   Gate syncs;
   std::atomic<uint32_t> coordinator;  // as the drill last found; kMaxNodes for none
   std::atomic<bool> any_announces;    // for a machine that may not have the coordinator
