@@ -32,7 +32,8 @@ released `libpset`, a 60-node blackout passed in 5.6 s, by the timeout. No real 
 | Page faults, a sixth of the daemons' time at start-up | The heap keeps 3 MiB, and a relay sends each large copy before it makes the next |
 
 One daemon's start on a 1.9 MB log went from about 28 ms of CPU to 18. Two larger steps were not
-taken. A packed form of attachments would halve the log, but earlier builds would skip it in silence.
+taken. A packed form of attachments would halve the log, but earlier builds would skip it in silence
+(it [came later](restart-under-load.md), with a new format version).
 Snapshots would end the replay, but need a second file that agrees with the log on a torn or old disk.
 
 | Code | Idle | Settled after | Peers | MiB |

@@ -53,4 +53,4 @@ together, which made 2 to 6 versions in place of 2 or 3.
   devices, and a tether's seal includes the device's number. So they all behave like emptied disks.
 - On 3 cores, about twice the load of the 128 machines, one full run missed `catch_up`, and one short run
   in seven evicted 13 new spares of two restarted nodes. The cause of that was not proved. The grace then
-  did not survive an election, which fits; four later runs were clean.
+  did not survive an election, which fits; four later runs were clean. It [came back](restart-under-load.md#the-false-evictions).

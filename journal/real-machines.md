@@ -68,7 +68,7 @@ offset taken out, the same record passed at 4 ms.
 **A wrong fear.** Above 256 machines this network delays the first packet to a cold peer, and we keep no
 standby links warm. I expected false evictions when relays died. There were none.
 
-## The power cut on 128 machines, not fixed
+## The power cut on 128 machines
 
 The second of the two cuts, in seconds from the restart:
 
@@ -89,6 +89,7 @@ node, fails in the same way on 24 and 28 cores: 12.3 and 12.9 s. Each daemon use
 of it was page faults and writes to the log, mostly the first touch of fresh pages, and our largest function
 had 5%. I saw nothing that would halve it, short of the packed attachments and snapshots that
 [the blackout's notes](blackout.md#the-cpu) put off. With a node to a machine it is 90 ms in all.
+That reading was mostly wrong; see [a total restart on busy machines](restart-under-load.md).
 
 **A lost record looked like a false eviction.** In a trial on eight machines, the one that I destroyed had
 made the scenario's publish. The log shows that the swapped-out process left to rejoin, and was not evicted.

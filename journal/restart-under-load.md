@@ -1,0 +1,62 @@
+# A total restart on busy machines
+
+**Problem.** On 128 one-core machines a total power cut [took 13.6 and 18.3 s](real-machines.md#the-power-cut-on-128-machines)
+to come back from. I had put that down to CPU, since the profile was flat. No machine time was left, so all
+that follows is from `tools/drill/rehearse 120 --one-core-each` with the full job, under `taskset`.
+
+A profile was the wrong tool. A scratch build that recorded every message, counted by kind for each half
+second, showed five separate things in its first few runs.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Two whole votes in a row came to nothing, 5.5 s with the cores idle | A restart needs every seat's yes, and a voter refused any term that it had already taken up. Rival candidates take it up from their own tallies, and others from pulls | A daemon votes once in any term above the one that it started with. The model was changed first, and all 45 cases stand |
+| 1.3 million request hops, where 120,000 would do | Every waiting attach was repeated after 0.3 s and at each change of route | Attaches rest 1 s, and while the log shows full rounds |
+| 21 rounds of 57 KB, then one of 336 KB | 31 bytes an attachment and 9 an enlistment | Columns and runs: 11 bytes, 8 rounds, no large entry. Log format 2 |
+| The coordinator stalled, and was replaced | One repair of 40,000 ranks took up to 68 ms of CPU, in maps with a node for each rank. That is over a second on a twentieth of a core | Flat tables: 17 ms at most |
+| 50,000 new links while the median daemon was keeping up | Slow daemons were called late, and their observers sent each four more copies of every entry, over new links | Timeouts are up to three times as long in a large launch, and entries go only to orphans |
+
+The first is a guess at the real machines' 6 s election, and the fourth at their second one. Neither could be
+confirmed there. Refusals were not traced either: the cause is from reading the code, and the failed votes stopped.
+
+## Results
+
+One power cut, from the last machine's start until all had rebuilt, in alternate runs. The rehearsal's disks come
+back on other devices, so the dead processes cost their 5 s timeout.
+
+| Cores (nodes on each) | `dbfe008` | `0096295` |
+| --- | --- | --- |
+| 24 (106) | 9.7, 8.8, 8.2 s; 93 to 114 peers | 6.4, 7.6, 6.4 s; 41 to 62 peers |
+| 12 (213) | **Failed** three times: not settled when the run ended, over 20 s later | Passed three times: 8.7, 10.1, 10.4 s, with every view within 9.7 s |
+
+The host's speed varies widely, mostly in the cost of a fresh page: an hour earlier `dbfe008` had failed on 24
+cores, three times of three. `scenarios/hard/blackout.toml` on a quiet machine took 6.2, 2.9 and 3.6 s before and 2.5,
+1.7 and 2.1 s with `bbbb9ef`, with 98 to 154 peers against 35 to 41. A crash took 62, 58 and 54 ms against 61, 56 and 58.
+
+**There is still a cliff.** The whole of `outside` on 16 cores, beside other work, failed: its first cut took
+9.9 s and its second 20.9 s, with 10,576 `catch_up` violations. The election took 1.3 s. But the daemons needed 5.6 s
+to start on logs of two launches, and the deaths came in as their timeouts ran out, as eleven epochs. A few nodes, mostly
+of one core, were 5 s behind the rest. Snapshots would shorten the start; I have not built them.
+
+## What lost
+
+| Option | Why |
+| --- | --- |
+| Pull less often after a restart (`275d6ad`), which saved 9,000 links | In 3 of 48 simulated jobs of 1,100 nodes, retired daemons took over 10 s to learn of it |
+| Stay slow until a Beat says otherwise (`57ad058`) | A bare majority, cut off in a launch, mended its tree too slowly: 1 seed in 400. The flag now expires |
+| Keep the vote rule, and stop taking up terms early | A pull must take up the term of any commit that it brings, so some refusals would remain |
+| Give nodes of new spares the launch's grace in a whole job too (`faed8b3`) | A reviewer showed that repairs then enlist dead spares one by one: 14 versions for one rack |
+
+Stretching every timeout by the length of a wave had [lost before](crowds.md), on storms. This stretch applies only
+in a launch. Random seeds have at most 200 daemons and so never slow down; `--nodes 1100` found the first two rows.
+
+## The false evictions
+
+With 450 nodes and an OS process each on 3 cores, one run in six evicted a live node, and this time I had the
+logs. It was not a launching node, as I had guessed when I wrote `faed8b3`. It shared a starved machine with the
+coordinator, and was judged 1.3 s after the election that followed. A coordinator that sees slow daemons stretches its
+timeout up to 3 s, but its successor began again at 1 s. Beats now carry the stretch. A simulator script fails without
+that and passes with it. The logs don't say whether a stretch was in force in the failed run.
+
+Twelve later runs had no false eviction, but five of them did not start within the 25 s allowed, and five more failed
+otherwise: at 2,660 processes a core, starting them takes longer than the promise. In alternate runs at a quieter time
+both old and new passed twice, and rebuilt in 9.5 and 10.6 s against 13.2 and 7.5 s.
