@@ -43,8 +43,8 @@ Result<> Daemon::run() {
 // The admin socket comes last, so a daemon that answers there is ready.
 Result<> Daemon::start() {
   for (const int signal : {SIGTERM, SIGINT}) signals_.push_back(stop_on_signal(signal));
-  remove_end_note(options_.dir);
   return begin_life()
+      .map([&] { remove_end_note(options_.dir); })
       .and_then(
           [&] { return options_.metrics ? metrics_.listen_on(*options_.metrics) : Result<>(); })
       .and_then([&] { return admin_.listen_locally(options_.dir, admin::kSocketName); });

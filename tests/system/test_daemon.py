@@ -154,8 +154,11 @@ def test_a_directory_belongs_to_one_address(daemons):
     assert daemons.init().returncode == 0
     daemon.terminate()
     daemon.wait(PATIENCE_S)
+    note = daemons.folder / "a/ended"
+    note.write_text("0")
     status, message = daemons.refusal(listen=SECOND)
     assert status == 2 and f"belongs to the daemon at {FIRST}" in message
+    assert note.exists()
 
 
 def test_garbage_is_logged_once_and_stops_nothing(daemons):
