@@ -55,13 +55,19 @@ def _lives(record: Record) -> Iterator[Life]:
             signs.setdefault(lost, []).append(view)
         in_at_epoch.update(dict.fromkeys(ranked := members, view.newest_epoch))
     authors: dict[str, int] = {}
+    rejoins: dict[str, list[Call]] = {}
+    for rejoin in record.ops("rejoin"):
+        rejoins.setdefault(rejoin.client, []).append(rejoin)
     for call in record.calls:
         # A change that is repeated after a rejoin is answered for the id that first sent it.
         about = authors.setdefault(call.args["token"], call.id) if call.op == "publish" else call.id
         if call.status == "EVICTED":
             signs.setdefault(about, []).append(call)
         elif call.op == "wait" and call.epoch is not None:
-            in_at_epoch[call.id] = max(call.epoch, in_at_epoch.get(call.id, 0))
+            # Another thread's rejoin can change the id between our noting it and the call.
+            if not any(rejoin.id > call.id and rejoin.start < call.end
+                       for rejoin in rejoins.get(call.client, [])):
+                in_at_epoch[call.id] = max(call.epoch, in_at_epoch.get(call.id, 0))
     # An epoch was committed after the start of every 'latest' that gave an earlier one.
     asks = sorted((call.epoch, call.start) for call in record.ops("latest") if call.epoch)
     starts = list(accumulate((start for _, start in asks), max, initial=0.0))
