@@ -71,3 +71,9 @@ in three runs of that length.
 - A run on starved cores failed because 6 s of silence had not made a node absent. The fault was
   blamed, and made to wait up to a minute for the absence. That hid a symptom of the stuttering
   coordinator above. The 6 s are back, and `absence_is_recorded` names such a failure.
+
+## A wait that raced a rejoin
+
+One run in nine reported a false eviction. The process had been cut off for 3.4 s and rightly evicted. While it
+rejoined, another of its threads noted the old id and began a wait, which was answered for the new one; the checker took
+that as proof that the old id had outlived the cut. It now ignores a wait that ends after its client began a rejoin to a higher id.

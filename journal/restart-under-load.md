@@ -35,7 +35,9 @@ cores, three times of three. `scenarios/hard/blackout.toml` on a quiet machine t
 **There is still a cliff.** The whole of `outside` on 16 cores, beside other work, failed: its first cut took
 9.9 s and its second 20.9 s, with 10,576 `catch_up` violations. The election took 1.3 s. But the daemons needed 5.6 s
 to start on logs of two launches, and the deaths came in as their timeouts ran out, as eleven epochs. A few nodes, mostly
-of one core, were 5 s behind the rest. Snapshots would shorten the start; I have not built them.
+of one core, were 5 s behind the rest. Snapshots would shorten the start; I have not built them. On 24 cores the
+rig brought the machines back from the second cut 27 s late, 2.6 s before the scenario's end, and that run failed
+`rebuilt`. With both cuts earlier it passed, in 6.7 and 8.3 s.
 
 ## What lost
 
