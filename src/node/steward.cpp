@@ -8,7 +8,7 @@ namespace {
 
 // So many attaches in one round are a launch, whose work goes on for about this long.
 constexpr size_t kLaunchSize = 512;
-constexpr Duration kLaunchEcho = std::chrono::seconds(1);
+constexpr Duration kLaunchEcho = std::chrono::seconds(2);
 
 template <class T>
 void move_all(std::vector<T>& from, std::vector<T>& to) {
@@ -75,7 +75,7 @@ void Steward::tick(Time now, Questions& questions) {
 // Stragglers may take several times as long as the rest.
 bool Steward::is_launching(Time now) const {
   const bool stragglers = silence_.late() != silence_.judged();
-  return launched_at_ && now < *launched_at_ + (stragglers ? 8 : 1) * kLaunchEcho;
+  return launched_at_ && now < *launched_at_ + (stragglers ? 4 : 1) * kLaunchEcho;
 }
 
 void Steward::hand_over(Time now) {
