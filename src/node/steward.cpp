@@ -6,10 +6,6 @@
 namespace pset {
 namespace {
 
-// So many attaches in one round are a launch, whose work goes on for about this long.
-constexpr size_t kLaunchSize = 512;
-constexpr Duration kLaunchEcho = std::chrono::seconds(2);
-
 template <class T>
 void move_all(std::vector<T>& from, std::vector<T>& to) {
   to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
@@ -24,7 +20,7 @@ Steward::Steward(Log& log, const Applier& applier, Time now, Duration wall_offse
       coordinator_(log, now, now.time_since_epoch() + wall_offset),
       silence_(log.settings(), now, unbroken ? log.settings().election_timeout / 2 : Duration()),
       burst_(log.settings()) {
-  if (log.slowness() > 1) launched_at_ = now;
+  if (log.slowness() > 1) launch_.renew(now);
 }
 
 void Steward::receive(Time now, Upward upward) {
@@ -59,23 +55,18 @@ void Steward::tick(Time now, Questions& questions) {
   const bool has_quorum = coordinator_.has_quorum(now, 2 * log_.settings().beat_interval());
   silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time(),
                 log_.slowness());
-  if (!log_.membership().good_standing()) launched_at_ = now;
+  if (!log_.membership().good_standing()) launch_.renew(now);
+  launch_.tick(now, silence_.late() != silence_.judged());
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
   if (planner_) hand_over(now);
   if (can_propose()) propose(now);
   const auto bulletin = [&] {
     return Bulletin{
-        silence_.late(),   planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
-        turnout_,          silence_.shift(),
-        is_launching(now), silence_.bequest(now)};
+        silence_.late(), planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
+        turnout_,        silence_.shift(),
+        launch_.is_on(), silence_.bequest(now)};
   };
   coordinator_.tick(now, silence_.standing().count(), bulletin, questions);
-}
-
-// Stragglers may take several times as long as the rest.
-bool Steward::is_launching(Time now) const {
-  const bool stragglers = silence_.late() != silence_.judged();
-  return launched_at_ && now < *launched_at_ + (stragglers ? 4 : 1) * kLaunchEcho;
 }
 
 void Steward::hand_over(Time now) {
@@ -102,8 +93,7 @@ void Steward::propose(Time now) {
       plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
                          {silence_.standing(), silence_.judged(), silence_.gone()});
   const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
-  const auto is_launch = [](const Change& change) { return change.attached.size() >= kLaunchSize; };
-  if (std::ranges::any_of(batch.changes, is_launch)) launched_at_ = now;
+  launch_.note(now, batch, applier_.directory());
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
   const Membership& membership = log_.membership();
   const bool after_retirement =

@@ -5,6 +5,7 @@
 
 #include "agreement/coordinator.hpp"
 #include "detector/burst.hpp"
+#include "detector/launch_watch.hpp"
 #include "detector/silence.hpp"
 #include "directory/planner.hpp"
 #include "node/applier.hpp"
@@ -31,7 +32,6 @@ class Steward {
 
  private:
   [[nodiscard]] bool is_own(const Wave& wave) const;
-  [[nodiscard]] bool is_launching(Time now) const;
   void hand_over(Time now);
   void propose(Time now);
   void release_deaths(Time now);
@@ -46,11 +46,11 @@ class Steward {
   Coordinator coordinator_;
   Silence silence_;
   Burst burst_;
+  LaunchWatch launch_;
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;
   Index retired_seen_at_;
-  std::optional<Time> launched_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
 };

@@ -15,19 +15,56 @@ Duration time_to_evict(Stage& stage, Machine machine) {
   return stage.cluster.timeline().now() - began;
 }
 
-TEST(Launch, ALargeJobWaitsLongerForASilentNodeUntilItsRestartIsOver) {
-  Stage stage({.nodes = kNodes}, ocean_of(2));
-  const Machines leaves = stage.leaves();
-  stage.attach(leaves[100], 0);
-  stage.attach(leaves[200], 1);
-  stage.run_for(9s);
-  stage.restart_all_daemons();
-  ASSERT_TRUE(stage.eventually([&] { return stage.daemon(leaves[100]).status().good_standing; }));
-  const Duration in_launch = time_to_evict(stage, leaves[100]);
+// Ranks 0 and 1 are "ocean", and rank 2 is alone in "ice". Every daemon has just restarted.
+class LargeRestart : public testing::Test {
+ protected:
+  void SetUp() override {
+    const Machines leaves = stage_.leaves();
+    for (uint32_t rank = 0; rank < 3; ++rank) {
+      homes_.push_back(leaves[100 * (rank + 1)]);
+      ranks_.push_back(&stage_.attach(homes_.back(), rank));
+    }
+    stage_.run_for(9s);
+    stage_.restart_all_daemons();
+    ASSERT_TRUE(stage_.eventually([&] { return stage_.daemon(homes_[0]).status().good_standing; }));
+  }
+
+  // Returns when the next beat has told what followed from the meeting.
+  void meet(const std::string& name, std::span<Process* const> members) {
+    std::vector<Pending> meetings;
+    for (Process* member : members) {
+      meetings.push_back(stage_.start(*member, MeetCall{{name, Version(1)}, 0}));
+    }
+    for (const Pending& meeting : meetings) ASSERT_EQ(stage_.finish(meeting).status, PSET_OK);
+    stage_.run_for(Settings().beat_interval());
+  }
+
+  Stage stage_{{.nodes = kNodes}, {.sets = {{"ocean", {{0, 2, 1}}}, {"ice", {{2, 1, 1}}}}}};
+  Machines homes_;
+  std::vector<Process*> ranks_;
+};
+
+TEST_F(LargeRestart, WaitsLongerForASilentNodeUntilItIsOver) {
+  const Duration in_launch = time_to_evict(stage_, homes_[0]);
   EXPECT_GT(in_launch, 2500ms);
   EXPECT_LT(in_launch, 3500ms);
-  stage.run_for(6s);
-  EXPECT_LT(time_to_evict(stage, leaves[200]), 1300ms);
+  stage_.run_for(6s);
+  EXPECT_LT(time_to_evict(stage_, homes_[1]), 1300ms);
+}
+
+TEST_F(LargeRestart, IsNotRevivedByASilentNode) {
+  stage_.run_for(2500ms);
+  EXPECT_LT(time_to_evict(stage_, homes_[0]), 1300ms);
+}
+
+TEST_F(LargeRestart, EndsWhenMostOfTheJobHasMet) {
+  meet("ocean", std::span(ranks_).first(2));
+  EXPECT_LT(time_to_evict(stage_, homes_[0]), 1300ms);
+}
+
+TEST_F(LargeRestart, OutlastsAMeetingOfAFew) {
+  meet("ice", std::span(ranks_).last(1));
+  EXPECT_GT(time_to_evict(stage_, homes_[0]), 2500ms);
 }
 
 TEST(Launch, AnElectionNeitherEndsNorRenewsTheAllowanceForSlowNodes) {
