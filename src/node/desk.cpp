@@ -81,7 +81,7 @@ void Desk::before_flush(Time now) {
 
 DeskEffects Desk::after_flush(Time now, const Effects& effects) {
   DeskEffects out;
-  const Term earlier_term = term_;
+  const Term earlier_term = requests_.term();
   for (const Applied& applied : effects.applied) {
     absorb(now, applied);
     if (has_audience_)
@@ -93,7 +93,7 @@ DeskEffects Desk::after_flush(Time now, const Effects& effects) {
 
   // A new coordinator knows nothing of what the last one was told.
   const bool was_in_touch = std::exchange(in_touch_, node_.in_touch(now));
-  if (effects.rerouted || term_ != earlier_term || (in_touch_ && !was_in_touch)) {
+  if (effects.rerouted || requests_.term() != earlier_term || (in_touch_ && !was_in_touch)) {
     residents_.hurry(now);
     requests_.hurry(now);
     meetings_.hurry(now);
@@ -116,7 +116,6 @@ Time Desk::deadline() const {
 }
 
 void Desk::absorb(Time now, const Applied& applied) {
-  term_ = applied.entry->term;
   requests_.absorb(now, applied);
   for (const Change& change : applied.batch.changes) {
     residents_.absorb(change);

@@ -63,7 +63,6 @@ class Desk {
   DeskReplies replies_;
   std::vector<std::string> layout_names_;
   std::string told_stuck_;
-  Term term_;  // of the last applied entry
   bool in_touch_ = false;
   bool replayed_ = false;      // the node has once applied all that it held
   bool has_audience_ = false;  // some client has been welcomed

@@ -25,6 +25,8 @@ class DeskRequests {
 
   // Takes every applied entry, in order.
   void absorb(Time now, const Applied& applied);
+  // Of the last of them.
+  [[nodiscard]] Term term() const { return term_; }
   void confirm(Ticket ticket, DeskReplies& replies);
   void hurry(Time now);
 

@@ -132,15 +132,16 @@ void Residents::advance_watch(Time now) {
 
 // Until it has applied its own admission, the daemon may have yet to learn of a hold.
 Duration Residents::head_start(Time now) const {
-  const bool up_to_date = !node_.is_replaying() && node_.status(now).good_standing;
-  return deserted_for_ && up_to_date ? *deserted_for_ : Duration();
+  if (!deserted_for_ || node_.is_replaying()) return {};
+  return node_.status(now).good_standing ? *deserted_for_ : Duration();
 }
 
 void Residents::judge_silence(Time now) {
   const Duration timeout = node_.settings().process_timeout;
+  const Duration for_unclaimed = timeout - head_start(now);
   for (auto& [process, resident] : residents_) {
     if (resident.owner == ConnectionId()) {
-      if (watch_ - resident.heard + head_start(now) >= timeout) doom(process, Cause::kCrashed);
+      if (watch_ - resident.heard >= for_unclaimed) doom(process, Cause::kCrashed);
       continue;
     }
     if (watch_ - resident.heard < timeout) continue;
