@@ -105,7 +105,7 @@ void Coordinator::tick_round(Time now, Questions& questions) {
       round.entries.push_back(std::exchange(unsent_, nullptr));
     }
     questions.push_back({Append{std::move(round)}});
-    repeat_round_at_ = now + 2 * log_.settings().beat_interval();
+    repeat_round_at_ = now + 2 * log_.settings().beat_interval() * log_.slowness();
   } else if (log_.commit() > announced_) {
     questions.push_back({Decision{segment()}});
   }

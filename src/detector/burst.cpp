@@ -12,15 +12,15 @@ void Burst::add(Time now, const Death& death) {
   quiet_at_ = now + quiet_;
 }
 
-bool Burst::due(Time now, bool judged, bool suspects) {
-  if (held_.empty() && !judged) {
+bool Burst::due(Time now, Signs signs) {
+  if (held_.empty() && !signs.judged) {
     limit_at_ = kNever;
     return false;
   }
   if (limit_at_ == kNever) limit_at_ = now + limit_;
   // A verdict needs no quiet time: a node that failed with it would have been late for a while.
-  const bool calm = !suspects && (held_.empty() || now >= quiet_at_);
-  return lone_ || calm || now >= limit_at_ || quiet_ == Duration();
+  const bool calm = !signs.suspects && (held_.empty() || now >= quiet_at_);
+  return (!signs.flood && (lone_ || calm)) || now >= limit_at_ || quiet_ == Duration();
 }
 
 std::vector<Death> Burst::take() {

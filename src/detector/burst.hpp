@@ -18,11 +18,17 @@ class Burst {
   // Repeats are ignored.
   void add(Time now, const Death& death);
 
-  // Whether to publish now. `judged`: some nodes' members are to be evicted. `suspects`: other
-  // nodes with members are late. If so, take() the processes that have died.
-  [[nodiscard]] bool due(Time now, bool judged, bool suspects);
+  struct Signs {
+    bool judged = false;    // some nodes' members are to be evicted
+    bool suspects = false;  // other nodes with members are late
+    // Thousands of attaches wait. After a power cut, the old processes are found dead meanwhile,
+    // node by node, so no death is a lone one.
+    bool flood = false;
+  };
+  // Whether to publish now. If so, take() the processes that have died.
+  [[nodiscard]] bool due(Time now, Signs signs);
   [[nodiscard]] std::vector<Death> take();
-  // Lateness is not foreseen here: ask due() again whenever it changes.
+  // Signs are not foreseen here: ask due() again whenever they change.
   [[nodiscard]] Time deadline(Time now) const;
 
  private:

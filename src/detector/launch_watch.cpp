@@ -1,14 +1,12 @@
 #include "detector/launch_watch.hpp"
 
+#include "directory/influx.hpp"
+
 namespace pset {
 namespace {
 
-using namespace std::chrono_literals;
-
-// So many attaches in one round are a launch, whose work goes on for about this long.
+// So many attaches in one round are a launch.
 constexpr size_t kCrowd = 512;
-constexpr Duration kWork = 2s;
-constexpr Duration kStragglersWork = 8s;
 
 bool is_most_of_job(const Met& met, const Directory& directory) {
   const SetPointer set = directory.view().find(met.set.name);
@@ -19,21 +17,21 @@ bool is_most_of_job(const Met& met, const Directory& directory) {
 
 void LaunchWatch::renew(Time now) {
   on_ = true;
-  done_at_ = now + kWork;
-  limit_at_ = now + kStragglersWork;
+  has_met_ = false;
+  limit_at_ = now + kLaunchLasts;
 }
 
 void LaunchWatch::note(Time now, const Batch& batch, const Directory& directory) {
   for (const Change& change : batch.changes) {
     if (change.attached.size() >= kCrowd) renew(now);
     for (const Met& met : change.met) {
-      if (on_ && is_most_of_job(met, directory)) done_at_ = now;
+      if (on_ && is_most_of_job(met, directory)) has_met_ = true;
     }
   }
 }
 
 void LaunchWatch::tick(Time now, bool stragglers) {
-  if (now >= (stragglers ? limit_at_ : done_at_)) on_ = false;
+  if (now >= limit_at_ || (has_met_ && !stragglers)) on_ = false;
 }
 
 }  // namespace pset

@@ -10,8 +10,8 @@ class LaunchWatch {
  public:
   // A launch begins, or goes on.
   void renew(Time now);
-  // Takes each batch as it is planned. A crowd of attaches renews the launch, and a meeting of most
-  // of the job shows that its work is done.
+  // Takes each batch as it is planned. A crowd of attaches renews the launch. Only a meeting of
+  // most of the job shows that its work is done before kLaunchLasts: a lull does not.
   void note(Time now, const Batch& batch, const Directory& directory);
   // `stragglers`: some nodes are late and not judged. They prolong a launch, and never revive one.
   void tick(Time now, bool stragglers);
@@ -20,8 +20,8 @@ class LaunchWatch {
 
  private:
   bool on_ = false;
-  Time done_at_{};
-  Time limit_at_{};  // for stragglers
+  bool has_met_ = false;
+  Time limit_at_{};
 };
 
 }  // namespace pset

@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 constexpr int kRestInRounds = 4;
 // A crowd is over when nobody has come for this long. No rest is longer.
 constexpr Duration kQuiet = 500ms;
-// Under the ten seconds in which a job is promised to settle.
-constexpr Duration kLaunchLasts = 8s;
 
 }  // namespace
 

@@ -8,6 +8,9 @@
 
 namespace pset {
 
+// At most. Under the ten seconds in which a job is promised to settle.
+constexpr Duration kLaunchLasts = std::chrono::seconds(8);
+
 class Influx {
  public:
   // The batch now being planned has one more attach or leave.

@@ -355,6 +355,8 @@ bool Planner::is_launching(Time now, NodeId node) const {
   return state_->influx.is_launching(now, node);
 }
 
+bool Planner::is_flooded() const { return state_->inbox.comings_and_goings() >= 2 * kAmpleCrowd; }
+
 std::vector<StuckMeeting> Planner::stuck_meetings(Time now) const {
   return state_->meetings.stuck(now);
 }

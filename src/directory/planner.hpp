@@ -45,6 +45,9 @@ class Planner {
   // on that node then costs little.
   [[nodiscard]] bool is_launching(Time now, NodeId node) const;
 
+  // Whether the attaches and leaves that wait will take more than the next batch.
+  [[nodiscard]] bool is_flooded() const;
+
   // The few oldest meetings that have been open for over 200 ms.
   [[nodiscard]] std::vector<StuckMeeting> stuck_meetings(Time now) const;
 

@@ -3,6 +3,13 @@
 #include <utility>
 
 namespace pset {
+namespace {
+
+// A daemon that is starved of CPU runs seldom. It has waited long enough for its processes to come
+// back if it has looked this often in their timeout, since each look gave them a turn too.
+constexpr int kLooksForAReturn = 5;
+
+}  // namespace
 
 void Residents::expect(ConnectionId from, RequestId request) {
   expected_[request] = from;
@@ -119,29 +126,28 @@ Duration Residents::longest_step() const { return 2 * node_.settings().beat_inte
 void Residents::advance_watch(Time now) {
   const Time last = std::exchange(last_flush_, now);
   if (last > now || node_.directory().held()) return;
-  const Duration ran = std::min(now - last, longest_step());
-  if (live_.empty() || !node_.in_touch(now)) {
-    if (deserted_for_) *deserted_for_ += ran;
-    return;
+  if (deserted_for_) {
+    *deserted_for_ += std::min(now - last, node_.settings().process_timeout / kLooksForAReturn);
   }
-  watch_ += ran;
+  if (live_.empty() || !node_.in_touch(now)) return;
+  watch_ += std::min(now - last, longest_step());
   if (watch_ - judged_ < node_.settings().process_timeout / 32) return;
   judged_ = watch_;
   judge_silence(now);
 }
 
 // Until it has applied its own admission, the daemon may have yet to learn of a hold.
-Duration Residents::head_start(Time now) const {
-  if (!deserted_for_ || node_.is_replaying()) return {};
-  return node_.status(now).good_standing ? *deserted_for_ : Duration();
+bool Residents::is_deserted(Time now) const {
+  return deserted_for_ >= node_.settings().process_timeout && !node_.is_replaying() &&
+         node_.status(now).good_standing;
 }
 
 void Residents::judge_silence(Time now) {
   const Duration timeout = node_.settings().process_timeout;
-  const Duration for_unclaimed = timeout - head_start(now);
+  const bool deserted = is_deserted(now);
   for (auto& [process, resident] : residents_) {
     if (resident.owner == ConnectionId()) {
-      if (watch_ - resident.heard >= for_unclaimed) doom(process, Cause::kCrashed);
+      if (deserted || watch_ - resident.heard >= timeout) doom(process, Cause::kCrashed);
       continue;
     }
     if (watch_ - resident.heard < timeout) continue;

@@ -62,7 +62,7 @@ class Residents {
   void look_for_unclaimed(Time now);
   [[nodiscard]] Duration longest_step() const;
   void advance_watch(Time now);
-  [[nodiscard]] Duration head_start(Time now) const;
+  [[nodiscard]] bool is_deserted(Time now) const;
   void judge_silence(Time now);
   void doom(ProcessId process, Cause cause);
   [[nodiscard]] bool owns(ConnectionId connection, ProcessId process) const;
@@ -79,8 +79,8 @@ class Residents {
   // The watch runs only while this daemon does, is in touch, and evictions are not held.
   Duration watch_{};
   Duration judged_{};
-  // While nobody has come back to this daemon, its running time off the watch counts against the
-  // unclaimed too. After a power cut, their timeout and the election then run side by side.
+  // How long this daemon has run with nobody coming back to it, in touch or not. After a power cut,
+  // the timeout of the unclaimed and the election then run side by side.
   std::optional<Duration> deserted_for_ = Duration();
   Time last_flush_ = kNever;
 };

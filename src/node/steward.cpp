@@ -118,7 +118,7 @@ void Steward::release_deaths(Time now) {
       }
     });
   }
-  if (!burst_.due(now, !judged.empty(), suspects)) return;
+  if (!burst_.due(now, {!judged.empty(), suspects, planner_->is_flooded()})) return;
   coordinator_.make_way(now);
   for (const Death& death : burst_.take()) planner_->evict(death);
   for (const NodeId node : judged) planner_->evict_node(node, Cause::kNodeSilent);

@@ -99,22 +99,31 @@ TEST_F(SilenceTest, JudgesADaemonThatAnswersButIsNeverAdmitted) {
 TEST(Burst, PublishesALoneDeathAtOnceAndHoldsTheNextUntilQuiet) {
   Burst burst((Settings()));
   burst.add(kStart, {ProcessId(1)});
-  ASSERT_TRUE(burst.due(kStart, false, false));
+  ASSERT_TRUE(burst.due(kStart, {}));
   EXPECT_EQ(burst.take().size(), 1U);
   burst.add(kStart + 10ms, {ProcessId(1)});
   burst.add(kStart + 100ms, {ProcessId(2)});
   burst.add(kStart + 200ms, {ProcessId(3)});
-  EXPECT_FALSE(burst.due(kStart + 499ms, false, false));
-  ASSERT_TRUE(burst.due(kStart + 500ms, false, false));
+  EXPECT_FALSE(burst.due(kStart + 499ms, {}));
+  ASSERT_TRUE(burst.due(kStart + 500ms, {}));
   EXPECT_EQ(burst.take().size(), 2U);
+}
+
+TEST(Burst, HoldsEvenALoneDeathInAFloodButNotPastTheLimit) {
+  Burst burst((Settings()));
+  burst.add(kStart, {ProcessId(1)});
+  EXPECT_FALSE(burst.due(kStart, {.flood = true}));
+  EXPECT_FALSE(burst.due(kStart + 2999ms, {.flood = true}));
+  EXPECT_TRUE(burst.due(kStart + 2999ms, {}));
+  EXPECT_TRUE(burst.due(kStart + 3s, {.flood = true}));
 }
 
 TEST(Burst, HoldsAVerdictWhileOtherNodesAreLateButNotPastTheLimit) {
   Burst burst((Settings()));
-  EXPECT_FALSE(burst.due(kStart, true, true));
-  EXPECT_FALSE(burst.due(kStart + 2999ms, true, true));
-  EXPECT_TRUE(burst.due(kStart + 3s, true, true));
-  EXPECT_TRUE(Burst(Settings()).due(kStart, true, false));
+  EXPECT_FALSE(burst.due(kStart, {.judged = true, .suspects = true}));
+  EXPECT_FALSE(burst.due(kStart + 2999ms, {.judged = true, .suspects = true}));
+  EXPECT_TRUE(burst.due(kStart + 3s, {.judged = true, .suspects = true}));
+  EXPECT_TRUE(Burst(Settings()).due(kStart, {.judged = true}));
 }
 
 }  // namespace

@@ -177,6 +177,22 @@ TEST(Restart, TheTimeoutOfTheDeadRunsWhileTheJobWaitsForAQuorum) {
   EXPECT_THAT(stage.members("ocean"), Each(PSET_VACANT));
 }
 
+TEST(Restart, TheTimeoutOfTheDeadRunsOnADaemonThatSeldomDoes) {
+  Stage stage({.nodes = 3}, ocean_of(1));
+  stage.population.excuse_all();
+  stage.attach(2, 0);
+  restart_all_but(stage, 1);
+  for (int turn = 0; turn < 6; ++turn) {
+    stage.daemon(2).pause();
+    stage.run_for(900ms);
+    stage.daemon(2).resume();
+    stage.run_for(10ms);
+  }
+  stage.daemon(1).start();
+  stage.run_for(2s);
+  EXPECT_THAT(stage.members("ocean"), Each(PSET_VACANT));
+}
+
 TEST(Restart, ASleeperKeepsItsWholeTimeoutOnceANeighbourIsBack) {
   Stage stage({.nodes = 3}, ocean_of(2));
   stage.attach(0, 0);
