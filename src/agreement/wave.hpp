@@ -56,9 +56,12 @@ struct Bulletin {
   std::vector<StuckMeeting> stuck;
   Turnout turnout;
   uint32_t shift = 0;              // which of its candidates now observe each late daemon
-  bool launching = false;          // processes are attaching in hundreds, or are expected to
+  Duration launch_left{};          // at most; 0 unless the whole job is starting
   std::optional<Stretch> stretch;  // for its successor
-  PSET_FIELDS(late, stuck, turnout, shift, launching, stretch)
+  [[nodiscard]] bool valid() const {
+    return launch_left >= Duration() && launch_left <= std::chrono::days(1);
+  }
+  PSET_FIELDS(late, stuck, turnout, shift, launch_left, stretch)
 };
 
 struct Census {

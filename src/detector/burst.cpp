@@ -19,8 +19,11 @@ bool Burst::due(Time now, Signs signs) {
   }
   if (limit_at_ == kNever) limit_at_ = now + limit_;
   // A verdict needs no quiet time: a node that failed with it would have been late for a while.
-  const bool calm = !signs.suspects && (held_.empty() || now >= quiet_at_);
-  return (!signs.flood && (lone_ || calm)) || now >= limit_at_ || quiet_ == Duration();
+  // Nor does it wait for a flood, which may hold attaches of that node that must be dropped.
+  const bool more = signs.suspects || (signs.flood && !signs.judged);
+  const bool calm = !more && (held_.empty() || now >= quiet_at_);
+  if (signs.flood) lone_ = false;
+  return lone_ || calm || now >= limit_at_ || quiet_ == Duration();
 }
 
 std::vector<Death> Burst::take() {

@@ -8,30 +8,35 @@ namespace {
 // So many attaches in one round are a launch.
 constexpr size_t kCrowd = 512;
 
+// Until the layout's sets all exist, most of the job may have yet to attach.
 bool is_most_of_job(const Met& met, const Directory& directory) {
   const SetPointer set = directory.view().find(met.set.name);
-  return set && 2 * set->members.size() > directory.live_count();
+  return set && 2 * set->members.size() > directory.live_count() && directory.layout().sets.empty();
 }
 
 }  // namespace
 
 void LaunchWatch::renew(Time now) {
-  on_ = true;
-  has_met_ = false;
-  limit_at_ = now + kLaunchLasts;
+  until_ = now + kLaunchLasts;
+  heard_since_meeting_.reset();
 }
 
 void LaunchWatch::note(Time now, const Batch& batch, const Directory& directory) {
   for (const Change& change : batch.changes) {
     if (change.attached.size() >= kCrowd) renew(now);
+    if (now >= until_ || heard_since_meeting_) continue;
     for (const Met& met : change.met) {
-      if (on_ && is_most_of_job(met, directory)) has_met_ = true;
+      if (is_most_of_job(met, directory)) heard_since_meeting_.emplace();
     }
   }
 }
 
-void LaunchWatch::tick(Time now, bool stragglers) {
-  if (now >= limit_at_ || (has_met_ && !stragglers)) on_ = false;
+void LaunchWatch::heard(const Bitmap& alive) {
+  if (heard_since_meeting_) heard_since_meeting_->merge(alive);
+}
+
+void LaunchWatch::tick(const Bitmap& awaited) {
+  if (heard_since_meeting_ && (awaited - *heard_since_meeting_).empty()) *this = {};
 }
 
 }  // namespace pset

@@ -1,6 +1,11 @@
 // The coordinator's view of whether the whole job is starting, so that every node is busy.
 // Log::slowness() says what follows from that.
+//
+// A lull does not show that a launch is over. A meeting of most of the job does, once every daemon
+// has answered after it.
 #pragma once
+
+#include <optional>
 
 #include "directory/directory.hpp"
 
@@ -10,18 +15,20 @@ class LaunchWatch {
  public:
   // A launch begins, or goes on.
   void renew(Time now);
-  // Takes each batch as it is planned. A crowd of attaches renews the launch. Only a meeting of
-  // most of the job shows that its work is done before kLaunchLasts: a lull does not.
+  // Takes over what is left of the last coordinator's.
+  void inherit(Time until) { until_ = until; }
+  // Takes each batch as it is planned.
   void note(Time now, const Batch& batch, const Directory& directory);
-  // `stragglers`: some nodes are late and not judged. They prolong a launch, and never revive one.
-  void tick(Time now, bool stragglers);
+  void heard(const Bitmap& alive);
+  // `awaited`: the daemons that are not judged.
+  void tick(const Bitmap& awaited);
 
-  [[nodiscard]] bool is_on() const { return on_; }
+  // At most. Zero if no launch is on.
+  [[nodiscard]] Duration time_left(Time now) const { return std::max(until_, now) - now; }
 
  private:
-  bool on_ = false;
-  bool has_met_ = false;
-  Time limit_at_{};
+  Time until_{};
+  std::optional<Bitmap> heard_since_meeting_;
 };
 
 }  // namespace pset

@@ -8,7 +8,7 @@
 
 namespace pset {
 
-// At most. Under the ten seconds in which a job is promised to settle.
+// From its last sign. Under the ten seconds in which a job is promised to settle.
 constexpr Duration kLaunchLasts = std::chrono::seconds(8);
 
 class Influx {

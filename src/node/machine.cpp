@@ -118,7 +118,7 @@ void Node::Machine::force_recovery(Time now) {
 Effects Node::Machine::flush(Time now) {
   notice_stall(now);
   const Duration trust = kLaunchTrustedInTimeouts * log_.settings().election_timeout;
-  log_.note_launch(bulletin_.launching && now < bulletin_at_ + trust);
+  log_.note_launch(now < bulletin_at_ + std::min(bulletin_.launch_left, trust));
   tenure_.ask_for_seat(now, in_touch(now));
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
@@ -178,9 +178,7 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
   } else if (election_.count(now, wave, tally, forced, questions_)) {
     const bool unbroken = voter_.coordinator(now, 2 * log_.settings().election_timeout).has_value();
     steward_.emplace(log_, applier_, now, wall_offset_, unbroken);
-    if (const auto& stretch = bulletin_.stretch) {
-      steward_->inherit(now, {stretch->timeout, bulletin_at_ + stretch->lasts - now});
-    }
+    steward_->inherit(now, bulletin_, bulletin_at_);
     ++elections_won_;
     effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
   }

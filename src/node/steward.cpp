@@ -19,8 +19,13 @@ Steward::Steward(Log& log, const Applier& applier, Time now, Duration wall_offse
       wall_offset_(wall_offset),
       coordinator_(log, now, now.time_since_epoch() + wall_offset),
       silence_(log.settings(), now, unbroken ? log.settings().election_timeout / 2 : Duration()),
-      burst_(log.settings()) {
-  if (log.slowness() > 1) launch_.renew(now);
+      burst_(log.settings()) {}
+
+void Steward::inherit(Time now, const Bulletin& last, Time heard_at) {
+  if (last.stretch) {
+    silence_.inherit(now, {last.stretch->timeout, heard_at + last.stretch->lasts - now});
+  }
+  if (log_.slowness() > 1) launch_.inherit(heard_at + last.launch_left);
 }
 
 void Steward::receive(Time now, Upward upward) {
@@ -36,7 +41,9 @@ bool Steward::is_own(const Wave& wave) const {
 }
 
 void Steward::heard(const Wave& wave, const Tally& fresh) {
-  if (is_own(wave)) silence_.heard(fresh);
+  if (!is_own(wave)) return;
+  silence_.heard(fresh);
+  launch_.heard(fresh.alive);
 }
 
 std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tally& tally,
@@ -56,15 +63,17 @@ void Steward::tick(Time now, Questions& questions) {
   silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time(),
                 log_.slowness());
   if (!log_.membership().good_standing()) launch_.renew(now);
-  launch_.tick(now, silence_.late() != silence_.judged());
+  launch_.tick(log_.membership().committed().voters() - silence_.judged());
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
   if (planner_) hand_over(now);
   if (can_propose()) propose(now);
   const auto bulletin = [&] {
-    return Bulletin{
-        silence_.late(), planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
-        turnout_,        silence_.shift(),
-        launch_.is_on(), silence_.bequest(now)};
+    return Bulletin{silence_.late(),
+                    planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
+                    turnout_,
+                    silence_.shift(),
+                    launch_.time_left(now),
+                    silence_.bequest(now)};
   };
   coordinator_.tick(now, silence_.standing().count(), bulletin, questions);
 }

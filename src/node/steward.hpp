@@ -18,7 +18,8 @@ class Steward {
   // `unbroken`: the job had a coordinator until about one election ago.
   Steward(Log& log, const Applier& applier, Time now, Duration wall_offset, bool unbroken);
 
-  void inherit(Time now, const Stretch& last) { silence_.inherit(now, last); }
+  // Goes on with the patience of the last coordinator, whose last beat came at `heard_at`.
+  void inherit(Time now, const Bulletin& last, Time heard_at);
 
   void receive(Time now, Upward upward);
   // Takes only the replies that have just come: a straggler must not renew a wave's older ones.

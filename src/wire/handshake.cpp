@@ -8,7 +8,7 @@ namespace pset {
 namespace {
 
 constexpr std::string_view kMagic = "pset";
-constexpr uint32_t kWireVersion = 4;
+constexpr uint32_t kWireVersion = 5;
 constexpr size_t kCodeBytes = sizeof(Key::bytes);
 
 // Offsets in a Hello.

@@ -115,6 +115,7 @@ TEST(Burst, HoldsEvenALoneDeathInAFloodButNotPastTheLimit) {
   EXPECT_FALSE(burst.due(kStart, {.flood = true}));
   EXPECT_FALSE(burst.due(kStart + 2999ms, {.flood = true}));
   EXPECT_TRUE(burst.due(kStart + 2999ms, {}));
+  EXPECT_TRUE(burst.due(kStart + 2999ms, {.judged = true, .flood = true}));
   EXPECT_TRUE(burst.due(kStart + 3s, {.flood = true}));
 }
 

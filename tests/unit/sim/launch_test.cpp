@@ -15,6 +15,38 @@ Duration time_to_evict(Stage& stage, Machine machine) {
   return stage.cluster.timeline().now() - began;
 }
 
+void meet(Stage& stage, const std::string& name, std::span<Process* const> members) {
+  std::vector<Pending> meetings;
+  for (Process* member : members) {
+    meetings.push_back(stage.start(*member, MeetCall{{name, Version(1)}, 0}));
+  }
+  for (const Pending& meeting : meetings) ASSERT_EQ(stage.finish(meeting).status, PSET_OK);
+}
+
+// The first ranks attach at once, 16 to a leaf, when the start of the daemons is long past.
+std::vector<Process*> attach_crowd(Stage& stage, uint32_t count) {
+  stage.run_for(9s);
+  const Machines leaves = stage.leaves();
+  std::vector<Process*> ranks;
+  std::vector<Pending> joins;
+  Program* program = nullptr;
+  for (uint32_t rank = 0; rank < count; ++rank) {
+    if (rank % 16 == 0) program = &stage.population.launch(leaves[rank / 16]);
+    ranks.push_back(&program->open(rank));
+    joins.push_back(stage.start(*ranks.back(), JoinCall{}));
+  }
+  for (const Pending& join : joins) EXPECT_EQ(stage.finish(join).status, PSET_OK);
+  stage.settle();
+  return ranks;
+}
+
+void stall(Stage& stage, Machine machine, Duration span) {
+  stage.daemon(machine).pause();
+  stage.run_for(span);
+  stage.daemon(machine).resume();
+  stage.run_for(200ms);
+}
+
 // Ranks 0 and 1 are "ocean", and rank 2 is alone in "ice". Every daemon has just restarted.
 class LargeRestart : public testing::Test {
  protected:
@@ -27,16 +59,6 @@ class LargeRestart : public testing::Test {
     stage_.run_for(9s);
     stage_.restart_all_daemons();
     ASSERT_TRUE(stage_.eventually([&] { return stage_.daemon(homes_[0]).status().good_standing; }));
-  }
-
-  // Returns when the next beat has told what followed from the meeting.
-  void meet(const std::string& name, std::span<Process* const> members) {
-    std::vector<Pending> meetings;
-    for (Process* member : members) {
-      meetings.push_back(stage_.start(*member, MeetCall{{name, Version(1)}, 0}));
-    }
-    for (const Pending& meeting : meetings) ASSERT_EQ(stage_.finish(meeting).status, PSET_OK);
-    stage_.run_for(Settings().beat_interval());
   }
 
   Stage stage_{{.nodes = kNodes}, {.sets = {{"ocean", {{0, 2, 1}}}, {"ice", {{2, 1, 1}}}}}};
@@ -53,14 +75,108 @@ TEST_F(LargeRestart, WaitsLongerForASilentNodeUntilItIsOver) {
 }
 
 TEST_F(LargeRestart, EndsForGoodWhenMostOfTheJobHasMet) {
-  meet("ocean", std::span(ranks_).first(2));
+  meet(stage_, "ocean", std::span(ranks_).first(2));
+  stage_.run_for(2 * Settings().beat_interval());
   EXPECT_LT(time_to_evict(stage_, homes_[0]), 1300ms);
 }
 
 TEST_F(LargeRestart, OutlastsALullAndAMeetingOfAFew) {
-  meet("ice", std::span(ranks_).last(1));
+  meet(stage_, "ice", std::span(ranks_).last(1));
   stage_.run_for(3s);
   EXPECT_GT(time_to_evict(stage_, homes_[0]), 2500ms);
+}
+
+TEST_F(LargeRestart, IsNeitherEndedNorRenewedByAnElection) {
+  const auto lose_coordinator = [&] {
+    ASSERT_THAT(homes_, testing::Not(testing::Contains(stage_.coordinator())));
+    stage_.power_off(stage_.coordinator());
+    ASSERT_TRUE(stage_.eventually([&] { return stage_.cluster.coordinator().has_value(); }));
+  };
+  lose_coordinator();
+  EXPECT_GT(time_to_evict(stage_, homes_[0]), 2s);
+  stage_.run_for(1s);
+  lose_coordinator();
+  stage_.run_for(3s);
+  EXPECT_LT(time_to_evict(stage_, homes_[1]), 1300ms);
+}
+
+TEST_F(LargeRestart, SoonRecordsADeadNodeSoThatTheNextNeedNotWaitForIt) {
+  stage_.power_off(homes_[0]);
+  stage_.run_for(5500ms);
+  const Machines others = stage_.cluster.all_but({homes_[0]});
+  for (const Machine machine : others) stage_.power_off(machine);
+  for (const Machine machine : others) stage_.daemon(machine).start();
+  EXPECT_TRUE(stage_.eventually([&] { return stage_.cluster.coordinator().has_value(); }));
+}
+
+TEST(Launch, ANodeThatIsStalledWhileMostOfTheJobMeetsKeepsTheLaunchOn) {
+  Stage stage({.nodes = kNodes}, {.sets = {{"ocean", {{0, 880, 1}}}, {"air", {{880, 720, 1}}}}});
+  const std::vector<Process*> ranks = attach_crowd(stage, 1600);
+  const Machine slow = stage.leaves()[90];
+  stage.daemon(slow).pause();
+  stage.run_for(400ms);
+  meet(stage, "ocean", std::span(ranks).first(880));
+  stage.run_for(1400ms);
+  stage.daemon(slow).resume();
+  stage.run_for(1s);
+  EXPECT_EQ(stage.version("air"), 1U);
+}
+
+TEST(Launch, AMeetingOfTheFirstToAttachDoesNotEndIt) {
+  Stage stage({.nodes = kNodes},
+              {.sets = {{"coupler", {{0, 640, 1}}}, {"ocean", {{640, 15360, 1}}}}});
+  const std::vector<Process*> ranks = attach_crowd(stage, 640);
+  ASSERT_TRUE(stage.eventually([&] { return stage.version("coupler") == 1; }));
+  stage.settle();
+  meet(stage, "coupler", ranks);
+  stage.run_for(300ms);
+  const Machine busy = stage.coordinator();
+  const Term term = stage.daemon(busy).status().term;
+  stall(stage, busy, 800ms);
+  EXPECT_EQ(stage.daemon(stage.coordinator()).status().term, term);
+}
+
+// Many rounds of attaches wait, and the job still lacks a rank.
+class Flood : public testing::Test {
+ protected:
+  void SetUp() override {
+    first_ = &stage_.attach(leaf_, 0);
+    stage_.run_for(9s);
+    attach_spares(stage_.cluster.all_but({leaf_}), 500);
+  }
+
+  void attach_spares(const Machines& machines, int each) {
+    for (const Machine machine : machines) {
+      Program& program = stage_.population.launch(machine);
+      for (int count = 0; count < each; ++count) {
+        stage_.start(program.open(0, PSET_ROLE_SPARE), JoinCall{});
+      }
+    }
+    stage_.run_for(30ms);
+  }
+
+  [[nodiscard]] bool is_out_within(Duration limit) {
+    return stage_.eventually([&] { return !stage_.cluster.sets().live(ProcessId(1)); }, limit);
+  }
+
+  Stage stage_{{.nodes = 64, .sync_time = 200ms},
+               {.sets = {{"ocean", {{0, 1, 1}}}, {"ice", {{1, 1, 1}}}}}};
+  Machine leaf_ = stage_.leaves().back();
+  Process* first_ = nullptr;
+};
+
+TEST_F(Flood, HoldsADeathUntilItEbbs) {
+  first_->program().kill();
+  EXPECT_FALSE(is_out_within(900ms));
+  EXPECT_TRUE(is_out_within(2s));
+}
+
+// Otherwise the attach would be admitted, and give the node the grace of one that is launching.
+TEST_F(Flood, DoesNotHoldTheVerdictOnANodeWhoseAttachIsInIt) {
+  attach_spares({leaf_}, 1);
+  attach_spares(stage_.cluster.all_but({leaf_}), 200);
+  stage_.power_off(leaf_);
+  EXPECT_TRUE(is_out_within(2s));
 }
 
 TEST(Launch, AnElectionNeitherEndsNorRenewsTheAllowanceForSlowNodes) {
@@ -69,15 +185,9 @@ TEST(Launch, AnElectionNeitherEndsNorRenewsTheAllowanceForSlowNodes) {
   stage.attach(slow, 0);
   stage.run_for(1s);
   stage.population.excuse(slow);
-  const auto stall = [&](Duration span) {
-    stage.daemon(slow).pause();
-    stage.run_for(span);
-    stage.daemon(slow).resume();
-    stage.run_for(200ms);
-  };
-  stall(900ms);
+  stall(stage, slow, 900ms);
   stage.power_off(stage.coordinator());
-  stall(1600ms);
+  stall(stage, slow, 1600ms);
   EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(1));
 
   ASSERT_NE(stage.coordinator(), slow);

@@ -208,7 +208,7 @@ TEST(Restart, ASleeperKeepsItsWholeTimeoutOnceANeighbourIsBack) {
   EXPECT_THAT(stage.members("ocean"), ElementsAre(1, 2));
 }
 
-TEST(Restart, APauseOfTheWholeNodeCountsAgainstNobody) {
+TEST(Restart, ALongPauseOfTheWholeNodeCountsForLittle) {
   Stage stage({.nodes = 3}, ocean_of(1));
   Process& sleeper = stage.attach(0, 0);
   sleeper.program().pause();
