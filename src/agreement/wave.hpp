@@ -7,6 +7,7 @@
 
 #include "agreement/entry.hpp"
 #include "base/bitmap.hpp"
+#include "directory/influx.hpp"
 #include "directory/request.hpp"
 
 namespace pset {
@@ -59,7 +60,7 @@ struct Bulletin {
   Duration launch_left{};          // at most; 0 unless the whole job is starting
   std::optional<Stretch> stretch;  // for its successor
   [[nodiscard]] bool valid() const {
-    return launch_left >= Duration() && launch_left <= std::chrono::days(1);
+    return launch_left >= Duration() && launch_left <= kLaunchLasts;
   }
   PSET_FIELDS(late, stuck, turnout, shift, launch_left, stretch)
 };

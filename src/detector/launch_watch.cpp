@@ -8,10 +8,9 @@ namespace {
 // So many attaches in one round are a launch.
 constexpr size_t kCrowd = 512;
 
-// Until the layout's sets all exist, most of the job may have yet to attach.
 bool is_most_of_job(const Met& met, const Directory& directory) {
   const SetPointer set = directory.view().find(met.set.name);
-  return set && 2 * set->members.size() > directory.live_count() && directory.layout().sets.empty();
+  return set && 2 * set->members.size() > directory.live_count();
 }
 
 }  // namespace
@@ -21,12 +20,14 @@ void LaunchWatch::renew(Time now) {
   heard_since_meeting_.reset();
 }
 
-void LaunchWatch::note(Time now, const Batch& batch, const Directory& directory) {
+void LaunchWatch::note(Time now, const Batch& batch, const Directory& directory,
+                       const Planner& planner) {
   for (const Change& change : batch.changes) {
     if (change.attached.size() >= kCrowd) renew(now);
     if (now >= until_ || heard_since_meeting_) continue;
     for (const Met& met : change.met) {
-      if (is_most_of_job(met, directory)) heard_since_meeting_.emplace();
+      // While a rank is missing, most of the job may have yet to attach.
+      if (is_most_of_job(met, directory) && planner.is_job_whole()) heard_since_meeting_.emplace();
     }
   }
 }

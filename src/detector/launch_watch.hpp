@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "directory/directory.hpp"
+#include "directory/planner.hpp"
 
 namespace pset {
 
@@ -18,7 +18,7 @@ class LaunchWatch {
   // Takes over what is left of the last coordinator's.
   void inherit(Time until) { until_ = until; }
   // Takes each batch as it is planned.
-  void note(Time now, const Batch& batch, const Directory& directory);
+  void note(Time now, const Batch& batch, const Directory& directory, const Planner& planner);
   void heard(const Bitmap& alive);
   // `awaited`: the daemons that are not judged.
   void tick(const Bitmap& awaited);

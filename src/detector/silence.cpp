@@ -65,9 +65,6 @@ void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration bea
           std::max(watch.silent - elapsed, std::min(watch.silent, settings_.election_timeout / 2));
     }
     update(now, node, blind ? Duration() : std::min(elapsed, 2 * interval()) / slowness);
-    // Not later in a launch: until the log says so, the next restart would wait for this node.
-    const Duration long_silence = kGoneInTimeouts * settings_.node_timeout / slowness;
-    if (watch.silent >= std::max(timeout_, long_silence)) gone_.set(node);
   });
   shifted_ += (late_ == judged_ ? interval() / 8 : interval()) / slowness;
   head_start_ = {};
@@ -92,6 +89,7 @@ void Silence::update(Time now, NodeId node, Duration elapsed) {
 
   if (watch.out_of_standing >= kStandingInTimeouts * timeout_) unvouched_.set(node);
   if (watch.silent >= timeout_ || unvouched_.test(node)) judged_.set(node);
+  if (watch.silent >= kGoneInTimeouts * settings_.node_timeout) gone_.set(node);
   if (watch.silent >= settings_.election_timeout / 2 || judged_.test(node)) late_.set(node);
 }
 

@@ -34,7 +34,7 @@ class Silence {
   [[nodiscard]] const Bitmap& late() const { return late_; }
   // Silent for the timeout, or long out of good standing.
   [[nodiscard]] const Bitmap& judged() const { return judged_; }
-  // Judged, and silent for three timeouts of real time.
+  // Silent for three timeouts.
   [[nodiscard]] const Bitmap& gone() const { return gone_; }
   // Rises with every beat while a verdict is open, and slowly otherwise.
   [[nodiscard]] uint32_t shift() const {

@@ -52,6 +52,9 @@ struct Planner::State {
     if (pressing) return began;
     return crowd == 0 ? review_at : std::min(review_at, std::max(began, influx.rested_at()));
   }
+  [[nodiscard]] bool is_job_whole() const {
+    return !startup.due() && most_vacancies(ahead.view()) == 0;
+  }
   [[nodiscard]] bool is_current(const SetName& set) const {
     const SetPointer current = ahead.view().find(set.name);
     return current && current->id == set;
@@ -99,7 +102,8 @@ class Planner::Round {
       }
       take_comings_and_goings();
     }
-    if (state_.influx.remembers_launches() && is_job_whole()) state_.influx.forget_launches();
+    if (state_.influx.remembers_launches() && state_.is_job_whole())
+      state_.influx.forget_launches();
     return std::move(writer_).finish();
   }
 
@@ -111,10 +115,6 @@ class Planner::Round {
       if (time != Duration()) state_.influx.note_launch(steady_time(time), node);
       node = node.next();
     }
-  }
-
-  [[nodiscard]] bool is_job_whole() const {
-    return !state_.startup.due() && most_vacancies(directory_.view()) == 0;
   }
 
   void take_deaths() {
@@ -354,6 +354,8 @@ Time Planner::deadline() const { return state_->work_at(); }
 bool Planner::is_launching(Time now, NodeId node) const {
   return state_->influx.is_launching(now, node);
 }
+
+bool Planner::is_job_whole() const { return state_->is_job_whole(); }
 
 bool Planner::is_flooded() const { return state_->inbox.comings_and_goings() >= 2 * kAmpleCrowd; }
 

@@ -45,6 +45,8 @@ class Planner {
   // on that node then costs little.
   [[nodiscard]] bool is_launching(Time now, NodeId node) const;
 
+  // Whether no layout set and no vacant rank waits for a process, once all that is planned is done.
+  [[nodiscard]] bool is_job_whole() const;
   // Whether the attaches and leaves that wait will take more than the next batch.
   [[nodiscard]] bool is_flooded() const;
 

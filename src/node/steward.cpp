@@ -25,7 +25,7 @@ void Steward::inherit(Time now, const Bulletin& last, Time heard_at) {
   if (last.stretch) {
     silence_.inherit(now, {last.stretch->timeout, heard_at + last.stretch->lasts - now});
   }
-  if (log_.slowness() > 1) launch_.inherit(heard_at + last.launch_left);
+  launch_.inherit(heard_at + last.launch_left);
 }
 
 void Steward::receive(Time now, Upward upward) {
@@ -102,7 +102,7 @@ void Steward::propose(Time now) {
       plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
                          {silence_.standing(), silence_.judged(), silence_.gone()});
   const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
-  launch_.note(now, batch, applier_.directory());
+  launch_.note(now, batch, applier_.directory(), *planner_);
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
   const Membership& membership = log_.membership();
   const bool after_retirement =

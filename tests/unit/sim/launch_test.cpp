@@ -18,13 +18,14 @@ Duration time_to_evict(Stage& stage, Machine machine) {
 void meet(Stage& stage, const std::string& name, std::span<Process* const> members) {
   std::vector<Pending> meetings;
   for (Process* member : members) {
-    meetings.push_back(stage.start(*member, MeetCall{{name, Version(1)}, 0}));
+    meetings.push_back(stage.start(*member, MeetCall{{name, Version(stage.version(name))}, 0}));
   }
   for (const Pending& meeting : meetings) ASSERT_EQ(stage.finish(meeting).status, PSET_OK);
 }
 
 // The first ranks attach at once, 16 to a leaf, when the start of the daemons is long past.
-std::vector<Process*> attach_crowd(Stage& stage, uint32_t count) {
+std::vector<Process*> attach_crowd(Stage& stage, uint32_t count,
+                                   pset_role role = PSET_ROLE_LAYOUT) {
   stage.run_for(9s);
   const Machines leaves = stage.leaves();
   std::vector<Process*> ranks;
@@ -32,7 +33,7 @@ std::vector<Process*> attach_crowd(Stage& stage, uint32_t count) {
   Program* program = nullptr;
   for (uint32_t rank = 0; rank < count; ++rank) {
     if (rank % 16 == 0) program = &stage.population.launch(leaves[rank / 16]);
-    ranks.push_back(&program->open(rank));
+    ranks.push_back(&program->open(rank, role));
     joins.push_back(stage.start(*ranks.back(), JoinCall{}));
   }
   for (const Pending& join : joins) EXPECT_EQ(stage.finish(join).status, PSET_OK);
@@ -100,13 +101,25 @@ TEST_F(LargeRestart, IsNeitherEndedNorRenewedByAnElection) {
   EXPECT_LT(time_to_evict(stage_, homes_[1]), 1300ms);
 }
 
-TEST_F(LargeRestart, SoonRecordsADeadNodeSoThatTheNextNeedNotWaitForIt) {
-  stage_.power_off(homes_[0]);
-  stage_.run_for(5500ms);
-  const Machines others = stage_.cluster.all_but({homes_[0]});
-  for (const Machine machine : others) stage_.power_off(machine);
-  for (const Machine machine : others) stage_.daemon(machine).start();
-  EXPECT_TRUE(stage_.eventually([&] { return stage_.cluster.coordinator().has_value(); }));
+TEST_F(LargeRestart, EndsWithoutANodeThatIsJudged) {
+  stage_.power_off(stage_.leaves()[500]);
+  meet(stage_, "ocean", std::span(ranks_).first(2));
+  stage_.run_for(3500ms);
+  EXPECT_LT(time_to_evict(stage_, homes_[0]), 1300ms);
+}
+
+// Absences that were recorded one by one would escape their limit, and could cost the majority.
+TEST_F(LargeRestart, RecordsARacksAbsenceInOneRound) {
+  const Machines leaves = stage_.leaves();
+  const Daemon& coordinator = stage_.daemon(stage_.coordinator());
+  stage_.run_for(500ms);
+  const Index before = coordinator.status().last;
+  for (const Machine machine : std::span(leaves).subspan(500, 16)) {
+    stage_.power_off(machine);
+    stage_.run_for(100ms);
+  }
+  stage_.run_for(12s);
+  EXPECT_EQ(coordinator.status().last, before.next());
 }
 
 TEST(Launch, ANodeThatIsStalledWhileMostOfTheJobMeetsKeepsTheLaunchOn) {
@@ -122,18 +135,35 @@ TEST(Launch, ANodeThatIsStalledWhileMostOfTheJobMeetsKeepsTheLaunchOn) {
   EXPECT_EQ(stage.version("air"), 1U);
 }
 
-TEST(Launch, AMeetingOfTheFirstToAttachDoesNotEndIt) {
-  Stage stage({.nodes = kNodes},
-              {.sets = {{"coupler", {{0, 640, 1}}}, {"ocean", {{640, 15360, 1}}}}});
-  const std::vector<Process*> ranks = attach_crowd(stage, 640);
-  ASSERT_TRUE(stage.eventually([&] { return stage.version("coupler") == 1; }));
+// 640 processes of a crowd are all that live, and have just made "coupler" whole.
+void expect_patience_after_their_meeting(Stage& stage, std::span<Process* const> coupler) {
+  ASSERT_TRUE(stage.eventually([&] {
+    return stage.version("coupler") != 0 &&
+           std::ranges::count(stage.members("coupler"), PSET_VACANT) == 0;
+  }));
   stage.settle();
-  meet(stage, "coupler", ranks);
+  meet(stage, "coupler", coupler);
   stage.run_for(300ms);
   const Machine busy = stage.coordinator();
   const Term term = stage.daemon(busy).status().term;
   stall(stage, busy, 800ms);
   EXPECT_EQ(stage.daemon(stage.coordinator()).status().term, term);
+}
+
+Layout coupler_and_ocean() {
+  return {.sets = {{"coupler", {{0, 640, 1}}}, {"ocean", {{640, 1920, 1}}}}};
+}
+
+TEST(Launch, AMeetingOfTheFirstToAttachDoesNotEndIt) {
+  Stage stage({.nodes = kNodes}, coupler_and_ocean());
+  expect_patience_after_their_meeting(stage, attach_crowd(stage, 640));
+}
+
+TEST(Launch, AMeetingOfTheFirstToComeBackDoesNotEndIt) {
+  Stage stage({.nodes = kNodes}, coupler_and_ocean());
+  attach_crowd(stage, 2560);
+  for (const Machine machine : stage.leaves()) stage.population.kill_processes(machine);
+  expect_patience_after_their_meeting(stage, attach_crowd(stage, 640, PSET_ROLE_SPARE));
 }
 
 // Many rounds of attaches wait, and the job still lacks a rank.
