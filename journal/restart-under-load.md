@@ -63,9 +63,4 @@ Twelve later runs had no false eviction, but five of them did not start within t
 otherwise: at 2,660 processes a core, starting them takes longer than the promise. In alternate runs at a quieter time
 both old and new passed twice, and rebuilt in 9.5 and 10.6 s against 13.2 and 7.5 s.
 
-## What the slow timeouts broke
-
-`scenarios/speed/silent-node.toml` now fails `max_versions`. Its first strike comes 1 s after start-up, and its repair
-merged with the next; the worst took 1,684 ms. I guessed that the launch's 2 s outlasted start-up, and tried 1 s
-(`ec13d40`). The scenario still failed twice, and of two power cuts on 12 cores, beside other work, one never
-settled and one took 12.5 s. Reverted. Late nodes also prolong the flag, which may be the real cause. This is open.
+The slow timeouts broke `scenarios/speed/silent-node.toml`, and the cliff has since moved: see [when a launch ends](end-of-a-launch.md).
