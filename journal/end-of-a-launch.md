@@ -35,9 +35,12 @@ With the storm gone, the same message trace showed three more things.
 | 8.7, 11.5; 13 versions | 6.6, 8.5; 5 versions |
 | 7.7, 11.9; 8 versions | 6.8, 8.6; 5 versions |
 
-So it is about a quarter faster in five cuts of six, and **the cliff is still there**: the only failure in this table
+So it is 12 to 28% faster in five cuts of six, and **the cliff is still there**: the only failure in this table
 is the new code's. Earlier, beside a build and simulator runs, `02b0f88` failed once (19 s, then not settled) and
 passed once (8.1, 10.1), and so did `ec13d40` (11.5, 20.9; 10.4, 12.9). Two traced runs on the way passed.
+
+Both failed runs of the new code had also taken over 12 s to start, where 7 is usual, and I feared a second regression.
+Five alternate start-ups on a quiet machine say no: 7.0 to 7.6 s, against 5.9 to 8.0 s before. That points to a slow host, and does not prove it.
 
 What is left is CPU, and its profile is flat. A daemon needs 25 ms to replay two launches and about 35 ms to take in the third.
 With 159 on a core that is 9.5 s. Of a daemon's time, about a quarter is the kernel's clearing of fresh pages, whose cost on this
@@ -55,7 +58,7 @@ Each fault had a simulator script, and no random seed found any of them.
 - A meeting ended the launch while a node was stalled but not yet late, or when only the first few had attached, or
   come back. Now the job must be whole, and every node must answer after the meeting.
 - Each election renewed the 8 s. Beats now carry the time left.
-- A dead node is marked absent after about 8 s in a launch, where it was 5, and a total power cut before then
+- By calculation a dead node is marked absent after about 8 s in a launch, where it was 5, and a total power cut before then
   waits for it. I made absence count real time (`5317d56`). That was worse: absences were then recorded one by one, escaped
   their limit of a tenth, and left 600 connected nodes of 1,100 without a quorum. Reverted; the longer wait stands.
 - Two 2 s pauses of a whole node, and 3.6 s of a process's own freeze, now evict it if its daemon has just restarted
