@@ -7,8 +7,9 @@
 // A struct of scalars may declare `kPacked`. A vector of it is then one packed field with each
 // element's members in turn, which is smaller and quicker, but the struct can never gain a member.
 //
-// A struct that comes in thousands may declare a `Table`. A long vector of it is then written as
-// one element, which has only that table, as field 15.
+// A list that may have thousands of rows can be a class that declares a `Row` and a `Table`. A
+// short one is written as a vector of rows, and a long one as one element that has the table as
+// field 15.
 #pragma once
 
 #include <algorithm>
@@ -56,6 +57,7 @@ concept Packable = Scalar<T> || T::kPacked;
 
 template <class T>
 concept Tabular = requires {
+  typename T::Row;
   typename T::Table;
 };
 
@@ -147,15 +149,12 @@ void write_field(Writer& out, uint32_t number, const T& value) {
       protozero::packed_field_uint64 packed(out.fields, number);
       for (const auto& element : value) pack(packed, element);
     } else {
-      if constexpr (Tabular<typename T::value_type>) {
-        using Table = typename T::value_type::Table;
-        if (value.size() >= Table::kFewestRows) {
-          Writer nested{out.bytes, protozero::pbf_writer(out.fields, number)};
-          return write_field(nested, kTableField, Table::of(value));
-        }
-      }
       for (const auto& element : value) write_field(out, number, element);
     }
+  } else if constexpr (Tabular<T>) {
+    if (value.size() < T::Table::kFewestRows) return write_field(out, number, value.rows());
+    Writer nested{out.bytes, protozero::pbf_writer(out.fields, number)};
+    write_field(nested, kTableField, T::Table::of(value));
   } else {
     const size_t before = out.bytes.size();
     {
@@ -179,13 +178,17 @@ template <Packable T>
 }
 
 template <Tabular T>
-void read_rows(protozero::pbf_reader element, std::vector<T>& rows) {
+void read_rows(protozero::pbf_reader element, T& rows) {
   protozero::pbf_reader ahead = element;
-  if (!ahead.next() || ahead.tag() != kTableField) return read_body(element, rows.emplace_back());
+  if (!ahead.next() || ahead.tag() != kTableField) {
+    typename T::Row row;
+    read_body(element, row);
+    return rows.push_back(row);
+  }
   require(ahead.wire_type() == protozero::pbf_wire_type::length_delimited);
   typename T::Table table;
   read_body(ahead.get_message(), table);
-  table.append_to(rows);
+  rows.append(table);
 }
 
 template <class T>
@@ -206,12 +209,12 @@ void read_field(protozero::pbf_reader& in, T& value) {
     if constexpr (std::is_same_v<T, std::string>) {
       const protozero::data_view bytes = in.get_view();
       value.assign(bytes.data(), bytes.size());
+    } else if constexpr (Tabular<T>) {
+      read_rows(in.get_message(), value);
     } else if constexpr (!kIs<T, std::vector>) {
       read_body(in.get_message(), value);
     } else if constexpr (Packable<typename T::value_type>) {
       read_packed(in.get_view(), value);
-    } else if constexpr (Tabular<typename T::value_type>) {
-      read_rows(in.get_message(), value);
     } else {
       read_field(in, value.emplace_back());
     }

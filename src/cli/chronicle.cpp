@@ -35,7 +35,7 @@ class Chronicler {
         return note_faults(event);
       case EventKind::kAttach:
         story_.attached += event.change->attached.size();
-        for (const Attached& attached : event.change->attached) used_.set(attached.node);
+        for (const Cohort& cohort : event.change->attached.cohorts()) used_.set(cohort.node);
         return;
       case EventKind::kMeeting:
         return note_meeting(event);

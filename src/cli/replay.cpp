@@ -36,7 +36,7 @@ const char* word_for(Cause cause) {
 std::string explain_attachments(const Change& change) {
   std::vector<uint32_t> ids;
   bool spares = true;
-  for (const Attached& attached : change.attached) {
+  for (const Attached& attached : change.attached.rows()) {
     ids.push_back(attached.process.value);
     spares = spares && attached.spare;
   }

@@ -124,7 +124,7 @@ void Client::apply(const Change& change) {
     });
   }
   for (const Departed& departed : change.departed) depart(departed);
-  for (const Attached& attached : change.attached) admit(attached);
+  for (const Attached& attached : change.attached.rows()) admit(attached);
   for (const Outcome& outcome : change.outcomes) {
     const bool done = outcome.status == PSET_OK;
     petitions_.settle(outcome.request,

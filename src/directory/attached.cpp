@@ -7,24 +7,54 @@ namespace {
 
 constexpr size_t kRequestBytes = sizeof(RequestId::value);
 
+// Gives the numbers of a column in turn.
+class Cursor {
+ public:
+  explicit Cursor(const Runs& column) : run_(column.data()) {}
+
+  uint32_t next() {
+    const uint32_t number = run_->at(position_);
+    if (++position_ == run_->count) {
+      ++run_;
+      position_ = 0;
+    }
+    return number;
+  }
+
+ private:
+  const Run* run_;
+  uint32_t position_ = 0;
+};
+
 }  // namespace
 
-Attached::Table Attached::Table::of(std::span<const Attached> rows) {
-  Table table;
-  for (const Attached& row : rows) {
-    append_fixed(table.requests, row.request.value);
-    append(table.processes, row.process.value);
-    append(table.nodes, row.node.value);
-    append(table.launches, row.label.launch);
-    append(table.ranks, row.label.rank);
-    append(table.contact_sizes, row.contact.size());
-    table.contacts += row.contact;
-    append(table.spares, row.spare ? 1 : 0);
+bool Cohort::absorb(const Cohort& next) {
+  const bool follows = next.first == process(count) && next.node == node && next.spare == spare &&
+                       next.label == label_of(next.first);
+  if (!follows || uint32_t{count} + next.count > kMostProcesses) return false;
+  count += next.count;
+  return true;
+}
+
+Attachments::Table Attachments::Table::of(const Attachments& rows) {
+  Table table{.contacts = rows.contacts_};
+  size_t row = 0;
+  for (const Cohort& cohort : rows.cohorts_) {
+    for (uint32_t member = 0; member < cohort.count; ++member, ++row) {
+      const ProcessId process = cohort.process(member);
+      append_fixed(table.requests, rows.requests_[row].value);
+      pset::append(table.processes, process.value);
+      pset::append(table.nodes, cohort.node.value);
+      pset::append(table.launches, cohort.label.launch);
+      pset::append(table.ranks, cohort.label_of(process).rank);
+      pset::append(table.contact_sizes, rows.contact(row).size());
+      pset::append(table.spares, cohort.spare ? 1 : 0);
+    }
   }
   return table;
 }
 
-bool Attached::Table::valid() const {
+bool Attachments::Table::valid() const {
   for (const Runs* column : {&processes, &nodes, &launches, &ranks, &contact_sizes, &spares}) {
     if (length(*column) * kRequestBytes != requests.size()) return false;
   }
@@ -33,27 +63,61 @@ bool Attached::Table::valid() const {
   return contact_bytes == contacts.size();
 }
 
-void Attached::Table::append_to(std::vector<Attached>& rows) const {
-  const size_t first = rows.size();
-  rows.resize(first + requests.size() / kRequestBytes);
-  for (size_t row = first; row < rows.size(); ++row) {
-    rows[row].request = RequestId(load_fixed<uint64_t>(requests, (row - first) * kRequestBytes));
+Attachments::Attachments(std::initializer_list<Attached> rows) {
+  for (const Attached& row : rows) push_back(row);
+}
+
+void Attachments::push_back(const Attached& row) {
+  add_to_cohorts({.first = row.process, .label = row.label, .node = row.node, .spare = row.spare});
+  note_contact(size(), row.contact.size());
+  contacts_ += row.contact;
+  requests_.push_back(row.request);
+}
+
+void Attachments::append(const Table& table) {
+  Cursor processes(table.processes);
+  Cursor nodes(table.nodes);
+  Cursor launches(table.launches);
+  Cursor ranks(table.ranks);
+  Cursor contact_sizes(table.contact_sizes);
+  Cursor spares(table.spares);
+  const size_t first = size();
+  requests_.resize(first + table.requests.size() / kRequestBytes);
+  for (size_t row = first; row < size(); ++row) {
+    requests_[row] = RequestId(load_fixed<uint64_t>(table.requests, (row - first) * kRequestBytes));
+    add_to_cohorts({.first = ProcessId(processes.next()),
+                    .label = {launches.next(), ranks.next()},
+                    .node = NodeId(nodes.next()),
+                    .spare = spares.next() != 0});
+    note_contact(row, contact_sizes.next());
   }
-  const auto fill = [&](const Runs& column, auto store) {
-    Attached* row = rows.data() + first;
-    for_each_number(column, [&](uint32_t number) { store(*row++, number); });
-  };
-  fill(processes, [](Attached& row, uint32_t id) { row.process = ProcessId(id); });
-  fill(nodes, [](Attached& row, uint32_t node) { row.node = NodeId(node); });
-  fill(launches, [](Attached& row, uint32_t launch) { row.label.launch = launch; });
-  fill(ranks, [](Attached& row, uint32_t rank) { row.label.rank = rank; });
-  fill(spares, [](Attached& row, uint32_t spare) { row.spare = spare != 0; });
-  if (contacts.empty()) return;
-  std::string_view rest = contacts;
-  fill(contact_sizes, [&](Attached& row, uint32_t size) {
-    row.contact = rest.substr(0, size);
-    rest.remove_prefix(size);
-  });
+  contacts_ += table.contacts;
+}
+
+void Attachments::add_to_cohorts(const Cohort& one) {
+  if (cohorts_.empty() || !cohorts_.back().absorb(one)) cohorts_.push_back(one);
+}
+
+void Attachments::note_contact(size_t row, size_t size) {
+  if (size == 0) return;
+  const size_t begin = contact_ends_.empty() ? 0 : contact_ends_.back();
+  contact_ends_.resize(row, begin);
+  contact_ends_.push_back(begin + size);
+}
+
+std::string_view Attachments::contact(size_t row) const {
+  if (row >= contact_ends_.size()) return {};
+  const size_t begin = row == 0 ? 0 : contact_ends_[row - 1];
+  return std::string_view(contacts_).substr(begin, contact_ends_[row] - begin);
+}
+
+void Attachments::expand(const Cohort& cohort, size_t first_row,
+                         std::vector<Attached>& rows) const {
+  for (uint32_t member = 0; member < cohort.count; ++member) {
+    const ProcessId process = cohort.process(member);
+    rows.push_back({requests_[first_row + member], process, cohort.node, cohort.label_of(process),
+                    std::string(contact(first_row + member)), cohort.spare});
+  }
 }
 
 }  // namespace pset

@@ -1,7 +1,8 @@
-// The record of a process that has attached. Every daemon stores and reads one for each process of
-// the job, so a crowd of them is kept by columns.
+// The records of processes that have attached. Every daemon reads one for each process of the job,
+// so a crowd of them is stored by columns, and worked on by cohorts.
 #pragma once
 
+#include <initializer_list>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,13 +20,36 @@ struct Attached {
   std::string contact;
   bool spare = false;
   PSET_FIELDS(request, process, node, label, contact, spare)
+};
+
+// Processes of one node and one launch, whose ids and ranks each rise by one.
+struct Cohort {
+  static constexpr uint32_t kMostProcesses = 64;
+
+  ProcessId first;
+  Label label;  // of the first
+  NodeId node;
+  uint8_t count = 1;
+  bool spare = false;
+
+  [[nodiscard]] ProcessId process(uint32_t member) const { return ProcessId(first.value + member); }
+  [[nodiscard]] Label label_of(ProcessId id) const {
+    return {label.launch, label.rank + (id.value - first.value)};
+  }
+  // Takes in `next` if that carries on where this one ends.
+  [[nodiscard]] bool absorb(const Cohort& next);
+};
+
+// A list of Attached.
+class Attachments {
+ public:
+  using Row = Attached;
 
   struct Table {
     static constexpr size_t kFewestRows = 16;
     static constexpr size_t kUsualRowBytes = 12;  // without the contact
 
-    [[nodiscard]] static Table of(std::span<const Attached> rows);
-    void append_to(std::vector<Attached>& rows) const;
+    [[nodiscard]] static Table of(const Attachments& rows);
 
     std::string requests;  // 8 bytes each
     Runs processes;
@@ -38,6 +62,47 @@ struct Attached {
     [[nodiscard]] bool valid() const;
     PSET_FIELDS(requests, processes, nodes, launches, ranks, contact_sizes, contacts, spares)
   };
+
+  Attachments() = default;
+  Attachments(std::initializer_list<Attached> rows);
+
+  void push_back(const Attached& row);
+  void append(const Table& table);
+
+  [[nodiscard]] size_t size() const { return requests_.size(); }
+  [[nodiscard]] bool empty() const { return requests_.empty(); }
+  // About what it takes when encoded, if it is long.
+  [[nodiscard]] size_t bytes() const { return size() * Table::kUsualRowBytes + contacts_.size(); }
+
+  // The rows in order, as cohorts.
+  [[nodiscard]] std::span<const Cohort> cohorts() const { return cohorts_; }
+  [[nodiscard]] std::span<const RequestId> requests() const { return requests_; }
+  [[nodiscard]] std::string_view contact(size_t row) const;
+
+  [[nodiscard]] std::vector<Attached> rows() const {
+    return rows_on([](NodeId) { return true; });
+  }
+  // Only those of nodes for which `wanted(NodeId)` is true.
+  template <class Wanted>
+  [[nodiscard]] std::vector<Attached> rows_on(Wanted wanted) const {
+    std::vector<Attached> rows;
+    size_t first_row = 0;
+    for (const Cohort& cohort : cohorts_) {
+      if (wanted(cohort.node)) expand(cohort, first_row, rows);
+      first_row += cohort.count;
+    }
+    return rows;
+  }
+
+ private:
+  void add_to_cohorts(const Cohort& one);
+  void note_contact(size_t row, size_t size);
+  void expand(const Cohort& cohort, size_t first_row, std::vector<Attached>& rows) const;
+
+  std::vector<Cohort> cohorts_;
+  std::vector<RequestId> requests_;
+  std::string contacts_;
+  std::vector<size_t> contact_ends_;  // by row, up to the last that has a contact
 };
 
 }  // namespace pset

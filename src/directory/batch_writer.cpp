@@ -20,7 +20,7 @@ void merge_departed(std::vector<Departed>& groups, const Departed& departed) {
 }
 
 void merge(Change& change, Change& part) {
-  move_onto(change.attached, part.attached);
+  for (const Attached& attached : part.attached.rows()) change.attached.push_back(attached);
   for (const Departed& departed : part.departed) merge_departed(change.departed, departed);
   move_onto(change.enlisted, part.enlisted);
   move_onto(change.sets, part.sets);
@@ -32,18 +32,11 @@ void merge(Change& change, Change& part) {
   if (part.author != ProcessId()) change.author = part.author;
 }
 
-// So many attaches as fill a batch are sure to go in a table.
-size_t size_of(const Attached& attached) {
-  return Attached::Table::kUsualRowBytes + attached.contact.size();
-}
-
 }  // namespace
 
 bool is_full_of_attaches(const Batch& batch) {
   size_t bytes = 0;
-  for (const Change& change : batch.changes) {
-    for (const Attached& attached : change.attached) bytes += size_of(attached);
-  }
+  for (const Change& change : batch.changes) bytes += change.attached.bytes();
   return bytes >= kFullBytes / 2;
 }
 
@@ -52,7 +45,7 @@ bool BatchWriter::full() const { return bytes_ >= kFullBytes; }
 void BatchWriter::add(Change part) {
   const Result<> applied = ahead_.apply(index_, wall_time_, part);
   PSET_ASSERT(applied.has_value());
-  for (const Attached& attached : part.attached) bytes_ += size_of(attached);
+  bytes_ += part.attached.bytes();
   // Departures merge into runs, and must not crowd out the attaches that fill their ranks.
   if (part.attached.empty() && part.departed.empty()) bytes_ += encode(part).size();
   if (!open_) batch_.changes.emplace_back();

@@ -83,7 +83,7 @@ struct Outcome {
 // Its parts take effect together. It is a new epoch if it has any `sets`.
 struct Change {
   std::optional<Layout> layout;  // in the job's first entry
-  std::vector<Attached> attached;
+  Attachments attached;
   std::vector<Departed> departed;
   std::vector<SetChange> sets;
   std::vector<Met> met;

@@ -46,10 +46,10 @@ Result<> Directory::apply_enlisted(const Enlisted& enlisted) {
 }
 
 Result<> Directory::apply_processes(const Change& change, Duration time) {
-  for (const Attached& attached : change.attached) {
-    if (Result<> done = processes_.attach(attached); !done) return done;
+  for (const Cohort& cohort : change.attached.cohorts()) {
+    if (Result<> done = processes_.attach(cohort); !done) return done;
     if (!first_attach_time_) first_attach_time_ = time;
-    const uint32_t node = attached.node.value;
+    const uint32_t node = cohort.node.value;
     if (node >= last_attach_times_.size()) last_attach_times_.resize(node + 1);
     last_attach_times_[node] = time;
   }

@@ -1,6 +1,7 @@
-// Every process that the job has had, in 16 bytes each.
+// Every process that the job has had, in 4 bytes each and 28 for each cohort.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -19,8 +20,8 @@ struct ProcessRecord {
 
 class ProcessTable {
  public:
-  // Each fails, and changes nothing, if the process is not in a state that allows it.
-  [[nodiscard]] Result<> attach(const Attached& attached);
+  // Each fails, and changes nothing, if a process is not in a state that allows it.
+  [[nodiscard]] Result<> attach(const Cohort& cohort);
   [[nodiscard]] Result<> depart(ProcessId id, Cause cause);
   [[nodiscard]] Result<> enlist(ProcessId spare);
 
@@ -31,7 +32,11 @@ class ProcessTable {
   // It has neither attached nor been given up on.
   [[nodiscard]] bool is_unused(ProcessId id) const { return row(id).state == State::kUnused; }
   // Why it is out of the job, if it is.
-  [[nodiscard]] std::optional<Cause> departure(ProcessId id) const;
+  [[nodiscard]] std::optional<Cause> departure(ProcessId id) const {
+    const Row found = row(id);
+    return found.state == State::kUnused || found.live() ? std::nullopt
+                                                         : std::optional(found.cause);
+  }
   // No id above this one has been used.
   [[nodiscard]] ProcessId highest() const { return highest_; }
 
@@ -42,28 +47,33 @@ class ProcessTable {
   [[nodiscard]] uint32_t spare_count() const { return spare_count_; }
 
  private:
+  static constexpr uint32_t kNoGroup = UINT32_MAX;
+
   enum class State : uint8_t { kUnused, kSpare, kWorker, kDeparted, kNeverCame };
   struct Row {
-    Label label;
-    ProcessId next;  // in its node's chain
-    uint16_t node = 0;
-    State state = State::kUnused;
-    Cause cause{};
+    State state : 3 = State::kUnused;
+    uint32_t group : 22 = 0;  // none if it never came
+    Cause cause : 7 = Cause::kCrashed;
     [[nodiscard]] bool live() const { return state == State::kSpare || state == State::kWorker; }
   };
-  // A node's processes, linked through their rows. The dead are unlinked once they are the
-  // majority.
-  struct Chain {
-    ProcessId first;
+  struct Group {
+    Cohort cohort;
+    uint32_t next = kNoGroup;  // in its node's chain
     uint32_t live = 0;
-    uint32_t dead = 0;
+  };
+  // A node's groups. Those with nobody left are unlinked once they outnumber its live processes.
+  struct Chain {
+    uint32_t first = kNoGroup;
+    uint32_t live = 0;
+    uint32_t dead_groups = 0;
   };
 
   [[nodiscard]] Row row(ProcessId id) const { return rows_.get(id); }
-  [[nodiscard]] Result<> claim(ProcessId id, const Row& fresh);
+  [[nodiscard]] Result<> check_free(ProcessId id) const;
   void unlink_dead(Chain& chain);
 
   IdTable<Row> rows_;
+  std::deque<Group> groups_;
   ProcessId highest_;
   std::vector<Chain> chains_;
   uint32_t live_count_ = 0;

@@ -12,6 +12,7 @@ namespace pset {
 struct Label {
   uint32_t launch = 0;
   uint32_t rank = 0;
+  auto operator<=>(const Label&) const = default;
   PSET_FIELDS(launch, rank)
 };
 

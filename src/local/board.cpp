@@ -23,14 +23,21 @@ Result<BoardWriter> BoardWriter::create() {
   return BoardWriter(std::move(read_only), std::move(*memory));
 }
 
-void BoardWriter::record(const Attached& attached) {
-  if (attached.process.value > kMaxProcesses) return;
-  BoardLayout::Row& row = board().rows[attached.process.value];
-  if (row.contact != 0) return;
-  char* contact = board().contacts + contact_bytes_;
-  const size_t size = attached.contact.copy(contact + 1, PSET_MAX_CONTACT);
-  contact[0] = static_cast<char>(size);
-  row = {attached.node.value, attached.label.launch, attached.label.rank, 0};
+void BoardWriter::record(const Attachments& attached) {
+  size_t row = 0;
+  for (const Cohort& cohort : attached.cohorts()) {
+    for (uint32_t member = 0; member < cohort.count; ++member)
+      record(cohort.process(member), cohort, attached.contact(row++));
+  }
+}
+
+void BoardWriter::record(ProcessId process, const Cohort& cohort, std::string_view contact) {
+  if (process.value > kMaxProcesses) return;
+  BoardLayout::Row& row = board().rows[process.value];
+  row = {cohort.node.value, cohort.label.launch, cohort.label_of(process).rank, 0};
+  char* place = board().contacts + contact_bytes_;
+  const size_t size = contact.copy(place + 1, PSET_MAX_CONTACT);
+  place[0] = static_cast<char>(size);
   std::atomic_ref(row.contact).store(contact_bytes_ + 1, std::memory_order_release);
   contact_bytes_ += size + 1;
 }

@@ -41,7 +41,8 @@ class BoardWriter {
   // No other mapping of it can write.
   [[nodiscard]] int file() const { return file_.get(); }
 
-  void record(const Attached& attached);
+  // Each process once, as a Directory that has taken them ensures.
+  void record(const Attachments& attached);
   // A very large entry is only announced; readers fetch it.
   void post(const News& news);
   void announce(Index applied) { board().applied.store(applied.value); }
@@ -51,6 +52,7 @@ class BoardWriter {
   BoardWriter(Descriptor file, Mapping memory)
       : file_(std::move(file)), memory_(std::move(memory)) {}
   [[nodiscard]] BoardLayout& board() const { return memory_.as<BoardLayout>(); }
+  void record(ProcessId process, const Cohort& cohort, std::string_view contact);
 
   Descriptor file_;
   Mapping memory_;

@@ -11,7 +11,7 @@ constexpr size_t kManyEnlisted = 64;
 // The first fields of a Change. Those that processes get whole stay encoded.
 struct Abridged {
   Unread<std::optional<Layout>> layout;
-  Unread<std::vector<std::string>> attached;  // never a table, which an older libpset can't read
+  Unread<std::vector<Attached>> attached;  // never a table, which an older libpset can't read
   std::vector<std::string> departed;
   std::vector<std::string> sets;
   std::vector<std::string> met;
@@ -34,20 +34,6 @@ bool is_bulky(const Change& change) {
   return change.layout || !change.attached.empty() || change.enlisted.size() >= kManyEnlisted;
 }
 
-std::vector<std::string> own_attachments(const Node& node, const Change& change) {
-  std::vector<std::string> own;
-  std::optional<NodeId> foreign;  // a node's attachments mostly come together
-  for (const Attached& attached : change.attached) {
-    if (attached.node == foreign) continue;
-    if (node.is_own(attached.node)) {
-      own.push_back(encode(attached));
-    } else {
-      foreign = attached.node;
-    }
-  }
-  return own;
-}
-
 }  // namespace
 
 // At start-up nearly all of the log is other nodes' attachments, which no process needs to read.
@@ -55,8 +41,9 @@ News to_news(const Node& node, Index index, const Entry& entry, const Batch& bat
   if (std::ranges::none_of(batch.changes, is_bulky)) return {index, entry.batch};
   Result<AbridgedBatch> abridged = decode<AbridgedBatch>(entry.batch);
   PSET_ASSERT(abridged && abridged->changes.size() == batch.changes.size());
+  const auto is_own = [&](NodeId seat) { return node.is_own(seat); };
   for (size_t position = 0; position < batch.changes.size(); ++position) {
-    abridged->changes[position].attached.value = own_attachments(node, batch.changes[position]);
+    abridged->changes[position].attached.value = batch.changes[position].attached.rows_on(is_own);
   }
   std::erase_if(abridged->changes, [](const Abridged& change) { return change.empty(); });
   return {index, encode(*abridged)};

@@ -1,5 +1,7 @@
 #include "node/desk_requests.hpp"
 
+#include <algorithm>
+
 #include "directory/batch_writer.hpp"
 
 namespace pset {
@@ -12,13 +14,18 @@ constexpr Duration kAttachRest = std::chrono::seconds(1);
 template <class Visit>
 void for_each_settled(const Batch& batch, Visit visit) {
   for (const Change& change : batch.changes) {
-    for (const Attached& attached : change.attached) visit(attached.request);
+    for (const RequestId request : change.attached.requests()) visit(request);
     for (const Outcome& outcome : change.outcomes) visit(outcome.request);
   }
 }
 
 bool can_be_refused(const Request& request) {
   return !std::holds_alternative<Attach>(request.action);
+}
+
+Label label_of(const Request& request) {
+  const auto* attach = std::get_if<Attach>(&request.action);
+  return attach ? attach->label : Label();
 }
 
 }  // namespace
@@ -96,32 +103,36 @@ void DeskRequests::hurry(Time now) {
 
 void DeskRequests::flush(Time now, DeskReplies& replies) {
   lost_touch_ = node_.in_touch(now) ? kNever : std::min(lost_touch_, now);
+  std::vector<Request> due;
   for (auto item = pending_.begin(); item != pending_.end();) {
     Pending& pending = item->second;
     if (now >= refusal_time(pending)) {
       replies.push_back({pending.from, Refused{item->first, pending.submit.attempt, pending.sent}});
       item = pending_.erase(item);
     } else {
-      send_if_due(now, pending);
+      if (take_turn(now, pending)) due.push_back(pending.submit.request);
       ++item;
     }
   }
+  // Attaches in the order of their ranks make cohorts, which cost every daemon less.
+  std::ranges::stable_sort(due, {}, label_of);
+  for (Request& request : due) node_.submit(now, std::move(request));
   flush_asks(now, replies);
 }
 
-void DeskRequests::send_if_due(Time now, Pending& pending) {
-  if (now < pending.resting_until) return;
+bool DeskRequests::take_turn(Time now, Pending& pending) {
+  if (now < pending.resting_until) return false;
   const bool repeating = pending.repeater.fire(now);
-  if (lost_touch_ != kNever || (pending.sent && !repeating)) return;
+  if (lost_touch_ != kNever || (pending.sent && !repeating)) return false;
   Request& request = pending.submit.request;
   request.base = seen_;
-  node_.submit(now, request);
   // Hearing a coordinator does not show that it hears us. A 'latest' does, and so tells a slow disk
   // from a one-way cut.
   if (pending.sent && can_be_refused(request)) ask_latest(now, ConnectionId(), 0);
   if (!pending.sent || can_be_refused(request)) pending.repeater.start(now);
   if (!can_be_refused(request) && pending_.size() > 1) pending.resting_until = now + kAttachRest;
   pending.sent = true;
+  return true;
 }
 
 void DeskRequests::flush_asks(Time now, DeskReplies& replies) {

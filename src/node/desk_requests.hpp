@@ -50,7 +50,8 @@ class DeskRequests {
   };
 
   [[nodiscard]] bool has_outcome_after(Index base, RequestId request);
-  void send_if_due(Time now, Pending& pending);
+  // True if it is to be sent now.
+  [[nodiscard]] bool take_turn(Time now, Pending& pending);
   void flush_asks(Time now, DeskReplies& replies);
   [[nodiscard]] Time refusal_time(const Pending& pending) const;
   [[nodiscard]] Time refusal_time(Time since) const;

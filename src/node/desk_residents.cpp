@@ -46,12 +46,8 @@ void Residents::closed(ConnectionId connection) {
 }
 
 void Residents::absorb(const Change& change) {
-  if (!change.attached.empty()) {
-    const std::optional<NodeId> self = node_.self();
-    for (const Attached& attached : change.attached) {
-      if (attached.node == self) admit(attached);
-    }
-  }
+  const auto is_self = [self = node_.self()](NodeId node) { return node == self; };
+  for (const Attached& attached : change.attached.rows_on(is_self)) admit(attached);
   for (const Outcome& outcome : change.outcomes) expected_.erase(outcome.request);
   for (const Departed& departed : change.departed) {
     for (const ProcessId process : departed.among(live_)) forget(process);

@@ -61,7 +61,7 @@ std::optional<std::string> Population::disagreement() const {
 }
 
 void Population::check(const Change& change) {
-  for (const Attached& attached : change.attached) {
+  for (const Attached& attached : change.attached.rows()) {
     owners_[attached.process] = &programs_.at(std::stoul(attached.contact));
   }
   for (const Departed& departed : change.departed) {

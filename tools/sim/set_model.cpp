@@ -8,7 +8,7 @@
 namespace pset::sim {
 
 void SetModel::apply(const Change& change) {
-  for (const Attached& attached : change.attached) attach(attached);
+  for (const Attached& attached : change.attached.rows()) attach(attached);
   for (const Departed& departed : change.departed) {
     for (const uint32_t process : expand(departed.processes)) live_.erase(ProcessId(process));
   }

@@ -24,7 +24,7 @@ TEST(Change, KeepsRecordsThatOtherFieldsComeBetween) {
       .enlisted = {{ProcessId(1), ProcessId(9)}}};
   const Change second{.attached = {{.process = ProcessId(3)}}, .author = ProcessId(4)};
   Change both = first;
-  both.attached.push_back(second.attached[0]);
+  both.attached.push_back(second.attached.rows()[0]);
   both.author = second.author;
   const std::string bytes = encode(first) + encode(second);
   EXPECT_EQ(encode(decode<Change>(bytes).value()), encode(both));
@@ -37,28 +37,44 @@ std::vector<std::string> each_encoded(const std::vector<Attached>& rows) {
   return encoded;
 }
 
-RC_GTEST_PROP(Change, KeepsAnyAttachmentsInATableOrOut, ()) {
-  const auto number = rc::gen::oneOf(rc::gen::inRange(0U, 4U), rc::gen::arbitrary<uint32_t>());
-  Change change;
-  change.attached.resize(*rc::gen::inRange(0U, 100U));
-  for (Attached& row : change.attached) {
-    row = {RequestId(*rc::gen::arbitrary<uint64_t>()),
-           ProcessId(*number),
-           NodeId(*number),
-           {*number, *number},
-           *rc::gen::arbitrary<std::string>(),
-           *rc::gen::arbitrary<bool>()};
+// Each row often carries on from the last, so that cohorts of all sizes come up.
+std::vector<Attached> some_attached() {
+  const auto number = rc::gen::oneOf(rc::gen::inRange(0U, 4U), rc::gen::just(UINT32_MAX - 2),
+                                     rc::gen::arbitrary<uint32_t>());
+  const int odds = *rc::gen::element(2, 20, 2000);
+  const auto breaks = [&] { return *rc::gen::resize(100, rc::gen::inRange(0, odds)) == 1; };
+  std::vector<Attached> rows(*rc::gen::inRange(0U, 200U));
+  Attached last;
+  for (Attached& row : rows) {
+    last =
+        row = {RequestId(*rc::gen::arbitrary<uint64_t>()),
+               breaks() ? ProcessId(*number) : last.process.next(),
+               breaks() ? NodeId(*number) : last.node,
+               {breaks() ? *number : last.label.launch, breaks() ? *number : last.label.rank + 1},
+               breaks() ? *rc::gen::arbitrary<std::string>() : "",
+               breaks() != last.spare};
   }
-  RC_ASSERT(each_encoded(decode<Change>(encode(change)).value().attached) ==
-            each_encoded(change.attached));
+  return rows;
+}
+
+RC_GTEST_PROP(Change, KeepsAnyAttachmentsInATableOrOut, ()) {
+  std::vector<Attached> all;
+  std::string bytes;
+  for (int part = 0; part < 2; ++part) {
+    Change change;
+    for (const Attached& row : some_attached()) change.attached.push_back(all.emplace_back(row));
+    bytes += encode(change);
+  }
+  RC_ASSERT(each_encoded(decode<Change>(bytes).value().attached.rows()) == each_encoded(all));
 }
 
 TEST(AttachedTable, IsRefusedIfItsColumnsDisagree) {
-  const auto whole = Attached::Table::of(std::vector<Attached>(20, {.contact = "here"}));
+  Attachments rows;
+  for (int count = 0; count < 20; ++count) rows.push_back({.contact = "here"});
   const auto decodes_after = [&](auto spoil) {
-    Attached::Table table = whole;
+    auto table = Attachments::Table::of(rows);
     spoil(table);
-    return decode<Attached::Table>(encode(table)).has_value();
+    return decode<Attachments::Table>(encode(table)).has_value();
   };
   EXPECT_TRUE(decodes_after([](auto&) {}));
   EXPECT_FALSE(decodes_after([](auto& table) { table.requests.pop_back(); }));

@@ -73,7 +73,7 @@ void Job::commit(const Batch& planned) {
   for (const Change& change : batch(applied()).changes) {
     PSET_ASSERT(directory.apply(applied(), wall_time(), change).has_value());
     for (const Outcome& outcome : change.outcomes) outcomes.emplace(outcome.request, outcome);
-    for (const Attached& one : change.attached) attached[one.request] = one.process.value;
+    for (const Attached& one : change.attached.rows()) attached[one.request] = one.process.value;
     met.insert(met.end(), change.met.begin(), change.met.end());
     if (after_each_change) after_each_change(change);
   }

@@ -14,7 +14,7 @@ namespace {
 class Twin {
  public:
   void follow(const Change& change, const Job& job) {
-    for (const Attached& attached : change.attached) {
+    for (const Attached& attached : change.attached.rows()) {
       RC_ASSERT(ever_attached_.insert(attached.process.value).second);
       live_.insert(attached.process.value);
       if (attached.spare) spares_.insert(attached.process.value);

@@ -47,8 +47,8 @@ TEST_F(Board, AVeryLargeEntryIsOnlyAnnounced) {
 
 TEST_F(Board, DescribesOnlyProcessesThatHaveAttached) {
   const std::string longest(PSET_MAX_CONTACT, 'c');
-  writer.record({{}, ProcessId(kMaxProcesses), NodeId(7), {1, 2}, longest});
-  writer.record({{}, ProcessId(5), NodeId(0), {0, 4}, ""});
+  writer.record({{{}, ProcessId(kMaxProcesses), NodeId(7), {1, 2}, longest},
+                 {{}, ProcessId(5), NodeId(0), {0, 4}, ""}});
   const pset_member_info info =
       reader.describe(ProcessId(kMaxProcesses)).value_or(pset_member_info{});
   EXPECT_EQ(std::tuple(info.node, info.launch, info.rank), std::tuple(7U, 1U, 2U));
