@@ -93,7 +93,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
   if (now < pull_at_) return std::nullopt;
 
   // A source has just been heard. In a launch it is probably slow, and its large reply on the way.
-  const Duration interval = 2 * log_.settings().beat_interval() * (source_ ? log_.slowness() : 1);
+  const Duration interval = 2 * (source_ ? log_.beat_interval() : log_.settings().beat_interval());
   const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer();
   pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause());
   if (++attempts_ > 2) more_ = false;

@@ -47,8 +47,12 @@ Duration Coordinator::longest_gathering() const {
 void Coordinator::make_way(Time now) {
   const Duration interval = log_.settings().beat_interval();
   const Time until = now + std::min(interval, 10 * beat_time_);
-  if (now >= way_until_ + 2 * interval && until > routine_beat_at_)
-    routine_beat_at_ = way_until_ = until;
+  if (now >= way_until_ + 2 * interval && until > routine_beat_due()) way_until_ = until;
+}
+
+// The interval shrinks when a launch ends, and so does the others' patience.
+Time Coordinator::routine_beat_due() const {
+  return std::max(routine_beat_at_ + log_.beat_interval(), way_until_);
 }
 
 std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
@@ -76,7 +80,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
 // A routine beat in mid-storm would compete with the storm and serve only part of it. So one that
 // is due meanwhile comes a little late or early, and is the storm's own beat.
 Time Coordinator::beat_due() const {
-  const Time routine = routine_beat_at_;
+  const Time routine = routine_beat_due();
   if (asked_ == in_beat_ || in_beat_ > confirmed_ || log_.commit() < first_) return routine;
   return std::max(gathered_at_, std::min(routine, rested_at_));
 }
@@ -86,8 +90,8 @@ void Coordinator::tick(Time now, uint32_t standing, const std::function<Bulletin
   tick_round(now, questions);
   if (now < beat_due()) return;
 
-  const bool routine = now + longest_gathering() >= routine_beat_at_;
-  if (routine) routine_beat_at_ = now + log_.settings().beat_interval();
+  const bool routine = now + longest_gathering() >= routine_beat_due();
+  if (routine) routine_beat_at_ = now;
   if (log_.commit() >= first_) in_beat_ = asked_;
   // With nearly all of a large roster in good standing, a part of it is enough for a quorum.
   const uint32_t voters = log_.membership().audience().count();
@@ -105,7 +109,7 @@ void Coordinator::tick_round(Time now, Questions& questions) {
       round.entries.push_back(std::exchange(unsent_, nullptr));
     }
     questions.push_back({Append{std::move(round)}});
-    repeat_round_at_ = now + 2 * log_.settings().beat_interval() * log_.slowness();
+    repeat_round_at_ = now + 2 * log_.beat_interval();
   } else if (log_.commit() > announced_) {
     questions.push_back({Decision{segment()}});
   }
@@ -113,7 +117,7 @@ void Coordinator::tick_round(Time now, Questions& questions) {
 }
 
 Duration Coordinator::patience() const {
-  const Duration timeout = log_.settings().election_timeout * log_.slowness();
+  const Duration timeout = log_.election_timeout();
   return 3 * timeout / 2 + std::min(2 * beat_time_, timeout);
 }
 

@@ -45,6 +45,7 @@ class Coordinator {
  private:
   [[nodiscard]] Segment segment() const { return {term_, log_.end(), {}, log_.commit()}; }
   void tick_round(Time now, Questions& questions);
+  [[nodiscard]] Time routine_beat_due() const;
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration longest_gathering() const;
   [[nodiscard]] Duration patience() const;
@@ -56,7 +57,7 @@ class Coordinator {
   Time repeat_round_at_{};
   Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;
-  Time routine_beat_at_{};  // the next
+  Time routine_beat_at_ = Time::min();  // the last
   Time way_until_{};
   Duration beat_time_{};
   uint64_t last_timed_beat_ = 0;

@@ -57,9 +57,7 @@ class Election {
   void call_vote(Time now, NodeId self, Questions& questions);
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
   [[nodiscard]] Vote vote(Term term) const;
-  [[nodiscard]] Duration timeout() const {
-    return log_.settings().election_timeout * log_.slowness();
-  }
+  [[nodiscard]] Duration timeout() const { return log_.election_timeout(); }
 
   const Log& log_;
   std::variant<Waiting, PreVoting, Voting> phase_;

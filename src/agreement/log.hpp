@@ -31,6 +31,11 @@ class Log {
   // while it is starting. Nodes are busiest then, and impatience would add candidates, relays,
   // observers and links to their work. A daemon that has restarted must assume that all have.
   [[nodiscard]] int slowness() const;
+  // Those of the settings, times slowness().
+  [[nodiscard]] Duration election_timeout() const {
+    return settings().election_timeout * slowness();
+  }
+  [[nodiscard]] Duration beat_interval() const { return settings().beat_interval() * slowness(); }
   // As a coordinator has lately said.
   void note_launch(bool launching) { launching_ = launching; }
   [[nodiscard]] Result<EntryPointer> read(Index index);

@@ -103,7 +103,7 @@ std::optional<NodeId> Voter::coordinator(Time now, Duration span) const {
 
 // A little under the election timeout, since the candidate may have had the last beat sooner.
 bool Voter::loyal(Time now, NodeId candidate) const {
-  const auto working = coordinator(now, log_.settings().election_timeout * 3 / 4);
+  const auto working = coordinator(now, log_.election_timeout() * 3 / 4);
   return working && *working != candidate;
 }
 

@@ -36,8 +36,8 @@ void LaunchWatch::heard(const Bitmap& alive) {
   if (heard_since_meeting_) heard_since_meeting_->merge(alive);
 }
 
-void LaunchWatch::tick(const Bitmap& awaited) {
-  if (heard_since_meeting_ && (awaited - *heard_since_meeting_).empty()) *this = {};
+void LaunchWatch::tick(const Bitmap& voters, const Bitmap& judged) {
+  if (heard_since_meeting_ && (voters - judged - *heard_since_meeting_).empty()) *this = {};
 }
 
 }  // namespace pset

@@ -20,8 +20,7 @@ class LaunchWatch {
   // Takes each batch as it is planned.
   void note(Time now, const Batch& batch, const Directory& directory, const Planner& planner);
   void heard(const Bitmap& alive);
-  // `awaited`: the daemons that are not judged.
-  void tick(const Bitmap& awaited);
+  void tick(const Bitmap& voters, const Bitmap& judged);
 
   // At most. Zero if no launch is on.
   [[nodiscard]] Duration time_left(Time now) const { return std::max(until_, now) - now; }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
+#include "directory/batch_writer.hpp"
 #include "node/desk_news.hpp"
 
 namespace pset {
@@ -117,6 +118,9 @@ Time Desk::deadline() const {
 
 void Desk::absorb(Time now, const Applied& applied) {
   requests_.absorb(now, applied);
+  // The coordinator holds deaths back in a flood, so their absence does not mean that they are
+  // lost.
+  if (is_full_of_attaches(applied.batch)) residents_.rest_until(now + kAttachRest);
   for (const Change& change : applied.batch.changes) {
     residents_.absorb(change);
     if (!change.layout) continue;

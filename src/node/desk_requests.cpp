@@ -7,10 +7,6 @@
 namespace pset {
 namespace {
 
-// A whole job attaches at once, and each repeat of that is 40,000 requests for the coordinator. So
-// one that is not alone rests for longer than the planner may rightly keep it, or until a new term.
-constexpr Duration kAttachRest = std::chrono::seconds(1);
-
 template <class Visit>
 void for_each_settled(const Batch& batch, Visit visit) {
   for (const Change& change : batch.changes) {

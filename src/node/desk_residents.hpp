@@ -39,6 +39,8 @@ class Residents {
   // Takes every applied change, in order.
   void absorb(const Change& change);
   void hurry(Time now) { repeater_.hurry(now); }
+  // Puts off the repeats of deaths that have been reported.
+  void rest_until(Time time) { repeater_.rest_until(time); }
 
   // Silence is judged whenever the daemon is awake anyway, so it sets no deadline while in touch.
   void flush(Time now);

@@ -16,6 +16,10 @@ struct DeskReply {
 };
 using DeskReplies = std::vector<DeskReply>;
 
+// A whole job attaches at once, and each repeat of that is 40,000 requests for the coordinator. So
+// one that is not alone rests for longer than the planner may rightly keep it, or until a new term.
+constexpr Duration kAttachRest = std::chrono::seconds(1);
+
 // When to send again what the log does not show yet. The gaps grow, because a start-up or a
 // meeting can rightly take minutes.
 class Repeater {
@@ -29,6 +33,7 @@ class Repeater {
     gap_ = kFirstGap / 2;
     if (due_ != kNever) due_ = now;
   }
+  void rest_until(Time time) { due_ = std::max(due_, time); }
   void stop() { due_ = kNever; }
   // Whether to repeat now.
   [[nodiscard]] bool fire(Time now) {

@@ -58,9 +58,7 @@ class Tree {
   void look_for_relay(Time now, Branch& branch);
   [[nodiscard]] std::span<const NodeId> members(Arc arc);
   [[nodiscard]] Address address_of(NodeId node) const;
-  [[nodiscard]] Duration patience() const {
-    return log_.settings().beat_interval() * log_.slowness();
-  }
+  [[nodiscard]] Duration patience() const { return log_.beat_interval(); }
 
   const Log& log_;
   Outbox& outbox_;
