@@ -26,15 +26,13 @@ class Cursor {
   uint32_t position_ = 0;
 };
 
-}  // namespace
-
-bool Cohort::absorb(const Cohort& next) {
-  const bool follows = next.first == process(count) && next.node == node && next.spare == spare &&
-                       next.label == label_of(next.first);
-  if (!follows || uint32_t{count} + next.count > kMostProcesses) return false;
-  count += next.count;
-  return true;
+bool carries_on(const Cohort& cohort, const Cohort& one) {
+  return one.first == cohort.process(cohort.count) && one.node == cohort.node &&
+         one.spare == cohort.spare && one.label == cohort.label_of(one.first) &&
+         cohort.count < Cohort::kMostProcesses;
 }
+
+}  // namespace
 
 Attachments::Table Attachments::Table::of(const Attachments& rows) {
   Table table{.contacts = rows.contacts_};
@@ -94,11 +92,12 @@ void Attachments::append(const Table& table) {
   contacts_ += table.contacts;
 }
 
-void Attachments::add_to_cohorts(const Cohort& one) {
-  if (cohorts_.empty() || !cohorts_.back().absorb(one)) cohorts_.push_back(one);
+inline void Attachments::add_to_cohorts(const Cohort& one) {
+  if (cohorts_.empty() || !carries_on(cohorts_.back(), one)) return cohorts_.push_back(one);
+  ++cohorts_.back().count;
 }
 
-void Attachments::note_contact(size_t row, size_t size) {
+inline void Attachments::note_contact(size_t row, size_t size) {
   if (size == 0) return;
   const size_t begin = contact_ends_.empty() ? 0 : contact_ends_.back();
   contact_ends_.resize(row, begin);

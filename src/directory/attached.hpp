@@ -24,7 +24,7 @@ struct Attached {
 
 // Processes of one node and one launch, whose ids and ranks each rise by one.
 struct Cohort {
-  static constexpr uint32_t kMostProcesses = 64;
+  static constexpr uint32_t kMostProcesses = UINT8_MAX;
 
   ProcessId first;
   Label label;  // of the first
@@ -36,8 +36,6 @@ struct Cohort {
   [[nodiscard]] Label label_of(ProcessId id) const {
     return {label.launch, label.rank + (id.value - first.value)};
   }
-  // Takes in `next` if that carries on where this one ends.
-  [[nodiscard]] bool absorb(const Cohort& next);
 };
 
 // A list of Attached.

@@ -7,6 +7,9 @@ namespace pset {
 namespace {
 
 constexpr size_t kFullBytes = 60 << 10;
+// Each round costs every daemon a sync, and two hold a job of 40,000.
+constexpr size_t kFullAttachBytes = 240 << 10;
+constexpr size_t kFloodBytes = 30 << 10;
 
 template <class T>
 void move_onto(std::vector<T>& target, std::vector<T>& source) {
@@ -34,18 +37,18 @@ void merge(Change& change, Change& part) {
 
 }  // namespace
 
-bool is_full_of_attaches(const Batch& batch) {
+bool has_flood_of_attaches(const Batch& batch) {
   size_t bytes = 0;
   for (const Change& change : batch.changes) bytes += change.attached.bytes();
-  return bytes >= kFullBytes / 2;
+  return bytes >= kFloodBytes;
 }
 
-bool BatchWriter::full() const { return bytes_ >= kFullBytes; }
+bool BatchWriter::full() const { return bytes_ >= kFullBytes || attach_bytes_ >= kFullAttachBytes; }
 
 void BatchWriter::add(Change part) {
   const Result<> applied = ahead_.apply(index_, wall_time_, part);
   PSET_ASSERT(applied.has_value());
-  bytes_ += part.attached.bytes();
+  attach_bytes_ += part.attached.bytes();
   // Departures merge into runs, and must not crowd out the attaches that fill their ranks.
   if (part.attached.empty() && part.departed.empty()) bytes_ += encode(part).size();
   if (!open_) batch_.changes.emplace_back();

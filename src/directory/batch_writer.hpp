@@ -5,8 +5,8 @@
 
 namespace pset {
 
-// Whether more attaches were probably waiting when this batch was made.
-[[nodiscard]] bool is_full_of_attaches(const Batch& batch);
+// Whether it has so many that more attaches are probably on their way.
+[[nodiscard]] bool has_flood_of_attaches(const Batch& batch);
 
 class BatchWriter {
  public:
@@ -29,7 +29,8 @@ class BatchWriter {
   Duration wall_time_;
   Batch batch_;
   bool open_ = false;
-  size_t bytes_ = 0;
+  size_t bytes_ = 0;  // without attaches
+  size_t attach_bytes_ = 0;
 };
 
 }  // namespace pset

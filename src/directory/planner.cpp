@@ -19,7 +19,7 @@ constexpr Duration kStartupGrace = std::chrono::milliseconds(2500);
 constexpr size_t kMaxEpochsPerBatch = 64;
 // Every epoch wakes every process, so a flood of attaches gets one at its end, or after this long.
 constexpr Duration kLongestFlood = std::chrono::seconds(3);
-// So many attaches about fill a batch, and gain nothing by waiting for more.
+// So many attaches are worth a round, without waiting for more.
 constexpr size_t kAmpleCrowd = 4096;
 
 Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }

@@ -1,11 +1,23 @@
 #include "directory/process_table.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace pset {
 
 static_assert(kMaxProcesses <= 1U << 22, "a row holds its group in 22 bits");
+static_assert(kMaxNodes - 1 <= UINT16_MAX, "a group holds its node in 16 bits");
+
+bool ProcessTable::Group::join(const Group& other) {
+  const ProcessId lowest = std::min(first, other.first);
+  const uint32_t width =
+      std::max(first.value + span, other.first.value + other.span) - lowest.value;
+  const bool alike = launch == other.launch && rank_less_id == other.rank_less_id;
+  if (!alike || live == 0 || width > UINT8_MAX) return false;
+  first = lowest;
+  span = width;
+  live += other.live;
+  return true;
+}
 
 Result<> ProcessTable::check_free(ProcessId id) const {
   if (id.value != 0 && id.value <= kMaxProcesses && is_unused(id)) [[likely]]
@@ -21,14 +33,21 @@ Result<> ProcessTable::attach(const Cohort& cohort) {
   }
   if (node >= chains_.size()) chains_.resize(node + 1);
   Chain& chain = chains_[node];
-  const bool joins = chain.first != kNoGroup && groups_[chain.first].live > 0 &&
-                     groups_[chain.first].cohort.absorb(cohort);
-  if (!joins) groups_.push_back({cohort, std::exchange(chain.first, groups_.size())});
+  const Group group{.first = cohort.first,
+                    .launch = cohort.label.launch,
+                    .rank_less_id = cohort.label.rank - cohort.first.value,
+                    .next = chain.first,
+                    .node = static_cast<uint16_t>(node),
+                    .span = cohort.count,
+                    .live = cohort.count};
+  if (chain.first == kNoGroup || !groups_[chain.first].join(group)) {
+    chain.first = groups_.size();
+    groups_.push_back(group);
+  }
 
   const Row fresh{cohort.spare ? State::kSpare : State::kWorker, chain.first};
   for (uint32_t member = 0; member < cohort.count; ++member) rows_[cohort.process(member)] = fresh;
   highest_ = std::max(highest_, cohort.process(cohort.count - 1));
-  groups_[chain.first].live += cohort.count;
   chain.live += cohort.count;
   live_count_ += cohort.count;
   if (cohort.spare) spare_count_ += cohort.count;
@@ -50,7 +69,7 @@ Result<> ProcessTable::depart(ProcessId id, Cause cause) {
   gone.state = State::kDeparted;
   gone.cause = cause;
   Group& group = groups_[gone.group];
-  Chain& chain = chains_[group.cohort.node.value];
+  Chain& chain = chains_[group.node];
   --chain.live;
   if (--group.live == 0 && ++chain.dead_groups > chain.live) unlink_dead(chain);
   return {};
@@ -78,8 +97,10 @@ void ProcessTable::unlink_dead(Chain& chain) {
 std::optional<ProcessRecord> ProcessTable::find(ProcessId id) const {
   const Row found = row(id);
   if (found.state == State::kUnused || found.state == State::kNeverCame) return std::nullopt;
-  const Cohort& cohort = groups_[found.group].cohort;
-  return ProcessRecord{cohort.node, cohort.label_of(id), found.live(),
+  const Group& group = groups_[found.group];
+  return ProcessRecord{NodeId(group.node),
+                       {group.launch, group.rank_less_id + id.value},
+                       found.live(),
                        found.state == State::kSpare};
 }
 
@@ -87,9 +108,9 @@ std::vector<ProcessId> ProcessTable::live_on(NodeId node) const {
   std::vector<ProcessId> ids;
   if (live_count_on(node) == 0) return ids;
   for (uint32_t group = chains_[node.value].first; group != kNoGroup; group = groups_[group].next) {
-    const Cohort& cohort = groups_[group].cohort;
-    for (uint32_t member = 0; member < cohort.count; ++member) {
-      if (is_live(cohort.process(member))) ids.push_back(cohort.process(member));
+    const ProcessId end(groups_[group].first.value + groups_[group].span);
+    for (ProcessId id = groups_[group].first; id != end; id = id.next()) {
+      if (is_live(id) && row(id).group == group) ids.push_back(id);
     }
   }
   std::ranges::sort(ids);

@@ -1,4 +1,4 @@
-// Every process that the job has had, in 4 bytes each and 28 for each cohort.
+// Every process that the job has had, in 4 bytes each and 20 for each group of neighbours.
 #pragma once
 
 #include <deque>
@@ -56,10 +56,18 @@ class ProcessTable {
     Cause cause : 7 = Cause::kCrashed;
     [[nodiscard]] bool live() const { return state == State::kSpare || state == State::kWorker; }
   };
+  // Processes of one node and one launch, whose ids are close together and all at the same distance
+  // from their ranks. They may attach in any order, and other ids may lie between them.
   struct Group {
-    Cohort cohort;
-    uint32_t next = kNoGroup;  // in its node's chain
-    uint32_t live = 0;
+    ProcessId first;
+    uint32_t launch = 0;
+    uint32_t rank_less_id = 0;  // may wrap
+    uint32_t next = kNoGroup;   // in its node's chain
+    uint16_t node = 0;
+    uint8_t span = 0;  // of its ids
+    uint8_t live = 0;
+    // Widens it to cover `other`, if the two can be one.
+    [[nodiscard]] bool join(const Group& other);
   };
   // A node's groups. Those with nobody left are unlinked once they outnumber its live processes.
   struct Chain {

@@ -120,7 +120,7 @@ void Desk::absorb(Time now, const Applied& applied) {
   requests_.absorb(now, applied);
   // The coordinator holds deaths back in a flood, so their absence does not mean that they are
   // lost.
-  if (is_full_of_attaches(applied.batch)) residents_.rest_until(now + kAttachRest);
+  if (has_flood_of_attaches(applied.batch)) residents_.rest_until(now + kAttachRest);
   for (const Change& change : applied.batch.changes) {
     residents_.absorb(change);
     if (!change.layout) continue;

@@ -63,7 +63,7 @@ void DeskRequests::absorb(Time now, const Applied& applied) {
   term_ = applied.entry->term;
   if (pending_.empty()) return;
   for_each_settled(applied.batch, [&](RequestId id) { pending_.erase(id); });
-  const bool queueing = is_full_of_attaches(applied.batch);
+  const bool queueing = has_flood_of_attaches(applied.batch);
   for (auto& [id, pending] : pending_) {
     if (new_term) {
       pending.resting_until = {};

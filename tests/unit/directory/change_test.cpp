@@ -43,7 +43,7 @@ std::vector<Attached> some_attached() {
                                      rc::gen::arbitrary<uint32_t>());
   const int odds = *rc::gen::element(2, 20, 2000);
   const auto breaks = [&] { return *rc::gen::resize(100, rc::gen::inRange(0, odds)) == 1; };
-  std::vector<Attached> rows(*rc::gen::inRange(0U, 200U));
+  std::vector<Attached> rows(*rc::gen::inRange(0U, 600U));
   Attached last;
   for (Attached& row : rows) {
     last =

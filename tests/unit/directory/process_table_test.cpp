@@ -8,7 +8,7 @@
 namespace pset {
 namespace {
 
-constexpr uint32_t kIds = 200;
+constexpr uint32_t kIds = 400;
 constexpr uint32_t kNodes = 3;
 
 uint32_t below(uint32_t limit) { return *rc::gen::resize(100, rc::gen::inRange(0U, limit)); }
@@ -82,7 +82,8 @@ RC_GTEST_PROP(ProcessTable, AgreesWithARecordForEachProcess, ()) {
     if (const uint32_t kind = below(4); kind < 2) {
       const ProcessId next = cohort.process(cohort.count);
       if (kind == 0 || next.value >= kIds) {
-        cohort = {ProcessId(below(kIds)), {below(2), below(kIds)}, NodeId(below(kNodes))};
+        const uint32_t first = below(kIds);
+        cohort = {ProcessId(first), {below(2), first - below(2)}, NodeId(below(kNodes))};
       } else {
         cohort = {next, cohort.label_of(next), cohort.node};
       }
@@ -92,7 +93,8 @@ RC_GTEST_PROP(ProcessTable, AgreesWithARecordForEachProcess, ()) {
     } else if (kind == 2) {
       const auto cause = static_cast<Cause>(below(8));
       const uint32_t first = below(2) == 0 ? cohort.first.value : below(kIds);
-      for (ProcessId id(first), end(first + below(30)); id < end; id = id.next()) {
+      for (ProcessId id(first), end(first + below(below(4) == 0 ? kIds : 10)); id < end;
+           id = id.next()) {
         RC_ASSERT(table.depart(id, cause).has_value() == twin.depart(id, cause));
       }
     } else {

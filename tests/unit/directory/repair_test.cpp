@@ -158,7 +158,7 @@ TEST(Repair, AttachesNobodyOnANodeThatIsEvictedMeanwhile) {
 // Every rank of the ocean is vacant, and a spare for each is waiting to attach.
 class Flood : public testing::Test {
  protected:
-  static constexpr uint32_t kRanks = 20'000;
+  static constexpr uint32_t kRanks = 80'000;  // four batches
 
   Flood() {
     job.kill(expand({{3, kRanks}}));
@@ -166,7 +166,7 @@ class Flood : public testing::Test {
   }
   uint32_t vacancies() { return job.view().find("ocean")->members.vacancies(); }
 
-  Job job{R"(set = [{name = "ice", ranks = "0-1"}, {name = "ocean", ranks = "2-20001"}])",
+  Job job{R"(set = [{name = "ice", ranks = "0-1"}, {name = "ocean", ranks = "2-80001"}])",
           kRanks + 2};
 };
 
@@ -180,7 +180,7 @@ TEST_F(Flood, DelaysNoRepairOfADeath) {
   job.step();
   job.planner->evict({ProcessId(2)});
   job.step();
-  EXPECT_EQ(job.show("ice"), "ice@2: 1 20003");
+  EXPECT_EQ(job.show("ice"), "ice@2: 1 80003");
 }
 
 TEST_F(Flood, HoldsBackItsSparesForAWhileOnly) {

@@ -82,7 +82,7 @@ TEST(Startup, TakesAWholeJobsAttachesAtOnceInBoundedBatches) {
   EXPECT_EQ(job.attached.size(), 40800);
   EXPECT_EQ(job.directory.spare_count(), 800);
   EXPECT_EQ(format_ranges(job.view().find("all")->members.runs()), "1-40000");
-  for (const std::string& entry : job.log) EXPECT_LT(entry.size(), 64 << 10);
+  for (const std::string& entry : job.log) EXPECT_LT(entry.size(), 256 << 10);
 }
 
 TEST(Startup, ReplacesAWholeJobInFewSmallEntries) {
@@ -91,8 +91,8 @@ TEST(Startup, ReplacesAWholeJobInFewSmallEntries) {
   for (uint32_t rank = 0; rank < 40000; ++rank) job.send(Attach{.label = {0, rank}}, 0, rank / 16);
   job.kill(expand({{1, 40000}}));
   EXPECT_EQ(format_ranges(job.view().find("all")->members.runs()), "40001-80000");
-  EXPECT_LE(job.log.size() - before, 8);
-  for (const std::string& entry : job.log) EXPECT_LT(entry.size(), 64 << 10);
+  EXPECT_LE(job.log.size() - before, 2);
+  for (const std::string& entry : job.log) EXPECT_LT(entry.size(), 256 << 10);
 }
 
 }  // namespace
