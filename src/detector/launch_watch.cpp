@@ -5,8 +5,9 @@
 namespace pset {
 namespace {
 
-// So many attaches in one round are a launch.
+// So many attaches within this time are a launch.
 constexpr size_t kCrowd = 512;
+constexpr Duration kCrowdTime = std::chrono::seconds(1);
 
 bool is_most_of_job(const Met& met, const Directory& directory) {
   const SetPointer set = directory.view().find(met.set.name);
@@ -22,8 +23,14 @@ void LaunchWatch::renew(Time now) {
 
 void LaunchWatch::note(Time now, const Batch& batch, const Directory& directory,
                        const Planner& planner) {
+  if (now >= crowd_until_) crowd_ = 0;
   for (const Change& change : batch.changes) {
-    if (change.attached.size() >= kCrowd) renew(now);
+    if (crowd_ == 0) crowd_until_ = now + kCrowdTime;
+    crowd_ += change.attached.size();
+    if (crowd_ >= kCrowd) {
+      crowd_ = 0;
+      renew(now);
+    }
     if (now >= until_ || heard_since_meeting_) continue;
     for (const Met& met : change.met) {
       // While a rank is missing, most of the job may have yet to attach.

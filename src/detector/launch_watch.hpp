@@ -27,6 +27,8 @@ class LaunchWatch {
 
  private:
   Time until_{};
+  size_t crowd_ = 0;  // attaches that have not yet renewed it
+  Time crowd_until_{};
   std::optional<Bitmap> heard_since_meeting_;
 };
 
