@@ -1,31 +1,24 @@
 #include "directory/influx.hpp"
 
-#include <algorithm>
-#include <utility>
-
 namespace pset {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr int kRestInRounds = 4;
-// A crowd is over when nobody has come for this long. No rest is longer.
-constexpr Duration kQuiet = 500ms;
+// A crowd is over when nobody has come for this long.
+constexpr Duration kQuiet = Rest::kLongest;
 
 }  // namespace
 
 void Influx::count(Time now) {
   crowd_ = now <= quiet_at_;
   quiet_at_ = now + kQuiet;
-  round_began_ = now;
+  rest_.begin_round(now);
 }
 
 // One who attaches only after another has been answered is no crowd, and never waits.
 void Influx::note_idle(Time now, bool crowded) {
-  const Time began = std::exchange(round_began_, kNever);
-  if (began == kNever) return;
+  if (!rest_.end_round(now)) return;
   quiet_at_ = now + kQuiet;
-  rested_at_ = crowded ? now + std::min(kRestInRounds * (now - began), kQuiet) : now;
+  if (!crowded) rest_.cut_short(now);
 }
 
 bool Influx::is_launching(Time now, NodeId node) const {

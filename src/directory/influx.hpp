@@ -4,7 +4,7 @@
 
 #include <unordered_map>
 
-#include "base/ids.hpp"
+#include "directory/rest.hpp"
 
 namespace pset {
 
@@ -18,7 +18,7 @@ class Influx {
   // No round is under way. `crowded`: attaches or leaves are waiting.
   void note_idle(Time now, bool crowded);
   // Until then, attaches and leaves alone are not worth a round.
-  [[nodiscard]] Time rested_at() const { return rested_at_; }
+  [[nodiscard]] Time rested_at() const { return rest_.until(); }
   // Until then, more are expected. None are after one that came alone.
   [[nodiscard]] Time expected_until() const { return crowd_ ? quiet_at_ : Time(); }
 
@@ -29,8 +29,7 @@ class Influx {
   [[nodiscard]] bool is_launching(Time now, NodeId node) const;
 
  private:
-  Time round_began_ = kNever;  // of one with attaches or leaves that is still under way
-  Time rested_at_{};
+  Rest rest_;  // from rounds with attaches or leaves
   Time quiet_at_{};
   bool crowd_ = false;
   std::unordered_map<NodeId, Time> launches_;

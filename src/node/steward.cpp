@@ -98,11 +98,9 @@ void Steward::propose(Time now) {
   release_deaths(now);
   evict_retired();
   const Duration wall_time = now.time_since_epoch() + wall_offset_;
-  auto roster =
-      plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
-                         {silence_.standing(), silence_.judged(), silence_.gone()});
   const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
   launch_.note(now, batch, applier_.directory(), *planner_);
+  auto roster = plan_roster(now, batch);
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
   const Membership& membership = log_.membership();
   const bool after_retirement =
@@ -111,6 +109,17 @@ void Steward::propose(Time now) {
   if (roster || after_retirement || !batch.changes.empty()) {
     coordinator_.propose(wall_time, std::move(roster), encode(batch));
   }
+}
+
+// Daemons that restart together come back one by one, and would otherwise each take a round.
+std::shared_ptr<const RosterChange> Steward::plan_roster(Time now, const Batch& batch) {
+  roster_rest_.end_round(now);
+  if (now < roster_rest_.until() && batch.changes.empty()) return nullptr;
+  auto roster =
+      plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
+                         {silence_.standing(), silence_.judged(), silence_.gone()});
+  if (roster) roster_rest_.begin_round(now);
+  return roster;
 }
 
 void Steward::release_deaths(Time now) {
@@ -148,7 +157,8 @@ void Steward::evict_retired() {
 Time Steward::deadline(Time now) const {
   const Time routine = std::min(coordinator_.deadline(), silence_.deadline());
   if (!planner_ || !can_propose()) return routine;
-  return std::min({routine, burst_.deadline(now), planner_->deadline()});
+  return std::min({routine, burst_.deadline(now), planner_->deadline(),
+                   roster_requests_.size() == 0 ? kNever : roster_rest_.until()});
 }
 
 }  // namespace pset

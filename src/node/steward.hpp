@@ -35,6 +35,7 @@ class Steward {
   [[nodiscard]] bool is_own(const Wave& wave) const;
   void hand_over(Time now);
   void propose(Time now);
+  [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster(Time now, const Batch& batch);
   void release_deaths(Time now);
   void evict_retired();
   [[nodiscard]] bool can_propose() const {
@@ -51,6 +52,7 @@ class Steward {
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;
+  Rest roster_rest_;
   Index retired_seen_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
