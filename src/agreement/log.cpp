@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kTailEntries = 64;
 constexpr size_t kTailBytes = size_t{256} * 1024;
 constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
-constexpr int kSeatsPerSlowness = 512;
+constexpr int kSeatsPerSlowness = 200;
 constexpr int kSlowest = 3;
 
 }  // namespace

@@ -7,7 +7,9 @@ namespace {
 
 // So many attaches within this time are a launch.
 constexpr size_t kCrowd = 512;
-constexpr Duration kCrowdTime = std::chrono::seconds(1);
+constexpr Duration kCrowdTime = std::chrono::seconds(2);
+// A daemon that has restarted stands for the attaches that usually follow.
+constexpr size_t kAttachesForADaemon = 16;
 
 bool is_most_of_job(const Met& met, const Directory& directory) {
   const SetPointer set = directory.view().find(met.set.name);
@@ -21,16 +23,25 @@ void LaunchWatch::renew(Time now) {
   heard_since_meeting_.reset();
 }
 
+void LaunchWatch::count(Time now, size_t attaches) {
+  if (crowd_ == 0 || now >= crowd_until_) {
+    crowd_ = 0;
+    crowd_until_ = now + kCrowdTime;
+  }
+  crowd_ += attaches;
+  if (crowd_ < kCrowd) return;
+  crowd_ = 0;
+  renew(now);
+}
+
+void LaunchWatch::note_admitted(Time now, size_t daemons) {
+  count(now, daemons * kAttachesForADaemon);
+}
+
 void LaunchWatch::note(Time now, const Batch& batch, const Directory& directory,
                        const Planner& planner) {
-  if (now >= crowd_until_) crowd_ = 0;
   for (const Change& change : batch.changes) {
-    if (crowd_ == 0) crowd_until_ = now + kCrowdTime;
-    crowd_ += change.attached.size();
-    if (crowd_ >= kCrowd) {
-      crowd_ = 0;
-      renew(now);
-    }
+    count(now, change.attached.size());
     if (now >= until_ || heard_since_meeting_) continue;
     for (const Met& met : change.met) {
       // While a rank is missing, most of the job may have yet to attach.

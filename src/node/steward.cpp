@@ -118,7 +118,9 @@ std::shared_ptr<const RosterChange> Steward::plan_roster(Time now, const Batch& 
   auto roster =
       plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
                          {silence_.standing(), silence_.judged(), silence_.gone()});
-  if (roster) roster_rest_.begin_round(now);
+  if (!roster) return nullptr;
+  roster_rest_.begin_round(now);
+  launch_.note_admitted(now, roster->admitted.size());
   return roster;
 }
 
