@@ -22,22 +22,17 @@ Founding::Founding(Log& log, Entry first, uint64_t hosts_digest, Time now, Durat
       repeat_at_(now),
       give_up_at_(now + patience) {}
 
-// Busy daemons may never all answer the same census, and each repeat makes them busier.
-void Founding::count(Time now, Tally tally) {
+void Founding::count(const Tally& tally) {
   if (founded_ || fate_) return;
   if (!tally.no.empty()) {
     const Roster& hosts = log_.membership().latest();
     std::string name = "a daemon";
     (tally.no & hosts.voters()).for_each([&](NodeId node) { name = hosts.host(node).name; });
     fate_ = fail(PSET_CONFLICT, "{} already belongs to a job, or has another host list", name);
-    return;
+  } else if (tally.yes.count() >= census_.yes.count()) {
+    census_ = tally;
   }
-  if (!(tally.yes - census_.yes).empty()) repeat_later(now);
-  tally.merge(census_);  // this way round, so that a seat's later incarnation stands
-  census_ = std::move(tally);
 }
-
-void Founding::repeat_later(Time now) { repeat_at_ = now + 2 * log_.settings().beat_interval(); }
 
 bool Founding::tick(Time now, Questions& questions) {
   if (fate_) return false;
@@ -62,7 +57,7 @@ bool Founding::tick(Time now, Questions& questions) {
     fate_ =
         fail(PSET_NO_QUORUM, "only {} of {} daemons answer", census_.yes.count(), hosts.count());
   } else if (now >= repeat_at_) {
-    repeat_later(now);
+    repeat_at_ = now + 2 * log_.beat_interval();
     questions.push_back({Census{hosts_digest_}});
   }
   return founded_;

@@ -18,7 +18,7 @@ class Founding {
   Founding(Log& log, Entry first, uint64_t hosts_digest, Time now, Duration patience);
 
   // Takes the tally so far of one of this daemon's censuses.
-  void count(Time now, Tally tally);
+  void count(const Tally& tally);
   // True when it has just appended the first entry: this daemon should now stand for election.
   [[nodiscard]] bool tick(Time now, Questions& questions);
   [[nodiscard]] Time deadline() const;
@@ -27,7 +27,6 @@ class Founding {
   [[nodiscard]] Turnout turnout() const { return census_.turnout(); }
 
  private:
-  void repeat_later(Time now);
   void append_first_entry();
 
   Log& log_;
@@ -35,7 +34,7 @@ class Founding {
   uint64_t hosts_digest_;
   Time repeat_at_;
   Time give_up_at_;
-  Tally census_;  // of all of them together
+  Tally census_;  // the fullest one
   bool founded_ = false;
   std::optional<Result<>> fate_;
 };

@@ -165,7 +165,7 @@ bool Node::Machine::step(Time now) {
 
 void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
   if (std::holds_alternative<Census>(wave.question)) {
-    if (founding_) founding_->count(now, tally);
+    if (founding_) founding_->count(tally);
     return;
   }
   log_.adopt(tally.term);
