@@ -97,7 +97,8 @@ Time Residents::deadline() const {
   for (const auto& [process, doom] : doomed_) {
     if (!doom.reported && live_.contains(process)) return {};
   }
-  const bool counting = deserted_for_ && *deserted_for_ < node_.settings().process_timeout;
+  const bool counting =
+      !live_.empty() || (deserted_for_ && *deserted_for_ < node_.settings().process_timeout);
   if (!counting || last_flush_ == kNever) return repeater_.deadline();
   return std::min(repeater_.deadline(), last_flush_ + longest_step());
 }

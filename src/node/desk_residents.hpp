@@ -42,7 +42,7 @@ class Residents {
   // Puts off the repeats of deaths that have been reported.
   void rest_until(Time time) { repeater_.rest_until(time); }
 
-  // Silence is judged whenever the daemon is awake anyway, so it sets no deadline while in touch.
+  // Silence is judged whenever the daemon is awake. Beats at their usual pace precede the deadline.
   void flush(Time now);
   [[nodiscard]] Time deadline() const;
   // As the directory has them.

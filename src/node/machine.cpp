@@ -58,10 +58,9 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   const Wave& wave = *down.wave;
   if (!relay_.receive(now, from, down) || wave.job == JobId()) return;
   if (!log_.empty() && wave.job != log_.genesis().job) return;
-  election_.heard(now, wave);
-  if (log_.empty()) return catch_up_.want(now, from, Index(1), Index(1));
-  if (const Segment* segment = wave.segment()) {
-    if (segment->term != log_.term()) return;
+  if (log_.empty()) {
+    catch_up_.want(now, from, Index(1), Index(1));
+  } else if (const Segment* segment = wave.segment(); segment && segment->term == log_.term()) {
     catch_up_.want(now, from, segment->last(), segment->commit);
     follow_coordinator(now, from, wave, down.route);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
@@ -69,6 +68,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   } else if (const auto* pre_vote = std::get_if<PreVote>(&wave.question)) {
     if (pre_vote->forced) forced_until_ = now + forced_for(log_);
   }
+  election_.heard(now, wave);  // last, since a Beat may have said that the next comes later
 }
 
 void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave, uint64_t route) {
@@ -79,6 +79,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave,
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     bulletin_at_ = now;
+    note_launch(now);
     last_count_ = {bulletin_.turnout};
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
@@ -117,8 +118,7 @@ void Node::Machine::force_recovery(Time now) {
 
 Effects Node::Machine::flush(Time now) {
   notice_stall(now);
-  const Duration trust = kLaunchTrustedInTimeouts * log_.settings().election_timeout;
-  log_.note_launch(now < bulletin_at_ + std::min(bulletin_.launch_left, trust));
+  note_launch(now);
   tenure_.ask_for_seat(now, in_touch(now));
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
@@ -136,6 +136,11 @@ Effects Node::Machine::flush(Time now) {
   effects_.rerouted = upstream_.take_rerouted();
   deadline_ = unfinished || applier_.behind() ? now : next_deadline(now);
   return std::exchange(effects_, {});
+}
+
+void Node::Machine::note_launch(Time now) {
+  const Duration trust = kLaunchTrustedInTimeouts * log_.settings().election_timeout;
+  log_.note_launch(now < bulletin_at_ + std::min(bulletin_.launch_left, trust));
 }
 
 void Node::Machine::notice_stall(Time now) {

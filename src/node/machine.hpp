@@ -34,6 +34,7 @@ class Node::Machine {
 
   void receive_wave(Time now, Address from, const Down& down);
   void follow_coordinator(Time now, Address from, const Wave& wave, uint64_t route);
+  void note_launch(Time now);
   void notice_stall(Time now);
   bool step(Time now);
   void count(Time now, const Wave& wave, const Tally& tally);

@@ -45,6 +45,33 @@ class CoordinatorTest : public testing::Test {
   Ticket ticket_;
 };
 
+TEST(Coordinator, BeatsAndRepeatsMoreSlowlyInALargeLaunchUntilItEnds) {
+  MemoryDisk disk;
+  Log log = disk.found(0, genesis(400));
+  log.adopt(Term(1));
+  log.note_launch(true);
+  Coordinator coordinator(log, kStart, Duration());
+  const auto waves_at = [&](Duration at) {
+    Questions questions;
+    coordinator.tick(
+        kStart + at, 3, [] { return Bulletin(); }, questions);
+    return questions.size();
+  };
+  EXPECT_EQ(waves_at(0ms), 2);
+  EXPECT_EQ(coordinator.deadline(), kStart + 300ms);
+  EXPECT_EQ(waves_at(300ms), 1);
+  EXPECT_EQ(waves_at(600ms), 2);
+  log.note_launch(false);
+  EXPECT_EQ(coordinator.deadline(), kStart + 700ms);
+}
+
+TEST(Bulletin, IsRefusedIfItsLaunchCouldNotBe) {
+  for (const Duration left : {Duration(-1), Duration(), kLaunchLasts, kLaunchLasts + Duration(1)}) {
+    EXPECT_EQ(decode<Bulletin>(encode(Bulletin{.launch_left = left})).has_value(),
+              left == Duration() || left == kLaunchLasts);
+  }
+}
+
 TEST_F(CoordinatorTest, WaitsForMoreAsksUntilTheLastOne) {
   ask(20ms);
   EXPECT_EQ(due(), 22ms);

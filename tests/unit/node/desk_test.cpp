@@ -83,6 +83,20 @@ class DeskTest : public testing::Test {
   DeskReplies replies;
 };
 
+TEST_F(DeskTest, SendsAttachesThatWaitTogetherInTheOrderOfTheirRanks) {
+  for (uint32_t count = 0; count < 8; ++count) {
+    Submit submit = attach(50 + count * 3 % 8);
+    submit.request.id = RequestId(1000 + count);
+    say(kFirst, submit);
+  }
+  run(500ms);
+  const ProcessId highest = directory().processes().highest();
+  for (uint32_t back = 0; back < 8; ++back) {
+    const auto record = directory().process(ProcessId(highest.value - back));
+    EXPECT_EQ(record.value_or(ProcessRecord()).label.rank, 57 - back);
+  }
+}
+
 TEST_F(DeskTest, WelcomesNobodyWhoIsAheadOfItOrOfAnotherJob) {
   say(ConnectionId(3), Hello{JobId(1), job.node(0).applied().next()});
   say(ConnectionId(4), Hello{JobId(2), Index(1)});

@@ -108,6 +108,15 @@ TEST_F(LargeRestart, EndsWithoutANodeThatIsJudged) {
   EXPECT_LT(time_to_evict(stage_, homes_[0]), 1300ms);
 }
 
+TEST_F(LargeRestart, EvictsAFrozenProcessInTheUsualTime) {
+  stage_.run_for(1s);
+  stage_.population.pause_processes(homes_[0]);
+  stage_.run_for(4s);
+  EXPECT_TRUE(stage_.cluster.sets().live(ProcessId(1)));
+  stage_.run_for(1600ms);
+  EXPECT_FALSE(stage_.cluster.sets().live(ProcessId(1)));
+}
+
 // Absences that were recorded one by one would escape their limit, and could cost the majority.
 TEST_F(LargeRestart, RecordsARacksAbsenceInOneRound) {
   const Machines leaves = stage_.leaves();
@@ -166,13 +175,60 @@ TEST(Launch, AMeetingOfTheFirstToComeBackDoesNotEndIt) {
   expect_patience_after_their_meeting(stage, attach_crowd(stage, 640, PSET_ROLE_SPARE));
 }
 
+// So many leaves' daemons start again, one every 10 ms.
+void restart_leaves(Stage& stage, size_t count) {
+  const Machines leaves = stage.leaves();
+  for (const Machine machine : std::span(leaves).first(count)) {
+    stage.kill_daemon(machine);
+    stage.daemon(machine).start();
+    stage.run_for(10ms);
+  }
+  stage.settle();
+}
+
+TEST(Launch, BeginsWhenManyDaemonsHaveRestartedButNotARack) {
+  for (const size_t restarted : {16, 40}) {
+    Stage stage({.nodes = 400}, ocean_of(1));
+    const Machine home = stage.leaves().back();
+    stage.attach(home, 0);
+    stage.run_for(9s);
+    restart_leaves(stage, restarted);
+    EXPECT_EQ(time_to_evict(stage, home) > 2500ms, restarted == 40);
+  }
+}
+
+TEST(Launch, BeginsWithACrowdThatSpansRounds) {
+  Stage stage({.nodes = 400}, ocean_of(1));
+  const Machines leaves = stage.leaves();
+  stage.attach(leaves.back(), 0);
+  stage.run_for(9s);
+  for (const Machine machine : std::span(leaves).first(40)) {
+    Program& program = stage.population.launch(machine);
+    for (int count = 0; count < 16; ++count) {
+      stage.start(program.open(0, PSET_ROLE_SPARE), JoinCall{});
+    }
+    stage.run_for(30ms);
+  }
+  stage.settle();
+  EXPECT_GT(time_to_evict(stage, leaves.back()), 2500ms);
+}
+
+TEST(Launch, DaemonsThatComeBackOneByOneShareRounds) {
+  Stage stage({.nodes = 100, .sync_time = 20ms}, ocean_of(1));
+  stage.run_for(1s);
+  const Daemon& coordinator = stage.daemon(stage.coordinator());
+  const Index before = coordinator.status().last;
+  restart_leaves(stage, 40);
+  EXPECT_LE(coordinator.status().last.value - before.value, 8);
+}
+
 // Many rounds of attaches wait, and the job still lacks a rank.
 class Flood : public testing::Test {
  protected:
   void SetUp() override {
     first_ = &stage_.attach(leaf_, 0);
     stage_.run_for(9s);
-    attach_spares(stage_.cluster.all_but({leaf_}), 500);
+    attach_spares(stage_.cluster.all_but({leaf_}), 2000);
   }
 
   void attach_spares(const Machines& machines, int each) {
@@ -204,7 +260,7 @@ TEST_F(Flood, HoldsADeathUntilItEbbs) {
 // Otherwise the attach would be admitted, and give the node the grace of one that is launching.
 TEST_F(Flood, DoesNotHoldTheVerdictOnANodeWhoseAttachIsInIt) {
   attach_spares({leaf_}, 1);
-  attach_spares(stage_.cluster.all_but({leaf_}), 200);
+  attach_spares(stage_.cluster.all_but({leaf_}), 800);
   stage_.power_off(leaf_);
   EXPECT_TRUE(is_out_within(2s));
 }
