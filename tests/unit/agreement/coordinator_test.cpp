@@ -62,7 +62,8 @@ TEST(Coordinator, BeatsAndRepeatsMoreSlowlyInALargeLaunchUntilItEnds) {
   EXPECT_EQ(waves_at(300ms), 1);
   EXPECT_EQ(waves_at(600ms), 2);
   log.note_launch(false);
-  EXPECT_EQ(coordinator.deadline(), kStart + 700ms);
+  EXPECT_EQ(waves_at(699ms), 0);
+  EXPECT_EQ(waves_at(700ms), 1);
 }
 
 TEST(Bulletin, IsRefusedIfItsLaunchCouldNotBe) {
