@@ -18,7 +18,8 @@ constexpr int kQuietsInAGathering = 12;
 }  // namespace
 
 Coordinator::Coordinator(Log& log, Time now, Duration wall_time)
-    : log_(log), term_(log.term()), first_(log.last().next()), quorum_at_(now) {
+    : log_(log), term_(log.term()), first_(log.last().next()) {
+  note_quorum(now);
   propose(wall_time, nullptr, {});
 }
 
@@ -61,14 +62,14 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
   const auto* beat = std::get_if<Beat>(&wave.question);
   if (!beat) {
     // Every append ends in an entry of this term.
-    if (sent->last() > log_.commit()) quorum_at_ = now;
+    if (sent->last() > log_.commit()) note_quorum(now);
     log_.commit_through(sent->last());
     return std::nullopt;
   }
   if (wave.id.number > last_timed_beat_) {
     last_timed_beat_ = wave.id.number;
-    quorum_at_ = now;
     beat_time_ = now - Time(wave.started);
+    note_quorum(now);
   }
   if (beat->ticket <= confirmed_) return std::nullopt;
   confirmed_ = beat->ticket;
@@ -116,19 +117,21 @@ void Coordinator::tick_round(Time now, Questions& questions) {
   announced_ = log_.commit();
 }
 
-Duration Coordinator::patience() const {
+// The patience is fixed now, or the end of a launch would cut it short after a long gap in beats.
+void Coordinator::note_quorum(Time now) {
   const Duration timeout = log_.election_timeout();
-  return 3 * timeout / 2 + std::min(2 * beat_time_, timeout);
+  quorum_at_ = now;
+  step_down_at_ = now + 3 * timeout / 2 + std::min(2 * beat_time_, timeout);
 }
 
 // One that has retired itself first tells the others so.
 bool Coordinator::must_step_down(Time now) const {
-  return log_.term() != term_ || !has_quorum(now, patience()) ||
+  return log_.term() != term_ || now >= step_down_at_ ||
          (!log_.membership().self() && announced_ == log_.commit());
 }
 
 Time Coordinator::deadline() const {
-  return std::min({beat_due(), quorum_at_ + patience(), idle() ? kNever : repeat_round_at_});
+  return std::min({beat_due(), step_down_at_, idle() ? kNever : repeat_round_at_});
 }
 
 }  // namespace pset

@@ -48,7 +48,7 @@ class Coordinator {
   [[nodiscard]] Time routine_beat_due() const;
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration longest_gathering() const;
-  [[nodiscard]] Duration patience() const;
+  void note_quorum(Time now);
 
   Log& log_;
   Term term_;
@@ -57,6 +57,7 @@ class Coordinator {
   Time repeat_round_at_{};
   Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;
+  Time step_down_at_;
   Time routine_beat_at_ = Time::min();  // the last
   Time way_until_{};
   Duration beat_time_{};

@@ -5,11 +5,11 @@
 namespace pset {
 namespace {
 
-// So many attaches within this time are a launch.
+// So many attaches in one round are a launch.
 constexpr size_t kCrowd = 512;
-constexpr Duration kCrowdTime = std::chrono::seconds(2);
-// A daemon that has restarted stands for the attaches that usually follow.
-constexpr size_t kAttachesForADaemon = 16;
+// So are this many daemons that restart within this time, since their processes usually follow.
+constexpr uint32_t kRestarts = 32;
+constexpr Duration kRestartsWithin = std::chrono::seconds(2);
 
 bool is_most_of_job(const Met& met, const Directory& directory) {
   const SetPointer set = directory.view().find(met.set.name);
@@ -23,25 +23,20 @@ void LaunchWatch::renew(Time now) {
   heard_since_meeting_.reset();
 }
 
-void LaunchWatch::count(Time now, size_t attaches) {
-  if (crowd_ == 0 || now >= crowd_until_) {
-    crowd_ = 0;
-    crowd_until_ = now + kCrowdTime;
+void LaunchWatch::note_admitted(Time now, const std::vector<Admission>& admissions) {
+  if (admissions.empty()) return;
+  if (now >= restarts_until_) {
+    restarted_ = {};
+    restarts_until_ = now + kRestartsWithin;
   }
-  crowd_ += attaches;
-  if (crowd_ < kCrowd) return;
-  crowd_ = 0;
-  renew(now);
-}
-
-void LaunchWatch::note_admitted(Time now, size_t daemons) {
-  count(now, daemons * kAttachesForADaemon);
+  for (const Admission& admission : admissions) restarted_.set(admission.node);
+  if (restarted_.count() >= kRestarts) renew(now);
 }
 
 void LaunchWatch::note(Time now, const Batch& batch, const Directory& directory,
                        const Planner& planner) {
   for (const Change& change : batch.changes) {
-    count(now, change.attached.size());
+    if (change.attached.size() >= kCrowd) renew(now);
     if (now >= until_ || heard_since_meeting_) continue;
     for (const Met& met : change.met) {
       // While a rank is missing, most of the job may have yet to attach.

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "agreement/entry.hpp"
 #include "directory/planner.hpp"
 
 namespace pset {
@@ -19,7 +20,7 @@ class LaunchWatch {
   void inherit(Time until) { until_ = until; }
   // Takes each batch as it is planned.
   void note(Time now, const Batch& batch, const Directory& directory, const Planner& planner);
-  void note_admitted(Time now, size_t daemons);
+  void note_admitted(Time now, const std::vector<Admission>& admissions);
   void heard(const Bitmap& alive);
   void tick(const Bitmap& voters, const Bitmap& judged);
 
@@ -27,11 +28,9 @@ class LaunchWatch {
   [[nodiscard]] Duration time_left(Time now) const { return std::max(until_, now) - now; }
 
  private:
-  void count(Time now, size_t attaches);
-
   Time until_{};
-  size_t crowd_ = 0;  // attaches that have not yet renewed it
-  Time crowd_until_{};
+  Bitmap restarted_;
+  Time restarts_until_{};
   std::optional<Bitmap> heard_since_meeting_;
 };
 

@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxWaiting = 1U << 17;
 constexpr size_t kMaxWaitingBytes = 16U << 20;  // of publishes and the like, as encoded
-constexpr size_t kMaxAnswered = 1U << 15;       // more than a batch can hold
+constexpr size_t kMaxAnswered = 1U << 16;       // three full batches
 
 }  // namespace
 

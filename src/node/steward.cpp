@@ -6,6 +6,9 @@
 namespace pset {
 namespace {
 
+// Longer than the gaps at which a join or a retirement is asked for again.
+constexpr Duration kResizeLasts = std::chrono::seconds(2);
+
 template <class T>
 void move_all(std::vector<T>& from, std::vector<T>& to) {
   to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
@@ -31,6 +34,8 @@ void Steward::inherit(Time now, const Bulletin& last, Time heard_at) {
 void Steward::receive(Time now, Upward upward) {
   if (upward.ask) coordinator_.ask(now, upward.ask->ticket, upward.ask->last);
   roster_requests_.merge(upward.roster);
+  if (!upward.roster.join.empty() || !upward.roster.retire.empty())
+    resizing_until_ = now + kResizeLasts;
   move_all(upward.requests, inbox_.requests);
   move_all(upward.arrivals, inbox_.arrivals);
   move_all(upward.deaths, inbox_.deaths);
@@ -111,16 +116,18 @@ void Steward::propose(Time now) {
   }
 }
 
-// Daemons that restart together come back one by one, and would otherwise each take a round.
+// Daemons that restart together come back one by one, and would otherwise each take a round. But a
+// join or a retirement needs a round without any of them, which rests would make rare.
 std::shared_ptr<const RosterChange> Steward::plan_roster(Time now, const Batch& batch) {
   roster_rest_.end_round(now);
+  if (now < resizing_until_) roster_rest_.cut_short(now);
   if (now < roster_rest_.until() && batch.changes.empty()) return nullptr;
   auto roster =
       plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
                          {silence_.standing(), silence_.judged(), silence_.gone()});
   if (!roster) return nullptr;
   roster_rest_.begin_round(now);
-  launch_.note_admitted(now, roster->admitted.size());
+  launch_.note_admitted(now, roster->admitted);
   return roster;
 }
 

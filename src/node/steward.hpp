@@ -53,6 +53,7 @@ class Steward {
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;
   Rest roster_rest_;
+  Time resizing_until_{};
   Index retired_seen_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;

@@ -64,6 +64,8 @@ TEST(Coordinator, BeatsAndRepeatsMoreSlowlyInALargeLaunchUntilItEnds) {
   log.note_launch(false);
   EXPECT_EQ(waves_at(699ms), 0);
   EXPECT_EQ(waves_at(700ms), 1);
+  EXPECT_FALSE(coordinator.must_step_down(kStart + 1799ms));
+  EXPECT_TRUE(coordinator.must_step_down(kStart + 1800ms));
 }
 
 TEST(Bulletin, IsRefusedIfItsLaunchCouldNotBe) {

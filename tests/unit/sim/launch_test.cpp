@@ -186,31 +186,16 @@ void restart_leaves(Stage& stage, size_t count) {
   stage.settle();
 }
 
-TEST(Launch, BeginsWhenManyDaemonsHaveRestartedButNotARack) {
+TEST(Launch, BeginsWhenManyDaemonsHaveRestartedButNotARackHoweverOften) {
   for (const size_t restarted : {16, 40}) {
     Stage stage({.nodes = 400}, ocean_of(1));
     const Machine home = stage.leaves().back();
     stage.attach(home, 0);
     stage.run_for(9s);
-    restart_leaves(stage, restarted);
-    EXPECT_EQ(time_to_evict(stage, home) > 2500ms, restarted == 40);
+    for (int count = 0; count < 4; ++count) restart_leaves(stage, restarted);
+    const Duration time = time_to_evict(stage, home);
+    EXPECT_TRUE(restarted == 40 ? time > 2500ms : time < 1300ms) << restarted;
   }
-}
-
-TEST(Launch, BeginsWithACrowdThatSpansRounds) {
-  Stage stage({.nodes = 400}, ocean_of(1));
-  const Machines leaves = stage.leaves();
-  stage.attach(leaves.back(), 0);
-  stage.run_for(9s);
-  for (const Machine machine : std::span(leaves).first(40)) {
-    Program& program = stage.population.launch(machine);
-    for (int count = 0; count < 16; ++count) {
-      stage.start(program.open(0, PSET_ROLE_SPARE), JoinCall{});
-    }
-    stage.run_for(30ms);
-  }
-  stage.settle();
-  EXPECT_GT(time_to_evict(stage, leaves.back()), 2500ms);
 }
 
 TEST(Launch, DaemonsThatComeBackOneByOneShareRounds) {
@@ -220,6 +205,22 @@ TEST(Launch, DaemonsThatComeBackOneByOneShareRounds) {
   const Index before = coordinator.status().last;
   restart_leaves(stage, 40);
   EXPECT_LE(coordinator.status().last.value - before.value, 8);
+}
+
+TEST(Launch, DaemonsThatKeepRestartingHoldUpNoJoinOrRetirement) {
+  for (const bool joining : {false, true}) {
+    Stage stage({.nodes = 64, .sync_time = 20ms}, ocean_of(1));
+    const Machines leaves = stage.leaves();
+    for (int turn = 0; turn < 56; ++turn) {
+      stage.kill_daemon(leaves[turn % 16]);
+      stage.daemon(leaves[turn % 16]).start();
+      if (joining && turn == 32) stage.cluster.add_machine().start();
+      if (!joining && turn >= 32 && turn % 4 == 0)
+        stage.cluster.retire(stage.coordinator(), {leaves.back()});
+      stage.run_for(62ms);
+    }
+    EXPECT_EQ(stage.cluster.voters().size(), joining ? 65 : 63);
+  }
 }
 
 // Many rounds of attaches wait, and the job still lacks a rank.
