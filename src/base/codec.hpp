@@ -188,7 +188,7 @@ void read_rows(protozero::pbf_reader element, T& rows) {
   require(ahead.wire_type() == protozero::pbf_wire_type::length_delimited);
   typename T::Table table;
   read_body(ahead.get_message(), table);
-  rows.append(table);
+  rows.push_back(table);
 }
 
 template <class T>

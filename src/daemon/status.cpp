@@ -37,7 +37,7 @@ std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& direc
   for (NodeId node; node.value < roster.seats(); node = node.next()) {
     seats.push_back({.host = roster.host(node),
                      .retired = !roster.voters().test(node),
-                     .processes = static_cast<uint32_t>(directory.live_processes_on(node).size())});
+                     .processes = directory.processes().live_count_on(node)});
   }
   return seats;
 }

@@ -36,19 +36,15 @@ bool carries_on(const Cohort& cohort, const Cohort& one) {
 
 Attachments::Table Attachments::Table::of(const Attachments& rows) {
   Table table{.contacts = rows.contacts_};
-  size_t row = 0;
-  for (const Cohort& cohort : rows.cohorts_) {
-    for (uint32_t member = 0; member < cohort.count; ++member, ++row) {
-      const ProcessId process = cohort.process(member);
-      append_fixed(table.requests, rows.requests_[row].value);
-      pset::append(table.processes, process.value);
-      pset::append(table.nodes, cohort.node.value);
-      pset::append(table.launches, cohort.label.launch);
-      pset::append(table.ranks, cohort.label_of(process).rank);
-      pset::append(table.contact_sizes, rows.contact(row).size());
-      pset::append(table.spares, cohort.spare ? 1 : 0);
-    }
-  }
+  rows.for_each_on(any_node, [&](const Cohort& cohort, ProcessId process, size_t row) {
+    append_fixed(table.requests, rows.requests_[row].value);
+    append(table.processes, process.value);
+    append(table.nodes, cohort.node.value);
+    append(table.launches, cohort.label.launch);
+    append(table.ranks, cohort.label_of(process).rank);
+    append(table.contact_sizes, rows.contact(row).size());
+    append(table.spares, cohort.spare ? 1 : 0);
+  });
   return table;
 }
 
@@ -72,7 +68,7 @@ void Attachments::push_back(const Attached& row) {
   requests_.push_back(row.request);
 }
 
-void Attachments::append(const Table& table) {
+void Attachments::push_back(const Table& table) {
   Cursor processes(table.processes);
   Cursor nodes(table.nodes);
   Cursor launches(table.launches);
@@ -108,15 +104,6 @@ std::string_view Attachments::contact(size_t row) const {
   if (row >= contact_ends_.size()) return {};
   const size_t begin = row == 0 ? 0 : contact_ends_[row - 1];
   return std::string_view(contacts_).substr(begin, contact_ends_[row] - begin);
-}
-
-void Attachments::expand(const Cohort& cohort, size_t first_row,
-                         std::vector<Attached>& rows) const {
-  for (uint32_t member = 0; member < cohort.count; ++member) {
-    const ProcessId process = cohort.process(member);
-    rows.push_back({requests_[first_row + member], process, cohort.node, cohort.label_of(process),
-                    std::string(contact(first_row + member)), cohort.spare});
-  }
 }
 
 }  // namespace pset

@@ -65,7 +65,7 @@ class Attachments {
   Attachments(std::initializer_list<Attached> rows);
 
   void push_back(const Attached& row);
-  void append(const Table& table);
+  void push_back(const Table& table);
 
   [[nodiscard]] size_t size() const { return requests_.size(); }
   [[nodiscard]] bool empty() const { return requests_.empty(); }
@@ -77,25 +77,34 @@ class Attachments {
   [[nodiscard]] std::span<const RequestId> requests() const { return requests_; }
   [[nodiscard]] std::string_view contact(size_t row) const;
 
-  [[nodiscard]] std::vector<Attached> rows() const {
-    return rows_on([](NodeId) { return true; });
+  // Calls `visit(const Cohort&, ProcessId, size_t row)` for each row of a node for which
+  // `wanted(NodeId)` is true.
+  template <class Wanted, class Visit>
+  void for_each_on(Wanted wanted, Visit visit) const {
+    size_t row = 0;
+    for (const Cohort& cohort : cohorts_) {
+      const uint32_t count = wanted(cohort.node) ? cohort.count : 0;
+      for (uint32_t member = 0; member < count; ++member)
+        visit(cohort, cohort.process(member), row + member);
+      row += cohort.count;
+    }
   }
-  // Only those of nodes for which `wanted(NodeId)` is true.
+  static bool any_node(NodeId /*node*/) { return true; }
+
+  [[nodiscard]] std::vector<Attached> rows() const { return rows_on(any_node); }
   template <class Wanted>
   [[nodiscard]] std::vector<Attached> rows_on(Wanted wanted) const {
     std::vector<Attached> rows;
-    size_t first_row = 0;
-    for (const Cohort& cohort : cohorts_) {
-      if (wanted(cohort.node)) expand(cohort, first_row, rows);
-      first_row += cohort.count;
-    }
+    for_each_on(wanted, [&](const Cohort& cohort, ProcessId process, size_t row) {
+      rows.push_back({requests_[row], process, cohort.node, cohort.label_of(process),
+                      std::string(contact(row)), cohort.spare});
+    });
     return rows;
   }
 
  private:
   void add_to_cohorts(const Cohort& one);
   void note_contact(size_t row, size_t size);
-  void expand(const Cohort& cohort, size_t first_row, std::vector<Attached>& rows) const;
 
   std::vector<Cohort> cohorts_;
   std::vector<RequestId> requests_;

@@ -7,7 +7,7 @@ namespace pset {
 namespace {
 
 constexpr size_t kFullBytes = 60 << 10;
-// Each round costs every daemon a sync, and two hold a job of 40,000.
+// Each round costs every daemon a sync, and two hold 40,000 attaches without contacts.
 constexpr size_t kFullAttachBytes = 240 << 10;
 constexpr size_t kFloodBytes = 30 << 10;
 

@@ -34,8 +34,9 @@ class Planner {
     Duration wall_time;  // since the Unix epoch
     Bitmap late;         // nodes whose spares are the last choice
   };
-  // About 64 KiB at most, unless one change is larger; the rest waits for the next call. Empty, and
-  // quickly so, if there is nothing to do yet. Call it as soon as the last batch is applied.
+  // About 64 KiB and 20,480 attaches at most, unless one change is larger; the rest waits for the
+  // next call. Empty, and quickly so, if there is nothing to do yet. Call it as soon as the last
+  // batch is applied.
   [[nodiscard]] Batch plan(const Moment& moment);
   // When plan() may have work although nothing more is submitted; kNever if not. It is in the past
   // while work waits.

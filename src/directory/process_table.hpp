@@ -76,6 +76,8 @@ class ProcessTable {
     uint32_t dead_groups = 0;
   };
 
+  static_assert(sizeof(Row) == 4 && sizeof(Group) == 20);
+
   [[nodiscard]] Row row(ProcessId id) const { return rows_.get(id); }
   [[nodiscard]] Result<> check_free(ProcessId id) const;
   void unlink_dead(Chain& chain);

@@ -24,22 +24,17 @@ Result<BoardWriter> BoardWriter::create() {
 }
 
 void BoardWriter::record(const Attachments& attached) {
-  size_t row = 0;
-  for (const Cohort& cohort : attached.cohorts()) {
-    for (uint32_t member = 0; member < cohort.count; ++member)
-      record(cohort.process(member), cohort, attached.contact(row++));
-  }
-}
-
-void BoardWriter::record(ProcessId process, const Cohort& cohort, std::string_view contact) {
-  if (process.value > kMaxProcesses) return;
-  BoardLayout::Row& row = board().rows[process.value];
-  row = {cohort.node.value, cohort.label.launch, cohort.label_of(process).rank, 0};
-  char* place = board().contacts + contact_bytes_;
-  const size_t size = contact.copy(place + 1, PSET_MAX_CONTACT);
-  place[0] = static_cast<char>(size);
-  std::atomic_ref(row.contact).store(contact_bytes_ + 1, std::memory_order_release);
-  contact_bytes_ += size + 1;
+  attached.for_each_on(
+      Attachments::any_node, [&](const Cohort& cohort, ProcessId id, size_t number) {
+        PSET_ASSERT(id.value <= kMaxProcesses);
+        BoardLayout::Row& row = board().rows[id.value];
+        row = {cohort.node.value, cohort.label.launch, cohort.label_of(id).rank, 0};
+        char* contact = board().contacts + contact_bytes_;
+        const size_t size = attached.contact(number).copy(contact + 1, PSET_MAX_CONTACT);
+        contact[0] = static_cast<char>(size);
+        std::atomic_ref(row.contact).store(contact_bytes_ + 1, std::memory_order_release);
+        contact_bytes_ += size + 1;
+      });
 }
 
 void BoardWriter::post(const News& news) {

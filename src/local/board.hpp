@@ -41,7 +41,7 @@ class BoardWriter {
   // No other mapping of it can write.
   [[nodiscard]] int file() const { return file_.get(); }
 
-  // Each process once, as a Directory that has taken them ensures.
+  // Only what a Directory has taken, so each id comes once and is in range.
   void record(const Attachments& attached);
   // A very large entry is only announced; readers fetch it.
   void post(const News& news);
@@ -52,7 +52,6 @@ class BoardWriter {
   BoardWriter(Descriptor file, Mapping memory)
       : file_(std::move(file)), memory_(std::move(memory)) {}
   [[nodiscard]] BoardLayout& board() const { return memory_.as<BoardLayout>(); }
-  void record(ProcessId process, const Cohort& cohort, std::string_view contact);
 
   Descriptor file_;
   Mapping memory_;

@@ -19,7 +19,8 @@ bool can_be_refused(const Request& request) {
   return !std::holds_alternative<Attach>(request.action);
 }
 
-Label label_of(const Request& request) {
+// Other requests come first.
+Label place_in_order(const Request& request) {
   const auto* attach = std::get_if<Attach>(&request.action);
   return attach ? attach->label : Label();
 }
@@ -111,7 +112,7 @@ void DeskRequests::flush(Time now, DeskReplies& replies) {
     }
   }
   // Attaches in the order of their ranks make cohorts, which cost every daemon less.
-  std::ranges::stable_sort(due, {}, label_of);
+  std::ranges::stable_sort(due, {}, place_in_order);
   for (Request& request : due) node_.submit(now, std::move(request));
   flush_asks(now, replies);
 }

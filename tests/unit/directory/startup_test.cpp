@@ -85,6 +85,17 @@ TEST(Startup, TakesAWholeJobsAttachesAtOnceInBoundedBatches) {
   for (const std::string& entry : job.log) EXPECT_LT(entry.size(), 256 << 10);
 }
 
+TEST(Startup, BoundsTheBatchesOfAttachesThatComeInNoOrder) {
+  Job job(R"(set = [{name = "all", ranks = "0-39999"}])", 0);
+  for (uint32_t count = 0; count < 40000; ++count) {
+    const uint32_t rank = (count * 7919 + count / 2 % 2 * 20000) % 40000;
+    job.send(Attach{.label = {0, rank}}, 0, rank / 16);
+  }
+  job.settle();
+  EXPECT_EQ(job.attached.size(), 40000);
+  for (const std::string& entry : job.log) EXPECT_LT(entry.size(), 400 << 10);
+}
+
 TEST(Startup, ReplacesAWholeJobInFewSmallEntries) {
   Job job(R"(set = [{name = "all", ranks = "0-39999"}])", 40000);
   const size_t before = job.log.size();

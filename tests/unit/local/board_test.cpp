@@ -57,6 +57,17 @@ TEST_F(Board, DescribesOnlyProcessesThatHaveAttached) {
   for (const uint32_t id : {0U, 6U, PSET_ANY_SPARE}) EXPECT_FALSE(reader.describe(ProcessId(id)));
 }
 
+TEST_F(Board, DescribesEachMemberOfACohort) {
+  writer.record({{{}, ProcessId(5), NodeId(3), {1, 20}, ""},
+                 {{}, ProcessId(6), NodeId(3), {1, 21}, "second"},
+                 {{}, ProcessId(7), NodeId(3), {1, 22}, ""}});
+  for (const uint32_t id : {5, 6, 7}) {
+    const pset_member_info info = reader.describe(ProcessId(id)).value_or(pset_member_info{});
+    EXPECT_EQ(std::tuple(info.node, info.launch, info.rank), std::tuple(3U, 1U, id + 15));
+    EXPECT_STREQ(info.contact, id == 6 ? "second" : "");
+  }
+}
+
 TEST_F(Board, ADaemonThatStopsStampingFallsOutOfTouch) {
   const Time now(1h);
   writer.stamp(now, true);
