@@ -97,13 +97,16 @@ void Voter::heard_coordinator(Time now, NodeId coordinator) {
   coordinator_heard_ = now;
 }
 
+// A slow launch adds only its longer gap between beats. A restart needs every vote, and one stale
+// beat withholds a daemon's for this long.
 std::optional<NodeId> Voter::coordinator(Time now, Duration span) const {
-  return now < coordinator_heard_ + span ? coordinator_ : std::nullopt;
+  const Duration longer_gap = log_.beat_interval() - log_.settings().beat_interval();
+  return now < coordinator_heard_ + span + longer_gap ? coordinator_ : std::nullopt;
 }
 
 // A little under the election timeout, since the candidate may have had the last beat sooner.
 bool Voter::loyal(Time now, NodeId candidate) const {
-  const auto working = coordinator(now, log_.election_timeout() * 3 / 4);
+  const auto working = coordinator(now, log_.settings().election_timeout * 3 / 4);
   return working && *working != candidate;
 }
 

@@ -214,7 +214,7 @@ Time Node::Machine::next_deadline(Time now) const {
 }
 
 bool Node::Machine::in_touch(Time now) const {
-  return voter_.coordinator(now, 3 * log_.election_timeout() / 2).has_value();
+  return voter_.coordinator(now, 3 * log_.settings().election_timeout / 2).has_value();
 }
 
 NodeStatus Node::Machine::status(Time now) const {
@@ -224,7 +224,7 @@ NodeStatus Node::Machine::status(Time now) const {
           .self = log_.membership().self(),
           .good_standing = log_.membership().good_standing(),
           .in_touch = in_touch(now),
-          .coordinator = voter_.coordinator(now, log_.election_timeout()),
+          .coordinator = voter_.coordinator(now, log_.settings().election_timeout),
           .term = log_.term(),
           .last = log_.last(),
           .commit = log_.commit(),
