@@ -67,7 +67,7 @@ void Steward::tick(Time now, Questions& questions) {
   const bool has_quorum = coordinator_.has_quorum(now, 2 * log_.beat_interval());
   silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time(),
                 log_.slowness());
-  if (!log_.membership().good_standing()) launch_.renew(now);
+  if (log_.membership().self() && !log_.membership().good_standing()) launch_.renew(now);
   launch_.tick(log_.membership().committed().voters(), silence_.judged());
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
   if (planner_) hand_over(now);

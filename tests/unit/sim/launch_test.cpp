@@ -1,4 +1,6 @@
 // How patient a job is while it starts.
+#include <numeric>
+
 #include "stage.hpp"
 
 namespace pset::sim {
@@ -196,6 +198,23 @@ TEST(Launch, BeginsWhenManyDaemonsHaveRestartedButNotARackHoweverOften) {
     const Duration time = time_to_evict(stage, home);
     EXPECT_TRUE(restarted == 40 ? time > 2500ms : time < 1300ms) << restarted;
   }
+}
+
+// The retired would not hear of it, and would beat the slowed members in election after election.
+TEST(Launch, IsNotBegunByACoordinatorThatIsRetired) {
+  Stage stage({.nodes = 600}, ocean_of(1));
+  Process& observer = stage.observer(599);
+  Machines retired(250);
+  std::iota(retired.begin(), retired.end(), 0);
+  ASSERT_THAT(retired, testing::Contains(stage.coordinator()));
+  stage.run_for(1s);
+  stage.cluster.retire(stage.coordinator(), retired);
+  for (int ask = 0; ask < 20; ++ask) {
+    stage.run_for(100ms);
+    stage.start(observer, LatestCall{});
+  }
+  ASSERT_TRUE(stage.cluster.coordinator().has_value());
+  EXPECT_GE(stage.coordinator(), retired.size());
 }
 
 TEST(Launch, DaemonsThatComeBackOneByOneShareRounds) {
