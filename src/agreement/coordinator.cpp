@@ -124,14 +124,19 @@ void Coordinator::note_quorum(Time now) {
   step_down_at_ = now + 3 * timeout / 2 + std::min(2 * beat_time_, timeout);
 }
 
+// The start of a launch lengthens it at once.
+Time Coordinator::step_down_due() const {
+  return std::max(step_down_at_, quorum_at_ + 3 * log_.election_timeout() / 2);
+}
+
 // One that has retired itself first tells the others so.
 bool Coordinator::must_step_down(Time now) const {
-  return log_.term() != term_ || now >= step_down_at_ ||
+  return log_.term() != term_ || now >= step_down_due() ||
          (!log_.membership().self() && announced_ == log_.commit());
 }
 
 Time Coordinator::deadline() const {
-  return std::min({beat_due(), step_down_at_, idle() ? kNever : repeat_round_at_});
+  return std::min({beat_due(), step_down_due(), idle() ? kNever : repeat_round_at_});
 }
 
 }  // namespace pset

@@ -49,6 +49,7 @@ class Coordinator {
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration longest_gathering() const;
   void note_quorum(Time now);
+  [[nodiscard]] Time step_down_due() const;
 
   Log& log_;
   Term term_;

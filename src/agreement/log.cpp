@@ -9,6 +9,9 @@ constexpr size_t kTailEntries = 64;
 constexpr size_t kTailBytes = size_t{256} * 1024;
 constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
 constexpr int kSeatsPerSlowness = 200;
+// A daemon that has restarted only guesses at a launch, and a slow election eats into the ten
+// seconds in which the job must settle.
+constexpr int kSeatsPerGuessedSlowness = 512;
 constexpr int kSlowest = 3;
 
 }  // namespace
@@ -43,7 +46,8 @@ LogPosition Log::position(Index index) const {
 
 int Log::slowness() const {
   if (!launching_ && membership_.good_standing()) return 1;
-  return std::min(1 + static_cast<int>(membership_.latest().seats()) / kSeatsPerSlowness, kSlowest);
+  const int step = launching_ ? kSeatsPerSlowness : kSeatsPerGuessedSlowness;
+  return std::min(1 + static_cast<int>(membership_.latest().seats()) / step, kSlowest);
 }
 
 Result<EntryPointer> Log::read(Index index) {

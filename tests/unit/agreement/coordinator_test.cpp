@@ -68,6 +68,16 @@ TEST(Coordinator, BeatsAndRepeatsMoreSlowlyInALargeLaunchUntilItEnds) {
   EXPECT_TRUE(coordinator.must_step_down(kStart + 1800ms));
 }
 
+TEST(Coordinator, IsMorePatientAsSoonAsALaunchBegins) {
+  MemoryDisk disk;
+  Log log = disk.found(0, genesis(400));
+  log.adopt(Term(1));
+  const Coordinator coordinator(log, kStart, Duration());
+  EXPECT_TRUE(coordinator.must_step_down(kStart + 600ms));
+  log.note_launch(true);
+  EXPECT_FALSE(coordinator.must_step_down(kStart + 1799ms));
+}
+
 TEST(Bulletin, IsRefusedIfItsLaunchCouldNotBe) {
   for (const Duration left : {Duration(-1), Duration(), kLaunchLasts, kLaunchLasts + Duration(1)}) {
     EXPECT_EQ(decode<Bulletin>(encode(Bulletin{.launch_left = left})).has_value(),
