@@ -50,6 +50,8 @@ Not built, with my estimates of the gain: a snapshot (under 25 ms a daemon, sinc
 tables stored as runs (a quarter, and only where a node's processes have consecutive ids); fewer beats in a launch (7%);
 the kernel's boot id as a proof of death (the 5 s timeout, after a real reboot that renumbers the disk, which no rig here can make).
 
+[The cost of a launch](cost-of-a-launch.md) tells what became of these.
+
 ## What two reviews found
 
 Each fault had a simulator script, and no random seed found any of them.
