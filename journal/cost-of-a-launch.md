@@ -18,7 +18,18 @@ The host's cost of a fresh page was high in the first run and low in the second,
 | 20,480 attaches a round, not 5,120 (`7a6fce6`) | 36 ms | 2.0 s | 8.5 s |
 
 The last column stops falling because the dead then cost their 5 s timeout. The promise is about the third.
-ALTERNATE
+
+On 16 cores the old code passed three alternate runs of `outside` this time, in 6.7 to 8.5 s against 6.5 to 7.9, so that
+comparison shows little. On 10 cores (255 daemons each), with the two cuts 33 s apart and no other fault, it shows more:
+
+| `e24ef46`: first cut, second | `336bbc7` |
+| --- | --- |
+| 7.7 s, not settled; **failed** | 7.4, 7.6 s |
+| 8.8, 9.3 s | 7.4, 9.1 s |
+| 9.1, 15.3 s; **failed** | 7.2, 8.6 s |
+
+The cliff has moved; I did not look for where it is now. On a machine of its own, in alternate runs, `blackout` took 3.1, 3.0 and
+2.3 s before and 2.1, 2.3 and 2.3 after, with 16.0 to 17.2 MiB against 12.7 to 14.2. One crash did not change: 62, 71 and 118 ms against 68, 132 and 63.
 
 - **Cohorts.** Decoding made a 72-byte record for each attach, and the table kept 16. Now an entry decodes to runs, and the table
   keeps 4 bytes an id and 20 a group. No encoded byte changed.
