@@ -55,7 +55,8 @@ A launch was known by a crowd of attaches, and starvation is just what thins tha
 The price falls on jobs of 200 to 1,023 nodes: in a launch, the coordinator's loss costs 1.2 s at 400 seats, where it cost 0.4.
 
 Two ideas lost. Adding up the answers to all of `pset init`'s censuses (`e251123`) started the job in 15.9, 18.9 and 16.6 s, against 21.4, 15.3 and 15.8
-for merely repeating them more slowly. Counting attaches across rounds (the same commit) let one flapping rack keep a launch on for ever.
+for merely repeating them more slowly. One count of attaches and admissions over 2 s (`eb22892`) let a single flapping rack keep a launch on for ever;
+only distinct admitted seats are counted across rounds now. One more run, before any of these options, failed at start-up.
 
 ## What broke on the way
 
@@ -68,6 +69,9 @@ for merely repeating them more slowly. Counting attaches across rounds (the same
 | Seed 594 | Loyalty three times as long: each stale Beat held up a restart's vote for 0.9 s | Add only the longer gap |
 | Seed 893 | A retired coordinator is not in good standing, so it began a launch. The other retired daemons did not hear, stayed quick, and won every election. The rule is older than this work | It begins none |
 | Seed 3679 | Messages from before a total restart put off a slow election for 5 s, and a dead process's timeout took the other 5 | A restart alone slows only 512 seats or more, as before |
+
+Seeds 594 and 3679 have no script of their own, and any change of timing gives a seed another history, so their passing
+proves less than the 4,000 seeds that passed with them.
 
 The last mend does nothing for larger jobs, where the same must be possible. It needs messages that arrive seconds after both ends have restarted, which TCP does
 not deliver. No seed at 1,100 nodes has shown it, but I ran only 800, and it was one in 4,000.
