@@ -59,6 +59,9 @@ class Log {
   [[nodiscard]] Term durable_term() const { return durable_.term; }
   [[nodiscard]] Index durable() const { return durable_.index; }
   [[nodiscard]] bool readable() const { return readable_; }
+  // The disk takes no writes, so this daemon may say yes to nothing, and may not stand or lead. It
+  // still follows the log, from memory.
+  [[nodiscard]] bool voteless() const { return voteless_; }
   // The next record for the disk, unless one is under way. A new commit index alone makes a record
   // only after a quiet second, since no promise rests on it; but at once if it ends a roster
   // change, so that a total restart won't need the old roster.
@@ -83,6 +86,7 @@ class Log {
   Index commit_;
   Index matched_;
   bool readable_;
+  bool voteless_ = false;
   bool launching_ = false;
   std::vector<LogPosition> term_starts_;
   std::deque<EntryPointer> tail_;  // ends at last_, and holds all that is not durable
