@@ -1,0 +1,18 @@
+// Whom a fence is among, and how large it can be.
+#pragma once
+
+#include "directory/request.hpp"
+
+namespace pset::fence {
+
+constexpr size_t kMaxPartBytes = size_t{1} << 20;     // from one node
+constexpr size_t kMaxResultBytes = size_t{64} << 20;  // from all, counting 8 more for each node
+constexpr size_t kMaxWorlds = 8;                      // on one node, at one time
+
+struct World {
+  SetName set;         // its members' nodes take part
+  uint64_t stamp = 0;  // of the meeting that began the world
+  PSET_FIELDS(set, stamp)
+};
+
+}  // namespace pset::fence
