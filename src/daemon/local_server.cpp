@@ -49,6 +49,12 @@ class LocalServer::Server {
     listen();
   }
 
+  void replace_listener(Descriptor listener) {
+    listening_.reset();
+    listener_ = std::move(listener);
+    listen();
+  }
+
   void before_flush(Time now) {
     if (now >= next_pulse_check_) check_pulses(now);
     // Out of descriptors, the listener stays readable. It rests until the next check of pulses.
@@ -201,6 +207,8 @@ Result<std::unique_ptr<LocalServer>> LocalServer::open(uv_loop_t* loop,
 
 LocalServer::LocalServer(std::unique_ptr<Server> server) : server_(std::move(server)) {}
 LocalServer::~LocalServer() = default;
+
+void LocalServer::listen(Descriptor listener) { server_->replace_listener(std::move(listener)); }
 
 void LocalServer::before_flush(Time now) { server_->before_flush(now); }
 

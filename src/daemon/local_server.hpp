@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/descriptor.hpp"
 #include "node/node.hpp"
 
 namespace pset {
@@ -23,6 +24,9 @@ class LocalServer {
   explicit LocalServer(std::unique_ptr<Server> server);
   // The loop must run once more, to finish closing handles.
   ~LocalServer();
+
+  // Takes a new client.sock in place of one that was removed. Connections stay.
+  void listen(Descriptor listener);
 
   // Runs timers, and hands the node what processes have asked for.
   void before_flush(Time now);
