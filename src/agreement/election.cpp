@@ -23,6 +23,7 @@ Tally at_best(Tally tally) {
   tally.yes.merge(undecided);
   tally.standing.merge(undecided);
   tally.readable.merge(undecided);
+  tally.vouched.merge(undecided);
   return tally;
 }
 
@@ -76,11 +77,11 @@ void Election::come_forward(Time now, const Bitmap& refused) {
   waiting->until = std::min(waiting->until, now + delay_for_rank(*self, others));
 }
 
-void Election::stand(Time now, bool forced, Questions& questions) {
+void Election::stand(Time now, Questions& questions) {
   if (log_.empty() || !log_.membership().self()) return postpone(now);
   phase_ = PreVoting{now, now};
   draw_patience(now);
-  questions.push_back({PreVote{log_.end(), forced}});
+  questions.push_back({PreVote{log_.end()}});
 }
 
 Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
@@ -112,9 +113,8 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
 
   if (auto* waiting = std::get_if<Waiting>(&phase_)) {
     if (!waiting->ranked) *waiting = {waiting->until + delay_for_rank(*self, late), true};
-    if (now >= deadline()) stand(now, false, questions);
+    if (now >= deadline()) stand(now, questions);
   } else if (const auto* pre_voting = std::get_if<PreVoting>(&phase_)) {
-    if (pre_voting->unopposed) return call_vote(now, *self, questions);
     questions.push_back({pre_voting->shortfall});
     wait(now, *self);
   } else {
@@ -128,19 +128,23 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   }
 }
 
-bool Election::count(Time now, const Wave& wave, const Tally& tally, bool forced,
-                     Questions& questions) {
+bool Election::count(Time now, const Wave& wave, const Tally& tally,
+                     const std::optional<Bitmap>& vouched, Questions& questions) {
   const Membership& membership = log_.membership();
   const auto self = membership.self();
   if (self != wave.origin) return false;
 
+  const auto wins = [&](const Tally& votes) {
+    const bool forced =
+        vouched && ((*vouched & membership.committed().voters()) - votes.yes).empty();
+    return membership.quorum(votes, forced);
+  };
   auto* pre_voting = std::get_if<PreVoting>(&phase_);
   if (pre_voting && std::holds_alternative<PreVote>(wave.question) &&
       Time(wave.started) >= pre_voting->since) {
     pre_voting->shortfall = membership.shortfall(tally);
     pre_voting->news_at = now;
-    pre_voting->unopposed = forced && tally.no.empty() && membership.quorum(tally, true);
-    if (membership.quorum(tally, false)) call_vote(now, *self, questions);
+    if (wins(tally)) call_vote(now, *self, questions);
     return false;
   }
 
@@ -153,8 +157,8 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally, bool forced
     voting->most_votes = tally.yes.count();
     voting->news_at = now;
   }
-  voting->hopeful |= membership.quorum(at_best(tally), forced);
-  return membership.quorum(tally, forced);
+  voting->hopeful |= wins(at_best(tally));
+  return wins(tally);
 }
 
 Time Election::deadline() const {

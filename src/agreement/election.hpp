@@ -21,13 +21,14 @@ class Election {
   void heard(Time now, const Wave& wave);
   // Starts a wait again: this daemon's own stall says nothing of the coordinator.
   void excuse_stall(Time now);
-  void stand(Time now, bool forced, Questions& questions);
+  void stand(Time now, Questions& questions);
+  [[nodiscard]] bool is_standing() const { return !std::holds_alternative<Waiting>(phase_); }
   // `late` daemons are passed over in the order.
   void tick(Time now, const Bitmap& late, Questions& questions);
-  // Takes the tally so far of one of this daemon's waves. True if it is elected. If `forced`, any
-  // majority will do, provided that nobody who answers has a better log.
-  [[nodiscard]] bool count(Time now, const Wave& wave, const Tally& tally, bool forced,
-                           Questions& questions);
+  // Takes the tally so far of one of this daemon's waves. True if it is elected. With `vouched`, a
+  // majority with an operator's word will do, if none of those seats has a better log.
+  [[nodiscard]] bool count(Time now, const Wave& wave, const Tally& tally,
+                           const std::optional<Bitmap>& vouched, Questions& questions);
   [[nodiscard]] Time deadline() const;
 
  private:
@@ -39,7 +40,6 @@ class Election {
     Time since;
     Time news_at;  // it goes on for as long as replies come
     Shortfall shortfall;
-    bool unopposed = false;  // forced, with a majority and no refusal so far
   };
   struct Voting {
     Term term;

@@ -22,20 +22,36 @@ Founding::Founding(Log& log, Entry first, uint64_t hosts_digest, Time now, Durat
       repeat_at_(now),
       give_up_at_(now + patience) {}
 
-void Founding::count(const Tally& tally) {
-  if (founded_ || fate_) return;
+// Well before the reservations that it made run out.
+void Founding::forget_if_stale(Time now) {
+  if (now >= census_at_ + Census::kReservation / 2) census_ = {};
+}
+
+Census Founding::census(Time now) const {
+  return {hosts_digest_, first_.genesis->job, now.time_since_epoch(), fate_.has_value()};
+}
+
+void Founding::count(Time now, const Census& census, const Tally& tally) {
+  if (founded_ || fate_ || census.job != first_.genesis->job) return;
+  forget_if_stale(now);
   if (!tally.no.empty()) {
     const Roster& hosts = log_.membership().latest();
     std::string name = "a daemon";
     (tally.no & hosts.voters()).for_each([&](NodeId node) { name = hosts.host(node).name; });
-    fate_ = fail(PSET_CONFLICT, "{} already belongs to a job, or has another host list", name);
+    fate_ = fail(PSET_CONFLICT,
+                 "{} already belongs to a job, has another host list, or is in another `pset init`",
+                 name);
   } else if (tally.yes.count() >= census_.yes.count()) {
     census_ = tally;
+    census_at_ = Time(census.asked_at);
   }
 }
 
 bool Founding::tick(Time now, Questions& questions) {
-  if (fate_) return false;
+  if (fate_) {
+    if (!founded_ && !std::exchange(withdrawn_, true)) questions.push_back({census(now)});
+    return false;
+  }
   if (founded_) {
     if (log_.commit() > Index(1)) {
       fate_ = Result<>();
@@ -45,6 +61,7 @@ bool Founding::tick(Time now, Questions& questions) {
     return false;
   }
 
+  forget_if_stale(now);
   const Bitmap& hosts = log_.membership().latest().voters();
   const bool impatient = now >= give_up_at_;
   if (!log_.empty()) {
@@ -58,7 +75,7 @@ bool Founding::tick(Time now, Questions& questions) {
         fail(PSET_NO_QUORUM, "only {} of {} daemons answer", census_.yes.count(), hosts.count());
   } else if (now >= repeat_at_) {
     repeat_at_ = now + 2 * log_.beat_interval();
-    questions.push_back({Census{hosts_digest_}});
+    questions.push_back({census(now)});
   }
   return founded_;
 }
@@ -75,7 +92,7 @@ void Founding::append_first_entry() {
 }
 
 Time Founding::deadline() const {
-  if (fate_) return kNever;
+  if (fate_) return founded_ || withdrawn_ ? kNever : Time();
   return founded_ ? give_up_at_ : std::min(repeat_at_, give_up_at_);
 }
 

@@ -18,7 +18,7 @@ class Founding {
   Founding(Log& log, Entry first, uint64_t hosts_digest, Time now, Duration patience);
 
   // Takes the tally so far of one of this daemon's censuses.
-  void count(const Tally& tally);
+  void count(Time now, const Census& census, const Tally& tally);
   // True when it has just appended the first entry: this daemon should now stand for election.
   [[nodiscard]] bool tick(Time now, Questions& questions);
   [[nodiscard]] Time deadline() const;
@@ -28,13 +28,17 @@ class Founding {
 
  private:
   void append_first_entry();
+  void forget_if_stale(Time now);
+  [[nodiscard]] Census census(Time now) const;
 
   Log& log_;
   Entry first_;
   uint64_t hosts_digest_;
   Time repeat_at_;
   Time give_up_at_;
-  Tally census_;  // the fullest one
+  Tally census_;  // the fullest one that is still good
+  Time census_at_{};
+  bool withdrawn_ = false;
   bool founded_ = false;
   std::optional<Result<>> fate_;
 };

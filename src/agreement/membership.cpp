@@ -58,7 +58,7 @@ bool Membership::good_standing() const {
 
 bool Membership::quorum(const Tally& tally, bool forced) const {
   const auto holds = [&](const Roster& roster) {
-    return forced ? is_majority(tally.yes, roster.voters()) : is_quorum(tally, roster);
+    return is_quorum(tally, roster) || (forced && is_majority(tally.vouched, roster.voters()));
   };
   return holds(committed_) && (!pending_ || holds(*pending_));
 }

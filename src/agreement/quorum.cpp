@@ -13,6 +13,7 @@ bool Tally::merge(const Tally& other) {
   news |= standing.merge(other.standing);
   news |= readable.merge(other.readable);
   news |= no.merge(other.no);
+  news |= vouched.merge(other.vouched);
   return news;
 }
 

@@ -17,7 +17,8 @@ struct Tally {
   Bitmap readable;                      // said yes, with a readable log
   Bitmap no;                            // will never say yes to this wave
   Term term;                            // the highest that any of them has seen
-  std::vector<Admission> incarnations;  // of those who said yes to a census
+  std::vector<Admission> incarnations;  // of those who said yes to a Census or a Vouch
+  Bitmap vouched;                       // said yes, with an operator's word for its disk
 
   // Whether `other` held any news.
   bool merge(const Tally& other);
@@ -25,7 +26,7 @@ struct Tally {
     return {alive.count(), standing.count(), readable.count()};
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
-  PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations)
+  PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched)
 };
 
 [[nodiscard]] constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }

@@ -1,5 +1,7 @@
 #include "agreement/voter.hpp"
 
+#include <algorithm>
+
 #include "base/overloaded.hpp"
 
 namespace pset {
@@ -31,7 +33,9 @@ Reply Voter::consider(Time now, const Wave& wave) {
   if (membership.good_standing() && (!vote || lists(*vote, *self, membership.incarnation()))) {
     tally.standing = tally.alive;
   }
-  if (std::holds_alternative<Census>(wave.question)) {
+  if (vouched_) tally.vouched = tally.alive;
+  if (std::holds_alternative<Census>(wave.question) ||
+      std::holds_alternative<Vouch>(wave.question)) {
     tally.incarnations.push_back({*self, membership.incarnation()});
   }
   return reply;
@@ -51,9 +55,7 @@ bool Voter::counts_in(const Wave& wave, NodeId self) const {
 
 Voter::Answer Voter::answer(Time now, const Wave& wave) {
   const auto yes_if = [](bool condition) { return condition ? Answer::kYes : Answer::kNo; };
-  if (const auto* census = std::get_if<Census>(&wave.question)) {
-    return yes_if(log_.empty() && census->hosts_digest == hosts_digest_);
-  }
+  if (const auto* census = std::get_if<Census>(&wave.question)) return enlist(now, *census);
   if (log_.empty()) return Answer::kNotYet;
   if (wave.job != log_.genesis().job) return Answer::kAbstain;
 
@@ -71,12 +73,42 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
             const bool synced = log_.durable() >= asked.log.last();
             return log_.matched() >= asked.log.last() && synced ? Answer::kYes : Answer::kNotYet;
           },
+          [&](const Vouch& vouch) {
+            take_note(now, wave, vouch);
+            return Answer::kYes;
+          },
           [&](const Beat& asked) {
+            const uint32_t voters = log_.membership().audience().count();
+            if (asked.bulletin.turnout.standing >= majority_of(voters)) vouched_.reset();
             return log_.matched() >= asked.roster_index ? Answer::kYes : Answer::kAbstain;
           },
           [](const auto&) { return Answer::kAbstain; },
       },
       wave.question);
+}
+
+// Of two founders at once, the one with the lower id is refused and withdraws, and the other waits.
+Voter::Answer Voter::enlist(Time now, const Census& census) {
+  const std::optional<JobId> rival = reserved_for(now);
+  if (census.withdrawn) {
+    if (rival == census.job) reserved_until_ = now;
+    return Answer::kAbstain;
+  }
+  if (!log_.empty() || census.hosts_digest != hosts_digest_ || rival > census.job)
+    return Answer::kNo;
+  if (rival && *rival != census.job) return Answer::kAbstain;
+  reserved_for_ = census.job;
+  reserved_until_ = now + Census::kReservation;
+  return Answer::kYes;
+}
+
+std::optional<JobId> Voter::reserved_for(Time now) const {
+  return log_.empty() && now < reserved_until_ ? std::optional(reserved_for_) : std::nullopt;
+}
+
+void Voter::take_note(Time now, const Wave& wave, const Vouch& vouch) {
+  const bool listed = std::ranges::count(vouch.incarnations, log_.membership().incarnation()) != 0;
+  if (listed && !loyal(now, wave.origin)) vouched_ = vouch.seats;
 }
 
 Voter::Answer Voter::vote(const Vote& vote, Incarnation candidate) {

@@ -28,11 +28,17 @@ class Voter {
   [[nodiscard]] bool worth_relaying(Time now, const Wave& wave) const;
   // The coordinator, if it was heard within `span`.
   [[nodiscard]] std::optional<NodeId> coordinator(Time now, Duration span) const;
+  // The job whose census this daemon has lately said yes to, while it has no log.
+  [[nodiscard]] std::optional<JobId> reserved_for(Time now) const;
+  // While an operator vouches for this daemon: all who answered the operator.
+  [[nodiscard]] const std::optional<Bitmap>& vouched() const { return vouched_; }
 
  private:
   enum class Answer { kYes, kNo, kNotYet, kAbstain };
 
   Answer answer(Time now, const Wave& wave);
+  Answer enlist(Time now, const Census& census);
+  void take_note(Time now, const Wave& wave, const Vouch& vouch);
   Answer vote(const Vote& vote, Incarnation candidate);
   [[nodiscard]] bool loyal(Time now, NodeId candidate) const;
   [[nodiscard]] bool counts_in(const Wave& wave, NodeId self) const;
@@ -44,6 +50,9 @@ class Voter {
   std::optional<Incarnation> voted_for_;
   std::optional<NodeId> coordinator_;
   Time coordinator_heard_{};
+  JobId reserved_for_;
+  Time reserved_until_{};
+  std::optional<Bitmap> vouched_;
 };
 
 }  // namespace pset

@@ -65,15 +65,22 @@ struct Bulletin {
   PSET_FIELDS(late, stuck, turnout, shift, launch_left, stretch)
 };
 
+// A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.
 struct Census {
+  static constexpr Duration kReservation = std::chrono::seconds(5);
+
   uint64_t hosts_digest = 0;
-  PSET_FIELDS(hosts_digest)
+  JobId job;
+  Duration asked_at{};     // by the founder's clock, which alone reads it
+  bool withdrawn = false;  // the founder has given up
+
+  PSET_FIELDS(hosts_digest, job, asked_at, withdrawn)
 };
 
 struct PreVote {
   LogPosition last;
-  bool forced = false;  // an operator has accepted the risk of going on with any majority
-  PSET_FIELDS(last, forced)
+
+  PSET_FIELDS(last)
 };
 
 struct Vote {
@@ -111,7 +118,15 @@ struct Shortfall {
   PSET_FIELDS(turnout, awaited, refused)
 };
 
-using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall>;
+// An operator accepts the disks of these incarnations as they are. It also asks who answers now.
+struct Vouch {
+  Bitmap seats;
+  std::vector<Incarnation> incarnations;
+
+  PSET_FIELDS(seats, incarnations)
+};
+
+using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall, Vouch>;
 // A wave that needs only a quorum can leave part of the roster asleep.
 enum class Reach { kEveryone, kMajority };
 

@@ -6,9 +6,12 @@
 namespace pset {
 
 void Burst::add(Time now, const Death& death) {
-  if (!seen_.insert(death.process).second) return;
-  if (held_.empty()) lone_ = now >= quiet_at_ && limit_at_ == kNever;
-  held_.push_back(death);
+  if (taken_.contains(death.process)) return;
+  const auto [known, fresh] = held_.try_emplace(death.process, death.cause);
+  // A crash outranks a freeze, which a hold would excuse.
+  if (death.cause == Cause::kCrashed) known->second = death.cause;
+  if (!fresh) return;
+  if (held_.size() == 1) lone_ = now >= quiet_at_ && limit_at_ == kNever;
   quiet_at_ = now + quiet_;
 }
 
@@ -29,7 +32,10 @@ bool Burst::due(Time now, Signs signs) {
 std::vector<Death> Burst::take() {
   lone_ = false;
   limit_at_ = kNever;
-  return std::exchange(held_, {});
+  std::vector<Death> deaths;
+  taken_ = std::exchange(held_, {});
+  for (const auto& [process, cause] : taken_) deaths.push_back({process, cause});
+  return deaths;
 }
 
 Time Burst::deadline(Time now) const {

@@ -2,7 +2,7 @@
 // coming, so that the loss of a rack is one epoch and one rebuild.
 #pragma once
 
-#include <unordered_set>
+#include <map>
 #include <vector>
 
 #include "agreement/entry.hpp"
@@ -15,7 +15,7 @@ class Burst {
   explicit Burst(const Settings& settings)
       : quiet_(settings.burst_quiet), limit_(settings.burst_limit) {}
 
-  // Repeats are ignored.
+  // A repeat of one that is held, or in the round under way, is not a further death.
   void add(Time now, const Death& death);
 
   struct Signs {
@@ -28,14 +28,16 @@ class Burst {
   // Whether to publish now. If so, take() the processes that have died.
   [[nodiscard]] bool due(Time now, Signs signs);
   [[nodiscard]] std::vector<Death> take();
+  // The directory now shows what came of those taken. One that was spared can be reported again.
+  void end_round() { taken_.clear(); }
   // Signs are not foreseen here: ask due() again whenever they change.
   [[nodiscard]] Time deadline(Time now) const;
 
  private:
   Duration quiet_;
   Duration limit_;
-  std::unordered_set<ProcessId> seen_;
-  std::vector<Death> held_;
+  std::map<ProcessId, Cause> held_;
+  std::map<ProcessId, Cause> taken_;
   bool lone_ = false;
   Time quiet_at_{};
   Time limit_at_ = kNever;

@@ -14,9 +14,6 @@ constexpr int kStepsInAFlush = 8;
 // pace.
 constexpr int kLaunchTrustedInTimeouts = 4;
 
-// No longer than `pset recover` waits.
-Duration forced_for(const Log& log) { return log.slowness() == 1 ? 5s : 10s; }
-
 }  // namespace
 
 Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader& disk, Time now)
@@ -35,7 +32,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       deadline_(now) {}
 
 void Node::Machine::receive(Time now, Address from, const Message& message) {
-  const JobId job = log_.genesis().job;
+  const JobId job = voter_.reserved_for(now).value_or(log_.genesis().job);
   if (job != JobId() && message.job != JobId() && message.job != job) return;
   tree_.heard(from);
   std::visit(Overloaded{
@@ -65,8 +62,6 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
     follow_coordinator(now, from, wave, down.route);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
     if (!in_touch(now)) last_count_ = *shortfall;
-  } else if (const auto* pre_vote = std::get_if<PreVote>(&wave.question)) {
-    if (pre_vote->forced) forced_until_ = now + forced_for(log_);
   }
   election_.heard(now, wave);  // last, since a Beat may have said that the next comes later
 }
@@ -112,8 +107,11 @@ Result<> Node::Machine::init(Time now, const Genesis& genesis, const Layout& lay
 }
 
 void Node::Machine::force_recovery(Time now) {
-  forced_until_ = now + forced_for(log_);
-  if (!steward_) election_.stand(now, true, questions_);
+  if (log_.empty()) return;
+  Vouch vouch = recovery_.next(now, log_.settings().election_timeout);
+  const bool first = !vouch.seats.empty() && !voter_.vouched();
+  questions_.push_back({std::move(vouch)});
+  if (first && !in_touch(now) && !election_.is_standing()) election_.stand(now, questions_);
 }
 
 Effects Node::Machine::flush(Time now) {
@@ -169,18 +167,19 @@ bool Node::Machine::step(Time now) {
 }
 
 void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
-  if (std::holds_alternative<Census>(wave.question)) {
-    if (founding_) founding_->count(tally);
+  if (const auto* census = std::get_if<Census>(&wave.question)) {
+    if (founding_) founding_->count(now, *census, tally);
     return;
   }
   log_.adopt(tally.term);
-  const bool forced = now < forced_until_;
-  if (steward_) {
-    const bool quorum = log_.membership().quorum(tally, forced);
+  if (std::holds_alternative<Vouch>(wave.question)) {
+    recovery_.count(now, tally);
+  } else if (steward_) {
+    const bool quorum = log_.membership().quorum(tally, true);
     if (const auto confirmed = steward_->count(now, wave, tally, quorum)) {
       upstream_.answer({{wave.id.origin, confirmed->ticket}, confirmed->index});
     }
-  } else if (election_.count(now, wave, tally, forced, questions_)) {
+  } else if (election_.count(now, wave, tally, voter_.vouched(), questions_)) {
     const bool unbroken = voter_.coordinator(now, 2 * log_.settings().election_timeout).has_value();
     steward_.emplace(log_, applier_, now, wall_offset_, unbroken);
     steward_->inherit(now, bulletin_, bulletin_at_);
@@ -190,12 +189,12 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
 }
 
 void Node::Machine::run_role(Time now) {
-  if (founding_ && founding_->tick(now, questions_)) election_.stand(now, false, questions_);
+  if (founding_ && founding_->tick(now, questions_)) election_.stand(now, questions_);
   if (steward_ && steward_->must_step_down(now)) {
     steward_.reset();
     effects_.notes.emplace_back("no longer the coordinator");
     // If only a failed candidate's term deposed it, the others will have it back at once.
-    election_.stand(now, false, questions_);
+    election_.stand(now, questions_);
   }
   if (steward_) {
     steward_->tick(now, questions_);

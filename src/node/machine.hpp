@@ -6,6 +6,7 @@
 #include "agreement/catch_up.hpp"
 #include "agreement/election.hpp"
 #include "agreement/founding.hpp"
+#include "agreement/recovery.hpp"
 #include "agreement/voter.hpp"
 #include "node/applier.hpp"
 #include "node/node.hpp"
@@ -63,7 +64,7 @@ class Node::Machine {
   Time bulletin_at_{};
   Shortfall last_count_;  // of the last beat, or of a later failed election
   WaveId newest_;         // of the coordinator's waves
-  Time forced_until_{};
+  Recovery recovery_;
   Time deadline_;
   uint64_t elections_won_ = 0;
 };

@@ -43,6 +43,7 @@ std::string text(const Question& question) {
                         },
                         [](const Decision& asked) { return "decision " + text(asked.log); },
                         [](const Shortfall&) -> std::string { return "shortfall"; },
+                        [](const Vouch& asked) { return "vouch " + text(asked.seats); },
                     },
                     question);
 }

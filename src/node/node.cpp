@@ -15,6 +15,8 @@ void Node::receive(Time now, Address from, const Message& message) {
 
 void Node::link_lost(Time now, Address peer) { machine_->link_lost(now, peer); }
 
+void Node::probed(Time /*now*/, Address /*peer*/, Probed /*answer*/) {}
+
 void Node::write_finished(Time /*now*/) { machine_->log_.write_finished(); }
 
 std::optional<Write> Node::last_write(Time now) { return machine_->log_.take_last_write(now); }

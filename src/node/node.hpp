@@ -32,9 +32,13 @@ struct Applied {
   Batch batch;  // entry->batch, decoded
 };
 
+// What a daemon's kernel said to a probe of its port.
+enum class Probed : uint8_t { kListening, kRefused };
+
 struct Effects {
-  std::vector<Send> sends;     // carry these out first: relays forward before they sync
-  std::optional<Write> write;  // make it durable, then call write_finished(); one at a time
+  std::vector<Send> sends;      // carry these out first: relays forward before they sync
+  std::optional<Write> write;   // make it durable, then call write_finished(); one at a time
+  std::vector<Address> probes;  // begin a TCP connection to each, and tell probed() what answers
   // Committed entries, in order and each once from index 1, all now in directory(). After a restart
   // the stored ones come again, some hundreds a flush.
   std::vector<Applied> applied;
@@ -81,6 +85,7 @@ class Node {
   void receive(Time now, Address from, const Message& message);
   // A hint that messages to or from `peer` may have been lost: a link broke or could not be made.
   void link_lost(Time now, Address peer);
+  void probed(Time now, Address peer, Probed answer);
   // After a failed write, make no further call: start a new incarnation instead.
   void write_finished(Time now);
 
@@ -99,7 +104,8 @@ class Node {
                               Duration patience);
   // Sent once, like submit(); done when roster() lacks the seats.
   void retire(Time now, const std::vector<NodeId>& nodes);
-  // For the next few seconds, takes any majority that answers as a quorum. It can lose commits.
+  // Vouches for the daemons that answered earlier calls, so that a majority of them is a quorum.
+  // Call it about twice a second, until the job is back. It can lose commits.
   void force_recovery(Time now);
 
   [[nodiscard]] Effects flush(Time now);

@@ -57,7 +57,7 @@ std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tal
   const auto* beat = std::get_if<Beat>(&wave.question);
   if (beat && beat->routine && wave.id.number >= turnout_wave_) {
     turnout_wave_ = wave.id.number;
-    turnout_ = tally.turnout();
+    turnout_ = log_.membership().shortfall(tally).turnout;
   }
   return quorum ? coordinator_.count(now, wave) : std::nullopt;
 }
@@ -70,6 +70,7 @@ void Steward::tick(Time now, Questions& questions) {
   if (log_.membership().self() && !log_.membership().good_standing()) launch_.renew(now);
   launch_.tick(log_.membership().committed().voters(), silence_.judged());
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
+  if (can_propose()) burst_.end_round();
   if (planner_) hand_over(now);
   if (can_propose()) propose(now);
   const auto bulletin = [&] {

@@ -129,6 +129,16 @@ Machine leave_one_best_log(Stage& stage) {
   return deposed;
 }
 
+// As `pset recover` does, for ten seconds.
+bool recover(Stage& stage, Daemon& asked) {
+  for (int word = 0; word < 20; ++word) {
+    asked.post([&] { asked.node().force_recovery(asked.now()); });
+    const auto is_back = [&] { return asked.status().in_touch && asked.status().good_standing; };
+    if (stage.eventually(is_back, 500ms)) return true;
+  }
+  return false;
+}
+
 TEST(Restart, TheOneBestLogDoesNotWaitForItsTurnInALargeRoster) {
   Stage stage(1000);
   const Machine deposed = leave_one_best_log(stage);
@@ -143,8 +153,7 @@ TEST(Restart, AForcedRecoveryLastsLongEnoughToFindTheOneBestLogInALargeRoster) {
   Daemon& asked = stage.daemon(7);
   stage.run_for(5s);
   ASSERT_FALSE(asked.status().in_touch);
-  asked.post([&] { asked.node().force_recovery(asked.now()); });
-  ASSERT_TRUE(stage.eventually([&] { return asked.status().good_standing; }));
+  ASSERT_TRUE(recover(stage, asked));
   EXPECT_EQ(stage.coordinator(), deposed);
 }
 
@@ -163,7 +172,7 @@ TEST(Restart, AForcedRecoveryTakesTheBestLogThatAnswers) {
   stage.daemon(4).post([&] { stage.daemon(4).node().force_recovery(stage.daemon(4).now()); });
   stage.run_for(200ms);
   stage.daemon(2).resume();
-  ASSERT_TRUE(stage.eventually([&] { return stage.daemon(4).status().in_touch; }));
+  ASSERT_TRUE(recover(stage, stage.daemon(4)));
   EXPECT_EQ(stage.publish(stage.observer(4), create("ice")).status, PSET_CONFLICT);
 }
 
