@@ -22,9 +22,19 @@ void merge_departed(std::vector<Departed>& groups, const Departed& departed) {
   for_each_number(departed.processes, [&](uint32_t id) { append(group->processes, id); });
 }
 
+template <class Value>
+void merge_shared(std::vector<Shared<Value>>& groups, const std::vector<Shared<Value>>& more) {
+  for (const auto& [value, processes] : more) {
+    if (groups.empty() || groups.back().value != value) groups.push_back({value});
+    for_each_number(processes, [&](uint32_t id) { append(groups.back().processes, id); });
+  }
+}
+
 void merge(Change& change, Change& part) {
   for (const Attached& attached : part.attached.rows()) change.attached.push_back(attached);
   for (const Departed& departed : part.departed) merge_departed(change.departed, departed);
+  merge_shared(change.boots, part.boots);
+  merge_shared(change.families, part.families);
   move_onto(change.enlisted, part.enlisted);
   move_onto(change.sets, part.sets);
   move_onto(change.met, part.met);
@@ -32,6 +42,7 @@ void merge(Change& change, Change& part) {
   if (part.end) change.end = std::move(part.end);
   if (part.hold) change.hold = part.hold;
   if (part.drain) change.drain = part.drain;
+  if (part.kept) change.kept = std::move(part.kept);
   if (part.author != ProcessId()) change.author = part.author;
 }
 

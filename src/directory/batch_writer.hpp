@@ -14,8 +14,8 @@ class BatchWriter {
       : ahead_(ahead), index_(index), wall_time_(wall_time) {}
 
   // Applies `part` at once, and makes it part of the open change. Only the last part of a change
-  // may have `sets` or `enlisted`, and only one part each of `end`, `hold`, `drain` and `author`.
-  // Attaches and departures are parts by themselves.
+  // may have `sets` or `enlisted`, and only one part each of `end`, `hold`, `drain`, `kept` and
+  // `author`. Attaches and departures are parts by themselves.
   void add(Change part);
   // Ends the open change, if there is one.
   void close() { open_ = false; }

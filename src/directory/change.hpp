@@ -69,7 +69,7 @@ struct SetChange {
 struct Met {
   SetName set;
   uint64_t meeting = 0;
-  int64_t value = PSET_NO_VALUE;
+  int64_t value = PSET_NO_VALUE;  // the least given, or else Directory::kept_value()
   PSET_FIELDS(set, meeting, value)
 };
 
@@ -78,6 +78,14 @@ struct Outcome {
   pset_status status = PSET_OK;
   std::string message;
   PSET_FIELDS(request, status, message)
+};
+
+// Processes that attach in the same change, and have this in common.
+template <class Value>
+struct Shared {
+  Value value;
+  Runs processes;
+  PSET_FIELDS(value, processes)
 };
 
 // Its parts take effect together. It is a new epoch if it has any `sets`.
@@ -93,7 +101,11 @@ struct Change {
   std::optional<Drain> drain;
   ProcessId author;  // of a publish or a renewal
   std::vector<Enlisted> enlisted;
-  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted)
+  std::optional<Keep> kept;
+  std::vector<Shared<BootId>> boots;
+  std::vector<Shared<Family>> families;
+  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
+              kept, boots, families)
 };
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.

@@ -1,12 +1,30 @@
 #include "directory/directory.hpp"
 
 namespace pset {
+namespace {
+
+template <class Value>
+Result<> note_shared(const std::vector<Shared<Value>>& groups, const Attachments& attached,
+                     const ProcessTable& processes, IdTable<Value>& table) {
+  for (const auto& [value, ids] : groups) {
+    bool known = length(ids) <= attached.size();
+    for (const uint32_t id : known ? expand(ids) : std::vector<uint32_t>()) {
+      known = known && processes.is_live(ProcessId(id));
+      if (known) table[ProcessId(id)] = value;
+    }
+    if (!known) return fail(PSET_BAD_ARGUMENT, "an entry describes processes that did not attach");
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<> Directory::apply(Index index, Duration time, const Change& change) {
   if (!change.attached.empty() || !change.outcomes.empty()) last_outcome_ = index;
   return (change.layout ? apply_layout(*change.layout) : Result<>())
       .and_then([&] { return apply_processes(change, time); })
       .and_then([&] { return apply_sets(change, index); })
+      .map([&] { apply_values(change); })
       .and_then([&] { return apply_controls(change); });
 }
 
@@ -26,7 +44,10 @@ Result<> Directory::apply_departed(const Departed& departed, Duration time) {
       if (Result<> done = processes_.depart(id, departed.cause); !done) return done;
       if (!record) continue;
       if (departed.cause == Cause::kCrashed && !record->spare) faults_.crashed(id, time);
-      if (departed.cause == Cause::kNodeSilent) faults_.fell_silent(record->node, time);
+      if (departed.cause == Cause::kNodeSilent || departed.cause == Cause::kNodeDead ||
+          departed.cause == Cause::kNodeRebooted) {
+        faults_.fell_silent(record->node, time);
+      }
     }
   }
   return {};
@@ -53,6 +74,10 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
     if (node >= last_attach_times_.size()) last_attach_times_.resize(node + 1);
     last_attach_times_[node] = time;
   }
+  Result<> noted = note_shared(change.boots, change.attached, processes_, boots_).and_then([&] {
+    return note_shared(change.families, change.attached, processes_, families_);
+  });
+  if (!noted) return noted;
   for (const Departed& departed : change.departed) {
     if (Result<> done = apply_departed(departed, time); !done) return done;
   }
@@ -76,18 +101,35 @@ Result<> Directory::apply_sets(const Change& change, Index index) {
   return {};
 }
 
+void Directory::apply_values(const Change& change) {
+  for (const SetChange& set : change.sets) {
+    if (set.deleted) kept_values_.erase(set.set.name);
+  }
+  for (const Met& met : change.met) {
+    if (met.value != PSET_NO_VALUE) kept_values_[met.set.name] = met.value;
+  }
+  if (change.kept) kept_values_[change.kept->set.name] = change.kept->value;
+}
+
 Result<> Directory::apply_controls(const Change& change) {
   if (change.end && !ended_) ended_ = change.end;
   if (change.hold) held_ = change.hold->held;
   if (!change.drain) return {};
-  const auto [node, drained] = *change.drain;
-  if (node.value >= kMaxNodes) return fail(PSET_BAD_ARGUMENT, "there is no node {}", node.value);
-  if (drained) {
-    drained_.set(node);
+  const Drain& drain = *change.drain;
+  if (drain.node.value >= kMaxNodes) {
+    return fail(PSET_BAD_ARGUMENT, "there is no node {}", drain.node.value);
+  }
+  if (drain.drained) {
+    drained_.merge(drain.nodes());
   } else {
-    drained_.clear(node);
+    drained_ = drained_ - drain.nodes();
   }
   return {};
+}
+
+int64_t Directory::kept_value(const std::string& name) const {
+  const auto found = kept_values_.find(name);
+  return found == kept_values_.end() ? PSET_NO_VALUE : found->second;
 }
 
 std::optional<ProcessRecord> Directory::process(ProcessId id) const { return processes_.find(id); }

@@ -21,14 +21,21 @@ class Directory {
   [[nodiscard]] const View& view() const { return view_; }
   // Nothing if the id has not attached.
   [[nodiscard]] std::optional<ProcessRecord> process(ProcessId id) const;
+  // As the process gave them when it attached.
+  [[nodiscard]] BootId boot_of(ProcessId id) const { return boots_.get(id); }
+  [[nodiscard]] Family family_of(ProcessId id) const { return families_.get(id); }
   [[nodiscard]] std::vector<ProcessId> live_processes_on(NodeId node) const;
   [[nodiscard]] bool has_live_processes(NodeId node) const;
   // Spares included.
   [[nodiscard]] uint32_t live_count() const { return processes_.live_count(); }
+  // Usable or not: see reserves.hpp.
   [[nodiscard]] uint32_t spare_count() const { return processes_.spare_count(); }
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
+  // The last value that a meeting on this name agreed on, or that was kept for it, since the name
+  // was last deleted; PSET_NO_VALUE if there is none.
+  [[nodiscard]] int64_t kept_value(const std::string& name) const;
 
   // Any committed version, rebuilt from a bounded number of entries. PSET_NOT_YET if the version is
   // above the name's last, and PSET_NOT_FOUND if the name has never been used.
@@ -59,12 +66,16 @@ class Directory {
   [[nodiscard]] Result<> apply_enlisted(const Enlisted& enlisted);
   [[nodiscard]] Result<> apply_processes(const Change& change, Duration time);
   [[nodiscard]] Result<> apply_sets(const Change& change, Index index);
+  void apply_values(const Change& change);
   [[nodiscard]] Result<> apply_controls(const Change& change);
 
   View view_;
   History history_;
   ProcessTable processes_;
+  IdTable<BootId> boots_;
+  IdTable<Family> families_;
   FaultMemory faults_;
+  std::unordered_map<std::string, int64_t> kept_values_;
 
   Layout layout_;
   uint32_t layout_ranks_ = 0;

@@ -15,12 +15,13 @@ bool is_coming_or_going(const Request& request) {
 }
 
 void Inbox::push(Request request) {
-  if (request.base < floor_ || waiting_.size() >= kMaxWaiting) return;
-  if (waiting_bytes_ >= kMaxWaitingBytes || !known_.insert(request.id).second) return;
+  const bool urgent = std::holds_alternative<DeclareDead>(request.action);
+  const bool full = waiting_.size() >= kMaxWaiting || waiting_bytes_ >= kMaxWaitingBytes;
+  if (request.base < floor_ || (full && !urgent) || !known_.insert(request.id).second) return;
   const size_t bytes = encode(request.action).size();
   waiting_bytes_ += bytes;
   if (is_coming_or_going(request)) ++comings_and_goings_;
-  waiting_.push_back({std::move(request), bytes});
+  waiting_.insert(urgent ? waiting_.begin() : waiting_.end(), {std::move(request), bytes});
 }
 
 const Request* Inbox::front() const {
@@ -42,10 +43,10 @@ Request Inbox::pop(Index index) {
   return std::move(oldest.request);
 }
 
-void Inbox::drop_attaches(NodeId node) {
+void Inbox::drop_attaches(const Bitmap& nodes) {
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     const Request& request = waiting.request;
-    if (request.node != node || !std::holds_alternative<Attach>(request.action)) return false;
+    if (!nodes.test(request.node) || !std::holds_alternative<Attach>(request.action)) return false;
     known_.erase(request.id);
     waiting_bytes_ -= waiting.bytes;
     --comings_and_goings_;

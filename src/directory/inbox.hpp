@@ -16,6 +16,7 @@ class Inbox {
   explicit Inbox(Index floor) : floor_(floor) {}
 
   // Drops a request that is a repeat, or might be one, or finds no room. Its sender will try again.
+  // A DeclareDead goes to the front, and always finds room.
   void push(Request request);
   // Null if there is none.
   [[nodiscard]] const Request* front() const;
@@ -23,8 +24,8 @@ class Inbox {
   [[nodiscard]] size_t comings_and_goings() const { return comings_and_goings_; }
   // Takes the oldest request, whose outcome will be in entry `index`.
   [[nodiscard]] Request pop(Index index);
-  // Forgets a node's waiting attaches as if they had been lost on the way.
-  void drop_attaches(NodeId node);
+  // Forgets some nodes' waiting attaches as if they had been lost on the way.
+  void drop_attaches(const Bitmap& nodes);
 
  private:
   struct Waiting {

@@ -22,7 +22,9 @@ struct Layout {
   std::vector<LayoutSet> sets;
   Runs spares;  // ranks in no set that wait as spares, as do all ranks above the highest named
   Duration startup_limit = std::chrono::seconds(60);  // counted from the first attach
-  PSET_FIELDS(sets, spares, startup_limit)
+  // Members who have not come to a meeting so long after it opened are replaced; 0 for never.
+  Duration meeting_limit{};
+  PSET_FIELDS(sets, spares, startup_limit, meeting_limit)
 };
 
 // Names the first thing wrong with it.

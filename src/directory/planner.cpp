@@ -24,6 +24,12 @@ constexpr size_t kAmpleCrowd = 4096;
 
 Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
 
+template <class Value>
+std::vector<Shared<Value>> shared_by(ProcessId process, Value value) {
+  if (value == Value()) return {};
+  return {{value, {{process.value, 1, 1}}}};
+}
+
 uint32_t most_vacancies(const View& view) {
   uint32_t most = 0;
   view.for_each([&](const SetPointer& set) { most = std::max(most, set->members.vacancies()); });
@@ -151,6 +157,9 @@ class Planner::Round {
   void hold_meetings() {
     std::vector<Met> met = state_.meetings.take_complete();
     if (met.empty() || directory_.ended()) return;
+    for (Met& one : met) {
+      if (one.value == PSET_NO_VALUE) one.value = directory_.kept_value(one.set.name);
+    }
     writer_.add({.met = std::move(met)});
     writer_.close();
   }
@@ -189,7 +198,9 @@ class Planner::Round {
   Result<> carry_out(const Request& request, const Attach& attach) {
     return state_.startup.admit(request, attach).map([&](const Attached& attached) {
       depart(attach.previous, Cause::kRejoined);
-      writer_.add({.attached = {attached}});
+      writer_.add({.attached = {attached},
+                   .boots = shared_by(attached.process, attach.boot),
+                   .families = shared_by(attached.process, attach.family)});
       if (attached.spare) state_.spares.push_back(attached.process);
       if (attach.previous == ProcessId()) state_.influx.note_launch(moment_.now, request.node);
       unsettled_ = true;
@@ -235,9 +246,35 @@ class Planner::Round {
     writer_.add({.drain = drain});
     unsettled_ = true;
     if (!drain.drained) return {};
-    for (const ProcessId process : directory_.live_processes_on(drain.node)) {
-      if (!directory_.processes().is_spare(process)) depart(process, Cause::kDrained);
+    drain.nodes().for_each([&](NodeId node) {
+      for (const ProcessId process : directory_.live_processes_on(node)) {
+        if (!directory_.processes().is_spare(process)) depart(process, Cause::kDrained);
+      }
+    });
+    return {};
+  }
+
+  Result<> carry_out(const Request& request, const Keep& keep) {
+    const SetName& set = keep.set;
+    if (Result<> name = check_name(set.name); !name) return name;
+    if (keep.value == PSET_NO_VALUE) return fail(PSET_BAD_ARGUMENT, "there is no value to keep");
+    if (set.version == Version() || set.version > directory_.view().last_version(set.name)) {
+      return fail(PSET_NOT_FOUND, "there is no {}", to_string(set));
     }
+    if (!state_.is_current(set)) {
+      return fail(PSET_SUPERSEDED, "{} is no longer current", to_string(set));
+    }
+    writer_.add({.author = request.author, .kept = keep});
+    return {};
+  }
+
+  Result<> carry_out(const Request& /*request*/, const DeclareDead& dead) {
+    state_.inbox.drop_attaches(dead.nodes);
+    dead.nodes.for_each([&](NodeId node) {
+      for (const ProcessId process : directory_.live_processes_on(node)) {
+        depart(process, Cause::kNodeDead);
+      }
+    });
     return {};
   }
 
@@ -333,13 +370,15 @@ void Planner::arrive(const Arrival& arrival, Time now) {
 }
 
 void Planner::evict(const Death& death) {
-  if (death.cause > Cause::kRejoined || !state_->ahead.processes().is_live(death.process)) return;
+  if (death.cause > kLastCause || !state_->ahead.processes().is_live(death.process)) return;
   // The newest word stands: a process that was frozen during a hold may since have crashed.
   state_->deaths[death.process] = death.cause;
 }
 
 void Planner::evict_node(NodeId node, Cause cause) {
-  state_->inbox.drop_attaches(node);
+  Bitmap nodes;
+  nodes.set(node);
+  state_->inbox.drop_attaches(nodes);
   for (const ProcessId process : state_->ahead.live_processes_on(node)) evict({process, cause});
 }
 

@@ -55,7 +55,7 @@ Result<> ProcessTable::attach(const Cohort& cohort) {
 }
 
 Result<> ProcessTable::depart(ProcessId id, Cause cause) {
-  if (cause > Cause::kRejoined) return fail(PSET_BAD_ARGUMENT, "a departure has an unknown cause");
+  if (cause > kLastCause) return fail(PSET_BAD_ARGUMENT, "a departure has an unknown cause");
   if (!is_live(id)) {
     if (cause != Cause::kNeverCame)
       return fail(PSET_BAD_ARGUMENT, "process {} departs but is not in the job", id.value);

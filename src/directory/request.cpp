@@ -2,6 +2,12 @@
 
 namespace pset {
 
+Bitmap Drain::nodes() const {
+  Bitmap all = others;
+  all.set(node);
+  return all;
+}
+
 std::string_view to_string(Cause cause) {
   switch (cause) {
     case Cause::kCrashed:
@@ -20,6 +26,12 @@ std::string_view to_string(Cause cause) {
       return "never came";
     case Cause::kRejoined:
       return "rejoined";
+    case Cause::kNodeDead:
+      return "node declared dead";
+    case Cause::kNodeRebooted:
+      return "node rebooted";
+    case Cause::kMissedMeeting:
+      return "missed a meeting";
   }
   return "unknown cause";
 }

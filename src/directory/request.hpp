@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/bitmap.hpp"
 #include "base/runs.hpp"
 
 namespace pset {
@@ -16,12 +17,20 @@ struct Label {
   PSET_FIELDS(launch, rank)
 };
 
+// A hash of the kernel's boot id; 0 if unknown. No process outlives the boot that it attached under.
+using BootId = Tagged<struct BootTag, uint32_t>;
+// A spare can stand in only for a process of its own family, such as the ranks of one `mpirun`.
+// Processes that name none are family 0.
+using Family = Tagged<struct FamilyTag, uint32_t>;
+
 struct Attach {
   Label label;
   std::string contact;
   bool spare = false;
   ProcessId previous;  // when rejoining: leaves first, if it is still in the job
-  PSET_FIELDS(label, contact, spare, previous)
+  BootId boot;         // the desk fills this in
+  Family family;
+  PSET_FIELDS(label, contact, spare, previous, boot, family)
 };
 
 // The author leaves.
@@ -79,11 +88,31 @@ struct Hold {
   PSET_FIELDS(held)
 };
 
-// Bars a node's spares and replaces its members, or lifts the bar.
+// Bars some nodes' spares and replaces their members in one epoch, or lifts the bar. Unless it is
+// forced, it fails with PSET_CONFLICT if it would leave a rank vacant or a set empty.
 struct Drain {
   NodeId node;
   bool drained = true;
-  PSET_FIELDS(node, drained)
+  bool forced = false;
+  Bitmap others;  // more nodes; it may hold `node` too
+  // `node` must be below kMaxNodes.
+  [[nodiscard]] Bitmap nodes() const;
+  PSET_FIELDS(node, drained, forced, others)
+};
+
+// Keeps a value, such as the number of a complete checkpoint, for the meetings on this name at which
+// no member has one. Anyone may ask. It fails with PSET_SUPERSEDED unless the version is current.
+struct Keep {
+  SetName set;
+  int64_t value = PSET_NO_VALUE;
+  PSET_FIELDS(set, value)
+};
+
+// The word of an operator or a scheduler. The nodes' processes go in one epoch, ahead of all waiting
+// requests, and even while the job is held.
+struct DeclareDead {
+  Bitmap nodes;
+  PSET_FIELDS(nodes)
 };
 
 // Applied at most once. The sender repeats it until it sees an Outcome with its id in the log, each
@@ -94,7 +123,7 @@ struct Request {
   Index base;
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
-  std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain> action;
+  std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead> action;
   PSET_FIELDS(id, base, node, author, action)
 };
 
@@ -115,8 +144,12 @@ enum class Cause : uint8_t {
   kDrained,
   kLeft,
   kNeverCame,
-  kRejoined  // it left to come back as a spare, so its ranks are refilled
+  kRejoined,      // it left to come back as a spare, so its ranks are refilled
+  kNodeDead,      // see DeclareDead
+  kNodeRebooted,  // its daemon runs under another boot id
+  kMissedMeeting  // see Layout::meeting_limit
 };
+constexpr Cause kLastCause = Cause::kMissedMeeting;
 
 // A few words for a log, such as "node silent".
 [[nodiscard]] std::string_view to_string(Cause cause);
