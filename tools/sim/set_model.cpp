@@ -16,6 +16,7 @@ void SetModel::apply(const Change& change) {
   const bool repair = change.author == ProcessId() && change.outcomes.empty();
   for (const SetChange& set : change.sets) change_set(set, repair);
   for (const Met& met : change.met) meet(met);
+  if (change.kept) keep(*change.kept);
   for (const Outcome& outcome : change.outcomes) settle(outcome.request, outcome.status);
   ended_ = ended_ || change.end;
 
@@ -49,7 +50,10 @@ void SetModel::change_set(const SetChange& change, bool repair) {
   const auto parents = current_set && !change.whole ? current_set->parents : change.parents;
   std::vector<SetVersion>& versions = sets_[name];
   if (current_set) versions.back().gone = epoch_;
-  if (change.deleted) return;
+  if (change.deleted) {
+    kept_.erase(name);
+    return;
+  }
   require(version.value == versions.size() + 1, "{}@{} follows version {}", name, version.value,
           versions.size());
 
@@ -80,7 +84,18 @@ void SetModel::meet(const Met& met) {
           met.meeting, name, version.value, set.meetings.size());
   require(std::ranges::count(set.members, PSET_VACANT) == 0,
           "a meeting held on {}@{}, which has a vacant rank", name, version.value);
-  set.meetings.push_back({epoch_, met.value});
+  int64_t& kept = kept_.try_emplace(name, PSET_NO_VALUE).first->second;
+  require(met.value != PSET_NO_VALUE || kept == PSET_NO_VALUE,
+          "a meeting on {}@{} forgot the value {}", name, version.value, kept);
+  set.meetings.push_back({epoch_, met.value, kept});
+  kept = met.value;
+}
+
+void SetModel::keep(const Keep& kept) {
+  const auto& [name, version] = kept.set;
+  require(current(name) && version == last_version(name),
+          "a value was kept for {}@{}, which was superseded", name, version.value);
+  kept_[name] = kept.value;
 }
 
 // No view shows half a repair: no set holds the dead, and each union matches its parents.

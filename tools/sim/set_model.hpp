@@ -17,6 +17,7 @@ class SetModel {
   struct Meeting {
     Epoch epoch;
     int64_t value = PSET_NO_VALUE;
+    int64_t kept = PSET_NO_VALUE;  // what it must give if no member had a value
   };
   struct SetVersion {
     List members;
@@ -55,12 +56,14 @@ class SetModel {
   void attach(const Attached& attached);
   void change_set(const SetChange& change, bool repair);
   void meet(const Met& met);
+  void keep(const Keep& kept);
   void settle(RequestId request, pset_status status);
   void check_whole(const std::string& name, const SetVersion& set) const;
 
   Epoch epoch_;
   bool ended_ = false;
   std::map<std::string, std::vector<SetVersion>> sets_;
+  std::map<std::string, int64_t> kept_;
   std::map<ProcessId, NodeId> live_;
   std::set<ProcessId> ever_attached_;
   std::map<RequestId, Fate> fates_;
