@@ -150,7 +150,8 @@ JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Chil
   for (uint32_t node = 0; node < plan.nodes; ++node) {
     countdown.reached(node);
     const fs::path dir = node_directory(state_, node);
-    fs::create_directory(dir, state_);
+    fs::create_directory(dir);
+    fs::permissions(dir, fs::perms::owner_all);
     const Launch launch{.arguments = {psetd, "--dir", dir, "--listen", to_string(addresses[node]),
                                       "--hosts-file", state_ / "hosts", "--key", state_ / "key"},
                         .output = dir / "psetd.log",
