@@ -16,10 +16,6 @@ Nonce fresh_nonce() {
   return nonce;
 }
 
-void set_tcp_option(int socket, int option, int value) {
-  ::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof value);
-}
-
 }  // namespace
 
 Link::Link(Owner& owner, const Identity& self, std::optional<Address> peer, const LinkTimes& times,
@@ -49,6 +45,8 @@ void Link::on_connected() {
 void Link::begin_handshake() {
   phase_ = Phase::kHandshaking;
   set_tcp_option(descriptor(), TCP_NODELAY, 1);
+  // Retries that don't double their gaps find the end of a short cut sooner.
+  set_tcp_option(descriptor(), TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_tcp_option(descriptor(), TCP_USER_TIMEOUT,
                  times_.unacknowledged / std::chrono::milliseconds(1));
   owner_.on_changed(*this);
@@ -98,6 +96,14 @@ void Link::send(std::string_view body, Time now) {
 void Link::flush() {
   if (phase_ == Phase::kConnecting || ended() || channel_.output().empty()) return;
   if (const int error = write(channel_.output()); error != 0) on_error(error);
+}
+
+bool Link::stalled() const {
+  if (phase_ == Phase::kConnecting) return true;
+  tcp_info facts{};
+  socklen_t size = sizeof facts;
+  ::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &facts, &size);
+  return facts.tcpi_retransmits > 0;
 }
 
 Time Link::deadline() const {

@@ -20,7 +20,7 @@ struct LinkTimes {
 class Link final : private Stream, private Channel::Listener {
  public:
   enum class Ending : uint8_t {
-    kIdle,        // by agreement; nothing was lost
+    kIdle,        // by agreement, or for a new dial; nothing was lost
     kBroken,      // after it was established
     kUnanswered,  // a time limit passed before that
     kRefused      // the peer, or its kernel, turned it down
@@ -59,6 +59,8 @@ class Link final : private Stream, private Channel::Listener {
   [[nodiscard]] bool open() const { return phase_ == Phase::kOpen; }
   [[nodiscard]] bool ended() const { return phase_ == Phase::kEnded; }
   [[nodiscard]] bool authenticated() const { return channel_.established(); }
+  // It waits for the peer's kernel: for a connection, or for TCP's next retry after one that failed.
+  [[nodiscard]] bool stalled() const;
   [[nodiscard]] Time started() const { return started_; }
   [[nodiscard]] Time established() const { return established_; }
   [[nodiscard]] size_t backlog_bytes() const {

@@ -1,5 +1,6 @@
 #include "wire/stream.hpp"
 
+#include <netinet/tcp.h>
 #include <unistd.h>
 
 #include <utility>
@@ -58,6 +59,16 @@ Result<Handle> listen_tcp(uv_loop_t* loop, Address address, void* data,
                 to_string(address));
   }
   return fail(PSET_SYSTEM_ERROR, "cannot listen on {}: {}", to_string(address), uv_strerror(error));
+}
+
+void set_tcp_option(int socket, int option, int value) {
+  ::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof value);
+}
+
+int descriptor_of(const Handle& handle) {
+  uv_os_fd_t number = -1;
+  uv_fileno(&handle->handle, &number);
+  return number;
 }
 
 int Stream::accept(uv_stream_t* listener) {
@@ -127,12 +138,6 @@ int Stream::write_later(std::string bytes, size_t offset) {
   const int error = uv_write(&pending->request, &handle_->stream, &rest, 1, written);
   if (error != 0) delete pending;
   return error;
-}
-
-int Stream::descriptor() const {
-  uv_os_fd_t number = -1;
-  uv_fileno(&handle_->handle, &number);
-  return number;
 }
 
 Address Stream::remote() const {

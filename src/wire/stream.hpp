@@ -43,6 +43,10 @@ template <class T, class... Arguments>
 [[nodiscard]] Result<Handle> listen_tcp(uv_loop_t* loop, Address address, void* data,
                                         uv_connection_cb on_connection);
 
+[[nodiscard]] int descriptor_of(const Handle& handle);
+// For options that only tune a socket, so a failure is ignored.
+void set_tcp_option(int socket, int option, int value);
+
 // A connection. All of a thread's streams read into one buffer.
 class Stream {
  public:
@@ -60,7 +64,7 @@ class Stream {
 
   void close() { handle_.reset(); }
   [[nodiscard]] bool closed() const { return !handle_; }
-  [[nodiscard]] int descriptor() const;
+  [[nodiscard]] int descriptor() const { return descriptor_of(handle_); }
   // The other end of a TCP connection.
   [[nodiscard]] Address remote() const;
   [[nodiscard]] size_t unwritten_bytes() const;

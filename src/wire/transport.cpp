@@ -1,5 +1,7 @@
 #include "wire/transport.hpp"
 
+#include <netinet/tcp.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -21,6 +23,9 @@ Result<std::unique_ptr<Transport>> Transport::open(uv_loop_t* loop, const Identi
     if (status == 0) static_cast<Transport*>(listener->data)->answer();
   };
   return listen_tcp(loop, self.address, transport.get(), on_connection).map([&](Handle listener) {
+    // A daemon speaks first, and a probe never does. So probes stay in the kernel: they neither
+    // wake this process nor fill its backlog while it is paused.
+    set_tcp_option(descriptor_of(listener), TCP_DEFER_ACCEPT, 1);
     transport->listener_ = std::move(listener);
     return std::move(transport);
   });
@@ -45,9 +50,26 @@ void Transport::send(Time now, Address to, std::string_view body) {
 void Transport::dial_if_due(Time now, Address address, Peer& peer) {
   if (peer.dialing != nullptr || peer.waiting.empty()) return;
   if (now < peer.hold_until) return tick_by(peer.hold_until);
+  dial(now, address, peer);
+}
+
+void Transport::dial(Time now, Address address, Peer& peer) {
   peer.dialing =
       &links_.emplace_back(static_cast<Owner&>(*this), self_, address, limits_.times, now);
   peer.dialing->dial(loop_, self_.address);
+}
+
+void Transport::path_works(Time now, Address address, Time asked) {
+  const auto known = peers_.find(address);
+  if (known == peers_.end()) return;
+  Peer& peer = known->second;
+  const Link* link = peer.dialing != nullptr ? peer.dialing : peer.current;
+  // A dial that began after the probe has had no time to be answered.
+  if (link != nullptr && (link->started() >= asked || !link->stalled())) return;
+  if (link == nullptr && peer.waiting.empty()) return;
+  // An open link stays until the new one takes over, and may yet deliver what it holds.
+  if (peer.dialing != nullptr) peer.dialing->end(Link::Ending::kIdle);
+  dial(now, address, peer);
 }
 
 void Transport::flush(Time now) {
@@ -151,7 +173,7 @@ void Transport::on_ended(Link& link, Link::Ending ending) {
     return;
   }
   peer.dialing = nullptr;
-  if (peer.reachable()) return;
+  if (peer.reachable() || ending == Link::Ending::kIdle) return;
   if (ending == Link::Ending::kRefused) peer.hold_until = current_time() + limits_.times.hold_down;
   peer.waiting.clear();
   peer.waiting_bytes = 0;

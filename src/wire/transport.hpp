@@ -30,7 +30,7 @@ class Transport final : private Link::Owner {
     virtual void on_bad_input(Address from, const Error& error) = 0;
   };
 
-  // `receiver` and `counters` must outlive the transport.
+  // It listens from now on, and accepts once the loop runs. `receiver` and `counters` must outlive the transport.
   [[nodiscard]] static Result<std::unique_ptr<Transport>> open(uv_loop_t* loop,
                                                                const Identity& self,
                                                                Receiver& receiver,
@@ -40,6 +40,9 @@ class Transport final : private Link::Owner {
 
   // Only queues the message, which must have from 1 to kMaxFrameBytes bytes.
   void send(Time now, Address to, std::string_view body);
+  // The peer's kernel has answered a probe that was sent at `asked`. So a cut is over, and a link
+  // or a dial that it has stalled is not worth waiting for.
+  void path_works(Time now, Address peer, Time asked);
   // Runs timers, writes once to each link that has output, and reports losses. Call it before each
   // poll, and no later than deadline().
   void flush(Time now);
@@ -71,6 +74,7 @@ class Transport final : private Link::Owner {
   void answer();
   void evict_stranger();
   void dial_if_due(Time now, Address address, Peer& peer);
+  void dial(Time now, Address address, Peer& peer);
   [[nodiscard]] bool supersedes(const Link& fresh, const Link& current) const;
   void note_loss(Address peer);
   void tick(Time now);

@@ -2,6 +2,8 @@
 
 #include "support/loop.hpp"
 #include "support/results.hpp"
+#include "support/silent_port.hpp"
+#include "wire/prober.hpp"
 
 namespace pset {
 namespace {
@@ -178,7 +180,7 @@ TEST_F(Transports, SilentConnectionsMakeRoomForADaemon) {
   TransportLimits limits = patient();
   limits.strangers = 1;
   start(b_, limits);
-  const Stranger silent(loop_.get(), b_.address, "");
+  const Stranger silent(loop_.get(), b_.address, "p");  // without a byte, it stays in the kernel
   run_until([&] { return silent.connected; });
   deliver(a_, b_, "let me in");
   run_until([&] { return silent.hung_up; });
@@ -192,6 +194,28 @@ TEST_F(Transports, ASilentConnectionHasADeadline) {
   const Stranger silent(loop_.get(), b_.address, "");
   run_until([&] { return silent.hung_up; });
   EXPECT_THAT(b_.lost, IsEmpty());
+}
+
+TEST_F(Transports, ProbesDoNotFillAPausedDaemonsBacklog) {
+  start(b_, patient(), "secret", frozen_.get());
+  int accepted = 0;
+  Prober prober(loop_.get(), a_.address,
+                [&](const Prober::Answer& answer) { accepted += answer.listening ? 1 : 0; });
+  for (int sent = 100; sent <= 5000; sent += 100) {  // the backlog holds 4,096 at most
+    for (int count = 0; count < 100; ++count) prober.probe(current_time(), b_.address);
+    run_until([&] { return accepted == sent; });
+  }
+}
+
+TEST_F(Transports, AnAnsweredProbeRenewsADialThatHangsAndLosesNothing) {
+  b_.transport.reset();
+  Handle cut = silent_port(frozen_.get(), b_.address);
+  a_.transport->send(current_time() - 2h, b_.address, "held up");  // so this dial is out of time
+  cut.reset();
+  start(b_);
+  a_.transport->path_works(current_time(), b_.address, current_time());
+  run_until([&] { return !b_.got.empty() || !a_.lost.empty(); });
+  EXPECT_THAT(b_.got, ElementsAre("held up"));
 }
 
 TEST_F(Transports, APortInUseIsNamed) {

@@ -1,0 +1,55 @@
+#include "wire/prober.hpp"
+
+namespace pset {
+
+class Prober::Probe final : private Stream {
+ public:
+  Probe(const Prober& prober, Address target, Time now)
+      : prober_(prober), target_(target), asked_(now) {
+    if (connect(prober.loop_, prober.self_, target) != 0) {
+      close();
+      return;
+    }
+    // Closing then sends a reset, which leaves nothing behind in either kernel.
+    const linger none{.l_onoff = 1, .l_linger = 0};
+    ::setsockopt(descriptor(), SOL_SOCKET, SO_LINGER, &none, sizeof none);
+  }
+
+  [[nodiscard]] Time deadline() const { return asked_ + prober_.limits_.patience; }
+  [[nodiscard]] bool over(Time now) const { return closed() || now >= deadline(); }
+
+ private:
+  void on_connected() override { answer(true); }
+  void on_bytes(std::string_view /*bytes*/) override {}
+  void on_error(int error) override {
+    error == UV_ECONNREFUSED || error == UV_ECONNRESET ? answer(false) : close();
+  }
+
+  void answer(bool listening) {
+    close();
+    prober_.on_answer_({target_, listening, asked_});
+  }
+
+  const Prober& prober_;
+  Address target_;
+  Time asked_;
+};
+
+Prober::Prober(uv_loop_t* loop, Address self, OnAnswer on_answer, const ProberLimits& limits)
+    : loop_(loop), self_(self), on_answer_(std::move(on_answer)), limits_(limits) {}
+
+Prober::~Prober() = default;
+
+void Prober::probe(Time now, Address target) {
+  if (probes_.size() >= limits_.probes) tick(now);
+  if (probes_.size() >= limits_.probes) probes_.pop_front();
+  probes_.emplace_back(*this, target, now);
+}
+
+void Prober::tick(Time now) {
+  probes_.remove_if([&](const Probe& probe) { return probe.over(now); });
+}
+
+Time Prober::deadline() const { return probes_.empty() ? kNever : probes_.front().deadline(); }
+
+}  // namespace pset
