@@ -39,6 +39,11 @@ void CatchUp::want(Time now, Address source, Index last, Index commit) {
 }
 
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
+  if (log_.refill(pulled.log)) {
+    refiller_ = from;
+    refill_at_ = now;
+    return;
+  }
   const auto before = std::pair(log_.matched(), log_.commit());
   // A term picked up for nothing would cost a sync, and might depose the coordinator.
   const bool idle =
@@ -66,7 +71,7 @@ std::optional<Address> CatchUp::next_peer() {
   const Membership& membership = log_.membership();
   const Roster& roster = membership.latest();
   const bool seated = !log_.empty() && membership.self();
-  if (seated && !behind() && turn_ >= kUsualPeers) turn_ = 0;
+  if (seated && !behind() && !log_.wants_refill() && turn_ >= kUsualPeers) turn_ = 0;
   // Neighbours in the list share a rack, and fail together.
   const uint64_t stride = scattering_stride(roster.seats());
   for (uint32_t tried = 0; tried < roster.seats(); ++tried) {
@@ -85,6 +90,19 @@ uint32_t CatchUp::longest_pause() const {
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
+  const auto news = pull_news(now, in_touch);
+  return news ? news : pull_refill(now);
+}
+
+std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
+  if (!log_.wants_refill() || now < refill_at_) return std::nullopt;
+  refill_at_ = now + 2 * log_.settings().beat_interval();
+  const auto peer = refiller_ ? std::exchange(refiller_, std::nullopt) : next_peer();
+  if (!peer) return std::nullopt;
+  return std::pair(*peer, Pull{log_.durable(), log_.durable(), log_.term()});
+}
+
+std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_touch) {
   if (in_touch && !behind()) {
     pull_at_ = now + 2 * log_.settings().election_timeout;
     attempts_ = 0;
@@ -121,6 +139,8 @@ std::vector<std::pair<Address, Pulled>> CatchUp::take_replies(Time now) {
     if (log_.empty()) return true;
     Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
     pulled.more = pulled.log.last() < usable;
+    // The first entry may be on its way from the disk.
+    if (pulled.more && pulled.log.entries.empty() && now < waiter.until) return false;
     if (pull.seatless && log_.matched() < log_.last()) {
       pulled.unmatched = read(log_.matched(), log_.last());
     }

@@ -1,4 +1,5 @@
-// Fills gaps in the log from any peer, and serves peers that do the same.
+// Fetches from any peer what the log lacks, and what its disk lacks and memory has dropped. Serves
+// peers that do the same.
 #pragma once
 
 #include <optional>
@@ -44,7 +45,9 @@ class CatchUp {
   void serve(Time now, Address from, const Pull& pull);
   [[nodiscard]] std::vector<std::pair<Address, Pulled>> take_replies(Time now);
 
-  [[nodiscard]] Time deadline() const { return pull_at_; }
+  [[nodiscard]] Time deadline() const {
+    return std::min(pull_at_, log_.wants_refill() ? refill_at_ : kNever);
+  }
 
  private:
   struct Waiter {
@@ -54,6 +57,8 @@ class CatchUp {
   };
 
   [[nodiscard]] bool behind() const;
+  [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_news(Time now, bool in_touch);
+  [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_refill(Time now);
   [[nodiscard]] std::optional<Address> next_peer();
   [[nodiscard]] uint32_t longest_pause() const;  // between pulls, in intervals
   [[nodiscard]] Segment read(Index after, Index through);
@@ -70,6 +75,8 @@ class CatchUp {
   uint32_t turn_ = 0;
   Address caught_up_with_;
   Time caught_up_until_{};
+  std::optional<Address> refiller_;  // it served the last refill
+  Time refill_at_{};
   std::vector<Waiter> waiters_;
 };
 

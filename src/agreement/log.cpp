@@ -8,19 +8,27 @@ namespace {
 constexpr size_t kTailEntries = 64;
 constexpr size_t kTailBytes = size_t{256} * 1024;
 constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
+constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 constexpr int kSeatsPerSlowness = 200;
 // A daemon that has restarted only guesses at a launch, and a slow election eats into the ten
 // seconds in which the job must settle.
 constexpr int kSeatsPerGuessedSlowness = 512;
 constexpr int kSlowest = 3;
 
+// Roughly what it takes in memory.
+size_t weight_of(const Entry& entry) {
+  const size_t seats = entry.roster ? entry.roster->added.size() + entry.roster->admitted.size() : 0;
+  return sizeof entry + entry.batch.size() + seats * sizeof(NewSeat);
+}
+
 }  // namespace
 
-Log::Log(Membership membership, const Recovered& recovered, LogReader& disk)
+Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, size_t unwritten_bytes)
     : disk_(disk),
       membership_(std::move(membership)),
       term_(recovered.term),
       readable_(recovered.readable),
+      unwritten_bytes_(unwritten_bytes),
       durable_{recovered.term, recovered.last},
       handed_(durable_),
       handed_commit_(recovered.commit),
@@ -53,8 +61,11 @@ int Log::slowness() const {
 Result<EntryPointer> Log::read(Index index) {
   if (index == Index(0) || index > last_) return fail(PSET_NOT_FOUND, "no entry {}", index.value);
   if (index >= tail_first()) return tail_[index.value - tail_first().value];
+  if (index > durable_.index) {
+    return fail(PSET_PENDING, "entry {} is not on this node's disk yet", index.value);
+  }
   auto entry = disk_.read(index);
-  if (!entry) failure_ = entry.error();
+  if (!entry && entry.error().status != PSET_PENDING) failure_ = entry.error();
   return entry;
 }
 
@@ -71,7 +82,7 @@ void Log::adopt(Term term) {
 
 void Log::append(EntryPointer entry) {
   index_entry(*entry);
-  tail_bytes_ += entry->batch.size();
+  tail_bytes_ += weight_of(*entry);
   tail_.push_back(std::move(entry));
 }
 
@@ -97,7 +108,7 @@ bool Log::accept(const Segment& segment) {
   const Index through =
       segment.term == term_ ? segment.last() : std::min(segment.last(), segment.commit);
   if (segment.term == term_ && contradicts(segment)) {
-    failure_ = Error{PSET_SYSTEM_ERROR,
+    failure_ = Error{PSET_CONFLICT,
                      fmt::format("the job has lost entries that this daemon holds as committed (up "
                                  "to {}): too many disks were lost, or a recovery was forced. Its "
                                  "log keeps them; start it on an empty directory to go on",
@@ -140,7 +151,7 @@ bool Log::splice(const Segment& segment, Index through) {
 void Log::cut_from(Index index) {
   for (; last_ >= index; last_ = last_.previous()) {
     if (tail_.empty()) continue;
-    tail_bytes_ -= tail_.back()->batch.size();
+    tail_bytes_ -= weight_of(*tail_.back());
     tail_.pop_back();
   }
   std::erase_if(term_starts_, [&](LogPosition start) { return start.index >= index; });
@@ -149,6 +160,7 @@ void Log::cut_from(Index index) {
   membership_.cut_from(index);
   durable_.index = std::min(durable_.index, last_);
   handed_.index = std::min(handed_.index, last_);
+  refill_.clear();
 }
 
 void Log::commit_through(Index index) {
@@ -156,27 +168,72 @@ void Log::commit_through(Index index) {
   membership_.committed_through(commit_);
 }
 
+void Log::applied_through(Index index) {
+  applied_ = index;
+  trim_tail();
+}
+
+void Log::trim_tail() {
+  const auto is_spare = [&] {
+    if (tail_first() >= durable_.index) {
+      return tail_first() <= applied_ && tail_bytes_ > unwritten_bytes_;
+    }
+    return tail_.size() > kTailEntries || tail_bytes_ > kTailBytes;
+  };
+  while (tail_.size() > 1 && is_spare()) {
+    tail_bytes_ -= weight_of(*tail_.front());
+    tail_.pop_front();
+  }
+  voteless_ = voteless_ || has_gap();
+}
+
+// ---- The disk ----
+
 std::optional<Write> Log::take_write(Time now) {
-  if (writing_) return std::nullopt;
-  // The flag goes out with every entry that earned it, or after them.
+  if (writing_) {
+    watch_write(now);
+    return std::nullopt;
+  }
   // A seat that is still being made has no past, whichever incarnation asked for it.
   readable_ = readable_ || membership_.good_standing() || membership_.seat_is_new();
   const bool changed = handed_ != LogPosition{term_, last_} || handed_readable_ != readable_;
-  if (!changed && now < deadline()) return std::nullopt;
+  if ((voteless_ || !changed) && now < deadline()) return std::nullopt;
 
-  Write write{term_, readable_, commit_, handed_.index.next(), {}};
-  write.entries.assign(tail_.end() - static_cast<ptrdiff_t>(last_.value - handed_.index.value),
-                       tail_.end());
-  handed_ = {term_, last_};
-  handed_commit_ = commit_;
-  handed_readable_ = readable_;
+  Write write = next_write();
+  handed_ = {term_, Index(handed_.index.value + write.entries.size())};
+  handed_commit_ = write.commit;
+  handed_readable_ = write.readable;
   handed_at_ = now;
   writing_ = true;
+  handed_all_ = handed_.index == last_;
+  overdue_ = false;
+  overdue_at_ = kNever;
+  watch_write(now);
   return write;
 }
 
+// The flag `readable` goes out with every entry that earned it, or after them.
+Write Log::next_write() const {
+  const Index first = handed_.index.next();
+  if (has_gap()) {
+    const Index last(handed_.index.value + refill_.size());
+    return {term_, false, std::min(commit_, last), first, refill_};
+  }
+  const auto unwritten = static_cast<ptrdiff_t>(last_.value - handed_.index.value);
+  return {term_, readable_, commit_, first, {tail_.end() - unwritten, tail_.end()}};
+}
+
+// A slow write costs the vote only if a majority has done without it. So a job whose disks are all
+// slow goes on at their pace. Entry 1 counts as committed on sight, which shows nothing.
+void Log::watch_write(Time now) {
+  if (commit_ > std::max(durable_.index, Index(1))) {
+    overdue_at_ = std::min(overdue_at_, now + settings().process_timeout);
+  }
+  if (now >= overdue_at_) voteless_ = overdue_ = true;
+}
+
 std::optional<Write> Log::take_last_write(Time now) {
-  if (failure_ || deadline() == kNever) return std::nullopt;
+  if (failure_ || voteless_ || writing_ || deadline() == kNever) return std::nullopt;
   return take_write(std::max(now, deadline()));
 }
 
@@ -184,15 +241,38 @@ void Log::write_finished() {
   PSET_ASSERT(writing_);
   writing_ = false;
   durable_ = handed_;
-  while (tail_first() < durable_.index &&
-         (tail_.size() > kTailEntries || tail_bytes_ > kTailBytes)) {
-    tail_bytes_ -= tail_.front()->batch.size();
-    tail_.pop_front();
+  refill_.clear();
+  if (handed_all_ && !overdue_) voteless_ = false;
+  trim_tail();
+}
+
+void Log::write_failed(Time now, Index intact) {
+  writing_ = false;
+  voteless_ = true;
+  retry_at_ = now + kRetryInterval;
+  if (intact < durable_.index) {
+    durable_.index = intact;
+    refill_.clear();
   }
+  handed_ = durable_;
+}
+
+// Two entries of one index and term are the same entry.
+bool Log::refill(const Segment& segment) {
+  if (!wants_refill() || segment.after.index != durable_.index) return false;
+  Index index = durable_.index;
+  for (const EntryPointer& entry : segment.entries) {
+    index = index.next();
+    if (index >= tail_first() || position(index).term != entry->term) break;
+    refill_.push_back(entry);
+  }
+  return !refill_.empty();
 }
 
 Time Log::deadline() const {
-  if (writing_ || commit_ <= handed_commit_) return kNever;
+  if (writing_) return overdue_ ? kNever : overdue_at_;
+  if (voteless_) return wants_refill() ? kNever : retry_at_;
+  if (commit_ <= handed_commit_) return kNever;
   return membership_.committed_index() > handed_commit_ ? handed_at_
                                                         : handed_at_ + kCommitRecordDelay;
 }

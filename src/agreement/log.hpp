@@ -1,5 +1,6 @@
 // One daemon's copy of the replicated log, and how much of it is on disk. Only a short tail is kept
-// in memory.
+// in memory. While the disk takes no writes the tail grows, up to a limit, and then slides. That
+// leaves a *gap* of entries that are in neither place, until peers refill it.
 #pragma once
 
 #include <deque>
@@ -11,9 +12,13 @@
 
 namespace pset {
 
+constexpr size_t kUnwrittenBytes = size_t{32} << 20;
+
 class Log {
  public:
-  Log(Membership membership, const Recovered& recovered, LogReader& disk);
+  // `unwritten_bytes` is the tail's limit.
+  Log(Membership membership, const Recovered& recovered, LogReader& disk,
+      size_t unwritten_bytes = kUnwrittenBytes);
 
   [[nodiscard]] Term term() const { return term_; }
   [[nodiscard]] Index last() const { return last_; }
@@ -38,6 +43,7 @@ class Log {
   [[nodiscard]] Duration beat_interval() const { return settings().beat_interval() * slowness(); }
   // As a coordinator has lately said.
   void note_launch(bool launching) { launching_ = launching; }
+  // Fails with PSET_PENDING for an entry that is in the gap, or on its way from the disk.
   [[nodiscard]] Result<EntryPointer> read(Index index);
   // The commit index that the entry at `index` records.
   [[nodiscard]] Index recorded_commit(Index index);
@@ -55,12 +61,15 @@ class Log {
   void speculate(const Segment& segment);
   // Stops at matched().
   void commit_through(Index index);
+  // Entries through this one may be dropped from memory, even if they are not on disk.
+  void applied_through(Index index);
 
   [[nodiscard]] Term durable_term() const { return durable_.term; }
   [[nodiscard]] Index durable() const { return durable_.index; }
   [[nodiscard]] bool readable() const { return readable_; }
   // The disk takes no writes, so this daemon may say yes to nothing, and may not stand or lead. It
-  // still follows the log, from memory.
+  // still follows the log, from memory. It begins when a write fails, when there is a gap, and when
+  // the job has gone on without a write for the process timeout. It ends once the disk has caught up.
   [[nodiscard]] bool voteless() const { return voteless_; }
   // The next record for the disk, unless one is under way. A new commit index alone makes a record
   // only after a quiet second, since no promise rests on it; but at once if it ends a roster
@@ -69,6 +78,12 @@ class Log {
   // The same for a daemon that is stopping: a new commit index does not wait.
   [[nodiscard]] std::optional<Write> take_last_write(Time now);
   void write_finished();
+  // Ends any write under way. The disk still holds its first `intact` entries as they were written.
+  void write_failed(Time now, Index intact);
+  // Whether the next write waits for the entries after durable(), which refill() takes from a peer.
+  [[nodiscard]] bool wants_refill() const { return has_gap() && !writing_ && refill_.empty(); }
+  // True if the segment had some.
+  bool refill(const Segment& segment);
   [[nodiscard]] Time deadline() const;
 
  private:
@@ -76,6 +91,10 @@ class Log {
   [[nodiscard]] bool contradicts(const Segment& segment) const;
   [[nodiscard]] bool splice(const Segment& segment, Index through);
   void cut_from(Index index);
+  void trim_tail();
+  void watch_write(Time now);
+  [[nodiscard]] Write next_write() const;
+  [[nodiscard]] bool has_gap() const { return handed_.index.next() < tail_first(); }
   [[nodiscard]] Index tail_first() const { return Index(last_.value + 1 - tail_.size()); }
 
   LogReader& disk_;
@@ -89,16 +108,23 @@ class Log {
   bool voteless_ = false;
   bool launching_ = false;
   std::vector<LogPosition> term_starts_;
-  std::deque<EntryPointer> tail_;  // ends at last_, and holds all that is not durable
+  std::deque<EntryPointer> tail_;  // ends at last_, and holds all that is not handed, bar the gap
   size_t tail_bytes_ = 0;
+  size_t unwritten_bytes_;
+  Index applied_;
+  std::vector<EntryPointer> refill_;  // follows durable_
   std::optional<Error> failure_;
 
   LogPosition durable_;  // the term and the last index that are on disk
   LogPosition handed_;   // the same, counting the write under way
   Index handed_commit_;
   bool handed_readable_;
+  bool handed_all_ = false;  // the last write reached the end that the log had then
   bool writing_ = false;
   Time handed_at_{};
+  Time overdue_at_ = kNever;  // of the write under way, once the job has committed without it
+  bool overdue_ = false;
+  Time retry_at_{};
 };
 
 }  // namespace pset

@@ -28,7 +28,8 @@ Life::Life(const Surroundings& around, std::unique_ptr<DurableLog> log)
     : around_(around),
       writer_(around.loop, std::move(log)),
       node_(make_config(around.options), writer_.log().stored().state(), writer_.log().stored(),
-            current_time()) {}
+            current_time()),
+      prober_(around.loop, around.options.self.address, std::bind_front(&Life::on_probed, this)) {}
 
 Life::~Life() { ::unlink((around_.options.dir / kClientSocket).c_str()); }
 
@@ -85,6 +86,8 @@ void Life::flush_node(Time now) {
 
   send(now, effects.sends);
   local_->after_flush(now, effects);
+  prober_.tick(now);
+  for (const Address target : effects.probes) prober_.probe(now, target);
   if (effects.write) writer_.start(*effects.write);
 
   operations_.after_flush(now, effects);
@@ -113,7 +116,7 @@ Time Life::deadline() const {
   if (halted_) return transport_->deadline();
   if (news_) return Time();
   return std::min(
-      {node_.deadline(), local_->deadline(), operations_.deadline(), transport_->deadline()});
+      {node_.deadline(), local_->deadline(), operations_.deadline(), transport_->deadline(), prober_.deadline()});
 }
 
 void Life::halt() {
@@ -136,6 +139,13 @@ void Life::on_link_lost(Time now, Address peer) {
   if (halted_) return;
   node_.link_lost(now, peer);
   news_ = true;
+}
+
+void Life::on_probed(const Prober::Answer& answer) {
+  if (halted_) return;
+  const Time now = current_time();
+  if (answer.listening) transport_->path_works(now, answer.from, answer.asked);
+  node_.probed(now, answer.from, answer.listening ? Probed::kListening : Probed::kRefused);
 }
 
 void Life::on_bad_input(Address from, const Error& error) {

@@ -7,6 +7,7 @@
 #include "daemon/logger.hpp"
 #include "daemon/operations.hpp"
 #include "daemon/options.hpp"
+#include "wire/prober.hpp"
 #include "wire/transport.hpp"
 
 namespace pset {
@@ -48,6 +49,8 @@ class Life final : private Transport::Receiver {
   void on_link_lost(Time now, Address peer) override;
   void on_bad_input(Address from, const Error& error) override;
 
+  void on_probed(const Prober::Answer& answer);
+
   [[nodiscard]] Result<> collect_write(Time now);
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);
@@ -57,6 +60,7 @@ class Life final : private Transport::Receiver {
   Node node_;
   Operations operations_{node_};
   std::unique_ptr<Transport> transport_;
+  Prober prober_;
   std::unique_ptr<LocalServer> local_;
   std::string body_;  // of the message being sent
   std::optional<Error> verdict_;

@@ -9,12 +9,15 @@ constexpr size_t kSliceBytes = size_t{32} * 1024;
 }  // namespace
 
 Result<> Applier::advance(std::vector<Applied>& applied) {
+  waiting_ = false;
   for (size_t bytes = 0; behind() && applied.size() < kSliceEntries && bytes < kSliceBytes;) {
     const Index index = index_.next();
     const auto unusable = [&](const Error& error) {
       return fail(PSET_SYSTEM_ERROR, "can't apply entry {}: {}", index.value, error.message);
     };
     auto entry = log_.read(index);
+    waiting_ = !entry && entry.error().status == PSET_PENDING;
+    if (waiting_) break;
     if (!entry) return unusable(entry.error());
     auto batch = decode<Batch>((*entry)->batch);
     if (!batch) return unusable(batch.error());
@@ -26,6 +29,7 @@ Result<> Applier::advance(std::vector<Applied>& applied) {
     index_ = index;
     applied.push_back({index, std::move(*entry), std::move(*batch)});
   }
+  log_.applied_through(index_);
   return {};
 }
 

@@ -18,6 +18,8 @@ class Applier {
   [[nodiscard]] Index index() const { return index_; }
   // The log trusts entry 1 on sight, but only the next commit shows that a majority has it.
   [[nodiscard]] bool behind() const { return std::max(index_, Index(1)) < log_.commit(); }
+  // Whether advance() has more to do without a further event.
+  [[nodiscard]] bool busy() const { return behind() && !waiting_; }
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] Result<SetPointer> history(const SetName& set);
 
@@ -25,6 +27,7 @@ class Applier {
   Log& log_;
   Directory directory_;
   Index index_;
+  bool waiting_ = false;  // for the next entry to come from the disk, or a peer
 };
 
 }  // namespace pset

@@ -29,6 +29,8 @@ bool Tenure::is_retired() const {
 
 void Tenure::ask_for_seat(Time now, bool in_touch) {
   const Membership& membership = log_.membership();
+  // An admission would end its absence, and a new seat would only raise the majority.
+  if (log_.voteless()) return;
   if (log_.empty() || now < ask_at_ || stop_at_ != kNever) return;
   const Roster& roster = membership.latest();
   const Incarnation incarnation = membership.incarnation();
@@ -56,8 +58,7 @@ std::optional<Error> Tenure::reason_to_stop(Time now, const std::optional<End>& 
   if (membership.replaced()) {
     return Error{PSET_EVICTED, "a daemon that started later has taken this seat"};
   }
-  if (log_.failure()) return Error{PSET_SYSTEM_ERROR, log_.failure()->message};
-  return std::nullopt;
+  return log_.failure();
 }
 
 }  // namespace pset
