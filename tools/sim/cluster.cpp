@@ -20,14 +20,19 @@ Daemon& Cluster::add_machine() {
   return daemons_.emplace_back(*this, machine, make_host(machine));
 }
 
-void Cluster::init(Machine machine, const Layout& layout) {
+bool Cluster::begin_init(Machine machine, const Layout& layout) {
   Daemon& founder = daemon(machine);
-  timeline_.trace(founder.name(), "pset init");
-  founder.post([&] {
-    const Genesis genesis{JobId(random_.next()), shape_.settings};
-    const Result<> begun = founder.node().init(founder.now(), genesis, layout, 1s);
-    if (!begun) throw Violation("init was refused: " + begun.error().message);
-  });
+  PSET_ASSERT(founder.awake());
+  const Genesis genesis{JobId(random_.next()), shape_.settings};
+  Result<> begun;
+  founder.post([&] { begun = founder.node().init(founder.now(), genesis, layout, 1s); });
+  timeline_.trace(founder.name(), "pset init{}", begun ? "" : ": " + begun.error().message);
+  return begun.has_value();
+}
+
+void Cluster::init(Machine machine, const Layout& layout) {
+  require(begin_init(machine, layout), "init was refused");
+  const Daemon& founder = daemon(machine);
   std::optional<Result<>> fate;
   std::ignore =
       timeline_.run_until([&] { return (fate = founder.status().init).has_value(); }, 10s);
@@ -166,6 +171,7 @@ void Cluster::applied(Machine machine, const Applied& applied) {
   for (const Change& change : applied.batch.changes) {
     sets_.apply(change);
     if (on_change) on_change(change);
+    if (change.hold) held_ = change.hold->held;
   }
 }
 

@@ -24,7 +24,9 @@ class Cluster {
   // No daemon runs yet. `trace` may be null.
   Cluster(uint64_t seed, const Shape& shape, std::ostream* trace);
 
-  // Runs `pset init` on a running daemon, to its end.
+  // Begins `pset init` on a running daemon. False if that is refused at once.
+  bool begin_init(Machine machine, const Layout& layout);
+  // Runs it to its end.
   void init(Machine machine, const Layout& layout);
   // A machine that is not in the host list. Its daemon joins when started.
   Daemon& add_machine();
@@ -60,9 +62,13 @@ class Cluster {
   [[nodiscard]] Ledger& ledger() { return ledger_; }
   [[nodiscard]] const SetModel& sets() const { return sets_; }
 
+  // Whether a `pset hold` is in force.
+  [[nodiscard]] bool held() const { return held_; }
+
   // Called in the middle of a daemon's step: they may look, and schedule, but not act.
   std::function<void(Moment, Machine)> on_moment;
   std::function<void(const Change&)> on_change;  // when it is first applied anywhere
+  std::function<void(const Message&)> on_send;
 
   // ---- For daemons ----
   void applied(Machine machine, const Applied& applied);
@@ -78,6 +84,7 @@ class Cluster {
   Network network_;
   Ledger ledger_;
   SetModel sets_;
+  bool held_ = false;
   std::vector<Host> first_hosts_;
   std::deque<Daemon> daemons_;
   Time reach_changed_{};  // the last cut, mend, start, crash, pause, skew or roster change

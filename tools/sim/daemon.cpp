@@ -16,6 +16,12 @@ Moment moment_of(const Write& write, const Recovered& stored) {
   return write.entries.back()->roster ? Moment::kRosterChange : Moment::kRound;
 }
 
+bool carries_entries(const Message& message) {
+  if (const auto* pulled = std::get_if<Pulled>(&message.body)) return !pulled->log.entries.empty();
+  const auto* down = std::get_if<Down>(&message.body);
+  return down && down->wave->segment() && !down->wave->segment()->entries.empty();
+}
+
 }  // namespace
 
 Daemon::Daemon(Cluster& cluster, Machine machine, Host host)
@@ -50,8 +56,8 @@ void Daemon::start() {
 }
 
 void Daemon::crash(Exit how) {
+  powered_ = powered_ && how == Exit::kKilled;
   if (!running()) return;
-  powered_ = how == Exit::kKilled;
   timeline_.trace(name(), "{}", powered_ ? "stops" : "loses power");
   if (disk_.writing() && cluster_.random().chance(powered_ ? 0.7 : 0.2)) sync();
   disk_.tear();
@@ -124,6 +130,7 @@ void Daemon::step() {
     cluster_.applied(machine_, applied);
   }
   for (Send& message : effects.sends) send(std::move(message));
+  for (const Address address : effects.probes) probe(machine_at(address));
   local_->after_flush(now(), effects);
   if (effects.write) begin_write(std::move(*effects.write));
   if (effects.stop) return exit(*effects.stop);
@@ -147,6 +154,7 @@ void Daemon::send(Send send) {
   require(peer < cluster_.size(), "{} sends to {}, which nobody named", name(), to_string(send.to));
   ++messages_;
   peers_.insert(peer);
+  if (cluster_.on_send) cluster_.on_send(send.message);
   if (cluster_.random().chance(kShareEncoded)) {
     const std::string bytes = encode(send.message);
     require(bytes.size() < kLargestMessage, "runaway: {} sends {} bytes: {}", name(), bytes.size(),
@@ -157,7 +165,9 @@ void Daemon::send(Send send) {
     send.message = std::move(*decoded);
   }
   const auto transmit = [&](Message message) {
-    const std::optional<Duration> delay = cluster_.network().delay(machine_, peer);
+    Network& network = cluster_.network();
+    const bool fits = !network.is_narrow(peer) || !carries_entries(message);
+    const std::optional<Duration> delay = fits ? network.delay(machine_, peer) : std::nullopt;
     if (timeline_.tracing()) {
       timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");
     }
@@ -176,12 +186,42 @@ void Daemon::deliver(Machine from, const Message& message) {
     peers_.insert(from);
     return reset_links();
   }
-  if (paused_) return post([this, from, message] { deliver(from, message); });
-  if (timeline_.tracing()) timeline_.trace(name(), "<- n{} {}", from, describe(message));
-  ++messages_;
   peers_.insert(from);
-  node_->receive(now(), address_of(from), message);
-  wake();
+  // What the kernel has taken is read after a pause, whatever has become of its sender.
+  post([this, from, message] {
+    if (timeline_.tracing()) timeline_.trace(name(), "<- n{} {}", from, describe(message));
+    ++messages_;
+    node_->receive(now(), address_of(from), message);
+  });
+}
+
+void Daemon::probe(Machine peer) {
+  require(peer < cluster_.size(), "{} probes a machine that nobody named", name());
+  Network& network = cluster_.network();
+  const std::optional<Duration> there = network.delay(machine_, peer);
+  timeline_.trace(name(), "probes n{}{}", peer, there ? "" : " (lost)");
+  if (!there) return;
+  timeline_.after(*there, [this, peer, &network, asker = incarnation_] {
+    const Daemon& asked = cluster_.daemon(peer);
+    const std::optional<Probed> answer = asked.answer_probe();
+    std::optional<Duration> back = network.delay(peer, machine_);
+    if (!answer || !back) return;
+    if (asked.port_ == Port::kTardy) *back += cluster_.random().spread(10ms, 5s);
+    timeline_.after(*back, [this, peer, asker, answer = *answer] {
+      if (asker != incarnation_) return;
+      post([this, peer, answer] {
+        timeline_.trace(name(), "n{}'s port {}", peer,
+                        answer == Probed::kListening ? "listens" : "refuses");
+        node_->probed(now(), address_of(peer), answer);
+      });
+    });
+  });
+}
+
+std::optional<Probed> Daemon::answer_probe() const {
+  if (port_ == Port::kResetting) return Probed::kRefused;
+  if (port_ == Port::kDropping || !powered_) return std::nullopt;
+  return running() || port_ == Port::kSquatted ? Probed::kListening : Probed::kRefused;
 }
 
 void Daemon::begin_write(Write write) {

@@ -19,6 +19,16 @@ enum class Moment : uint8_t { kRound, kRosterChange, kElection, kSynced, kApplie
 constexpr Moment kMoments[] = {Moment::kRound,  Moment::kRosterChange, Moment::kElection,
                                Moment::kSynced, Moment::kApplied,      Moment::kStarted};
 
+// What becomes of a probe of a daemon's port. The daemons' own links are not affected.
+enum class Port : uint8_t {
+  kHonest,
+  kDropping,   // a firewall drops it
+  kResetting,  // a firewall refuses it, even when the machine has no power
+  kSquatted,   // something else accepts it when the daemon is gone
+  kTardy       // the answer is true, but up to several seconds old
+};
+constexpr Port kLyingPorts[] = {Port::kDropping, Port::kResetting, Port::kSquatted, Port::kTardy};
+
 class Daemon {
  public:
   enum class Exit : uint8_t {
@@ -35,6 +45,7 @@ class Daemon {
   void set_sync_time(Duration typical) { sync_time_ = typical; }
   // While it is full, each write fails, and the daemon begins a new incarnation.
   void set_disk_full(bool full) { disk_full_ = full; }
+  void set_port(Port port) { port_ = port; }
   void skew_clock(int64_t rate, Duration jump);
   void reset_links();
 
@@ -72,6 +83,8 @@ class Daemon {
   void check_progress(Time deadline);
   void send(Send send);
   void deliver(Machine from, const Message& message);
+  void probe(Machine peer);
+  [[nodiscard]] std::optional<Probed> answer_probe() const;
   void lose_link(Machine peer);
   void begin_write(Write write);
   void finish_write();
@@ -89,6 +102,7 @@ class Daemon {
   bool disk_full_ = false;
   bool disk_lost_ = true;
   bool powered_ = true;
+  Port port_ = Port::kHonest;
   uint64_t messages_ = 0;
 
   // Of this incarnation.

@@ -46,19 +46,6 @@ void Faults::black_out(const Machines& /*victims*/) {
   for (const Machine machine : cluster_.all_but({})) take_down(machine, how);
 }
 
-// Up to half of the node timeout, which must evict nobody.
-void Faults::stall(const Machines& victims) {
-  const Duration timeout = cluster_.shape().settings.node_timeout;
-  const Time now = cluster_.timeline().now();
-  for (const Machine machine : victims) {
-    Time& until = stalled_until_.try_emplace(machine, now - timeout).first->second;
-    if (now < until + timeout) continue;
-    until = now + random_.pick({timeout / 2, random_.between(0s, timeout / 2)});
-    cluster_.daemon(machine).pause();
-    cluster_.timeline().at(until, [this, machine] { cluster_.daemon(machine).resume(); });
-  }
-}
-
 void Faults::pause(const Machines& victims) {
   const bool whole_node = random_.chance(0.5);
   const Duration length = draw_length();
@@ -111,6 +98,14 @@ void Faults::flap(const Machines& victims, Duration period, uint64_t times) {
   later(random_.between(0s, period),
         [this, cut = cluster_.isolate(victims)] { cluster_.mend(cut); });
   later(period, [=, this] { flap(victims, period, times - 1); });
+}
+
+void Faults::narrow_path(const Machines& victims) {
+  for (const Machine machine : victims) {
+    population_.excuse(machine);
+    cluster_.network().set_narrow(machine, true);
+    later(2 * draw_length(), [this, machine] { cluster_.network().set_narrow(machine, false); });
+  }
 }
 
 void Faults::reset_links(const Machines& victims) {
@@ -216,6 +211,46 @@ void Faults::retire(const Machines& victims) {
   if (awake.empty() || leavers.empty() || !bound_.allow_retirement(leavers)) return;
   for (const Machine machine : leavers) population_.excuse(machine);
   cluster_.retire(random_.pick(awake), leavers);
+}
+
+// ---- Operators ----
+
+void Faults::command(const Operator::Action& action) {
+  const Machines awake = cluster_.select(&Daemon::awake);
+  if (!awake.empty()) operator_.submit(random_.pick(awake), action);
+}
+
+void Faults::hold(const Machines& /*victims*/) {
+  command(Hold{true});
+  later(draw_length(), [this] { command(Hold{false}); });
+}
+
+void Faults::drain(const Machines& victims) {
+  const auto seat = cluster_.ledger().roster().seat_at(address_of(random_.pick(victims)));
+  if (!seat) return;
+  command(Drain{*seat, true});
+  later(draw_length(), [this, seat] { command(Drain{*seat, false}); });
+}
+
+void Faults::recover(const Machines& victims) {
+  for (const Machine machine : random_.sample(victims, 2)) {
+    operator_.recover(machine, [this] {
+      return active_ &&
+             bound_.allows_recovery_without(cluster_.select(std::not_fn(&Daemon::awake)));
+    });
+  }
+}
+
+// All restart at once but the victims, and the operator does not wait for those.
+void Faults::black_out_and_recover(const Machines& victims) {
+  const Machines others = cluster_.all_but(victims);
+  if (others.empty()) return;
+  for (const Machine machine : victims) take_down(machine, Daemon::Exit::kPowerLost);
+  for (const Machine machine : others) {
+    cluster_.daemon(machine).crash(Daemon::Exit::kKilled);
+    cluster_.daemon(machine).start();
+  }
+  later(random_.between(0s, 1s), [=, this] { recover(others); });
 }
 
 }  // namespace pset::sim

@@ -1,4 +1,4 @@
-// When and whom faults strike. fault_kinds.cpp has what each kind does.
+// When and whom faults strike. fault_kinds.cpp and hiccups.cpp have what each kind does.
 #include "sim/faults.hpp"
 
 namespace pset::sim {
@@ -9,17 +9,27 @@ const Faults::Kind Faults::kKinds[] = {
     {"kill the daemon", &Faults::kill_daemon, true},
     {"power off", &Faults::power_off, true},
     {"stall", &Faults::stall, true},
+    {"starve", &Faults::starve, false},
+    {"restart at once", &Faults::bounce, false},
+    {"cut briefly", &Faults::blink_links, false},
+    {"lose a fifth", &Faults::lose_a_fifth, false},
+    {"lie to probes", &Faults::lie_to_probes, true},
+    {"narrow the path", &Faults::narrow_path, true},
     {"pause", &Faults::pause, true},
     {"reset links", &Faults::reset_links, true},
     {"light loss", &Faults::drizzle, true},
     {"join", &Faults::join, true},
     {"retire", &Faults::retire, true},
+    {"hold", &Faults::hold, true},
+    {"drain", &Faults::drain, true},
+    {"recover", &Faults::recover, true},
     {"fill the disk", &Faults::fill_disk, true},
     {"empty the disk", &Faults::empty_disk, true},
     {"roll back the disk", &Faults::roll_back_disk, true},
     {"damage the disk", &Faults::damage_disk, true},
     {"slow the disk", &Faults::slow_disk, true},
     {"black out", &Faults::black_out, false},
+    {"black out, and recover", &Faults::black_out_and_recover, false},
     {"partition", &Faults::partition, false},
     {"cut one way", &Faults::cut_one_way, false},
     {"cut some links", &Faults::cut_some_links, false},
@@ -29,10 +39,11 @@ const Faults::Kind Faults::kKinds[] = {
     {"commit narrowly, then forget", &Faults::forget_narrow_commits, false},
 };
 
-Faults::Faults(Cluster& cluster, Population& population, Workload& workload)
+Faults::Faults(Cluster& cluster, Population& population, Workload& workload, Operator& staff)
     : cluster_(cluster),
       population_(population),
       workload_(workload),
+      operator_(staff),
       random_(cluster.random()),
       bound_(cluster),
       longest_gap_(random_.pick<Duration>({300ms, 1s, 2s, 3s})),

@@ -3,13 +3,14 @@
 #pragma once
 
 #include "sim/disk_bound.hpp"
+#include "sim/operator.hpp"
 #include "sim/workload.hpp"
 
 namespace pset::sim {
 
 class Faults {
  public:
-  Faults(Cluster& cluster, Population& population, Workload& workload);
+  Faults(Cluster& cluster, Population& population, Workload& workload, Operator& staff);
 
   void begin();
   // No new fault starts, and none ends by itself.
@@ -21,6 +22,7 @@ class Faults {
   [[nodiscard]] Machine draw_stayer();
   // Whether the voters are sure to stay as they are.
   [[nodiscard]] bool roster_settled() const;
+  [[nodiscard]] const DiskBound& bound() const { return bound_; }
 
  private:
   struct Kind {
@@ -52,12 +54,12 @@ class Faults {
   void kill_daemon(const Machines& victims);
   void power_off(const Machines& victims);
   void black_out(const Machines& victims);
-  void stall(const Machines& victims);
   void pause(const Machines& victims);
   void partition(const Machines& victims);
   void cut_one_way(const Machines& victims);
   void cut_some_links(const Machines& victims);
   void flap_links(const Machines& victims);
+  void narrow_path(const Machines& victims);
   void reset_links(const Machines& victims);
   void drizzle(const Machines& victims);
   void storm(const Machines& victims);
@@ -70,10 +72,29 @@ class Faults {
   void skew_clock(const Machines& victims);
   void join(const Machines& victims);
   void retire(const Machines& victims);
+  void hold(const Machines& victims);
+  void drain(const Machines& victims);
+  void recover(const Machines& victims);
+  void black_out_and_recover(const Machines& victims);
+  void command(const Operator::Action& action);
+
+  // In hiccups.cpp.
+  [[nodiscard]] Duration ride_through() const { return cluster_.shape().settings.node_timeout / 2; }
+  [[nodiscard]] Duration draw_up_to(Duration most);
+  [[nodiscard]] bool book(Machine machine, Duration length);
+  void freeze_for(Machine machine, Duration length, bool whole_node);
+  void blink(const Machines& victims, uint64_t times);
+  void stall(const Machines& victims);
+  void starve(const Machines& victims);
+  void bounce(const Machines& victims);
+  void blink_links(const Machines& victims);
+  void lose_a_fifth(const Machines& victims);
+  void lie_to_probes(const Machines& victims);
 
   Cluster& cluster_;
   Population& population_;
   Workload& workload_;
+  Operator& operator_;
   Random& random_;
   DiskBound bound_;
   std::vector<const Kind*> kinds_;
@@ -83,7 +104,9 @@ class Faults {
   bool active_ = false;
   uint32_t count_ = 0;
   std::vector<Trap> traps_;
-  std::map<Machine, Time> stalled_until_;
+  std::map<Machine, Time> booked_until_;   // by a hiccup
+  std::map<Machine, Time> starved_until_;  // by one that only an honest port excuses
+  std::set<Machine> liars_;                // their ports have lied, ever
 };
 
 }  // namespace pset::sim

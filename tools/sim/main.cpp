@@ -29,9 +29,10 @@ int run_seeds(const BatchOptions& options) {
   const auto mean = [&](double sum) { return sum / static_cast<double>(totals.seeds); };
   std::cout << fmt::format(
       "a seed had on average {:.1f} faults and {:.1f} commits, and took {:.1f} ms of CPU; "
-      "{:.2f}% had over 100 daemons\n{} passed, {} failed\n",
+      "{:.2f}% had over 100 daemons, and {} ended early, in an unsafe recovery\n{} passed, {} "
+      "failed\n",
       mean(totals.faults), mean(totals.commits), mean(1000.0 * std::clock() / CLOCKS_PER_SEC),
-      mean(100 * totals.large), totals.seeds - totals.failed, totals.failed);
+      mean(100 * totals.large), totals.cut_short, totals.seeds - totals.failed, totals.failed);
   return totals.failed == 0 ? 0 : 1;
 }
 

@@ -31,6 +31,19 @@ Network::CutId Network::cut(const Machines& from, const Machines& to, bool both_
   return last_cut_;
 }
 
+void Network::mend_all() {
+  cuts_.clear();
+  narrow_.clear();
+}
+
+void Network::set_narrow(Machine machine, bool narrow) {
+  if (narrow) {
+    narrow_.insert(machine);
+  } else {
+    narrow_.erase(machine);
+  }
+}
+
 bool Network::passes(Machine from, Machine to) const {
   return std::ranges::none_of(cuts_, [&](const auto& numbered) {
     const Cut& cut = numbered.second;

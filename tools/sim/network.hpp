@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/address.hpp"
@@ -43,8 +44,12 @@ class Network {
   // Loses what `from` send to `to`, and with `both_ways` the reverse too. Cuts add up.
   CutId cut(const Machines& from, const Machines& to, bool both_ways);
   void mend(CutId cut) { cuts_.erase(cut); }
-  void mend_all() { cuts_.clear(); }
+  void mend_all();
   [[nodiscard]] bool passes(Machine from, Machine to) const;
+
+  // The path to a narrow machine loses what carries log entries, as a wrong MTU does.
+  void set_narrow(Machine machine, bool narrow);
+  [[nodiscard]] bool is_narrow(Machine machine) const { return narrow_.contains(machine); }
 
  private:
   struct Cut {
@@ -58,6 +63,7 @@ class Network {
   Weather weather_;
   std::map<CutId, Cut> cuts_;
   CutId last_cut_ = 0;
+  std::set<Machine> narrow_;
 };
 
 }  // namespace pset::sim

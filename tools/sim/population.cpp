@@ -39,10 +39,22 @@ void Population::resume_processes(Machine machine) {
   for (Program* program : on(machine)) program->resume();
 }
 
+void Population::stall_processes(Machine machine, Duration length) {
+  for (Program* program : on(machine)) program->stall(length);
+}
+
+std::optional<ProcessId> Population::member(
+    const std::function<bool(const Program&)>& wanted) const {
+  for (const auto& [process, seat] : cluster_.sets().processes()) {
+    if (wanted(*owners_.at(process))) return process;
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> Population::disagreement() const {
   const SetModel& truth = cluster_.sets();
-  for (const auto& [process, seat] : truth.processes()) {
-    if (!owners_.at(process)->alive()) return fmt::format("dead p{} is in the job", process.value);
+  if (const auto dead = member(std::not_fn(&Program::alive))) {
+    return fmt::format("dead p{} is in the job", dead->value);
   }
   for (const Program& program : programs_) {
     // A retired daemon has exited, and its processes can only find it unreachable.
@@ -64,9 +76,16 @@ void Population::check(const Change& change) {
   for (const Attached& attached : change.attached.rows()) {
     owners_[attached.process] = &programs_.at(std::stoul(attached.contact));
   }
+  if (change.drain && change.drain->drained) {
+    drained_.insert(machine_at(cluster_.ledger().roster().host(change.drain->node).address));
+  }
   for (const Departed& departed : change.departed) {
     for (const uint32_t id : expand(departed.processes)) {
       check_eviction(ProcessId(id), departed.cause);
+      const bool for_silence =
+          departed.cause == Cause::kFrozen || departed.cause == Cause::kNodeSilent;
+      require(!for_silence || !cluster_.held() || change.hold,
+              "p{} is evicted for silence during a hold", id);
     }
   }
   for (const Met& met : change.met) check_meeting(met);
@@ -75,7 +94,12 @@ void Population::check(const Change& change) {
 void Population::check_eviction(ProcessId process, Cause cause) const {
   if (cause == Cause::kLeft || cause == Cause::kRejoined || cause == Cause::kNeverCame) return;
   const Program& program = *owners_.at(process);
-  cluster_.timeline().trace("job", "p{} on n{} is evicted", process.value, program.machine());
+  cluster_.timeline().trace("job", "p{} on n{} is evicted: {}", process.value, program.machine(),
+                            to_string(cause));
+  if (cause == Cause::kDrained) {
+    return require(drained_.contains(program.machine()), "p{} is drained, but n{} never was",
+                   process.value, program.machine());
+  }
   require(all_excused_ || program.harmed() || excused_.contains(program.machine()),
           "false eviction of p{} on n{}", process.value, program.machine());
 }

@@ -16,11 +16,15 @@ class Population {
   void kill_processes(Machine machine);
   void pause_processes(Machine machine);
   void resume_processes(Machine machine);
+  void stall_processes(Machine machine, Duration length);
 
   // An eviction fails the simulation unless the program was harmed or its machine is excused.
   void excuse(Machine machine) { excused_.insert(machine); }
   void excuse_all() { all_excused_ = true; }
 
+  // A process in the job whose program is one of those; nothing if there is none.
+  [[nodiscard]] std::optional<ProcessId> member(
+      const std::function<bool(const Program&)>& wanted) const;
   // Names a dead process that is still in the job, or a live one that neither holds the current
   // view nor knows that it is out; nothing if there is none.
   [[nodiscard]] std::optional<std::string> disagreement() const;
@@ -36,6 +40,7 @@ class Population {
   std::multimap<Machine, Program*> by_machine_;
   std::map<ProcessId, const Program*> owners_;
   std::set<Machine> excused_;
+  std::set<Machine> drained_;  // ever
   bool all_excused_ = false;
 };
 

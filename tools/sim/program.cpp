@@ -55,6 +55,14 @@ void Program::pause() {
   for (auto& [id, open] : calls_) open.question.interrupted = true;
 }
 
+void Program::stall(Duration length) {
+  if (!awake()) return;
+  const bool harmed = harmed_;
+  pause();
+  harmed_ = harmed;
+  timeline_.after(length, [this] { resume(); });
+}
+
 void Program::resume() {
   if (!std::exchange(paused_, false)) return;
   timeline_.trace(daemon_.name(), "program {} wakes", number_);

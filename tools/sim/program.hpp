@@ -47,6 +47,8 @@ class Program : public LocalPeer {
   void kill();
   void pause();
   void resume();
+  // A pause that is too short to excuse an eviction.
+  void stall(Duration length);
 
   [[nodiscard]] Machine machine() const { return daemon_.machine(); }
   [[nodiscard]] bool alive() const { return alive_; }

@@ -1,6 +1,7 @@
 #include "sim/run.hpp"
 
 #include "sim/faults.hpp"
+#include "sim/last_blow.hpp"
 #include "sim/violation.hpp"
 
 namespace pset::sim {
@@ -41,9 +42,20 @@ class Run {
     try {
       begin_job();
       suffer();
-      if (random_.chance(0.3)) leave_only_a_majority();
+      if (random_.chance(0.3)) {
+        leave_only_a_majority();
+      } else if (random_.chance(0.25)) {
+        recover_from_blackout();
+      }
       heal();
-      if (random_.chance(0.2)) end_job();
+      if (random_.chance(0.2)) {
+        end_job();
+      } else if (random_.chance(0.5) && faults_.roster_settled()) {
+        strike_last_blow(cluster_, population_, workload_);
+      }
+    } catch (const BeyondTheBound&) {
+      timeline_.trace("phase", "a recovery goes without too many daemons");
+      report.cut_short = true;
     } catch (const std::exception& error) {
       cluster_.trace_state();
       timeline_.trace("FAILED", "{}", error.what());
@@ -64,7 +76,11 @@ class Run {
     const Machines present = random_.sample(cluster_.all_but({}), shape.nodes - absent);
     for (const Machine machine : present) cluster_.daemon(machine).start();
     timeline_.run_for(random_.spread(100us, 500ms));
-    cluster_.init(present.front(), workload_.layout());
+    if (random_.chance(0.15)) {
+      operator_.init_at_once(random_.sample(present, 3), workload_.layout());
+    } else {
+      cluster_.init(present.front(), workload_.layout());
+    }
     for (const Machine machine : cluster_.all_but(present)) {
       timeline_.after(random_.between(0s, 1s), [=, this] { cluster_.daemon(machine).start(); });
     }
@@ -82,13 +98,12 @@ class Run {
   void leave_only_a_majority() {
     Machines sound = cluster_.voters();
     const size_t majority = majority_of(sound.size());
-    const Roster& roster = cluster_.ledger().roster();
     std::erase_if(sound, [&](Machine machine) {
       const Daemon& daemon = cluster_.daemon(machine);
       // One that has not heard that a roster change is committed needs the old roster too.
       return !daemon.awake() || !daemon.status().good_standing || is_absent(machine) ||
-             daemon.node().roster().voters() != roster.voters() ||
-             daemon.node().roster().absent() != roster.absent();
+             daemon.node().roster().voters() != roster().voters() ||
+             daemon.node().roster().absent() != roster().absent();
     });
     if (sound.size() < majority || !faults_.roster_settled()) return;
     sound = random_.sample(sound, sound.size());
@@ -103,7 +118,69 @@ class Run {
     cluster_.isolate(sound);
     require(timeline_.run_until(workload_.probe(random_.pick(sound)), kHealingLimit),
             "a connected majority in good standing does not serve");
+    if (random_.chance(0.5)) bury_all_but(sound);
   }
+
+  void bury_all_but(const Machines& survivors) {
+    std::optional<ProcessId> dead;
+    const auto buried = [&] {
+      dead = population_.member([&](const Program& program) {
+        return !program.alive() || std::ranges::count(survivors, program.machine()) == 0;
+      });
+      return !dead;
+    };
+    limit_ = timeline_.now() + kHealingLimit;
+    const bool in_time = run_unheld(survivors, buried);
+    require(in_time, "dead p{} stays in the job", dead.value_or(ProcessId()).value);
+  }
+
+  // Some never come back from a power cut, and the operator's word must bring the job back without
+  // them, however slow the disks are.
+  void recover_from_blackout() {
+    if (!faults_.roster_settled()) return;
+    const Machines& voters = cluster_.voters();
+    const Machines back =
+        random_.sample(voters, random_.between(majority_of(voters.size()), voters.size()));
+    const auto knows_roster = [&](Machine machine) {
+      const Daemon& daemon = cluster_.daemon(machine);
+      return daemon.running() && daemon.node().roster().voters() == roster().voters();
+    };
+    if (!faults_.bound().allows_recovery_without(cluster_.all_but(back)) ||
+        !std::ranges::all_of(back, knows_roster) || cluster_.ledger().electorates().size() > 1) {
+      return;
+    }
+
+    timeline_.trace("phase", "recovery of n{}", format_ranges(to_runs(back)));
+    population_.excuse_all();
+    faults_.calm(back);
+    const Duration sync_time = random_.chance(0.3) ? random_.spread(100ms, 1500ms) : 1ms;
+    for (Daemon& daemon : cluster_.daemons()) daemon.crash(Daemon::Exit::kPowerLost);
+    for (const Machine machine : back) {
+      cluster_.daemon(machine).set_sync_time(sync_time);
+      cluster_.daemon(machine).start();
+    }
+    timeline_.run_for(random_.between(0s, 1s));
+    const auto patient = std::make_shared<bool>(true);
+    operator_.recover(back.front(), [patient] { return *patient; });
+    const bool recovered = timeline_.run_until([&] { return operator_.is_back(back.front()); },
+                                               kHealingLimit + 20 * sync_time);
+    require(recovered, "a forced recovery does not bring the job back");
+    *patient = false;
+  }
+
+  // Runs until `done`, or until limit_. A hold, which may have been long on its way, is released,
+  // and the time starts again from there.
+  [[nodiscard]] bool run_unheld(const Machines& reachable, const std::function<bool()>& done) {
+    const auto interrupted = [&] { return cluster_.held() || done(); };
+    while (timeline_.run_until(interrupted, limit_ - timeline_.now(), 50ms)) {
+      if (!cluster_.held()) return true;
+      operator_.release(reachable, limit_ - timeline_.now());
+      limit_ = timeline_.now() + kHealingLimit;
+    }
+    return false;
+  }
+
+  [[nodiscard]] const Roster& roster() { return cluster_.ledger().roster(); }
 
   [[nodiscard]] bool is_absent(Machine machine) {
     const Daemon& daemon = cluster_.daemon(machine);
@@ -117,12 +194,12 @@ class Run {
     faults_.calm(cluster_.all_but({}));
     for (Daemon& daemon : cluster_.daemons()) daemon.start();
     workload_.refill(0);  // the start-up limit runs only once some rank has attached
-    const Time limit = timeline_.now() + kHealingLimit;
-    converge(limit);
+    limit_ = timeline_.now() + kHealingLimit;
+    converge();
     const Machine machine = faults_.draw_stayer();
-    require(timeline_.run_until(workload_.probe(machine), limit - timeline_.now()),
+    require(timeline_.run_until(workload_.probe(machine), limit_ - timeline_.now()),
             "after the heal, n{} can't publish and read", machine);
-    converge(limit);
+    converge();
     for (const Machine voter : cluster_.voters()) {
       cluster_.sets().check(cluster_.daemon(voter).node().directory().view());
     }
@@ -145,7 +222,7 @@ class Run {
     }
   }
 
-  void converge(Time limit) {
+  void converge() {
     std::optional<std::string> reason;
     const auto agreed = [&] {
       start_late_joiners();
@@ -154,14 +231,16 @@ class Run {
       if (!reason) reason = workload_.unfinished();
       return !reason;
     };
-    const bool converged = timeline_.run_until(agreed, limit - timeline_.now(), 50ms);
+    const bool converged = run_unheld(cluster_.all_but({}), agreed);
     require(converged, "no convergence after the heal: {}", reason.value_or(""));
   }
 
   Cluster cluster_;
   Population population_{cluster_};
   Workload workload_{cluster_, population_};
-  Faults faults_{cluster_, population_, workload_};
+  Operator operator_{cluster_};
+  Faults faults_{cluster_, population_, workload_, operator_};
+  Time limit_;
   std::set<Machine> started_late_;
   Random& random_ = cluster_.random();
   Timeline& timeline_ = cluster_.timeline();

@@ -18,6 +18,7 @@ struct RunReport {
   uint32_t nodes = 0;
   uint32_t faults = 0;
   uint64_t commits = 0;
+  bool cut_short = false;  // a forced recovery went beyond what is promised
 };
 
 // The same seed and options always give the same run.

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/operator.hpp"
 #include "sim/population.hpp"
 
 namespace pset::sim {
@@ -50,6 +51,7 @@ class Stage {
 
   Cluster cluster;
   Population population{cluster};
+  Operator staff{cluster};
 
  private:
   [[nodiscard]] Machines followers(bool relaying) const;

@@ -1,0 +1,88 @@
+// The faults that must evict nobody, not even their victims.
+#include "sim/faults.hpp"
+
+namespace pset::sim {
+
+Duration Faults::draw_up_to(Duration most) {
+  return random_.pick({most, random_.between(0s, most)});
+}
+
+// Two hiccups of one machine with no rest between them would be one longer outage. Those of
+// different machines may overlap as they like.
+bool Faults::book(Machine machine, Duration length) {
+  const Time now = cluster_.timeline().now();
+  Time& until = booked_until_[machine];
+  if (now < until) return false;
+  until = now + length + ride_through();
+  return true;
+}
+
+void Faults::freeze_for(Machine machine, Duration length, bool whole_node) {
+  cluster_.daemon(machine).pause();
+  if (whole_node) population_.stall_processes(machine, length);
+  cluster_.timeline().after(length, [this, machine] { cluster_.daemon(machine).resume(); });
+}
+
+void Faults::stall(const Machines& victims) {
+  for (const Machine machine : victims) {
+    const Duration length = draw_up_to(ride_through());
+    if (book(machine, length)) freeze_for(machine, length, false);
+  }
+}
+
+// Up to 3 s, with the usual process timeout. Only its kernel's word keeps such a node in the job.
+void Faults::starve(const Machines& victims) {
+  const bool whole_node = random_.chance(0.5);
+  const Duration length = draw_up_to(cluster_.shape().settings.process_timeout * 3 / 5);
+  for (const Machine machine : victims) {
+    if (liars_.contains(machine) || !book(machine, length)) continue;
+    starved_until_[machine] = booked_until_[machine];
+    freeze_for(machine, length, whole_node);
+  }
+}
+
+void Faults::bounce(const Machines& victims) {
+  for (const Machine machine : victims) {
+    Daemon& daemon = cluster_.daemon(machine);
+    const Duration length = draw_up_to(ride_through());
+    if (!daemon.awake() || !book(machine, length)) continue;
+    daemon.crash(Daemon::Exit::kKilled);
+    later(length, [&daemon] { daemon.start(); });
+  }
+}
+
+void Faults::blink_links(const Machines& victims) {
+  if (random_.chance(0.5)) return blink(victims, random_.between(1, 5));
+  for (const Machine machine : random_.sample(victims, 4)) {
+    later(random_.between(0s, 2 * ride_through()),
+          [this, machine] { blink({machine}, random_.between(1, 5)); });
+  }
+}
+
+void Faults::blink(const Machines& victims, uint64_t times) {
+  if (times == 0) return;
+  const Duration length = draw_up_to(ride_through());
+  Machines side = victims;
+  std::erase_if(side, [&](Machine machine) { return !book(machine, length); });
+  if (!side.empty()) later(length, [this, cut = cluster_.isolate(side)] { cluster_.mend(cut); });
+  later(length + ride_through(), [=, this] { blink(victims, times - 1); });
+}
+
+void Faults::lose_a_fifth(const Machines& /*victims*/) {
+  weather_for_a_while({.loss = 0.2, .jitter = random_.spread(10us, 5ms)});
+}
+
+// Most lies last for good, as a site's firewall does.
+void Faults::lie_to_probes(const Machines& victims) {
+  const Port port = random_.pick(kLyingPorts);
+  const bool brief = random_.chance(0.3);
+  for (const Machine machine : random_.chance(0.3) ? cluster_.all_but({}) : victims) {
+    if (cluster_.timeline().now() < starved_until_[machine]) continue;
+    liars_.insert(machine);
+    Daemon& daemon = cluster_.daemon(machine);
+    daemon.set_port(port);
+    if (brief) later(draw_length(), [&daemon] { daemon.set_port(Port::kHonest); });
+  }
+}
+
+}  // namespace pset::sim
