@@ -112,6 +112,9 @@ inline commit(c) {
   }
   daemon[c].settled = daemon[c].change;
   daemon[c].role = IDLE;
+#if WORDS > 0
+  ignored = (tally[c].early -> ignored : 0);
+#endif
   clear(c);
   derive(c)
 }
@@ -271,6 +274,10 @@ inline restart() {
   me.unpledged = false;
   me.incarnation = me.incarnation + NEXT_LIFE;
   for (i : 0 .. DAEMONS - 1) { daemon[i].backers = daemon[i].backers & ~bit(_pid) }
+#if WORDS > 0
+  me.vouched = 0;
+  for (i : 0 .. WORDS - 1) { word[i].daemons = word[i].daemons & ~bit(_pid) }
+#endif
 #ifdef DROP_WAVE_NAME
   me.role = FOLLOWING;
 #else
@@ -315,6 +322,33 @@ inline leave_sleeper() {
   sleeper.unpledged = me.unpledged;
   sleeper.role = (coordinates(_pid) -> me.role : FOLLOWING);
   derive(MACHINES)
+}
+#endif
+
+/* ---- `pset recover` ---- */
+
+#if WORDS > 0
+/* The operator vouches for these daemons as they run now, and goes without the rest. */
+inline give_word(answering) {
+  printf("the operator vouches for mask %d\n", answering);
+  for (i : 0 .. MACHINES - 1) {
+    if
+    :: has(answering, i) && daemon[i].seat != NONE ->
+       word[words].seats = word[words].seats | bit(daemon[i].seat);
+       word[words].daemons = word[words].daemons | bit(i)
+    :: else -> ignored = ignored | bit(i)
+    fi
+  }
+  for (i : 0 .. MACHINES - 1) { tally[i].early = under_way(i) }
+  words++;
+  check_bound()
+}
+
+/* A daemon that never drops the word, as it does once the job is back, is the worst case. */
+#define can_hear(k) (k < words && has(word[k].daemons, _pid) && me.vouched != word[k].seats)
+inline hear(k) {
+  printf("%d hears word %d\n", _pid, k);
+  me.vouched = word[k].seats
 }
 #endif
 
@@ -392,6 +426,13 @@ active [DAEMONS] proctype psetd() provided (me.incarnation != 0 && !beyond) {
 #endif
   :: d_step { can_confirm -> say_yes(BEAT, me.standing) }
   :: d_step { reader == _pid && outdated -> weigh(BEAT, _pid); assert(!met) /* no stale answer */ }
+#endif
+#if WORDS > 0
+  :: atomic {
+       _pid == 0 && words < WORDS -> select(x : 1 .. bit(MACHINES) - 1);
+       d_step { give_word(x); x = 0 }
+     }
+  :: atomic { pick(can_hear); d_step { hear(x); x = 0 } }
 #endif
 #ifdef INTACT
   :: d_step { can_restart -> lose_unsynced(); restart() }

@@ -30,7 +30,29 @@
 #define second_case(w, voters, absent) \
   (every_seat(w, voters, absent) && enough_yes(w, voters) && enough_readable(w, voters))
 
-#define quorum(w, voters, absent) (first_case(w, voters, absent) || second_case(w, voters, absent))
+#ifdef DROP_EVERY_NAMED
+#define every_named(w, voters) true
+#else
+#define every_named(w, voters) within(tally[w].named & (voters), tally[w].yes)
+#endif
+
+#ifdef DROP_VOUCHED_PRESENT
+#define enough_vouched(w, voters, absent) majority(tally[w].vouched, voters)
+#elif defined(DROP_VOUCHED_INCARNATION)
+/* A consent that only a clock ends: one who has read it, however late, takes any daemon's yes. */
+#define enough_vouched(w, voters, absent) (tally[w].vouched && majority(tally[w].yes, voters))
+#else
+#define enough_vouched(w, voters, absent) majority(tally[w].vouched & ~(absent), voters)
+#endif
+
+#if WORDS > 0
+#define forced_case(w, voters, absent) (enough_vouched(w, voters, absent) && every_named(w, voters))
+#else
+#define forced_case(w, voters, absent) false
+#endif
+
+#define quorum(w, voters, absent) (first_case(w, voters, absent) || \
+  second_case(w, voters, absent) || forced_case(w, voters, absent))
 
 /* While a change is under way, each of the two rosters is weighed with its own absent seats. */
 #ifdef DROP_NEW_ABSENCE
@@ -58,6 +80,11 @@ inline clear(w) {
   tally[w].yes = 0;
   tally[w].standing = 0;
   tally[w].readable = 0;
+#if WORDS > 0
+  tally[w].vouched = 0;
+  tally[w].named = 0;
+  tally[w].early = false;
+#endif
   tally[w].mended = 0
 }
 
@@ -66,19 +93,31 @@ inline say_yes(w, in_good_standing) {
          in_good_standing, me.readable);
   tally[w].yes = tally[w].yes | bit(me.seat);
   tally[w].standing = tally[w].standing | in_good_standing << me.seat;
+#if WORDS > 0
+  tally[w].vouched = tally[w].vouched | (me.vouched != 0) << me.seat;
+  tally[w].named = tally[w].named | me.vouched;
+#endif
   tally[w].readable = tally[w].readable | me.readable << me.seat
 }
 
+#if WORDS > 0
+#define newly_vouched(w, d) (daemon[d].vouched && !has(tally[w].vouched, daemon[d].seat))
+#else
+#define newly_vouched(w, d) false
+#endif
 /* Whether a daemon's yes from its own seat could add to a tally. It only spares the search. */
 #define news(w, d) (daemon[d].seat != NONE && (!has(tally[w].yes, daemon[d].seat) || \
   (daemon[d].standing && !has(tally[w].standing, daemon[d].seat)) || \
-  (daemon[d].readable && !has(tally[w].readable, daemon[d].seat))))
+  newly_vouched(w, d) || (daemon[d].readable && !has(tally[w].readable, daemon[d].seat))))
 
 /* Ends the run if the empty and old disks are a majority of some roster. Runs that only empty the
  * first roster's disks have no bound: the readable bit alone must keep them safe. */
 inline check_bound() {
 #if defined(BOUNDED) && !defined(DROP_BOUND)
   suspect = lost;
+#if WORDS > 0 && !defined(DROP_IGNORED)
+  suspect = suspect | ignored;
+#endif
 #ifndef DROP_WAVE_SPAN
   for (i : 0 .. BEAT) { suspect = suspect | tally[i].mended }
 #endif

@@ -15,6 +15,9 @@
 #ifndef RESTARTS
 #define RESTARTS 0
 #endif
+#ifndef WORDS
+#define WORDS 0
+#endif
 #ifndef PERCENT
 #define PERCENT 90
 #endif
@@ -39,7 +42,8 @@
 #endif
 #define NONE 7
 /* An emptied joiner that is given the entry which made its seat again is as bad as an old disk. */
-#if defined(OLD) || defined(SLEEPER) || (defined(EMPTY) && FAULTY % (1 << MACHINES) >= 1 << SEATS)
+#if defined(OLD) || defined(SLEEPER) || WORDS > 0 || \
+  (defined(EMPTY) && FAULTY % (1 << MACHINES) >= 1 << SEATS)
 #define BOUNDED
 #endif
 
@@ -86,6 +90,9 @@ typedef Daemon {
   byte backers; /* the living daemons that may repeat their vote for it */
   bool unpledged; /* this incarnation has taken up its term, and has not voted in it */
   bool readable;
+#if WORDS > 0
+  byte vouched; /* all the seats in the operator's last word for it; 0 if there was none */
+#endif
   /* These follow from the above. */
   bool standing;
   byte change;      /* the last roster change in its log */
@@ -101,6 +108,11 @@ typedef Tally {
   byte yes;
   byte standing;
   byte readable;
+#if WORDS > 0
+  byte vouched;
+  byte named; /* by the words that those hold */
+  bool early; /* the wave began before the operator's last word */
+#endif
   byte mended /* machines admitted after a lost disk since the wave began: it still counts them */
 }
 #define BEAT DAEMONS
@@ -114,6 +126,17 @@ byte extras;
 byte restarts;
 byte lost;   /* machines whose disk was emptied or rolled back, until they are admitted again */
 bool beyond; /* more disks are lost than the rule allows, so this run is over */
+
+#if WORDS > 0
+/* A Vouch wave of `pset recover`. It stays in the network, to arrive at any later time. */
+typedef Word {
+  byte seats;
+  byte daemons /* those whose listed incarnation still runs */
+}
+Word word[WORDS];
+byte words;
+byte ignored; /* machines that a word went without, until the job has committed after it */
+#endif
 
 /* Scratch, dead at the end of each indivisible step. */
 hidden int i, j, entry, prefix, place, members, suspect, met;
