@@ -19,8 +19,11 @@ bool Faults::book(Machine machine, Duration length) {
 
 void Faults::freeze_for(Machine machine, Duration length, bool whole_node) {
   cluster_.daemon(machine).pause();
-  if (whole_node) population_.stall_processes(machine, length);
-  cluster_.timeline().after(length, [this, machine] { cluster_.daemon(machine).resume(); });
+  if (whole_node) population_.stall_processes(machine);
+  later(length, [=, this] {
+    cluster_.daemon(machine).resume();
+    if (whole_node) population_.resume_processes(machine);
+  });
 }
 
 void Faults::stall(const Machines& victims) {

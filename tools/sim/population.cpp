@@ -39,8 +39,8 @@ void Population::resume_processes(Machine machine) {
   for (Program* program : on(machine)) program->resume();
 }
 
-void Population::stall_processes(Machine machine, Duration length) {
-  for (Program* program : on(machine)) program->stall(length);
+void Population::stall_processes(Machine machine) {
+  for (Program* program : on(machine)) program->stall();
 }
 
 std::optional<ProcessId> Population::member(

@@ -16,7 +16,7 @@ class Population {
   void kill_processes(Machine machine);
   void pause_processes(Machine machine);
   void resume_processes(Machine machine);
-  void stall_processes(Machine machine, Duration length);
+  void stall_processes(Machine machine);
 
   // An eviction fails the simulation unless the program was harmed or its machine is excused.
   void excuse(Machine machine) { excused_.insert(machine); }

@@ -49,18 +49,15 @@ void Program::kill() {
 }
 
 void Program::pause() {
-  if (!awake()) return;
-  timeline_.trace(daemon_.name(), "program {} freezes", number_);
-  paused_ = harmed_ = true;
-  for (auto& [id, open] : calls_) open.question.interrupted = true;
+  harmed_ = true;
+  stall();
 }
 
-void Program::stall(Duration length) {
+void Program::stall() {
   if (!awake()) return;
-  const bool harmed = harmed_;
-  pause();
-  harmed_ = harmed;
-  timeline_.after(length, [this] { resume(); });
+  timeline_.trace(daemon_.name(), "program {} freezes", number_);
+  paused_ = true;
+  for (auto& [id, open] : calls_) open.question.interrupted = true;
 }
 
 void Program::resume() {

@@ -48,7 +48,7 @@ class Program : public LocalPeer {
   void pause();
   void resume();
   // A pause that is too short to excuse an eviction.
-  void stall(Duration length);
+  void stall();
 
   [[nodiscard]] Machine machine() const { return daemon_.machine(); }
   [[nodiscard]] bool alive() const { return alive_; }

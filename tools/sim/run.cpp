@@ -152,7 +152,7 @@ class Run {
 
     timeline_.trace("phase", "recovery of n{}", format_ranges(to_runs(back)));
     population_.excuse_all();
-    faults_.calm(back);
+    faults_.calm(cluster_.all_but({}));
     const Duration sync_time = random_.chance(0.3) ? random_.spread(100ms, 1500ms) : 1ms;
     for (Daemon& daemon : cluster_.daemons()) daemon.crash(Daemon::Exit::kPowerLost);
     for (const Machine machine : back) {
