@@ -77,7 +77,9 @@ void Population::check(const Change& change) {
     owners_[attached.process] = &programs_.at(std::stoul(attached.contact));
   }
   if (change.drain && change.drain->drained) {
-    drained_.insert(machine_at(cluster_.ledger().roster().host(change.drain->node).address));
+    change.drain->nodes().for_each([&](NodeId seat) {
+      drained_.insert(machine_at(cluster_.ledger().roster().host(seat).address));
+    });
   }
   for (const Departed& departed : change.departed) {
     for (const uint32_t id : expand(departed.processes)) {
@@ -112,6 +114,7 @@ void Population::check_meeting(const Met& met) const {
             met.set.version.value, member);
     least = std::min(least, visit->value);
   }
+  if (least == PSET_NO_VALUE) least = cluster_.sets().committed(met.set).meetings.back().kept;
   require(met.value == least, "a meeting's value is {}, but the least given was {}", met.value,
           least);
 }
