@@ -43,6 +43,7 @@ void merge(Change& change, Change& part) {
   if (part.hold) change.hold = part.hold;
   if (part.drain) change.drain = part.drain;
   if (part.kept) change.kept = std::move(part.kept);
+  if (part.origin) change.origin = part.origin;
   if (part.author != ProcessId()) change.author = part.author;
 }
 

@@ -69,8 +69,9 @@ struct SetChange {
 struct Met {
   SetName set;
   uint64_t meeting = 0;
-  int64_t value = PSET_NO_VALUE;  // the least given, or else Directory::kept_value()
-  PSET_FIELDS(set, meeting, value)
+  int64_t value = PSET_NO_VALUE;     // the least given, or else Directory::kept_value()
+  std::optional<int64_t> committed;  // Directory::committed_value()
+  PSET_FIELDS(set, meeting, value, committed)
 };
 
 struct Outcome {
@@ -104,8 +105,9 @@ struct Change {
   std::optional<Keep> kept;
   std::vector<Shared<BootId>> boots;
   std::vector<Shared<Family>> families;
+  std::optional<NodeId> origin;  // of the request that it carries out, if no process made that
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
-              kept, boots, families)
+              kept, boots, families, origin)
 };
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.

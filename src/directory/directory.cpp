@@ -43,21 +43,20 @@ Result<> Directory::apply_departed(const Departed& departed, Duration time) {
       const std::optional<ProcessRecord> record = processes_.find(id);
       if (Result<> done = processes_.depart(id, departed.cause); !done) return done;
       if (!record) continue;
-      if (departed.cause == Cause::kCrashed && !record->spare) faults_.crashed(id, time);
-      if (departed.cause == Cause::kNodeSilent || departed.cause == Cause::kNodeDead ||
-          departed.cause == Cause::kNodeRebooted) {
-        faults_.fell_silent(record->node, time);
-      }
+      faults_.departed(id, *record, departed.cause, time);
+      const Family family = family_of(id);
+      if (family != Family() && --family_sizes_[family] == 0) family_sizes_.erase(family);
     }
   }
   return {};
 }
 
-Result<> Directory::apply_enlisted(const Enlisted& enlisted) {
+Result<> Directory::apply_enlisted(const Enlisted& enlisted, Duration time) {
   for (uint32_t step = 0; step <= enlisted.followers; ++step) {
     const ProcessId spare(enlisted.spare.value + step);
     const ProcessId predecessor(enlisted.predecessor.value + step);
     if (Result<> done = processes_.enlist(spare); !done) return done;
+    faults_.enlisted(processes_.find(spare).value_or(ProcessRecord()).node, time);
     // Only the dead have successors, so no line of them is a circle.
     if (!processes_.departure(predecessor)) continue;
     faults_.succeeded(predecessor, spare);
@@ -78,11 +77,12 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
     return note_shared(change.families, change.attached, processes_, families_);
   });
   if (!noted) return noted;
+  for (const auto& [family, ids] : change.families) family_sizes_[family] += length(ids);
   for (const Departed& departed : change.departed) {
     if (Result<> done = apply_departed(departed, time); !done) return done;
   }
   for (const Enlisted& enlisted : change.enlisted) {
-    if (Result<> done = apply_enlisted(enlisted); !done) return done;
+    if (Result<> done = apply_enlisted(enlisted, time); !done) return done;
   }
   return {};
 }
@@ -103,12 +103,12 @@ Result<> Directory::apply_sets(const Change& change, Index index) {
 
 void Directory::apply_values(const Change& change) {
   for (const SetChange& set : change.sets) {
-    if (set.deleted) kept_values_.erase(set.set.name);
+    if (set.deleted) values_.erase(set.set.name);
   }
   for (const Met& met : change.met) {
-    if (met.value != PSET_NO_VALUE) kept_values_[met.set.name] = met.value;
+    if (met.value != PSET_NO_VALUE) values_[met.set.name].last = met.value;
   }
-  if (change.kept) kept_values_[change.kept->set.name] = change.kept->value;
+  if (change.kept) values_[change.kept->set.name] = {change.kept->value, change.kept->value};
 }
 
 Result<> Directory::apply_controls(const Change& change) {
@@ -128,8 +128,13 @@ Result<> Directory::apply_controls(const Change& change) {
 }
 
 int64_t Directory::kept_value(const std::string& name) const {
-  const auto found = kept_values_.find(name);
-  return found == kept_values_.end() ? PSET_NO_VALUE : found->second;
+  const auto found = values_.find(name);
+  return found == values_.end() ? PSET_NO_VALUE : found->second.last;
+}
+
+std::optional<int64_t> Directory::committed_value(const std::string& name) const {
+  const auto found = values_.find(name);
+  return found == values_.end() ? std::nullopt : found->second.committed;
 }
 
 std::optional<ProcessRecord> Directory::process(ProcessId id) const { return processes_.find(id); }

@@ -24,6 +24,10 @@ class Directory {
   // As the process gave them when it attached.
   [[nodiscard]] BootId boot_of(ProcessId id) const { return boots_.get(id); }
   [[nodiscard]] Family family_of(ProcessId id) const { return families_.get(id); }
+  // Family 0 never does.
+  [[nodiscard]] bool has_died_out(Family family) const {
+    return family != Family() && !family_sizes_.contains(family);
+  }
   [[nodiscard]] std::vector<ProcessId> live_processes_on(NodeId node) const;
   [[nodiscard]] bool has_live_processes(NodeId node) const;
   // Spares included.
@@ -36,6 +40,8 @@ class Directory {
   // The last value that a meeting on this name agreed on, or that was kept for it, since the name
   // was last deleted; PSET_NO_VALUE if there is none.
   [[nodiscard]] int64_t kept_value(const std::string& name) const;
+  // The same, but only from a Keep, whatever meetings have agreed on since.
+  [[nodiscard]] std::optional<int64_t> committed_value(const std::string& name) const;
 
   // Any committed version, rebuilt from a bounded number of entries. PSET_NOT_YET if the version is
   // above the name's last, and PSET_NOT_FOUND if the name has never been used.
@@ -61,9 +67,14 @@ class Directory {
   [[nodiscard]] Index last_outcome() const { return last_outcome_; }
 
  private:
+  struct Values {
+    int64_t last = PSET_NO_VALUE;
+    std::optional<int64_t> committed;
+  };
+
   [[nodiscard]] Result<> apply_layout(const Layout& layout);
   [[nodiscard]] Result<> apply_departed(const Departed& departed, Duration time);
-  [[nodiscard]] Result<> apply_enlisted(const Enlisted& enlisted);
+  [[nodiscard]] Result<> apply_enlisted(const Enlisted& enlisted, Duration time);
   [[nodiscard]] Result<> apply_processes(const Change& change, Duration time);
   [[nodiscard]] Result<> apply_sets(const Change& change, Index index);
   void apply_values(const Change& change);
@@ -74,8 +85,9 @@ class Directory {
   ProcessTable processes_;
   IdTable<BootId> boots_;
   IdTable<Family> families_;
+  std::unordered_map<Family, uint32_t> family_sizes_;  // in live processes
   FaultMemory faults_;
-  std::unordered_map<std::string, int64_t> kept_values_;
+  std::unordered_map<std::string, Values> values_;
 
   Layout layout_;
   uint32_t layout_ranks_ = 0;

@@ -1,6 +1,7 @@
 #include "directory/draft.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "directory/diff.hpp"
 #include "directory/history.hpp"
@@ -28,15 +29,28 @@ const std::vector<std::string>& Draft::parents(std::string_view name) const {
   return set ? set->parents : view_.find(name)->parents;
 }
 
-std::vector<std::string_view> Draft::unions() const {
-  std::vector<std::string_view> names;
-  view_.for_each([&](const SetPointer& set) {
-    if (!set->parents.empty() && find(set->id.name) == nullptr) names.emplace_back(set->id.name);
-  });
-  for (const auto& [name, set] : working_) {
-    if (!set.parents.empty()) names.emplace_back(name);
-  }
-  return names;
+Draft::Lineage& Draft::lineage() {
+  if (lineage_) return *lineage_;
+  Lineage& made = lineage_.emplace();
+  spend(view_.name_count() * kVisitEffort);
+  view_.for_each([&](const SetPointer& set) { link(made, set->id.name, set->parents); });
+  return made;
+}
+
+void Draft::link(Lineage& lineage, std::string_view name, const std::vector<std::string>& parents) {
+  if (!parents.empty()) lineage.unions.insert(name);
+  for (const std::string& parent : parents) lineage.followers[parent].push_back(name);
+  spend(parents.size() * kNameEffort);
+}
+
+std::optional<std::string_view> Draft::follower(const std::string& parent) {
+  const std::vector<std::string_view>& followers = lineage().followers[parent];
+  return followers.empty() ? std::nullopt : std::optional(followers.front());
+}
+
+size_t Draft::size(std::string_view name) const {
+  const Working* set = find(name);
+  return set ? set->slots.size() : view_.find(name)->members.size();
 }
 
 Slots Draft::read(std::string_view name) {
@@ -48,35 +62,62 @@ Slots Draft::read(std::string_view name) {
 
 void Draft::create(const std::string& name, Slots slots, pset_repair repair,
                    std::vector<std::string> parents) {
-  spend(slots.size());
-  working_[name] = {std::move(slots), repair, std::move(parents), true};
+  spend(slots.size() + kNameEffort);
+  const auto& [key, set] =
+      *working_.insert_or_assign(name, Working{std::move(slots), repair, std::move(parents), true})
+           .first;
+  changed_.insert(key);
+  if (!set.parents.empty()) link(lineage(), key, set.parents);
 }
 
 Draft::Working& Draft::edit(std::string_view name) {
-  if (const auto found = working_.find(name); found != working_.end()) return found->second;
-  const SetPointer set = view_.find(name);
-  return working_.emplace(name, Working{read(name), set->repair, set->parents}).first->second;
+  auto found = working_.find(name);
+  if (found == working_.end()) {
+    const SetPointer set = view_.find(name);
+    found = working_.emplace(name, Working{read(name), set->repair, set->parents}).first;
+  }
+  spend(kNameEffort);
+  changed_.insert(found->first);
+  return found->second;
 }
 
-void Draft::erase(std::string_view name) { working_[std::string(name)] = {.deleted = true}; }
+void Draft::erase(std::string_view name) {
+  Lineage& known = lineage();
+  known.unions.erase(name);
+  for (const std::string& parent : parents(name)) {
+    std::vector<std::string_view>& followers = known.followers[parent];
+    spend(followers.size() + kNameEffort);
+    std::erase(followers, name);
+  }
+  changed_.erase(name);
+  working_[std::string(name)] = {.deleted = true};
+}
 
 void Draft::follow_unions() {
-  if (working_.empty()) return;
-  std::unordered_set<std::string_view> followed;
-  for (const std::string_view name : unions()) follow(name, followed);
+  Names stale;
+  for (const std::string_view name : std::exchange(changed_, {})) {
+    if (was_created(name) && !parents(name).empty()) stale.insert(name);
+    mark_followers(name, stale);
+  }
+  while (!stale.empty()) follow(*stale.begin(), stale);
 }
 
-// Recurses no deeper than kMaxUnions: a parent is older than its union, and outlives it.
-void Draft::follow(std::string_view name, std::unordered_set<std::string_view>& followed) {
-  const std::vector<std::string>& sources = parents(name);
-  if (sources.empty() || exhausted() || !followed.insert(name).second) return;
-  bool stale = was_created(name);
-  for (const std::string& parent : sources) {
-    follow(parent, followed);
-    stale = stale || find(parent) != nullptr;
+// These two recurse no deeper than kMaxUnions: a parent is older than its union, and outlives it.
+void Draft::mark_followers(std::string_view name, Names& stale) {
+  const auto& followers = lineage().followers;
+  const auto found = followers.find(std::string(name));
+  if (found == followers.end()) return;
+  for (const std::string_view follower : found->second) {
+    if (stale.insert(follower).second) mark_followers(follower, stale);
   }
-  spend(sources.size());
-  if (!stale) return;
+}
+
+void Draft::follow(std::string_view name, Names& stale) {
+  if (stale.erase(name) == 0) return;
+  const std::vector<std::string>& sources = parents(name);
+  spend(sources.size() * kNameEffort);
+  for (const std::string& parent : sources) follow(parent, stale);
+  if (exhausted()) return;
   const SetPointer before = view_.find(name);
   Slots merged = merge(sources, before ? before->members.size() : 0);
   Working& set = working_[std::string(name)];
@@ -92,6 +133,7 @@ Slots Draft::merge(const std::vector<std::string>& parents, size_t expected_size
     if (seen.insert(owner(slot))) merged.push_back(slot);
   };
   for (const std::string& parent : parents) {
+    if (exhausted()) break;
     if (const Working* set = find(parent)) {
       std::ranges::for_each(set->slots, add);
       spend(set->slots.size());

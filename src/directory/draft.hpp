@@ -2,10 +2,14 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
+#include <unordered_map>
 #include <unordered_set>
 #include <vector>
 
+#include "directory/effort.hpp"
 #include "directory/view.hpp"
 
 namespace pset {
@@ -21,9 +25,9 @@ class Draft {
   };
   using WorkingSets = std::map<std::string, Working, std::less<>>;
 
-  // `max_effort` bounds the slots that it reads and copies: past it, follow_unions() gives up.
-  explicit Draft(const View& view, size_t max_effort = SIZE_MAX)
-      : view_(view), max_effort_(max_effort) {}
+  // It adds its work to `spent`. Once it has added over `limit`, follow_unions() gives up.
+  Draft(const View& view, Effort& spent, std::optional<Effort> limit = std::nullopt)
+      : view_(view), spent_(spent), most_spent_(limit ? spent + *limit : SIZE_MAX) {}
 
   [[nodiscard]] const View& view() const { return view_; }
   [[nodiscard]] const WorkingSets& working() const { return working_; }
@@ -31,8 +35,12 @@ class Draft {
   [[nodiscard]] bool was_created(std::string_view name) const;
   // The parents of a set that exists; none unless it is a union.
   [[nodiscard]] const std::vector<std::string>& parents(std::string_view name) const;
-  // The names of the unions that exist. They stay valid until the draft changes its unions.
-  [[nodiscard]] std::vector<std::string_view> unions() const;
+  // The unions that exist.
+  [[nodiscard]] const std::set<std::string_view>& unions() { return lineage().unions; }
+  // One of the unions that have this parent, if there is any.
+  [[nodiscard]] std::optional<std::string_view> follower(const std::string& parent);
+  // Of a set that exists.
+  [[nodiscard]] size_t size(std::string_view name) const;
   // A copy of the list of a set that exists.
   [[nodiscard]] Slots read(std::string_view name);
 
@@ -45,22 +53,34 @@ class Draft {
   // Brings up to date each union that descends from a changed set.
   void follow_unions();
 
-  void spend(size_t slots) { effort_ += slots; }
-  [[nodiscard]] bool exhausted() const { return effort_ > max_effort_; }
+  void spend(Effort effort) { spent_ += effort; }
+  [[nodiscard]] bool exhausted() const { return spent_ > most_spent_; }
 
   // One new version for each set that was created or edited.
   [[nodiscard]] std::vector<SetChange> finish() &&;
 
  private:
+  // Names point into the view, or at the keys of working_.
+  using Names = std::unordered_set<std::string_view>;
+  struct Lineage {
+    std::set<std::string_view> unions;
+    std::unordered_map<std::string, std::vector<std::string_view>> followers;  // by parent
+  };
+
+  [[nodiscard]] Lineage& lineage();
+  void link(Lineage& lineage, std::string_view name, const std::vector<std::string>& parents);
+  void mark_followers(std::string_view name, Names& stale);
   [[nodiscard]] const Working* find(std::string_view name) const;
-  void follow(std::string_view name, std::unordered_set<std::string_view>& followed);
+  void follow(std::string_view name, Names& stale);
   [[nodiscard]] Slots merge(const std::vector<std::string>& parents, size_t expected_size);
   [[nodiscard]] SetChange describe(const std::string& name, Working set) const;
 
   const View& view_;
   WorkingSets working_;
-  size_t effort_ = 0;
-  size_t max_effort_;
+  std::optional<Lineage> lineage_;  // made when first needed, and kept up to date from then on
+  Names changed_;                   // since unions last followed
+  Effort& spent_;
+  Effort most_spent_;
 };
 
 }  // namespace pset

@@ -1,10 +1,30 @@
 #include "directory/fault_memory.hpp"
 
+#include <algorithm>
+
 namespace pset {
 
-void FaultMemory::crashed(ProcessId process, Duration time) {
+bool CrashBar::allows(NodeId node) const {
+  return tried.size() < kMaxCrashes && std::ranges::count(tried, node) == 0;
+}
+
+void FaultMemory::departed(ProcessId process, const ProcessRecord& record, Cause cause,
+                           Duration time) {
+  if (cause == Cause::kNodeSilent || cause == Cause::kNodeDead || cause == Cause::kNodeRebooted) {
+    nodes_[record.node].lost = time;
+  }
+  const bool crash = cause == Cause::kCrashed || cause == Cause::kMissedMeeting;
+  if (record.spare || !(crash || cause == Cause::kFrozen)) return;
+  if (crash) crashed(process, record.node, time);
+  const auto past = nodes_.find(record.node);
+  if (past != nodes_.end() && time < past->second.enlisted + kFlapWindow) {
+    past->second.failed_spare = time;
+  }
+}
+
+void FaultMemory::crashed(ProcessId process, NodeId node, Duration time) {
   uint32_t& last = last_crash_[process];
-  const Crash crash{time, last};
+  const Crash crash{time, node, last};
   if (crashes_.empty() || crashes_.back() != crash) crashes_.push_back(crash);
   last = crashes_.size();
 }
@@ -13,17 +33,27 @@ void FaultMemory::succeeded(ProcessId predecessor, ProcessId successor) {
   if (const uint32_t last = last_crash_.get(predecessor); last != 0) last_crash_[successor] = last;
 }
 
-Duration FaultMemory::vacant_until(ProcessId former) const {
-  uint32_t crash = last_crash_.get(former);
-  for (size_t count = 1; count < kMaxCrashes && crash != 0; ++count) {
-    crash = crashes_[crash - 1].earlier;
+std::optional<CrashBar> FaultMemory::bar(ProcessId former, Duration now) const {
+  CrashBar bar{};
+  size_t count = 0;
+  for (uint32_t number = last_crash_.get(former); number != 0 && bar.tried.size() < kMaxCrashes;) {
+    const Crash& crash = crashes_[number - 1];
+    if (now >= crash.time + kCrashWindow) break;
+    const bool new_node = bar.allows(crash.node);
+    if (new_node) bar.tried.push_back(crash.node);
+    if (++count == kMaxCrashes || new_node) bar.until = crash.time + kCrashWindow;
+    number = crash.earlier;
   }
-  return crash == 0 ? Duration::min() : crashes_[crash - 1].time + kCrashWindow;
+  return count < kMaxCrashes ? std::nullopt : std::optional(std::move(bar));
 }
 
-bool FaultMemory::flaps(NodeId node, Duration now) const {
-  const auto silence = silences_.find(node);
-  return silence != silences_.end() && now < silence->second + kFlapWindow;
+Doubt FaultMemory::doubt(NodeId node, Duration now) const {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return {};
+  const NodePast& past = found->second;
+  if (now < past.failed_spare + kFlapWindow)
+    return {Doubt::Reason::kFailedSpare, past.failed_spare};
+  return now < past.lost + kFlapWindow ? Doubt{Doubt::Reason::kSilence} : Doubt();
 }
 
 }  // namespace pset

@@ -149,6 +149,9 @@ std::optional<LayoutFault> find_fault(const Layout& layout) {
   if (layout.startup_limit <= 0s || layout.startup_limit > 24h) {
     return LayoutFault{std::nullopt, "startup_limit", "it must be above 0 and at most 24h"};
   }
+  if (layout.meeting_limit < 0s || layout.meeting_limit > 24h) {
+    return LayoutFault{std::nullopt, "meeting_limit", "it must be at most 24h, or 0s for none"};
+  }
   Result<IdSet> spares = check_ranks(layout.spares, {});
   if (!spares) return LayoutFault{std::nullopt, "spares", spares.error().message};
   SetChecker checker(*std::move(spares));

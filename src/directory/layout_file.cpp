@@ -133,11 +133,14 @@ LayoutSet read_set(const Table& set) {
 }
 
 Layout read_layout(const Table& file) {
-  file.allow_only({"startup_limit", "spares", "set"});
+  file.allow_only({"startup_limit", "meeting_limit", "spares", "set"});
   Layout layout;
-  layout.startup_limit =
-      file.parsed("startup_limit", parse_duration, "a duration in quotes, such as \"60s\"")
-          .value_or(layout.startup_limit);
+  const auto read_limit = [&](std::string_view key, Duration& limit) {
+    limit =
+        file.parsed(key, parse_duration, "a duration in quotes, such as \"60s\"").value_or(limit);
+  };
+  read_limit("startup_limit", layout.startup_limit);
+  read_limit("meeting_limit", layout.meeting_limit);
   layout.spares = file.ranges("spares");
   const std::vector<Table> sets = file.list<Table>("set", "tables, each headed [[set]]");
   for (const Table& set : sets) layout.sets.push_back(read_set(set));

@@ -17,10 +17,13 @@ constexpr size_t kMaxEdits = 4096;              // in one publish
 constexpr size_t kMaxPublishBytes = 4U << 20;   // of the change that one publish makes, encoded
 constexpr size_t kMaxReasonBytes = 1024;        // for ending the job
 
-// A rank that has crashed this often within the window stays vacant until the window has passed.
+// A rank that has crashed this often within the window gets a CrashBar.
 constexpr size_t kMaxCrashes = 5;
 constexpr std::chrono::minutes kCrashWindow{10};
-// For this long after a node was evicted, its spares are the last choice.
+// For this long after a node was evicted, or failed with new work, its spares are the last choice.
 constexpr std::chrono::minutes kFlapWindow{10};
+// More places than this are filled in order, wherever they were. Keeping each node's together can
+// take 20 bytes of the entry for every place, if the ranks were dealt out to the nodes in turn.
+constexpr size_t kMaxPlacedByNode = 8192;
 
 }  // namespace pset

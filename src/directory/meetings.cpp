@@ -49,6 +49,7 @@ void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
   });
   if (!any_member) return;
   open.value = std::min(open.value, arrival.value);
+  if (open.opened == kNever) start_clock(open, now);
   open.opened = std::min(open.opened, now);
   if (open.missing == 0 && missing_before > 0) complete_.push_back(name);
 }
@@ -63,6 +64,49 @@ std::vector<Met> Meetings::take_complete() {
     open_.erase(place);
   }
   return held;
+}
+
+void Meetings::start_clock(Open& open, Time now) {
+  if (limit_ == Duration() || open.set->members.vacancies() > 0) return;
+  open.due = now + limit_;
+  deadline_ = std::min(deadline_, open.due);
+}
+
+void Meetings::extend(Time now) {
+  deadline_ = kNever;
+  for (auto& [name, open] : open_) {
+    if (open.due != kNever) start_clock(open, now);
+  }
+}
+
+Meetings::Overdue Meetings::take_overdue(Time now) {
+  Overdue overdue;
+  if (now < deadline_) return overdue;
+  deadline_ = kNever;
+  std::vector<const Open*> late;
+  for (auto& [name, open] : open_) {
+    if (open.due <= now) {
+      late.push_back(&open);
+      start_clock(open, now);
+    }
+    deadline_ = std::min(deadline_, open.due);
+  }
+  if (late.empty()) return overdue;
+  IdSet accounted;
+  for (const auto& [name, open] : open_) accounted.merge(open.arrived);
+  for (const Open* open : late) {
+    const Members& members = open->set->members;
+    std::vector<ProcessId> absent;
+    members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
+      if (!accounted.contains(holder(slot))) absent.push_back(holder(slot));
+    });
+    if (open->meeting > 1 && 2 * absent.size() >= members.size()) {
+      overdue.unheard.push_back(open->set->id);
+    } else {
+      overdue.absent.insert(overdue.absent.end(), absent.begin(), absent.end());
+    }
+  }
+  return overdue;
 }
 
 std::vector<StuckMeeting> Meetings::stuck(Time now) const {

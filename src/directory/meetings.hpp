@@ -12,6 +12,17 @@ namespace pset {
 
 class Meetings {
  public:
+  // What to do about a meeting that has been open for too long.
+  struct Overdue {
+    std::vector<ProcessId> absent;
+    // Versions that have met before, and to whose next meeting half or more have not come. They
+    // may not know of it, so a new version calls them first.
+    std::vector<SetName> unheard;
+  };
+
+  // A `limit` of 0 is none.
+  explicit Meetings(Duration limit) : limit_(limit) {}
+
   // Ignores an arrival for any meeting but the next one on a current version, and non-members.
   void arrive(const Arrival& arrival, const View& view, Time now);
   // Call it when the set gets a new version or is deleted.
@@ -22,6 +33,14 @@ class Meetings {
   [[nodiscard]] std::vector<Met> take_complete();
   [[nodiscard]] std::vector<StuckMeeting> stuck(Time now) const;
 
+  // No meeting is overdue before this.
+  [[nodiscard]] Time deadline() const { return deadline_; }
+  // Nobody is absent from a set with a vacancy, which could not meet anyway, nor while waiting at
+  // another meeting. The meetings that were overdue get the whole limit again.
+  [[nodiscard]] Overdue take_overdue(Time now);
+  // Gives every open meeting the whole limit again.
+  void extend(Time now);
+
  private:
   struct Open {
     Open(SetPointer version, uint64_t number);
@@ -30,12 +49,17 @@ class Meetings {
     SetPointer set;
     uint64_t meeting;
     Time opened = kNever;  // by the first member to come
+    Time due = kNever;
     IdSet members;
     IdSet arrived;
     uint32_t missing;  // vacant ranks count, so it never falls to 0 while there is one
     int64_t value = PSET_NO_VALUE;
   };
 
+  void start_clock(Open& open, Time now);
+
+  Duration limit_;
+  Time deadline_ = kNever;
   std::map<std::string, Open> open_;
   std::vector<std::string> complete_;  // some may have been cancelled since
 };

@@ -2,16 +2,17 @@
 
 namespace pset {
 
-bool Need::is_met_by(const Directory& directory, ProcessId spare) const {
-  const Need own = need_of(directory, spare, PSET_REPAIR_REPLACE_LAUNCH);
-  return (!family || family == own.family) && (!launch || launch == own.launch);
+Kind kind_of(const Directory& directory, ProcessId process) {
+  return {directory.process(process).value_or(ProcessRecord()).label.launch,
+          directory.family_of(process)};
 }
 
-Need need_of(const Directory& directory, ProcessId member, pset_repair repair) {
-  const std::optional<ProcessRecord> record = directory.process(member);
+Need need_of(const Directory& directory, ProcessId member, bool same_launch) {
+  const auto [launch, family] = kind_of(directory, member);
   Need need;
-  if (record) need.family = directory.family_of(member);
-  if (repair == PSET_REPAIR_REPLACE_LAUNCH) need.launch = record ? record->label.launch : 0;
+  if (same_launch) need.launch = launch;
+  need.some_family = directory.has_died_out(family);
+  if (!need.some_family && directory.process(member)) need.family = family;
   return need;
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "directory/batch_writer.hpp"
+#include "directory/drain.hpp"
 #include "directory/inbox.hpp"
 #include "directory/influx.hpp"
 #include "directory/meetings.hpp"
@@ -43,20 +44,19 @@ struct Planner::State {
   State(const Directory& directory, Time now)
       : ahead(directory),
         startup(ahead),
+        spares(ahead.processes().spares()),
         inbox(directory.last_outcome()),
+        meetings(directory.layout().meeting_limit),
         began(now),
-        review_at(now) {
-    for (ProcessId id = ahead.processes().highest(); id != ProcessId(); id = id.previous()) {
-      if (ahead.processes().is_spare(id)) spares.push_back(id);
-    }
-  }
+        review_at(now) {}
 
   [[nodiscard]] Time work_at() const {
     const size_t crowd = inbox.comings_and_goings();
     const bool pressing = inbox.size() > crowd || crowd >= kAmpleCrowd || !deaths.empty() ||
                           !renewals.empty() || meetings.any_complete();
     if (pressing) return began;
-    return crowd == 0 ? review_at : std::min(review_at, std::max(began, influx.rested_at()));
+    const Time timed = std::min(review_at, ahead.held() ? kNever : meetings.deadline());
+    return crowd == 0 ? timed : std::min(timed, std::max(began, influx.rested_at()));
   }
   [[nodiscard]] bool is_job_whole() const {
     return !startup.due() && most_vacancies(ahead.view()) == 0;
@@ -68,10 +68,10 @@ struct Planner::State {
 
   Directory ahead;  // with every planned batch applied
   Startup startup;
+  std::vector<ProcessId> spares;
   Inbox inbox;
   Influx influx;
   Meetings meetings;
-  std::vector<ProcessId> spares;
   std::map<ProcessId, Cause> deaths;
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;
@@ -95,11 +95,14 @@ class Planner::Round {
     if (!std::exchange(state_.has_planned, true)) inherit_launches();
     const uint64_t last_epoch = directory_.view().epoch().value + kMaxEpochsPerBatch;
     const auto has_room = [&] {
-      return !writer_.full() && directory_.view().epoch().value < last_epoch;
+      return !writer_.full() && spent_ < kFullBatchEffort &&
+             directory_.view().epoch().value < last_epoch;
     };
     take_deaths();
+    take_absentees();
     take_comings_and_goings();
     hold_meetings();
+    spent_ = 0;  // or a job whose every repair is dear would never serve a request
     while (has_room() && !state_.renewals.empty()) renew_one();
     while (has_room() && state_.inbox.front() != nullptr) {
       if (!next_is_coming_or_going()) {
@@ -128,6 +131,15 @@ class Planner::Round {
       const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;
       if (!directory_.ended() && !(for_silence && directory_.held())) depart(process, cause);
     }
+  }
+
+  // A meeting that is about to be superseded by other deaths is not judged.
+  void take_absentees() {
+    if (directory_.held() || !departed_.empty()) return;
+    const Meetings::Overdue overdue = state_.meetings.take_overdue(moment_.now);
+    if (directory_.ended()) return;
+    for (const ProcessId process : overdue.absent) depart(process, Cause::kMissedMeeting);
+    for (const SetName& set : overdue.unheard) state_.renewals.try_emplace(set);
   }
 
   // They share one change, and so one epoch, with any deaths before them.
@@ -159,6 +171,7 @@ class Planner::Round {
     if (met.empty() || directory_.ended()) return;
     for (Met& one : met) {
       if (one.value == PSET_NO_VALUE) one.value = directory_.kept_value(one.set.name);
+      one.committed = directory_.committed_value(one.set.name);
     }
     writer_.add({.met = std::move(met)});
     writer_.close();
@@ -167,7 +180,7 @@ class Planner::Round {
   void renew_one() {
     const auto renewal = state_.renewals.extract(state_.renewals.begin());
     if (directory_.ended() || !state_.is_current(renewal.key())) return;
-    Draft draft(directory_.view());
+    Draft draft(directory_.view(), spent_);
     draft.edit(renewal.key().name);
     draft.follow_unions();
     add_epoch({.sets = std::move(draft).finish(), .author = renewal.mapped()});
@@ -182,7 +195,9 @@ class Planner::Round {
     if (done && std::holds_alternative<Attach>(request.action)) return;
     Outcome outcome{request.id};
     if (!done) outcome = {request.id, done.error().status, done.error().message};
-    writer_.add({.outcomes = {std::move(outcome)}});
+    Change answer{.outcomes = {std::move(outcome)}};
+    if (done && request.author == ProcessId()) answer.origin = request.node;
+    writer_.add(std::move(answer));
   }
 
   [[nodiscard]] Result<> check_author(const Request& request) const {
@@ -215,10 +230,11 @@ class Planner::Round {
 
   Result<> carry_out(const Request& request, const Publish& publish) {
     SparePicker spares = spare_picker();
-    return plan_publish(publish, directory_, state_.startup, spares).map([&](Change change) {
-      change.author = request.author;
-      add_epoch(std::move(change));
-    });
+    return plan_publish(publish, directory_, state_.startup, spares, spent_)
+        .map([&](Change change) {
+          change.author = request.author;
+          add_epoch(std::move(change));
+        });
   }
 
   static Result<> carry_out(const Request& /*request*/, const Renew& /*renew*/) {
@@ -235,6 +251,7 @@ class Planner::Round {
   }
 
   Result<> carry_out(const Request& /*request*/, const Hold& hold) {
+    if (directory_.held()) state_.meetings.extend(moment_.now);
     writer_.add({.hold = hold});
     return {};
   }
@@ -243,14 +260,17 @@ class Planner::Round {
     if (drain.node.value >= kMaxNodes) {
       return fail(PSET_BAD_ARGUMENT, "there is no node {}", drain.node.value);
     }
+    if (drain.drained && !drain.forced) {
+      Result<> harmless = check_drain(drain.nodes(), directory_, state_.startup, spare_picker(),
+                                      moment_.wall_time, spent_);
+      if (!harmless) return harmless;
+    }
     writer_.add({.drain = drain});
     unsettled_ = true;
     if (!drain.drained) return {};
-    drain.nodes().for_each([&](NodeId node) {
-      for (const ProcessId process : directory_.live_processes_on(node)) {
-        if (!directory_.processes().is_spare(process)) depart(process, Cause::kDrained);
-      }
-    });
+    for (const ProcessId member : members_on(drain.nodes(), directory_)) {
+      depart(member, Cause::kDrained);
+    }
     return {};
   }
 
@@ -285,6 +305,7 @@ class Planner::Round {
       unsettled_ = true;
     }
     writer_.add({.departed = {departure_of(process, cause)}});
+    if (directory_.has_died_out(directory_.family_of(process))) unsettled_ = true;
   }
 
   // Closes the open change, with the epoch that its comings and goings call for.
@@ -292,11 +313,12 @@ class Planner::Round {
     state_.flooded_since = kNever;
     if (std::exchange(unsettled_, false) && !directory_.ended()) {
       const Time startup_due = give_up_on_missing_ranks();
-      Draft draft(directory_.view());
+      Draft draft(directory_.view(), spent_);
       state_.startup.make_ready_sets(draft);
       SparePicker spares = spare_picker();
-      Repair::Verdict verdict = Repair(directory_, draft, std::exchange(departed_, {}))
-                                    .run(spares, state_.startup, moment_.wall_time);
+      const IdSet departed = std::exchange(departed_, {});
+      Repair::Verdict verdict =
+          Repair(directory_, draft, departed).run(spares, state_.startup, moment_.wall_time);
       draft.follow_unions();
       if (!draft.working().empty()) {
         add_epoch({.sets = std::move(draft).finish(), .enlisted = std::move(verdict.enlisted)});
@@ -343,6 +365,7 @@ class Planner::Round {
   BatchWriter writer_;
   bool unsettled_;  // the open change may call for an epoch
   IdSet departed_;  // in the open change
+  Effort spent_ = 0;
 };
 
 // The floor is the last outcome rather than `applied`, so that a request repeated as soon as the

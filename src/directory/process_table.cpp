@@ -118,6 +118,14 @@ std::vector<ProcessId> ProcessTable::live_on(NodeId node) const {
   return ids;
 }
 
+std::vector<ProcessId> ProcessTable::spares() const {
+  std::vector<ProcessId> ids;
+  for (ProcessId id(1); ids.size() < spare_count_; id = id.next()) {
+    if (is_spare(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
 uint32_t ProcessTable::live_count_on(NodeId node) const {
   return node.value < chains_.size() ? chains_[node.value].live : 0;
 }

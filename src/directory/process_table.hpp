@@ -42,6 +42,7 @@ class ProcessTable {
 
   // In rising order.
   [[nodiscard]] std::vector<ProcessId> live_on(NodeId node) const;
+  [[nodiscard]] std::vector<ProcessId> spares() const;
   [[nodiscard]] uint32_t live_count_on(NodeId node) const;
   [[nodiscard]] uint32_t live_count() const { return live_count_; }
   [[nodiscard]] uint32_t spare_count() const { return spare_count_; }

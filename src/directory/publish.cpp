@@ -29,11 +29,11 @@ struct Totals {
 
 class Publisher {
  public:
-  Publisher(const Directory& directory, const Startup& startup, SparePicker& spares)
+  Publisher(const Directory& directory, const Startup& startup, SparePicker& spares, Effort& spent)
       : directory_(directory),
         startup_(startup),
         spares_(spares),
-        draft_(directory.view(), kMaxEffort) {}
+        draft_(directory.view(), spent, kMaxEffort) {}
 
   Result<Change> run(const std::vector<Edit>& edits) && {
     // Conditions come first, so that a stale caller hears of a conflict and not of its effects; and
@@ -66,6 +66,7 @@ class Publisher {
     }
     if (Result<> repair = check_repair(edit.repair); !repair) return repair;
     if (edit.kind != EditKind::kCreate) {
+      draft_.spend(edit.parents.size() * 2 * kNameEffort);
       if (Result<> names = check_parents(parent_names(edit)); !names) return names;
       for (const SetName& parent : edit.parents) {
         if (Result<> version = check_version(parent); !version) return version;
@@ -101,7 +102,7 @@ class Publisher {
     if (count > 0 && (edit.kind == EditKind::kDelete || edit.kind >= EditKind::kUnion)) {
       return fail(PSET_BAD_ARGUMENT, "deleting or combining {} takes no members", edit.set.name);
     }
-    draft_.spend(count);
+    draft_.spend(count * kProcessEffort);
     IdSet named;
     for (const uint32_t member : expand(edit.members)) {
       if (member == PSET_ANY_SPARE && edit.kind != EditKind::kRemove) continue;
@@ -176,10 +177,7 @@ class Publisher {
       return fail(PSET_CONFLICT, "{} can't be deleted while the union {} follows it", name, child);
     };
     if (const std::string* child = startup_.union_awaiting(name)) return refuse(*child);
-    for (const std::string_view child : draft_.unions()) {
-      draft_.spend(draft_.parents(child).size());
-      if (std::ranges::count(draft_.parents(child), name) > 0) return refuse(child);
-    }
+    if (const auto child = draft_.follower(name)) return refuse(*child);
     draft_.erase(name);
     return {};
   }
@@ -188,7 +186,7 @@ class Publisher {
     Draft::Working& set = draft_.edit(edit.set.name);
     const size_t first = set.slots.size();
     for_each_number(edit.members, [&](uint32_t member) { set.slots.push_back(member); });
-    return pick_spares(edit, std::span(set.slots).subspan(first), launch_of(set));
+    return pick_spares(edit, std::span(set.slots).subspan(first), need_in(set));
   }
 
   Result<> replace(const Edit& edit) {
@@ -201,9 +199,9 @@ class Publisher {
       return fail(PSET_BAD_ARGUMENT, "{} has no rank {}: its size is {}", edit.set.name, edit.rank,
                   set.slots.size());
     }
-    const std::optional<uint32_t> launch = launch_of(set);
+    const std::optional<Need> need = need_in(set);
     set.slots[edit.rank] = edit.members.front().first;
-    return pick_spares(edit, std::span(set.slots).subspan(edit.rank, 1), launch);
+    return pick_spares(edit, std::span(set.slots).subspan(edit.rank, 1), need);
   }
 
   Result<> remove(const Edit& edit) {
@@ -220,23 +218,32 @@ class Publisher {
     return {};
   }
 
-  // The launch that a set's spares must be of, if any: that of its first known member.
-  [[nodiscard]] std::optional<uint32_t> launch_of(const Draft::Working& set) const {
-    if (set.repair != PSET_REPAIR_REPLACE_LAUNCH) return std::nullopt;
+  // A set's spares must go with its first known member, if it has one.
+  [[nodiscard]] std::optional<Need> need_in(const Draft::Working& set) const {
     const auto known =
         std::ranges::find_if(set.slots, [](Slot slot) { return slot != PSET_ANY_SPARE; });
     if (known == set.slots.end()) return std::nullopt;
-    return directory_.process(owner(*known)).value_or(ProcessRecord()).label.launch;
+    return need_of(directory_, owner(*known), set.repair == PSET_REPAIR_REPLACE_LAUNCH);
   }
 
-  Result<> pick_spares(const Edit& edit, std::span<Slot> slots, std::optional<uint32_t> launch) {
-    for (Slot& slot : slots) {
-      if (slot != PSET_ANY_SPARE) continue;
-      const std::optional<ProcessId> spare = spares_.take(launch);
-      if (!spare) return fail(PSET_CONFLICT, "too few spares are left for {}", edit.set.name);
-      slot = spare->value;
-      change_.enlisted.push_back({*spare});
-      if (!launch) launch = launch_of(draft_.edit(edit.set.name));
+  Result<> pick_spares(const Edit& edit, std::span<Slot> slots, std::optional<Need> need) {
+    auto next = slots.begin();
+    for (size_t wanted = std::ranges::count(slots, PSET_ANY_SPARE); wanted > 0;) {
+      const std::vector<ProcessId> spares =
+          spares_.take({need.value_or(Need()), need ? wanted : 1});
+      if (spares.empty()) {
+        return fail(PSET_CONFLICT, "too few spares are left for {}{}", edit.set.name,
+                    directory_.spare_count() < change_.enlisted.size() + wanted
+                        ? ""
+                        : "; some are on drained nodes, or of another launch");
+      }
+      for (const ProcessId spare : spares) {
+        next = std::find(next, slots.end(), PSET_ANY_SPARE);
+        *next = spare.value;
+        change_.enlisted.push_back({spare});
+      }
+      wanted -= spares.size();
+      if (!need) need = need_in(draft_.edit(edit.set.name));
     }
     return {};
   }
@@ -308,12 +315,12 @@ class Publisher {
 }  // namespace
 
 Result<Change> plan_publish(const Publish& publish, const Directory& directory,
-                            const Startup& startup, SparePicker& spares) {
+                            const Startup& startup, SparePicker& spares, Effort& spent) {
   if (publish.edits.empty() || publish.edits.size() > kMaxEdits) {
     return fail(PSET_BAD_ARGUMENT, "a change has 1 to {} edits, not {}", kMaxEdits,
                 publish.edits.size());
   }
-  return Publisher(directory, startup, spares).run(publish.edits);
+  return Publisher(directory, startup, spares, spent).run(publish.edits);
 }
 
 }  // namespace pset

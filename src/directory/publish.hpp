@@ -12,6 +12,7 @@ namespace pset {
 // before the publish; a set that the publish itself creates is named with version 0, or with the
 // version that it is about to get.
 [[nodiscard]] Result<Change> plan_publish(const Publish& publish, const Directory& directory,
-                                          const Startup& startup, SparePicker& spares);
+                                          const Startup& startup, SparePicker& spares,
+                                          Effort& spent);
 
 }  // namespace pset

@@ -1,20 +1,25 @@
 #include "directory/repair.hpp"
 
 #include <algorithm>
+#include <map>
+#include <tuple>
 
 namespace pset {
 
 Repair::Repair(const Directory& directory, Draft& draft, const IdSet& departed)
-    : directory_(directory), draft_(draft) {
-  draft.view().for_each([&](const SetPointer& set) { inspect(*set, departed); });
+    : directory_(directory), draft_(draft), departed_(departed) {
+  draft.spend(draft.view().name_count() * kVisitEffort);
+  draft.view().for_each([&](const SetPointer& set) { inspect(*set); });
   for (const auto& [name, created] : draft.working()) inspect(name, created);
 }
 
-void Repair::inspect(const Set& set, const IdSet& departed) {
-  if (!set.parents.empty() || (departed.empty() && set.members.vacancies() == 0)) return;
+void Repair::inspect(const Set& set) {
+  if (!set.parents.empty() || (departed_.empty() && set.members.vacancies() == 0)) return;
   Damage damage{set.id.name, set.repair};
+  draft_.spend(set.members.size());
   set.members.tree().for_each_slot([&](uint32_t rank, Slot slot) {
-    const bool hole = is_vacant(slot) ? !has_left(owner(slot)) : departed.contains(ProcessId(slot));
+    const bool hole =
+        is_vacant(slot) ? !has_left(owner(slot)) : departed_.contains(ProcessId(slot));
     if (hole) damage.holes.emplace_back(rank, slot);
   });
   note(std::move(damage));
@@ -46,17 +51,46 @@ void Repair::note(Damage damage) {
   damage_.push_back(std::move(damage));
 }
 
-void Repair::fill(ProcessId former, Place& place, SparePicker& spares, Duration wall_time) {
-  if (has_left(former)) return;
-  if (const Duration until = directory_.faults().vacant_until(former); wall_time < until) {
-    verdict_.next_chance = std::min(until, verdict_.next_chance.value_or(until));
-    return;
+// Places that only some spares can take choose first, and then the largest groups, before single
+// places break up the nodes that they need.
+std::vector<Repair::Group> Repair::group_places(const IdSet& bound, Duration wall_time) {
+  std::vector<Group> groups;
+  std::map<std::pair<Need, std::optional<NodeId>>, size_t> positions;
+  const bool by_node = formers_.size() <= kMaxPlacedByNode;
+  std::ranges::sort(formers_);
+  for (const ProcessId former : formers_) {
+    if (has_left(former)) continue;
+    Order order{need_of(directory_, former, places_[former].same_launch || bound.contains(former)),
+                0, std::nullopt, directory_.faults().bar(former, wall_time)};
+    if (const auto record = directory_.process(former); record && by_node)
+      order.home = record->node;
+    size_t position = groups.size();
+    if (!order.bar)
+      position = positions.try_emplace({order.need, order.home}, position).first->second;
+    if (position == groups.size()) groups.push_back({std::move(order)});
+    ++groups[position].order.count;
+    groups[position].formers.push_back(former);
   }
-  // A rank that never came has no record, and is of launch 0.
-  const uint32_t launch = directory_.process(former).value_or(ProcessRecord()).label.launch;
-  if (const auto spare = spares.take(place.same_launch ? std::optional(launch) : std::nullopt)) {
-    place.filling = spare->value;
-    append(verdict_.enlisted, *spare, former);
+  std::ranges::stable_sort(groups, std::greater(), [](const Group& group) {
+    const Order& order = group.order;
+    return std::tuple(order.need.launch.has_value(), order.need.family.has_value(), order.count);
+  });
+  return groups;
+}
+
+void Repair::fill(const Group& group, SparePicker& spares) {
+  const std::vector<ProcessId> taken = spares.take(group.order);
+  for (size_t position = 0; position < group.formers.size(); ++position) {
+    const ProcessId former = group.formers[position];
+    if (position < taken.size()) {
+      places_[former].filling = taken[position].value;
+      append(verdict_.enlisted, taken[position], former);
+    } else if (departed_.contains(former)) {
+      ++verdict_.unfilled;
+    }
+  }
+  if (const std::optional<CrashBar>& bar = group.order.bar; bar && taken.empty()) {
+    verdict_.next_chance = std::min(bar->until, verdict_.next_chance.value_or(bar->until));
   }
 }
 
@@ -78,17 +112,7 @@ void Repair::mend(const Damage& damage) {
 
 Repair::Verdict Repair::run(SparePicker& spares, const Startup& startup, Duration wall_time) && {
   const IdSet bound = formers_.empty() ? IdSet() : startup.bound_to_launch();
-  std::ranges::sort(formers_);
-  // Places that only some spares can take choose first.
-  for (const ProcessId former : formers_) {
-    Place& place = places_[former];
-    place.same_launch = place.same_launch || bound.contains(former);
-    if (place.same_launch) fill(former, place, spares, wall_time);
-  }
-  for (const ProcessId former : formers_) {
-    Place& place = places_[former];
-    if (!place.same_launch) fill(former, place, spares, wall_time);
-  }
+  for (const Group& group : group_places(bound, wall_time)) fill(group, spares);
   for (const Damage& damage : damage_) mend(damage);
   return std::move(verdict_);
 }

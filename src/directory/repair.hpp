@@ -16,12 +16,13 @@ class Repair {
  public:
   struct Verdict {
     std::vector<Enlisted> enlisted;
+    size_t unfilled = 0;  // of those who have just departed, and need a spare
     // The wall time at which a rank that has crashed too often may be filled again.
     std::optional<Duration> next_chance;
   };
 
   // `departed` are those who have left since the view's sets were last repaired. The draft may have
-  // created sets, with any of the dead in them, but has edited none.
+  // created sets, with any of the dead in them, but has edited none. All must outlive this.
   Repair(const Directory& directory, Draft& draft, const IdSet& departed);
 
   [[nodiscard]] Verdict run(SparePicker& spares, const Startup& startup, Duration wall_time) &&;
@@ -39,16 +40,23 @@ class Repair {
     Slot filling = 0;  // 0 if there is no such place
   };
 
-  void inspect(const Set& set, const IdSet& departed);
+  struct Group {
+    Order order;
+    std::vector<ProcessId> formers;  // rising
+  };
+
+  void inspect(const Set& set);
   void inspect(std::string_view name, const Draft::Working& created);
   // Its ranks are given up for good, and use no spare.
   [[nodiscard]] bool has_left(ProcessId process) const;
   void note(Damage damage);
-  void fill(ProcessId former, Place& place, SparePicker& spares, Duration wall_time);
+  [[nodiscard]] std::vector<Group> group_places(const IdSet& bound, Duration wall_time);
+  void fill(const Group& group, SparePicker& spares);
   void mend(const Damage& damage);
 
   const Directory& directory_;
   Draft& draft_;
+  const IdSet& departed_;
   std::vector<Damage> damage_;
   std::vector<ProcessId> formers_;  // who held the places
   IdTable<Place> places_;

@@ -17,7 +17,8 @@ struct Label {
   PSET_FIELDS(launch, rank)
 };
 
-// A hash of the kernel's boot id; 0 if unknown. No process outlives the boot that it attached under.
+// A hash of the kernel's boot id; 0 if unknown. No process outlives the boot that it attached
+// under.
 using BootId = Tagged<struct BootTag, uint32_t>;
 // A spare can stand in only for a process of its own family, such as the ranks of one `mpirun`.
 // Processes that name none are family 0.
@@ -100,16 +101,17 @@ struct Drain {
   PSET_FIELDS(node, drained, forced, others)
 };
 
-// Keeps a value, such as the number of a complete checkpoint, for the meetings on this name at which
-// no member has one. Anyone may ask. It fails with PSET_SUPERSEDED unless the version is current.
+// Keeps a value, such as the number of a complete checkpoint, for the meetings on this name at
+// which no member has one. Anyone may ask. It fails with PSET_SUPERSEDED unless the version is
+// current.
 struct Keep {
   SetName set;
   int64_t value = PSET_NO_VALUE;
   PSET_FIELDS(set, value)
 };
 
-// The word of an operator or a scheduler. The nodes' processes go in one epoch, ahead of all waiting
-// requests, and even while the job is held.
+// The word of an operator or a scheduler. The nodes' processes go in one epoch, ahead of all
+// waiting requests, and even while the job is held.
 struct DeclareDead {
   Bitmap nodes;
   PSET_FIELDS(nodes)

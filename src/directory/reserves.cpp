@@ -38,10 +38,14 @@ class Survey {
   }
 
  private:
+  struct Stock {
+    std::map<NodeId, uint32_t> counts;
+    bool wanted = false;
+  };
+
   // One spare takes all of a process's ranks, so the strictest of its sets counts.
   [[nodiscard]] Need need_for(ProcessId member) const {
-    return need_of(directory_, member,
-                   bound_.contains(member) ? PSET_REPAIR_REPLACE_LAUNCH : PSET_REPAIR_REPLACE);
+    return need_of(directory_, member, bound_.contains(member));
   }
 
   [[nodiscard]] std::set<Need> all_needs() const {
@@ -57,58 +61,60 @@ class Survey {
 
   void count_spares(const Bitmap& silent) {
     if (directory_.spare_count() == 0) return;
-    const std::set<Need> needs = all_needs();
     std::map<Unusable, UnusableSpares> unusable;
+    const auto note = [&](Unusable why, NodeId node, uint32_t count) {
+      UnusableSpares& spares = unusable.try_emplace(why, why).first->second;
+      spares.count += count;
+      spares.nodes.set(node);
+    };
     const ProcessTable& processes = directory_.processes();
-    for (ProcessId id(1); id <= processes.highest(); id = id.next()) {
-      if (!processes.is_spare(id)) continue;
+    for (const ProcessId id : processes.spares()) {
       const NodeId node = processes.find(id).value_or(ProcessRecord()).node;
-      const auto note = [&](Unusable why) {
-        UnusableSpares& spares = unusable.try_emplace(why, why).first->second;
-        ++spares.count;
-        spares.nodes.set(node);
-      };
       if (directory_.drained().test(node)) {
-        note(Unusable::kDrainedNode);
+        note(Unusable::kDrainedNode, node, 1);
       } else if (silent.test(node)) {
-        note(Unusable::kSilentNode);
-      } else if (offer(id, needs)) {
-        ++reserves_.usable;
+        note(Unusable::kSilentNode, node, 1);
       } else {
-        note(Unusable::kOtherLaunch);
+        ++stock_[kind_of(directory_, id)].counts[node];
+      }
+    }
+    const std::set<Need> needs = all_needs();
+    for (const Need& need : needs)
+      need.for_each_match(stock_, [](Stock& one) { one.wanted = true; });
+    for (const auto& [kind, stock] : stock_) {
+      for (const auto& [node, count] : stock.counts) {
+        // While no set takes spares, a publish can use any.
+        if (stock.wanted || needs.empty()) {
+          reserves_.usable += count;
+        } else {
+          note(Unusable::kOtherLaunch, node, count);
+        }
       }
     }
     for (auto& [why, spares] : unusable) reserves_.unusable.push_back(std::move(spares));
   }
 
-  // Whether the spare meets any of the needs. While no set takes spares, a publish can use any.
-  bool offer(ProcessId spare, const std::set<Need>& needs) {
-    const Need own = need_of(directory_, spare, PSET_REPAIR_REPLACE_LAUNCH);
-    bool wanted = needs.empty();
-    for (const Need& need : {own, Need{own.family}, Need{{}, own.launch}, Need()}) {
-      met_.insert(need);
-      wanted = wanted || needs.contains(need);
-    }
-    return wanted;
-  }
-
-  [[nodiscard]] Unfilled why_vacant(ProcessId former) const {
+  [[nodiscard]] Unfilled why_vacant(ProcessId former, const std::optional<CrashBar>& bar) {
     if (directory_.processes().departure(former) == Cause::kLeft) return Unfilled::kLeft;
-    if (wall_time_ < directory_.faults().vacant_until(former)) return Unfilled::kCrashes;
+    if (bar) return Unfilled::kCrashes;
     if (directory_.spare_count() == 0) return Unfilled::kNoSpare;
-    if (met_.empty()) return Unfilled::kSparesUnusable;
-    return met_.contains(need_for(former)) ? Unfilled::kPending : Unfilled::kOtherLaunch;
+    if (stock_.empty()) return Unfilled::kSparesUnusable;
+    const auto [known, fresh] = reasons_.try_emplace(need_for(former), Unfilled::kOtherLaunch);
+    Unfilled& why = known->second;
+    if (fresh)
+      known->first.for_each_match(stock_, [&](Stock& /*one*/) { why = Unfilled::kPending; });
+    return why;
   }
 
   void explain_vacancies(const Set& set) {
     std::map<Unfilled, VacantRanks> groups;
     set.members.tree().for_each_slot([&](uint32_t rank, Slot slot) {
       if (!is_vacant(slot)) return;
-      const Unfilled why = why_vacant(owner(slot));
+      const std::optional<CrashBar> bar = directory_.faults().bar(owner(slot), wall_time_);
+      const Unfilled why = why_vacant(owner(slot), bar);
       VacantRanks& group = groups.try_emplace(why, set.id, Runs(), why).first->second;
-      if (why == Unfilled::kCrashes) {
-        const Duration until = directory_.faults().vacant_until(owner(slot));
-        group.until = group.ranks.empty() ? until : std::min(group.until, until);
+      if (bar && why == Unfilled::kCrashes) {
+        group.until = group.ranks.empty() ? bar->until : std::min(group.until, bar->until);
       }
       append(group.ranks, rank);
     });
@@ -119,7 +125,8 @@ class Survey {
   Duration wall_time_;
   std::vector<SetPointer> sets_;  // that take spares
   IdSet bound_;                   // to their launch
-  std::set<Need> met_;            // by some spare on a node that can be used
+  std::map<Kind, Stock> stock_;   // of spares on nodes that can be used
+  std::map<Need, Unfilled> reasons_;
   Reserves reserves_;
 };
 

@@ -3,35 +3,80 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "directory/directory.hpp"
 #include "directory/id_set.hpp"
+#include "directory/needs.hpp"
 
 namespace pset {
 
-// Hands out the spares for one change, each once. Lower ids go first, which keeps lists regular.
-// Those on late or flapping nodes go last, and those on drained nodes never.
+// Places that should be filled from one node.
+struct Order {
+  Need need;
+  size_t count = 1;
+  std::optional<NodeId> home;   // where they were
+  std::optional<CrashBar> bar;  // only for a single place
+};
+
+// Hands out the spares for one change, each once. Those on doubtful nodes go last, and those on
+// barred nodes never. Among the rest an order gets the node with the fewest spares that has enough:
+// an idle one for a node that is lost, and otherwise one that is in use already. Lower ids go
+// first, which keeps lists regular.
 class SparePicker {
  public:
   // `pool` holds every spare, and may hold former ones, which this removes.
   SparePicker(std::vector<ProcessId>& pool, const Directory& directory, const Bitmap& late,
               Duration wall_time)
-      : pool_(pool), directory_(directory), late_(late), wall_time_(wall_time) {}
+      : pool_(pool),
+        directory_(directory),
+        late_(late),
+        wall_time_(wall_time),
+        barred_(directory.drained()) {}
 
-  // The best spare left, of `launch` if one is given.
-  [[nodiscard]] std::optional<ProcessId> take(std::optional<uint32_t> launch);
+  // Before any is taken.
+  void bar(const Bitmap& nodes) { barred_.merge(nodes); }
+
+  // Fewer than were ordered if no more are left.
+  [[nodiscard]] std::vector<ProcessId> take(const Order& order);
   // Takes a given spare. False if it has been taken.
   bool reserve(ProcessId spare) { return taken_.insert(spare); }
 
  private:
-  [[nodiscard]] std::vector<ProcessId> worst_first(std::optional<uint32_t> launch);
+  // One node's spares that meet one need. The order of the members is that of preference.
+  struct Offer {
+    Doubt doubt;
+    bool idle = false;  // the node has only spares
+    size_t count = 0;
+    ProcessId lowest;
+    NodeId node;
+    auto operator<=>(const Offer&) const = default;
+  };
+  struct Lot {
+    Offer offer;
+    std::vector<ProcessId> spares;  // falling
+  };
+  struct Market {
+    std::map<NodeId, Lot> lots;
+    std::set<Offer> offers;
+  };
+
+  void take_stock();
+  [[nodiscard]] Market& market_for(const Need& need);
+  [[nodiscard]] NodeId node_of(ProcessId spare) const;
+  [[nodiscard]] bool is_idle(NodeId node) const;
+  [[nodiscard]] std::optional<NodeId> choose(const Market& market, const Order& order,
+                                             size_t count) const;
 
   std::vector<ProcessId>& pool_;
   const Directory& directory_;
   const Bitmap& late_;
   Duration wall_time_;
-  std::map<std::optional<uint32_t>, std::vector<ProcessId>> stacks_;  // each made when first needed
+  Bitmap barred_;
+  // These are made when first needed.
+  std::map<Kind, std::vector<ProcessId>> kinds_;
+  std::vector<uint32_t> spares_on_;  // by node
+  std::map<Need, Market> markets_;
   IdSet taken_;
 };
 

@@ -15,6 +15,17 @@ Startup::Startup(const Directory& directory) : directory_(directory) {
   for (const LayoutSet& set : layout.sets) {
     if (directory.view().last_version(set.name) == Version()) waiting_.push_back({set});
   }
+  index_waiting();
+}
+
+void Startup::index_waiting() {
+  awaited_.clear();
+  awaiting_unions_.clear();
+  for (size_t position = 0; position < waiting_.size(); ++position) {
+    const LayoutSet& set = waiting_[position].set;
+    awaited_.insert(set.name);
+    for (const std::string& parent : set.parents) awaiting_unions_.try_emplace(parent, position);
+  }
 }
 
 Result<Attached> Startup::admit(const Request& request, const Attach& attach) const {
@@ -87,17 +98,12 @@ void Startup::make_ready_sets(Draft& draft) {
   }
   if (draft.working().empty()) return;
   std::erase_if(waiting_, [&](const Waiting& made) { return draft.was_created(made.set.name); });
+  index_waiting();
 }
 
-bool Startup::awaits(std::string_view name) const {
-  return std::ranges::any_of(waiting_, [&](const Waiting& one) { return one.set.name == name; });
-}
-
-const std::string* Startup::union_awaiting(std::string_view parent) const {
-  for (const Waiting& waiting : waiting_) {
-    if (std::ranges::count(waiting.set.parents, parent) > 0) return &waiting.set.name;
-  }
-  return nullptr;
+const std::string* Startup::union_awaiting(const std::string& parent) const {
+  const auto found = awaiting_unions_.find(parent);
+  return found == awaiting_unions_.end() ? nullptr : &waiting_[found->second].set.name;
 }
 
 IdSet Startup::bound_to_launch() const {

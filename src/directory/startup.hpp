@@ -2,6 +2,8 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "directory/directory.hpp"
@@ -26,9 +28,9 @@ class Startup {
   void make_ready_sets(Draft& draft);
 
   // Whether a set of this name has yet to be made.
-  [[nodiscard]] bool awaits(std::string_view name) const;
+  [[nodiscard]] bool awaits(const std::string& name) const { return awaited_.contains(name); }
   // A union that has yet to be made from `parent`; null if there is none.
-  [[nodiscard]] const std::string* union_awaiting(std::string_view parent) const;
+  [[nodiscard]] const std::string* union_awaiting(const std::string& parent) const;
   // The processes that will be in a set that takes only spares of its own launch.
   [[nodiscard]] IdSet bound_to_launch() const;
 
@@ -39,12 +41,15 @@ class Startup {
     uint32_t ranks_complete = 0;
   };
 
+  void index_waiting();
   [[nodiscard]] bool is_ready(Waiting& waiting, const Draft& draft) const;
   [[nodiscard]] Slots first_list(const LayoutSet& set) const;
 
   const Directory& directory_;
   IdSet spares_;
   std::vector<Waiting> waiting_;
+  std::unordered_set<std::string> awaited_;
+  std::unordered_map<std::string, size_t> awaiting_unions_;  // by parent; positions in waiting_
 };
 
 }  // namespace pset

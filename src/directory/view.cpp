@@ -12,7 +12,8 @@ struct PackedName {
   PackedSet last;
   uint64_t meetings = 0;
   bool deleted = false;
-  PSET_FIELDS(last, meetings, deleted)
+  uint64_t earlier_meetings = 0;
+  PSET_FIELDS(last, meetings, deleted, earlier_meetings)
 };
 
 struct Snapshot {
@@ -70,6 +71,11 @@ uint64_t View::meetings(std::string_view name) const {
   return found ? found->meetings : 0;
 }
 
+uint64_t View::all_meetings(std::string_view name) const {
+  const Name* found = look_up(name);
+  return found ? found->earlier_meetings + found->meetings : 0;
+}
+
 std::vector<SetPointer> View::sets() const {
   std::vector<SetPointer> all;
   for_each([&](const SetPointer& set) { all.push_back(set); });
@@ -104,6 +110,7 @@ Result<> View::apply(Index index, const Change& change) {
   for (const SetChange& set : change.sets) {
     Result<Name> name = changed(set, index);
     if (!name) return tl::unexpected(name.error());
+    name->earlier_meetings = all_meetings(set.set.name);
     names.push_back(*std::move(name));
   }
   for (Name& name : names) store(std::move(name));
@@ -112,7 +119,9 @@ Result<> View::apply(Index index, const Change& change) {
   for (const Met& met : change.met) {
     const Name* name = look_up(met.set.name);
     if (name && !name->deleted && name->last->id.version == met.set.version) {
-      store({.last = name->last, .meetings = met.meeting});
+      store({.last = name->last,
+             .meetings = met.meeting,
+             .earlier_meetings = name->earlier_meetings});
     }
   }
   return {};
@@ -121,7 +130,8 @@ Result<> View::apply(Index index, const Change& change) {
 std::string View::snapshot() const {
   Snapshot snapshot{epoch_};
   for_each_name([&](const Name& name) {
-    snapshot.names.push_back({pack(*name.last), name.meetings, name.deleted});
+    snapshot.names.push_back(
+        {pack(*name.last), name.meetings, name.deleted, name.earlier_meetings});
   });
   return encode(snapshot);
 }
@@ -134,7 +144,10 @@ Result<View> View::from_snapshot(std::string_view bytes) {
   for (const PackedName& name : snapshot->names) {
     Result<SetPointer> set = unpack(name.last);
     if (!set) return tl::unexpected(set.error());
-    view.store({.last = *std::move(set), .meetings = name.meetings, .deleted = name.deleted});
+    view.store({.last = *std::move(set),
+                .meetings = name.meetings,
+                .deleted = name.deleted,
+                .earlier_meetings = name.earlier_meetings});
   }
   return view;
 }

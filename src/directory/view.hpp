@@ -22,6 +22,8 @@ class View {
   [[nodiscard]] Index last_index(std::string_view name) const;
   // How many meetings have held on the set's current version.
   [[nodiscard]] uint64_t meetings(std::string_view name) const;
+  // And on all of the name's versions.
+  [[nodiscard]] uint64_t all_meetings(std::string_view name) const;
   // In byte order of their names. It sorts them on each call.
   [[nodiscard]] std::vector<SetPointer> sets() const;
   // Calls `visit(const SetPointer&)` for each set, in an order that is the same on every replica.
@@ -47,6 +49,7 @@ class View {
     SetPointer last;  // without its members, if deleted
     uint64_t meetings = 0;
     bool deleted = false;
+    uint64_t earlier_meetings = 0;  // on the versions before
   };
   // A hash table cut into shared pieces, so that changing a copied view copies just three of them.
   static constexpr size_t kFanout = 32;

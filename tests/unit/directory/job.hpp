@@ -51,6 +51,7 @@ class Job {
   [[nodiscard]] Result<SetPointer> history(const SetName& set);
   [[nodiscard]] Batch batch(Index index) const;
   [[nodiscard]] Index applied() const { return Index(log.size()); }
+  [[nodiscard]] Duration wall_time() const { return now.time_since_epoch() + wall_offset; }
 
   Directory directory;
   std::optional<Planner> planner;
@@ -66,7 +67,6 @@ class Job {
 
  private:
   void commit(const Batch& planned);
-  [[nodiscard]] Duration wall_time() const { return now.time_since_epoch() + wall_offset; }
 
   std::vector<Duration> times_;
   RequestId last_request_;

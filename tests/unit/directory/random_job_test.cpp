@@ -114,6 +114,7 @@ class Twin {
 };
 
 constexpr std::string_view kLayout = R"(
+  meeting_limit = "90s"
   spares = "20-25"
   set = [{name = "s0", ranks = "0-9"}, {name = "s1", ranks = "17-5:3", on_failure = "shrink"},
          {name = "s2", ranks = "8-15", same_launch = true}, {name = "s3", union = ["s1", "s0"]},
@@ -138,12 +139,16 @@ class Chaos {
     if (choice < 55) return send(Publish{{any_edit()}});
     if (choice < 60) return send(Publish{{any_edit(), any_edit()}});
     if (choice < 68)
-      return send(Attach{
-          {below(2), below(30)}, "", below(4) == 0, below(4) == 0 ? any_process() : ProcessId()});
-    if (choice < 75) return job.planner->evict({any_process(), static_cast<Cause>(below(10))});
+      return send(Attach{{below(2), below(30)},
+                         "",
+                         below(4) == 0,
+                         below(4) == 0 ? any_process() : ProcessId(),
+                         BootId(below(3)),
+                         Family(below(8) / 6)});
+    if (choice < 75) return job.planner->evict({any_process(), static_cast<Cause>(below(12))});
     if (choice < 76) return job.planner->evict_node(NodeId(below(kNodes)), Cause::kNodeSilent);
     if (choice < 77) return send(Leave{});
-    if (choice < 78) return send(Drain{NodeId(below(kNodes)), below(2) == 0});
+    if (choice < 78) return send(Drain{NodeId(below(kNodes)), below(2) == 0, below(2) == 0});
     if (choice < 83) return send(Renew{any_set()});
     if (choice < 91) return arrive();
     if (choice < 95) return job.planner->submit(sent_[below(sent_.size())]);

@@ -128,7 +128,8 @@ TEST(Repair, TakesSparesOnLateOrFlappingNodesLast) {
 TEST(Repair, DrainReplacesMembersAndBarsSpares) {
   Job job(kCoupled, 6);
   EXPECT_EQ(job.attach({.spare = true}, 3), 7);
-  EXPECT_THAT(job.ask(Drain{NodeId(3)}), IsOk());
+  EXPECT_THAT(job.ask(Drain{NodeId(3)}), IsRefused(PSET_CONFLICT, "1 rank vacant"));
+  EXPECT_THAT(job.ask(Drain{.node = NodeId(3), .forced = true}), IsOk());
   EXPECT_EQ(job.show("ice"), "ice@2: 0 5 6");
   EXPECT_THAT(job.publish({create("x", {7})}), IsRefused(PSET_CONFLICT, "drained"));
   EXPECT_THAT(job.ask(Drain{NodeId(3), false}), IsOk());
