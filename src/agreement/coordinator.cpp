@@ -17,9 +17,12 @@ constexpr int kQuietsInAGathering = 12;
 
 }  // namespace
 
-Coordinator::Coordinator(Log& log, Time now, Duration wall_time)
-    : log_(log), term_(log.term()), first_(log.last().next()) {
-  note_quorum(now);
+Coordinator::Coordinator(Log& log, Patience& patience, Time now, Duration wall_time)
+    : log_(log),
+      patience_(patience),
+      term_(log.term()),
+      first_(log.last().next()),
+      quorum_at_(now) {
   propose(wall_time, nullptr, {});
 }
 
@@ -51,9 +54,10 @@ void Coordinator::make_way(Time now) {
   if (now >= way_until_ + 2 * interval && until > routine_beat_due()) way_until_ = until;
 }
 
-// The interval shrinks when a launch ends, and so does the others' patience.
+// Beats that came faster than they are answered would only queue.
 Time Coordinator::routine_beat_due() const {
-  return std::max(routine_beat_at_ + log_.beat_interval(), way_until_);
+  const Duration interval = log_.settings().beat_interval();
+  return std::max(routine_beat_at_ + std::clamp(beat_time_, interval, 2 * interval), way_until_);
 }
 
 std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
@@ -62,14 +66,15 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave) {
   const auto* beat = std::get_if<Beat>(&wave.question);
   if (!beat) {
     // Every append ends in an entry of this term.
-    if (sent->last() > log_.commit()) note_quorum(now);
+    if (sent->last() > log_.commit()) quorum_at_ = now;
     log_.commit_through(sent->last());
     return std::nullopt;
   }
   if (wave.id.number > last_timed_beat_) {
     last_timed_beat_ = wave.id.number;
     beat_time_ = now - Time(wave.started);
-    note_quorum(now);
+    patience_.note_reply(beat_time_);
+    quorum_at_ = now;
   }
   if (beat->ticket <= confirmed_) return std::nullopt;
   confirmed_ = beat->ticket;
@@ -86,7 +91,7 @@ Time Coordinator::beat_due() const {
   return std::max(gathered_at_, std::min(routine, rested_at_));
 }
 
-void Coordinator::tick(Time now, uint32_t standing, const std::function<Bulletin()>& bulletin,
+void Coordinator::tick(Time now, uint32_t standing, const std::function<Bulletin(bool)>& bulletin,
                        Questions& questions) {
   tick_round(now, questions);
   if (now < beat_due()) return;
@@ -97,8 +102,9 @@ void Coordinator::tick(Time now, uint32_t standing, const std::function<Bulletin
   // With nearly all of a large roster in good standing, a part of it is enough for a quorum.
   const uint32_t voters = log_.membership().audience().count();
   const bool ample = voters > 4 * log_.settings().fanout && 8 * standing >= 7 * voters;
-  questions.push_back({Beat{segment(), log_.membership().index(), in_beat_, bulletin(), routine},
-                       ample && !routine ? Reach::kMajority : Reach::kEveryone});
+  questions.push_back(
+      {Beat{segment(), log_.membership().index(), in_beat_, bulletin(routine), routine},
+       ample && !routine ? Reach::kMajority : Reach::kEveryone});
 }
 
 void Coordinator::tick_round(Time now, Questions& questions) {
@@ -110,28 +116,18 @@ void Coordinator::tick_round(Time now, Questions& questions) {
       round.entries.push_back(std::exchange(unsent_, nullptr));
     }
     questions.push_back({Append{std::move(round)}});
-    repeat_round_at_ = now + 2 * log_.beat_interval();
+    repeat_round_at_ = now + 2 * patience_.for_reply();
   } else if (log_.commit() > announced_) {
     questions.push_back({Decision{segment()}});
   }
   announced_ = log_.commit();
 }
 
-// The patience is fixed now, or the end of a launch would cut it short after a long gap in beats.
-void Coordinator::note_quorum(Time now) {
-  const Duration timeout = log_.election_timeout();
-  quorum_at_ = now;
-  step_down_at_ = now + 3 * timeout / 2 + std::min(2 * beat_time_, timeout);
-}
-
-// The start of a launch lengthens it at once.
-Time Coordinator::step_down_due() const {
-  return std::max(step_down_at_, quorum_at_ + 3 * log_.election_timeout() / 2);
-}
+Time Coordinator::step_down_due() const { return quorum_at_ + 3 * patience_.for_election() / 2; }
 
 // One that has retired itself first tells the others so.
 bool Coordinator::must_step_down(Time now) const {
-  return log_.term() != term_ || now >= step_down_due() ||
+  return log_.term() != term_ || log_.voteless() || now >= step_down_due() ||
          (!log_.membership().self() && announced_ == log_.commit());
 }
 

@@ -18,15 +18,15 @@ struct Confirmation {
 class Coordinator {
  public:
   // Proposes the term's first, empty entry.
-  Coordinator(Log& log, Time now, Duration wall_time);
+  Coordinator(Log& log, Patience& patience, Time now, Duration wall_time);
 
   [[nodiscard]] Term term() const { return term_; }
   // No round is under way, so the whole log is committed, an entry of this term included.
   [[nodiscard]] bool idle() const { return log_.commit() == log_.last(); }
-  [[nodiscard]] bool has_quorum(Time now, Duration span) const { return now < quorum_at_ + span; }
+  [[nodiscard]] bool has_quorum(Time now) const {
+    return now < quorum_at_ + patience_.for_election();
+  }
   [[nodiscard]] bool must_step_down(Time now) const;
-  // How long the last beat took to find its quorum.
-  [[nodiscard]] Duration beat_time() const { return beat_time_; }
 
   // Only when idle.
   void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
@@ -34,11 +34,10 @@ class Coordinator {
   void ask(Time now, Ticket ticket, bool last);
   // Puts the next routine beat off by up to one interval, so that it won't compete with a repair.
   void make_way(Time now);
-  [[nodiscard]] bool making_way(Time now) const { return now < way_until_; }
   // Takes the tally so far of one of this daemon's waves, which has a quorum.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave);
   // `standing` daemons have been heard lately in good standing.
-  void tick(Time now, uint32_t standing, const std::function<Bulletin()>& bulletin,
+  void tick(Time now, uint32_t standing, const std::function<Bulletin(bool routine)>& bulletin,
             Questions& questions);
   [[nodiscard]] Time deadline() const;
 
@@ -48,20 +47,19 @@ class Coordinator {
   [[nodiscard]] Time routine_beat_due() const;
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration longest_gathering() const;
-  void note_quorum(Time now);
   [[nodiscard]] Time step_down_due() const;
 
   Log& log_;
+  Patience& patience_;
   Term term_;
   Index first_;          // this term's first entry
   EntryPointer unsent_;  // proposed, and not yet in a wave
   Time repeat_round_at_{};
   Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;
-  Time step_down_at_;
   Time routine_beat_at_ = Time::min();  // the last
   Time way_until_{};
-  Duration beat_time_{};
+  Duration beat_time_{};  // how long the last beat took to find its quorum
   uint64_t last_timed_beat_ = 0;
 
   Ticket asked_;

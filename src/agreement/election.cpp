@@ -23,21 +23,25 @@ Tally at_best(Tally tally) {
   tally.yes.merge(undecided);
   tally.standing.merge(undecided);
   tally.readable.merge(undecided);
-  tally.vouched.merge(undecided);
+  if (!tally.vouched.empty()) tally.vouched.merge(undecided);
   return tally;
 }
 
 }  // namespace
 
-Election::Election(const Log& log, Time now) : log_(log), phase_(Waiting{now}) { postpone(now); }
+Election::Election(const Log& log, const Patience& patience, Time now)
+    : log_(log), patience_(patience), phase_(Waiting{now}) {
+  postpone(now);
+}
 
 void Election::postpone(Time now) {
   wait(now, after_);
   draw_patience(now);
 }
 
-void Election::excuse_stall(Time now) {
-  if (std::holds_alternative<Waiting>(phase_)) postpone(now);
+void Election::give_way(Time now) {
+  after_ = log_.membership().self().value_or(after_);
+  postpone(now);
 }
 
 void Election::wait(Time now, NodeId after) {
@@ -78,7 +82,7 @@ void Election::come_forward(Time now, const Bitmap& refused) {
 }
 
 void Election::stand(Time now, Questions& questions) {
-  if (log_.empty() || !log_.membership().self()) return postpone(now);
+  if (log_.empty() || log_.voteless() || !log_.membership().self()) return postpone(now);
   phase_ = PreVoting{now, now};
   draw_patience(now);
   questions.push_back({PreVote{log_.end()}});
@@ -93,7 +97,7 @@ Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
   // The second term bounds the rate of new candidates: on a machine too busy to spread the first
   // one's wave in time, doubling alone would have every daemon send a wave to every other.
   return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1) +
-         timeout() * log_.slowness() * rank / 64;
+         timeout() * (timeout() / log_.settings().election_timeout) * rank / 64;
 }
 
 Vote Election::vote(Term term) const {
@@ -128,23 +132,17 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   }
 }
 
-bool Election::count(Time now, const Wave& wave, const Tally& tally,
-                     const std::optional<Bitmap>& vouched, Questions& questions) {
+bool Election::count(Time now, const Wave& wave, const Tally& tally, Questions& questions) {
   const Membership& membership = log_.membership();
   const auto self = membership.self();
   if (self != wave.origin) return false;
 
-  const auto wins = [&](const Tally& votes) {
-    const bool forced =
-        vouched && ((*vouched & membership.committed().voters()) - votes.yes).empty();
-    return membership.quorum(votes, forced);
-  };
   auto* pre_voting = std::get_if<PreVoting>(&phase_);
   if (pre_voting && std::holds_alternative<PreVote>(wave.question) &&
       Time(wave.started) >= pre_voting->since) {
     pre_voting->shortfall = membership.shortfall(tally);
     pre_voting->news_at = now;
-    if (wins(tally)) call_vote(now, *self, questions);
+    if (membership.quorum(tally)) call_vote(now, *self, questions);
     return false;
   }
 
@@ -157,8 +155,8 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally,
     voting->most_votes = tally.yes.count();
     voting->news_at = now;
   }
-  voting->hopeful |= wins(at_best(tally));
-  return wins(tally);
+  voting->hopeful |= membership.quorum(at_best(tally));
+  return membership.quorum(tally);
 }
 
 Time Election::deadline() const {

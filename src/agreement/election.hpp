@@ -9,26 +9,25 @@
 #include <variant>
 
 #include "agreement/log.hpp"
+#include "agreement/patience.hpp"
 #include "agreement/quorum.hpp"
 
 namespace pset {
 
 class Election {
  public:
-  Election(const Log& log, Time now);
+  Election(const Log& log, const Patience& patience, Time now);
 
   // Another daemon's wave has come for the first time, and the voter has considered it.
   void heard(Time now, const Wave& wave);
-  // Starts a wait again: this daemon's own stall says nothing of the coordinator.
-  void excuse_stall(Time now);
+  // Starts the wait again, with this daemon last in the order.
+  void give_way(Time now);
   void stand(Time now, Questions& questions);
   [[nodiscard]] bool is_standing() const { return !std::holds_alternative<Waiting>(phase_); }
   // `late` daemons are passed over in the order.
   void tick(Time now, const Bitmap& late, Questions& questions);
-  // Takes the tally so far of one of this daemon's waves. True if it is elected. With `vouched`, a
-  // majority with an operator's word will do, if none of those seats has a better log.
-  [[nodiscard]] bool count(Time now, const Wave& wave, const Tally& tally,
-                           const std::optional<Bitmap>& vouched, Questions& questions);
+  // Takes the tally so far of one of this daemon's waves. True if it is elected.
+  [[nodiscard]] bool count(Time now, const Wave& wave, const Tally& tally, Questions& questions);
   [[nodiscard]] Time deadline() const;
 
  private:
@@ -57,9 +56,10 @@ class Election {
   void call_vote(Time now, NodeId self, Questions& questions);
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
   [[nodiscard]] Vote vote(Term term) const;
-  [[nodiscard]] Duration timeout() const { return log_.election_timeout(); }
+  [[nodiscard]] Duration timeout() const { return patience_.for_election(); }
 
   const Log& log_;
+  const Patience& patience_;
   std::variant<Waiting, PreVoting, Voting> phase_;
   NodeId after_;
   // Candidates that can't win may take turns for ever, so at this time a daemon stops giving way.

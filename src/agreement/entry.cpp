@@ -8,9 +8,8 @@ Result<> Settings::check() const {
   if (!within(election_timeout, 100ms)) {
     return fail(PSET_BAD_ARGUMENT, "the election timeout must be from 100ms to 24h");
   }
-  if (!within(node_timeout, 2 * election_timeout)) {
-    return fail(PSET_BAD_ARGUMENT,
-                "the node timeout must be from twice the election timeout to 24h");
+  if (!within(node_timeout, 200ms)) {
+    return fail(PSET_BAD_ARGUMENT, "the node timeout must be from 200ms to 24h");
   }
   if (!within(process_timeout, 100ms)) {
     return fail(PSET_BAD_ARGUMENT, "the process timeout must be from 100ms to 24h");

@@ -25,6 +25,10 @@ struct Settings {
   [[nodiscard]] Result<> check() const;
   [[nodiscard]] bool valid() const { return check().has_value(); }
   [[nodiscard]] Duration beat_interval() const { return election_timeout / 4; }
+  // An outage this long evicts nobody.
+  [[nodiscard]] Duration ride_through() const { return node_timeout / 2; }
+  // A beat or its reply that is this late is reason to probe.
+  [[nodiscard]] Duration doubt_delay() const { return beat_interval() / 4; }
   PSET_FIELDS(node_timeout, process_timeout, election_timeout, burst_quiet, burst_limit, fanout)
 };
 
@@ -95,6 +99,7 @@ struct Recovered {
 };
 
 // Reads entries whose write has finished. It is never asked for one that a write under way cuts.
+// It can fail with PSET_PENDING: ask again at a later flush.
 class LogReader {
  public:
   virtual ~LogReader() = default;

@@ -15,12 +15,14 @@ uint64_t digest_of(const std::vector<Host>& hosts) {
   return digest;
 }
 
-Founding::Founding(Log& log, Entry first, uint64_t hosts_digest, Time now, Duration patience)
+Founding::Founding(Log& log, const Patience& patience, Entry first, uint64_t hosts_digest, Time now,
+                   Duration wait)
     : log_(log),
+      patience_(patience),
       first_(std::move(first)),
       hosts_digest_(hosts_digest),
       repeat_at_(now),
-      give_up_at_(now + patience) {}
+      give_up_at_(now + wait) {}
 
 // Well before the reservations that it made run out.
 void Founding::forget_if_stale(Time now) {
@@ -74,7 +76,7 @@ bool Founding::tick(Time now, Questions& questions) {
     fate_ =
         fail(PSET_NO_QUORUM, "only {} of {} daemons answer", census_.yes.count(), hosts.count());
   } else if (now >= repeat_at_) {
-    repeat_at_ = now + 2 * log_.beat_interval();
+    repeat_at_ = now + 2 * patience_.for_reply();
     questions.push_back({census(now)});
   }
   return founded_;

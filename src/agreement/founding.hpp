@@ -14,8 +14,9 @@ namespace pset {
 
 class Founding {
  public:
-  // `first` lacks only its roster.
-  Founding(Log& log, Entry first, uint64_t hosts_digest, Time now, Duration patience);
+  // `first` lacks only its roster. After `wait` for all hosts, a majority will do.
+  Founding(Log& log, const Patience& patience, Entry first, uint64_t hosts_digest, Time now,
+           Duration wait);
 
   // Takes the tally so far of one of this daemon's censuses.
   void count(Time now, const Census& census, const Tally& tally);
@@ -32,6 +33,7 @@ class Founding {
   [[nodiscard]] Census census(Time now) const;
 
   Log& log_;
+  const Patience& patience_;
   Entry first_;
   uint64_t hosts_digest_;
   Time repeat_at_;

@@ -56,11 +56,8 @@ bool Membership::good_standing() const {
   return seat_is_new() || committed_.incarnation(*seat) == incarnation_;
 }
 
-bool Membership::quorum(const Tally& tally, bool forced) const {
-  const auto holds = [&](const Roster& roster) {
-    return is_quorum(tally, roster) || (forced && is_majority(tally.vouched, roster.voters()));
-  };
-  return holds(committed_) && (!pending_ || holds(*pending_));
+bool Membership::quorum(const Tally& tally) const {
+  return is_quorum(tally, committed_) && (!pending_ || is_quorum(tally, *pending_));
 }
 
 Shortfall Membership::shortfall(const Tally& tally) const {

@@ -40,9 +40,8 @@ class Membership {
   // A later incarnation of this seat has been admitted.
   [[nodiscard]] bool replaced() const { return replaced_; }
 
-  // Of both rosters while a change is under way. If `forced`, a majority for which an operator
-  // has vouched will do.
-  [[nodiscard]] bool quorum(const Tally& tally, bool forced) const;
+  // Of both rosters while a change is under way.
+  [[nodiscard]] bool quorum(const Tally& tally) const;
   // Why a tally is no quorum.
   [[nodiscard]] Shortfall shortfall(const Tally& tally) const;
 

@@ -14,6 +14,8 @@ bool Tally::merge(const Tally& other) {
   news |= readable.merge(other.readable);
   news |= no.merge(other.no);
   news |= vouched.merge(other.vouched);
+  named.merge(other.named);
+  ailing.merge(other.ailing);
   return news;
 }
 
@@ -30,6 +32,10 @@ Bitmap awaited(const Bitmap& heard, const Roster& roster) {
 
 bool is_quorum(const Tally& tally, const Roster& roster) {
   if (is_majority(tally.standing - roster.absent(), roster.voters())) return true;
+  if (is_majority(tally.vouched - roster.absent(), roster.voters()) &&
+      ((tally.named & roster.voters()) - tally.yes).empty()) {
+    return true;
+  }
   return is_majority(tally.readable, roster.voters()) && awaited(tally.yes, roster).empty();
 }
 

@@ -19,6 +19,8 @@ struct Tally {
   Term term;                            // the highest that any of them has seen
   std::vector<Admission> incarnations;  // of those who said yes to a Census or a Vouch
   Bitmap vouched;                       // said yes, with an operator's word for its disk
+  Bitmap named;                         // by those words, as having answered the operator
+  Bitmap ailing;  // answer, but are stuck behind the log, or wait to be admitted
 
   // Whether `other` held any news.
   bool merge(const Tally& other);
@@ -26,7 +28,7 @@ struct Tally {
     return {alive.count(), standing.count(), readable.count()};
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
-  PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched)
+  PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing)
 };
 
 [[nodiscard]] constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }
@@ -36,7 +38,8 @@ struct Tally {
 [[nodiscard]] constexpr uint32_t absence_limit(uint32_t voters) { return voters / 10; }
 
 // A majority in good standing and not absent; or else everyone who is not absent, and all but the
-// absence limit, among them a majority with a readable log.
+// absence limit, among them a majority with a readable log; or else a majority for which an
+// operator has vouched, and all who answered the operator.
 //
 // Any restarted daemon's disk may be old, so a commit may survive on one disk alone. The second
 // case therefore hears from every seat that a commit could have rested on.

@@ -10,11 +10,11 @@ constexpr Duration kLongestGap = std::chrono::seconds(5);
 
 }  // namespace
 
-Vouch Recovery::next(Time now, Duration quiet) {
+Vouch Recovery::next(Time now, Duration quiet, const Bitmap& voters) {
   if (now >= asked_at_ + kLongestGap) *this = {};
   asked_at_ = now;
   Vouch vouch;
-  if (now >= grew_at_ + quiet) {
+  if (now >= grew_at_ + quiet && is_majority(answered_, voters)) {
     Poll newest;
     for (auto poll = polls_.rbegin(); poll != polls_.rend(); ++poll) {
       newest.insert(poll->begin(), poll->end());

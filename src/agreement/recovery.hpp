@@ -14,8 +14,9 @@ namespace pset {
 
 class Recovery {
  public:
-  // The operator's word. It vouches for nobody until no new daemon has answered for `quiet`.
-  [[nodiscard]] Vouch next(Time now, Duration quiet);
+  // The operator's word. It vouches for nobody until a majority has answered, and no new daemon for
+  // `quiet`.
+  [[nodiscard]] Vouch next(Time now, Duration quiet, const Bitmap& voters);
   // Takes the tally so far of one of this daemon's Vouch waves.
   void count(Time now, const Tally& tally);
 

@@ -18,11 +18,11 @@ std::vector<Admission> plan_admissions(const Roster& roster, const RosterRequest
   return admitted;
 }
 
-// The first to be gone takes along all who are judged, so that a rack costs one round. Past the
+// The first to be gone takes along all who are missing, so that a rack costs one round. Past the
 // limit an absence would not help a restart, and would only keep those seats from voting after a
 // heal.
 Bitmap plan_absences(const Roster& roster, const Hearing& hearing) {
-  Bitmap fresh = (hearing.judged & roster.voters()) - roster.absent();
+  Bitmap fresh = (hearing.missing & roster.voters()) - roster.absent();
   const bool room =
       roster.absent().count() + fresh.count() <= absence_limit(roster.voters().count());
   return room && !(fresh & hearing.gone).empty() ? fresh : Bitmap();

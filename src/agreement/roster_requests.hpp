@@ -33,8 +33,8 @@ struct RosterRequests {
 // What the coordinator hears of the daemons now.
 struct Hearing {
   const Bitmap& standing;  // heard in good standing
-  const Bitmap& judged;    // silent for the timeout
-  const Bitmap& gone;      // silent for much longer
+  const Bitmap& missing;   // have given no vote for the node timeout
+  const Bitmap& gone;      // for much longer
 };
 
 // Null if nothing is to change. Joins and retirements that would leave those in good standing short

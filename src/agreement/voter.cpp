@@ -14,7 +14,8 @@ bool lists(const Vote& vote, NodeId seat, Incarnation incarnation) {
 }  // namespace
 
 Reply Voter::consider(Time now, const Wave& wave) {
-  const Answer given = answer(now, wave);
+  Answer given = answer(now, wave);
+  if (log_.voteless() && given != Answer::kNo) given = Answer::kAbstain;
   Reply reply{.settled = given != Answer::kNotYet};
   const Membership& membership = log_.membership();
   const auto self = membership.self();
@@ -24,6 +25,8 @@ Reply Voter::consider(Time now, const Wave& wave) {
 
   Tally& tally = reply.tally;
   tally.alive.set(*self);
+  if (progress_.stuck || !(membership.good_standing() || log_.voteless()))
+    tally.ailing = tally.alive;
   if (given == Answer::kNo) tally.no = tally.alive;
   if (given != Answer::kYes) return reply;
 
@@ -33,7 +36,10 @@ Reply Voter::consider(Time now, const Wave& wave) {
   if (membership.good_standing() && (!vote || lists(*vote, *self, membership.incarnation()))) {
     tally.standing = tally.alive;
   }
-  if (vouched_) tally.vouched = tally.alive;
+  if (vouched_) {
+    tally.vouched = tally.alive;
+    tally.named = *vouched_;
+  }
   if (std::holds_alternative<Census>(wave.question) ||
       std::holds_alternative<Vouch>(wave.question)) {
     tally.incarnations.push_back({*self, membership.incarnation()});
@@ -63,28 +69,39 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
     if (segment->term < log_.term()) return Answer::kNo;
     log_.accept(*segment);
   }
-  return std::visit(
-      Overloaded{
-          [&](const PreVote& asked) {
-            return yes_if(!loyal(now, wave.origin) && asked.last >= log_.end());
-          },
-          [&](const Vote& asked) { return vote(asked, wave.id.origin); },
-          [&](const Append& asked) {
-            const bool synced = log_.durable() >= asked.log.last();
-            return log_.matched() >= asked.log.last() && synced ? Answer::kYes : Answer::kNotYet;
-          },
-          [&](const Vouch& vouch) {
-            take_note(now, wave, vouch);
-            return Answer::kYes;
-          },
-          [&](const Beat& asked) {
-            const uint32_t voters = log_.membership().audience().count();
-            if (asked.bulletin.turnout.standing >= majority_of(voters)) vouched_.reset();
-            return log_.matched() >= asked.roster_index ? Answer::kYes : Answer::kAbstain;
-          },
-          [](const auto&) { return Answer::kAbstain; },
-      },
-      wave.question);
+  return std::visit(Overloaded{
+                        [&](const PreVote& asked) {
+                          return yes_if(!loyal(now, wave.origin) && asked.last >= log_.end());
+                        },
+                        [&](const Vote& asked) { return vote(asked, wave.id.origin); },
+                        [&](const Append& asked) {
+                          const bool synced = log_.durable() >= asked.log.last();
+                          return log_.matched() >= asked.log.last() && synced ? Answer::kYes
+                                                                              : Answer::kNotYet;
+                        },
+                        [&](const Vouch& vouch) {
+                          take_note(now, wave, vouch);
+                          return Answer::kYes;
+                        },
+                        [&](const Beat& asked) { return answer_beat(now, asked); },
+                        [](const auto&) { return Answer::kAbstain; },
+                    },
+                    wave.question);
+}
+
+// One that gets beats but no entries is of no use to its processes. Nor is a coordinator whose
+// entries reach no majority, and without these yeses it steps down.
+Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
+  const uint32_t voters = log_.membership().audience().count();
+  if (beat.bulletin.turnout.standing >= majority_of(voters)) vouched_.reset();
+
+  const Index end = beat.log.last();
+  const uint64_t lag = end.value - std::min(end, log_.matched()).value;
+  if (progress_.term != beat.log.term || log_.matched() >= progress_.goal || lag < progress_.lag) {
+    progress_ = {beat.log.term, end, lag, now};
+  }
+  progress_.stuck = now >= progress_.at + 3 * log_.settings().election_timeout;
+  return log_.matched() >= beat.roster_index && !progress_.stuck ? Answer::kYes : Answer::kAbstain;
 }
 
 // Of two founders at once, the one with the lower id is refused and withdraws, and the other waits.
@@ -129,17 +146,10 @@ void Voter::heard_coordinator(Time now, NodeId coordinator) {
   coordinator_heard_ = now;
 }
 
-// A slow launch adds only its longer gap between beats. A restart needs every vote, and one stale
-// beat withholds a daemon's for this long.
-std::optional<NodeId> Voter::coordinator(Time now, Duration span) const {
-  const Duration longer_gap = log_.beat_interval() - log_.settings().beat_interval();
-  return now < coordinator_heard_ + span + longer_gap ? coordinator_ : std::nullopt;
-}
-
 // A little under the election timeout, since the candidate may have had the last beat sooner.
 bool Voter::loyal(Time now, NodeId candidate) const {
-  const auto working = coordinator(now, log_.settings().election_timeout * 3 / 4);
-  return working && *working != candidate;
+  const Time until = coordinator_heard_ + log_.settings().election_timeout * 3 / 4;
+  return coordinator_ && now < until && *coordinator_ != candidate;
 }
 
 bool Voter::worth_relaying(Time now, const Wave& wave) const {

@@ -26,16 +26,23 @@ class Voter {
 
   // A wave of a past term, or a challenge to a working coordinator, need go no further.
   [[nodiscard]] bool worth_relaying(Time now, const Wave& wave) const;
-  // The coordinator, if it was heard within `span`.
-  [[nodiscard]] std::optional<NodeId> coordinator(Time now, Duration span) const;
   // The job whose census this daemon has lately said yes to, while it has no log.
   [[nodiscard]] std::optional<JobId> reserved_for(Time now) const;
-  // While an operator vouches for this daemon: all who answered the operator.
-  [[nodiscard]] const std::optional<Bitmap>& vouched() const { return vouched_; }
+  [[nodiscard]] bool is_vouched_for() const { return vouched_.has_value(); }
 
  private:
   enum class Answer { kYes, kNo, kNotYet, kAbstain };
 
+  // When this daemon last gained on the coordinator's log.
+  struct Progress {
+    Term term;
+    Index goal;  // the end of that log
+    uint64_t lag = 0;
+    Time at;
+    bool stuck = false;
+  };
+
+  Answer answer_beat(Time now, const Beat& beat);
   Answer answer(Time now, const Wave& wave);
   Answer enlist(Time now, const Census& census);
   void take_note(Time now, const Wave& wave, const Vouch& vouch);
@@ -52,7 +59,9 @@ class Voter {
   Time coordinator_heard_{};
   JobId reserved_for_;
   Time reserved_until_{};
-  std::optional<Bitmap> vouched_;
+  std::optional<Bitmap>
+      vouched_;  // while an operator vouches for it: all who answered the operator
+  Progress progress_;
 };
 
 }  // namespace pset

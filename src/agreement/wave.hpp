@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "agreement/entry.hpp"
+#include "agreement/patience.hpp"
 #include "base/bitmap.hpp"
-#include "directory/influx.hpp"
 #include "directory/request.hpp"
 
 namespace pset {
@@ -43,12 +43,16 @@ struct Turnout {
   PSET_FIELDS(answering, standing, readable)
 };
 
-// A longer node timeout, in force because live daemons have been slow.
-struct Stretch {
-  Duration timeout{};
-  Duration lasts{};
-  [[nodiscard]] bool valid() const { return lasts > Duration() && lasts <= std::chrono::days(5); }
-  PSET_FIELDS(timeout, lasts)
+// For how long a daemon has been silent or ailing.
+struct Lapse {
+  NodeId node;
+  Duration length{};
+
+  static constexpr bool kPacked = true;
+  [[nodiscard]] bool valid() const {
+    return node.value < kMaxNodes && length >= Duration() && length <= std::chrono::years(10);
+  }
+  PSET_FIELDS(node, length)
 };
 
 // What the coordinator tells every daemon with each beat.
@@ -56,13 +60,11 @@ struct Bulletin {
   Bitmap late;
   std::vector<StuckMeeting> stuck;
   Turnout turnout;
-  uint32_t shift = 0;              // which of its candidates now observe each late daemon
-  Duration launch_left{};          // at most; 0 unless the whole job is starting
-  std::optional<Stretch> stretch;  // for its successor
-  [[nodiscard]] bool valid() const {
-    return launch_left >= Duration() && launch_left <= kLaunchLasts;
-  }
-  PSET_FIELDS(late, stuck, turnout, shift, launch_left, stretch)
+  uint32_t shift = 0;  // which of its candidates now observe each late daemon
+  Delays delays;
+  std::vector<Lapse> lapses;  // for its successor
+
+  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

@@ -22,10 +22,7 @@ bool Burst::due(Time now, Signs signs) {
   }
   if (limit_at_ == kNever) limit_at_ = now + limit_;
   // A verdict needs no quiet time: a node that failed with it would have been late for a while.
-  // Nor does it wait for a flood, which may hold attaches of that node that must be dropped.
-  const bool more = signs.suspects || (signs.flood && !signs.judged);
-  const bool calm = !more && (held_.empty() || now >= quiet_at_);
-  if (signs.flood) lone_ = false;
+  const bool calm = !signs.suspects && (held_.empty() || now >= quiet_at_);
   return lone_ || calm || now >= limit_at_ || quiet_ == Duration();
 }
 
@@ -36,6 +33,11 @@ std::vector<Death> Burst::take() {
   taken_ = std::exchange(held_, {});
   for (const auto& [process, cause] : taken_) deaths.push_back({process, cause});
   return deaths;
+}
+
+void Burst::drop(const std::function<bool(Cause)>& is_spared) {
+  std::erase_if(held_, [&](const auto& death) { return is_spared(death.second); });
+  lone_ = lone_ && !held_.empty();
 }
 
 Time Burst::deadline(Time now) const {

@@ -2,6 +2,7 @@
 // coming, so that the loss of a rack is one epoch and one rebuild.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -20,14 +21,12 @@ class Burst {
 
   struct Signs {
     bool judged = false;    // some nodes' members are to be evicted
-    bool suspects = false;  // other nodes with members are late
-    // Thousands of attaches wait. After a power cut, the old processes are found dead meanwhile,
-    // node by node, so no death is a lone one.
-    bool flood = false;
+    bool suspects = false;  // more nodes with members seem to be dying
   };
   // Whether to publish now. If so, take() the processes that have died.
   [[nodiscard]] bool due(Time now, Signs signs);
   [[nodiscard]] std::vector<Death> take();
+  void drop(const std::function<bool(Cause)>& is_spared);
   // The directory now shows what came of those taken. One that was spared can be reported again.
   void end_round() { taken_.clear(); }
   // Signs are not foreseen here: ask due() again whenever they change.

@@ -5,92 +5,88 @@
 namespace pset {
 namespace {
 
-constexpr int kStretchLastsInTimeouts = 5;
-constexpr int kLongestStretchInTimeouts = 3;
-constexpr int kStandingInTimeouts = 5;
 constexpr int kGoneInTimeouts = 3;
 
 }  // namespace
 
-Silence::Silence(const Settings& settings, Time now, Duration head_start)
+// Witnesses' counts go on through an election, so a node has one beat to answer in the new term.
+Silence::Silence(const Settings& settings, const Patience& patience, Time now)
     : settings_(settings),
-      head_start_(head_start),
-      ticked_at_(now),
-      timeout_(settings.node_timeout) {}
+      patience_(patience),
+      began_(now + patience.for_reply() - patience.for_kernel()),
+      beat_at_(now) {}
 
-void Silence::inherit(Time now, const Stretch& last) {
-  stretch(now, last.timeout / 2);
-  stretched_until_ = now + last.lasts;
+Silence::Watch& Silence::watch(NodeId node) {
+  if (node.value >= watches_.size()) watches_.resize(node.value + 1, Watch{began_});
+  return watches_[node.value];
 }
 
-std::optional<Stretch> Silence::bequest(Time now) const {
-  if (now >= stretched_until_) return std::nullopt;
-  return Stretch{timeout_, stretched_until_ - now};
+// The node may have come back during the election, so it keeps time to show that.
+void Silence::inherit(const std::vector<Lapse>& lapses, Duration age) {
+  for (const Lapse& lapse : lapses) {
+    Watch& known = watch(lapse.node);
+    known.silent = known.unwell =
+        std::min(lapse.length + age, patience_.for_daemon() - patience_.for_election());
+  }
+}
+
+std::vector<Lapse> Silence::lapses(const std::function<bool(NodeId)>& matters) const {
+  std::vector<Lapse> lapses;
+  for (NodeId node; node.value < watches_.size(); node = node.next()) {
+    const Duration length = watches_[node.value].unwell;
+    if (length > patience_.for_reply() && matters(node)) lapses.push_back({node, length});
+  }
+  return lapses;
 }
 
 void Silence::heard(const Tally& tally) {
+  const Bitmap well = tally.alive - tally.ailing;
   heard_.merge(tally.alive);
+  heard_well_.merge(well);
   heard_standing_.merge(tally.standing);
-  // A verdict must not outlast its cause, even until the next tick: new processes may have come.
-  if (!judged_.empty()) judged_ = judged_ - (tally.alive - unvouched_) - tally.standing;
   standing_.merge(tally.standing);
+  // A verdict must not outlast its cause, even until the next beat: new processes may have come.
+  if (!broken_.empty()) broken_ = broken_ - well - (tally.alive & away_);
+  if (!missing_.empty()) missing_ = missing_ - tally.standing;
 }
 
-// A delay that a live daemon has really had must stay well inside the timeout.
-void Silence::stretch(Time now, Duration delay) {
-  if (2 * delay <= settings_.node_timeout) return;
-  timeout_ = std::clamp(2 * delay, timeout_, kLongestStretchInTimeouts * settings_.node_timeout);
-  stretched_until_ = now + kStretchLastsInTimeouts * settings_.node_timeout;
-}
-
-void Silence::tick(Time now, const Bitmap& roster, bool has_quorum, Duration beat_time,
-                   int slowness) {
-  if (now < deadline()) return;
-  const Duration elapsed = now - std::exchange(ticked_at_, now);
-  if (now >= stretched_until_) timeout_ = settings_.node_timeout;
-  stretch(now, 2 * beat_time);
-
-  // After a loss of the majority or a long stall of its own, the coordinator knows less of who is
-  // silent: each such moment cancels one of silence. A short stall only does not count, or a
-  // stutter would hide the dead.
-  const bool stalled = elapsed > 2 * settings_.beat_interval();
-  const bool blind = stalled || !has_quorum;
-  const bool forgetting = stalled ? elapsed > settings_.election_timeout : !has_quorum;
-  late_ = judged_ = unvouched_ = gone_ = {};
+void Silence::beat(Time now, const Bitmap& roster, bool has_quorum) {
+  const Duration gap = std::min(now - std::exchange(beat_at_, now), 2 * settings_.beat_interval());
+  late_ = away_ = broken_ = missing_ = gone_ = {};
   roster.for_each([&](NodeId node) {
-    if (node.value >= watches_.size()) watches_.resize(node.value + 1, Watch{head_start_});
-    Watch& watch = watches_[node.value];
-    if (forgetting) {
-      watch.silent =
-          std::max(watch.silent - elapsed, std::min(watch.silent, settings_.election_timeout / 2));
-    }
-    update(now, node, blind ? Duration() : std::min(elapsed, 2 * interval()) / slowness);
+    if (!has_quorum) watch(node).asked_at = now;
+    update(now, node, has_quorum ? gap : Duration());
   });
-  shifted_ += (late_ == judged_ ? interval() / 8 : interval()) / slowness;
-  head_start_ = {};
+  began_ = std::max(began_, has_quorum ? Time() : now);
   standing_ = standing_ - late_;
-  heard_ = heard_standing_ = {};
+  heard_ = heard_well_ = heard_standing_ = {};
 }
 
-void Silence::update(Time now, NodeId node, Duration elapsed) {
-  Watch& watch = watches_[node.value];
-  if (!heard_.test(node)) {
-    watch.silent += elapsed;
-  } else {
-    if (watch.answered && watch.silent < settings_.node_timeout) stretch(now, watch.silent);
-    watch.silent = {};
-    watch.answered = true;
-  }
-  const bool vouched = heard_standing_.test(node);
-  watch.out_of_standing = vouched ? Duration() : watch.out_of_standing + elapsed;
-  // One that was away has had no chance to be admitted.
-  if (watch.silent >= timeout_) watch.out_of_standing = {};
-  if (watch.out_of_standing >= settings_.election_timeout) standing_.clear(node);
+void Silence::update(Time now, NodeId node, Duration step) {
+  Watch& watch = this->watch(node);
+  const auto count = [&](Duration& length, const Bitmap& heard) {
+    length = heard.test(node) ? Duration() : length + step;
+  };
+  count(watch.unwell, heard_well_);
+  // One that was away has had no chance to catch up, or to be admitted.
+  if (heard_.test(node) && watch.silent >= settings_.node_timeout) watch.unwell = {};
+  count(watch.silent, heard_);
+  count(watch.out_of_standing, heard_standing_);
+  if (heard_.test(node)) watch.asked_at = now;
 
-  if (watch.out_of_standing >= kStandingInTimeouts * timeout_) unvouched_.set(node);
-  if (watch.silent >= timeout_ || unvouched_.test(node)) judged_.set(node);
-  if (watch.silent >= kGoneInTimeouts * settings_.node_timeout) gone_.set(node);
-  if (watch.silent >= settings_.election_timeout / 2 || judged_.test(node)) late_.set(node);
+  if (watch.silent >= settings_.node_timeout) away_.set(node);
+  if (watch.unwell >= patience_.for_daemon()) broken_.set(node);
+  if (watch.silent + settings_.beat_interval() / 2 > patience_.for_reply() || broken_.test(node)) {
+    late_.set(node);
+  }
+  if (watch.out_of_standing >= patience_.for_election()) standing_.clear(node);
+  if (watch.out_of_standing >= settings_.node_timeout) missing_.set(node);
+  if (watch.out_of_standing >= kGoneInTimeouts * settings_.node_timeout) gone_.set(node);
+}
+
+Time Silence::unanswered_since(NodeId node) const {
+  if (heard_.test(node)) return kNever;
+  return node.value < watches_.size() ? watches_[node.value].asked_at : began_;
 }
 
 }  // namespace pset

@@ -7,12 +7,7 @@
 namespace pset {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr int kStepsInAFlush = 8;
-// After so long without a coordinator the trouble is not a launch, and mending must go at full
-// pace.
-constexpr int kLaunchTrustedInTimeouts = 4;
 
 }  // namespace
 
@@ -20,21 +15,32 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
     : self_(std::move(config.self)),
       wall_offset_(config.wall_offset),
       hosts_digest_(digest_of(config.hosts)),
-      log_(Membership(self_.address, config.incarnation, config.hosts), recovered, disk),
+      log_(Membership(self_.address, config.incarnation, config.hosts), recovered, disk,
+           config.unwritten_bytes),
+      clock_(now),
+      patience_(log_.settings()),
       voter_(log_, hosts_digest_),
       catch_up_(log_, self_.address, now),
-      election_(log_, now),
-      tree_(log_, outbox_),
-      relay_(log_, voter_, tree_, outbox_),
+      election_(log_, patience_, now),
+      tree_(log_, patience_, outbox_),
+      relay_(log_, patience_, voter_, tree_, outbox_),
       upstream_(log_, self_.address, outbox_),
       applier_(log_),
       tenure_(log_, catch_up_, upstream_, outbox_, self_, recovered.readable),
-      deadline_(now) {}
+      lookout_(log_, patience_, applier_.directory(), tree_) {}
+
+Time Node::Machine::enter(Time real) {
+  const Duration stall = clock_.advance(real, log_.settings().beat_interval());
+  patience_.tick(clock_.now());
+  if (stall > Duration()) patience_.note_stall(stall);
+  return clock_.now();
+}
 
 void Node::Machine::receive(Time now, Address from, const Message& message) {
   const JobId job = voter_.reserved_for(now).value_or(log_.genesis().job);
   if (job != JobId() && message.job != JobId() && message.job != job) return;
   tree_.heard(from);
+  lookout_.heard(from);
   std::visit(Overloaded{
                  [&](const Down& down) { receive_wave(now, from, down); },
                  [&](const Up& up) {
@@ -47,6 +53,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  [&](const AskAnswer& answer) { upstream_.answer(answer); },
                  [&](const Pull& pull) { catch_up_.serve(now, from, pull); },
                  [&](const Pulled& pulled) { catch_up_.receive(now, from, pulled); },
+                 [&](const Testimonies& testimonies) { lookout_.pass_on(testimonies); },
              },
              message.body);
 }
@@ -61,20 +68,23 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
     catch_up_.want(now, from, segment->last(), segment->commit);
     follow_coordinator(now, from, wave, down.route);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
-    if (!in_touch(now)) last_count_ = *shortfall;
+    if (!in_touch()) last_count_ = *shortfall;
   }
-  election_.heard(now, wave);  // last, since a Beat may have said that the next comes later
+  election_.heard(now, wave);  // last, since a Beat may have lengthened the patience
 }
 
 void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave, uint64_t route) {
   if (wave.id.origin == newest_.origin && wave.id.number < newest_.number) return;
   newest_ = wave.id;
   voter_.heard_coordinator(now, wave.origin);
+  coordinator_ = wave.origin;
+  coordinator_heard_ = clock_.real();
   upstream_.follow(now, from, route);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     bulletin_at_ = now;
-    note_launch(now);
+    patience_.adopt(bulletin_.delays);
+    if (beat->routine) lookout_.beat(now, from, wave.origin, bulletin_);
     last_count_ = {bulletin_.turnout};
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
@@ -88,8 +98,7 @@ void Node::Machine::link_lost(Time now, Address peer) {
   if (upstream_.lost(peer)) relay_.break_route();
 }
 
-Result<> Node::Machine::init(Time now, const Genesis& genesis, const Layout& layout,
-                             Duration patience) {
+Result<> Node::Machine::init(const Genesis& genesis, const Layout& layout, Duration wait) {
   if (!log_.empty()) {
     return fail(PSET_CONFLICT, "this daemon already belongs to job {:016x}",
                 log_.genesis().job.value);
@@ -99,30 +108,30 @@ Result<> Node::Machine::init(Time now, const Genesis& genesis, const Layout& lay
     return fail(PSET_BAD_ARGUMENT, "this daemon's own address is not in its host list");
   }
   return genesis.settings.check().and_then([&] { return check_layout(layout); }).map([&] {
-    Entry first{.time = now.time_since_epoch() + wall_offset_,
+    Entry first{.time = wall_time(),
                 .genesis = genesis,
                 .batch = encode(Batch{{Change{.layout = layout}}})};
-    founding_.emplace(log_, std::move(first), hosts_digest_, now, patience);
+    founding_.emplace(log_, patience_, std::move(first), hosts_digest_, clock_.real(), wait);
   });
 }
 
 void Node::Machine::force_recovery(Time now) {
   if (log_.empty()) return;
-  Vouch vouch = recovery_.next(now, log_.settings().election_timeout);
-  const bool first = !vouch.seats.empty() && !voter_.vouched();
+  Vouch vouch =
+      recovery_.next(now, patience_.for_election(), log_.membership().committed().voters());
+  const bool first = !vouch.seats.empty() && !voter_.is_vouched_for();
   questions_.push_back({std::move(vouch)});
-  if (first && !in_touch(now) && !election_.is_standing()) election_.stand(now, questions_);
+  if (first && !in_touch() && !election_.is_standing()) election_.stand(now, questions_);
 }
 
 Effects Node::Machine::flush(Time now) {
-  notice_stall(now);
-  note_launch(now);
-  tenure_.ask_for_seat(now, in_touch(now));
+  tenure_.ask_for_seat(now, in_touch());
+  look_out(now);
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
 
   // Observers may still pass waves to a daemon that has lost its seat; it must pull to get another.
-  const bool served = in_touch(now) && log_.membership().self();
+  const bool served = in_touch() && log_.membership().self();
   if (auto pull = catch_up_.take_pull(now, served)) outbox_.send(pull->first, pull->second);
   for (auto& [peer, pulled] : catch_up_.take_replies(now)) outbox_.send(peer, std::move(pulled));
   if (auto reason = tenure_.reason_to_stop(now, applier_.directory().ended()))
@@ -132,17 +141,15 @@ Effects Node::Machine::flush(Time now) {
   effects_.write = log_.take_write(now);
   effects_.confirmed = upstream_.take_confirmed(applier_.index());
   effects_.rerouted = upstream_.take_rerouted();
-  deadline_ = unfinished || applier_.behind() ? now : next_deadline(now);
+  clock_.expect(unfinished || applier_.busy() ? clock_.real() : next_deadline(now));
   return std::exchange(effects_, {});
 }
 
-void Node::Machine::note_launch(Time now) {
-  const Duration trust = kLaunchTrustedInTimeouts * log_.settings().election_timeout;
-  log_.note_launch(now < bulletin_at_ + std::min(bulletin_.launch_left, trust));
-}
-
-void Node::Machine::notice_stall(Time now) {
-  if (now - deadline_ > log_.settings().beat_interval()) election_.excuse_stall(now);
+void Node::Machine::look_out(Time now) {
+  for (const Testimony& testimony :
+       upstream_.pass_on(lookout_.flush(now, in_touch(), effects_.probes))) {
+    if (steward_) steward_->judge().add(now, testimony);
+  }
 }
 
 // One pass over the parts. True if it gave them more to do.
@@ -168,36 +175,45 @@ bool Node::Machine::step(Time now) {
 
 void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
   if (const auto* census = std::get_if<Census>(&wave.question)) {
-    if (founding_) founding_->count(now, *census, tally);
+    if (founding_) founding_->count(clock_.real(), *census, tally);
     return;
   }
   log_.adopt(tally.term);
   if (std::holds_alternative<Vouch>(wave.question)) {
     recovery_.count(now, tally);
   } else if (steward_) {
-    const bool quorum = log_.membership().quorum(tally, true);
+    const bool quorum = log_.membership().quorum(tally);
     if (const auto confirmed = steward_->count(now, wave, tally, quorum)) {
       upstream_.answer({{wave.id.origin, confirmed->ticket}, confirmed->index});
     }
-  } else if (election_.count(now, wave, tally, voter_.vouched(), questions_)) {
-    const bool unbroken = voter_.coordinator(now, 2 * log_.settings().election_timeout).has_value();
-    steward_.emplace(log_, applier_, now, wall_offset_, unbroken);
-    steward_->inherit(now, bulletin_, bulletin_at_);
-    ++elections_won_;
-    effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
+  } else if (election_.count(now, wave, tally, questions_)) {
+    take_office(now);
   }
 }
 
+void Node::Machine::take_office(Time now) {
+  steward_.emplace(log_, applier_, patience_, now, wall_time());
+  // Counts from before a longer gap may be of another silence.
+  if (in_touch()) steward_->judge().inherit(bulletin_, now - bulletin_at_);
+  ++elections_won_;
+  effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
+}
+
 void Node::Machine::run_role(Time now) {
-  if (founding_ && founding_->tick(now, questions_)) election_.stand(now, questions_);
+  if (founding_ && founding_->tick(clock_.real(), questions_)) election_.stand(now, questions_);
   if (steward_ && steward_->must_step_down(now)) {
+    const bool deposed = steward_->term() != log_.term();
     steward_.reset();
     effects_.notes.emplace_back("no longer the coordinator");
     // If only a failed candidate's term deposed it, the others will have it back at once.
-    election_.stand(now, questions_);
+    if (deposed) {
+      election_.stand(now, questions_);
+    } else {
+      election_.give_way(now);
+    }
   }
   if (steward_) {
-    steward_->tick(now, questions_);
+    steward_->tick(now, wall_time(), questions_);
     return;
   }
   election_.tick(now, bulletin_.late, questions_);
@@ -206,29 +222,39 @@ void Node::Machine::run_role(Time now) {
   }
 }
 
+// In real time. A founding goes by that too, since the others' reservations run out while it
+// stalls.
 Time Node::Machine::next_deadline(Time now) const {
-  return std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
-                   upstream_.deadline(), steward_ ? steward_->deadline(now) : election_.deadline(),
-                   founding_ ? founding_->deadline() : kNever, tenure_.deadline()});
+  const Time due =
+      std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
+                upstream_.deadline(), steward_ ? steward_->deadline(now) : election_.deadline(),
+                tenure_.deadline(), lookout_.deadline()});
+  return std::min(clock_.to_real(due), founding_ ? founding_->deadline() : kNever);
 }
 
-bool Node::Machine::in_touch(Time now) const {
-  return voter_.coordinator(now, 3 * log_.settings().election_timeout / 2).has_value();
+// Longer than an outage within the ride-through, with the time to mend the links after it.
+bool Node::Machine::in_touch(Time real) const {
+  const Settings& settings = log_.settings();
+  const Duration span =
+      settings.ride_through() + settings.beat_interval() + patience_.for_election();
+  return coordinator_ && real < coordinator_heard_ + span;
 }
 
-NodeStatus Node::Machine::status(Time now) const {
+NodeStatus Node::Machine::status(Time real) const {
   const bool founding = founding_ && log_.empty();
   const Turnout turnout = founding ? founding_->turnout() : last_count_.turnout;
   return {.job = log_.genesis().job,
           .self = log_.membership().self(),
           .good_standing = log_.membership().good_standing(),
-          .in_touch = in_touch(now),
-          .coordinator = voter_.coordinator(now, log_.settings().election_timeout),
+          .in_touch = in_touch(real),
+          .coordinator = real < coordinator_heard_ + log_.settings().election_timeout
+                             ? coordinator_
+                             : std::nullopt,
           .term = log_.term(),
           .last = log_.last(),
           .commit = log_.commit(),
           .applied = applier_.index(),
-          .children = tree_.working_children(now),
+          .children = tree_.working_children(clock_.now()),
           .late = bulletin_.late,
           .stuck = bulletin_.stuck,
           .answering = turnout.answering,

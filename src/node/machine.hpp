@@ -9,7 +9,9 @@
 #include "agreement/recovery.hpp"
 #include "agreement/voter.hpp"
 #include "node/applier.hpp"
+#include "node/lookout.hpp"
 #include "node/node.hpp"
+#include "node/running_clock.hpp"
 #include "node/steward.hpp"
 #include "node/tenure.hpp"
 #include "node/upstream.hpp"
@@ -21,22 +23,29 @@ class Node::Machine {
  public:
   Machine(NodeConfig config, const Recovered& recovered, LogReader& disk, Time now);
 
+  // The daemon runs at the time `real`. Returns its running time, which all the parts go by.
+  Time enter(Time real);
   void receive(Time now, Address from, const Message& message);
   void link_lost(Time now, Address peer);
-  [[nodiscard]] Result<> init(Time now, const Genesis& genesis, const Layout& layout,
-                              Duration patience);
+  [[nodiscard]] Result<> init(const Genesis& genesis, const Layout& layout, Duration wait);
   void force_recovery(Time now);
   [[nodiscard]] Effects flush(Time now);
-  [[nodiscard]] bool in_touch(Time now) const;
-  [[nodiscard]] NodeStatus status(Time now) const;
+
+  // A daemon that has stalled is out of touch, whatever the cause. So these take the real time.
+  [[nodiscard]] bool in_touch(Time real) const;
+  [[nodiscard]] NodeStatus status(Time real) const;
 
  private:
   friend class Node;  // for the calls that go straight to one part
 
   void receive_wave(Time now, Address from, const Down& down);
   void follow_coordinator(Time now, Address from, const Wave& wave, uint64_t route);
-  void note_launch(Time now);
-  void notice_stall(Time now);
+  void look_out(Time now);
+  void take_office(Time now);
+  [[nodiscard]] bool in_touch() const { return in_touch(clock_.real()); }
+  [[nodiscard]] Duration wall_time() const {
+    return clock_.real().time_since_epoch() + wall_offset_;
+  }
   bool step(Time now);
   void count(Time now, const Wave& wave, const Tally& tally);
   void run_role(Time now);
@@ -47,6 +56,8 @@ class Node::Machine {
   uint64_t hosts_digest_;
   Outbox outbox_;
   Log log_;
+  RunningClock clock_;
+  Patience patience_;
   Voter voter_;
   CatchUp catch_up_;
   Election election_;
@@ -55,6 +66,7 @@ class Node::Machine {
   Upstream upstream_;
   Applier applier_;
   Tenure tenure_;
+  Lookout lookout_;
   std::optional<Steward> steward_;
   std::optional<Founding> founding_;
 
@@ -65,7 +77,8 @@ class Node::Machine {
   Shortfall last_count_;  // of the last beat, or of a later failed election
   WaveId newest_;         // of the coordinator's waves
   Recovery recovery_;
-  Time deadline_;
+  std::optional<NodeId> coordinator_;
+  Time coordinator_heard_{};  // in real time
   uint64_t elections_won_ = 0;
 };
 

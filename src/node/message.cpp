@@ -77,6 +77,14 @@ std::string describe(const Message& message) {
           },
           [](const Pull& pull) { return fmt::format("pull after {}", pull.after.value); },
           [](const Pulled& pulled) { return "pulled " + text(pulled.log); },
+          [](const Testimonies& testimonies) {
+            std::string line = "testimony";
+            for (const Testimony& word : testimonies.given) {
+              line += fmt::format(" {} of {} {}ms{}", word.witness.value, word.node.value,
+                                  word.silent.count() / 1000, word.ended ? " ended" : "");
+            }
+            return line;
+          },
       },
       message.body);
 }

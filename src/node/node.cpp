@@ -10,16 +10,26 @@ Node::Node(NodeConfig config, const Recovered& recovered, LogReader& disk, Time 
 Node::~Node() = default;
 
 void Node::receive(Time now, Address from, const Message& message) {
-  machine_->receive(now, from, message);
+  machine_->receive(machine_->enter(now), from, message);
 }
 
-void Node::link_lost(Time now, Address peer) { machine_->link_lost(now, peer); }
+void Node::link_lost(Time now, Address peer) { machine_->link_lost(machine_->enter(now), peer); }
 
-void Node::probed(Time /*now*/, Address /*peer*/, Probed /*answer*/) {}
+// A refusal is as good as silence: the daemon is gone, though it may come back.
+void Node::probed(Time now, Address peer, Probed answer) {
+  machine_->enter(now);
+  if (answer == Probed::kListening) machine_->lookout_.accepted(peer);
+}
 
 void Node::write_finished(Time /*now*/) { machine_->log_.write_finished(); }
 
-std::optional<Write> Node::last_write(Time now) { return machine_->log_.take_last_write(now); }
+void Node::write_failed(Time now, Index intact) {
+  machine_->log_.write_failed(machine_->enter(now), intact);
+}
+
+std::optional<Write> Node::last_write(Time now) {
+  return machine_->log_.take_last_write(machine_->enter(now));
+}
 
 void Node::submit(Time now, Request request) {
   const auto seat = self();
@@ -27,7 +37,7 @@ void Node::submit(Time now, Request request) {
   request.node = *seat;
   Upward upward;
   upward.requests.push_back(std::move(request));
-  machine_->upstream_.add(now, std::move(upward));
+  machine_->upstream_.add(machine_->enter(now), std::move(upward));
 }
 
 void Node::arrive(Time now, Arrival arrival) {
@@ -35,33 +45,35 @@ void Node::arrive(Time now, Arrival arrival) {
   const SetPointer set = directory().view().find(arrival.set.name);
   Upward upward{.urgent = set && set->members.size() <= kSmallSet};
   upward.arrivals.push_back(std::move(arrival));
-  machine_->upstream_.add(now, std::move(upward));
+  machine_->upstream_.add(machine_->enter(now), std::move(upward));
 }
 
 void Node::report(Time now, const Death& death) {
-  machine_->upstream_.add(now, {.deaths = {death}});
+  machine_->upstream_.add(machine_->enter(now), {.deaths = {death}});
 }
 
-Ticket Node::ask_latest(Time now) { return machine_->upstream_.ask(now); }
+Ticket Node::ask_latest(Time now) { return machine_->upstream_.ask(machine_->enter(now)); }
 
 Result<> Node::init(Time now, const Genesis& genesis, const Layout& layout, Duration patience) {
-  return machine_->init(now, genesis, layout, patience);
+  machine_->enter(now);
+  return machine_->init(genesis, layout, patience);
 }
 
 void Node::retire(Time now, const std::vector<NodeId>& nodes) {
-  machine_->upstream_.add(now, {.roster = {.retire = nodes}});
+  machine_->upstream_.add(machine_->enter(now), {.roster = {.retire = nodes}});
 }
 
-void Node::force_recovery(Time now) { machine_->force_recovery(now); }
+void Node::force_recovery(Time now) { machine_->force_recovery(machine_->enter(now)); }
 
-Effects Node::flush(Time now) { return machine_->flush(now); }
+Effects Node::flush(Time now) { return machine_->flush(machine_->enter(now)); }
 
-Time Node::deadline() const { return machine_->deadline_; }
+Time Node::deadline() const { return machine_->clock_.due(); }
 
 const Directory& Node::directory() const { return machine_->applier_.directory(); }
 
 Index Node::applied() const { return machine_->applier_.index(); }
 
+bool Node::voteless() const { return machine_->log_.voteless(); }
 bool Node::is_replaying() const { return machine_->applier_.behind(); }
 
 Result<EntryPointer> Node::entry(Index index) {

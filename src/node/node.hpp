@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "agreement/entry.hpp"
+#include "agreement/log.hpp"
 #include "agreement/roster.hpp"
 #include "directory/directory.hpp"
 #include "node/message.hpp"
@@ -24,6 +24,7 @@ struct NodeConfig {
   std::vector<Host> hosts;
   Incarnation incarnation;  // random, new at every start; also seeds the node's draws
   Duration wall_offset{};   // time since the Unix epoch, less Time's own count
+  size_t unwritten_bytes = kUnwrittenBytes;  // the most that it keeps for a disk that lags
 };
 
 struct Applied {
@@ -47,7 +48,8 @@ struct Effects {
   // The way to the coordinator has changed: repeat requests, arrivals and deaths now.
   bool rerouted = false;
   // The daemon must exit: the job has ended (PSET_ENDED), or this seat is retired or taken
-  // (PSET_EVICTED). With PSET_SYSTEM_ERROR the log could not be read.
+  // (PSET_EVICTED), or the job has lost entries that it holds as committed (PSET_CONFLICT). With
+  // PSET_SYSTEM_ERROR the log could not be read.
   std::optional<Error> stop;
   std::vector<std::string> notes;  // rare events, for the daemon's log
 };
@@ -86,8 +88,10 @@ class Node {
   // A hint that messages to or from `peer` may have been lost: a link broke or could not be made.
   void link_lost(Time now, Address peer);
   void probed(Time now, Address peer, Probed answer);
-  // After a failed write, make no further call: start a new incarnation instead.
   void write_finished(Time now);
+  // In its place, or whenever the disk is found wanting. It still holds its first `intact` entries.
+  // The node goes on without a vote, and writes again twice a second.
+  void write_failed(Time now, Index intact);
 
   // ---- For this node's processes. Each is sent once, if there is a coordinator to send it to; the
   // caller repeats it when rerouted, and a few times a second, until the log shows its effect. ----
@@ -118,7 +122,9 @@ class Node {
   [[nodiscard]] Index applied() const;
   // Whether it holds committed entries that it has yet to apply.
   [[nodiscard]] bool is_replaying() const;
-  // An applied entry, from memory or the disk.
+  [[nodiscard]] bool voteless() const;
+  // An applied entry, from memory or the disk. These two can fail with PSET_PENDING: ask again
+  // after a later flush.
   [[nodiscard]] Result<EntryPointer> entry(Index index);
   [[nodiscard]] Result<SetPointer> history(const SetName& set);
   // As committed. Before `pset init`, the host list.

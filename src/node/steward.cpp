@@ -16,20 +16,12 @@ void move_all(std::vector<T>& from, std::vector<T>& to) {
 
 }  // namespace
 
-Steward::Steward(Log& log, const Applier& applier, Time now, Duration wall_offset, bool unbroken)
+Steward::Steward(Log& log, const Applier& applier, Patience& patience, Time now, Duration wall_time)
     : log_(log),
       applier_(applier),
-      wall_offset_(wall_offset),
-      coordinator_(log, now, now.time_since_epoch() + wall_offset),
-      silence_(log.settings(), now, unbroken ? log.settings().election_timeout / 2 : Duration()),
-      burst_(log.settings()) {}
-
-void Steward::inherit(Time now, const Bulletin& last, Time heard_at) {
-  if (last.stretch) {
-    silence_.inherit(now, {last.stretch->timeout, heard_at + last.stretch->lasts - now});
-  }
-  launch_.inherit(heard_at + last.launch_left);
-}
+      patience_(patience),
+      coordinator_(log, patience, now, wall_time),
+      judge_(log, applier.directory(), patience, now) {}
 
 void Steward::receive(Time now, Upward upward) {
   if (upward.ask) coordinator_.ask(now, upward.ask->ticket, upward.ask->last);
@@ -46,9 +38,7 @@ bool Steward::is_own(const Wave& wave) const {
 }
 
 void Steward::heard(const Wave& wave, const Tally& fresh) {
-  if (!is_own(wave)) return;
-  silence_.heard(fresh);
-  launch_.heard(fresh.alive);
+  if (is_own(wave)) judge_.heard(fresh);
 }
 
 std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tally& tally,
@@ -62,26 +52,23 @@ std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tal
   return quorum ? coordinator_.count(now, wave) : std::nullopt;
 }
 
-void Steward::tick(Time now, Questions& questions) {
-  if (coordinator_.making_way(now)) silence_.skip_to(now);
-  const bool has_quorum = coordinator_.has_quorum(now, 2 * log_.beat_interval());
-  silence_.tick(now, log_.membership().committed().voters(), has_quorum, coordinator_.beat_time(),
-                log_.slowness());
-  if (log_.membership().self() && !log_.membership().good_standing()) launch_.renew(now);
-  launch_.tick(log_.membership().committed().voters(), silence_.judged());
+void Steward::tick(Time now, Duration wall_time, Questions& questions) {
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
-  if (can_propose()) burst_.end_round();
+  if (can_propose()) judge_.begin_turn();
   if (planner_) hand_over(now);
-  if (can_propose()) propose(now);
-  const auto bulletin = [&] {
-    return Bulletin{silence_.late(),
-                    planner_ ? planner_->stuck_meetings(now) : std::vector<StuckMeeting>(),
-                    turnout_,
-                    silence_.shift(),
-                    launch_.time_left(now),
-                    silence_.bequest(now)};
-  };
-  coordinator_.tick(now, silence_.standing().count(), bulletin, questions);
+  if (can_propose()) propose(now, wall_time);
+  coordinator_.tick(
+      now, judge_.silence().standing().count(),
+      [&](bool routine) { return bulletin(now, routine); }, questions);
+}
+
+Bulletin Steward::bulletin(Time now, bool routine) {
+  if (routine) judge_.beat(now, coordinator_.has_quorum(now));
+  Bulletin bulletin = judge_.bulletin();
+  if (planner_) bulletin.stuck = planner_->stuck_meetings(now);
+  bulletin.turnout = turnout_;
+  bulletin.delays = patience_.seen();
+  return bulletin;
 }
 
 void Steward::hand_over(Time now) {
@@ -92,20 +79,15 @@ void Steward::hand_over(Time now) {
     senders.alive.set(request.node);
     planner_->submit(std::move(request));
   }
-  silence_.heard(senders);  // a request can overtake its node's reply to a beat
+  judge_.heard(senders);  // a request can overtake its node's reply to a beat
   for (const Arrival& arrival : inbox.arrivals) planner_->arrive(arrival, now);
-  for (const Death& death : inbox.deaths) {
-    const auto process = applier_.directory().process(death.process);
-    if (process && process->live) burst_.add(now, death);
-  }
+  for (const Death& death : inbox.deaths) judge_.add(now, death);
 }
 
-void Steward::propose(Time now) {
+void Steward::propose(Time now, Duration wall_time) {
   release_deaths(now);
   evict_retired();
-  const Duration wall_time = now.time_since_epoch() + wall_offset_;
-  const Batch batch = planner_->plan({log_.last().next(), now, wall_time, silence_.late()});
-  launch_.note(now, batch, applier_.directory(), *planner_);
+  const Batch batch = planner_->plan({log_.last().next(), now, wall_time, judge_.silence().late()});
   auto roster = plan_roster(now, batch);
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
   const Membership& membership = log_.membership();
@@ -123,33 +105,21 @@ std::shared_ptr<const RosterChange> Steward::plan_roster(Time now, const Batch& 
   roster_rest_.end_round(now);
   if (now < resizing_until_) roster_rest_.cut_short(now);
   if (now < roster_rest_.until() && batch.changes.empty()) return nullptr;
+  const Silence& silence = judge_.silence();
   auto roster =
       plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
-                         {silence_.standing(), silence_.judged(), silence_.gone()});
+                         {silence.standing(), silence.missing(), silence.gone()});
   if (!roster) return nullptr;
   roster_rest_.begin_round(now);
-  launch_.note_admitted(now, roster->admitted);
   return roster;
 }
 
 void Steward::release_deaths(Time now) {
-  const Directory& directory = applier_.directory();
-  std::vector<NodeId> judged;
-  bool suspects = false;
-  if (!directory.held() && !directory.ended()) {
-    silence_.late().for_each([&](NodeId node) {
-      if (!directory.has_live_processes(node) || planner_->is_launching(now, node)) return;
-      if (silence_.judged().test(node)) {
-        judged.push_back(node);
-      } else {
-        suspects = true;
-      }
-    });
-  }
-  if (!burst_.due(now, {!judged.empty(), suspects, planner_->is_flooded()})) return;
+  const std::optional<Verdicts> verdicts = judge_.take_verdicts(now);
+  if (!verdicts) return;
   coordinator_.make_way(now);
-  for (const Death& death : burst_.take()) planner_->evict(death);
-  for (const NodeId node : judged) planner_->evict_node(node, Cause::kNodeSilent);
+  for (const Death& death : verdicts->deaths) planner_->evict(death);
+  for (const NodeId node : verdicts->nodes) planner_->evict_node(node, Cause::kNodeSilent);
 }
 
 // Looked at after every round, since an attach may have been waiting when its node was retired.
@@ -165,9 +135,9 @@ void Steward::evict_retired() {
 }
 
 Time Steward::deadline(Time now) const {
-  const Time routine = std::min(coordinator_.deadline(), silence_.deadline());
+  const Time routine = coordinator_.deadline();
   if (!planner_ || !can_propose()) return routine;
-  return std::min({routine, burst_.deadline(now), planner_->deadline(),
+  return std::min({routine, judge_.deadline(now), planner_->deadline(),
                    roster_requests_.size() == 0 ? kNever : roster_rest_.until()});
 }
 

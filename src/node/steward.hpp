@@ -4,10 +4,9 @@
 #include <optional>
 
 #include "agreement/coordinator.hpp"
-#include "detector/burst.hpp"
-#include "detector/launch_watch.hpp"
-#include "detector/silence.hpp"
+#include "detector/judge.hpp"
 #include "directory/planner.hpp"
+#include "directory/rest.hpp"
 #include "node/applier.hpp"
 #include "overlay/message.hpp"
 
@@ -15,11 +14,10 @@ namespace pset {
 
 class Steward {
  public:
-  // `unbroken`: the job had a coordinator until about one election ago.
-  Steward(Log& log, const Applier& applier, Time now, Duration wall_offset, bool unbroken);
-
-  // Goes on with the patience of the last coordinator, whose last beat came at `heard_at`.
-  void inherit(Time now, const Bulletin& last, Time heard_at);
+  // `wall_time` is the time since the Unix epoch.
+  Steward(Log& log, const Applier& applier, Patience& patience, Time now, Duration wall_time);
+  [[nodiscard]] Term term() const { return coordinator_.term(); }
+  [[nodiscard]] Judge& judge() { return judge_; }
 
   void receive(Time now, Upward upward);
   // Takes only the replies that have just come: a straggler must not renew a wave's older ones.
@@ -27,28 +25,27 @@ class Steward {
   // Takes the tally so far of one of this daemon's waves.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave, const Tally& tally,
                                                   bool quorum);
-  void tick(Time now, Questions& questions);
+  void tick(Time now, Duration wall_time, Questions& questions);
   [[nodiscard]] Time deadline(Time now) const;
   [[nodiscard]] bool must_step_down(Time now) const { return coordinator_.must_step_down(now); }
 
  private:
   [[nodiscard]] bool is_own(const Wave& wave) const;
   void hand_over(Time now);
-  void propose(Time now);
+  void propose(Time now, Duration wall_time);
   [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster(Time now, const Batch& batch);
   void release_deaths(Time now);
   void evict_retired();
+  [[nodiscard]] Bulletin bulletin(Time now, bool routine);
   [[nodiscard]] bool can_propose() const {
     return coordinator_.idle() && !applier_.behind() && log_.membership().self();
   }
 
   Log& log_;
   const Applier& applier_;
-  Duration wall_offset_;
+  const Patience& patience_;
   Coordinator coordinator_;
-  Silence silence_;
-  Burst burst_;
-  LaunchWatch launch_;
+  Judge judge_;
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   RosterRequests roster_requests_;

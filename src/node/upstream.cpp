@@ -37,11 +37,22 @@ std::optional<Upward> Upstream::flush(Time now, uint32_t children) {
   }
   auto upward = uplink_.take(now, parent_ == self_ ? 0 : children);
   if (parent_ == self_) return upward;
-  // A daemon that restarts can be given a wave by its own child, and the two then follow each other
-  // until the next one. What has gone further than any tree is deep is going round in a circle.
-  const uint32_t most_hops = kDetourHops + std::bit_width(log_.membership().latest().seats());
-  if (upward && parent_ && upward->hops++ < most_hops) outbox_.send(*parent_, std::move(*upward));
+  if (upward && parent_ && upward->hops++ < most_hops()) outbox_.send(*parent_, std::move(*upward));
   return std::nullopt;
+}
+
+std::vector<Testimony> Upstream::pass_on(Testimonies testimonies) {
+  if (parent_ == self_) return std::move(testimonies.given);
+  if (!testimonies.given.empty() && parent_ && testimonies.hops++ < most_hops()) {
+    outbox_.send(*parent_, std::move(testimonies));
+  }
+  return {};
+}
+
+// A daemon that restarts can be given a wave by its own child, and the two then follow each other
+// until the next one. What has gone further than any tree is deep is going round in a circle.
+uint32_t Upstream::most_hops() const {
+  return kDetourHops + std::bit_width(log_.membership().latest().seats());
 }
 
 Ticket Upstream::ask(Time now) {

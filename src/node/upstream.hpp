@@ -24,6 +24,9 @@ class Upstream {
   // Sends what is due. At the coordinator, returns it instead.
   [[nodiscard]] std::optional<Upward> flush(Time now, uint32_t children);
 
+  // Sends them on at once. At the coordinator, returns them instead.
+  [[nodiscard]] std::vector<Testimony> pass_on(Testimonies testimonies);
+
   [[nodiscard]] Ticket ask(Time now);
   void answer(const AskAnswer& answer);
   // The newest answered ask whose index has been applied, once.
@@ -32,6 +35,8 @@ class Upstream {
   [[nodiscard]] Time deadline() const { return std::min(uplink_.deadline(), ask_at_); }
 
  private:
+  [[nodiscard]] uint32_t most_hops() const;
+
   const Log& log_;
   Address self_;
   Outbox& outbox_;

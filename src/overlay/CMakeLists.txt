@@ -1,1 +1,1 @@
-pset_library(overlay pset_agreement)
+pset_library(overlay pset_detector)

@@ -8,6 +8,7 @@
 #include "agreement/catch_up.hpp"
 #include "agreement/quorum.hpp"
 #include "agreement/roster_requests.hpp"
+#include "detector/testimony.hpp"
 
 namespace pset {
 
@@ -70,7 +71,7 @@ struct Upward {
   PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops, urgent)
 };
 
-using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled>;
+using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled, Testimonies>;
 
 struct Message {
   JobId job;  // 0 from a daemon that has no log yet

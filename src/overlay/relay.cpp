@@ -108,7 +108,7 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
 void Relay::send_down(Time now, Passage& passage, const Child& child) {
   outbox_.send(child.address, Down{passage.wave, child.arc, passage.route});
   if (!passage.wave->wants_reply()) return;
-  tree_.await(now, child.arc);
+  tree_.await(now, child.arc, std::holds_alternative<Beat>(passage.wave->question));
   std::erase_if(passage.awaited, [&](const Child& other) { return other.arc == child.arc; });
   passage.awaited.push_back(child);
 }
@@ -135,7 +135,7 @@ void Relay::observe(Time now, const Passage& passage) {
 
 void Relay::receive(Time now, Address from, const Up& up) {
   const auto ward = std::ranges::find(wards_, from, &Ward::address);
-  if (up.orphan && ward != wards_.end()) ward->until = now + log_.election_timeout();
+  if (up.orphan && ward != wards_.end()) ward->until = now + patience_.for_election();
   Passage* passage = find(up.wave);
   if (!passage) return pass_on_life(now, from, up.tally.alive);
   add(now, *passage, up.tally);
@@ -163,7 +163,7 @@ void Relay::receive_pong(Time now, Address from) {
     // The newest wave of each kind says all that the older ones did.
     std::vector<Passage*> newest;
     for (Passage& passage : passages_) {
-      const bool recent = now < passage.arrived + 2 * log_.election_timeout();
+      const bool recent = now < passage.arrived + 2 * patience_.for_election();
       if (!recent || std::ranges::count(passage.branches, child.arc) == 0) continue;
       std::erase_if(newest, [&](const Passage* other) {
         return other->wave->kind() == passage.wave->kind();
@@ -217,7 +217,7 @@ void Relay::report(Time now, Passage& passage) {
         return tree_.late(child.arc);
       });
   if (!complete && now < passage.partial_at) return;
-  const bool orphan = now >= in_tree_at_ + 3 * log_.beat_interval() / 2;
+  const bool orphan = now >= in_tree_at_ + 3 * patience_.for_reply() / 2;
   for (const Address parent : passage.parents) {
     outbox_.send(parent, Up{passage.wave->id, passage.tally, complete, orphan});
   }
@@ -234,7 +234,9 @@ void Relay::collect(const std::function<void(const Wave&, const Tally&, const Ta
     const Tally before =
         std::exchange(passage.collected, {.alive = tally.alive, .standing = tally.standing});
     visit(*passage.wave, tally,
-          {.alive = tally.alive - before.alive, .standing = tally.standing - before.standing});
+          {.alive = tally.alive - before.alive,
+           .standing = tally.standing - before.standing,
+           .ailing = tally.ailing});
   }
 }
 

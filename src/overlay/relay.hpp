@@ -12,8 +12,8 @@ namespace pset {
 
 class Relay {
  public:
-  Relay(const Log& log, Voter& voter, Tree& tree, Outbox& outbox)
-      : log_(log), voter_(voter), tree_(tree), outbox_(outbox) {}
+  Relay(const Log& log, const Patience& patience, Voter& voter, Tree& tree, Outbox& outbox)
+      : log_(log), patience_(patience), voter_(voter), tree_(tree), outbox_(outbox) {}
 
   // Sends a question down the tree, and to this daemon's own voter.
   const Wave& launch(Time now, Launch launch);
@@ -64,6 +64,7 @@ class Relay {
   [[nodiscard]] Passage* find(WaveId id);
 
   const Log& log_;
+  const Patience& patience_;
   Voter& voter_;
   Tree& tree_;
   Outbox& outbox_;

@@ -95,18 +95,28 @@ void Tree::delegate(Time now, Arc arc, NodeId origin, std::vector<Child>& childr
   children.push_back({arc, branch->address});
 }
 
-void Tree::await(Time now, Arc arc) {
+void Tree::await(Time now, Arc arc, bool beat) {
   const auto branch = std::ranges::find(branches_, arc, &Branch::arc);
-  if (branch != branches_.end() && !branch->late) {
-    branch->due = std::min(branch->due, now + patience());
+  if (branch == branches_.end()) return;
+  if (!branch->late) branch->due = std::min(branch->due, now + patience());
+  if (beat) branch->doubt_at = std::min(branch->doubt_at, now + log_.settings().doubt_delay());
+}
+
+std::vector<NodeId> Tree::take_doubts(Time now) {
+  std::vector<NodeId> doubts;
+  for (Branch& branch : branches_) {
+    if (now < branch.doubt_at) continue;
+    branch.doubt_at = kNever;
+    doubts.push_back(branch.relay);
   }
+  return doubts;
 }
 
 void Tree::heard(Address peer) {
   for (Branch& branch : branches_) {
     if (branch.address != peer) continue;
     branch.late = false;
-    branch.due = kNever;
+    branch.due = branch.doubt_at = kNever;
     branch.pinged = 0;
   }
 }
@@ -173,7 +183,8 @@ void Tree::look_for_relay(Time now, Branch& branch) {
 
 Time Tree::deadline() const {
   Time earliest = kNever;
-  for (const Branch& branch : branches_) earliest = std::min(earliest, branch.due);
+  for (const Branch& branch : branches_)
+    earliest = std::min({earliest, branch.due, branch.doubt_at});
   return earliest;
 }
 

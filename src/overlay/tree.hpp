@@ -21,7 +21,8 @@ struct Child {
 
 class Tree {
  public:
-  Tree(const Log& log, Outbox& outbox) : log_(log), outbox_(outbox) {}
+  Tree(const Log& log, const Patience& patience, Outbox& outbox)
+      : log_(log), patience_(patience), outbox_(outbox) {}
 
   // Whom to send a wave that this daemon must spread over `arc`. The origin is left out.
   [[nodiscard]] std::vector<Child> children(Time now, Arc arc, NodeId origin);
@@ -29,7 +30,9 @@ class Tree {
   // Daemons to pass over when a relay is first chosen.
   void avoid(Bitmap nodes) { avoided_ = std::move(nodes); }
 
-  void await(Time now, Arc arc);
+  // If it is for a beat, which needs no disk, the child is soon in doubt.
+  void await(Time now, Arc arc, bool beat);
+  [[nodiscard]] std::vector<NodeId> take_doubts(Time now);
   void heard(Address peer);
   void lost(Time now, Address peer);
   // The arcs that `peer` takes over by answering a ping.
@@ -51,6 +54,7 @@ class Tree {
     Time due = kNever;  // when the relay is late or, if it already is, the next pings go out
     bool late = false;
     uint32_t pinged = 0;
+    Time doubt_at = kNever;
   };
 
   void split(Time now, Arc arc, NodeId origin, std::vector<Child>& children);
@@ -58,9 +62,10 @@ class Tree {
   void look_for_relay(Time now, Branch& branch);
   [[nodiscard]] std::span<const NodeId> members(Arc arc);
   [[nodiscard]] Address address_of(NodeId node) const;
-  [[nodiscard]] Duration patience() const { return log_.beat_interval(); }
+  [[nodiscard]] Duration patience() const { return patience_.for_reply(); }
 
   const Log& log_;
+  const Patience& patience_;
   Outbox& outbox_;
   Bitmap audience_;
   std::vector<NodeId> ring_;  // audience_ in key order; a leaf never needs it

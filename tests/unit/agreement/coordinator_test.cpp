@@ -14,7 +14,7 @@ class CoordinatorTest : public testing::Test {
  protected:
   void SetUp() override {
     log_.adopt(Term(1));
-    coordinator_.emplace(log_, kStart, Duration());
+    coordinator_.emplace(log_, patience_, kStart, Duration());
     for (Launch& launch : tick(0ms)) {
       const Wave wave{{Incarnation(1), 1},
                       kJob,
@@ -30,7 +30,7 @@ class CoordinatorTest : public testing::Test {
   Questions tick(Duration at) {
     Questions questions;
     coordinator_->tick(
-        kStart + at, 3, [] { return Bulletin(); }, questions);
+        kStart + at, 3, [](bool) { return Bulletin(); }, questions);
     return questions;
   }
   Beat beat(Duration at) { return std::get<Beat>(tick(at).at(0).question); }
@@ -41,48 +41,17 @@ class CoordinatorTest : public testing::Test {
 
   MemoryDisk disk_;
   Log log_ = disk_.found(0, genesis(3));
+  Patience patience_{log_.settings()};
   std::optional<Coordinator> coordinator_;
   Ticket ticket_;
 };
 
-TEST(Coordinator, BeatsAndRepeatsMoreSlowlyInALargeLaunchUntilItEnds) {
-  MemoryDisk disk;
-  Log log = disk.found(0, genesis(400));
-  log.adopt(Term(1));
-  log.note_launch(true);
-  Coordinator coordinator(log, kStart, Duration());
-  const auto waves_at = [&](Duration at) {
-    Questions questions;
-    coordinator.tick(
-        kStart + at, 3, [] { return Bulletin(); }, questions);
-    return questions.size();
-  };
-  EXPECT_EQ(waves_at(0ms), 2);
-  EXPECT_EQ(coordinator.deadline(), kStart + 300ms);
-  EXPECT_EQ(waves_at(300ms), 1);
-  EXPECT_EQ(waves_at(600ms), 2);
-  log.note_launch(false);
-  EXPECT_EQ(waves_at(699ms), 0);
-  EXPECT_EQ(waves_at(700ms), 1);
-  EXPECT_FALSE(coordinator.must_step_down(kStart + 1799ms));
-  EXPECT_TRUE(coordinator.must_step_down(kStart + 1800ms));
-}
-
-TEST(Coordinator, IsMorePatientAsSoonAsALaunchBegins) {
-  MemoryDisk disk;
-  Log log = disk.found(0, genesis(400));
-  log.adopt(Term(1));
-  const Coordinator coordinator(log, kStart, Duration());
-  EXPECT_TRUE(coordinator.must_step_down(kStart + 600ms));
-  log.note_launch(true);
-  EXPECT_FALSE(coordinator.must_step_down(kStart + 1799ms));
-}
-
-TEST(Bulletin, IsRefusedIfItsLaunchCouldNotBe) {
-  for (const Duration left : {Duration(-1), Duration(), kLaunchLasts, kLaunchLasts + Duration(1)}) {
-    EXPECT_EQ(decode<Bulletin>(encode(Bulletin{.launch_left = left})).has_value(),
-              left == Duration() || left == kLaunchLasts);
-  }
+TEST_F(CoordinatorTest, WaitsLongerForAQuorumOnlyAfterABeatThatWasSlow) {
+  EXPECT_TRUE(coordinator_->must_step_down(kStart + 608ms));
+  const Wave slow{{Incarnation(1), 2}, kJob, NodeId(0), kStart.time_since_epoch() + 100ms, beat(100ms)};
+  ASSERT_EQ(coordinator_->count(kStart + 300ms, slow), std::nullopt);
+  EXPECT_FALSE(coordinator_->must_step_down(kStart + 1499ms));
+  EXPECT_TRUE(coordinator_->must_step_down(kStart + 1500ms));
 }
 
 TEST_F(CoordinatorTest, WaitsForMoreAsksUntilTheLastOne) {

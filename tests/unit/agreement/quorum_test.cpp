@@ -75,9 +75,7 @@ TEST(Quorum, ARosterChangeNeedsBothRostersUntilItIsCommitted) {
   MemoryDisk disk;
   Log log = disk.found(0, genesis(3));
   log.append(entry(0, RosterChange{.added = {new_seat(3), new_seat(4)}}));
-  const auto holds = [&](const Bitmap& yes) {
-    return log.membership().quorum({yes, yes, yes}, false);
-  };
+  const auto holds = [&](const Bitmap& yes) { return log.membership().quorum({yes, yes, yes}); };
   EXPECT_FALSE(holds(seats({0, 1})));
   EXPECT_FALSE(holds(seats({0, 3, 4})));
   EXPECT_TRUE(holds(seats({0, 1, 3})));

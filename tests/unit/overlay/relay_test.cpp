@@ -17,8 +17,9 @@ struct Relaying {
   Log log;
   Outbox outbox;
   Voter voter{log, 0};
-  Tree tree{log, outbox};
-  Relay relay{log, voter, tree, outbox};
+  Patience patience{log.settings()};
+  Tree tree{log, patience, outbox};
+  Relay relay{log, patience, voter, tree, outbox};
 };
 
 TEST(Relay, ACandidateAsksItsUncommittedJoinersDirectly) {

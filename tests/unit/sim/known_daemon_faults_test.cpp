@@ -222,7 +222,7 @@ TEST(KnownDaemonFaults, ADaemonStarvedByItsNodesLaunchLosesNoProcess) {
   const Machine starved = stage.leaves().front();
   stage.attach(starved, 0);
   stage.daemon(starved).pause();
-  stage.run_for(7s);
+  stage.run_for(Settings().process_timeout);
   stage.daemon(starved).resume();
   stage.attach(starved, 1);
   stage.settle();
@@ -248,7 +248,7 @@ TEST(KnownDaemonFaults, ANodeThatDiesInItsLaunchIsEvictedThoughARankStaysVacant)
   stage.attach(leaves[1], 0).program().kill();
   stage.attach(leaves[0], 1);
   stage.power_off(leaves[0]);
-  stage.run_for(8200ms);
+  stage.run_for(700ms);
   EXPECT_THAT(stage.members("ocean"), testing::ElementsAre(PSET_VACANT, PSET_VACANT));
 }
 

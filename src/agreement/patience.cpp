@@ -1,0 +1,46 @@
+#include "agreement/patience.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+
+void Patience::tick(Time now) {
+  const Duration elapsed = now - std::exchange(ticked_at_, now);
+  for (Delay* delay : {&seen_.reply, &seen_.outage, &stall_}) {
+    delay->lasts -= elapsed;
+    if (delay->lasts <= Duration()) *delay = {};
+  }
+}
+
+// One that is nearly as long shows that the cause is still there.
+void Patience::note(Delay& longest, Delay seen) {
+  const bool renews = 4 * seen.length >= 3 * longest.length && seen.lasts > longest.lasts;
+  if (renews || seen.length > longest.length) longest = seen;
+}
+
+void Patience::adopt(const Delays& told) {
+  note(seen_.reply, told.reply);
+  note(seen_.outage, told.outage);
+}
+
+Duration Patience::for_reply() const {
+  const Duration beat = settings_.beat_interval();
+  return std::clamp(2 * std::max(seen_.reply.length, stall_.length), beat, 5 * beat);
+}
+
+Duration Patience::for_election() const {
+  return std::max(settings_.election_timeout, 2 * for_reply());
+}
+
+// The sixteenth is for the probes that follow an outage to be answered, though some are lost.
+Duration Patience::for_kernel() const {
+  const Duration least = settings_.ride_through() + settings_.ride_through() / 16;
+  return std::clamp(2 * seen_.outage.length, least, 3 * settings_.node_timeout);
+}
+
+Duration Patience::for_daemon() const {
+  return std::max({settings_.process_timeout, settings_.node_timeout, 2 * for_election()});
+}
+
+}  // namespace pset

@@ -1,0 +1,63 @@
+// How long to wait for others. The settings give the least; delays that were really seen, and that
+// ended well, lengthen it for a while. Beats carry the coordinator's, so it outlives an election.
+#pragma once
+
+#include "agreement/entry.hpp"
+
+namespace pset {
+
+// The longest delay of one kind that has been seen lately.
+struct Delay {
+  static constexpr Duration kRemembered = std::chrono::seconds(5);
+
+  Duration length{};
+  Duration lasts{};  // until it is forgotten
+
+  [[nodiscard]] bool valid() const {
+    return length >= Duration() && length <= std::chrono::days(5) && lasts >= Duration() &&
+           lasts <= kRemembered;
+  }
+  PSET_FIELDS(length, lasts)
+};
+
+struct Delays {
+  Delay reply;   // a beat's wait for its quorum
+  Delay outage;  // a kernel's silence
+
+  PSET_FIELDS(reply, outage)
+};
+
+class Patience {
+ public:
+  // `settings` must outlive it.
+  explicit Patience(const Settings& settings) : settings_(settings) {}
+
+  // Call it before the others, whenever time has passed.
+  void tick(Time now);
+  void note_reply(Duration delay) { note(seen_.reply, {delay, Delay::kRemembered}); }
+  void note_outage(Duration length) { note(seen_.outage, {length, Delay::kRemembered}); }
+  // This daemon was stalled. That may be all of them, but it is no reason for others to wait for
+  // it.
+  void note_stall(Duration length) { note(stall_, {length, Delay::kRemembered}); }
+  void adopt(const Delays& told);
+  [[nodiscard]] const Delays& seen() const { return seen_; }
+
+  // For a daemon's reply to a wave: one beat interval, to five.
+  [[nodiscard]] Duration for_reply() const;
+  // For a coordinator or a candidate: the election timeout, to two and a half.
+  [[nodiscard]] Duration for_election() const;
+  // For a kernel that answers no probe: just over the ride-through, to three node timeouts.
+  [[nodiscard]] Duration for_kernel() const;
+  // For a daemon that is silent or stuck, on a kernel that may be alive.
+  [[nodiscard]] Duration for_daemon() const;
+
+ private:
+  static void note(Delay& longest, Delay seen);
+
+  const Settings& settings_;
+  Delays seen_;
+  Delay stall_;
+  Time ticked_at_{};
+};
+
+}  // namespace pset

@@ -1,0 +1,44 @@
+// The witnesses' testimony at the coordinator, and whose death it shows.
+#pragma once
+
+#include <map>
+
+#include "agreement/patience.hpp"
+#include "detector/silence.hpp"
+#include "detector/testimony.hpp"
+
+namespace pset {
+
+class Evidence {
+ public:
+  // Both must outlive it.
+  Evidence(const Silence& silence, Patience& patience) : silence_(silence), patience_(patience) {}
+
+  void add(Time now, const Testimony& testimony);
+
+  struct Findings {
+    Bitmap dead;
+    Bitmap suspects;  // silent to some witness, but not yet shown dead
+  };
+  // A node is dead if one witness has counted the whole wait for a kernel, two more find it silent
+  // now, and neither its daemon nor its kernel has been heard by anyone for as long.
+  [[nodiscard]] Findings weigh(Time now, const Bitmap& roster);
+
+ private:
+  struct Word {
+    Duration silent{};
+    Time at;
+  };
+  struct File {
+    std::map<NodeId, Word> words;  // by witness
+    Time alive_at = Time::min();
+  };
+
+  void forget_old(Time now);
+
+  const Silence& silence_;
+  Patience& patience_;
+  std::map<NodeId, File> files_;
+};
+
+}  // namespace pset

@@ -1,0 +1,91 @@
+#include "detector/judge.hpp"
+
+#include <algorithm>
+
+namespace pset {
+
+Judge::Judge(const Log& log, const Directory& directory, Patience& patience, Time now)
+    : log_(log),
+      directory_(directory),
+      silence_(log.settings(), patience, now),
+      evidence_(silence_, patience),
+      burst_(log.settings()) {}
+
+void Judge::inherit(const Bulletin& last, Duration age) { silence_.inherit(last.lapses, age); }
+
+bool Judge::is_spared(Cause cause) const {
+  const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;
+  return directory_.ended() || (directory_.held() && for_silence);
+}
+
+void Judge::add(Time now, const Death& death) {
+  const auto process = directory_.process(death.process);
+  if (process && process->live && !is_spared(death.cause)) burst_.add(now, death);
+}
+
+// Observers change with every beat while a verdict is open, and slowly otherwise.
+void Judge::beat(Time now, bool has_quorum) {
+  silence_.beat(now, log_.membership().committed().voters(), has_quorum);
+  lapses_ = silence_.lapses([&](NodeId node) { return matters(node); });
+  shift_ += lapses_.empty() ? 1 : 8;
+}
+
+Bulletin Judge::bulletin() const {
+  return {.late = silence_.late(), .shift = shift_ / 8, .lapses = lapses_};
+}
+
+std::optional<Verdicts> Judge::take_verdicts(Time now) {
+  Evidence::Findings findings = evidence_.weigh(now, log_.membership().committed().voters());
+  Verdicts verdicts;
+  Burst::Signs signs;
+  if (!is_spared(Cause::kNodeSilent)) {
+    findings.dead.merge(silence_.broken());
+    findings.dead.for_each([&](NodeId node) {
+      if (matters(node)) verdicts.nodes.push_back(node);
+    });
+    (findings.suspects - findings.dead).for_each([&](NodeId node) {
+      signs.suspects |= matters(node);
+    });
+    signs.suspects |= is_rack_failing(now, verdicts.nodes);
+  }
+  signs.judged = !verdicts.nodes.empty();
+  burst_.drop([&](Cause cause) { return is_spared(cause); });
+  if (!burst_.due(now, signs)) return std::nullopt;
+  verdicts.deaths = burst_.take();
+  return verdicts;
+}
+
+// A rack loses power over seconds, which is further than witnesses see ahead. So from a rack's
+// second death on, more are expected until it is gone or has been quiet.
+bool Judge::is_rack_failing(Time now, const std::vector<NodeId>& dead) {
+  const Settings& settings = log_.settings();
+  std::erase_if(found_at_, [&](const auto& found) {
+    return now >= found.second + settings.burst_limit && std::ranges::count(dead, found.first) == 0;
+  });
+  for (const NodeId node : dead) found_at_.try_emplace(node, now);
+  if (dead.empty() || found_at_.size() < 2) return false;
+
+  const Roster& roster = log_.membership().committed();
+  struct Toll {
+    uint32_t deaths = 0;
+    bool fresh = false;
+  };
+  std::map<std::string_view, Toll> tolls;
+  for (const auto& [node, time] : found_at_) {
+    Toll& toll = tolls[roster.host(node).rack];
+    ++toll.deaths;
+    toll.fresh |= now < time + settings.burst_quiet;
+  }
+  std::erase_if(tolls, [](const auto& toll) {
+    return toll.first.empty() || toll.second.deaths < 2 || !toll.second.fresh;
+  });
+  bool failing = false;
+  if (tolls.empty()) return failing;
+  roster.voters().for_each([&](NodeId node) {
+    failing = failing || (tolls.contains(roster.host(node).rack) && !found_at_.contains(node) &&
+                          matters(node));
+  });
+  return failing;
+}
+
+}  // namespace pset

@@ -1,0 +1,61 @@
+// The one place that decides whether a death is published, and when. It lives for one term.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agreement/log.hpp"
+#include "detector/burst.hpp"
+#include "detector/evidence.hpp"
+#include "detector/silence.hpp"
+#include "directory/directory.hpp"
+
+namespace pset {
+
+struct Verdicts {
+  std::vector<Death> deaths;
+  std::vector<NodeId> nodes;  // all of whose processes go
+};
+
+class Judge {
+ public:
+  // All three must outlive it.
+  Judge(const Log& log, const Directory& directory, Patience& patience, Time now);
+
+  // Goes on from the last coordinator's beat, which is `age` old.
+  void inherit(const Bulletin& last, Duration age);
+  // Takes replies to this term's waves, each only when it is new.
+  void heard(const Tally& fresh) { silence_.heard(fresh); }
+  void add(Time now, const Testimony& testimony) { evidence_.add(now, testimony); }
+  // A daemon's word on one of its processes. It may be repeated.
+  void add(Time now, const Death& death);
+
+  // A routine beat goes out.
+  void beat(Time now, bool has_quorum);
+  // The detector's part of any beat.
+  [[nodiscard]] Bulletin bulletin() const;
+  [[nodiscard]] const Silence& silence() const { return silence_; }
+
+  // Only while no round is under way, so that the directory shows what came of the last verdicts.
+  void begin_turn() { burst_.end_round(); }
+  [[nodiscard]] std::optional<Verdicts> take_verdicts(Time now);
+  [[nodiscard]] Time deadline(Time now) const { return burst_.deadline(now); }
+
+ private:
+  [[nodiscard]] bool is_spared(Cause cause) const;
+  [[nodiscard]] bool matters(NodeId node) const { return directory_.has_live_processes(node); }
+  [[nodiscard]] bool is_rack_failing(Time now, const std::vector<NodeId>& dead);
+
+  const Log& log_;
+  const Directory& directory_;
+  Silence silence_;
+  Evidence evidence_;
+  Burst burst_;
+  std::vector<Lapse> lapses_;
+  uint32_t shift_ = 0;               // in eighths
+  std::map<NodeId, Time> found_at_;  // the nodes that have lately been found dead
+};
+
+}  // namespace pset

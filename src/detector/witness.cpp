@@ -1,0 +1,129 @@
+#include "detector/witness.hpp"
+
+#include <algorithm>
+
+#include "base/stride.hpp"
+
+namespace pset {
+namespace {
+
+// An answer may take a few rounds, and the control may have changed meanwhile.
+constexpr size_t kRememberedControls = 8;
+
+}  // namespace
+
+void Witness::doubt(Time now, NodeId node) {
+  const Membership& membership = log_.membership();
+  if (node == membership.self() || !membership.audience().test(node)) return;
+  if (cases_.try_emplace(node, Case{membership.latest().host(node).address}).second) {
+    probe_at_ = now;
+  }
+}
+
+void Witness::heard(Address peer) {
+  std::erase_if(cases_, [&](const auto& item) {
+    const auto& [node, open] = item;
+    if (open.address != peer) return false;
+    if (open.told > Duration()) ended_.push_back({{}, node, open.silent, true});
+    return true;
+  });
+}
+
+void Witness::accepted(Address peer) {
+  heard(peer);
+  const auto control = std::ranges::find(controls_, peer);
+  if (control == controls_.end()) return;
+  std::iter_swap(control, std::prev(controls_.end()));
+  control_answered_ = true;
+  count_round();
+}
+
+// Rounds in which the control was silent too count only if they are few, as lost packets are.
+void Witness::count_round() {
+  for (auto& [node, open] : cases_) {
+    if (!open.counted_to) continue;
+    const Duration longest = std::max(log_.settings().beat_interval(), spacing());
+    open.silent += std::min(round_at_ - std::exchange(*open.counted_to, round_at_), longest);
+  }
+}
+
+void Witness::review(const Bitmap& late, const std::function<bool(NodeId)>& matters) {
+  late_ = late;
+  for (auto& [node, open] : cases_) {
+    open.cleared = late.test(node) ? Duration() : open.cleared + log_.settings().beat_interval();
+  }
+  std::erase_if(cases_, [&](const auto& item) {
+    return item.second.cleared > 2 * patience_.for_election() || !matters(item.first);
+  });
+}
+
+void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony) {
+  if (cases_.empty() && ended_.empty()) return;
+  const auto self = log_.membership().self();
+  if (!self) return forget();
+  for (Testimony& ended : std::exchange(ended_, {})) {
+    ended.witness = *self;
+    testimony.push_back(ended);
+  }
+  for (auto& [node, open] : cases_) {
+    if (!is_news(open)) continue;
+    open.told = open.silent;
+    testimony.push_back({*self, node, open.silent});
+  }
+  if (cases_.empty() || now < probe_at_) return;
+  if (!std::exchange(control_answered_, false)) choose_control(*self);
+  probe(now, probes);
+}
+
+// A quarter of the ride-through is enough to back another's count. From then on it is repeated.
+bool Witness::is_news(const Case& open) const {
+  const Settings& settings = log_.settings();
+  const auto passes = [&](Duration mark) { return open.told < mark && open.silent >= mark; };
+  return passes(settings.ride_through() / 4) || passes(patience_.for_kernel()) ||
+         (open.told > Duration() && passes(open.told + settings.beat_interval() / 2));
+}
+
+void Witness::probe(Time now, std::vector<Address>& probes) {
+  for (auto& [node, open] : cases_) {
+    probes.push_back(open.address);
+    if (!open.counted_to) open.counted_to = now;
+  }
+  if (!controls_.empty()) probes.push_back(controls_.back());
+  round_at_ = now;
+  probe_at_ = now + spacing();
+}
+
+// Close together when a verdict is near, and far apart once it is due.
+Duration Witness::spacing() const {
+  const Duration usual = log_.settings().ride_through() / 25;
+  Duration spacing = std::max(usual, log_.settings().beat_interval() / 2);
+  for (const auto& [node, open] : cases_) {
+    const Duration left = patience_.for_kernel() - open.silent;
+    if (left > Duration()) spacing = std::min(spacing, left > 3 * usual ? usual : usual / 4);
+  }
+  return spacing;
+}
+
+// Another rack's if there is one: a rack that is cut off still hears itself.
+void Witness::choose_control(NodeId self) {
+  const Roster& roster = log_.membership().latest();
+  const uint64_t stride = scattering_stride(roster.seats());
+  std::optional<NodeId> choice;
+  for (uint32_t tried = 0, neighbours = 0; tried < roster.seats() && neighbours < 24; ++tried) {
+    const NodeId node((self.value + stride * ++control_turn_) % roster.seats());
+    if (node == self || !roster.voters().test(node) || late_.test(node) || cases_.contains(node)) {
+      continue;
+    }
+    const std::string& rack = roster.host(node).rack;
+    const bool far = rack.empty() || rack != roster.host(self).rack;
+    if (far || !choice) choice = node;
+    if (far) break;
+    ++neighbours;
+  }
+  if (!choice) return;
+  std::erase(controls_, roster.host(*choice).address);
+  if (controls_.size() == kRememberedControls) controls_.erase(controls_.begin());
+  controls_.push_back(roster.host(*choice).address);
+}
+
+}  // namespace pset

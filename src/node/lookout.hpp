@@ -1,0 +1,45 @@
+// A daemon's part in finding the dead: whom it doubts, and how testimony gets to the coordinator.
+//
+// It doubts a child that has not answered a beat, a late node that it observes, and, as the
+// coordinator's child, a coordinator whose beat is overdue.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "detector/witness.hpp"
+#include "directory/directory.hpp"
+#include "overlay/tree.hpp"
+
+namespace pset {
+
+class Lookout {
+ public:
+  // All must outlive it.
+  Lookout(const Log& log, const Patience& patience, const Directory& directory, Tree& tree)
+      : log_(log), directory_(directory), tree_(tree), witness_(log, patience) {}
+
+  // Takes each new routine beat of the present coordinator.
+  void beat(Time now, Address from, NodeId coordinator, const Bulletin& bulletin);
+  void heard(Address peer) { witness_.heard(peer); }
+  void accepted(Address peer) { witness_.accepted(peer); }
+  // From further down the tree.
+  void pass_on(const Testimonies& testimonies);
+
+  // Adds the probes that are due, and returns what is to go up.
+  [[nodiscard]] Testimonies flush(Time now, bool in_touch, std::vector<Address>& probes);
+  [[nodiscard]] Time deadline() const { return std::min(witness_.deadline(), overdue_at_); }
+
+ private:
+  void doubt(Time now, NodeId node);
+
+  const Log& log_;
+  const Directory& directory_;
+  Tree& tree_;
+  Witness witness_;
+  NodeId coordinator_;
+  Time overdue_at_ = kNever;
+  Testimonies upward_;
+};
+
+}  // namespace pset
