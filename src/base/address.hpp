@@ -20,10 +20,22 @@ constexpr uint16_t port_of(Address address) { return static_cast<uint16_t>(addre
 
 constexpr bool is_loopback(uint32_t ip) { return ip >> 24 == 127; }
 
+// Stands in for the address of a listed host whose name does not resolve. It is a multicast
+// address, to which TCP sends nothing.
+constexpr Address unknown_address(uint16_t position) {
+  return make_address(0xefff0000 | position, 0);
+}
+constexpr bool is_unknown(Address address) {
+  return address == unknown_address(static_cast<uint16_t>(ip_of(address)));
+}
+
+inline std::string ip_to_string(uint32_t ip) {
+  return fmt::format("{}.{}.{}.{}", ip >> 24, ip >> 16 & 255, ip >> 8 & 255, ip & 255);
+}
+
 inline std::string to_string(Address address) {
-  const uint32_t ip = ip_of(address);
-  return fmt::format("{}.{}.{}.{}:{}", ip >> 24, ip >> 16 & 255, ip >> 8 & 255, ip & 255,
-                     port_of(address));
+  if (is_unknown(address)) return "an unknown address";
+  return fmt::format("{}:{}", ip_to_string(ip_of(address)), port_of(address));
 }
 
 }  // namespace pset

@@ -1,92 +1,78 @@
 // pset hosts
 #include "wire/hosts.hpp"
 
-#include <iterator>
-#include <sstream>
-#include <unordered_map>
+#include <algorithm>
 
-#include "base/files.hpp"
 #include "cli/commands.hpp"
+#include "cli/site_files.hpp"
+#include "wire/resolver.hpp"
 
 namespace pset::cli {
 namespace {
 
 struct HostsOptions {
   std::string list;
+  std::string file;
   std::string racks;
+  std::string addresses;
+  bool resolve = false;
 };
 
-struct Rack {
-  std::string name;
-  std::string hosts;
-};
+HostList read_list(const HostsOptions& options) {
+  if (!options.file.empty()) return must(read_hosts_file(options.file));
+  const std::vector<std::string> names = must(expand_hosts(options.list));
+  return must(parse_hosts_file(fmt::to_string(fmt::join(names, "\n")), "the host list"));
+}
 
-// `scontrol show topology` also lists the nodes under each higher switch, which is no rack.
-std::optional<Rack> parse_switch(const std::vector<std::string>& words) {
-  std::unordered_map<std::string, std::string> fields;
-  for (const std::string& word : words) {
-    const size_t equals = word.find('=');
-    fields[CLI::detail::to_lower(word.substr(0, equals))] = word.substr(equals + 1);
+void add_racks(HostList& hosts, const std::string& path) {
+  const ByHost racks = read_racks(path);
+  for (ListedHost& host : hosts) {
+    if (const auto rack = racks.find(host.host); rack != racks.end()) host.rack = rack->second;
   }
-  if (fields.contains("switches") || !fields.contains("nodes")) return std::nullopt;
-  const std::string name =
-      fields.contains("blockname") ? fields["blockname"] : fields["switchname"];
-  if (name.empty()) throw Failure(PSET_BAD_ARGUMENT, "expected SwitchName= or BlockName=");
-  return Rack{name, fields["nodes"]};
+  if (const size_t rackless = std::ranges::count(hosts, "", &ListedHost::rack); rackless > 0) {
+    progress(fmt::format("{} has no rack for {} of {} hosts", path, rackless, hosts.size()));
+  }
 }
 
-std::optional<Rack> parse_line(const std::string& line) {
-  std::istringstream text(line.substr(0, line.find('#')));
-  const std::vector<std::string> words(std::istream_iterator<std::string>(text), {});
-  if (words.empty()) return std::nullopt;
-  if (words[0].find('=') != std::string::npos) return parse_switch(words);
-  if (words.size() != 2) throw Failure(PSET_BAD_ARGUMENT, "expected HOSTS RACK");
-  return Rack{words[1], words[0]};
-}
-
-// From each host to its rack. A host under two switches belongs to the first.
-std::unordered_map<std::string, std::string> read_racks(const std::string& path) {
-  std::unordered_map<std::string, std::string> racks;
-  std::istringstream lines(must(read_text_file(path)));
-  size_t number = 1;
-  for (std::string line; std::getline(lines, line); ++number) {
-    try {
-      const std::optional<Rack> rack = parse_line(line);
-      if (!rack) continue;
-      for (const std::string& host : must(expand_hosts(rack->hosts)))
-        racks.emplace(host, rack->name);
-    } catch (const Failure& failure) {
-      throw Failure(PSET_BAD_ARGUMENT, "{}:{}: {}", path, number, failure.what());
+void add_addresses(HostList& hosts, const std::string& path) {
+  const ByHost addresses = read_addresses(path);
+  for (ListedHost& host : hosts) {
+    if (const auto given = addresses.find(host.host); given != addresses.end()) {
+      host.address = given->second;
     }
   }
-  return racks;
+}
+
+void resolve_all(HostList& hosts) {
+  const ResolvedHosts resolved = must(resolve_hosts(hosts));
+  for (const std::string& failure : resolved.failures) progress(failure);
+  for (size_t at = 0; at < hosts.size(); ++at) {
+    const Address address = resolved.hosts[at].address;
+    if (!is_unknown(address)) hosts[at].address = ip_to_string(ip_of(address));
+  }
 }
 
 std::string render(const Json& result) {
   std::string text;
   for (const Json& entry : result["hosts"]) {
     text += text_of(entry["host"]);
-    text += entry["rack"].is_null() ? "\n" : fmt::format(" {}\n", text_of(entry["rack"]));
+    if (!entry["rack"].is_null()) text += ' ' + text_of(entry["rack"]);
+    if (entry.contains("address")) text += " address=" + text_of(entry["address"]);
+    text += '\n';
   }
   return text;
 }
 
 int hosts(const Context& context, const HostsOptions& options) {
-  const std::vector<std::string> names = must(expand_hosts(options.list));
-  if (names.empty()) throw Failure(PSET_BAD_ARGUMENT, "the host list names no host");
-  std::unordered_map<std::string, std::string> racks;
-  if (!options.racks.empty()) racks = read_racks(options.racks);
+  HostList hosts = read_list(options);
+  if (!options.racks.empty()) add_racks(hosts, options.racks);
+  if (!options.addresses.empty()) add_addresses(hosts, options.addresses);
+  if (options.resolve) resolve_all(hosts);
   Json entries = Json::array();
-  size_t rackless = 0;
-  for (const std::string& name : names) {
-    const auto rack = racks.find(name.substr(0, name.find(':')));
-    rackless += rack == racks.end() ? 1 : 0;
-    entries.push_back(
-        {{"host", name}, {"rack", rack == racks.end() ? Json() : Json(rack->second)}});
-  }
-  if (!options.racks.empty() && rackless > 0) {
-    progress(
-        fmt::format("{} has no rack for {} of {} hosts", options.racks, rackless, names.size()));
+  for (const ListedHost& host : hosts) {
+    Json entry{{"host", host.name}, {"rack", host.rack.empty() ? Json() : Json(host.rack)}};
+    if (host.address != host.host) entry["address"] = host.address;
+    entries.push_back(std::move(entry));
   }
   context.out.print({{"hosts", entries}}, render);
   return kExitOk;
@@ -96,9 +82,16 @@ int hosts(const Context& context, const HostsOptions& options) {
 
 void add_hosts(Commands& commands) {
   auto [app, options] = commands.add("hosts", "Print a hosts file for psetd, with racks", hosts);
-  app.add_option("list", options.list, "The job's hosts, as in $SLURM_JOB_NODELIST")->required();
+  CLI::Option* list =
+      app.add_option("list", options.list, "The job's hosts, as in $SLURM_JOB_NODELIST");
+  app.add_option("--file", options.file, "The same from a host file of PBS, MPICH or Open MPI")
+      ->type_name("FILE")
+      ->excludes(list);
   app.add_option("--racks", options.racks, "Lines of HOSTS RACK, or Slurm's topology")
       ->type_name("FILE");
+  app.add_option("--addresses", options.addresses, "Lines of HOST ADDRESS, or Slurm's nodes")
+      ->type_name("FILE");
+  app.add_flag("--resolve", options.resolve, "Look the addresses up now, so that no daemon has to");
 }
 
 }  // namespace pset::cli

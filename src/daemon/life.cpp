@@ -42,8 +42,7 @@ Result<std::unique_ptr<Life>> Life::begin(const Surroundings& around,
   const Index last = (*log)->stored().state().last;
 
   std::unique_ptr<Life> life(new Life(around, std::move(*log)));
-  auto transport =
-      Transport::open(around.loop, {options.self.address, options.key}, *life, around.counters);
+  auto transport = Transport::open(around.loop, options.identity(), *life, around.counters);
   if (!transport) return tl::unexpected(transport.error());
   life->transport_ = std::move(*transport);
   auto local = LocalServer::open(around.loop, options.dir, life->node_);
@@ -115,8 +114,8 @@ void Life::send(Time now, const std::vector<Send>& sends) {
 Time Life::deadline() const {
   if (halted_) return transport_->deadline();
   if (news_) return Time();
-  return std::min(
-      {node_.deadline(), local_->deadline(), operations_.deadline(), transport_->deadline(), prober_.deadline()});
+  return std::min({node_.deadline(), local_->deadline(), operations_.deadline(),
+                   transport_->deadline(), prober_.deadline()});
 }
 
 void Life::halt() {

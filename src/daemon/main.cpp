@@ -7,7 +7,7 @@
 #include <cstdlib>
 
 #include "daemon/daemon.hpp"
-#include "storage/data_directory.hpp"
+#include "daemon/handover.hpp"
 
 namespace pset {
 namespace {
@@ -27,6 +27,12 @@ void prepare_process() {
   }
   // Each would end the process, where a failed call can be handled.
   for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  // Schedulers send these to every step of a job, as warnings that are meant for the program.
+  for (const int signal :
+       {SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU, SIGALRM, SIGVTALRM, SIGPROF, SIGIO, SIGPWR, SIGSTKFLT}) {
+    std::signal(signal, SIG_IGN);
+  }
+  for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) std::signal(signal, SIG_IGN);
   if (rlimit files{}; ::getrlimit(RLIMIT_NOFILE, &files) == 0) {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
@@ -39,7 +45,11 @@ void prepare_process() {
 }
 
 int serve(DaemonOptions options) {
-  const Result<Descriptor> lock = lock_directory(options.dir);
+  const Result<Descriptor> lock = [&] {
+    Logger logger(STDERR_FILENO);
+    for (const std::string& remark : options.remarks) logger.say(remark);
+    return take_over(options, logger);
+  }();
   if (!lock) return report(tl::unexpected(lock.error()));
   uv_loop_t loop;
   if (const int error = uv_loop_init(&loop); error != 0) {

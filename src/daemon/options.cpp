@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
-#include "base/address.hpp"
-#include "wire/hosts.hpp"
+#include "daemon/handover.hpp"
+#include "wire/resolver.hpp"
 
 namespace pset {
 namespace {
@@ -14,6 +14,9 @@ struct Flags {
   std::string listen;
   std::optional<std::string> hosts;
   std::optional<std::string> hosts_file;
+  std::optional<std::string> added_file;
+  std::optional<std::string> job;
+  std::optional<uint16_t> port;
   std::optional<std::string> key;
   std::optional<std::string> name;
   std::optional<std::string> rack;
@@ -27,27 +30,76 @@ void declare(CLI::App& app, Flags& flags) {
     });
   };
   option("--dir", flags.dir, "DIR", "This daemon's log and sockets; made if missing")->required();
-  option("--listen", flags.listen, "HOST[:PORT]", "This node's address; the default port is 7738")
-      ->required();
+  option("--listen", flags.listen, "HOST[:PORT]", "This node, as the others know it")->required();
   CLI::Option* hosts = option("--hosts", flags.hosts, "LIST",
                               "The job's first daemons, in order: nid[001-128,200],login1:7000");
   option("--hosts-file", flags.hosts_file, "FILE", "The same, as lines of HOST[:PORT] [RACK]")
       ->excludes(hosts);
+  option(
+      "--job", flags.job, "NAME",
+      "With the host list, it tells this job from others [$PSET_JOB, or the scheduler's job id]");
+  option("--port", flags.port, "PORT",
+         "For hosts given without one [7738, or one that follows from the job's name]")
+      ->check(CLI::Range(1024, 65535).description(""));
   option("--key", flags.key, "FILE", "The job's secret, mode 0600; made if missing [~/.pset/key]");
   option("--name", flags.name, "NAME", "This node's name, if it joins a running job");
   option("--rack", flags.rack, "RACK", "This node's rack, if it joins a running job");
+  option("--added-file", flags.added_file, "FILE",
+         "A hosts file with this node's rack and address, if it joins a running job");
   option("--metrics", flags.metrics, "HOST:PORT", "Serve Prometheus metrics there");
   app.set_version_flag("--version", "psetd " PSET_RELEASE);
   app.footer(
       "It stays in the foreground and logs to stderr. `pset init` begins a job; a daemon that\n"
-      "finds one running, with no seat for its address, joins it.\n"
+      "finds its job running, with no seat for its address, joins it.\n"
       "Exit status: 0 when the job ends or on SIGTERM, 2 for bad input, otherwise 1.");
 }
 
-Result<std::vector<Host>> read_hosts(const Flags& flags) {
-  if (flags.hosts) return parse_host_list(*flags.hosts);
-  if (flags.hosts_file) return read_hosts_file(*flags.hosts_file);
+Result<HostList> read_hosts(const Flags& flags, uint16_t port) {
+  if (flags.hosts) return parse_host_list(*flags.hosts, port);
+  if (flags.hosts_file) return read_hosts_file(*flags.hosts_file, port);
   return fail(PSET_BAD_ARGUMENT, "--hosts or --hosts-file is required");
+}
+
+Result<> check_job_name(const std::string& name) {
+  const auto control = [](unsigned char letter) { return std::iscntrl(letter) != 0; };
+  if (name.size() <= kMaxNameBytes && std::ranges::none_of(name, control)) return {};
+  return fail(PSET_BAD_ARGUMENT, "a job's name has at most {} bytes, and no control character",
+              kMaxNameBytes);
+}
+
+// A restart asks no name service: that may be slow, and may have forgotten the dead.
+Result<ResolvedHosts> locate_hosts(const Flags& flags, const HostList& list,
+                                   const JobIdentity& job) {
+  const bool named =
+      std::ranges::any_of(list, [](const auto& h) { return !is_numeric(h.address); });
+  auto recalled = named ? recall_hosts(flags.dir, job) : std::nullopt;
+  if (recalled && recalled->size() == list.size()) return ResolvedHosts{std::move(*recalled)};
+  return resolve_hosts(list);
+}
+
+// --listen, with what --added-file says of it.
+Result<ListedHost> read_listen(const Flags& flags, uint16_t port) {
+  Result<ListedHost> self = parse_host(flags.listen, port);
+  if (!self || !flags.added_file) return self;
+  return read_hosts_file(*flags.added_file, port).and_then([&](HostList added) {
+    const auto line = std::ranges::find_if(added, std::bind_front(same_place, *self));
+    if (line != added.end()) return Result<ListedHost>(*line);
+    return Result<ListedHost>(
+        fail(PSET_BAD_ARGUMENT, "{} has no line for {:?}", *flags.added_file, flags.listen));
+  });
+}
+
+// The listed host of that name or that address, or else a new one.
+Result<Host> locate_self(ListedHost self, const HostList& list, const std::vector<Host>& hosts) {
+  const size_t at = std::ranges::find_if(list, std::bind_front(same_place, self)) - list.begin();
+  if (at < list.size()) {
+    if (!is_unknown(hosts[at].address)) return hosts[at];
+    self = list[at];
+  }
+  return resolve(self, hosts).map([&](Address address) {
+    const auto listed = std::ranges::find(hosts, address, &Host::address);
+    return listed != hosts.end() ? *listed : Host{address, self.name, self.rack};
+  });
 }
 
 Result<> check_self(const Host& self, const std::vector<Host>& hosts) {
@@ -57,9 +109,9 @@ Result<> check_self(const Host& self, const std::vector<Host>& hosts) {
   if (std::max(self.name.size(), self.rack.size()) > kMaxNameBytes) {
     return fail(PSET_BAD_ARGUMENT, "--name and --rack can have {} bytes at most", kMaxNameBytes);
   }
-  // Many systems map their own name to 127.0.1.1, where no other node can reach them.
   const auto apart = std::ranges::find_if(hosts, [&](const Host& host) {
-    return is_loopback(ip_of(host.address)) != is_loopback(ip_of(self.address));
+    return !is_unknown(host.address) &&
+           is_loopback(ip_of(host.address)) != is_loopback(ip_of(self.address));
   });
   if (apart == hosts.end()) return {};
   return fail(
@@ -68,35 +120,71 @@ Result<> check_self(const Host& self, const std::vector<Host>& hosts) {
       to_string(self.address), apart->name, to_string(apart->address));
 }
 
-Result<Host> describe_self(const Flags& flags, const std::vector<Host>& hosts) {
-  return resolve(flags.listen).and_then([&](Address address) {
-    const auto listed = std::ranges::find(hosts, address, &Host::address);
-    Host self = listed != hosts.end() ? *listed : Host{.address = address, .name = flags.listen};
-    self.name = flags.name.value_or(self.name);
-    self.rack = flags.rack.value_or(self.rack);
-    return check_self(self, hosts).map([&] { return self; });
+Result<Host> describe_self(const Flags& flags, uint16_t port, const HostList& list,
+                           const std::vector<Host>& hosts) {
+  return read_listen(flags, port)
+      .and_then([&](const ListedHost& self) { return locate_self(self, list, hosts); })
+      .and_then([&](Host self) {
+        self.name = flags.name.value_or(self.name);
+        self.rack = flags.rack.value_or(self.rack);
+        return check_self(self, hosts).map([&] { return self; });
+      });
+}
+
+std::vector<std::string> remarks_on(const DaemonOptions& options, const ResolvedHosts& resolved) {
+  const bool listed = std::ranges::count(options.hosts, options.self.address, &Host::address) > 0;
+  std::vector<std::string> remarks{
+      fmt::format("serving {}, with a host list of {} that begins with {}{}",
+                  describe_job(options.job.name), options.hosts.size(), options.hosts[0].name,
+                  listed ? "" : "; this node is not listed, so it joins when it finds that job")};
+  if (!resolved.failures.empty()) {
+    remarks.push_back(fmt::format("going on without {} of the hosts' addresses: {}",
+                                  resolved.failures.size(), resolved.failures[0]));
+  }
+  return remarks;
+}
+
+Result<> interpret_hosts(const Flags& flags, DaemonOptions& options) {
+  const uint16_t port = flags.port.value_or(default_port_for(options.job.name));
+  const Result<HostList> list = read_hosts(flags, port);
+  if (!list) return tl::unexpected(list.error());
+  options.job.hosts = digest_of(*list);
+  const Result<ResolvedHosts> resolved = locate_hosts(flags, *list, options.job);
+  if (!resolved) return tl::unexpected(resolved.error());
+  options.hosts = resolved->hosts;
+  return describe_self(flags, port, *list, options.hosts).map([&](Host self) {
+    options.self = std::move(self);
+    options.remarks = remarks_on(options, *resolved);
   });
 }
 
-Result<std::optional<Address>> metrics_address(const Flags& flags) {
-  if (!flags.metrics) return std::nullopt;
-  if (flags.metrics->find(':') == std::string::npos) {
-    return fail(PSET_BAD_ARGUMENT, "--metrics needs a port, as in 127.0.0.1:9738");
+Result<> interpret_metrics(const Flags& flags, DaemonOptions& options) {
+  if (!flags.metrics) return {};
+  const Result<ListedHost> host = parse_host(*flags.metrics, 0);
+  if (!host) return tl::unexpected(host.error());
+  if (host->port == 0) {
+    return fail(PSET_BAD_ARGUMENT, "--metrics needs a port from 1024 up, as in 127.0.0.1:9738");
   }
-  return resolve(*flags.metrics);
+  return resolve(*host).map([&](Address address) { options.metrics = address; });
+}
+
+Result<> interpret_key(const Flags& flags, DaemonOptions& options) {
+  return (flags.key ? Result<std::filesystem::path>(*flags.key) : default_key_path())
+      .and_then([&](const std::filesystem::path& path) {
+        options.key_file = std::filesystem::absolute(path);
+        return load_or_create_key(path);
+      })
+      .map([&](const Key& key) { options.key = key; });
 }
 
 Result<DaemonOptions> interpret(const Flags& flags) {
-  Result<std::vector<Host>> hosts = read_hosts(flags);
-  if (!hosts) return tl::unexpected(hosts.error());
-  const Result<Host> self = describe_self(flags, *hosts);
-  if (!self) return tl::unexpected(self.error());
-  const Result<std::optional<Address>> metrics = metrics_address(flags);
-  if (!metrics) return tl::unexpected(metrics.error());
-  const Result<Key> key =
-      flags.key ? load_or_create_key(*flags.key) : default_key_path().and_then(load_or_create_key);
-  if (!key) return tl::unexpected(key.error());
-  return DaemonOptions{flags.dir, *self, std::move(*hosts), *key, *metrics};
+  DaemonOptions options{.dir = flags.dir, .claim = JobClaim::from_environment()};
+  options.job.name = flags.job.value_or(options.claim.name());
+  return check_job_name(options.job.name)
+      .and_then([&] { return interpret_hosts(flags, options); })
+      .and_then([&] { return interpret_metrics(flags, options); })
+      .and_then([&] { return interpret_key(flags, options); })
+      .map([&] { return std::move(options); });
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "agreement/entry.hpp"
-#include "wire/key.hpp"
+#include "wire/handshake.hpp"
 
 namespace pset {
 
@@ -19,6 +19,12 @@ struct DaemonOptions {
   std::vector<Host> hosts;
   Key key;
   std::optional<Address> metrics;
+  std::filesystem::path key_file;  // absolute
+  JobIdentity job;
+  JobClaim claim;                    // as this job's processes will make it
+  std::vector<std::string> remarks;  // for the daemon's messages
+
+  [[nodiscard]] Identity identity() const { return {self.address, key, job.digests()}; }
 };
 
 // The answer to --help or --version.
@@ -26,7 +32,7 @@ struct Printout {
   std::string text;
 };
 
-// Resolves the hosts, and loads or makes the key.
+// Resolves the hosts, unless the directory has the job's log, and loads or makes the key.
 [[nodiscard]] Result<std::variant<DaemonOptions, Printout>> parse_daemon_options(
     std::span<const char* const> arguments);
 

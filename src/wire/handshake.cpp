@@ -8,14 +8,16 @@ namespace pset {
 namespace {
 
 constexpr std::string_view kMagic = "pset";
-constexpr uint32_t kWireVersion = 5;
+constexpr uint32_t kWireVersion = 6;
 constexpr size_t kCodeBytes = sizeof(Key::bytes);
 
 // Offsets in a Hello.
 constexpr size_t kVersionAt = 4;
 constexpr size_t kDialerAt = 8;
 constexpr size_t kAcceptorAt = 16;
-constexpr size_t kHelloCodeAt = 24 + sizeof(Nonce);
+constexpr size_t kJobNameAt = 24;
+constexpr size_t kHostsAt = 32;
+constexpr size_t kHelloCodeAt = 40 + sizeof(Nonce);
 
 // The first byte of each later message. A refusal is that byte alone.
 constexpr char kNudge = '\0';
@@ -23,6 +25,8 @@ constexpr char kWelcome = 'W';
 constexpr char kProof = 'P';
 constexpr char kWrongKey = 'K';
 constexpr char kWrongVersion = 'V';
+constexpr char kWrongJobName = 'J';
+constexpr char kWrongHosts = 'H';
 constexpr char kWrongAddress = 'A';
 
 // Both ends give the same reason.
@@ -32,6 +36,13 @@ tl::unexpected<Error> refusal(char cause) {
       return fail(PSET_BAD_ARGUMENT, "it has a different key; all daemons need the same key file");
     case kWrongVersion:
       return fail(PSET_BAD_ARGUMENT, "it speaks another version of the protocol");
+    case kWrongJobName:
+      return fail(PSET_BAD_ARGUMENT,
+                  "it serves a job of another name; all daemons of a job need the same --job");
+    case kWrongHosts:
+      return fail(PSET_BAD_ARGUMENT,
+                  "it serves a job with another host list; all daemons of a job need its first "
+                  "list, spelled the same");
     case kWrongAddress:
       return fail(PSET_BAD_ARGUMENT, "the address that was called is not the daemon's --listen");
     default:
@@ -55,6 +66,8 @@ Handshake Handshake::dial(const Identity& self, Address peer, const Nonce& nonce
   append_fixed(hello, kWireVersion);
   append_fixed(hello, self.address.value);
   append_fixed(hello, peer.value);
+  append_fixed(hello, self.job.name);
+  append_fixed(hello, self.job.hosts);
   hello.append(nonce.data(), nonce.size());
   output += hello;
   handshake.append_code(Purpose::kHello, output);
@@ -83,10 +96,11 @@ Handshake::Outcome Handshake::receive_hello(std::string_view& input, std::string
   transcript_ = input.substr(0, kHelloCodeAt);
   input.remove_prefix(kHelloCodeAt);
   if (!take_code(Purpose::kHello, input)) return refuse(kWrongKey, output);
-  if (Address(load_fixed<uint64_t>(transcript_, kAcceptorAt)) != self_.address) {
-    return refuse(kWrongAddress, output);
-  }
-  peer_ = Address(load_fixed<uint64_t>(transcript_, kDialerAt));
+  const auto field = [&](size_t at) { return load_fixed<uint64_t>(transcript_, at); };
+  if (field(kJobNameAt) != self_.job.name) return refuse(kWrongJobName, output);
+  if (field(kHostsAt) != self_.job.hosts) return refuse(kWrongHosts, output);
+  if (Address(field(kAcceptorAt)) != self_.address) return refuse(kWrongAddress, output);
+  peer_ = Address(field(kDialerAt));
 
   transcript_.append(1, kWelcome).append(nonce_.data(), nonce_.size());
   output.append(transcript_, kHelloCodeAt);

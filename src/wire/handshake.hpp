@@ -1,5 +1,5 @@
-// How two daemons prove to each other that they hold the key: Hello, Welcome and Proof, as
-// docs/security.md describes them. No I/O; the caller supplies the randomness.
+// How two daemons prove to each other that they hold the key and serve one job: Hello, Welcome and
+// Proof, as docs/security.md describes them. No I/O; the caller supplies the randomness.
 #pragma once
 
 #include <array>
@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/ids.hpp"
+#include "base/job_identity.hpp"
 #include "wire/key.hpp"
 
 namespace pset {
@@ -15,6 +16,7 @@ namespace pset {
 struct Identity {
   Address address;  // where the daemon listens
   Key key;
+  JobDigests job;
 };
 
 using Nonce = std::array<char, 16>;

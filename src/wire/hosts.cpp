@@ -1,15 +1,15 @@
 #include "wire/hosts.hpp"
 
-#include <arpa/inet.h>
-#include <netdb.h>
-
 #include <algorithm>
+#include <array>
+#include <cctype>
 #include <charconv>
-#include <memory>
+#include <optional>
+#include <span>
 #include <unordered_map>
 
-#include "base/address.hpp"
 #include "base/files.hpp"
+#include "base/hash.hpp"
 
 namespace pset {
 namespace {
@@ -94,35 +94,55 @@ Result<Names> expand_pattern(std::string_view pattern) {
   return names;
 }
 
-Result<uint32_t> look_up(const std::string& name) {
-  if (in_addr literal{}; ::inet_pton(AF_INET, name.c_str(), &literal) == 1) {
-    return ntohl(literal.s_addr);
-  }
-  // The resolver would read 10.1.010.7 as octal, and 10.7 as 10.0.0.7.
-  if (name.find_first_not_of("0123456789.") == kNowhere) {
-    return fail(PSET_BAD_ARGUMENT, "{:?} is not a host's name or an IPv4 address", name);
-  }
-  const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(name.c_str(), nullptr, &wanted, &found); error != 0) {
-    return fail(PSET_BAD_ARGUMENT, "cannot resolve {:?}: {}", name, ::gai_strerror(error));
-  }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
-  std::vector<uint32_t> ips;
-  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
-    ips.push_back(ntohl(reinterpret_cast<const sockaddr_in*>(each->ai_addr)->sin_addr.s_addr));
-  }
-  return std::ranges::min(ips, {}, [](uint32_t ip) { return std::pair(is_loopback(ip), ip); });
+// Names are the same in any case.
+std::string place_of(const ListedHost& host) {
+  std::string place = fmt::format("{}:{}", host.host, host.port);
+  for (char& letter : place) letter = std::tolower(static_cast<unsigned char>(letter));
+  return place;
 }
+
+// Ports below this need privileges, and MPICH writes a number of processes in the same place.
+constexpr uint16_t kLowestPort = 1024;
+
+// What a line of a hosts file says of its hosts.
+struct Details {
+  std::string_view rack;
+  std::string_view address;
+
+  Result<> add(std::string_view word) {
+    // How many processes an MPI launcher is to start there, and how.
+    constexpr std::array kForLaunchers{"slots", "max_slots", "max-slots", "count",
+                                       "cpu",   "user",      "binding"};
+    const size_t equals = word.find('=');
+    const std::string_view key = word.substr(0, equals);
+    if (word.size() > kMaxNameBytes) {
+      return fail(PSET_BAD_ARGUMENT, "a name is longer than {} bytes", kMaxNameBytes);
+    }
+    if (equals == kNowhere && rack.empty()) {
+      rack = word;
+    } else if (equals != kNowhere && (key == "address" || key == "ifhn") && !word.ends_with('=')) {
+      address = word.substr(equals + 1);
+    } else if (equals == kNowhere || std::ranges::count(kForLaunchers, key) == 0) {
+      return fail(PSET_BAD_ARGUMENT, "expected HOST[:PORT] [RACK] [address=ADDRESS], not {:?}",
+                  word);
+    }
+    return {};
+  }
+};
 
 class HostCollector {
  public:
-  Result<> add_list(std::string_view list, std::string_view rack) {
-    Result<Names> names = expand_hosts(list);
+  HostCollector(uint16_t default_port, bool merges_repeats)
+      : default_port_(default_port), merges_repeats_(merges_repeats) {}
+
+  Result<> add_list(std::string_view list, const Details& details = {}) {
+    const Result<Names> names = expand_hosts(list);
     if (!names) return tl::unexpected(names.error());
-    for (std::string& name : *names) {
-      Result<> added = resolve(name).and_then([&](Address address) {
-        return add({address, std::move(name), std::string(rack)});
+    for (const std::string& name : *names) {
+      Result<> added = parse_host(name, default_port_).and_then([&](ListedHost host) {
+        host.rack = details.rack;
+        if (!details.address.empty()) host.address = details.address;
+        return add(std::move(host));
       });
       if (!added) return added;
     }
@@ -132,40 +152,40 @@ class HostCollector {
   Result<> add_line(std::string_view line) {
     const auto words = split_words(line.substr(0, line.find('#')), " \t\r");
     if (words.empty()) return {};
-    if (words.size() > 2) return fail(PSET_BAD_ARGUMENT, "expected HOST[:PORT] [RACK]");
-    const std::string_view rack = words.size() == 2 ? words[1] : "";
-    // Neither a list with spaces in it nor an MPI host file's "slots=16" names a rack.
-    if (!rack.empty() && (words[0].ends_with(',') || rack.find('=') != kNowhere)) {
-      return fail(PSET_BAD_ARGUMENT, "expected HOST[:PORT] [RACK], and {:?} is no rack", rack);
+    if (words.size() > 1 && words[0].ends_with(',')) {
+      return fail(PSET_BAD_ARGUMENT, "a list has no spaces in it, and {:?} is no rack", words[1]);
     }
-    if (rack.size() > kMaxNameBytes) {
-      return fail(PSET_BAD_ARGUMENT, "the rack's name is longer than {} bytes", kMaxNameBytes);
+    Details details;
+    for (const std::string_view word : std::span(words).subspan(1)) {
+      if (Result<> added = details.add(word); !added) return added;
     }
-    return add_list(words[0], rack);
+    return add_list(words[0], details);
   }
 
-  Result<std::vector<Host>> take(std::string_view origin) {
+  Result<HostList> take(std::string_view origin) {
     if (hosts_.empty()) return fail(PSET_BAD_ARGUMENT, "{} names no host", origin);
     return std::move(hosts_);
   }
 
  private:
-  Result<> add(Host host) {
-    if (hosts_.size() == kMaxNodes) return too_many();
-    if (ip_of(host.address) == INADDR_ANY) {
-      return fail(PSET_BAD_ARGUMENT, "{:?} is not one host's address", host.name);
+  Result<> add(ListedHost host) {
+    const auto [known, fresh] = positions_.emplace(place_of(host), hosts_.size());
+    if (fresh) {
+      if (hosts_.size() == kMaxNodes) return too_many();
+      hosts_.push_back(std::move(host));
+      return {};
     }
-    const auto [known, fresh] = positions_.emplace(host.address, hosts_.size());
-    if (!fresh) {
-      return fail(PSET_BAD_ARGUMENT, "{} is listed twice, as {:?} and as {:?}",
-                  to_string(host.address), hosts_[known->second].name, host.name);
-    }
-    hosts_.push_back(std::move(host));
-    return {};
+    if (!merges_repeats_) return fail(PSET_BAD_ARGUMENT, "{} is listed twice", known->first);
+    const ListedHost& first = hosts_[known->second];
+    if (first.rack == host.rack && first.address == host.address) return {};
+    return fail(PSET_BAD_ARGUMENT, "{} is listed twice, with different racks or addresses",
+                known->first);
   }
 
-  std::vector<Host> hosts_;
-  std::unordered_map<Address, size_t> positions_;
+  uint16_t default_port_;
+  bool merges_repeats_;
+  HostList hosts_;
+  std::unordered_map<std::string, size_t> positions_;
 };
 
 }  // namespace
@@ -181,25 +201,39 @@ Result<Names> expand_hosts(std::string_view list) {
   return all;
 }
 
-Result<Address> resolve(std::string_view host) {
-  if (std::ranges::count(host, ':') > 1) {
-    return fail(PSET_BAD_ARGUMENT, "{:?} is not HOST[:PORT]; IPv6 is not supported", host);
+Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
+  if (std::ranges::count(text, ':') > 1) {
+    return fail(PSET_BAD_ARGUMENT, "{:?} is not HOST[:PORT]; IPv6 is not supported", text);
   }
-  const std::string name(host.substr(0, host.find(':')));
-  const auto port = name == host ? kDefaultPort : parse_number(host.substr(name.size() + 1));
-  if (!port || *port == 0 || *port > UINT16_MAX) {
-    return fail(PSET_BAD_ARGUMENT, "the port in {:?} must be from 1 to 65535", host);
+  text.remove_prefix(text.rfind('@') + 1);  // Open MPI's USER@HOST
+  const std::string host(text.substr(0, text.find(':')));
+  if (host == text) return ListedHost{host, host, default_port, host};
+  const auto number = parse_number(text.substr(host.size() + 1));
+  if (!number || *number == 0 || *number > UINT16_MAX) {
+    return fail(PSET_BAD_ARGUMENT, "the port in {:?} must be from 1 to 65535", text);
   }
-  return look_up(name).map([number = *port](uint32_t ip) { return make_address(ip, number); });
+  if (*number < kLowestPort) return ListedHost{host, host, default_port, host};
+  return ListedHost{std::string(text), host, static_cast<uint16_t>(*number), host};
 }
 
-Result<std::vector<Host>> parse_host_list(std::string_view list) {
-  HostCollector hosts;
-  return hosts.add_list(list, "").and_then([&] { return hosts.take("the host list"); });
+bool same_place(const ListedHost& one, const ListedHost& other) {
+  return place_of(one) == place_of(other);
 }
 
-Result<std::vector<Host>> parse_hosts_file(std::string_view text, std::string_view origin) {
-  HostCollector hosts;
+uint64_t digest_of(const HostList& hosts) {
+  uint64_t digest = 0;
+  for (const ListedHost& host : hosts) digest = hash_bytes(place_of(host), digest);
+  return digest;
+}
+
+Result<HostList> parse_host_list(std::string_view list, uint16_t default_port) {
+  HostCollector hosts(default_port, false);
+  return hosts.add_list(list).and_then([&] { return hosts.take("the host list"); });
+}
+
+Result<HostList> parse_hosts_file(std::string_view text, std::string_view origin,
+                                  uint16_t default_port) {
+  HostCollector hosts(default_port, true);
   for (size_t number = 1; !text.empty(); ++number) {
     const std::string_view line = text.substr(0, text.find('\n'));
     if (const Result<> added = hosts.add_line(line); !added) {
@@ -210,9 +244,9 @@ Result<std::vector<Host>> parse_hosts_file(std::string_view text, std::string_vi
   return hosts.take(origin);
 }
 
-Result<std::vector<Host>> read_hosts_file(const std::filesystem::path& path) {
+Result<HostList> read_hosts_file(const std::filesystem::path& path, uint16_t default_port) {
   return read_text_file(path).and_then(
-      [&](const std::string& text) { return parse_hosts_file(text, path.string()); });
+      [&](const std::string& text) { return parse_hosts_file(text, path.string(), default_port); });
 }
 
 }  // namespace pset

@@ -53,6 +53,8 @@ Result<> check_private(const struct stat& facts, const std::string& path) {
   return {};
 }
 
+}  // namespace
+
 Result<Key> load_key(const std::string& path) {
   const std::string action = "read the key file " + path;
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
@@ -69,8 +71,6 @@ Result<Key> load_key(const std::string& path) {
   if (::read(file.get(), secret.data(), size) != facts.st_size) return fail_errno(action);
   return derive_key(secret);
 }
-
-}  // namespace
 
 Key derive_key(std::string_view secret) {
   start_sodium();

@@ -22,8 +22,10 @@ struct Key {
 // ~/.pset/key
 [[nodiscard]] Result<std::filesystem::path> default_key_path();
 
-// Refuses a file that is another user's, open to others, too short or too long. A missing one is
-// made, with its directory; any number of daemons that race to make it get the same key.
+// Refuses a file that is another user's, open to others, too short or too long.
+[[nodiscard]] Result<Key> load_key(const std::string& path);
+// The same, but a missing one is made, with its directory; any number of daemons that race to make
+// it get the same key.
 [[nodiscard]] Result<Key> load_or_create_key(const std::filesystem::path& path);
 
 // From the system's generator; never 0.

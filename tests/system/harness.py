@@ -35,7 +35,9 @@ union = ["ocean", "atmosphere"]
 sys.path.insert(0, str(ROOT / "bindings/python"))
 os.environ["PYTHONPATH"] = str(ROOT / "bindings/python")
 os.environ.setdefault("PSET_LIBRARY", str(BIN.parent / "lib/libpset.so"))
-os.environ.pop("PSET_DIR", None)
+for variable in ("PSET_DIR", "PSET_JOB", "SLURM_JOB_ID", "SLURM_JOB_ID_HET_GROUP_0", "LSB_JOBID",
+                 "PBS_JOBID"):
+    os.environ.pop(variable, None)
 
 
 def eventually(probe, patience_s=PATIENCE_S):

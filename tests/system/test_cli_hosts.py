@@ -15,16 +15,49 @@ SwitchName=a Level=0 LinkSpeed=1 Nodes=nid[001-002]
 SwitchName=b Level=0 LinkSpeed=1 Nodes=nid[003-900]
 """
 BLOCKS = "BlockName=a Nodes=nid[001-002]\nBlockName=b Nodes=nid[003-900]\nBlockSizes=2\n"
+AGGREGATED = "AggregatedBlock=a,b BlockIndex=2 Nodes=nid[001-900] BlockSize=4\n" + BLOCKS
+RINGS = "RingName=a Nodes=nid[001-002] RingSize=2\nTorusName=b Dims=2x2x1 Nodes=nid[003-006]\n"
+CONTINUED = 'SwitchName=a \\\n  Nodes="nid[001-002]"\nSwitchName=b Nodes=nid003,\\\nnid004\n'
 
 
 def hosts(*arguments, racks):
     return run_pset("hosts", *arguments, "--racks", "/dev/stdin", input=racks)
 
 
-@pytest.mark.parametrize("racks", [RACK_FILE, TOPOLOGY_CONF, SCONTROL, BLOCKS])
+@pytest.mark.parametrize("racks", [RACK_FILE, TOPOLOGY_CONF, SCONTROL, BLOCKS, AGGREGATED, RINGS,
+                                   CONTINUED])
 def test_racks_come_from_a_file_or_from_slurm(racks):
     result = hosts("nid[002-003],nid001:7000", racks=racks)
     assert (result.stdout, result.stderr) == ("nid002 a\nnid003 b\nnid001:7000 a\n", "")
+
+
+def test_an_include_is_read_from_beside_its_file(tmp_path):
+    (tmp_path / "topology.conf").write_text("Include leaves.conf\n")
+    (tmp_path / "leaves.conf").write_text(TOPOLOGY_CONF)
+    assert run_pset("hosts", "nid001", "--racks", tmp_path / "topology.conf").stdout == "nid001 a\n"
+
+
+def test_a_topology_of_an_unknown_kind_gives_no_racks():
+    result = hosts("nid001", racks="CubeName=c Nodes=nid[001-008]\n")
+    assert (result.returncode, result.stdout) == (0, "nid001\n")
+    assert "no rack for 1 of 1 hosts" in result.stderr
+
+
+@pytest.mark.parametrize("addresses", [
+    "n[1-2] 127.0.0.[5-6]\n",
+    "ClusterName=c\nNodeName=DEFAULT CPUs=4\nNodeName=n[1-2] NodeAddr=127.0.0.[5-6]\n",
+    "NodeName=n1 Arch=x86_64 NodeAddr=127.0.0.5 NodeHostName=x OS=Linux 6.1 #1 SMP\n"
+    "NodeName=n2 NodeHostName=127.0.0.6\n"])
+def test_addresses_come_from_a_file_or_from_slurm(addresses):
+    result = run_pset("hosts", "n[1-2],localhost", "--addresses", "/dev/stdin", "--resolve",
+                      input=addresses)
+    assert result.stdout == (
+        "n1 address=127.0.0.5\nn2 address=127.0.0.6\nlocalhost address=127.0.0.1\n")
+
+
+def test_a_launchers_host_file_gives_each_host_once():
+    result = run_pset("hosts", "--file", "/dev/stdin", input="n1 slots=2\nn1\nn2:16\n")
+    assert result.stdout == "n1\nn2\n"
 
 
 def test_a_host_with_no_rack_is_kept_and_reported():
@@ -37,7 +70,7 @@ def test_a_host_with_no_rack_is_kept_and_reported():
 @pytest.mark.parametrize("names, racks, complaint", [
     ("nid001", "\nnid001\n", "/dev/stdin:2: expected HOSTS RACK"),
     ("nid001", "nid[1 a\n", "brackets do not match"),
-    ("nid001", "NodeName=x Nodes=nid001\n", "/dev/stdin:1: expected SwitchName="),
+    ("nid001", "\nInclude /no/such/file\n", "/dev/stdin:2: can't read /no/such/file"),
     ("", "", "names no host"),
 ])
 def test_bad_input_is_named(names, racks, complaint):

@@ -123,7 +123,7 @@ def test_a_signal_ends_it_cleanly(daemons, number):
     daemon = daemons.start()
     daemon.send_signal(number)
     assert daemon.wait(PATIENCE_S) == 0
-    assert sorted(os.listdir(daemons.folder / "a")) == ["lock", "log", "tethers"]
+    assert sorted(os.listdir(daemons.folder / "a")) == ["job", "lock", "log", "tethers"]
 
 
 def test_a_stopped_daemons_log_shows_its_last_commit(daemons):

@@ -43,13 +43,15 @@ TEST_F(Channels, CarryFramesBothWaysHoweverTheBytesAreSplit) {
   }));
 }
 
-TEST_F(Channels, BothEndsNameAWrongKeyAddressOrVersion) {
+TEST_F(Channels, BothEndsNameAWrongKeyJobAddressOrVersion) {
   const auto expect_refusal = [&](ChannelEnd dialer, const char* cause) {
     ChannelEnd acceptor = new_acceptor();
     EXPECT_ERROR(acceptor.hear(dialer), cause);
     EXPECT_ERROR(dialer.hear(acceptor), cause);
   };
   expect_refusal({{a_.address, derive_key("another secret")}, b_.address, 1}, "different key");
+  expect_refusal({{a_.address, a_.key, {.name = 1}}, b_.address, 1}, "job of another name");
+  expect_refusal({{a_.address, a_.key, {.hosts = 1}}, b_.address, 1}, "another host list");
   expect_refusal({a_, Address(3), 1}, "not the daemon's --listen");
   dialer_.channel.output()[4] = 1;
   expect_refusal(dialer_, "another version");

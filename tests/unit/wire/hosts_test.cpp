@@ -1,6 +1,5 @@
 #include "wire/hosts.hpp"
 
-#include "base/address.hpp"
 #include "support/results.hpp"
 #include "support/scratch.hpp"
 
@@ -8,6 +7,7 @@ namespace pset {
 namespace {
 
 using testing::ElementsAre;
+using testing::FieldsAre;
 
 TEST(Hosts, BracketsExpandInOrderWithTheirZeros) {
   EXPECT_THAT(must(expand_hosts("z,nid[008-010,2]")),
@@ -29,42 +29,61 @@ TEST(Hosts, BadBracketsAreNamed) {
   EXPECT_ERROR(expand_hosts(std::string(256, 'n')), "longer than 255");
 }
 
-TEST(Hosts, Resolve) {
-  EXPECT_EQ(to_string(must(resolve("127.1.2.3"))), "127.1.2.3:7738");
-  EXPECT_EQ(to_string(must(resolve("localhost:9"))), "127.0.0.1:9");
+std::vector<std::string> lines_of(std::string_view file) {
+  std::vector<std::string> lines;
+  for (const ListedHost& host : must(parse_hosts_file(file, "f", 7000))) {
+    lines.push_back(fmt::format("{} {} {} {}", host.name, host.address, host.port, host.rack));
+  }
+  return lines;
+}
+
+TEST(Hosts, PortsAreChecked) {
+  EXPECT_EQ(must(parse_host("n1")).port, 7738);
+  EXPECT_EQ(must(parse_host("n1:9000")).port, 9000);
   for (const char* host : {"127.0.0.1:0", "127.0.0.1:65536", "127.0.0.1:", "127.0.0.1:x"}) {
-    EXPECT_ERROR(resolve(host), "from 1 to 65535");
+    EXPECT_ERROR(parse_host(host), "from 1 to 65535");
   }
-  for (const char* host : {"127.0.0.010", "127.1", "127.0.0.256", ":7"}) {
-    EXPECT_ERROR(resolve(host), "not a host's name");
-  }
-  EXPECT_ERROR(resolve("::1"), "IPv6");
+  EXPECT_ERROR(parse_host("::1"), "IPv6");
 }
 
 TEST(Hosts, AListHasNoRepeatsAndIsNotEmpty) {
-  EXPECT_EQ(must(parse_host_list("127.0.0.1:[7001-7003]")).size(), 3);
-  EXPECT_ERROR(parse_host_list("localhost,127.0.0.1:7738"), "127.0.0.1:7738 is listed twice");
-  EXPECT_ERROR(parse_host_list(" , "), "names no host");
-  EXPECT_ERROR(parse_host_list("0.0.0.0"), "not one host's address");
+  EXPECT_EQ(must(parse_host_list("127.0.0.1:[7001-7003]", 7000)).size(), 3);
+  EXPECT_ERROR(parse_host_list("n1,N1:7000", 7000), "n1:7000 is listed twice");
+  EXPECT_ERROR(parse_host_list(" , ", 7000), "names no host");
 }
 
 TEST(Hosts, AFileMayComeFromAnyEditor) {
   const Scratch dir;
-  dir.write("hosts", "\xEF\xBB\xBF# racks\r\n\r\n127.1.0.[1-2]\track-a # two\r\n  127.1.0.9:80");
-  std::vector<std::string> seen;
-  for (const Host& host : must(read_hosts_file(dir.path() / "hosts"))) {
-    seen.push_back(fmt::format("{} {} {}", to_string(host.address), host.name, host.rack));
+  dir.write("hosts", "\xEF\xBB\xBF# racks\r\n\r\n127.1.0.[1-2]\track-a # two\r\n  127.1.0.9:8000");
+  EXPECT_THAT(must(read_hosts_file(dir.path() / "hosts")),
+              ElementsAre(FieldsAre("127.1.0.1", "127.1.0.1", 7738, "127.1.0.1", "rack-a"),
+                          FieldsAre("127.1.0.2", "127.1.0.2", 7738, "127.1.0.2", "rack-a"),
+                          FieldsAre("127.1.0.9:8000", "127.1.0.9", 8000, "127.1.0.9", "")));
+}
+
+TEST(Hosts, TheFilesOfPbsMpichAndOpenMpiWillDo) {
+  for (const char* file : {"n1\nn1\nn2\nn1\nn2\n", "n1:16\nn2:16 binding=rr\n",
+                           "n1 slots=16 max_slots=32\nme@n2 slots=16\n"}) {
+    EXPECT_THAT(lines_of(file), ElementsAre("n1 n1 7000 ", "n2 n2 7000 ")) << file;
   }
-  EXPECT_THAT(seen, ElementsAre("127.1.0.1:7738 127.1.0.1 rack-a",
-                                "127.1.0.2:7738 127.1.0.2 rack-a", "127.1.0.9:80 127.1.0.9:80 "));
+  EXPECT_THAT(lines_of("n1:4 ifhn=n1-ib\nn2 r2 address=10.0.0.2\n"),
+              ElementsAre("n1 n1-ib 7000 ", "n2 10.0.0.2 7000 r2"));
+}
+
+TEST(Hosts, TheDigestIsOfHostsAndPortsInOrder) {
+  const auto digest = [](const char* file) { return digest_of(must(parse_hosts_file(file, "f"))); };
+  EXPECT_EQ(digest("n[1-2]"), digest("N1:7738 rack\nn2:16 address=10.0.0.2"));
+  for (const char* other : {"n2,n1", "n1", "n[1-3]", "n1,n2:7000"}) {
+    EXPECT_NE(digest("n[1-2]"), digest(other)) << other;
+  }
 }
 
 TEST(Hosts, ErrorsInAFileNameTheLine) {
   EXPECT_ERROR(parse_hosts_file("127.0.0.1\n\n127.0.0.2 a b\n", "f"), "f:3: expected HOST");
-  EXPECT_ERROR(parse_hosts_file("127.0.0.1\n127.0.0.1\n", "f"),
+  EXPECT_ERROR(parse_hosts_file("127.0.0.1 a\n127.0.0.1 b\n", "f"),
                "f:2: 127.0.0.1:7738 is listed twice");
   EXPECT_ERROR(parse_hosts_file("127.0.0.1, 127.0.0.2\n", "f"), "\"127.0.0.2\" is no rack");
-  EXPECT_ERROR(parse_hosts_file("127.0.0.1 slots=16\n", "f"), "\"slots=16\" is no rack");
+  EXPECT_ERROR(parse_hosts_file("127.0.0.1 adress=x\n", "f"), "not \"adress=x\"");
   EXPECT_ERROR(parse_hosts_file("# nothing\n", "f"), "f names no host");
 }
 

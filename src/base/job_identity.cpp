@@ -1,0 +1,47 @@
+#include "base/job_identity.hpp"
+
+#include <cstdlib>
+#include <initializer_list>
+
+#include "base/address.hpp"
+#include "base/hash.hpp"
+
+namespace pset {
+namespace {
+
+// Up to where Linux begins to give ports to outgoing connections.
+constexpr uint16_t kFirstJobPort = 20000;
+constexpr uint16_t kJobPorts = 32768 - kFirstJobPort;
+
+std::string first_set(std::initializer_list<const char*> variables, const char* otherwise = "") {
+  for (const char* name : variables) {
+    if (const char* value = std::getenv(name); value != nullptr && *value != '\0') return value;
+  }
+  return otherwise;
+}
+
+std::string scheduled_job() {
+  // Each component of a heterogeneous job has an id of its own.
+  const std::string slurm = first_set({"SLURM_JOB_ID_HET_GROUP_0", "SLURM_JOB_ID"});
+  if (!slurm.empty()) return slurm + '.' + first_set({"SLURM_RESTART_COUNT"}, "0");
+  // The elements of an LSF array share one id.
+  const std::string lsf = first_set({"LSB_JOBID"});
+  if (!lsf.empty()) return lsf + '.' + first_set({"LSB_JOBINDEX"}, "0");
+  return first_set({"PBS_JOBID"});
+}
+
+}  // namespace
+
+JobDigests JobIdentity::digests() const { return {hash_bytes(name), hosts}; }
+
+JobClaim JobClaim::from_environment() { return {first_set({"PSET_JOB"}), scheduled_job()}; }
+
+std::string describe_job(std::string_view name) {
+  return name.empty() ? "an unnamed job" : fmt::format("job {:?}", name);
+}
+
+uint16_t default_port_for(std::string_view name) {
+  return name.empty() ? kDefaultPort : kFirstJobPort + hash_bytes(name) % kJobPorts;
+}
+
+}  // namespace pset

@@ -1,0 +1,27 @@
+// Taking over a directory and a port that an earlier job may have left, or may be leaving.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "daemon/logger.hpp"
+#include "daemon/options.hpp"
+#include "wire/hosts.hpp"
+
+namespace pset {
+
+// Locks the directory, and waits for the port. Each may be held for a few seconds by a daemon whose
+// job has just ended. Another job's files then go to DIR/earlier, and this job's come back from
+// there.
+[[nodiscard]] Result<Descriptor> take_over(const DaemonOptions& options, Logger& logger);
+
+// Writes DIR/job, unless it is there and right. take_over() does this too.
+[[nodiscard]] Result<> leave_note(const DaemonOptions& options);
+
+// The first roster, with its addresses, if `dir` holds this job's log.
+[[nodiscard]] std::optional<std::vector<Host>> recall_hosts(const std::filesystem::path& dir,
+                                                            const JobIdentity& job);
+
+}  // namespace pset

@@ -1,0 +1,49 @@
+// DIR/job says which job a daemon's directory serves, so that other jobs' processes and commands
+// keep out of it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/descriptor.hpp"
+#include "base/job_identity.hpp"
+
+namespace pset {
+
+constexpr std::string_view kJobNoteName = "job";
+// A line for each job whose daemon was refused the directory, with the name that it gave.
+constexpr std::string_view kContestedName = "contested";
+
+// How long a daemon waits for its directory and its port. One whose job has ended has them for up
+// to 2.5 s more.
+constexpr Duration kHandoverTime = std::chrono::seconds(5);
+
+struct JobNote {
+  JobIdentity identity;
+  std::string scheduled;  // the scheduler's job that the daemon runs in; a joiner's is not its name
+  // With these, a command can call the job's other daemons.
+  Address address;
+  std::string key_file;
+  PSET_FIELDS(identity, scheduled, address, key_file)
+};
+
+// The file's bytes.
+[[nodiscard]] std::string format_job_note(const JobNote& note);
+// Fails with PSET_NOT_FOUND if there is none, and otherwise if it is damaged.
+[[nodiscard]] Result<JobNote> read_job_note(const std::filesystem::path& dir);
+
+enum class Intent : uint8_t { kLook, kTakePart };
+
+// Fails with PSET_CONFLICT if the caller is of another job than the directory. A caller that gives
+// no name, as in an operator's shell, is let in. But once another job has tried to use the
+// directory, callers that could be that job's may only look.
+[[nodiscard]] Result<> check_job(const std::filesystem::path& dir, const JobClaim& caller,
+                                 Intent intent);
+
+// connect_at(), and then check_job(). A daemon has written its note before it listens.
+[[nodiscard]] Result<Descriptor> connect_to_job(const std::filesystem::path& dir,
+                                                std::string_view socket, const JobClaim& caller,
+                                                Intent intent);
+
+}  // namespace pset

@@ -1,0 +1,85 @@
+"""Jobs whose daemons are started one by one, as a batch script starts them."""
+
+import json
+import os
+import subprocess
+
+from harness import BIN, WORKER, eventually, run_pset
+
+# Loopback addresses that no other run of the tests has.
+NETWORK = "127.{}.{}".format(64 + (os.getpid() >> 8 & 63), os.getpid() & 255)
+ONE_RANK = '[[set]]\nname = "coupled"\nranks = "0"\n'
+
+
+def host(node):
+    return f"{NETWORK}.{node}"
+
+
+class Job:
+    """Node n is at host(n), with the directory PREFIXn. All jobs have one key."""
+
+    def __init__(self, cluster, nodes, prefix="n", **variables):
+        self.cluster, self.nodes, self.prefix = cluster, list(nodes), prefix
+        self.env = os.environ | variables
+        self.hosts = "".join(f"{host(node)}\n" for node in self.nodes)
+        self.daemons = {}
+
+    def dir(self, node):
+        return self.cluster.folder / f"{self.prefix}{node}"
+
+    def spawn(self, node, *flags, listen=None):
+        hosts = self.cluster.folder / f"hosts-{id(self)}-{node}"
+        hosts.write_text(self.hosts)
+        with open(self.cluster.folder / f"messages-{id(self)}-{node}", "a") as messages:
+            self.daemons[node] = self.cluster.start(
+                [BIN / "psetd", "--dir", self.dir(node), "--listen", listen or host(node),
+                 "--hosts-file", hosts, "--key", self.cluster.folder / "key", *flags],
+                env=self.env, stderr=messages)
+        return self.daemons[node]
+
+    def start(self, node, *flags, **options):
+        daemon = self.spawn(node, *flags, **options)
+        eventually(lambda: daemon.poll() is not None
+                   or "listening on" in self.messages(node).rpartition("serving")[2]
+                   and "error" not in self.status(node))
+        assert daemon.poll() is None, self.messages(node)
+        return daemon
+
+    def begin(self, *flags):
+        for node in self.nodes:
+            self.start(node, *flags)
+        return self.init()
+
+    def init(self, *flags):
+        done = self.pset(self.nodes[0], "init", "--layout", self.cluster.layout(ONE_RANK), *flags)
+        assert done.returncode == 0, done.stderr
+        self.id = self.status(self.nodes[0])["job"]
+        for node in self.daemons:
+            self.await_standing(node)
+        return self
+
+    def await_standing(self, node):
+        eventually(lambda: self.status(node).get("good_standing"))
+        assert self.status(node)["job"] == self.id
+
+    def kill(self, *nodes):
+        for node in nodes:
+            self.daemons[node].kill()
+            self.daemons.pop(node).wait()
+
+    def messages(self, node):
+        return (self.cluster.folder / f"messages-{id(self)}-{node}").read_text()
+
+    def pset(self, node, command, *arguments):
+        return run_pset(command, "--dir", self.dir(node), *arguments, env=self.env)
+
+    def start_pset(self, node, command, *arguments):
+        return self.cluster.start([BIN / "pset", command, "--dir", self.dir(node), *arguments],
+                                  env=self.env, stderr=subprocess.PIPE)
+
+    def status(self, node):
+        return json.loads(self.pset(node, "status", "--json").stdout)
+
+    def start_rank(self, node, rank=0, command=WORKER, **options):
+        variables = {"PSET_DIR": str(self.dir(node)), "PSET_RANK": str(rank)}
+        return self.cluster.start(command, env=self.env | variables, **options)
