@@ -1,40 +1,169 @@
 // pset wait
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
 #include <thread>
 
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/job_log.hpp"
+#include "cli/lookout.hpp"
 
 namespace pset::cli {
 namespace {
 
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kLookInterval = 250ms;
+// A look that takes longer has been paused itself, and the rest counts against nobody.
+constexpr Duration kLongestLook = 1s;
+
 struct WaitOptions {
   Duration timeout{};  // 0 for none
-  Duration patience = std::chrono::seconds(30);
+  Duration patience = 30s;
+};
+
+// What one look at the job shows.
+struct Sight {
+  std::optional<End> end;
+  std::optional<Error> lost;  // why no daemon is left, not even a paused one
+};
+
+// A daemon holds its lock however long it is paused.
+bool has_daemon(const fs::path& dir) {
+  const Descriptor lock(::open((dir / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  return lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+// Every log of a local cluster is at hand.
+Sight look_at_cluster(const fs::path& dir) {
+  const Result<std::optional<End>> end = find_end(dir);
+  if (end && *end) return {*end};
+  std::this_thread::sleep_for(kLookInterval);
+  if (end || std::ranges::any_of(daemon_directories(dir), has_daemon)) return {};
+  return {.lost = end.error()};
+}
+
+// Watches the job through one node's daemon, and through the others when that can't tell.
+class NodeWatch {
+ public:
+  explicit NodeWatch(fs::path dir) : dir_(std::move(dir)) {}
+
+  Sight look() {
+    if (const Result<> ours = check_directory(); !ours) return look_elsewhere(ours.error());
+    const auto status = admin::call(dir_, admin::GetStatus{peers_.empty()}, kLookInterval);
+    if (status && status->ended) return {status->ended};
+    if (status) learn_from(*status);
+    if (status && status->in_touch) {
+      lookout_.reset();
+      std::this_thread::sleep_for(kLookInterval);
+      return {};
+    }
+    if (status || has_daemon(dir_)) {
+      log_read_ = false;
+      if (peers_.empty()) std::ignore = learn_from_log();
+      return look_elsewhere(std::nullopt);
+    }
+    if (!std::exchange(log_read_, true)) {
+      if (std::optional<End> end = learn_from_log()) return {end};
+    }
+    return look_elsewhere(Error{
+        PSET_UNREACHABLE,
+        fmt::format("no daemon answers in {} or on the job's other nodes, and no log there shows "
+                    "the job's end",
+                    dir_.string())});
+  }
+
+ private:
+  // An earlier job may still have it, and a later one may take it.
+  Result<> check_directory() {
+    const Result<JobNote> note = read_job_note(dir_);
+    if (note_ && note && note->identity != note_->identity) {
+      return fail(PSET_CONFLICT, "another job has taken {}", dir_.string());
+    }
+    if (note_) return {};
+    return check_job(dir_, JobClaim::from_environment(), Intent::kTakePart).map([&] {
+      if (note) note_ = *note;
+    });
+  }
+
+  void learn_from(const admin::Status& status) {
+    if (status.job == JobId()) return;
+    job_ = status.job;
+    // The lookout must not miss the entries that add seats.
+    if (status.roster_size != std::exchange(voters_, status.roster_size)) peers_.clear();
+    for (const admin::Seat& seat : status.roster) {
+      if (!seat.retired) peers_.push_back(seat.host.address);
+    }
+    known_ = status.applied;
+  }
+
+  std::optional<End> learn_from_log() {
+    if (!fs::exists(dir_ / "log")) return std::nullopt;
+    JobLog log(dir_);
+    if (peers_.empty()) {
+      Roster roster;
+      for (Index index(1); index <= log.last(); index = index.next()) {
+        const EntryPointer entry = log.entry(index);
+        if (entry->genesis) job_ = entry->genesis->job;
+        if (entry->roster) roster = roster.changed(*entry->roster);
+      }
+      roster.voters().for_each([&](NodeId seat) { peers_.push_back(roster.host(seat).address); });
+      known_ = log.last();
+    }
+    return log.end();
+  }
+
+  // `lost` is what to say if no daemon is there either.
+  Sight look_elsewhere(const std::optional<Error>& lost) {
+    if (!lookout_ && note_ && !peers_.empty() && fs::exists(note_->key_file)) {
+      lookout_.emplace(*note_, job_, peers_, known_);
+    }
+    if (!lookout_) {
+      std::this_thread::sleep_for(kLookInterval);
+      return {.lost = lost};
+    }
+    const bool alive = lookout_->watch(kLookInterval);
+    return {lookout_->end(), alive ? std::nullopt : lost};
+  }
+
+  fs::path dir_;
+  std::optional<JobNote> note_;
+  JobId job_;
+  uint32_t voters_ = 0;
+  std::vector<Address> peers_;
+  Index known_;            // no entry up to it ends the job
+  bool log_read_ = false;  // since the daemon went
+  std::optional<Lookout> lookout_;
 };
 
 int wait(const Context& context, const WaitOptions& options) {
-  if (!std::filesystem::is_directory(context.dir)) {
+  if (!fs::is_directory(context.dir)) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", context.dir.string());
   }
+  const bool cluster = daemon_directories(context.dir)[0] != context.dir;
+  NodeWatch node(context.dir);
   const Time start = current_time();
-  Time heard = start;
+  Duration lost_for{};
   bool told = false;
   while (true) {
-    const Result<std::optional<End>> end = find_end(context.dir);
-    if (end && end->has_value()) return conclude(context.out, end->value());
-    if (end) heard = current_time();
-    if (!end && current_time() - heard >= options.patience) throw Failure(end.error());
-    if (!end && !std::exchange(told, true)) {
-      progress(fmt::format("{}; waiting up to {} for one", end.error().message,
+    const Time before = current_time();
+    const Sight sight = cluster ? look_at_cluster(context.dir) : node.look();
+    if (sight.end) return conclude(context.out, *sight.end);
+    const Duration spent = std::min(current_time() - before, kLongestLook);
+    lost_for = sight.lost ? lost_for + spent : Duration();
+    if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
+    if (lost_for > kLongestLook && !std::exchange(told, true)) {
+      progress(fmt::format("{}; waiting up to {}", sight.lost->message,
                            format_duration(options.patience)));
     }
     if (options.timeout != Duration::zero() && current_time() - start >= options.timeout) {
       throw Failure(PSET_TIMED_OUT, "the job has not ended after {}",
                     format_duration(options.timeout));
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(250));
   }
 }
 
@@ -43,7 +172,8 @@ int wait(const Context& context, const WaitOptions& options) {
 void add_wait(Commands& commands) {
   auto [app, options] = commands.add("wait", "Wait for the job's end; exit with its status", wait);
   add_duration(app, "--timeout", options.timeout, "Give up after this long; 0 waits for ever");
-  add_duration(app, "--patience", options.patience, "Give up when no daemon answers for this long");
+  add_duration(app, "--patience", options.patience,
+               "Give up when the job has had no daemon for this long");
 }
 
 }  // namespace pset::cli

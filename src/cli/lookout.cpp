@@ -1,0 +1,106 @@
+#include "cli/lookout.hpp"
+
+#include <algorithm>
+
+#include "base/address.hpp"
+#include "base/lists.hpp"
+#include "base/stride.hpp"
+#include "cli/failure.hpp"
+#include "cli/job_log.hpp"
+#include "overlay/message.hpp"
+
+namespace pset::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Daemons stay for 1.5 s after the end, and many may be dead or cut off.
+constexpr size_t kAskedAtOnce = 4;
+// A call that no kernel takes has been given up by then.
+constexpr Duration kCallTaken = 2 * LinkTimes().connect;
+
+// Daemons tell their callers apart by where they listen.
+Address with_free_port(Address address) {
+  const Descriptor probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_in name{.sin_family = AF_INET, .sin_addr = {htonl(ip_of(address))}};
+  socklen_t size = sizeof name;
+  auto* generic = reinterpret_cast<sockaddr*>(&name);
+  if (::bind(probe.get(), generic, size) != 0 || ::getsockname(probe.get(), generic, &size) != 0) {
+    throw system_failure("call other daemons from " + ip_to_string(ip_of(address)));
+  }
+  return make_address(ip_of(address), ntohs(name.sin_port));
+}
+
+}  // namespace
+
+Lookout::Lookout(const JobNote& note, JobId job, std::vector<Address> peers, Index known)
+    : job_(job), peers_(std::move(peers)), known_(known) {
+  const Identity self{with_free_port(note.address), must(load_key(note.key_file)),
+                      note.identity.digests()};
+  PSET_ASSERT(uv_loop_init(&loop_) == 0);
+  transport_ = must(Transport::open(&loop_, self, *this, counters_));
+  timer_ = make_handle(&loop_, this, uv_timer_init);
+}
+
+Lookout::~Lookout() {
+  transport_.reset();
+  timer_.reset();
+  uv_run(&loop_, UV_RUN_DEFAULT);
+  uv_loop_close(&loop_);
+}
+
+bool Lookout::watch(Duration time) {
+  const Time start = current_time();
+  answered_ = false;
+  // Neighbours in the list share a rack, and fail together.
+  const uint64_t stride = scattering_stride(peers_.size());
+  for (size_t asked = 0; asked < std::min(kAskedAtOnce, peers_.size()); ++asked) {
+    ask(start, peers_[stride * turn_++ % peers_.size()]);
+  }
+  for (Time now = start; !end_ && now < start + time; now = current_time()) {
+    transport_->flush(now);
+    const Duration rest = std::clamp(transport_->deadline(), now, start + time) - now;
+    uv_update_time(&loop_);
+    uv_timer_start(
+        &timer_->timer, [](uv_timer_t* timer) { uv_stop(timer->loop); },
+        std::chrono::ceil<std::chrono::milliseconds>(rest).count(), 0);
+    uv_run(&loop_, UV_RUN_ONCE);
+  }
+  return answered_ || std::ranges::any_of(unanswered_, [&](const auto& call) {
+           return call.second + kCallTaken < start;
+         });
+}
+
+void Lookout::ask(Time now, Address peer) {
+  unanswered_.emplace(peer, now);
+  transport_->send(now, peer, encode(Message{job_, Pull{known_, known_}}));
+}
+
+void Lookout::on_message(Time now, Address from, std::string_view body) {
+  const Result<Message> message = decode<Message>(body);
+  const auto* pulled = message ? std::get_if<Pulled>(&message->body) : nullptr;
+  if (pulled == nullptr || message->job != job_) return;
+  unanswered_.erase(from);
+  answered_ = true;
+  const Index before = known_;
+  Index index = pulled->log.after.index;
+  for (const EntryPointer& entry : pulled->log.entries) {
+    index = index.next();
+    if (index == known_.next() && index <= pulled->log.commit) learn(*entry);
+  }
+  if (pulled->more && known_ != before) ask(now, from);
+}
+
+void Lookout::on_link_lost(Time /*now*/, Address peer) { unanswered_.erase(peer); }
+
+void Lookout::learn(const Entry& entry) {
+  known_ = known_.next();
+  if (entry.roster) {
+    for (const NewSeat& seat : entry.roster->added) add_once(peers_, seat.host.address);
+  }
+  for (const Change& change : JobLog::batch_of(entry).changes) {
+    if (change.end) end_ = change.end;
+  }
+}
+
+}  // namespace pset::cli

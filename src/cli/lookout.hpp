@@ -1,0 +1,48 @@
+// Follows a job's log through other nodes' daemons, for when this node's can't tell.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "agreement/roster.hpp"
+#include "directory/request.hpp"
+#include "local/job_note.hpp"
+#include "wire/transport.hpp"
+
+namespace pset::cli {
+
+// It pulls entries as a joining daemon would, but asks for no seat.
+class Lookout final : private Transport::Receiver {
+ public:
+  // `peers` are some of the job's daemons; entries up to `known` need not be fetched.
+  Lookout(const JobNote& note, JobId job, std::vector<Address> peers, Index known);
+  ~Lookout() override;
+
+  // Asks a few daemons, and listens for this long. True if there is still one: it has answered, or
+  // its kernel has taken the call, as that of a paused daemon does.
+  [[nodiscard]] bool watch(Duration time);
+  [[nodiscard]] const std::optional<End>& end() const { return end_; }
+
+ private:
+  void on_message(Time now, Address from, std::string_view body) override;
+  void on_link_lost(Time now, Address peer) override;
+  void on_bad_input(Address /*from*/, const Error& /*error*/) override {}
+
+  void ask(Time now, Address peer);
+  void learn(const Entry& entry);
+
+  uv_loop_t loop_{};
+  Handle timer_;
+  TransportCounters counters_;
+  std::unique_ptr<Transport> transport_;
+  JobId job_;
+  std::vector<Address> peers_;
+  uint64_t turn_ = 0;
+  std::map<Address, Time> unanswered_;  // since when
+  bool answered_ = false;
+  Index known_;
+  std::optional<End> end_;
+};
+
+}  // namespace pset::cli

@@ -1,0 +1,68 @@
+"""Signals and pauses, as schedulers give them, and `pset wait` without its daemon."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from by_hand import Job
+from harness import PATIENCE_S, eventually
+
+SHORT_PATIENCE = "--patience=1500ms"
+BEYOND_PATIENCE_S = 3
+
+
+@pytest.fixture
+def job(make_cluster):
+    return Job(make_cluster(), [1, 2, 3]).begin()
+
+
+def signal_all(processes, number):
+    for process in processes:
+        process.send_signal(number)
+
+
+def end_through(job, node):
+    eventually(lambda: job.pset(node, "end", "--status=7").returncode == 0)
+
+
+def test_warnings_for_the_program_do_not_end_a_daemon(job):
+    for name in ["HUP", "USR1", "USR2", "XCPU", "ALRM", "PWR", "RTMIN"]:
+        signal_all(job.daemons.values(), getattr(signal, "SIG" + name))
+    assert job.pset(1, "end").returncode == 0
+    assert [daemon.wait(PATIENCE_S) for daemon in job.daemons.values()] == [0] * 3
+
+
+def test_wait_outlasts_a_pause_with_or_without_its_daemon(job):
+    job.kill(3)
+    waiters = [job.start_pset(node, "wait", SHORT_PATIENCE) for node in (1, 3, 1, 3)]
+    signal_all(job.daemons.values(), signal.SIGSTOP)
+    time.sleep(0.5)
+    signal_all(waiters[2:], signal.SIGSTOP)
+    time.sleep(BEYOND_PATIENCE_S)
+    signal_all([*waiters[2:], *job.daemons.values()], signal.SIGCONT)
+    end_through(job, 2)
+    assert [waiter.wait(PATIENCE_S) for waiter in waiters] == [7] * 4
+
+
+@pytest.mark.parametrize("loss", ["killed", "frozen", "retired", "wiped"])
+def test_wait_learns_the_end_from_other_nodes(job, loss):
+    waiter = job.start_pset(1, "wait", SHORT_PATIENCE)
+    time.sleep(1)
+    if loss == "frozen":
+        job.daemons[1].send_signal(signal.SIGSTOP)
+    elif loss == "retired":
+        assert job.pset(2, "retire", "0").returncode == 0
+    else:
+        job.kill(1)
+    if loss == "wiped":
+        shutil.rmtree(job.dir(1))
+    time.sleep(BEYOND_PATIENCE_S)
+    end_through(job, 2)
+    assert waiter.wait(PATIENCE_S) == 7, waiter.stderr.read()
+
+
+def test_wait_gives_up_when_no_daemon_is_left(job):
+    job.kill(1, 2, 3)
+    done = job.pset(1, "wait", SHORT_PATIENCE)
+    assert done.returncode == 1 and "no daemon answers" in done.stderr
