@@ -1,14 +1,17 @@
 #include "client/keeper.hpp"
 
+#include <link.h>
 #include <pthread.h>
 #include <sys/random.h>
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
+#include <span>
 
 namespace pset {
 namespace {
+
+constexpr size_t kOwnStackBytes = size_t{1} << 20;
 
 // Never destroyed: programs call the library from their own static destructors.
 struct Keeper {
@@ -43,7 +46,8 @@ Time tend_links(Keeper& self, const std::vector<const void*>& signalled) {
   return next;
 }
 
-[[noreturn]] void keep(Keeper& self) {
+[[noreturn]] void* keep(void* argument) {
+  Keeper& self = *static_cast<Keeper*>(argument);
   ::pthread_setname_np(::pthread_self(), "pset");
   Time next;
   for (;;) {
@@ -80,6 +84,34 @@ class SignalsBlocked {
   sigset_t before_{};
 };
 
+// glibc takes a thread's copy of all thread-local data out of its stack, and models have megabytes.
+size_t stack_bytes() {
+  size_t bytes = kOwnStackBytes;
+  const auto add_module = [](dl_phdr_info* module, size_t /*size*/, void* total) {
+    for (const ElfW(Phdr) & segment : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
+      if (segment.p_type != PT_TLS) continue;
+      // The start and the end of the data, and the stack's own, are each aligned.
+      *static_cast<size_t*>(total) += segment.p_memsz + 3 * segment.p_align;
+    }
+    return 0;
+  };
+  ::dl_iterate_phdr(add_module, &bytes);
+  return bytes;
+}
+
+Result<> start_thread(Keeper& self) {
+  pthread_attr_t attributes;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
+  ::pthread_attr_setstacksize(&attributes, stack_bytes());
+  const SignalsBlocked blocked;
+  pthread_t thread{};
+  errno = ::pthread_create(&thread, &attributes, keep, &self);
+  Result<> started = errno == 0 ? Result<>() : fail_errno("start the library's thread");
+  ::pthread_attr_destroy(&attributes);
+  return started;
+}
+
 Result<> start_keeper() {
   Result<Poller> poller = Poller::create();
   if (!poller) return tl::unexpected(poller.error());
@@ -87,10 +119,7 @@ Result<> start_keeper() {
   if (!bell) return tl::unexpected(bell.error());
   if (auto added = poller->add(bell->get()); !added) return added;
   auto fresh = std::make_unique<Keeper>(Keeper{std::move(*poller), std::move(*bell)});
-  const SignalsBlocked blocked;
-  std::thread(keep, std::ref(*fresh)).detach();
-  keeper = fresh.release();
-  return {};
+  return start_thread(*fresh).map([&] { keeper = fresh.release(); });
 }
 
 Result<std::shared_ptr<DaemonLink>> add_link(const std::filesystem::path& directory) {
