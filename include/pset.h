@@ -35,7 +35,7 @@ typedef enum pset_status {
   PSET_TIMED_OUT = 10,
   PSET_UNREACHABLE = 11, /* the node's daemon does not answer */
   PSET_BAD_ARGUMENT = 12,
-  PSET_SYSTEM_ERROR = 13 /* out of memory, descriptors or threads */
+  PSET_SYSTEM_ERROR = 13 /* out of memory, descriptors or threads; or commits were lost */
 } pset_status;
 
 typedef struct pset_process pset_process; /* one attachment to the job */
@@ -79,6 +79,11 @@ typedef struct pset_options {
 #define PSET_OPTIONS_INIT \
   { NULL, -1, -1, NULL, PSET_ROLE_LAYOUT, 0 }
 
+/* Names the processes that can stand in for each other, such as the ranks of one mpirun: a spare
+ * only takes a place of its own family. It holds for this OS process's later attaches; NULL or ""
+ * is the family of all who name none. */
+void pset_use_family(const char* family);
+
 /* Joins the job, waiting for the daemon and the job to start. NULL options are the defaults. */
 pset_status pset_attach(const pset_options* options, int64_t timeout_ms, pset_process** process);
 /* Leaves cleanly: the process's ranks are given up and use no spare. */
@@ -113,7 +118,7 @@ typedef enum pset_state {
   PSET_STATE_UNCHANGED = 0, /* as far as this node knows */
   PSET_STATE_CHANGED = 1,   /* there is a newer version, or the job has ended */
   PSET_STATE_EVICTED = 2,
-  PSET_STATE_OUT_OF_TOUCH = 3 /* the daemon is gone, or hears no majority */
+  PSET_STATE_OUT_OF_TOUCH = 3 /* the daemon has been gone, or heard no majority, for a while */
 } pset_state;
 /* For every time step: makes no system call. It is advice, never a 'latest'. */
 pset_state pset_check(pset_process* process, const pset_set* set);
@@ -121,14 +126,28 @@ pset_state pset_check(pset_process* process, const pset_set* set);
 /* ---- Meeting ---- */
 
 /* Waits until every member has arrived with this version. Then all get the same view and the least
- * of their values; or else all get PSET_SUPERSEDED. After PSET_TIMED_OUT the arrival stands, the
- * error message names the missing ranks, and the same call collects that meeting's outcome. */
+ * of their values (see pset_commit if nobody has one); or else all get PSET_SUPERSEDED. After
+ * PSET_TIMED_OUT the arrival stands, the error message names the missing ranks, and the same call
+ * collects that meeting's outcome. */
 pset_status pset_meet(pset_process* process, const pset_set* set, int64_t value, int64_t timeout_ms,
                       pset_result* result);
 /* Meets on the newest version of `name` until a meeting holds. A spare waits here until it is a
- * member. A nonzero `newer_than` asks for a version above it, even if nobody has died. */
+ * member. A nonzero `newer_than` asks for a version above it, even if nobody has died. So does
+ * a process that pset_check has told it is out of touch, since its peers have not stopped. */
 pset_status pset_rebuild(pset_process* process, const char* name, int64_t value,
                          uint64_t newer_than, int64_t timeout_ms, pset_result* result);
+
+/* Commits a value, such as the number of a complete checkpoint, if name@version is still current;
+ * PSET_SUPERSEDED if not. It makes no new version, and an observer may call it. A meeting on `name`
+ * at which nobody has a value gives the last one that was committed or agreed. */
+pset_status pset_commit(pset_process* process, const char* name, uint64_t version, int64_t value,
+                        int64_t timeout_ms, pset_result* result);
+
+/* For a program that `pset launch` started: the result of the meeting that made its MPI world, read
+ * from $PSET_WORLD_FILE. It needs no attachment. A rank in `set` is a rank in MPI_COMM_WORLD. */
+pset_status pset_world(pset_result* result);
+/* For a process manager: writes a meeting's result to a file, for pset_world to read. */
+pset_status pset_world_save(const pset_result* met, int descriptor);
 
 /* ---- Changing ---- */
 
@@ -181,6 +200,8 @@ pset_status pset_meet_start(pset_process* process, const pset_set* set, int64_t 
                             int64_t timeout_ms, pset_request** request);
 pset_status pset_rebuild_start(pset_process* process, const char* name, int64_t value,
                                uint64_t newer_than, int64_t timeout_ms, pset_request** request);
+pset_status pset_commit_start(pset_process* process, const char* name, uint64_t version,
+                              int64_t value, int64_t timeout_ms, pset_request** request);
 pset_status pset_publish_start(pset_process* process, pset_change* change, int64_t timeout_ms,
                                pset_request** request);
 
@@ -231,6 +252,11 @@ size_t pset_set_diff(const pset_set* from, const pset_set* to, uint32_t* ranks, 
 /* A digest of the job, name, version and members, and of the meeting if the set or its view came
  * from one. Equal at all of that meeting's members: use it to tag communicators and messages. */
 uint64_t pset_set_stamp(const pset_set* set);
+/* For the set that a meeting returned: how many meetings have held on its name in all versions,
+ * that one included. 0 for any other set. */
+uint64_t pset_set_meetings(const pset_set* set);
+/* For the same: the last value committed on its name before that meeting, or PSET_NO_VALUE. */
+int64_t pset_set_committed(const pset_set* set);
 
 typedef struct pset_member_info {
   uint32_t node;

@@ -79,6 +79,8 @@ class Set : public detail::Handle<pset_set, pset_set_free> {
   uint64_t version() const { return pset_set_version(get()); }
   uint64_t epoch() const { return pset_set_epoch(get()); }
   uint64_t stamp() const { return pset_set_stamp(get()); }
+  uint64_t meetings() const { return pset_set_meetings(get()); }
+  int64_t committed() const { return pset_set_committed(get()); }
   uint32_t size() const { return pset_set_size(get()); }
   uint32_t vacancies() const { return pset_set_vacancies(get()); }
   bool is_history() const { return pset_set_is_history(get()) != 0; }
@@ -151,6 +153,13 @@ Result call(Function function, Arguments... arguments) {
 
 }  // namespace detail
 
+// The meeting that made this program's MPI world.
+inline Result world() { return detail::call(pset_world); }
+inline void world_save(const Result& met, int descriptor) {
+  const pset_result raw{met.view.get(), met.set.get(), met.value, met.meeting, met.skipped};
+  detail::check(pset_world_save(&raw, descriptor));
+}
+
 // A call that has been started. It becomes empty with its outcome; destroying it earlier cancels.
 class Request : public detail::Handle<pset_request, pset_cancel> {
  public:
@@ -209,6 +218,8 @@ class Change : public detail::Handle<pset_change, pset_change_free> {
   }
 };
 
+inline void use_family(const std::string& family) { pset_use_family(family.c_str()); }
+
 // One attachment. Destroying it without leave() counts as a crash, which is what an exception that
 // unwinds past it should be.
 class Process : public detail::Handle<pset_process, pset_detach> {
@@ -253,6 +264,10 @@ class Process : public detail::Handle<pset_process, pset_detach> {
                  Timeout timeout = kForever) {
     return detail::call(pset_rebuild, get(), name.c_str(), value, newer_than, timeout.count());
   }
+  void commit(const std::string& name, uint64_t version, int64_t value,
+              Timeout timeout = kForever) {
+    detail::call(pset_commit, get(), name.c_str(), version, value, timeout.count());
+  }
   Result publish(Change& change, Timeout timeout = kForever) {
     return detail::call(pset_publish, get(), change.get(), timeout.count());
   }
@@ -282,6 +297,10 @@ class Process : public detail::Handle<pset_process, pset_detach> {
   Request rebuild_start(const std::string& name, int64_t value = PSET_NO_VALUE,
                         uint64_t newer_than = 0, Timeout timeout = kForever) {
     return start(pset_rebuild_start, name.c_str(), value, newer_than, timeout.count());
+  }
+  Request commit_start(const std::string& name, uint64_t version, int64_t value,
+                       Timeout timeout = kForever) {
+    return start(pset_commit_start, name.c_str(), version, value, timeout.count());
   }
   Request publish_start(Change& change, Timeout timeout = kForever) {
     return start(pset_publish_start, change.get(), timeout.count());

@@ -65,6 +65,12 @@ module pset_c
       character(kind=c_char), intent(in) :: name(*)
       integer(c_int64_t), value :: value, newer_than, timeout_ms
     end function
+    integer(c_int) function commit_call(process, name, version, value, timeout_ms, out) bind(c)
+      import
+      type(c_ptr), value :: process, out
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int64_t), value :: version, value, timeout_ms
+    end function
     integer(c_int) function publish_call(process, change, timeout_ms, out) bind(c)
       import
       type(c_ptr), value :: process, change, out
@@ -98,6 +104,7 @@ module pset_c
   procedure(handle_pair), bind(c, name='pset_check') :: c_check
   procedure(meet_call), bind(c, name='pset_meet') :: c_meet
   procedure(rebuild_call), bind(c, name='pset_rebuild') :: c_rebuild
+  procedure(commit_call), bind(c, name='pset_commit') :: c_commit
   procedure(new_pointer), bind(c, name='pset_change_new') :: c_change_new
   procedure(handle_action), bind(c, name='pset_change_free') :: c_change_free
   procedure(members_edit), bind(c, name='pset_change_add') :: c_change_add
@@ -111,6 +118,7 @@ module pset_c
   procedure(plain_call), bind(c, name='pset_wait_start') :: c_wait_start
   procedure(meet_call), bind(c, name='pset_meet_start') :: c_meet_start
   procedure(rebuild_call), bind(c, name='pset_rebuild_start') :: c_rebuild_start
+  procedure(commit_call), bind(c, name='pset_commit_start') :: c_commit_start
   procedure(publish_call), bind(c, name='pset_publish_start') :: c_publish_start
   procedure(handle_pair), bind(c, name='pset_test') :: c_test
   procedure(handle_pair), bind(c, name='pset_finish') :: c_finish
@@ -126,12 +134,18 @@ module pset_c
   procedure(handle_int32), bind(c, name='pset_set_vacancies') :: c_set_vacancies
   procedure(handle_int32), bind(c, name='pset_set_is_history') :: c_set_is_history
   procedure(handle_int64), bind(c, name='pset_set_stamp') :: c_set_stamp
+  procedure(handle_int64), bind(c, name='pset_set_meetings') :: c_set_meetings
+  procedure(handle_int64), bind(c, name='pset_set_committed') :: c_set_committed
 
   interface
     type(c_ptr) function c_status_name(status) bind(c, name='pset_status_name')
       import
       integer(c_int), value :: status
     end function
+    subroutine c_use_family(family) bind(c, name='pset_use_family')
+      import
+      character(kind=c_char), intent(in) :: family(*)
+    end subroutine
     integer(c_int) function c_attach(options, timeout_ms, process) bind(c, name='pset_attach')
       import
       type(c_options), intent(in) :: options
@@ -144,6 +158,15 @@ module pset_c
       type(c_options), intent(in) :: options
       integer(c_int64_t), value :: timeout_ms
       type(c_ptr), intent(inout) :: process, request
+    end function
+    integer(c_int) function c_world(result) bind(c, name='pset_world')
+      import
+      type(c_result), intent(out) :: result
+    end function
+    integer(c_int) function c_world_save(met, descriptor) bind(c, name='pset_world_save')
+      import
+      type(c_result), intent(in) :: met
+      integer(c_int), value :: descriptor
     end function
     integer(c_int) function c_end(process, status, reason, timeout_ms) bind(c, name='pset_end')
       import

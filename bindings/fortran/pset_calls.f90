@@ -4,10 +4,10 @@ module pset_calls
   implicit none
   private
   public :: pset_status_name, pset_error_message
-  public :: pset_attach, pset_leave, pset_rejoin, pset_detach, pset_end
+  public :: pset_use_family, pset_attach, pset_leave, pset_rejoin, pset_detach, pset_end
   public :: pset_id, pset_job, pset_heartbeat, pset_describe
   public :: pset_latest, pset_lookup, pset_history, pset_wait, pset_check
-  public :: pset_meet, pset_rebuild, pset_publish
+  public :: pset_meet, pset_rebuild, pset_commit, pset_world, pset_world_save, pset_publish
 
 contains
 
@@ -21,6 +21,11 @@ contains
     character(:), allocatable :: message
     message = from_c(c_error_message())
   end function
+
+  subroutine pset_use_family(family)
+    character(*), intent(in) :: family
+    call c_use_family(to_c(family))
+  end subroutine
 
   subroutine pset_attach(process, directory, launch, rank, contact, role, manual_heartbeat, &
                          timeout_ms, ierr)
@@ -177,6 +182,39 @@ contains
     status = c_rebuild(process%handle, to_c(name), or_else(value, PSET_NO_VALUE), &
                        or_else(newer_than, 0_int64), c_timeout(timeout_ms), c_loc(result))
     call deliver(status, result, ierr, view, set, least, meeting, job_status=job_status)
+  end subroutine
+
+  subroutine pset_commit(process, name, version, value, job_status, timeout_ms, ierr)
+    type(pset_process), intent(in) :: process
+    character(*), intent(in) :: name
+    integer(int64), intent(in) :: version, value
+    integer, intent(in), optional :: timeout_ms
+    integer, intent(out), optional :: job_status, ierr
+    type(c_result), target :: result
+    integer(c_int) :: status
+    status = c_commit(process%handle, to_c(name), version, value, c_timeout(timeout_ms), &
+                      c_loc(result))
+    call deliver(status, result, ierr, job_status=job_status)
+  end subroutine
+
+  subroutine pset_world(set, view, least, meeting, ierr)
+    type(pset_set), intent(out), optional :: set
+    type(pset_view), intent(out), optional :: view
+    integer(int64), intent(out), optional :: least, meeting
+    integer, intent(out), optional :: ierr
+    type(c_result) :: result
+    integer(c_int) :: status
+    status = c_world(result)
+    call deliver(status, result, ierr, view, set, least, meeting)
+  end subroutine
+
+  subroutine pset_world_save(set, view, least, meeting, descriptor, ierr)
+    type(pset_set), intent(in) :: set
+    type(pset_view), intent(in) :: view
+    integer(int64), intent(in) :: least, meeting
+    integer, intent(in) :: descriptor
+    integer, intent(out), optional :: ierr
+    call report(c_world_save(c_result(view%handle, set%handle, least, meeting), descriptor), ierr)
   end subroutine
 
   subroutine pset_publish(process, change, view, timeout_ms, ierr)

@@ -8,6 +8,7 @@ module pset_views
   public :: pset_set_free, pset_set_name, pset_set_version, pset_set_epoch, pset_set_size
   public :: pset_set_vacancies, pset_set_is_history, pset_set_rank, pset_set_member
   public :: pset_set_members, pset_set_translate, pset_set_diff, pset_set_stamp
+  public :: pset_set_meetings, pset_set_committed
 
 contains
 
@@ -138,5 +139,15 @@ contains
     allocate (ranks(pset_set_size(to)))
     count = c_set_diff(from%handle, to%handle, ranks, size(ranks, kind=c_size_t))
     ranks = ranks(:count)
+  end function
+
+  pure integer(int64) function pset_set_meetings(set)
+    type(pset_set), intent(in) :: set
+    pset_set_meetings = c_set_meetings(set%handle)
+  end function
+
+  pure integer(int64) function pset_set_committed(set)
+    type(pset_set), intent(in) :: set
+    pset_set_committed = c_set_committed(set%handle)
   end function
 end module

@@ -1,5 +1,4 @@
 // The C API's calls that can wait, each in its blocking and its start-and-poll form.
-#include "base/hash.hpp"
 #include "client/handles.hpp"
 #include "client/keeper.hpp"
 #include "client/options.hpp"
@@ -44,6 +43,13 @@ Result<Call> rebuild_call(const char* name, int64_t value, uint64_t newer_than) 
   });
 }
 
+Result<Call> commit_call(const char* name, uint64_t version, int64_t value) {
+  if (value == PSET_NO_VALUE) return fail(PSET_BAD_ARGUMENT, "PSET_NO_VALUE can't be committed");
+  return checked_set_name(name, version).map([&](SetName&& set) -> Call {
+    return CommitCall{{std::move(set), value}};
+  });
+}
+
 Result<Call> publish_call(const pset_process& process, pset_change* change) {
   if (!change) return null_argument("change");
   const std::lock_guard lock(change->mutex);
@@ -62,16 +68,7 @@ Result<Call> publish_call(const pset_process& process, pset_change* change) {
 // ---- From calls to results ----
 
 pset_status deliver(const DaemonLink& link, Answer answer, pset_result* result) {
-  if (result) {
-    Provenance provenance{link.job()};
-    if (answer.meeting != 0) {
-      const SetName& met = answer.set->id;
-      provenance.meeting = hash_bytes(met.name, hash_number(answer.meeting, met.version.value));
-    }
-    *result = {.value = answer.value, .meeting = answer.meeting, .skipped = answer.skipped};
-    if (answer.view) result->view = new pset_view{std::move(answer.view), provenance};
-    if (answer.set) result->set = new pset_set{std::move(answer.set), provenance, answer.history};
-  }
+  if (result) *result = to_result(link.job(), answer);
   return answer.status == PSET_OK ? PSET_OK : report(answer.status, answer.message);
 }
 
@@ -236,6 +233,15 @@ pset_status pset_rebuild(pset_process* process, const char* name, int64_t value,
 pset_status pset_rebuild_start(pset_process* process, const char* name, int64_t value,
                                uint64_t newer_than, int64_t timeout_ms, pset_request** request) {
   return start(process, timeout_ms, request, [&] { return rebuild_call(name, value, newer_than); });
+}
+
+pset_status pset_commit(pset_process* process, const char* name, uint64_t version, int64_t value,
+                        int64_t timeout_ms, pset_result* result) {
+  return run(process, timeout_ms, result, [&] { return commit_call(name, version, value); });
+}
+pset_status pset_commit_start(pset_process* process, const char* name, uint64_t version,
+                              int64_t value, int64_t timeout_ms, pset_request** request) {
+  return start(process, timeout_ms, request, [&] { return commit_call(name, version, value); });
 }
 
 pset_status pset_publish(pset_process* process, pset_change* change, int64_t timeout_ms,

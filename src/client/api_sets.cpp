@@ -83,6 +83,10 @@ uint64_t pset_set_version(const pset_set* set) { return set_of(set).id.version.v
 uint64_t pset_set_epoch(const pset_set* set) { return set_of(set).epoch.value; }
 uint32_t pset_set_size(const pset_set* set) { return set_of(set).members.size(); }
 uint32_t pset_set_vacancies(const pset_set* set) { return set_of(set).members.vacancies(); }
+uint64_t pset_set_meetings(const pset_set* set) { return set ? set->past.meetings : 0; }
+int64_t pset_set_committed(const pset_set* set) {
+  return set ? set->past.committed : PSET_NO_VALUE;
+}
 int pset_set_is_history(const pset_set* set) { return set && set->history; }
 
 int64_t pset_set_rank(const pset_set* set, uint32_t member) {

@@ -27,6 +27,8 @@ void Attendance::absorb(const Change& change, const Replica& replica) {
       if (met.set != visit.set || met.meeting != visit.meeting) continue;
       visit.value = met.value;
       visit.view = replica.current();
+      visit.past = {replica.view().all_meetings(met.set.name),
+                    met.committed.value_or(PSET_NO_VALUE)};
     }
   }
   std::erase_if(visits_, [&](const Visit& visit) {
@@ -40,6 +42,20 @@ void Attendance::drop(const std::string& name) {
 
 void Attendance::drop_before(Epoch epoch) {
   std::erase_if(visits_, [&](const Visit& visit) { return is_held_before(visit, epoch); });
+}
+
+void Attendance::lose_touch(Epoch epoch) {
+  lost_at_ = epoch;
+  met_since_.clear();
+}
+
+void Attendance::collect(const std::string& name) {
+  drop(name);
+  if (lost_at_ != Epoch()) met_since_.insert(name);
+}
+
+bool Attendance::is_out_of_step(const Set& set) const {
+  return set.epoch <= lost_at_ && !met_since_.contains(set.id.name) && !find(set.id.name);
 }
 
 const Visit* Attendance::find(const std::string& name) const {

@@ -1,6 +1,7 @@
 // The meetings at which one attachment has arrived, until it has collected their outcomes.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -8,11 +9,19 @@
 
 namespace pset {
 
+// What a meeting's outcome says of its set's name, across all versions.
+struct Past {
+  uint64_t meetings = 0;
+  int64_t committed = PSET_NO_VALUE;
+  PSET_FIELDS(meetings, committed)
+};
+
 struct Visit {
   SetName set;
   uint64_t meeting = 0;
   int64_t value = PSET_NO_VALUE;  // its own, and the meeting's once that has held
   ViewPointer view;               // null until the meeting has held
+  Past past;                      // once it has held
 };
 
 // At most one visit, and one waiting call, for each name.
@@ -31,6 +40,13 @@ class Attendance {
   void drop_before(Epoch epoch);
   void drop_all() { visits_.clear(); }
 
+  // The program has been told that it is out of touch, having been given nothing after `epoch`.
+  void lose_touch(Epoch epoch);
+  // It has collected a meeting, and so is in step with that set's members.
+  void collect(const std::string& name);
+  // Whether the set's other members may be at work on this version, while the program has stopped.
+  [[nodiscard]] bool is_out_of_step(const Set& set) const;
+
   [[nodiscard]] const Visit* find(const std::string& name) const;
   // An uncollected outcome whose view is older than `epoch`; by preference one that a call awaits.
   [[nodiscard]] const Visit* held_before(Epoch epoch) const;
@@ -39,6 +55,8 @@ class Attendance {
  private:
   std::vector<Visit> visits_;
   std::vector<std::string> called_;
+  Epoch lost_at_;                    // 0 if it has never been out of touch
+  std::set<std::string> met_since_;  // since then
 };
 
 }  // namespace pset

@@ -15,6 +15,7 @@ struct AttachOptions {
   std::string contact;
   pset_role role = PSET_ROLE_LAYOUT;
   bool manual_heartbeat = false;
+  Family family;
 };
 
 // One attachment's state. Only its Client changes it.
@@ -30,7 +31,8 @@ struct Attachment {
   PetitionPointer joining;
   PetitionPointer leaving;
   PetitionPointer ending;
-  Duration unheard{};  // since its last manual heartbeat
+  PetitionPointer committing;  // the last commit, until its outcome has been given
+  Duration unheard{};          // since its last manual heartbeat
 };
 using AttachmentPointer = std::shared_ptr<Attachment>;
 
@@ -55,12 +57,15 @@ struct RebuildCall {
   int64_t value = PSET_NO_VALUE;
   Version newer_than;
 };
+struct CommitCall {
+  Keep keep;
+};
 // To try the same change again, pass the same petition from the same attachment.
 struct PublishCall {
   PetitionPointer petition;
 };
 using Call = std::variant<JoinCall, LeaveCall, EndCall, LatestCall, LookupCall, WaitCall, MeetCall,
-                          RebuildCall, PublishCall>;
+                          RebuildCall, PublishCall, CommitCall>;
 using CallId = Tagged<struct CallTag, uint64_t>;
 
 // As pset_result, with the status.
@@ -73,6 +78,7 @@ struct Answer {
   int64_t value = PSET_NO_VALUE;
   uint64_t meeting = 0;
   uint64_t skipped = 0;
+  Past past;
 };
 
 template <class... Arguments>

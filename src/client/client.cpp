@@ -15,9 +15,9 @@ Answer ended(int32_t status, std::string message) {
 
 }  // namespace
 
-void Client::connected(TetherId tether) {
+void Client::connected(TetherId tether, BootId boot) {
   session_.stage = Stage::kGreeting;
-  outbox_.emplace_back(Hello{session_.job, session_.replica.index(), tether});
+  outbox_.emplace_back(Hello{session_.job, session_.replica.index(), tether, session_.mark, boot});
   for (const ProcessId process : member_ids_) outbox_.emplace_back(Claim{process});
 }
 
@@ -60,10 +60,12 @@ void Client::welcome(Time now, Welcome welcome) {
     if (!view) return shut({PSET_SYSTEM_ERROR, view.error().message});
     session_.job = welcome.job;
     session_.replica.reset(welcome.index, std::move(*view));
+    session_.mark = welcome.mark;
   }
   session_.stage = Stage::kWelcomed;
   session_.layout_names = std::move(welcome.layout_names);
   session_.process_timeout = welcome.process_timeout;
+  session_.node_timeout = welcome.node_timeout;
   observe(welcome.index, now);
   moved_ = true;
 
@@ -105,6 +107,7 @@ void Client::learn(const News& news) {
     apply(change);
   }
   session_.replica.finish_entry();
+  session_.mark = news.mark;
   if (!session_.behind() && std::exchange(deferred_, false)) moved_ = true;
 }
 
@@ -112,6 +115,11 @@ void Client::observe(Index index, Time alive) {
   if (session_.stage != Stage::kWelcomed) return;
   session_.announced = std::max(session_.announced, index);
   session_.heard = std::max(session_.heard, alive);
+}
+
+void Client::observe_touch(Time until) {
+  if (session_.stage != Stage::kWelcomed || until == Time()) return;
+  session_.in_touch_until = session_.behind() ? std::min(session_.in_touch_until, until) : until;
 }
 
 void Client::apply(const Change& change) {
@@ -209,6 +217,14 @@ pset_state Client::check(const Attachment& attachment, const SetName& set) const
   }
   const bool informed = session_.stage == Stage::kWelcomed && !session_.behind();
   return informed && !session_.closed ? PSET_STATE_UNCHANGED : PSET_STATE_OUT_OF_TOUCH;
+}
+
+pset_state Client::advise(Time now, Attachment& attachment, const SetName& set) {
+  const pset_state state = check(attachment, set);
+  if (state == PSET_STATE_CHANGED || state == PSET_STATE_EVICTED) return state;
+  if (!session_.closed && now < session_.in_touch_until) return PSET_STATE_UNCHANGED;
+  attachment.attendance.lose_touch(attachment.marks.floor());
+  return PSET_STATE_OUT_OF_TOUCH;
 }
 
 // Whatever is lost for want of a desk is said again at the next Welcome.

@@ -19,7 +19,7 @@ class Client {
   explicit Client(uint64_t seed) : petitions_(seed) {}
 
   // ---- From the daemon ----
-  void connected(TetherId tether = {});
+  void connected(TetherId tether = {}, BootId boot = {});
   void disconnected(Time now, std::string reason);
   void receive(Time now, ToClient message);
   // The entry stream. Entries may be left out or repeated; all are ignored before the Welcome.
@@ -27,6 +27,9 @@ class Client {
   // The daemon had applied `index`, and was running at `alive`. Tell it after the entries, and
   // about ten times a second or before each poll.
   void observe(Index index, Time alive);
+  // The daemon can be taken to hear a majority until then; zero if it can't say yet. Tell it after
+  // observe().
+  void observe_touch(Time until);
   // No further answer can come. Waiting calls return this error.
   void shut(Answer reason);
 
@@ -44,8 +47,11 @@ class Client {
   // A lookup of a current version in one step; null if it needs a LookupCall.
   [[nodiscard]] SetPointer look_up_current(Attachment& attachment, std::string_view name,
                                            Version version);
-  // As pset_check, but blind to whether the daemon hears a majority.
+  // What the replica says of the set; PSET_STATE_OUT_OF_TOUCH whenever it may lack entries.
   [[nodiscard]] pset_state check(const Attachment& attachment, const SetName& set) const;
+  // As pset_check. An attachment that is told it is out of touch may stop work where its peers go
+  // on, so its next rebuild asks for a new version, which stops them too.
+  [[nodiscard]] pset_state advise(Time now, Attachment& attachment, const SetName& set);
 
   [[nodiscard]] std::vector<ToDesk> flush(Time now);
   [[nodiscard]] Time deadline() const { return gatherings_.deadline(); }

@@ -17,6 +17,14 @@ const PetitionPointer& resume(PetitionPointer& slot, decltype(Request::action) a
   return slot;
 }
 
+// The same commit again learns the fate of the last, if that was in doubt.
+const PetitionPointer& commit(PetitionPointer& last, const CommitCall& call) {
+  if (!last || encode(std::get<Keep>(last->request.action)) != encode(call.keep)) {
+    last = std::make_shared<Petition>(call.keep);
+  }
+  return last;
+}
+
 }  // namespace
 
 CallId Client::start(Time now, AttachmentPointer attachment, Call call, Time deadline) {
@@ -51,6 +59,7 @@ void Client::begin(OpenCall& open) {
                           succeeded ? attachment.ending : resume(attachment.ending, call.end));
                  },
                  [&](const PublishCall& call) { pursue(open, call.petition); },
+                 [&](const CommitCall& call) { pursue(open, commit(attachment.committing, call)); },
                  [&](const LatestCall&) { open.ask = session_.queries.ask_latest(); },
                  [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
                  [&](const RebuildCall& call) { begin_meeting(open, call.name); },
@@ -70,7 +79,8 @@ void Client::begin_join(OpenCall& open) {
                              attachment.state == State::kIn;
     const bool spare = options.role == PSET_ROLE_SPARE || attachment.state != State::kOutside;
     if (!collectable) {
-      resume(attachment.joining, Attach{options.label, options.contact, spare, attachment.id});
+      resume(attachment.joining, Attach{options.label, options.contact, spare, attachment.id,
+                                        BootId(), options.family});
     }
     open.petition = attachment.joining;
     petitions_.pursue(open.petition, ProcessId());
@@ -149,10 +159,13 @@ void Client::advance_rebuild(Time now, OpenCall& open, const RebuildCall& call) 
     if (!promised && (open.ask == 0 || session_.queries.refused(open.ask))) {
       open.ask = session_.queries.ask_latest();
     }
-  } else if (set->id.version > call.newer_than) {
+    return;
+  }
+  if (set->id.version < call.newer_than) return;
+  const bool astray = attendance.is_out_of_step(*set) && set->members.rank_of(open.attachment->id);
+  if (set->id.version > call.newer_than && !astray) {
     arrive(now, *open.attachment, *set, call.value);
-  } else if (set->id.version == call.newer_than && session_.stage == Session::Stage::kWelcomed &&
-             renewals_.insert(set->id).second) {
+  } else if (session_.stage == Session::Stage::kWelcomed && renewals_.insert(set->id).second) {
     send(Renew{set->id});
   }
 }
@@ -175,6 +188,9 @@ std::optional<Answer> Client::poll(Time now, CallId id) {
   if (answer->status == PSET_OK && open.petition && open.petition == attachment.joining) {
     attachment.joining = nullptr;
   }
+  if (open.petition && open.petition->outcome && open.petition == attachment.committing) {
+    attachment.committing = nullptr;
+  }
   give(attachment, *answer);
   cancel(id);
   return answer;
@@ -182,7 +198,7 @@ std::optional<Answer> Client::poll(Time now, CallId id) {
 
 void Client::give(Attachment& attachment, const Answer& answer) {
   if (answer.meeting != 0) {
-    attachment.attendance.drop(answer.set->id.name);
+    attachment.attendance.collect(answer.set->id.name);
     stirred_ = stirred_ || answer.view != session_.replica.current();
   }
   if (answer.view) {

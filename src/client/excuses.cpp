@@ -103,6 +103,12 @@ std::string_view explain(Cause cause) {
       return "its node was retired";
     case Cause::kDrained:
       return "its node was drained";
+    case Cause::kNodeDead:
+      return "its node was declared dead";
+    case Cause::kNodeRebooted:
+      return "its node came back under another boot id";
+    case Cause::kMissedMeeting:
+      return "it did not come to a meeting within the layout's limit";
     default:
       return "the job went on without it";
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/hash.hpp"
 #include "directory/layout.hpp"
 
 namespace pset {
@@ -15,6 +16,20 @@ thread_local std::array<char, 1024> last_error{};
 pset_status report(pset_status status, std::string_view message) noexcept {
   last_error[message.copy(last_error.data(), last_error.size() - 1)] = '\0';
   return status;
+}
+
+pset_result to_result(JobId job, Answer& answer) {
+  Provenance provenance{job};
+  if (answer.meeting != 0) {
+    const SetName& met = answer.set->id;
+    provenance.meeting = hash_bytes(met.name, hash_number(answer.meeting, met.version.value));
+  }
+  pset_result result{.value = answer.value, .meeting = answer.meeting, .skipped = answer.skipped};
+  if (answer.view) result.view = new pset_view{std::move(answer.view), provenance};
+  if (answer.set) {
+    result.set = new pset_set{std::move(answer.set), provenance, answer.history, answer.past};
+  }
+  return result;
 }
 
 Result<> check_process(const pset_process* process) {

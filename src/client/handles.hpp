@@ -37,6 +37,7 @@ struct pset_set {
   pset::SetPointer set;
   pset::Provenance provenance;
   bool history = false;
+  pset::Past past;                               // if a meeting returned it
   mutable std::atomic<uint64_t> current_at = 0;  // for DaemonLink::check
 };
 
@@ -84,6 +85,9 @@ Value guarded_or(Value fallback, Body body) noexcept {
 [[nodiscard]] inline tl::unexpected<Error> null_argument(std::string_view name) {
   return fail(PSET_BAD_ARGUMENT, "`{}` is NULL", name);
 }
+
+// Makes handles of what the answer holds.
+[[nodiscard]] pset_result to_result(JobId job, Answer& answer);
 
 // Fails for NULL, and for a handle inherited through a fork.
 [[nodiscard]] Result<> check_process(const pset_process* process);

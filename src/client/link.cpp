@@ -107,13 +107,15 @@ pset_state DaemonLink::check_slowly(Member& member, const SetName& set,
                                     std::atomic<uint64_t>& current_at) {
   if (disowned_) return PSET_STATE_OUT_OF_TOUCH;
   const Lock lock(mutex_);
-  catch_up();
-  const pset_state state = client_.check(*member.attachment, set);
-  if (state != PSET_STATE_UNCHANGED) return state;
-  const uint64_t index = client_.session().replica.index().value;
-  member.clear_at.store(index);
-  current_at.store(index);
-  return touch_state();
+  const Time now = read_clock();  // first, so that a pause here is not taken for the daemon's
+  take_in(now);
+  give_out(now);
+  if (client_.check(*member.attachment, set) == PSET_STATE_UNCHANGED) {
+    const uint64_t index = client_.session().replica.index().value;
+    member.clear_at.store(index);
+    current_at.store(index);
+  }
+  return client_.advise(now, *member.attachment, set);
 }
 
 std::optional<pset_member_info> DaemonLink::describe(ProcessId process) {
@@ -146,15 +148,18 @@ void DaemonLink::catch_up() {
   give_out(now);
 }
 
+void DaemonLink::read_board() {
+  if (!serving_) return;
+  const Index applied = board_->applied();
+  for (const News& news : board_->read_news()) client_.learn(news);
+  board_->compare_clocks([] { return read_clock(); });
+  client_.observe(applied, board_->alive());
+  client_.observe_touch(board_->in_touch_until());
+}
+
 void DaemonLink::take_in(Time now) {
   if (!endpoint_ || !endpoint_->greeted() || client_.session().closed) return;
   // A Farewell comes after the last entries, which may hold a meeting's outcome.
-  const auto read_board = [&] {
-    if (!serving_) return;
-    const Index applied = board_->applied();
-    for (const News& news : board_->read_news()) client_.learn(news);
-    client_.observe(applied, board_->alive());
-  };
   const Result<> received = endpoint_->receive([&](ToClient message) {
     const bool welcome = std::holds_alternative<Welcome>(message);
     read_board();

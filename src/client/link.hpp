@@ -54,7 +54,10 @@ class DaemonLink {
                                  std::atomic<uint64_t>& current_at) {
     if (serving_.load(std::memory_order_acquire)) {
       const uint64_t index = board_->applied().value;
-      if (index == member.clear_at.load() && index == current_at.load()) return touch_state();
+      if (index == member.clear_at.load() && index == current_at.load() &&
+          read_clock(CLOCK_MONOTONIC_COARSE) < board_->in_touch_until()) {
+        return PSET_STATE_UNCHANGED;
+      }
     }
     return check_slowly(member, set, current_at);
   }
@@ -80,12 +83,9 @@ class DaemonLink {
   [[nodiscard]] Answer await(Lock& lock, Member& member, CallId id);
   [[nodiscard]] pset_state check_slowly(Member& member, const SetName& set,
                                         std::atomic<uint64_t>& current_at);
-  [[nodiscard]] pset_state touch_state() const {
-    const bool in_touch = board_->in_touch(read_clock(CLOCK_MONOTONIC_COARSE));
-    return in_touch ? PSET_STATE_UNCHANGED : PSET_STATE_OUT_OF_TOUCH;
-  }
   void reset_alarm(Time now);
   void catch_up();
+  void read_board();
   void take_in(Time now);
   void give_out(Time now);
   [[nodiscard]] Result<> adopt_board();

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "client/link.hpp"
+#include "local/boot.hpp"
 #include "local/end_note.hpp"
 #include "local/unix_socket.hpp"
 
@@ -67,7 +68,7 @@ void DaemonLink::greet(Time now, Poller& poller) {
   }
   connect_gap_ = {};
   tether_.fasten(directory_);
-  client_.connected(tether_.id());
+  client_.connected(tether_.id(), read_boot_id());
 }
 
 void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
@@ -83,7 +84,10 @@ void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
   const bool fatal =
       error.status == PSET_BAD_ARGUMENT || (error.status == PSET_SYSTEM_ERROR && job() == JobId());
   if (fatal) fail_for_good(error);
-  connect_gap_ = std::min(std::max(2 * connect_gap_, kFirstConnectGap), beat_interval() / 2);
+  // A daemon that restarts in time must be found again before the process is out of touch.
+  const bool urgent = now < client_.session().in_touch_until;
+  connect_gap_ =
+      std::min(std::max(2 * connect_gap_, kFirstConnectGap), beat_interval() / (urgent ? 16 : 2));
   connect_at_ = now + connect_gap_;
 }
 
@@ -101,7 +105,8 @@ void DaemonLink::show_life(Time now) {
 
 Duration DaemonLink::beat_interval() const {
   if (job() == JobId()) return kLongestBeatInterval;
-  return std::min(client_.session().process_timeout / 8, kLongestBeatInterval);
+  const Session& session = client_.session();
+  return std::min({session.process_timeout / 8, session.node_timeout / 2, kLongestBeatInterval});
 }
 
 bool DaemonLink::is_spent() {

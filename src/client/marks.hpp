@@ -34,6 +34,8 @@ class Marks {
     if (const auto found = looked_up_.find(name); found != looked_up_.end()) return found->second;
     return view_ ? view_->last_version(name) : Version();
   }
+  // The epoch of the newest thing given.
+  [[nodiscard]] Epoch floor() const { return floor_; }
   // The epoch that follows the last view given.
   [[nodiscard]] Epoch expected() const { return expected_; }
   // The oldest epoch that a wait may give.

@@ -1,11 +1,16 @@
 #include "client/options.hpp"
 
+#include <atomic>
 #include <charconv>
 #include <cstdlib>
 #include <initializer_list>
 
+#include "base/hash.hpp"
+
 namespace pset {
 namespace {
+
+std::atomic<uint32_t> family_in_use = 0;
 
 std::string_view variable(const char* name) {
   const char* value = std::getenv(name);
@@ -65,8 +70,14 @@ Result<ResolvedOptions> resolve_options(const pset_options* options) {
                 PSET_MAX_CONTACT);
   }
   return resolve_label(given).map([&](Label label) {
-    return ResolvedOptions{directory, {label, contact, given.role, given.manual_heartbeat != 0}};
+    return ResolvedOptions{
+        directory,
+        {label, contact, given.role, given.manual_heartbeat != 0, Family(family_in_use.load())}};
   });
 }
 
 }  // namespace pset
+
+void pset_use_family(const char* family) {
+  pset::family_in_use = family && *family ? pset::hash_bytes(family) % UINT32_MAX + 1 : 0;
+}

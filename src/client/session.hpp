@@ -21,7 +21,12 @@ struct Session {
   JobId job;
   std::vector<std::string> layout_names;
   Duration process_timeout = std::chrono::seconds(1);
+  Duration node_timeout = std::chrono::seconds(1);
+  // Until then the replica counts as current, though the daemon restarts or entries are being
+  // fetched.
+  Time in_touch_until;
   Replica replica;
+  EntryMark mark;   // of the replica's last entry
   Index announced;  // the newest entry known to exist
   Queries queries;
   std::vector<StuckMeeting> stuck;

@@ -33,6 +33,7 @@ struct Outlook {
   }
   Verdict operator()(const LeaveCall& /*call*/) const { return petitioned(); }
   Verdict operator()(const EndCall& /*call*/) const { return petitioned(); }
+  Verdict operator()(const CommitCall& /*call*/) const { return petitioned(); }
 
   Verdict operator()(const PublishCall& /*call*/) const {
     Verdict verdict = petitioned();
@@ -126,7 +127,8 @@ struct Outlook {
     return {.view = visit.view,
             .set = visit.view->find(visit.set.name),
             .value = visit.value,
-            .meeting = visit.meeting};
+            .meeting = visit.meeting,
+            .past = visit.past};
   }
 
   [[nodiscard]] static Answer unknown_name(const std::string& name) {
@@ -163,8 +165,9 @@ std::optional<Answer> judge(const Session& session, const OpenCall& open, Time n
     return withhold(open, std::move(*verdict), now);
   }
   if (session.closed) {
-    const bool in_doubt = std::holds_alternative<PublishCall>(open.call) &&
-                          open.petition->exposures > 0 &&
+    const bool changing = std::holds_alternative<PublishCall>(open.call) ||
+                          std::holds_alternative<CommitCall>(open.call);
+    const bool in_doubt = changing && open.petition->exposures > 0 &&
                           (session.closed->status != PSET_ENDED || session.behind());
     return in_doubt ? unknown_fate(session.closed->message) : session.closed;
   }

@@ -86,8 +86,14 @@ void LocalConnection::complain(const Error& error) const {
   ::send(socket_.get(), line.data(), line.size(), MSG_NOSIGNAL);
 }
 
-bool LocalConnection::is_debugged() const {
-  std::ifstream status(fmt::format("/proc/{}/status", peer_));
+bool LocalConnection::take_pulse(Time now) {
+  if (!mailbox_.take_pulse()) return false;
+  pulsed_ = now;
+  return true;
+}
+
+bool is_traced(pid_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("TracerPid:")) return line != "TracerPid:\t0";
   }

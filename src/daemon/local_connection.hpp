@@ -24,6 +24,9 @@ class ReadWatch {
   Handle handle_;
 };
 
+// Whether a debugger holds the process. It reads /proc, and so may block.
+[[nodiscard]] bool is_traced(pid_t process);
+
 class LocalConnection {
  public:
   // Checks the peer's user, and greets it.
@@ -41,8 +44,12 @@ class LocalConnection {
   // The last words to a peer that is not libpset.
   void complain(const Error& error) const;
 
-  [[nodiscard]] bool take_pulse() { return mailbox_.take_pulse(); }
-  [[nodiscard]] bool is_debugged() const;
+  // Whether there has been a heartbeat since the last call.
+  [[nodiscard]] bool take_pulse(Time now);
+  [[nodiscard]] Duration silence(Time now) const { return now - pulsed_; }
+  [[nodiscard]] pid_t peer() const { return peer_; }
+  void set_debugged(bool debugged) { debugged_ = debugged; }
+  [[nodiscard]] bool debugged() const { return debugged_; }
   [[nodiscard]] TetherId tether() const { return tether_; }
 
  private:
@@ -52,6 +59,8 @@ class LocalConnection {
   Mailbox mailbox_;
   Descriptor bell_;
   std::optional<ReadWatch> watch_;
+  Time pulsed_ = current_time();
+  bool debugged_ = false;
   bool made_room_ = false;
   bool urgent_ = false;  // the backlog has something that a caller waits for
 };

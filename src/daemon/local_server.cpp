@@ -6,46 +6,27 @@
 #include <map>
 
 #include "daemon/local_connection.hpp"
+#include "daemon/local_tethers.hpp"
 #include "local/board.hpp"
+#include "local/boot.hpp"
 #include "local/greeting.hpp"
-#include "local/tether.hpp"
 #include "local/unix_socket.hpp"
 #include "node/desk.hpp"
 
 namespace pset {
 
-namespace {
-
-// A node's processes attach together, and one sync should serve them all.
-constexpr Duration kTetherSyncInterval = std::chrono::seconds(2);
-
-// Nobody waits for it, and it may outlive the caller.
-void sync_in_background(uv_loop_t* loop, Descriptor file) {
-  struct Sync {
-    uv_fs_t request;
-    Descriptor file;
-  };
-  auto* sync = new Sync{{}, std::move(file)};
-  sync->request.data = sync;
-  uv_fs_fdatasync(loop, &sync->request, sync->file.get(), [](uv_fs_t* request) {
-    uv_fs_req_cleanup(request);
-    delete static_cast<Sync*>(request->data);
-  });
-}
-
-}  // namespace
-
 class LocalServer::Server {
  public:
-  Server(uv_loop_t* loop, Node& node, Descriptor listener, BoardWriter board, Descriptor bell,
-         TetherBook tethers)
+  Server(uv_loop_t* loop, const std::filesystem::path& directory, Node& node, Descriptor listener,
+         BoardWriter board, Descriptor bell)
       : loop_(loop),
         node_(node),
         desk_(node, kernel()),
         listener_(std::move(listener)),
         board_(std::move(board)),
         bell_(std::move(bell)),
-        tethers_(std::move(tethers)) {
+        tethers_(loop, directory, [this] { desk_.look_again(); }),
+        inspector_(loop) {
     listen();
   }
 
@@ -61,13 +42,13 @@ class LocalServer::Server {
     if (std::exchange(exhausted_, false)) listening_.reset();
     for (const ConnectionId id : readable_) receive(now, id);
     desk_.before_flush(now);
-    if (now >= next_tether_sync_) sync_tethers(now);
+    tethers_.tick(now);
   }
 
   void after_flush(Time now, const Effects& effects) {
     const DeskEffects out = desk_.after_flush(now, effects);
     const bool news = show(effects, out.news);
-    board_.stamp(now, node_.in_touch(now));
+    board_.stamp(now, node_.in_touch(now), node_.settings().node_timeout);
     stamped_ = now;
 
     // A process that rang may have made room for more.
@@ -82,10 +63,14 @@ class LocalServer::Server {
 
   [[nodiscard]] Time deadline() const {
     const bool idle = connections_.empty() && listening_;
-    return std::min(desk_.deadline(), idle ? kNever : stamped_ + BoardWriter::kStampInterval);
+    return std::min(desk_.deadline(), idle ? kNever : stamped_ + stamp_interval());
   }
 
  private:
+  [[nodiscard]] Duration stamp_interval() const {
+    return BoardWriter::stamp_interval(node_.settings().node_timeout);
+  }
+
   void listen() {
     listening_.emplace(loop_, listener_.get(), [this] { accept(); });
   }
@@ -104,17 +89,22 @@ class LocalServer::Server {
   }
 
   void check_pulses(Time now) {
-    next_pulse_check_ = now + std::min<Duration>(node_.settings().process_timeout / 32,
-                                                 BoardWriter::kStampInterval);
+    next_pulse_check_ = now + std::min(node_.settings().process_timeout / 32, stamp_interval());
     if (!listening_) listen();
     for (const auto& [id, connection] : connections_) {
-      if (connection->take_pulse()) desk_.pulse(id);
+      if (connection->take_pulse(now)) desk_.pulse(id);
+      if (connection->silence(now) > node_.settings().process_timeout / 2) look_for_debugger(id);
     }
   }
 
-  void sync_tethers(Time now) {
-    next_tether_sync_ = now + kTetherSyncInterval;
-    if (Descriptor file = tethers_.take_unsynced()) sync_in_background(loop_, std::move(file));
+  // The answer is at hand by the time that the desk asks. If it is not, there is no debugger.
+  void look_for_debugger(ConnectionId id) {
+    if (!inspected_.insert(id).second) return;
+    inspector_.ask([peer = find(id)->peer()] { return is_traced(peer); },
+                   [this, id](bool traced) {
+                     inspected_.erase(id);
+                     if (LocalConnection* connection = find(id)) connection->set_debugged(traced);
+                   });
   }
 
   void receive(Time now, ConnectionId id) {
@@ -160,12 +150,13 @@ class LocalServer::Server {
   [[nodiscard]] Kernel kernel() {
     const auto is_debugged = [this](ConnectionId id) {
       const LocalConnection* connection = find(id);
-      return connection && connection->is_debugged();
+      return connection && connection->debugged();
     };
     const auto tie = [this](RequestId attach, ConnectionId id) {
       if (const LocalConnection* connection = find(id)) tethers_.tie(attach, connection->tether());
     };
-    return {is_debugged, tie, [this](RequestId attach) { return tethers_.is_gone(attach); }};
+    const auto is_gone = [this](RequestId attach) { return tethers_.is_gone(attach); };
+    return {is_debugged, tie, is_gone, read_boot_id()};
   }
 
   [[nodiscard]] LocalConnection* find(ConnectionId id) const {
@@ -179,13 +170,14 @@ class LocalServer::Server {
   Descriptor listener_;
   BoardWriter board_;
   Descriptor bell_;
-  TetherBook tethers_;
+  LocalTethers tethers_;
+  Worker inspector_;                  // reads /proc
+  std::set<ConnectionId> inspected_;  // by it, just now
   std::optional<ReadWatch> listening_;
   std::map<ConnectionId, std::unique_ptr<LocalConnection>> connections_;
   std::vector<ConnectionId> readable_;
   ConnectionId last_connection_;
   Time next_pulse_check_;
-  Time next_tether_sync_;
   Time stamped_;
   bool exhausted_ = false;
 };
@@ -197,12 +189,10 @@ Result<std::unique_ptr<LocalServer>> LocalServer::open(uv_loop_t* loop,
   if (!board) return tl::unexpected(board.error());
   Result<Descriptor> bell = create_bell();
   if (!bell) return tl::unexpected(bell.error());
-  Result<TetherBook> tethers = TetherBook::open(directory);
-  if (!tethers) return tl::unexpected(tethers.error());
   Result<Descriptor> listener = listen_at(directory, kClientSocket);
   if (!listener) return tl::unexpected(listener.error());
   return std::make_unique<LocalServer>(std::make_unique<Server>(
-      loop, node, std::move(*listener), std::move(*board), std::move(*bell), std::move(*tethers)));
+      loop, directory, node, std::move(*listener), std::move(*board), std::move(*bell)));
 }
 
 LocalServer::LocalServer(std::unique_ptr<Server> server) : server_(std::move(server)) {}

@@ -49,9 +49,11 @@ void BoardWriter::post(const News& news) {
   announce(news.index);
 }
 
-void BoardWriter::stamp(Time now, bool in_touch) {
-  board().in_touch.store(in_touch, std::memory_order_release);
-  board().alive.store(now.time_since_epoch().count(), std::memory_order_release);
+void BoardWriter::stamp(Time now, bool in_touch, Duration node_timeout) {
+  const Time until =
+      in_touch ? now + node_timeout * 3 / 2 : std::min(now, board().in_touch_until.load());
+  board().in_touch_until.store(until, std::memory_order_release);
+  board().alive.store(now, std::memory_order_release);
 }
 
 Result<BoardReader> BoardReader::open(int file) {
@@ -61,7 +63,10 @@ Result<BoardReader> BoardReader::open(int file) {
 }
 
 Result<> BoardReader::reopen(int file) {
-  return memory_.replace(file).map([&] { position_ = board().written.load(); });
+  return memory_.replace(file).map([&] {
+    position_ = board().written.load();
+    std::atomic_ref(skew_).store(Duration::max());
+  });
 }
 
 std::vector<News> BoardReader::read_news() {

@@ -2,6 +2,7 @@
 // entries, and the table of every process that has attached to the job.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <optional>
 #include <vector>
@@ -23,9 +24,9 @@ struct BoardLayout {
   };
 
   std::atomic<uint64_t> applied;
-  std::atomic<int64_t> alive;  // when the daemon last ran, as a Time's count
-  std::atomic<bool> in_touch;
-  std::atomic<uint64_t> reserved;  // bytes of `news` up to here may be half written
+  std::atomic<Time> alive;           // when the daemon last ran, by its own clock
+  std::atomic<Time> in_touch_until;  // zero until it has heard a majority
+  std::atomic<uint64_t> reserved;    // bytes of `news` up to here may be half written
   std::atomic<uint64_t> written;
   Ring<size_t{256} << 10> news;
   Row rows[kMaxProcesses + 1];
@@ -35,7 +36,9 @@ struct BoardLayout {
 class BoardWriter {
  public:
   // The daemon stamps the board at least this often while it has processes.
-  static constexpr Duration kStampInterval = std::chrono::seconds(1);
+  [[nodiscard]] static Duration stamp_interval(Duration node_timeout) {
+    return std::min<Duration>(node_timeout / 4, std::chrono::seconds(1));
+  }
 
   [[nodiscard]] static Result<BoardWriter> create();
   // No other mapping of it can write.
@@ -46,7 +49,10 @@ class BoardWriter {
   // A very large entry is only announced; readers fetch it.
   void post(const News& news);
   void announce(Index applied) { board().applied.store(applied.value); }
-  void stamp(Time now, bool in_touch);
+  // A daemon that stalls or restarts in touch is believed to be so for one and a half timeouts.
+  // That covers an outage of half a timeout, and a whole one for the next daemon to hear a
+  // majority.
+  void stamp(Time now, bool in_touch, Duration node_timeout);
 
  private:
   BoardWriter(Descriptor file, Mapping memory)
@@ -58,7 +64,8 @@ class BoardWriter {
   uint32_t contact_bytes_ = 0;
 };
 
-// applied(), alive() and in_touch() may be called by any thread at any time.
+// applied(), alive() and in_touch_until() may be called by any thread at any time. Times are by the
+// reader's clock, which differs from the daemon's if the two are in different time namespaces.
 class BoardReader {
  public:
   // Reads the news from now on.
@@ -67,10 +74,14 @@ class BoardReader {
   [[nodiscard]] Result<> reopen(int file);
 
   [[nodiscard]] Index applied() const { return Index(board().applied.load()); }
-  [[nodiscard]] Time alive() const { return Time(Duration(board().alive.load())); }
-  // Whether the daemon is running and hears a majority.
-  [[nodiscard]] bool in_touch(Time now) const {
-    return board().in_touch.load() && now < alive() + BoardWriter::kStampInterval * 3 / 2;
+  [[nodiscard]] Time alive() const { return translate(board().alive.load()); }
+  // Until when the daemon can be taken to hear a majority; zero if it has yet to hear one.
+  [[nodiscard]] Time in_touch_until() const { return translate(board().in_touch_until.load()); }
+  // Learns how the clocks differ, better with each call. Until the first, all times are zero.
+  template <class Clock>
+  void compare_clocks(Clock read_clock) {
+    const Time stamp = board().alive.load();  // first, so that a delay can only add to its age
+    if (stamp != Time()) std::atomic_ref(skew_).store(std::min(skew_, read_clock() - stamp));
   }
 
   // The entries posted since the last call, or none if the writer has lapped this reader.
@@ -81,9 +92,15 @@ class BoardReader {
   explicit BoardReader(Mapping memory)
       : memory_(std::move(memory)), position_(board().written.load()) {}
   [[nodiscard]] const BoardLayout& board() const { return memory_.as<const BoardLayout>(); }
+  [[nodiscard]] Time translate(Time time) const {
+    const Duration skew = std::atomic_ref(skew_).load();
+    return time == Time() || skew == Duration::max() ? Time() : time + skew;
+  }
 
   Mapping memory_;
   uint64_t position_;
+  // The reader's clock less the daemon's: the least age that a stamp has been seen to have.
+  alignas(8) mutable Duration skew_ = Duration::max();
 };
 
 }  // namespace pset

@@ -14,6 +14,8 @@
 namespace pset {
 namespace {
 
+constexpr mode_t kMode = S_IRUSR | S_IWUSR;
+
 struct Tie {
   RequestId attachment;
   TetherId tether;
@@ -25,10 +27,12 @@ uint64_t seal_of(RequestId attachment, TetherId tether, uint64_t identity) {
 }
 
 // No other file can get these numbers while a process has this one open.
+uint64_t identity_of(const struct stat& file) { return hash_number(file.st_ino, file.st_dev); }
+
 std::optional<uint64_t> identity_of(const Descriptor& file) {
   struct stat status {};
   if (::fstat(file.get(), &status) != 0) return std::nullopt;
-  return hash_number(status.st_ino, status.st_dev);
+  return identity_of(status);
 }
 
 // These locks belong to the open file, so closing another descriptor of it does not end them.
@@ -52,7 +56,7 @@ std::optional<bool> is_held(const Descriptor& file, TetherId tether) {
 Tether::Tether(uint64_t seed) : id_((hash_number(seed) >> 2) + 1) {}
 
 void Tether::fasten(const std::filesystem::path& directory) {
-  Descriptor file(::open((directory / kTetherFile).c_str(), O_RDONLY | O_CLOEXEC));
+  Descriptor file(::open((directory / kTetherFile).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, kMode));
   const std::optional<uint64_t> identity = identity_of(file);
   if (!identity || files_.contains(*identity)) return;
   const struct flock lock = lock_on(id_, F_RDLCK);
@@ -61,7 +65,7 @@ void Tether::fasten(const std::filesystem::path& directory) {
 
 Result<TetherBook> TetherBook::open(const std::filesystem::path& directory) {
   const std::string path = directory / kTetherFile;
-  Descriptor file(::open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  Descriptor file(::open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, kMode));
   if (!file) return fail_errno("open " + path);
   const std::optional<uint64_t> identity = identity_of(file);
   utsname host{};
@@ -89,15 +93,17 @@ bool TetherBook::load() {
 void TetherBook::tie(RequestId attachment, TetherId tether) {
   if (ties_.contains(attachment) || is_held(file_, tether) != true) return;
   ties_[attachment] = tether;
-  unsynced_ = true;
-  // It is not checked: a tie that is lost costs only the wait for a timeout.
+  // A tie that is lost costs only the wait for a timeout, but half of one would spoil the next.
   const Tie tie{attachment, tether, seal_of(attachment, tether, identity_)};
-  std::ignore = ::write(file_.get(), &tie, sizeof tie);
+  if (::write(file_.get(), &tie, sizeof tie) != sizeof tie) std::ignore = load();
 }
 
-Descriptor TetherBook::take_unsynced() {
-  return Descriptor(std::exchange(unsynced_, false) ? ::fcntl(file_.get(), F_DUPFD_CLOEXEC, 0)
-                                                    : -1);
+void TetherBook::sync() const { ::fdatasync(file_.get()); }
+
+bool TetherBook::is_in(const std::filesystem::path& directory) const {
+  struct stat named {};
+  return ::stat((directory / kTetherFile).c_str(), &named) == 0 &&
+         identity_of(named) == identity_of(file_);
 }
 
 bool TetherBook::is_gone(RequestId attachment) const {

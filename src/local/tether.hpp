@@ -23,8 +23,8 @@ class Tether {
   explicit Tether(uint64_t seed);
 
   [[nodiscard]] TetherId id() const { return id_; }
-  // Call it for each new daemon, which may have a new file. Locks on earlier files stay, since one
-  // of those may be put back.
+  // Call it for each new daemon, which may have a new file or none yet. Locks on earlier files
+  // stay, since one of those may be put back.
   void fasten(const std::filesystem::path& directory);
   // After a fork: lets go of the parent's locks without ending them.
   void disown() { files_.clear(); }
@@ -35,7 +35,7 @@ class Tether {
 };
 
 // The daemon's end. An attachment is named by the request that made it, which is known before the
-// log can hold the attachment.
+// log can hold the attachment. Any call may block.
 class TetherBook {
  public:
   // Reads what earlier daemons wrote. It believes nothing that was written to another file, of
@@ -44,8 +44,10 @@ class TetherBook {
 
   // Does nothing unless the tether is held now.
   void tie(RequestId attachment, TetherId tether);
-  // The file, if there are ties since the last call: once it is synced, they outlive a power cut.
-  [[nodiscard]] Descriptor take_unsynced();
+  // Makes the ties outlive a power cut.
+  void sync() const;
+  // Whether its file still has its name there.
+  [[nodiscard]] bool is_in(const std::filesystem::path& directory) const;
   // Whether the attachment's OS process has certainly gone, or has dropped all of its handles.
   [[nodiscard]] bool is_gone(RequestId attachment) const;
 
@@ -56,7 +58,6 @@ class TetherBook {
   Descriptor file_;
   uint64_t identity_;
   std::map<RequestId, TetherId> ties_;
-  bool unsynced_ = false;
 };
 
 }  // namespace pset

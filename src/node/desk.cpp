@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kMissedBytes = size_t{256} << 10;  // in one reply, unless one entry is larger
 constexpr size_t kMissedEntries = 1024;
 
+constexpr std::string_view kLostCommits =
+    "the job has lost commits that this process has seen: too many disks were lost, or a recovery "
+    "was forced";
+
 Recalled to_recalled(uint64_t query, const Result<SetPointer>& found) {
   if (!found) return {query, found.error().status, found.error().message};
   return {query, PSET_OK, "", encode_set(**found)};
@@ -46,9 +50,10 @@ void Desk::serve(Time now, ConnectionId from, ToDesk message) {
   std::visit(Overloaded{
                  [&](const Claim& claim) { residents_.claim(from, claim.process); },
                  [&](const Release& release) { residents_.release(from, release.process); },
-                 [&](const Hung& hung) { residents_.hung(from, hung.process); },
-                 [&](const Submit& submit) {
-                   if (std::holds_alternative<Attach>(submit.request.action)) {
+                 [&](const Hung& hung) { residents_.hung(now, from, hung.process); },
+                 [&](Submit& submit) {
+                   if (auto* attach = std::get_if<Attach>(&submit.request.action)) {
+                     attach->boot = residents_.vouch_for(connections_.at(from).hello.boot);
                      residents_.expect(from, submit.request.id);
                    }
                    requests_.submit(now, from, submit);
@@ -59,6 +64,7 @@ void Desk::serve(Time now, ConnectionId from, ToDesk message) {
                  [&](const AskLatest& ask) { requests_.ask_latest(now, from, ask.ask); },
                  [&](const Fetch& fetch) {
                    connections_.at(from).fetch = fetch.first;
+                   connections_.at(from).doubt = {};
                    unattended_.insert(from);
                  },
                  [](const Hello&) {},
@@ -78,6 +84,13 @@ void Desk::before_flush(Time now) {
   residents_.flush(now);
   requests_.flush(now, replies_);
   meetings_.flush(now, residents_.live());
+  if (!node_.in_touch(now) || node_.is_replaying()) return;
+  for (const ConnectionId id : unattended_) {
+    Connection& connection = connections_.at(id);
+    if (connection.doubt == Ticket() && connection.needed() > node_.applied()) {
+      connection.doubt = node_.ask_latest(now);
+    }
+  }
 }
 
 DeskEffects Desk::after_flush(Time now, const Effects& effects) {
@@ -91,6 +104,7 @@ DeskEffects Desk::after_flush(Time now, const Effects& effects) {
   if (!effects.applied.empty()) meetings_.prune();
   replayed_ = replayed_ || (node_.applied() != Index() && !node_.is_replaying());
   if (effects.confirmed) requests_.confirm(*effects.confirmed, replies_);
+  confirmed_ = effects.confirmed.value_or(confirmed_);
 
   // A new coordinator knows nothing of what the last one was told.
   const bool was_in_touch = std::exchange(in_touch_, node_.in_touch(now));
@@ -117,6 +131,7 @@ Time Desk::deadline() const {
 }
 
 void Desk::absorb(Time now, const Applied& applied) {
+  mark_ = mark_of(*applied.entry);
   requests_.absorb(now, applied);
   // The coordinator holds deaths back in a flood, so their absence does not mean that they are
   // lost.
@@ -133,28 +148,38 @@ void Desk::attend(ConnectionId id, Connection& connection) {
   const JobId job = node_.job();
   const bool newcomer = connection.hello.job == JobId();
   if (!newcomer && connection.hello.job != job) {
-    connection.dismissed = true;
-    replies_.push_back({id, Farewell{PSET_UNREACHABLE, "this node's daemon serves another job"}});
-    return;
+    return dismiss(id, {PSET_UNREACHABLE, "this node's daemon serves another job"});
   }
+  const std::optional<bool> lost = has_lost_commits(connection);
+  if (lost == true) return dismiss(id, {PSET_SYSTEM_ERROR, std::string(kLostCommits)});
   for (const ProcessId process : std::exchange(connection.claims, {})) {
     residents_.claim(id, process);
   }
   // A newcomer that was given a view from the midst of a replay would have to follow the rest.
-  const bool ready = newcomer ? replayed_ : node_.applied() >= connection.hello.index;
+  const bool ready = newcomer ? replayed_ : lost.has_value();
   if (!connection.welcomed && ready) {
     has_audience_ = connection.welcomed = true;
     told_stuck_.clear();
     replies_.push_back(
         {id, Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
-                     layout_names_, node_.settings().process_timeout}});
+                     layout_names_, node_.settings().process_timeout, node_.settings().node_timeout,
+                     mark_}});
   }
   answer_recalls(id, connection.recalls);
   // The client may have heard of the entry from an earlier daemon, before this one has it.
-  if (connection.fetch && *connection.fetch <= node_.applied()) {
-    send_missed(id, *connection.fetch);
-    connection.fetch.reset();
+  if (connection.fetch && send_missed(id, *connection.fetch)) connection.fetch.reset();
+}
+
+std::optional<bool> Desk::has_lost_commits(const Connection& connection) {
+  if (connection.needed() > node_.applied()) {
+    const bool up_to_date = connection.doubt != Ticket() && connection.doubt <= confirmed_;
+    return up_to_date ? std::optional(true) : std::nullopt;
   }
+  const Hello& hello = connection.hello;
+  if (connection.welcomed || hello.mark == EntryMark() || hello.index == Index()) return false;
+  if (hello.index == node_.applied()) return hello.mark != mark_;
+  const Result<EntryPointer> entry = node_.entry(hello.index);
+  return entry ? std::optional(hello.mark != mark_of(**entry)) : std::nullopt;
 }
 
 // A daemon that is behind its client answers what it can, and the rest once it has caught up.
@@ -163,12 +188,14 @@ void Desk::answer_recalls(ConnectionId to, std::vector<Recall>& recalls) {
   std::erase_if(recalls, [&](const Recall& recall) {
     const Version known = node_.directory().view().last_version(recall.set.name);
     if (!caught_up && known < recall.set.version) return false;
-    replies_.push_back({to, to_recalled(recall.query, node_.history(recall.set))});
+    const Result<SetPointer> found = node_.history(recall.set);
+    if (!found && found.error().status == PSET_PENDING) return false;
+    replies_.push_back({to, to_recalled(recall.query, found)});
     return true;
   });
 }
 
-void Desk::send_missed(ConnectionId to, Index first) {
+bool Desk::send_missed(ConnectionId to, Index first) {
   Missed missed;
   size_t bytes = 0;
   for (Index index = std::max(first, Index(1));
@@ -181,17 +208,26 @@ void Desk::send_missed(ConnectionId to, Index first) {
     bytes += (*entry)->batch.size();
     missed.entries.push_back(to_news(node_, index, **entry, *batch));
   }
-  // An unreadable log ends this daemon, and the client then asks the next one.
-  if (!missed.entries.empty()) replies_.push_back({to, std::move(missed)});
+  if (missed.entries.empty()) return false;
+  replies_.push_back({to, std::move(missed)});
+  return true;
 }
 
+void Desk::dismiss(ConnectionId id, Farewell farewell) {
+  if (!std::exchange(connections_.at(id).dismissed, true))
+    replies_.push_back({id, std::move(farewell)});
+}
+
+// After any other reason to stop, another daemon may serve the same processes.
 void Desk::dismiss_all(const Error& reason) {
-  if (reason.status != PSET_ENDED && reason.status != PSET_EVICTED) return;
   const std::optional<End>& end = node_.directory().ended();
-  for (auto& [id, connection] : connections_) {
-    if (std::exchange(connection.dismissed, true)) continue;
-    replies_.push_back({id, Farewell{reason.status, reason.message, end ? end->status : 0}});
+  Farewell farewell{reason.status, reason.message, end ? end->status : 0};
+  if (reason.status == PSET_CONFLICT) {
+    farewell = {PSET_SYSTEM_ERROR, std::string(kLostCommits)};
+  } else if (reason.status != PSET_ENDED && reason.status != PSET_EVICTED) {
+    return;
   }
+  for (const auto& [id, connection] : connections_) dismiss(id, farewell);
 }
 
 void Desk::tell_stuck() {

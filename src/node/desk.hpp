@@ -29,6 +29,8 @@ class Desk {
   void receive(Time now, ConnectionId from, ToDesk message);
   // The connection's heartbeat counter has moved.
   void pulse(ConnectionId from) { residents_.pulse(from); }
+  // Kernel::is_gone has a new answer.
+  void look_again() { residents_.look_again(); }
   // Its OS process is gone.
   void closed(ConnectionId connection);
 
@@ -44,12 +46,22 @@ class Desk {
     std::vector<Recall> recalls;
     std::optional<Index> fetch;
     std::vector<ProcessId> claims;  // made before the daemon knew its job
+    // An ask for 'latest', made because the client knows of entries that this daemon lacks.
+    Ticket doubt;
+
+    // The last entry that the client knows to be committed, of those that it waits for.
+    [[nodiscard]] Index needed() const { return fetch.value_or(hello.index); }
   };
 
   void serve(Time now, ConnectionId from, ToDesk message);
-  void send_missed(ConnectionId to, Index first);
+  // False if the entry is not at hand yet.
+  [[nodiscard]] bool send_missed(ConnectionId to, Index first);
   void absorb(Time now, const Applied& applied);
   void attend(ConnectionId id, Connection& connection);
+  // Whether the job has gone on without an entry that the client knows; nothing if it is too soon
+  // to say.
+  [[nodiscard]] std::optional<bool> has_lost_commits(const Connection& connection);
+  void dismiss(ConnectionId id, Farewell farewell);
   void answer_recalls(ConnectionId to, std::vector<Recall>& recalls);
   void dismiss_all(const Error& reason);
   void tell_stuck();
@@ -63,6 +75,8 @@ class Desk {
   DeskReplies replies_;
   std::vector<std::string> layout_names_;
   std::string told_stuck_;
+  EntryMark mark_;    // of the last applied entry
+  Ticket confirmed_;  // the last ask for 'latest' that has been answered
   bool in_touch_ = false;
   bool replayed_ = false;      // the node has once applied all that it held
   bool has_audience_ = false;  // some client has been welcomed

@@ -10,11 +10,15 @@
 
 namespace pset {
 
+// Tells an entry from another that took its place in a job that has lost commits. 0 if unknown.
+using EntryMark = Tagged<struct EntryMarkTag, uint64_t>;
+
 // A committed entry as processes need it: a Batch without the layout or other nodes' attachments.
 struct News {
   Index index;
   std::string batch;
-  PSET_FIELDS(index, batch)
+  EntryMark mark;
+  PSET_FIELDS(index, batch, mark)
 };
 
 // ---- To the desk ----
@@ -26,7 +30,9 @@ struct Hello {
   JobId job;        // 0 from a newcomer
   Index index;      // that the client has applied
   TetherId tether;  // 0 if the process has none
-  PSET_FIELDS(job, index, tether)
+  EntryMark mark;   // of the entry at `index`
+  BootId boot;      // as the process sees it
+  PSET_FIELDS(job, index, tether, mark, boot)
 };
 
 // The process lives and dies with this connection.
@@ -41,7 +47,8 @@ struct Release {
   PSET_FIELDS(process)
 };
 
-// The process keeps its own heartbeat, and has missed it for the whole timeout.
+// The process keeps its own heartbeat, and has missed it for the whole timeout. The client says so
+// again for as long as it is true.
 struct Hung {
   ProcessId process;
   PSET_FIELDS(process)
@@ -92,7 +99,9 @@ struct Welcome {
   std::string snapshot;  // of the view at `index`, for a newcomer
   std::vector<std::string> layout_names;
   Duration process_timeout{};
-  PSET_FIELDS(job, index, snapshot, layout_names, process_timeout)
+  Duration node_timeout{};
+  EntryMark mark;  // of the entry at `index`, for a newcomer
+  PSET_FIELDS(job, index, snapshot, layout_names, process_timeout, node_timeout, mark)
 };
 
 // The daemon will never serve this client again.

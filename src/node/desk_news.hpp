@@ -6,6 +6,8 @@
 
 namespace pset {
 
+[[nodiscard]] EntryMark mark_of(const Entry& entry);
+
 // `batch` is the entry's, decoded.
 [[nodiscard]] News to_news(const Node& node, Index index, const Entry& entry, const Batch& batch);
 

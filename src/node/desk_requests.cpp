@@ -28,19 +28,26 @@ Label place_in_order(const Request& request) {
 }  // namespace
 
 void DeskRequests::submit(Time now, ConnectionId from, const Submit& submit) {
-  if (submit.exposed && has_outcome_after(submit.request.base, submit.request.id)) return;
-  pending_.insert_or_assign(submit.request.id, Pending{from, submit, now});
+  pending_.insert_or_assign(submit.request.id,
+                            Pending{.from = from,
+                                    .submit = submit,
+                                    .since = now,
+                                    .read_through = submit.exposed ? submit.request.base : seen_,
+                                    .came_at = seen_});
 }
 
-// Covers the entries between the client's knowledge and the desk's. In doubt nothing is sent.
-bool DeskRequests::has_outcome_after(Index base, RequestId request) {
+// Reads on, as far as entries are at hand.
+bool DeskRequests::is_settled(Pending& pending) {
   bool found = false;
-  for (Index index = base; index < seen_ && !found;) {
-    index = index.next();
-    const Result<Batch> batch = node_.entry(index).and_then(
-        [](const EntryPointer& entry) { return decode<Batch>(entry->batch); });
-    if (!batch) return true;
-    for_each_settled(*batch, [&](RequestId settled) { found = found || settled == request; });
+  while (pending.read_through < pending.came_at && !found) {
+    const Result<Batch> batch =
+        node_.entry(pending.read_through.next()).and_then([](const EntryPointer& entry) {
+          return decode<Batch>(entry->batch);
+        });
+    if (!batch) break;
+    pending.read_through = pending.read_through.next();
+    for_each_settled(*batch,
+                     [&](RequestId id) { found = found || id == pending.submit.request.id; });
   }
   return found;
 }
@@ -103,7 +110,9 @@ void DeskRequests::flush(Time now, DeskReplies& replies) {
   std::vector<Request> due;
   for (auto item = pending_.begin(); item != pending_.end();) {
     Pending& pending = item->second;
-    if (now >= refusal_time(pending)) {
+    if (is_settled(pending)) {
+      item = pending_.erase(item);
+    } else if (now >= refusal_time(pending)) {
       replies.push_back({pending.from, Refused{item->first, pending.submit.attempt, pending.sent}});
       item = pending_.erase(item);
     } else {
@@ -120,7 +129,10 @@ void DeskRequests::flush(Time now, DeskReplies& replies) {
 bool DeskRequests::take_turn(Time now, Pending& pending) {
   if (now < pending.resting_until) return false;
   const bool repeating = pending.repeater.fire(now);
-  if (lost_touch_ != kNever || (pending.sent && !repeating)) return false;
+  // Until its seat is committed, a node that joins would drop the request.
+  const bool can_send = lost_touch_ == kNever && node_.self().has_value();
+  if (!can_send || pending.read_through < pending.came_at) return false;
+  if (pending.sent && !repeating) return false;
   Request& request = pending.submit.request;
   request.base = seen_;
   // Hearing a coordinator does not show that it hears us. A 'latest' does, and so tells a slow disk

@@ -41,6 +41,10 @@ class DeskRequests {
     bool sent = false;
     Repeater repeater;
     Time resting_until{};  // an attach is not repeated before
+    // The entries that may hold an earlier attempt's outcome, unknown to the client. Nothing is
+    // sent until they have been read.
+    Index read_through;
+    Index came_at;
   };
   struct Ask {
     ConnectionId from;  // 0 for the desk's own probe
@@ -49,7 +53,7 @@ class DeskRequests {
     Ticket ticket;  // 0 until the next flush
   };
 
-  [[nodiscard]] bool has_outcome_after(Index base, RequestId request);
+  [[nodiscard]] bool is_settled(Pending& pending);
   // True if it is to be sent now.
   [[nodiscard]] bool take_turn(Time now, Pending& pending);
   void flush_asks(Time now, DeskReplies& replies);

@@ -26,19 +26,26 @@ void Residents::claim(ConnectionId from, ProcessId process) {
 
 void Residents::release(ConnectionId from, ProcessId process) {
   const bool unclaimed = owns(ConnectionId(), process);
-  if (unclaimed || owns(from, process)) doom(process, Cause::kCrashed);
+  if (unclaimed || owns(from, process)) report(process, Cause::kCrashed);
 }
 
-void Residents::hung(ConnectionId from, ProcessId process) {
-  if (owns(from, process) && !node_.directory().held()) doom(process, Cause::kFrozen);
+// The process's own library sees this, and so it is the one that repeats it.
+void Residents::hung(Time now, ConnectionId from, ProcessId process) {
+  if (owns(from, process)) node_.report(now, {process, Cause::kFrozen});
 }
 
-void Residents::pulse(ConnectionId from) { pulses_[from] = watch_; }
+void Residents::pulse(ConnectionId from) {
+  pulses_[from] = watch_;
+  std::erase_if(reports_, [&](const auto& item) {
+    return item.second.cause == Cause::kFrozen && owns(from, item.first);
+  });
+  if (reports_.empty()) repeater_.stop();
+}
 
 void Residents::closed(ConnectionId connection) {
   pulses_.erase(connection);
   for (const auto& [process, resident] : residents_) {
-    if (resident.owner == connection) doom(process, Cause::kCrashed);
+    if (resident.owner == connection) report(process, Cause::kCrashed);
   }
   for (auto& [request, owner] : expected_) {
     if (owner == connection) owner = ConnectionId();
@@ -52,13 +59,12 @@ void Residents::absorb(const Change& change) {
   for (const Departed& departed : change.departed) {
     for (const ProcessId process : departed.among(live_)) forget(process);
   }
-  if (change.hold) deserted_for_.reset();
-  if (change.hold && change.hold->held) {
+  if (change.hold) {
     // Silence is counted afresh after a release.
-    std::erase_if(doomed_, [](const auto& item) { return item.second.cause == Cause::kFrozen; });
+    deserted_for_.reset();
     for (auto& [process, resident] : residents_) resident.heard = watch_;
   }
-  if (doomed_.empty()) repeater_.stop();
+  if (reports_.empty()) repeater_.stop();
 }
 
 void Residents::admit(const Attached& attached) {
@@ -68,34 +74,41 @@ void Residents::admit(const Attached& attached) {
   resident.attach = attached.request;
   if (const auto expected = expected_.extract(attached.request)) {
     resident.owner = expected.mapped();
-    if (resident.owner == ConnectionId()) doom(attached.process, Cause::kCrashed);
+    if (resident.owner == ConnectionId()) report(attached.process, Cause::kCrashed);
   } else if (resident.owner != ConnectionId()) {
     kernel_.tie(resident.attach, resident.owner);
+  } else if (is_of_another_boot(attached.process)) {
+    report(attached.process, Cause::kNodeRebooted);
   } else {
     look_at_ = Time();
   }
 }
 
+bool Residents::is_of_another_boot(ProcessId process) const {
+  const BootId boot = node_.directory().boot_of(process);
+  return boot != BootId() && kernel_.boot != BootId() && boot != kernel_.boot;
+}
+
 void Residents::forget(ProcessId process) {
   live_.erase(process);
   residents_.erase(process);
-  doomed_.erase(process);
+  reports_.erase(process);
 }
 
 void Residents::flush(Time now) {
   if (now >= look_at_) look_for_unclaimed(now);
   advance_watch(now);
   const bool repeating = repeater_.fire(now);
-  for (auto& [process, doom] : doomed_) {
-    if (!live_.contains(process) || (doom.reported && !repeating)) continue;
-    node_.report(now, {process, doom.cause});
-    if (!std::exchange(doom.reported, true)) repeater_.start(now);
+  for (auto& [process, report] : reports_) {
+    if (!live_.contains(process) || (report.sent && !repeating)) continue;
+    node_.report(now, {process, report.cause});
+    if (!std::exchange(report.sent, true)) repeater_.start(now);
   }
 }
 
 Time Residents::deadline() const {
-  for (const auto& [process, doom] : doomed_) {
-    if (!doom.reported && live_.contains(process)) return {};
+  for (const auto& [process, report] : reports_) {
+    if (!report.sent && live_.contains(process)) return {};
   }
   const bool counting =
       !live_.empty() || (deserted_for_ && *deserted_for_ < node_.settings().process_timeout);
@@ -107,9 +120,9 @@ Time Residents::deadline() const {
 void Residents::look_for_unclaimed(Time now) {
   look_at_ = kNever;
   for (const auto& [process, resident] : residents_) {
-    if (resident.owner != ConnectionId() || doomed_.contains(process)) continue;
+    if (resident.owner != ConnectionId() || reports_.contains(process)) continue;
     if (kernel_.is_gone(resident.attach)) {
-      doom(process, Cause::kCrashed);
+      report(process, Cause::kCrashed);
     } else {
       look_at_ = now + node_.settings().beat_interval();
     }
@@ -144,25 +157,25 @@ void Residents::judge_silence(Time now) {
   const bool deserted = is_deserted(now);
   for (auto& [process, resident] : residents_) {
     if (resident.owner == ConnectionId()) {
-      if (deserted || watch_ - resident.heard >= timeout) doom(process, Cause::kCrashed);
+      if (deserted || watch_ - resident.heard >= timeout) report(process, Cause::kCrashed);
       continue;
     }
     if (watch_ - resident.heard < timeout) continue;
     const auto pulse = pulses_.find(resident.owner);
     if (pulse != pulses_.end()) resident.heard = std::max(resident.heard, pulse->second);
-    if (watch_ - resident.heard < timeout || doomed_.contains(process)) continue;
+    if (watch_ - resident.heard < timeout || reports_.contains(process)) continue;
     if (kernel_.is_debugged(resident.owner)) {
       resident.heard = watch_;
     } else {
-      doom(process, Cause::kFrozen);
+      report(process, Cause::kFrozen);
     }
   }
 }
 
-// A crash outranks a freeze, which a hold would excuse.
-void Residents::doom(ProcessId process, Cause cause) {
-  Doom& doom = doomed_.try_emplace(process, Doom{cause}).first->second;
-  if (cause == Cause::kCrashed && doom.cause != cause) doom = {cause};
+// A death outranks a freeze, which may pass.
+void Residents::report(ProcessId process, Cause cause) {
+  Report& last = reports_.try_emplace(process, Report{cause}).first->second;
+  if (last.cause == Cause::kFrozen && cause != Cause::kFrozen) last = {cause};
 }
 
 bool Residents::owns(ConnectionId connection, ProcessId process) const {

@@ -1,4 +1,6 @@
-// This node's processes: which connection each lives on, and which have died or frozen.
+// This node's processes: which connection each lives on, and which have died or frozen. It says
+// what it sees, for as long as it sees it and the log does not. What to publish, and when, is the
+// coordinator's decision.
 #pragma once
 
 #include <functional>
@@ -19,6 +21,7 @@ struct Kernel {
   std::function<void(RequestId, ConnectionId)> tie = [](RequestId, ConnectionId) {};
   // True only if the process is certainly dead. It may have been tied under an earlier daemon.
   std::function<bool(RequestId)> is_gone = [](RequestId) { return false; };
+  BootId boot;
 };
 
 class Residents {
@@ -32,9 +35,17 @@ class Residents {
   // The directory may not know the process yet.
   void claim(ConnectionId from, ProcessId process);
   void release(ConnectionId from, ProcessId process);
-  void hung(ConnectionId from, ProcessId process);
+  void hung(Time now, ConnectionId from, ProcessId process);
   void pulse(ConnectionId from);
   void closed(ConnectionId connection);
+
+  // The kernel knows of a death that it did not when it was last asked.
+  void look_again() { look_at_ = Time(); }
+  // What to log with an attach of an OS process that sees this boot id. In a container it may see
+  // another than the daemon does, and then nothing says that the two end together.
+  [[nodiscard]] BootId vouch_for(BootId seen) const {
+    return seen == kernel_.boot ? seen : BootId();
+  }
 
   // Takes every applied change, in order.
   void absorb(const Change& change);
@@ -54,19 +65,20 @@ class Residents {
     Duration heard{};    // on the watch
     RequestId attach;    // 0 until the directory knows the process
   };
-  struct Doom {
+  struct Report {
     Cause cause = Cause::kCrashed;
-    bool reported = false;
+    bool sent = false;
   };
 
   void admit(const Attached& attached);
+  [[nodiscard]] bool is_of_another_boot(ProcessId process) const;
   void forget(ProcessId process);
   void look_for_unclaimed(Time now);
   [[nodiscard]] Duration longest_step() const;
   void advance_watch(Time now);
   [[nodiscard]] bool is_deserted(Time now) const;
   void judge_silence(Time now);
-  void doom(ProcessId process, Cause cause);
+  void report(ProcessId process, Cause cause);
   [[nodiscard]] bool owns(ConnectionId connection, ProcessId process) const;
 
   Node& node_;
@@ -75,7 +87,7 @@ class Residents {
   std::map<ProcessId, Resident> residents_;
   std::map<ConnectionId, Duration> pulses_;     // on the watch
   std::map<RequestId, ConnectionId> expected_;  // 0 once the connection has closed
-  std::map<ProcessId, Doom> doomed_;
+  std::map<ProcessId, Report> reports_;
   Repeater repeater_;
   Time look_at_ = kNever;  // for the dead among those whom nobody has claimed
   // The watch runs only while this daemon does, is in touch, and evictions are not held.

@@ -9,6 +9,11 @@ target_link_libraries(test_api PRIVATE pset::pset pset_local pset_agreement pset
 target_include_directories(test_api PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(test_api PRIVATE PSETD="$<TARGET_FILE:psetd>")
 add_dependencies(test_api psetd)
-foreach(suite IN ITEMS Arguments Changes Daemons Deaths Meetings Reads Threads)
+foreach(suite IN ITEMS Arguments Changes Daemons Deaths Meetings Reads Threads Touch Values)
   add_test(NAME api.${suite} COMMAND test_api --gtest_filter=${suite}.*)
 endforeach()
+
+add_executable(test_large_tls large_tls.c)
+set_target_properties(test_large_tls PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+target_link_libraries(test_large_tls PRIVATE pset::pset)
+add_test(NAME api.LargeTls COMMAND test_large_tls)

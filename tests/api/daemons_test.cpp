@@ -23,23 +23,33 @@ class Daemons : public Job {
     EXPECT_REFUSAL(ranks[0].latest(), PSET_UNREACHABLE, "daemon");
     EXPECT_REFUSAL(ranks[0].lookup("ocean", 1), PSET_SUPERSEDED, "ocean@3");
     EXPECT_EQ(ranks[0].lookup("ocean", 3).set.members(), held.members());
-    EXPECT_EQ(ranks[0].check(held), PSET_STATE_OUT_OF_TOUCH);
+    eventually([&] { return ranks[0].check(held) == PSET_STATE_OUT_OF_TOUCH; });
     EXPECT_STREQ(ranks[0].describe(3).contact, "rank 2");
 
     cluster.daemon(1).signal(SIGCONT);
     cluster.daemon(2).signal(SIGCONT);
     EXPECT_EQ(latest(ranks[0]).view.version("ocean"), 3U);
-    EXPECT_EQ(rebuild("ocean", 3)[0].set.version(), 3U);
+    std::vector<Request> requests;
+    for (size_t rank = 0; rank < 3; ++rank) requests.push_back(ranks[rank].meet_start(held));
+    EXPECT_EQ(finish(requests)[0].set.version(), 3U);
+  }
+
+  // Outages are soon reported, and evict nobody.
+  void begin_held() {
+    cluster.init(kLayout, {.node = 1s});
+    cluster.hold(true);
+    for (int rank = 0; rank < 4; ++rank) ranks.push_back(attach(rank));
+    settle();
   }
 };
 
 TEST_F(Daemons, AnEmptiedDiskTakesNoProcessBack) {
-  begin();
+  begin_held();
   expect_no_step_back([](const fs::path& log) { fs::remove(log); });
 }
 
 TEST_F(Daemons, AnOldDiskTakesNoProcessBack) {
-  begin();
+  begin_held();
   const fs::path copy = cluster.directory(0) / "old";
   fs::copy(cluster.directory(0) / "log", copy);
   expect_no_step_back([&](const fs::path& log) { fs::rename(copy, log); });
@@ -72,7 +82,7 @@ TEST_F(Daemons, AMeetingOutlivesItsCoordinator) {
 }
 
 TEST_F(Daemons, AMinorityRefusesChangesAndLatestButAnswersVersions) {
-  begin();
+  begin_held();
   const pset::Set ocean = touch(ranks[0], "ocean").view.set("ocean");
   cluster.daemon(1).stop();
   cluster.daemon(2).stop();
@@ -130,6 +140,20 @@ TEST_F(Daemons, TomorrowsJobIsNotMistakenForTodays) {
   Process fresh = attach(0);
   EXPECT_NE(fresh.job(), ranks[0].job());
   EXPECT_REFUSAL(fresh.meet(old), PSET_BAD_ARGUMENT, "another job");
+}
+
+TEST_F(Daemons, AProcessThatHasSeenLostCommitsIsToldSo) {
+  begin();
+  for (size_t node = 0; node < kNodes; ++node) {
+    fs::copy(cluster.directory(node) / "log", cluster.directory(node) / "old");
+  }
+  for (int count = 0; count < 20; ++count) touch(ranks[0], "ocean");
+  for (size_t node = 0; node < kNodes; ++node) cluster.kill(node);
+  for (size_t node = 0; node < kNodes; ++node) {
+    fs::rename(cluster.directory(node) / "old", cluster.directory(node) / "log");
+    cluster.start(node);
+  }
+  EXPECT_REFUSAL(ranks[0].rebuild("ocean", 0, 0, kLong), PSET_SYSTEM_ERROR, "lost commits");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Rank 3 is in an OS process of its own.
+#include <fcntl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -57,6 +58,19 @@ class Deaths : public Job {
     publish(canary, Change().create("canary", {canary.id()}));
     canary = Process();
     wait_for(ranks[0], "canary", 2);
+  }
+
+  // The daemon writes its ties in the background, 24 bytes each.
+  void await_ties(uintmax_t count) {
+    eventually([&] { return fs::file_size(cluster.directory(0) / "tethers") >= 24 * count; });
+  }
+
+  void restart_empty_under_another_boot() {
+    cluster.kill(0);
+    fs::remove_all(cluster.directory(0));
+    ::setenv("PSET_BOOT_ID", "the next boot", 1);
+    cluster.start(0);
+    ::unsetenv("PSET_BOOT_ID");
   }
 
   uint32_t ice_vacancies() { return wait_for(ranks[0], "ice", 2).view.set("ice").vacancies(); }
@@ -140,6 +154,7 @@ TEST_F(Deaths, AManualHeartbeatCatchesAHangButNotAWait) {
 TEST_F(Deaths, ADeathDuringTheDaemonsAbsenceNeedsNoTimeout) {
   begin(3, kEndless);
   Child& child = start_idle_rank_3();
+  await_ties(2);
   cluster.kill(0);
   child.signal(SIGKILL);
   cluster.start(0);
@@ -170,6 +185,8 @@ TEST_F(Deaths, AProcessThatOutlivedAnEmptiedDirectoryIsTiedAgain) {
   cluster.start(0);
   touch(ranks[1], "ocean");
   ::waitpid(child.pid(), nullptr, WUNTRACED);
+  latest(ranks[0]);
+  await_ties(2);
   cluster.kill(0);
   child.signal(SIGKILL);
   cluster.start(0);
@@ -180,6 +197,7 @@ TEST_F(Deaths, AFrozenProcessOutlastsItsDaemonsRestartUntilItIsKilled) {
   begin(3, kEndless);
   Child& child = start_idle_rank_3();
   child.stop();
+  await_ties(2);
   cluster.kill(0);
   cluster.start(0);
   await_verdicts();
@@ -199,6 +217,53 @@ TEST_F(Deaths, AFrozenProcessOutlastsARestartOnACopyOfTheDirectory) {
   cluster.start(0);
   await_verdicts();
   EXPECT_EQ(latest(ranks[0]).view.version("ice"), 1U);
+}
+
+TEST_F(Deaths, ARebootNeedsNoTimeoutThoughItEmptiesTheDirectory) {
+  begin(3, kEndless);
+  Child& child = start_idle_rank_3();
+  child.stop();
+  restart_empty_under_another_boot();
+  EXPECT_EQ(wait_for(ranks[1], "ice", 2).view.set("ice").vacancies(), 1U);
+}
+
+TEST_F(Deaths, ABootIdThatTheProcessDidNotShareProvesNothing) {
+  cluster.init(kLayout, kEndless);
+  for (int rank = 0; rank < 3; ++rank) ranks.push_back(attach(rank));
+  ::setenv("PSET_BOOT_ID", "a container's", 1);
+  start_idle_rank_3().stop();
+  ::unsetenv("PSET_BOOT_ID");
+  ranks[0] = Process();
+  restart_empty_under_another_boot();
+  ranks[0] = observe(0);
+  await_verdicts();
+  EXPECT_EQ(latest(ranks[0]).view.version("ice"), 1U);
+}
+
+TEST_F(Deaths, TethersThatCannotBeOpenedCostNoAttach) {
+  cluster.kill(0);
+  fs::remove(cluster.directory(0) / "tethers");
+  fs::create_directory(cluster.directory(0) / "tethers");
+  cluster.start(0);
+  begin();
+  EXPECT_EQ(rebuild("coupled", 4)[0].set.version(), 1U);
+}
+
+// A lease makes the daemon's open() hang for 45 s, as a stalled file system would.
+TEST_F(Deaths, TethersThatHangStopNeitherAttachesNorDeaths) {
+  cluster.kill(0);
+  const fs::path path = cluster.directory(0) / "tethers";
+  const int file = ::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600);
+  ::signal(SIGIO, SIG_IGN);
+  ASSERT_EQ(::fcntl(file, F_SETLEASE, F_RDLCK), 0);
+  cluster.start(0);
+  begin(3, kQuick);
+  start_idle_rank_3().stop();
+  EXPECT_EQ(ice_vacancies(), 1U);
+  EXPECT_EQ(fs::file_size(path), 0U);
+  ::fcntl(file, F_SETLEASE, F_UNLCK);
+  ::close(file);
+  await_ties(2);
 }
 
 TEST_F(Deaths, ALappedSleeperStillGetsItsMeetingsExactView) {

@@ -103,6 +103,18 @@ contains
     call expect(least == -3 .and. meeting == 2, 'the least value')
     call pset_finish(request, least=least)
     call expect(least == -3, 'the same at b')
+
+    call pset_commit(a, 'ocean', 1_int64, 6_int64)
+    call pset_commit_start(b, 'ocean', 1_int64, 2_int64**41, request)
+    call pset_finish(request)
+    call pset_meet_start(b, theirs, request)
+    call pset_set_free(mine)
+    call pset_rebuild(a, 'ocean', mine, least=least)
+    call pset_finish(request)
+    call expect(least == 2_int64**41 .and. pset_set_meetings(mine) == 3, 'the committed value')
+    call expect(pset_set_committed(mine) == least, 'the same, apart from the meeting')
+    call pset_world(ierr=ierr)
+    call expect(ierr == PSET_NOT_FOUND, 'no launcher')
     call pset_set_free(mine)
     call pset_set_free(theirs)
   end subroutine

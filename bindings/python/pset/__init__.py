@@ -9,13 +9,15 @@ from .errors import (
     BadArgument, Conflict, Ended, Error, Evicted, NoQuorum, NotFound, NotYet, OutcomeUnknown,
     OutOfResources, Superseded, TimedOut, Unreachable,
 )
-from .process import Member, Process, Role, State, attach, attach_start
+from .process import Member, Process, Role, State, attach, attach_start, use_family
 from .request import Meeting, Request, Update
 from .views import VACANT, Set, View
+from .worlds import world, world_save
 
 __all__ = [
     "ANY_SPARE", "BadArgument", "Change", "Combination", "Conflict", "Ended", "Error", "Evicted",
     "Meeting", "Member", "NoQuorum", "NotFound", "NotYet", "OutOfResources", "OutcomeUnknown",
     "Process", "Repair", "Request", "Role", "Set", "State", "Superseded", "TimedOut",
-    "Unreachable", "Update", "VACANT", "View", "attach", "attach_start",
+    "Unreachable", "Update", "VACANT", "View", "attach", "attach_start", "use_family",
+    "world", "world_save",
 ]

@@ -36,7 +36,7 @@ _library = ctypes.CDLL(_path)
 # For calls that never wait. Giving up the interpreter lock would cost more than they do, and far
 # more when another thread is busy: it comes back only after that thread's turn.
 _locked_library = ctypes.PyDLL(_path)
-_MAY_WAIT = re.compile(r".*_start|lookup|test|cancel|detach|describe")
+_MAY_WAIT = re.compile(r".*_start|lookup|test|cancel|detach|describe|world.*")
 _handle = c_void_p
 _out = POINTER(c_void_p)
 _result = POINTER(Result)
@@ -57,6 +57,7 @@ def _start(name: str, *takes: Any) -> Int:
 
 error_message: Text = _function("error_message", c_char_p)
 
+use_family: Action = _function("use_family", None, c_char_p)
 attach_start: Int = _function("attach_start", c_int, POINTER(Options), c_int64, _out, _out)
 detach: Action = _function("detach", None, _handle)
 process_id: Int = _function("id", c_uint32, _handle)
@@ -65,6 +66,8 @@ heartbeat: Action = _function("heartbeat", None, _handle)
 check: Int = _function("check", c_int, _handle, _handle)
 describe: Int = _function("describe", c_int, _handle, c_uint32, POINTER(MemberInfo))
 lookup: Int = _function("lookup", c_int, _handle, c_char_p, c_uint64, c_int64, _result)
+world: Int = _function("world", c_int, _result)
+world_save: Int = _function("world_save", c_int, _result, c_int)
 
 leave_start = _start("leave")
 rejoin_start = _start("rejoin")
@@ -75,6 +78,7 @@ history_start = _start("history", c_char_p, c_uint64)
 wait_start = _start("wait")
 meet_start = _start("meet", _handle, c_int64)
 rebuild_start = _start("rebuild", c_char_p, c_int64, c_uint64)
+commit_start = _start("commit", c_char_p, c_uint64, c_int64)
 publish_start = _start("publish", _handle)
 
 test: Int = _function("test", c_int, _handle, _result)
@@ -114,6 +118,8 @@ set_member: Int = _function("set_member", c_uint32, _handle, c_uint32)
 set_members: Int = _function("set_members", c_size_t, _handle, _ids, c_size_t)
 set_translate: Int = _function("set_translate", c_int64, _handle, c_uint32, _handle)
 set_diff: Int = _function("set_diff", c_size_t, _handle, _handle, _ids, c_size_t)
+set_meetings: Int = _function("set_meetings", c_uint64, _handle)
+set_committed: Int = _function("set_committed", c_int64, _handle)
 set_stamp: Int = _function("set_stamp", c_uint64, _handle)
 
 

@@ -43,8 +43,8 @@ class Member(NamedTuple):
 class Process(Closable):
     """Made by attach(). Threads may share it, but close it only when none is in a call.
 
-    A `with` block that ends normally leaves the job. After an exception, or close() alone, the job
-    treats the process as crashed and repairs its sets.
+    A `with` block that ends normally, or by sys.exit(0), leaves the job. After any other exception,
+    or close() alone, the job treats the process as crashed and repairs its sets.
     """
 
     _free = _native.detach
@@ -56,9 +56,10 @@ class Process(Closable):
     def __enter__(self) -> "Process":
         return self
 
-    def __exit__(self, kind: object, *details: object) -> None:
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        clean = error is None or (isinstance(error, SystemExit) and _is_success(error.code))
         with contextlib.closing(self), contextlib.suppress(Ended, Evicted):
-            if kind is None and self._pointer and self.id:
+            if clean and self._pointer and self.id:
                 self.leave()
 
     def close(self) -> None:
@@ -138,6 +139,10 @@ class Process(Closable):
         """Meets on the newest version until a meeting holds. Spares wait here."""
         return _finish(self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
 
+    def commit(self, name: str, version: int, value: int, *, timeout: float | None = None) -> None:
+        """Keeps a value for meetings at which nobody has one, if name@version is still current."""
+        _finish(self.commit_start(name, version, value, timeout=timeout))
+
     def publish(self, change: Change, *, timeout: float | None = None) -> View:
         """Applies all edits in one epoch, or none; at most once, however often it is repeated."""
         return _finish(self.publish_start(change, timeout=timeout))
@@ -179,6 +184,11 @@ class Process(Closable):
         return self._start(_native.rebuild_start, request.take_meeting, timeout, _native.text(name),
                            _native.value(value), _native.unsigned(newer_than, 64))
 
+    def commit_start(self, name: str, version: int, value: int, *,
+                     timeout: float | None = None) -> Request[None]:
+        return self._start(_native.commit_start, request.take_nothing, timeout, _native.text(name),
+                           _native.unsigned(version, 64), _native.value(value))
+
     def publish_start(self, change: Change, *, timeout: float | None = None) -> Request[View]:
         return self._start(_native.publish_start, request.take_view, timeout,
                            Change._pointer_of(change))
@@ -195,9 +205,19 @@ class Process(Closable):
         return started
 
 
+def _is_success(code: object) -> bool:
+    """Whether sys.exit(code) gives the status 0."""
+    return code is None or (isinstance(code, int) and code == 0)
+
+
 def _finish(started: Request[T]) -> T:
     with started:
         return started.result()
+
+
+def use_family(family: str) -> None:
+    """For later attaches: a spare only takes a place of its own family."""
+    _native.use_family(_native.text(family))
 
 
 def attach_start(directory: str | os.PathLike[str] | None = None, *, launch: int | None = None,

@@ -35,6 +35,17 @@ class Set(Handle, Sequence[int]):
         return _native.set_stamp(self._pointer)
 
     @property
+    def meetings(self) -> int:
+        """For a Meeting's set, how many have held on its name in all versions; otherwise 0."""
+        return _native.set_meetings(self._pointer)
+
+    @property
+    def committed(self) -> int | None:
+        """For a Meeting's set, the last value committed on its name before that meeting."""
+        value = _native.set_committed(self._pointer)
+        return None if value == _native.NO_VALUE else value
+
+    @property
     def vacancies(self) -> int:
         return _native.set_vacancies(self._pointer)
 

@@ -186,3 +186,28 @@ def test_statuses_are_numbered_as_in_the_header():
     for prefix, kind in [("ROLE_", pset.Role), ("STATE_", pset.State), ("REPAIR_", pset.Repair),
                          ("", pset.Combination)]:
         assert all(numbers[prefix + item.name] == item.value for item in kind)
+
+
+@pytest.mark.parametrize("code, left", [(0, True), (None, True), (3, False), ("oops", False)])
+def test_only_a_successful_exit_leaves_cleanly(attach, code, left):
+    witness, member, spare = attach(), attach(), attach()
+    create(witness, "ocean", [witness, member])
+    with pytest.raises(SystemExit), member:
+        raise SystemExit(code)
+    ocean = await_version(witness, "ocean", 2)
+    assert list(ocean) == [witness.id, pset.VACANT if left else spare.id]
+
+
+def test_a_committed_value_reaches_the_next_world(attach, tmp_path, monkeypatch):
+    member = attach()
+    ocean = create(member, "ocean", [member])
+    attach(role=pset.Role.OBSERVER).commit("ocean", ocean.version, 2**40)
+    met = member.rebuild("ocean", newer_than=ocean.version, timeout=60)
+    with pytest.raises(pset.Superseded):
+        member.commit("ocean", ocean.version, 1)
+    with open(tmp_path / "world", "wb") as file:
+        pset.world_save(met, file.fileno())
+    monkeypatch.setenv("PSET_WORLD_FILE", str(tmp_path / "world"))
+    world = pset.world()
+    assert (world.set.committed, ocean.committed) == (2**40, None)
+    assert (world.value, world.set.meetings, world.set.stamp) == (2**40, 1, met.set.stamp)

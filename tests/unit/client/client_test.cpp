@@ -218,5 +218,47 @@ TEST_F(ClientTest, ACallThatHasFoundAMajorityWaitsWhileItsDaemonLives) {
   EXPECT_EQ(status(leave), PSET_UNKNOWN);
 }
 
+TEST_F(ClientTest, MissedEntriesPutItOutOfTouchOnlyIfTheyAreLongInComing) {
+  const SetName held{"a", Version(1)};
+  client.observe_touch(now + 1s);
+  client.observe(last.next(), now);
+  client.observe_touch(now + 2s);
+  EXPECT_EQ(client.advise(now, *members[0], held), PSET_STATE_UNCHANGED);
+  EXPECT_EQ(client.advise(now + 1s, *members[0], held), PSET_STATE_OUT_OF_TOUCH);
+}
+
+class ClientOutOfTouch : public ClientTest {
+ protected:
+  ClientOutOfTouch() {
+    for (size_t member = 0; member < 16; ++member) {
+      EXPECT_EQ(status(start(WaitCall{}, member)), PSET_OK);
+      EXPECT_EQ(client.advise(now, *members[member], {"a", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+    }
+  }
+
+  void rebuild_all() {
+    for (size_t member = 0; member < 16; ++member) start(RebuildCall{"a"}, member);
+  }
+};
+
+TEST_F(ClientOutOfTouch, SixteenRebuildsAskOnceForANewVersion) {
+  rebuild_all();
+  const std::vector<ToDesk> messages = client.flush(now);
+  ASSERT_EQ(messages.size(), 1U);
+  EXPECT_EQ(std::get<Renew>(messages[0]).set.version, Version(1));
+  reconnect();
+  EXPECT_EQ(sent<Renew>().size(), 1U);
+  client.learn(entry(version(2)));
+  EXPECT_EQ(sent<Arrival>().at(0).set.version, Version(2));
+}
+
+TEST_F(ClientOutOfTouch, AVersionThatCameMeanwhileIsNewEnough) {
+  client.learn(entry(version(2)));
+  rebuild_all();
+  const std::vector<ToDesk> messages = client.flush(now);
+  ASSERT_EQ(messages.size(), 1U);
+  EXPECT_EQ(std::get<Arrival>(messages[0]).set.version, Version(2));
+}
+
 }  // namespace
 }  // namespace pset

@@ -70,11 +70,26 @@ TEST_F(Board, DescribesEachMemberOfACohort) {
 
 TEST_F(Board, ADaemonThatStopsStampingFallsOutOfTouch) {
   const Time now(1h);
-  writer.stamp(now, true);
-  EXPECT_TRUE(reader.in_touch(now + BoardWriter::kStampInterval));
-  EXPECT_FALSE(reader.in_touch(now + 2s));
-  writer.stamp(now, false);
-  EXPECT_FALSE(reader.in_touch(now));
+  writer.stamp(now, false, 2s);
+  reader.compare_clocks([&] { return now; });
+  EXPECT_EQ(reader.in_touch_until(), Time());
+  writer.stamp(now, true, 2s);
+  EXPECT_EQ(reader.in_touch_until(), now + 3s);
+  writer.stamp(now + 1s, false, 2s);
+  EXPECT_EQ(reader.in_touch_until(), now + 1s);
+}
+
+TEST_F(Board, TimesAreByTheReadersClock) {
+  const Time now(1h);
+  for (const Duration skew : {Duration(-100s), Duration(100s)}) {
+    must(reader.reopen(writer.file()));
+    writer.stamp(now, true, 2s);
+    for (const Duration delay : {5s, 0s, 30s}) {
+      reader.compare_clocks([&] { return now + skew + delay; });
+    }
+    EXPECT_EQ(reader.alive(), now + skew);
+    EXPECT_EQ(reader.in_touch_until(), now + skew + 3s);
+  }
 }
 
 TEST_F(Board, AReaderMovesToARestartedDaemonsBoard) {

@@ -78,6 +78,18 @@ TEST_F(Tethers, DamageInventsNoDeath) {
   }
 }
 
+TEST_F(Tethers, ABookKnowsWhenItsFileHasBeenReplaced) {
+  const TetherBook book = start_daemon();
+  EXPECT_TRUE(book.is_in(scratch.path()));
+  fs::remove(file);
+  EXPECT_FALSE(book.is_in(scratch.path()));
+  process.fasten(scratch.path());
+  EXPECT_FALSE(book.is_in(scratch.path()));
+  start_daemon().tie(RequestId(8), process.id());
+  die();
+  EXPECT_TRUE(seems_gone(RequestId(8)));
+}
+
 TEST_F(Tethers, TiesAfterATornOneAreKept) {
   fs::resize_file(file, fs::file_size(file) - 1);
   TetherBook book = start_daemon();

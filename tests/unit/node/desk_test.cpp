@@ -98,14 +98,35 @@ TEST_F(DeskTest, SendsAttachesThatWaitTogetherInTheOrderOfTheirRanks) {
 }
 
 TEST_F(DeskTest, WelcomesNobodyWhoIsAheadOfItOrOfAnotherJob) {
-  say(ConnectionId(3), Hello{JobId(1), job.node(0).applied().next()});
+  cut_off();
+  run(2s);
+  job.node(1).submit(job.now(), create(job.node(1).applied()).request);
+  run(100ms);
+  ASSERT_GT(job.node(1).applied(), job.node(0).applied());
+  const Index ahead = job.node(1).applied();
+  say(ConnectionId(3), Hello{JobId(1), ahead, {}, mark_of(*job.node(1).entry(ahead).value())});
   say(ConnectionId(4), Hello{JobId(2), Index(1)});
   run(100ms);
   EXPECT_TRUE(heard<Welcome>(ConnectionId(3)).empty());
   EXPECT_EQ(heard<Farewell>(ConnectionId(4)).size(), 1U);
-  say(kFirst, create());
-  run(100ms);
+  heal();
+  run(2s);
   EXPECT_EQ(heard<Welcome>(ConnectionId(3)).size(), 1U);
+  EXPECT_TRUE(heard<Farewell>(ConnectionId(3)).empty());
+}
+
+TEST_F(DeskTest, DismissesWhoeverKnowsAnEntryThatTheJobHasLost) {
+  const Index last = job.node(0).applied();
+  const EntryMark other = mark_of({.term = Term(1), .time = 1s});
+  say(ConnectionId(3), Hello{JobId(1), last.next(), {}, other});
+  say(ConnectionId(4), Hello{JobId(1), last, {}, other});
+  say(ConnectionId(5), Hello{JobId(1), last.previous(), {}, other});
+  say(kFirst, Fetch{last.next()});
+  run(500ms);
+  for (const uint64_t connection : {1, 3, 4, 5}) {
+    EXPECT_EQ(heard<Farewell>(ConnectionId(connection)).at(0).status, PSET_SYSTEM_ERROR);
+  }
+  EXPECT_TRUE(heard<Farewell>(kSecond).empty());
 }
 
 // The entries that another node has applied, as a disk.
@@ -290,6 +311,49 @@ TEST_F(DeskTest, AConnectionCannotReleaseAnothersProcess) {
   say(kFirst, Release{ProcessId(2)});
   run(1s);
   EXPECT_TRUE(is_live(2));
+}
+
+// Both processes freeze, and the reports of that reach the coordinator only once a hold has begun.
+class ReportsUnderAHold : public DeskTest {
+ protected:
+  ReportsUnderAHold() {
+    cut_off();  // so that another daemon becomes the coordinator
+    run(700ms);
+    lost = [](const SmallJob::Letter& letter) {
+      const auto* upward = std::get_if<Upward>(&letter.send.message.body);
+      return upward && !upward->deaths.empty();
+    };
+    beating.clear();
+    run(7s);
+    hold(true);
+    heal();
+    run(3s);
+  }
+
+  void hold(bool held) {
+    job.node(1).submit(
+        job.now(),
+        {.id = RequestId(held ? 8 : 9), .base = job.node(1).applied(), .action = Hold{held}});
+    run(100ms);
+    ASSERT_EQ(directory().held(), held);
+  }
+};
+
+TEST_F(ReportsUnderAHold, LastUntilTheReleaseUnlessTheProcessWakes) {
+  ASSERT_TRUE(is_live(1) && is_live(2));
+  beating.insert(kFirst);
+  run(100ms);
+  hold(false);
+  run(2s);
+  EXPECT_TRUE(is_live(1));
+  EXPECT_FALSE(is_live(2));
+}
+
+TEST_F(ReportsUnderAHold, GiveWayToACrash) {
+  desk->closed(kSecond);
+  run(1s);
+  EXPECT_TRUE(is_live(1));
+  EXPECT_FALSE(is_live(2));
 }
 
 }  // namespace

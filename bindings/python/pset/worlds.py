@@ -1,0 +1,20 @@
+"""A meeting's result in a file, by which a process manager hands it to the programs it starts."""
+
+from . import _native
+from .errors import require
+from .request import Meeting, take_meeting
+from .views import Set, View
+
+
+def world() -> Meeting:
+    """For a program that `pset launch` started: the meeting that made its MPI world."""
+    result = _native.Result()
+    require(_native.world(result))
+    return take_meeting(result)
+
+
+def world_save(met: Meeting, descriptor: int) -> None:
+    """For a process manager: writes the meeting to a file, for world() to read."""
+    result = _native.Result(View._pointer_of(met.view), Set._pointer_of(met.set),
+                            _native.value(met.value), met.number)
+    require(_native.world_save(result, _native.signed(descriptor, 32)))
