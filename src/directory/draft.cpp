@@ -48,9 +48,15 @@ std::optional<std::string_view> Draft::follower(const std::string& parent) {
   return followers.empty() ? std::nullopt : std::optional(followers.front());
 }
 
-size_t Draft::size(std::string_view name) const {
-  const Working* set = find(name);
-  return set ? set->slots.size() : view_.find(name)->members.size();
+UnionLoad Draft::union_load() {
+  UnionLoad load;
+  for (const auto& [parent, followers] : lineage().followers) {
+    if (followers.empty()) continue;
+    const Working* set = find(parent);
+    load.parents += followers.size();
+    load.ranks += followers.size() * (set ? set->slots.size() : view_.find(parent)->members.size());
+  }
+  return load;
 }
 
 Slots Draft::read(std::string_view name) {
@@ -74,7 +80,8 @@ Draft::Working& Draft::edit(std::string_view name) {
   auto found = working_.find(name);
   if (found == working_.end()) {
     const SetPointer set = view_.find(name);
-    found = working_.emplace(name, Working{read(name), set->repair, set->parents}).first;
+    spend(set->members.size() * kEditEffort);
+    found = working_.emplace(name, Working{set->members.slots(), set->repair, set->parents}).first;
   }
   spend(kNameEffort);
   changed_.insert(found->first);
@@ -120,6 +127,7 @@ void Draft::follow(std::string_view name, Names& stale) {
   if (exhausted()) return;
   const SetPointer before = view_.find(name);
   Slots merged = merge(sources, before ? before->members.size() : 0);
+  spend(merged.size() * (kEditEffort - 1));
   Working& set = working_[std::string(name)];
   set.slots = std::move(merged);
   if (set.parents.empty()) set.parents = sources;
@@ -166,10 +174,13 @@ SetChange Draft::describe(const std::string& name, Working set) const {
   return change;
 }
 
-std::vector<SetChange> Draft::finish() && {
+std::vector<SetChange> Draft::finish() {
   std::vector<SetChange> changes;
   for (auto& [name, set] : working_) {
-    if (!set.deleted || view_.find(name)) changes.push_back(describe(name, std::move(set)));
+    if (exhausted()) break;
+    if (set.deleted && !view_.find(name)) continue;
+    changes.push_back(describe(name, std::move(set)));
+    spend(changes.back().splices.size() * kSpliceEffort);
   }
   return changes;
 }

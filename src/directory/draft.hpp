@@ -25,7 +25,8 @@ class Draft {
   };
   using WorkingSets = std::map<std::string, Working, std::less<>>;
 
-  // It adds its work to `spent`. Once it has added over `limit`, follow_unions() gives up.
+  // It adds its work to `spent`. Once it has added over `limit`, follow_unions() and finish() give
+  // up.
   Draft(const View& view, Effort& spent, std::optional<Effort> limit = std::nullopt)
       : view_(view), spent_(spent), most_spent_(limit ? spent + *limit : SIZE_MAX) {}
 
@@ -39,8 +40,7 @@ class Draft {
   [[nodiscard]] const std::set<std::string_view>& unions() { return lineage().unions; }
   // One of the unions that have this parent, if there is any.
   [[nodiscard]] std::optional<std::string_view> follower(const std::string& parent);
-  // Of a set that exists.
-  [[nodiscard]] size_t size(std::string_view name) const;
+  [[nodiscard]] UnionLoad union_load();
   // A copy of the list of a set that exists.
   [[nodiscard]] Slots read(std::string_view name);
 
@@ -56,8 +56,8 @@ class Draft {
   void spend(Effort effort) { spent_ += effort; }
   [[nodiscard]] bool exhausted() const { return spent_ > most_spent_; }
 
-  // One new version for each set that was created or edited.
-  [[nodiscard]] std::vector<SetChange> finish() &&;
+  // One new version for each set that was created or edited. It uses up their lists.
+  [[nodiscard]] std::vector<SetChange> finish();
 
  private:
   // Names point into the view, or at the keys of working_.

@@ -46,7 +46,7 @@ Result<IdSet> check_ranks(const Runs& ranks, const IdSet& spares) {
 // Checks a layout's sets one by one, each against those before it.
 class SetChecker {
  public:
-  explicit SetChecker(IdSet spares) : spares_(std::move(spares)) {}
+  SetChecker(IdSet spares, bool stored) : spares_(std::move(spares)), stored_(stored) {}
 
   std::optional<LayoutFault> check(const LayoutSet& set, size_t position) {
     const auto fault = [&](std::string_view key, std::string message) {
@@ -96,17 +96,47 @@ class SetChecker {
       }
       size += found->second;
     }
-    return std::min<uint64_t>(size, named_);
+    load_ = {load_.parents + set.parents.size(), load_.ranks + size};
+    return (stored_ ? Result<>() : load_.check()).map([&] {
+      return std::min<uint64_t>(size, named_);
+    });
   }
 
   IdSet spares_;
+  bool stored_;
+  UnionLoad load_;
   std::unordered_map<std::string_view, uint64_t> sizes_;
   uint64_t total_ = 0;
   uint32_t named_ = 0;
   size_t unions_ = 0;
 };
 
+std::optional<LayoutFault> first_fault(const Layout& layout, bool stored) {
+  if (layout.startup_limit <= 0s || layout.startup_limit > 24h) {
+    return LayoutFault{std::nullopt, "startup_limit", "it must be above 0 and at most 24h"};
+  }
+  if (layout.meeting_limit < 0s || layout.meeting_limit > 24h) {
+    return LayoutFault{std::nullopt, "meeting_limit", "it must be at most 24h, or 0s for none"};
+  }
+  Result<IdSet> spares = check_ranks(layout.spares, {});
+  if (!spares) return LayoutFault{std::nullopt, "spares", spares.error().message};
+  SetChecker checker(*std::move(spares), stored);
+  for (size_t position = 0; position < layout.sets.size(); ++position) {
+    if (auto fault = checker.check(layout.sets[position], position)) return fault;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+Result<> UnionLoad::check() const {
+  if (parents > kMaxTotalParents) {
+    return fail(PSET_BAD_ARGUMENT, "all unions together have {} parents at most", kMaxTotalParents);
+  }
+  if (ranks <= kMaxMergedRanks) return {};
+  return fail(PSET_BAD_ARGUMENT, "the parents of all unions together have {} ranks at most",
+              kMaxMergedRanks);
+}
 
 Result<> check_name(std::string_view name) {
   if (name.empty()) return fail(PSET_BAD_ARGUMENT, "a set's name can't be empty");
@@ -145,24 +175,10 @@ uint32_t named_ranks(const Layout& layout) {
   return count;
 }
 
-std::optional<LayoutFault> find_fault(const Layout& layout) {
-  if (layout.startup_limit <= 0s || layout.startup_limit > 24h) {
-    return LayoutFault{std::nullopt, "startup_limit", "it must be above 0 and at most 24h"};
-  }
-  if (layout.meeting_limit < 0s || layout.meeting_limit > 24h) {
-    return LayoutFault{std::nullopt, "meeting_limit", "it must be at most 24h, or 0s for none"};
-  }
-  Result<IdSet> spares = check_ranks(layout.spares, {});
-  if (!spares) return LayoutFault{std::nullopt, "spares", spares.error().message};
-  SetChecker checker(*std::move(spares));
-  for (size_t position = 0; position < layout.sets.size(); ++position) {
-    if (auto fault = checker.check(layout.sets[position], position)) return fault;
-  }
-  return std::nullopt;
-}
+std::optional<LayoutFault> find_fault(const Layout& layout) { return first_fault(layout, false); }
 
 Result<> check_layout(const Layout& layout) {
-  const std::optional<LayoutFault> fault = find_fault(layout);
+  const std::optional<LayoutFault> fault = first_fault(layout, true);
   if (!fault) return {};
   if (!fault->set) return fail(PSET_BAD_ARGUMENT, "{}: {}", fault->key, fault->message);
   return fail(PSET_BAD_ARGUMENT, "set {:?}: {}: {}",

@@ -33,6 +33,14 @@ struct Layout {
 [[nodiscard]] Result<> check_repair(pset_repair repair);
 // The names in a union, intersection or difference: valid, different, and not too many.
 [[nodiscard]] Result<> check_parents(std::span<const std::string> parents);
+
+// What it takes to merge all unions anew: their parents, and the sizes of those, added up.
+struct UnionLoad {
+  size_t parents = 0;
+  size_t ranks = 0;
+  [[nodiscard]] Result<> check() const;
+};
+
 // One more than the highest rank that it names; 0 if it names none.
 [[nodiscard]] uint32_t named_ranks(const Layout& layout);
 
@@ -42,6 +50,7 @@ struct LayoutFault {
   std::string_view key;       // as in the layout file
   std::string message;
 };
+// Unlike check_layout, which stored layouts must pass, it also checks the UnionLoad.
 [[nodiscard]] std::optional<LayoutFault> find_fault(const Layout& layout);
 
 }  // namespace pset

@@ -183,7 +183,7 @@ class Planner::Round {
     Draft draft(directory_.view(), spent_);
     draft.edit(renewal.key().name);
     draft.follow_unions();
-    add_epoch({.sets = std::move(draft).finish(), .author = renewal.mapped()});
+    add_epoch({.sets = draft.finish(), .author = renewal.mapped()});
     writer_.close();
   }
 
@@ -321,7 +321,7 @@ class Planner::Round {
           Repair(directory_, draft, departed).run(spares, state_.startup, moment_.wall_time);
       draft.follow_unions();
       if (!draft.working().empty()) {
-        add_epoch({.sets = std::move(draft).finish(), .enlisted = std::move(verdict.enlisted)});
+        add_epoch({.sets = draft.finish(), .enlisted = std::move(verdict.enlisted)});
       }
       state_.review_at =
           std::min(state_.startup.due() ? startup_due : kNever, steady_time(verdict.next_chance));

@@ -7,8 +7,8 @@
 namespace pset {
 namespace {
 
-// Slots read or copied for one publish. It bounds the coordinator's time and memory.
-constexpr size_t kMaxEffort = 4 * kMaxTotalRanks;
+// For one publish. It bounds the coordinator's time and memory.
+constexpr Effort kMaxEffort = 4 * kMaxTotalRanks;
 
 IdSet owners_of(const Slots& slots) {
   IdSet owners;
@@ -49,6 +49,7 @@ class Publisher {
     return check_effort()
         .and_then([&] { return check_repeats(); })
         .and_then([&] { return check_totals(); })
+        .and_then([&] { return check_unions(); })
         .and_then([&] { return finish(); });
   }
 
@@ -103,16 +104,17 @@ class Publisher {
       return fail(PSET_BAD_ARGUMENT, "deleting or combining {} takes no members", edit.set.name);
     }
     draft_.spend(count * kProcessEffort);
+    const ProcessTable& processes = directory_.processes();
     IdSet named;
     for (const uint32_t member : expand(edit.members)) {
       if (member == PSET_ANY_SPARE && edit.kind != EditKind::kRemove) continue;
       const ProcessId id(member);
+      if (processes.is_live(id) && !processes.is_spare(id) && named.insert(id)) continue;
       const std::optional<ProcessRecord> record = directory_.process(id);
       if (member == PSET_VACANT) return fail(PSET_BAD_ARGUMENT, "process ids count from 1, not 0");
       if (!record) return fail(PSET_NOT_FOUND, "there is no process {}", member);
       if (!record->live) return fail(PSET_CONFLICT, "process {} is no longer in the job", member);
       if (!named.insert(id)) return fail(PSET_BAD_ARGUMENT, "process {} is listed twice", member);
-      if (!record->spare) continue;
       if (directory_.drained().test(record->node)) {
         return fail(PSET_CONFLICT, "the spare {} is on a drained node", member);
       }
@@ -206,7 +208,7 @@ class Publisher {
 
   Result<> remove(const Edit& edit) {
     Slots& slots = draft_.edit(edit.set.name).slots;
-    draft_.spend(slots.size());
+    draft_.spend(2 * slots.size());
     const Slots leaving = expand(edit.members);
     const IdSet present = owners_of(slots);
     for (const Slot member : leaving) {
@@ -250,7 +252,8 @@ class Publisher {
 
   [[nodiscard]] Result<> check_effort() const {
     if (!draft_.exhausted()) return {};
-    return fail(PSET_BAD_ARGUMENT, "the change goes through over {} ranks; split it", kMaxEffort);
+    return fail(PSET_BAD_ARGUMENT,
+                "the change is as much work as going through over {} ranks; split it", kMaxEffort);
   }
 
   // At the end, so that two edits can swap ranks.
@@ -267,8 +270,9 @@ class Publisher {
   }
 
   // The layout's sets are made whatever the totals, so a change that lowers one always passes.
-  [[nodiscard]] Result<> check_totals() const {
+  Result<> check_totals() {
     const View& view = directory_.view();
+    draft_.spend(view.name_count() * kVisitEffort);
     Totals before{.names = view.name_count()};
     view.for_each([&](const SetPointer& set) { before.add(1, set->members.size()); });
     Totals after = before;
@@ -288,8 +292,21 @@ class Publisher {
     return fail(PSET_BAD_ARGUMENT, "all sets together have {} ranks at most", kMaxTotalRanks);
   }
 
+  // One death may have to merge every union again, and a repair can't be refused.
+  Result<> check_unions() {
+    if (draft_.unions().empty()) return {};
+    const UnionLoad after = draft_.union_load();
+    if (after.check()) return {};
+    Effort spent = 0;
+    const UnionLoad before = Draft(directory_.view(), spent).union_load();
+    draft_.spend(spent);
+    return after.parents <= before.parents && after.ranks <= before.ranks ? Result<>()
+                                                                          : after.check();
+  }
+
   Result<Change> finish() {
-    change_.sets = std::move(draft_).finish();
+    change_.sets = draft_.finish();
+    if (Result<> effort = check_effort(); !effort) return tl::unexpected(effort.error());
     if (const size_t bytes = encode(change_).size(); bytes > kMaxPublishBytes) {
       return fail(PSET_BAD_ARGUMENT, "the change takes {} bytes, and the limit is {}; split it",
                   bytes, kMaxPublishBytes);

@@ -25,7 +25,7 @@ class Coordinator {
       sample.author = process;
       if (auto varied = dice.variation_of(std::move(sample))) planner_.submit(std::move(*varied));
     };
-    switch (dice.roll(7)) {
+    switch (dice.roll(10)) {
       case 0:
         now_ += std::chrono::milliseconds(20 * dice.roll());
         return plan();
@@ -41,6 +41,12 @@ class Coordinator {
                                now_);
       case 5:
         return planner_.evict(dice.variation_of(Death{process}).value_or(Death{}));
+      case 6:
+        return submit(request(Keep{set, process.value}));
+      case 7:
+        return submit(request(Drain{NodeId(process.value), dice.roll(2) == 0, dice.roll(2) == 0}));
+      case 8:
+        return submit(request(DeclareDead{Drain{NodeId(process.value)}.nodes()}));
       default:
         return planner_.evict_node(NodeId(process.value), Cause::kNodeSilent);
     }

@@ -64,5 +64,12 @@ TEST(LayoutFile, NamesTheLineAndKeyOfAMistake) {
   }
 }
 
+TEST(LayoutFile, BoundsTheMeetingLimit) {
+  const Result<Layout> layout = parse_layout("meeting_limit = '25h'", "layout");
+  ASSERT_FALSE(layout);
+  EXPECT_EQ(layout.error().message,
+            "layout:1: meeting_limit: it must be at most 24h, or 0s for none");
+}
+
 }  // namespace
 }  // namespace pset
