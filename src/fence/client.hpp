@@ -10,22 +10,17 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "fence/parts.hpp"
 #include "fence/world.hpp"
 
 namespace pset::fence {
-
-// What one node gave.
-struct Part {
-  NodeId node;
-  std::string_view bytes;
-};
 
 // What every node gave, in memory that is shared with the daemon. It outlives the client.
 class Gathered {
  public:
   [[nodiscard]] static Result<Gathered> map(const Descriptor& file);
 
-  // One for each node, even if it gave nothing, in an order that is the same on all nodes. They are
+  // One for each node, even if it gave nothing, in order of node. They are
   // valid while any copy of this object lives.
   [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
 
@@ -38,7 +33,8 @@ class Gathered {
 // gives it back what other nodes may still need. No method blocks.
 class Client {
  public:
-  // `dir` is the daemon's. A client takes the place of this node's last one for the same set.
+  // `dir` is the daemon's. A client takes the place of this node's last one for the same version.
+  // Open only one for a stamp on each node.
   [[nodiscard]] static Result<Client> open(const std::filesystem::path& dir, const World& world);
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;

@@ -15,4 +15,13 @@ struct World {
   PSET_FIELDS(set, stamp)
 };
 
+// A launcher enters a fence.
+struct Give {
+  World world;
+  uint32_t number = 0;
+  std::string bytes;
+  [[nodiscard]] bool valid() const { return bytes.size() <= kMaxPartBytes; }
+  PSET_FIELDS(world, number, bytes)
+};
+
 }  // namespace pset::fence

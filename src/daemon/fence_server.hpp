@@ -1,0 +1,60 @@
+// Joins the fences' machine to DIR/fence.sock, the daemons' links and the directory.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "daemon/local_connection.hpp"
+#include "fence/machine.hpp"
+#include "node/node.hpp"
+#include "wire/transport.hpp"
+
+namespace pset {
+
+class FenceServer final : private fence::Surroundings {
+ public:
+  // `node` must outlive the server.
+  [[nodiscard]] static Result<std::unique_ptr<FenceServer>> open(uv_loop_t* loop,
+                                                                 const std::filesystem::path& dir,
+                                                                 const Node& node);
+  // Removes the socket's file.
+  ~FenceServer() override;
+
+  // False if the message is not a fence's.
+  [[nodiscard]] bool receive(Time now, Address from, std::string_view body);
+  // Does a bounded amount of work. Call it after the node's messages have gone out, before each
+  // poll, and no later than deadline().
+  void step(Time now, Transport& transport);
+  [[nodiscard]] Time deadline() const { return std::min(machine_.deadline(), listen_at_); }
+
+ private:
+  struct Connection {
+    Descriptor socket;
+    std::optional<ReadWatch> watch;
+  };
+
+  FenceServer(uv_loop_t* loop, std::filesystem::path path, const Node& node, Descriptor listener);
+
+  [[nodiscard]] bool is_superseded(const SetName& set) const override;
+  [[nodiscard]] Result<std::optional<fence::Place>> place_in(const SetName& set) const override;
+  [[nodiscard]] Result<std::shared_ptr<fence::Store>> new_store() override;
+
+  void listen(Time now);
+  void accept();
+  [[nodiscard]] Result<> read(fence::ClientId client, int socket);
+  void deliver(const fence::Delivery& delivery);
+  void hang_up(fence::ClientId client, const Error& error);
+
+  uv_loop_t* loop_;
+  std::filesystem::path path_;
+  const Node& node_;
+  fence::Machine machine_{*this};
+  Descriptor listener_;
+  std::optional<ReadWatch> listening_;
+  Time listen_at_;  // kNever while it listens
+  std::map<fence::ClientId, Connection> connections_;
+  std::vector<fence::ClientId> readable_;
+  fence::ClientId last_client_;
+};
+
+}  // namespace pset

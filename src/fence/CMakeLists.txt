@@ -1,0 +1,1 @@
+pset_library(fence pset_local pset_agreement)
