@@ -1,6 +1,7 @@
 #include "cli/commands.hpp"
 
 #include <cstdlib>
+#include <regex>
 #include <span>
 
 #include "base/duration.hpp"
@@ -32,6 +33,35 @@ bool asks_for_json(std::span<char*> arguments) {
     if (argument == "--json") return true;
   }
   return false;
+}
+
+constexpr const char* kProgram = "program";
+
+// Taken from the command line itself, since CLI11 splits a word such as "[1,2]".
+std::vector<std::string> program_of(const CLI::App& command, std::span<char*> arguments) {
+  const auto words = arguments.last(
+      std::ranges::count(command.parse_order(), command.get_option_no_throw(kProgram)));
+  return {words.begin(), words.end()};
+}
+
+// CLI11 would read 010 as 8, and 0x10 as 16.
+std::string make_decimal(std::string& text) {
+  static const std::regex kDecimal(R"(([-+]?)0*(\d+))");
+  std::smatch parts;
+  if (!std::regex_match(text, parts, kDecimal)) {
+    return fmt::format("{:?} is not a whole number", text);
+  }
+  text = parts.format("$1$2");
+  return "";
+}
+
+void read_numbers_as_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (option->get_expected() > 0 && (type.starts_with("INT") || type.starts_with("UINT"))) {
+      option->transform(CLI::Validator(make_decimal, ""));
+    }
+  }
 }
 
 }  // namespace
@@ -69,6 +99,7 @@ int Commands::run(int argc, char** argv) {
 }
 
 int Commands::parse_and_run(int argc, char** argv) {
+  for (CLI::App* command : app_.get_subcommands({})) read_numbers_as_decimal(*command);
   try {
     app_.parse(argc, argv);
   } catch (const CLI::Success& help) {
@@ -80,8 +111,10 @@ int Commands::parse_and_run(int argc, char** argv) {
     fmt::print(stderr, "{}", app_.help());
     return kExitBadInput;
   }
-  json_ = app_.get_subcommands()[0]->count("--json") > 0;  // not if it was for run's program
-  return chosen_({checked(chosen_directory(dir_)), Output(json_)});
+  const CLI::App& command = *app_.get_subcommands()[0];
+  json_ = command.count("--json") > 0;  // not if it was for run's program
+  return chosen_({checked(chosen_directory(dir_)), Output(json_),
+                  program_of(command, {argv, static_cast<size_t>(argc)})});
 }
 
 Failure Commands::explain(const CLI::ParseError& error) const {
@@ -97,6 +130,12 @@ Failure Commands::explain(const CLI::ParseError& error) const {
   const auto given = app_.get_subcommands();
   return {PSET_BAD_ARGUMENT, "{}; see pset {}--help", error.what(),
           given.empty() ? "" : given[0]->get_name() + ' '};
+}
+
+CLI::Option* add_program(CLI::App& app) {
+  app.positionals_at_end();  // the program's flags are never ours, with or without "--"
+  return app.add_option_function<std::vector<std::string>>(
+      kProgram, [](const auto& /*split*/) {}, "After --, the program and its arguments");
 }
 
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "cli/output.hpp"
 
@@ -15,6 +16,7 @@ namespace pset::cli {
 struct Context {
   std::filesystem::path dir;  // absolute: a daemon's directory, or a local cluster's
   Output out;
+  std::vector<std::string> program;  // for a command with add_program(), exactly as given
 };
 
 struct NoOptions {};
@@ -60,6 +62,9 @@ class Commands {
 // A flag that takes "400ms" or "2m". The variable's present value is shown as the default.
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,
                           const std::string& help);
+
+// Makes the rest of the command line a program and its arguments, for Context::program.
+CLI::Option* add_program(CLI::App& app);
 
 // Each is defined in the file of its name.
 void add_run(Commands& commands);
