@@ -77,8 +77,7 @@ class Chronicler {
     const std::optional<ProcessRecord> record = replay_.directory().process(process);
     if (!record || record->node.value >= story_.nodes.size()) return;
     ++story_.nodes[record->node.value].faults;
-    raise(record->node,
-          cause == Cause::kNodeSilent ? NodeState::kSilent : NodeState::kProcessFault);
+    raise(record->node, is_node_fault(cause) ? NodeState::kSilent : NodeState::kProcessFault);
   }
 
   void note_meeting(const Event& event) {

@@ -44,13 +44,14 @@ std::vector<std::string> program_of(const CLI::App& command, std::span<char*> ar
   return {words.begin(), words.end()};
 }
 
-// CLI11 would read 010 as 8, and 0x10 as 16.
-std::string make_decimal(std::string& text) {
+// CLI11 would read 010 as 8, 0x10 as 16, and -1 as the greatest unsigned number.
+std::string make_decimal(bool is_signed, std::string& text) {
   static const std::regex kDecimal(R"(([-+]?)0*(\d+))");
   std::smatch parts;
   if (!std::regex_match(text, parts, kDecimal)) {
     return fmt::format("{:?} is not a whole number", text);
   }
+  if (!is_signed && parts[1] == "-") return fmt::format("{} is negative", text);
   text = parts.format("$1$2");
   return "";
 }
@@ -59,7 +60,7 @@ void read_numbers_as_decimal(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type = option->get_type_name();
     if (option->get_expected() > 0 && (type.starts_with("INT") || type.starts_with("UINT"))) {
-      option->transform(CLI::Validator(make_decimal, ""));
+      option->transform(CLI::Validator(std::bind_front(make_decimal, type[0] == 'I'), ""));
     }
   }
 }
@@ -79,7 +80,9 @@ CLI::App& Commands::declare(const std::string& name, const std::string& summary,
   command
       .add_option("--dir", dir_,
                   "A daemon's directory or a local cluster's [$PSET_DIR, else ~/.pset/local]")
-      ->type_name("DIR");
+      ->type_name("DIR")
+      // A script's unset variable must not turn a command on the default job.
+      ->check([](const std::string& dir) { return dir.empty() ? "it is empty" : ""; });
   command.add_flag("--json", json_, "Print the result as JSON");
   command.callback([this, action = std::move(action)] { chosen_ = action; });
   return command;

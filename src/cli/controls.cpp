@@ -1,37 +1,105 @@
-// What an operator can do to a running job: pset drain, hold, release, retire, recover and end.
-#include <thread>
-
+// What an operator can do to a running job: pset drain, dead, hold, release, retire and end.
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
+#include "cli/node_names.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
 namespace {
 
 constexpr const char* kNodesHelp = "By number (3, 0-15) or by host (nid[001-004])";
-constexpr const char* kRiskFlag = "--accept-losing-commits";
+constexpr const char* kForceHelp = "Even if that leaves a rank vacant or a set empty";
 
-std::string numbers_of(const std::vector<NodeId>& nodes) {
-  Bitmap set;
-  for (const NodeId node : nodes) set.set(node);
-  return ranges_of(set);
-}
-
-struct DrainOptions {
+struct NodesOptions {
   std::vector<std::string> nodes;
+  bool force = false;
   bool undo = false;
 };
 
-int drain(const Context& context, const DrainOptions& options) {
-  Daemon daemon = find_job(context.dir, {.roster = true});
-  const std::vector<NodeId> nodes = find_nodes(daemon.status, options.nodes);
-  for (const NodeId node : nodes) {
-    daemon.status = must(admin::call(daemon.dir, admin::Submit{Drain{node, !options.undo}}));
+// The nodes that a command is about, and a daemon to ask.
+class Target {
+ public:
+  Target(const Context& context, const NodesOptions& options)
+      : context_(context),
+        daemon_(find_job(context.dir, {.roster = true})),
+        nodes_(find_nodes(daemon_.status.roster, options.nodes)) {
+    avoid_the_nodes();
   }
-  context.out.say({{"drained", ranges_of(daemon.status.drained)}, {"spares", daemon.status.spares}},
-                  fmt::format("{} {}: {}; {} left", options.undo ? "undrained" : "drained",
-                              counted(nodes.size(), "node"), numbers_of(nodes),
-                              counted(daemon.status.spares, "spare")));
+
+  [[nodiscard]] const Bitmap& nodes() const { return nodes_; }
+  [[nodiscard]] std::vector<NodeId> list() const {
+    std::vector<NodeId> all;
+    nodes_.for_each([&](NodeId node) { all.push_back(node); });
+    return all;
+  }
+
+  // Returns the status afterwards.
+  const admin::Status& ask(const admin::Request& request) {
+    Result<admin::Status> status = admin::call(daemon_.dir, request);
+    if (!status && status.error().status == PSET_CONFLICT) {
+      status.error().message += "; nothing changed. Add spares first, or give --force";
+    }
+    must(std::move(status).map([&](admin::Status brief) { after_ = std::move(brief); }));
+    // The request is done, even if the daemon goes with it.
+    return after_ = admin::call(daemon_.dir, admin::GetStatus{.roster = true}).value_or(after_);
+  }
+
+  // Adds the nodes' hosts, and what the job is left with.
+  void report(Json result, std::string_view verb, const std::string& more = "") const {
+    const std::vector<std::string> hosts = hosts_of(daemon_.status.roster, nodes_);
+    std::string text = fmt::format("{} {}: {} ({}){}", verb, counted(nodes_.count(), "node"),
+                                   abridged(ranges_of(nodes_)), list_some(hosts), more);
+    const bool surveyed = !after_.roster.empty();
+    if (surveyed) text += fmt::format("; {} left", counted(after_.reserves.usable, "usable spare"));
+    if (after_.vacant_ranks > 0) text += "; " + counted(after_.vacant_ranks, "vacant rank");
+    if (!after_.emptied.empty()) text += "; no member is left in " + list_some(after_.emptied);
+    result["hosts"] = hosts;
+    result["spares"] = surveyed ? Json(after_.reserves.usable) : Json();
+    result["vacant_ranks"] = after_.vacant_ranks;
+    context_.out.say(std::move(result), text);
+  }
+
+ private:
+  // In a local cluster, it picks a daemon that will still be there to give the answer.
+  void avoid_the_nodes() {
+    const auto stays = [&](const admin::Status& status) {
+      return status.in_touch && !(status.self && nodes_.test(*status.self));
+    };
+    if (stays(daemon_.status) || !daemon_.status.in_touch) return;
+    for (const std::filesystem::path& dir : daemon_directories(context_.dir)) {
+      if (const auto other = find_daemon(dir); other && stays(other->status)) {
+        daemon_.dir = dir;
+        return;
+      }
+    }
+  }
+
+  const Context& context_;
+  Daemon daemon_;
+  Bitmap nodes_;
+  admin::Status after_;
+};
+
+int drain(const Context& context, const NodesOptions& options) {
+  Target target(context, options);
+  const Drain request{target.list()[0], !options.undo, options.force, target.nodes()};
+  const admin::Status& status = target.ask(admin::Submit{request});
+  target.report({{"drained", ranges_of(status.drained)}}, options.undo ? "undrained" : "drained");
+  return kExitOk;
+}
+
+int dead(const Context& context, const NodesOptions& options) {
+  Target target(context, options);
+  target.ask(admin::Submit{DeclareDead{target.nodes()}});
+  target.report({{"dead", ranges_of(target.nodes())}}, "evicted the processes of");
+  return kExitOk;
+}
+
+int retire(const Context& context, const NodesOptions& options) {
+  Target target(context, options);
+  const uint32_t voters = target.ask(admin::Retire{target.list(), options.force}).roster_size;
+  target.report({{"retired", ranges_of(target.nodes())}, {"voters", voters}}, "retired",
+                "; the roster now has " + counted(voters, "daemon"));
   return kExitOk;
 }
 
@@ -48,58 +116,6 @@ int release(const Context& context, const NoOptions& /*options*/) {
   return set_hold(context, false);
 }
 
-// In a local cluster, one that will still be there to give the answer.
-std::filesystem::path daemon_that_stays(const Context& context, const Daemon& found,
-                                        const std::vector<NodeId>& leaving) {
-  const auto stays = [&](const admin::Status& status) {
-    return status.in_touch && std::ranges::find(leaving, status.self) == leaving.end();
-  };
-  if (stays(found.status) || !found.status.in_touch) return found.dir;
-  for (const std::filesystem::path& dir : daemon_directories(context.dir)) {
-    if (const auto other = find_daemon(dir); other && stays(other->status)) return dir;
-  }
-  return found.dir;
-}
-
-int retire(const Context& context, const std::vector<std::string>& words) {
-  const Daemon daemon = find_job(context.dir, {.roster = true});
-  const std::vector<NodeId> nodes = find_nodes(daemon.status, words);
-  const admin::Status status =
-      must(admin::call(daemon_that_stays(context, daemon, nodes), admin::Retire{nodes}));
-  context.out.say(
-      {{"retired", numbers_of(nodes)}, {"voters", status.roster_size}},
-      fmt::format("retired {}: {}; the roster now has {}", counted(nodes.size(), "node"),
-                  numbers_of(nodes), counted(status.roster_size, "daemon")));
-  return kExitOk;
-}
-
-int recover(const Context& context, const bool& risk_accepted) {
-  if (!risk_accepted) {
-    throw Failure(
-        PSET_BAD_ARGUMENT,
-        "recovery goes on without the missing daemons' logs. If those and the empty or old "
-        "disks make half of the roster, it can lose committed versions and use their numbers "
-        "again. If the daemons can't be brought back, repeat this with {}",
-        kRiskFlag);
-  }
-  const Daemon daemon = find_job(context.dir);
-  if (daemon.status.in_touch) {
-    context.out.say({{"forced", false}}, "the job has a quorum; nothing was forced");
-    return kExitOk;
-  }
-  admin::Status status = must(admin::call(daemon.dir, admin::ForceRecovery{}));
-  for (const Time deadline = current_time() + std::chrono::seconds(10); !status.in_touch;) {
-    if (current_time() > deadline) {
-      throw Failure(PSET_NO_QUORUM, "even a forced recovery needs a majority, and {} of {} answer",
-                    status.answering, status.roster_size);
-    }
-    std::this_thread::sleep_for(kPollInterval);
-    status = must(admin::call(daemon.dir, admin::GetStatus{}));
-  }
-  context.out.say({{"forced", true}}, "the job has a quorum again");
-  return kExitOk;
-}
-
 int end(const Context& context, const End& request) {
   const admin::Status status = must(admin::call(find_job(context.dir).dir, admin::Submit{request}));
   // Somebody else's end may have come first.
@@ -112,20 +128,21 @@ int end(const Context& context, const End& request) {
 }  // namespace
 
 void add_controls(Commands& commands) {
-  auto draining = commands.add("drain", "Replace nodes' members, and bar their spares", drain);
-  draining.app.add_option("nodes", draining.options.nodes, kNodesHelp)->required();
+  const auto add_for_nodes = [&](const char* name, const char* summary, auto action) {
+    auto command = commands.add(name, summary, action);
+    command.app.add_option("nodes", command.options.nodes, kNodesHelp)->required();
+    return command;
+  };
+  auto draining = add_for_nodes("drain", "Replace nodes' members, and bar their spares", drain);
+  draining.app.add_flag("--force", draining.options.force, kForceHelp);
   draining.app.add_flag("--undo", draining.options.undo, "Let their spares be used again");
+  add_for_nodes("dead", "Say that nodes are dead, so that repairs need not wait", dead);
 
   commands.add("hold", "Stop evicting nodes and processes for silence", hold);
   commands.add("release", "Resume those evictions", release);
 
-  auto retiring = commands.add("retire", "Take nodes out of the roster for good", retire);
-  retiring.app.add_option("nodes", retiring.options, kNodesHelp)->required();
-
-  auto recovering =
-      commands.add("recover", "Force a quorum after restarts; it can lose commits", recover);
-  recovering.app.add_flag(kRiskFlag, recovering.options,
-                          "Go on although committed versions may be lost");
+  auto retiring = add_for_nodes("retire", "Take nodes out of the roster for good", retire);
+  retiring.app.add_flag("--force", retiring.options.force, kForceHelp);
 
   auto ending = commands.add("end", "End the job: its processes are told, its daemons stop", end);
   ending.options.reason = "pset end";

@@ -1,10 +1,6 @@
 #include "cli/daemons.hpp"
 
-#include <algorithm>
-
-#include "base/address.hpp"
-#include "cli/words.hpp"
-#include "wire/hosts.hpp"
+#include "cli/failure.hpp"
 
 namespace pset::cli {
 namespace {
@@ -14,28 +10,6 @@ namespace fs = std::filesystem;
 // A frozen daemon must not hold up a command when its neighbour would do as well.
 constexpr Duration kQuickAnswer = std::chrono::milliseconds(250);
 constexpr size_t kMostTried = 8;
-
-NodeId seat_numbered(const admin::Status& status, uint32_t number) {
-  if (number >= status.roster.size()) {
-    throw Failure(PSET_NOT_FOUND, "no node {}: this job's nodes are 0-{}", number,
-                  status.roster.size() - 1);
-  }
-  return NodeId(number);
-}
-
-// The newest seat, since a retired host may have joined again.
-NodeId seat_named(const admin::Status& status, const std::string& name) {
-  std::vector<std::string> known;
-  for (size_t seat = status.roster.size(); seat-- > 0;) {
-    const Host& host = status.roster[seat].host;
-    const std::string address = to_string(host.address);
-    if (name == host.name || name == address || address.starts_with(name + ':')) {
-      return NodeId(seat);
-    }
-    known.push_back(host.name);
-  }
-  throw unknown_name("node", name, known);
-}
 
 }  // namespace
 
@@ -80,7 +54,7 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
 
 Daemon find_job(const fs::path& dir, admin::GetStatus request) {
   Daemon daemon = must(find_daemon(dir, request));
-  if (!daemon.status.disk_error.empty()) {
+  if (daemon.status.job == JobId() && !daemon.status.disk_error.empty()) {
     throw Failure(PSET_UNREACHABLE, "the daemon in {} can't write its log: {}", daemon.dir.string(),
                   daemon.status.disk_error);
   }
@@ -89,20 +63,6 @@ Daemon find_job(const fs::path& dir, admin::GetStatus request) {
                   daemon.dir.string());
   }
   return daemon;
-}
-
-std::vector<NodeId> find_nodes(const admin::Status& status, const std::vector<std::string>& words) {
-  Bitmap named;
-  for (const std::string& word : words) {
-    if (const Result<Runs> numbers = parse_ranges(word); numbers && !numbers->empty()) {
-      for (const uint32_t number : expand(*numbers)) named.set(seat_numbered(status, number));
-    } else {
-      for (const std::string& name : must(expand_hosts(word))) named.set(seat_named(status, name));
-    }
-  }
-  std::vector<NodeId> nodes;
-  named.for_each([&](NodeId node) { nodes.push_back(node); });
-  return nodes;
 }
 
 }  // namespace pset::cli

@@ -32,8 +32,4 @@ struct Daemon {
 // The same, but the command fails unless the daemon has a job.
 [[nodiscard]] Daemon find_job(const std::filesystem::path& dir, admin::GetStatus request = {});
 
-// Seats named by number ("3", "0-15") or by host ("nid[001-004]"). Needs Status::roster.
-[[nodiscard]] std::vector<NodeId> find_nodes(const admin::Status& status,
-                                             const std::vector<std::string>& words);
-
 }  // namespace pset::cli

@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   add_status(commands);
   add_top(commands);
   add_controls(commands);
+  add_recover(commands);
   commands.begin_group("History, also after the job");
   add_log(commands);
   add_diff(commands);

@@ -29,6 +29,12 @@ const char* word_for(Cause cause) {
       return "left to rejoin";
     case Cause::kNeverCame:
       return "never came";
+    case Cause::kNodeDead:
+      return "went with the node, which was declared dead";
+    case Cause::kNodeRebooted:
+      return "went with the node's reboot";
+    case Cause::kMissedMeeting:
+      return "did not come to a meeting in time";
   }
   return "departed";
 }
@@ -76,8 +82,12 @@ std::string to_text(const SetChange& change) {
 }
 
 bool is_fault(Cause cause) {
-  return cause == Cause::kCrashed || cause == Cause::kFrozen || cause == Cause::kNodeSilent ||
-         cause == Cause::kNeverCame;
+  return cause == Cause::kCrashed || cause == Cause::kFrozen || cause == Cause::kNeverCame ||
+         cause == Cause::kMissedMeeting || is_node_fault(cause);
+}
+
+bool is_node_fault(Cause cause) {
+  return cause == Cause::kNodeSilent || cause == Cause::kNodeDead || cause == Cause::kNodeRebooted;
 }
 
 void Replay::run(const std::function<void(const Event&)>& visit) {

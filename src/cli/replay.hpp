@@ -26,6 +26,7 @@ enum class EventKind {
 
 // Whether a process that departs for this cause has failed, as against leaving or being moved.
 [[nodiscard]] bool is_fault(Cause cause);
+[[nodiscard]] bool is_node_fault(Cause cause);
 
 struct Event {
   EventKind kind = EventKind::kBegin;

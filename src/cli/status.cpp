@@ -5,6 +5,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_log.hpp"
+#include "cli/node_names.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
 
@@ -12,8 +13,9 @@ namespace pset::cli {
 namespace {
 
 const char* state_of(const admin::Status& status) {
-  if (!status.disk_error.empty()) return "disk failed";
-  if (status.job == JobId()) return "waiting for pset init";
+  if (status.job == JobId()) {
+    return status.disk_error.empty() ? "waiting for pset init" : "disk failed";
+  }
   if (status.ended) return "ended";
   return status.in_touch ? "running" : "no quorum";
 }
@@ -35,8 +37,8 @@ std::string what_is_missing(const admin::Status& status) {
   }
   if (!status.awaited.empty()) {
     return fmt::format(
-        "too many have restarted or been absent, so the job waits for {}; or see pset recover",
-        name_nodes(status.awaited));
+        "too many have restarted or been absent, so the job waits for {} ({}); or see pset recover",
+        name_nodes(status.awaited), list_some(hosts_of(status.roster, status.awaited)));
   }
   return fmt::format("too many logs are lost: {} more must be readable; or see pset recover",
                      majority - status.readable);
@@ -54,22 +56,67 @@ Json describe_quorum(const admin::Status& status) {
           {"missing", lacking ? Json(what_is_missing(status)) : Json(nullptr)}};
 }
 
-Json describe_meetings(const admin::Status& status) {
+// The sets as this daemon has them.
+class Sets {
+ public:
+  explicit Sets(const Daemon& daemon) {
+    if (daemon.status.epoch == Epoch() || daemon.status.ended) return;
+    observer_ = std::make_unique<Observer>(daemon);
+    view_ = observer_->next(1000).view;
+  }
+
+  [[nodiscard]] Json summaries() const { return view_ ? summaries_of(*view_) : Json::array(); }
+
+  // None if the set has moved on.
+  [[nodiscard]] Bitmap nodes_of(const SetName& name, const Runs& ranks) const {
+    Bitmap nodes;
+    if (!view_ || pset_view_version(view_.get(), name.name.c_str()) != name.version.value)
+      return {};
+    const SetHandle set = set_in(*view_, name.name);
+    for_each_number(ranks, [&](uint32_t rank) {
+      const uint32_t member = pset_set_member(set.get(), rank);
+      if (member != PSET_VACANT) nodes.set(NodeId(observer_->describe(member).node));
+    });
+    return nodes;
+  }
+
+ private:
+  std::unique_ptr<Observer> observer_;
+  ViewHandle view_;
+};
+
+Json describe_meetings(const admin::Status& status, const Sets& sets) {
   Json meetings = Json::array();
   for (const StuckMeeting& stuck : status.stuck) {
-    meetings.push_back({{"set", to_text(stuck.set)},
-                        {"meeting", stuck.meeting},
-                        {"missing", stuck.missing_count},
-                        {"ranks", format_ranges(stuck.missing_ranks)}});
+    meetings.push_back(
+        {{"set", to_text(stuck.set)},
+         {"meeting", stuck.meeting},
+         {"missing", stuck.missing_count},
+         {"ranks", format_ranges(stuck.missing_ranks)},
+         {"hosts", hosts_of(status.roster, sets.nodes_of(stuck.set, stuck.missing_ranks))}});
   }
   return meetings;
 }
 
-Json describe_sets(const Daemon& daemon) {
-  if (daemon.status.epoch == Epoch() || daemon.status.ended) return Json::array();
-  Observer observer(daemon);
-  const ViewHandle view = observer.next(1000).view;
-  return view ? summaries_of(*view) : Json::array();
+Json describe_unusable(const admin::Status& status) {
+  Json groups = Json::array();
+  for (const UnusableSpares& spares : status.reserves.unusable) {
+    groups.push_back({{"count", spares.count},
+                      {"why", to_string(spares.why)},
+                      {"nodes", ranges_of(spares.nodes)},
+                      {"hosts", hosts_of(status.roster, spares.nodes)}});
+  }
+  return groups;
+}
+
+Json describe_vacancies(const Reserves& reserves) {
+  Json groups = Json::array();
+  for (const VacantRanks& vacant : reserves.vacant) {
+    groups.push_back({{"set", to_text(vacant.set)},
+                      {"ranks", format_ranges(vacant.ranks)},
+                      {"why", why_vacant(vacant)}});
+  }
+  return groups;
 }
 
 Json describe_settings(const Settings& settings) {
@@ -100,30 +147,58 @@ std::string render_quorum(const Json& quorum) {
          line("missing", text_of(quorum["missing"]));
 }
 
+// A line of its own, under the one that it is about.
+std::string render_hosts(const Json& hosts) {
+  return hosts.empty() ? "" : line("", "on " + printable(list_some(hosts)));
+}
+
 std::string render_nodes(const Json& job) {
   std::string text;
-  for (const std::string key : {"stragglers", "absent", "drained", "retired"}) {
+  for (const auto& [key, hosts] : job["hosts"].items()) {
     const std::string nodes = job[key];
-    if (!nodes.empty()) text += line(key, named("node", nodes));
+    if (!nodes.empty()) text += line(key, named("node", nodes)) + render_hosts(hosts);
     if (nodes.empty() && key == "stragglers") text += line(key, "none");
   }
   if (job["held"]) text += line("held", "nobody is evicted for silence until pset release");
   return text;
 }
 
-std::string render_trouble(const Json& job) {
+std::string render_spares(const Json& job) {
+  std::string text = line("spares left", text_of(job["spares"]));
+  for (const Json& group : job["unusable_spares"]) {
+    text += line("unusable",
+                 fmt::format("{} {}", counted(group["count"], "spare"), text_of(group["why"]))) +
+            render_hosts(group["hosts"]);
+  }
+  return text;
+}
+
+std::string render_vacancies(const Json& job) {
   std::string text;
   for (const Json& set : job["sets"]) {
     const std::string vacant = set["vacant"];
     if (vacant.empty()) continue;
-    text += line("vacant", fmt::format("{}@{} {}", text_of(set["name"]), text_of(set["version"]),
-                                       named("rank", vacant)));
+    const std::string name = fmt::format("{}@{}", text_of(set["name"]), text_of(set["version"]));
+    text += line("vacant", fmt::format("{} {}", name, named("rank", vacant)));
+    for (const Json& group : job["vacancies"]) {
+      if (group["set"] != name) continue;
+      const std::string which =
+          group["ranks"] == vacant ? "" : named("rank", group["ranks"]) + ": ";
+      text += line("", which + text_of(group["why"]));
+    }
   }
   if (text.empty()) text = line("vacant", "none");
+  if (job["emptied"].empty()) return text;
+  return text + line("emptied", "no member is left in " + printable(list_some(job["emptied"])));
+}
+
+std::string render_meetings(const Json& job) {
+  std::string text;
   for (const Json& stuck : job["stuck"]) {
     text += line("waiting", fmt::format("meeting {} of {} lacks {}: {}", text_of(stuck["meeting"]),
                                         text_of(stuck["set"]), counted(stuck["missing"], "rank"),
-                                        abridged(stuck["ranks"])));
+                                        abridged(stuck["ranks"]))) +
+            render_hosts(stuck["hosts"]);
   }
   return text;
 }
@@ -139,7 +214,7 @@ int status(const Context& context, const NoOptions& /*options*/) {
   }
   const Json job = describe_job(must(std::move(daemon)));
   context.out.print(job, render_job);
-  if (!job["disk_error"].is_null()) return kExitFailure;
+  if (job["state"] == "disk failed") return kExitFailure;
   return job["quorum"]["missing"].is_null() ? kExitOk : kExitNoQuorum;
 }
 
@@ -151,6 +226,8 @@ Json describe_job(const Daemon& daemon) {
   for (uint32_t seat = 0; seat < status.roster.size(); ++seat) {
     if (status.roster[seat].retired) retired.set(NodeId(seat));
   }
+  const Bitmap drained = status.drained - retired;
+  const Sets sets(daemon);
   const auto& ended = status.ended;
   return {{"job", status.job == JobId() ? Json(nullptr) : Json(to_text(status.job))},
           {"state", state_of(status)},
@@ -167,20 +244,30 @@ Json describe_job(const Daemon& daemon) {
           {"quorum", describe_quorum(status)},
           {"stragglers", ranges_of(status.late)},
           {"absent", ranges_of(status.absent)},
-          {"drained", ranges_of(status.drained)},
+          {"drained", ranges_of(drained)},
           {"retired", ranges_of(retired)},
+          {"hosts",
+           {{"stragglers", hosts_of(status.roster, status.late)},
+            {"absent", hosts_of(status.roster, status.absent)},
+            {"drained", hosts_of(status.roster, drained)},
+            {"retired", hosts_of(status.roster, retired)}}},
           {"held", status.held},
           {"processes", status.live},
-          {"spares", status.spares},
-          {"sets", describe_sets(daemon)},
-          {"stuck", describe_meetings(status)},
+          {"spares", status.reserves.usable},
+          {"unusable_spares", describe_unusable(status)},
+          {"vacancies", describe_vacancies(status.reserves)},
+          {"emptied", status.emptied},
+          {"sets", sets.summaries()},
+          {"stuck", describe_meetings(status, sets)},
           {"ended", ended ? Json{{"status", ended->status}, {"reason", ended->reason}} : Json()},
           {"settings", describe_settings(status.settings)}};
 }
 
 std::string render_job(const Json& job) {
-  if (!job["disk_error"].is_null()) return line("disk failed", text_of(job["disk_error"]));
+  std::string disk =
+      job["disk_error"].is_null() ? "" : line("disk failed", text_of(job["disk_error"]));
   if (job["job"].is_null()) {
+    if (!disk.empty()) return disk;
     return line("job", "none: waiting for pset init") + line("daemon", text_of(job["host"])) +
            line("hosts", text_of(job["quorum"]["voters"]));
   }
@@ -192,11 +279,12 @@ std::string render_job(const Json& job) {
   }
   text += line("as seen by", render_node(job["node"], job["host"]) +
                                  (job["good_standing"] ? "" : ", not yet in good standing"));
+  if (!disk.empty()) text += disk + line("", "this node has no vote until its log can be written");
   text += line("coordinator", render_node(job["coordinator"], job["coordinator_host"]));
   text += render_quorum(job["quorum"]) + render_nodes(job);
   text += line("processes", fmt::format("{}, in {}", text_of(job["processes"]),
                                         counted(job["sets"].size(), "set")));
-  return text + line("spares left", text_of(job["spares"])) + render_trouble(job);
+  return text + render_spares(job) + render_vacancies(job) + render_meetings(job);
 }
 
 void add_status(Commands& commands) {

@@ -32,6 +32,19 @@ std::string inflected(std::string_view noun, bool one) {
   return fmt::format("{}{}", noun, one ? "" : plural);
 }
 
+// "3,5,7" reads better than "3-7:2".
+std::string plain_ranges(const Runs& runs) {
+  constexpr uint32_t kMostSpelledOut = 8;
+  Runs plain;
+  for (const Run run : runs) {
+    const bool whole = run.stride == 1 || run.count > kMostSpelledOut;
+    for (uint32_t at = 0; at < (whole ? 1 : run.count); ++at) {
+      plain.push_back(whole ? run : Run{run.at(at), 1});
+    }
+  }
+  return format_ranges(plain);
+}
+
 }  // namespace
 
 SetName parse_set_name(std::string_view text) {
@@ -126,6 +139,16 @@ std::string format_time(Duration time) {
 
 std::string name_nodes(const Bitmap& nodes) { return named("node", ranges_of(nodes)); }
 
-std::string name_processes(const Runs& ids) { return named("process", format_ranges(ids)); }
+std::string name_processes(const Runs& ids) { return named("process", plain_ranges(ids)); }
+
+std::string name_ranks(const std::string& set, const Runs& ranks) {
+  return fmt::format("{} {}", set, named("rank", plain_ranges(ranks)));
+}
+
+std::string why_vacant(const VacantRanks& vacant) {
+  const bool waits = vacant.why == Unfilled::kCrashes;
+  return fmt::format("{}{}", to_string(vacant.why),
+                     waits ? ", and takes no spare until " + format_time(vacant.until) : "");
+}
 
 }  // namespace pset::cli

@@ -8,7 +8,7 @@
 
 #include "base/bitmap.hpp"
 #include "cli/failure.hpp"
-#include "directory/request.hpp"
+#include "directory/reserves.hpp"
 
 namespace pset::cli {
 
@@ -41,5 +41,9 @@ namespace pset::cli {
 [[nodiscard]] std::string named(std::string_view noun, const std::string& ranges);
 [[nodiscard]] std::string name_nodes(const Bitmap& nodes);
 [[nodiscard]] std::string name_processes(const Runs& ids);
+// "ocean ranks 3,5,7".
+[[nodiscard]] std::string name_ranks(const std::string& set, const Runs& ranks);
+// A clause, such as "no spare is left".
+[[nodiscard]] std::string why_vacant(const VacantRanks& vacant);
 
 }  // namespace pset::cli

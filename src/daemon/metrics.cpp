@@ -55,7 +55,11 @@ void add_agreement(Page& page, const admin::Status& status) {
 void add_directory(Page& page, const admin::Status& status) {
   page.gauge("epoch", status.epoch.value, "Changes to the sets so far.");
   page.gauge("live_processes", status.live, "Processes in the job.");
-  page.gauge("spare_processes", status.spares, "Spares left.");
+  page.gauge("spare_processes", status.reserves.usable, "Spares that can take a rank.");
+  page.gauge("unusable_spare_processes", status.spares - status.reserves.usable,
+             "Spares on drained or silent nodes, or of a launch that no rank can use.");
+  page.gauge("vacant_ranks", status.vacant_ranks, "Ranks that nobody holds; unions don't count.");
+  page.gauge("emptied_sets", status.emptied.size(), "Sets that have lost all of their members.");
   page.gauge("drained_nodes", status.drained.count(), "Nodes that are drained.");
   page.gauge("evictions_held", status.held, "1 while evictions for silence are on hold.");
   page.gauge("stuck_meetings", status.stuck.size(), "Meetings that have been open for a while.");
@@ -76,7 +80,7 @@ std::string metrics_response(std::string_view request, const admin::Status& stat
   }
   Page page;
   add_daemon(page, status);
-  if (status.disk_error.empty()) {
+  if (status.disk_error.empty() || status.job != JobId()) {
     add_agreement(page, status);
     add_directory(page, status);
   }

@@ -27,10 +27,25 @@ std::optional<Result<>> find_outcome(RequestId id, const Effects& effects) {
   return std::nullopt;
 }
 
+// The caller's roster may be older than this one.
 Result<> check_seat(const Roster& roster, NodeId node) {
-  if (node.value < roster.seats()) return {};
-  return fail(PSET_BAD_ARGUMENT, "there is no node {}: the job has had {}, numbered from 0",
-              node.value, roster.seats());
+  if (node.value >= roster.seats()) {
+    return fail(PSET_BAD_ARGUMENT, "there is no node {}: the job has had {}, numbered from 0",
+                node.value, roster.seats());
+  }
+  if (roster.voters().test(node)) return {};
+  const NodeId newest = roster.seat_at(roster.host(node).address).value_or(node);
+  if (!roster.voters().test(newest)) return {};
+  return fail(PSET_BAD_ARGUMENT, "node {} is retired, and {} has joined again as node {}",
+              node.value, roster.host(node).name, newest.value);
+}
+
+Result<> check_seats(const Roster& roster, const Bitmap& nodes) {
+  Result<> checked;
+  nodes.for_each([&](NodeId node) {
+    if (checked) checked = check_seat(roster, node);
+  });
+  return checked;
 }
 
 Result<> check_retirement(const Roster& roster, const std::vector<NodeId>& nodes) {
@@ -120,8 +135,14 @@ Result<> Operations::check(const Action& action) const {
   if (const auto* retire = std::get_if<admin::Retire>(&action)) {
     return check_retirement(node_.roster(), retire->nodes);
   }
-  const auto* drain = std::get_if<Drain>(&std::get<Request>(action).action);
-  return drain != nullptr ? check_seat(node_.roster(), drain->node) : Result<>();
+  const auto& asked = std::get<Request>(action).action;
+  if (const auto* drain = std::get_if<Drain>(&asked)) {
+    return check_seat(node_.roster(), drain->node).and_then([&] {
+      return check_seats(node_.roster(), drain->others);
+    });
+  }
+  const auto* dead = std::get_if<DeclareDead>(&asked);
+  return dead != nullptr ? check_seats(node_.roster(), dead->nodes) : Result<>();
 }
 
 std::optional<Result<>> Operations::outcome(const Action& action, const Effects& effects) const {

@@ -1,4 +1,5 @@
-// Operators' requests that wait for the job to agree: init, retire, hold, drain and end. No I/O.
+// Operators' requests that wait for the job to agree: init, retire and those of admin::Submit.
+// No I/O.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,7 @@
 #include "daemon/status.hpp"
 
+#include <algorithm>
+
 namespace pset {
 namespace {
 
@@ -30,6 +32,11 @@ void add_directory(admin::Status& status, const Directory& directory) {
   status.held = directory.held();
   status.drained = directory.drained();
   status.ended = directory.ended();
+  directory.view().for_each([&](const SetPointer& set) {
+    if (set->parents.empty()) status.vacant_ranks += set->members.vacancies();
+    if (admin::is_emptied(*set)) status.emptied.push_back(set->id.name);
+  });
+  std::ranges::sort(status.emptied);
 }
 
 std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& directory) {
@@ -50,7 +57,13 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   status.settings = node.settings();
   status.roster_size = node.roster().voters().count();
   status.absent = node.roster().absent();
-  if (with_roster) status.roster = list_seats(node.roster(), node.directory());
+  if (!with_roster) return;
+  status.roster = list_seats(node.roster(), node.directory());
+  status.layout = node.directory().layout();
+  // Unless the job is held, a late node soon answers or loses its spares.
+  const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
+  status.reserves = survey_reserves(node.directory(), std::chrono::floor<Duration>(wall_time),
+                                    status.held ? status.late : Bitmap());
 }
 
 }  // namespace pset

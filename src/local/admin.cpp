@@ -67,11 +67,11 @@ class Call {
   std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
 };
 
-Result<Status> unwrap(Reply reply) {
-  if (auto* failure = std::get_if<Failure>(&reply)) {
-    return tl::unexpected(Error{failure->status, std::move(failure->message)});
+Result<Status> unwrap(const Reply& reply) {
+  if (const auto* failure = std::get_if<Failure>(&reply)) {
+    return tl::unexpected(Error{failure->status, failure->message});
   }
-  return std::get<Status>(std::move(reply));
+  return std::get<Status>(reply);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "base/bitmap.hpp"
 #include "directory/layout.hpp"
 #include "directory/request.hpp"
+#include "directory/reserves.hpp"
 #include "wire/counters.hpp"
 
 namespace pset::admin {
@@ -21,7 +22,7 @@ constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 
 // Answered at once, from what this daemon knows.
 struct GetStatus {
-  bool roster = false;  // also fill in Status::roster
+  bool roster = false;  // also fill in Status::roster, reserves and layout
   PSET_FIELDS(roster)
 };
 
@@ -37,15 +38,16 @@ struct Init {
 // Answered when the committed roster lacks the seats, or like Submit within 2 s.
 struct Retire {
   std::vector<NodeId> nodes;
-  PSET_FIELDS(nodes)
+  bool forced = false;  // even if that leaves a rank vacant or a set empty
+  PSET_FIELDS(nodes, forced)
 };
 
-// Answered at once; Status::in_touch later tells whether it worked. It can lose commits.
+// Answered at once. Repeat it about twice a second, until Status::in_touch. It can lose commits.
 struct ForceRecovery {};
 
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
-  std::variant<Hold, Drain, End> action;
+  std::variant<Hold, Drain, End, DeclareDead, Keep> action;
   PSET_FIELDS(action)
 };
 
@@ -74,7 +76,7 @@ struct Status {
   int32_t pid = 0;
   Host host;
   Counters counters;
-  std::string disk_error;  // while the log can't be written; everything below is then unset
+  std::string disk_error;  // while the log can't be written
 
   // ---- As in NodeStatus ----
   JobId job;  // 0 before `pset init`
@@ -101,8 +103,12 @@ struct Status {
   std::vector<Seat> roster;  // by NodeId, retired seats too; only if asked for
   Bitmap absent;
   Epoch epoch;
-  uint32_t live = 0;  // processes, as Directory::live_count()
-  uint32_t spares = 0;
+  uint32_t live = 0;                 // processes, as Directory::live_count()
+  uint32_t spares = 0;               // usable or not
+  Reserves reserves;                 // only if asked for
+  Layout layout;                     // likewise; as Directory::layout()
+  uint64_t vacant_ranks = 0;         // of the sets that are not unions
+  std::vector<std::string> emptied;  // such sets that have had members, and now have no rank
   bool held = false;
   Bitmap drained;
   std::optional<End> ended;
@@ -110,8 +116,12 @@ struct Status {
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
-              ended, awaited, absent)
+              ended, awaited, absent, reserves, vacant_ranks, emptied, layout)
 };
+
+[[nodiscard]] inline bool is_emptied(const Set& set) {
+  return set.parents.empty() && set.members.size() == 0 && set.id.version > Version(1);
+}
 
 struct Failure {
   pset_status status = PSET_BAD_ARGUMENT;

@@ -1,0 +1,92 @@
+// pset recover
+#include <thread>
+
+#include "agreement/quorum.hpp"
+#include "base/duration.hpp"
+#include "cli/commands.hpp"
+#include "cli/daemons.hpp"
+
+namespace pset::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kRiskFlag = "--accept-losing-commits";
+constexpr Duration kRepeatInterval = 500ms;
+
+struct RecoverOptions {
+  bool risk_accepted = false;
+  Duration timeout{};  // 0 to follow the job's settings
+};
+
+// A recovery takes a few election timeouts, and a few syncs of disks that may be slow.
+Duration usual_limit(const Settings& settings) { return 20s + 10 * settings.election_timeout; }
+
+// A daemon that can't write its log is never in good standing.
+bool is_back(const admin::Status& status) {
+  return status.in_touch && (status.good_standing || !status.disk_error.empty());
+}
+
+Failure give_up(const admin::Status& status, Duration limit) {
+  const std::string after = format_duration(limit);
+  if (status.in_touch) {
+    return {PSET_TIMED_OUT,
+            "the job has a quorum again, but this daemon was not admitted within {}", after};
+  }
+  if (status.answering < majority_of(status.roster_size)) {
+    return {PSET_NO_QUORUM, "even a forced recovery needs a majority, and {} of {} answered in {}",
+            status.answering, status.roster_size, after};
+  }
+  return {PSET_TIMED_OUT,
+          "{} of {} daemons answer, but no election ended within {}; it may yet. If disks are "
+          "slow, repeat this with a longer --timeout",
+          status.answering, status.roster_size, after};
+}
+
+int recover(const Context& context, const RecoverOptions& options) {
+  if (!options.risk_accepted) {
+    throw Failure(
+        PSET_BAD_ARGUMENT,
+        "recovery goes on without the missing daemons' logs. If those and the empty or old "
+        "disks make half of the roster, it can lose committed versions and use their numbers "
+        "again. If the daemons can't be brought back, repeat this with {}",
+        kRiskFlag);
+  }
+  auto [dir, status] = find_job(context.dir);
+  if (status.in_touch) {
+    context.out.say({{"forced", false}}, "the job has a quorum; nothing was forced");
+    return kExitOk;
+  }
+  const Time start = current_time();
+  Time repeat_at = start;
+  Time tell_at = start + kProgressInterval;
+  while (!is_back(status)) {
+    const Time now = current_time();
+    const Duration limit = options.timeout == 0s ? usual_limit(status.settings) : options.timeout;
+    if (now - start > limit) throw give_up(status, limit);
+    if (now >= tell_at) {
+      progress(fmt::format("{} of {} daemons answer", status.answering, status.roster_size));
+      tell_at = now + kProgressInterval;
+    }
+    if (now >= repeat_at) {
+      must(admin::call(dir, admin::ForceRecovery{}));
+      repeat_at = now + kRepeatInterval;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    status = must(admin::call(dir, admin::GetStatus{}));
+  }
+  context.out.say({{"forced", true}}, "the job has a quorum again");
+  return kExitOk;
+}
+
+}  // namespace
+
+void add_recover(Commands& commands) {
+  auto [app, options] =
+      commands.add("recover", "Force a quorum after restarts; it can lose commits", recover);
+  app.add_flag(kRiskFlag, options.risk_accepted, "Go on although committed versions may be lost");
+  add_duration(app, "--timeout", options.timeout,
+               "Give up after this long; 0 means 20s and ten election timeouts");
+}
+
+}  // namespace pset::cli
