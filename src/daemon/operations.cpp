@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/drain.hpp"
 #include "node/desk_requests.hpp"
 #include "wire/key.hpp"
 
@@ -48,14 +49,18 @@ Result<> check_seats(const Roster& roster, const Bitmap& nodes) {
   return checked;
 }
 
-Result<> check_retirement(const Roster& roster, const std::vector<NodeId>& nodes) {
-  Bitmap remaining = roster.voters();
-  for (const NodeId node : nodes) {
-    if (Result<> known = check_seat(roster, node); !known) return known;
-    remaining.clear(node);
+Result<> check_retirement(const Node& node, const admin::Retire& retire) {
+  Bitmap leaving;
+  for (const NodeId seat : retire.nodes) {
+    if (Result<> known = check_seat(node.roster(), seat); !known) return known;
+    leaving.set(seat);
   }
-  if (remaining.empty()) return fail(PSET_BAD_ARGUMENT, "at least one node must stay in the job");
-  return {};
+  if ((node.roster().voters() - leaving).empty()) {
+    return fail(PSET_BAD_ARGUMENT, "at least one node must stay in the job");
+  }
+  if (retire.forced) return {};
+  const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
+  return check_drain(leaving, node.directory(), std::chrono::floor<Duration>(wall_time));
 }
 
 }  // namespace
@@ -133,7 +138,7 @@ std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Ef
 
 Result<> Operations::check(const Action& action) const {
   if (const auto* retire = std::get_if<admin::Retire>(&action)) {
-    return check_retirement(node_.roster(), retire->nodes);
+    return check_retirement(node_, *retire);
   }
   const auto& asked = std::get<Request>(action).action;
   if (const auto* drain = std::get_if<Drain>(&asked)) {
