@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cli/replay.hpp"
+#include "cli/words.hpp"
+#include "local/admin.hpp"
 
 namespace pset::cli {
 namespace {
@@ -16,9 +18,9 @@ class Chronicler {
     if (replay_.job() == JobId()) throw Failure(PSET_NOT_YET, "the log holds no job yet");
     story_.job = replay_.job();
     story_.end = replay_.directory().ended();
-    story_.spares_left = replay_.directory().spare_count();
     story_.coordinator = replay_.coordinator();
     close_nodes();
+    judge();
     return std::move(story_);
   }
 
@@ -30,7 +32,8 @@ class Chronicler {
     switch (event.kind) {
       case EventKind::kVersion:
         note_versions(event);
-        return note_faults(event);
+        note_faults(event);
+        return recoveries_.advance(event.time, *event.change, replay_.directory().view());
       case EventKind::kDeparture:
         return note_faults(event);
       case EventKind::kAttach:
@@ -38,9 +41,12 @@ class Chronicler {
         for (const Cohort& cohort : event.change->attached.cohorts()) used_.set(cohort.node);
         return;
       case EventKind::kMeeting:
-        return note_meeting(event);
+        ++story_.meetings;
+        return recoveries_.advance(event.time, *event.change, replay_.directory().view());
+      case EventKind::kValue:
+        return;
       default:
-        story_.milestones.push_back({event.time, event.why});
+        story_.milestones.push_back({event.time, replay_.headline(event)});
     }
   }
 
@@ -59,18 +65,32 @@ class Chronicler {
 
   void note_faults(const Event& event) {
     Fault fault{.time = event.time, .what = event.why};
-    for (const Departed& departed : event.change->departed) {
-      if (!is_fault(departed.cause)) continue;
-      fault.processes += length(departed.processes);
-      for (const uint32_t id : expand(departed.processes))
-        blame_node(ProcessId(id), departed.cause);
-    }
+    std::set<std::vector<std::string>> losses;
+    for_each_departure(*event.change, [&](ProcessId process, Cause cause) {
+      if (!is_fault(cause)) return;
+      ++fault.processes;
+      blame_node(process, cause);
+      losses.insert(sets_of(process, cause, *event.change));
+    });
     if (fault.processes == 0) return;
-    for (const SetChange& change : event.change->sets) {
-      fault.versions.push_back(to_text(change));
-      unmet_[change.set.name].push_back(story_.faults.size());
-    }
+    for (const SetChange& change : event.change->sets) fault.versions.push_back(to_text(change));
+    fault.hosts = replay_.hosts_of(event.nodes);
+    fault.effects = replay_.effects(event);
+    recoveries_.add_fault(event.time, losses);
     story_.faults.push_back(std::move(fault));
+  }
+
+  // A process that never came is in no list, but the sets that waited for it are formed now.
+  [[nodiscard]] std::vector<std::string> sets_of(ProcessId process, Cause cause,
+                                                 const Change& change) const {
+    std::vector<std::string> names;
+    for (const SetChange& changed : change.sets) {
+      const SetPointer old = replay_.before().find(changed.set.name);
+      if (old ? old->members.rank_of(process).has_value() : cause == Cause::kNeverCame) {
+        names.push_back(changed.set.name);
+      }
+    }
+    return names;
   }
 
   void blame_node(ProcessId process, Cause cause) {
@@ -80,15 +100,27 @@ class Chronicler {
     raise(record->node, is_node_fault(cause) ? NodeState::kSilent : NodeState::kProcessFault);
   }
 
-  void note_meeting(const Event& event) {
-    ++story_.meetings;
-    for (const Met& met : event.change->met) {
-      for (const size_t number : std::exchange(unmet_[met.set.name], {})) {
-        Fault& fault = story_.faults[number];
-        // The two times may be of different coordinators' clocks.
-        if (!fault.recovery) fault.recovery = std::max(event.time - fault.time, Duration::zero());
-      }
+  void judge() {
+    const Directory& directory = replay_.directory();
+    const Reserves reserves = survey_reserves(directory, story_.last);
+    story_.spares_left = reserves.usable;
+    story_.spares_unusable = directory.spare_count() - reserves.usable;
+    // Members that leave are how a job finishes, so their places count only while it runs.
+    for (const VacantRanks& vacant : reserves.vacant) {
+      if (story_.end && vacant.why == Unfilled::kLeft) continue;
+      story_.problems.push_back(explain_vacancy(vacant));
     }
+    for (const SetPointer& set : directory.view().sets()) {
+      if (story_.end || !admin::is_emptied(*set)) continue;
+      story_.problems.push_back(set->id.name + " has no member left");
+    }
+    const std::vector<Recovery> recoveries = std::move(recoveries_).finish(directory.view());
+    for (size_t fault = 0; fault < recoveries.size(); ++fault) {
+      story_.faults[fault].recovery = recoveries[fault];
+    }
+    if (story_.unrecovered() == 0) return;
+    story_.problems.push_back("it has not recovered from " +
+                              counted(story_.unrecovered(), "fault"));
   }
 
   void close_nodes() {
@@ -96,7 +128,8 @@ class Chronicler {
       story_.nodes[node.value].host = replay_.roster().host(node);
       if (!used_.test(node)) raise(node, NodeState::kIdle);
       if (replay_.directory().drained().test(node)) raise(node, NodeState::kDrained);
-      if (!replay_.roster().voters().test(node)) raise(node, NodeState::kRetired);
+      story_.nodes[node.value].retired = !replay_.roster().voters().test(node);
+      if (story_.nodes[node.value].retired) raise(node, NodeState::kRetired);
     }
   }
 
@@ -107,8 +140,8 @@ class Chronicler {
 
   Replay replay_;
   Chronicle story_;
-  Bitmap used_;                                       // nodes that have had a process
-  std::map<std::string, std::vector<size_t>> unmet_;  // by set: faults since its last meeting
+  Bitmap used_;  // nodes that have had a process
+  Recoveries recoveries_;
 };
 
 }  // namespace
@@ -116,10 +149,14 @@ class Chronicler {
 std::vector<Duration> Chronicle::recoveries() const {
   std::vector<Duration> times;
   for (const Fault& fault : faults) {
-    if (fault.recovery) times.push_back(*fault.recovery);
+    if (fault.recovery.state == Recovery::State::kRecovered) times.push_back(fault.recovery.taken);
   }
   std::ranges::sort(times);
   return times;
+}
+
+size_t Chronicle::unrecovered() const {
+  return std::ranges::count_if(faults, &Recovery::pending, &Fault::recovery);
 }
 
 Chronicle read_chronicle(const std::filesystem::path& dir) { return Chronicler(dir).read(); }

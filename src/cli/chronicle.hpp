@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "agreement/entry.hpp"
-#include "directory/request.hpp"
+#include "cli/recoveries.hpp"
 
 namespace pset::cli {
 
@@ -18,8 +18,9 @@ struct Fault {
   std::string what;
   uint64_t processes = 0;
   std::vector<std::string> versions;  // that it caused
-  // Until the first meeting on a set that it changed, in that version or a later one.
-  std::optional<Duration> recovery;
+  std::vector<std::string> hosts;
+  std::vector<std::string> effects;  // on ranks
+  Recovery recovery;
 };
 
 // An election, a change of the roster, an operator's action, the beginning or the end.
@@ -36,11 +37,12 @@ struct SetStory {
 };
 
 // In rising order of precedence, for a node to which several apply.
-enum class NodeState { kHealthy, kIdle, kProcessFault, kDrained, kSilent, kRetired };
+enum class NodeState { kHealthy, kIdle, kDrained, kRetired, kProcessFault, kSilent };
 
 struct NodeStory {
   Host host;
   NodeState state = NodeState::kHealthy;
+  bool retired = false;
   uint32_t faults = 0;  // processes that failed on it
 };
 
@@ -52,7 +54,9 @@ struct Chronicle {
   uint64_t attached = 0;
   uint64_t versions = 0;
   uint64_t meetings = 0;
-  uint32_t spares_left = 0;
+  uint32_t spares_left = 0;  // usable ones
+  uint32_t spares_unusable = 0;
+  std::vector<std::string> problems;  // why the job is not whole at the log's end, if it is not
   std::optional<NodeId> coordinator;  // the last
   std::vector<Fault> faults;
   std::vector<Milestone> milestones;
@@ -61,6 +65,7 @@ struct Chronicle {
 
   // Of the faults that were recovered from, in rising order.
   [[nodiscard]] std::vector<Duration> recoveries() const;
+  [[nodiscard]] size_t unrecovered() const;
 };
 
 [[nodiscard]] Chronicle read_chronicle(const std::filesystem::path& dir);

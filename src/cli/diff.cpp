@@ -35,10 +35,12 @@ Json describe_only(const std::vector<uint32_t>& members, const RankIndex& other,
     append(only.ranks, rank);
     append(only.processes, members[rank]);
   }
+  const Bitmap nodes = replay.nodes_of(only.processes);
   return {{"count", length(only.ranks)},
           {"ranks", format_ranges(only.ranks)},
           {"processes", format_ranges(only.processes)},
-          {"nodes", ranges_of(replay.nodes_of(only.processes))}};
+          {"nodes", ranges_of(nodes)},
+          {"hosts", replay.hosts_of(nodes)}};
 }
 
 Json describe_moved(const std::vector<uint32_t>& from, const RankIndex& to) {
@@ -73,9 +75,9 @@ std::string render_diff(const Json& diff) {
   for (const char* key : {"removed", "added"}) {
     const Json& only = diff[key];
     if (only["count"] == 0) continue;
-    text +=
-        fmt::format("{:8}{} at ranks {}: processes {} on nodes {}\n", key, text_of(only["count"]),
-                    text_of(only["ranks"]), text_of(only["processes"]), text_of(only["nodes"]));
+    text += fmt::format("{:8}{} at ranks {}: processes {} on nodes {} ({})\n", key,
+                        text_of(only["count"]), text_of(only["ranks"]), text_of(only["processes"]),
+                        text_of(only["nodes"]), printable(list_some(only["hosts"])));
   }
   if (const Json& moved = diff["moved"]; moved["count"] != 0) {
     text += fmt::format("{:8}{} from ranks {} to {}\n", "moved", text_of(moved["count"]),
@@ -91,10 +93,15 @@ SetPointer version_of(Replay& replay, SetName set) {
 }
 
 int diff(const Context& context, const DiffOptions& options) {
-  const SetName from_name = parse_set_name(options.from);
+  SetName from_name = parse_set_name(options.from);
   const SetName to_name = options.to.empty() ? SetName{from_name.name} : parse_set_name(options.to);
   Replay replay(context.dir);
   replay.run([](const Event& /*event*/) {});
+  // A name alone asks for its last change, and not for a version against itself.
+  if (const Version last = replay.directory().view().last_version(from_name.name);
+      options.to.empty() && from_name.version == Version() && last > Version(1)) {
+    from_name.version = last.previous();
+  }
   const SetPointer from = version_of(replay, from_name);
   const SetPointer to = version_of(replay, to_name);
 
@@ -114,7 +121,8 @@ int diff(const Context& context, const DiffOptions& options) {
 
 void add_diff(Commands& commands) {
   auto [app, options] = commands.add("diff", "Show who differs between two versions", diff);
-  app.add_option("from", options.from, "NAME@VERSION")->required();
+  app.add_option("from", options.from, "NAME@VERSION, or NAME alone for its last change")
+      ->required();
   app.add_option("to", options.to, "NAME@VERSION; by default, the last version in the log");
 }
 

@@ -26,9 +26,27 @@ bool concerns(const Event& event, const SetName& wanted) {
     return std::ranges::any_of(event.change->met,
                                [&](const Met& met) { return matches(wanted, met.set); });
   }
+  if (const std::optional<Keep> kept =
+          event.kind == EventKind::kValue ? event.change->kept : std::nullopt) {
+    return matches(wanted, kept->set);
+  }
   return event.kind == EventKind::kVersion &&
          std::ranges::any_of(event.change->sets,
                              [&](const SetChange& set) { return matches(wanted, set.set); });
+}
+
+Json describe_moves(const Event& event, const Replay& replay) {
+  const auto host = [&](std::optional<NodeId> node) {
+    return node ? Json(replay.host_of(*node)) : Json();
+  };
+  Json moves = Json::array();
+  for (const Move& move : replay.moves_in(event)) {
+    moves.push_back({{"set", move.set},
+                     {"ranks", format_ranges(move.ranks)},
+                     {"from", host(move.from)},
+                     {"to", host(move.to)}});
+  }
+  return moves;
 }
 
 Json describe(const Event& event, const Replay& replay, const SetName& wanted) {
@@ -46,19 +64,27 @@ Json describe(const Event& event, const Replay& replay, const SetName& wanted) {
   described["versions"] = std::move(versions);
   described["why"] = event.why;
   described["by"] = event.by;
+  described["by_host"] = event.origin ? Json(replay.host_of(*event.origin)) : Json();
+  described["hosts"] = replay.hosts_of(event.nodes);
+  described["moves"] = describe_moves(event, replay);
+  described["effects"] = replay.effects(event);
   return described;
 }
 
 std::string render_event(const Json& event) {
-  std::string what;
-  if (!event["versions"].empty()) {
-    what = fmt::format("epoch {}: {}: ", text_of(event["epoch"]),
-                       printable(list_some(event["versions"])));
+  std::string text = text_of(event["time"]) + "  ";
+  if (!event["hosts"].empty()) text += list_some(event["hosts"]) + ": ";
+  text += text_of(event["why"]);
+  const std::string by = event["by"];
+  if (by == "operator" || by.starts_with("process")) {
+    const Json& host = event["by_host"];
+    text += fmt::format(" (by {}{})", by, host.is_null() ? "" : " on " + text_of(host));
   }
-  const std::string by = text_of(event["by"]);
-  const bool asked = by == "operator" || by.starts_with("process");
-  return fmt::format("{}  {}{}{}\n", text_of(event["time"]), what, text_of(event["why"]),
-                     asked ? " (by " + by + ")" : "");
+  if (!event["effects"].empty()) text += "; " + list_some(event["effects"], "; ");
+  if (!event["versions"].empty()) {
+    text += fmt::format("; epoch {}: {}", text_of(event["epoch"]), list_some(event["versions"]));
+  }
+  return printable(text) + '\n';
 }
 
 int log(const Context& context, const LogOptions& options) {
@@ -66,7 +92,8 @@ int log(const Context& context, const LogOptions& options) {
   Replay replay(context.dir);
   std::deque<Json> tail;
   replay.run([&](const Event& event) {
-    const bool routine = event.kind == EventKind::kAttach || event.kind == EventKind::kMeeting;
+    const bool routine = event.kind == EventKind::kAttach || event.kind == EventKind::kMeeting ||
+                         event.kind == EventKind::kValue;
     if ((routine && !options.all) || (!wanted.name.empty() && !concerns(event, wanted))) return;
     if (options.last == 0) return context.out.print(describe(event, replay, wanted), render_event);
     tail.push_back(describe(event, replay, wanted));
@@ -83,7 +110,7 @@ int log(const Context& context, const LogOptions& options) {
 void add_log(Commands& commands) {
   auto [app, options] = commands.add("log", "Say when and why each version came to be", log);
   app.add_option("set", options.set, "Only NAME or NAME@VERSION");
-  app.add_flag("-a,--all", options.all, "Meetings and attachments too");
+  app.add_flag("-a,--all", options.all, "Meetings, kept values and attachments too");
   app.add_option("--last", options.last, "Only this many events, from the end")
       ->check(CLI::Range(1U, UINT32_MAX));
 }

@@ -69,14 +69,21 @@ class Names {
       throw Failure(PSET_NOT_FOUND, "no node {}: this job's nodes are 0-{}", number,
                     roster_.size() - 1);
     }
-    const admin::Seat& seat = roster_[number];
-    for (const std::string& name : {seat.host.name, to_string(seat.host.address)}) {
+    const NodeId present = successor(NodeId(number));
+    if (present.value == number) return present;
+    throw Failure(PSET_BAD_ARGUMENT, "node {} is retired, and {} has joined again as node {}",
+                  number, roster_[number].host.name, present.value);
+  }
+
+  // The seat itself, unless it is retired and its host is back under that name or address.
+  [[nodiscard]] NodeId successor(NodeId node) const {
+    const Host& host = roster_[node.value].host;
+    const bool retired = roster_[node.value].retired;
+    for (const std::string& name : {host.name, to_string(host.address)}) {
       const Seats present = unretired(seats_.at(name));
-      if (!seat.retired || present.empty() || present.back().value < number) continue;
-      throw Failure(PSET_BAD_ARGUMENT, "node {} is retired, and {} has joined again as node {}",
-                    number, name, present.back().value);
+      if (retired && !present.empty() && present.back() > node) return present.back();
     }
-    return NodeId(number);
+    return node;
   }
 
   [[nodiscard]] NodeId seat_named(const std::string& name) const {
@@ -87,7 +94,7 @@ class Names {
       throw unknown_name("node", name, known);
     }
     const Seats present = unretired(found->second);
-    if (present.size() <= 1) return present.empty() ? found->second.back() : present[0];
+    if (present.size() <= 1) return present.empty() ? successor(found->second.back()) : present[0];
     std::vector<std::string> meanings;
     for (const NodeId node : present) meanings.push_back(describe(node));
     throw Failure(PSET_BAD_ARGUMENT, "{:?} could mean {}; give a number or an address", name,

@@ -18,6 +18,8 @@ body { font: 14px/1.45 system-ui, sans-serif; color: #1c2430; background: #fff; 
        margin: 24px auto; padding: 0 16px; overflow-wrap: anywhere }
 h1 { font-size: 22px; margin: 0 } h2 { font-size: 16px; margin: 28px 0 6px }
 p { margin: 4px 0 10px; color: #566173 }
+.verdict { padding: 10px 14px; border-left: 5px solid #00796b; background: #e6f4f1; color: #1c2430 }
+.verdict.broken { border-color: #c62828; background: #fdecea } .verdict b { font-size: 17px }
 .figures, .racks, .legend { display: flex; flex-wrap: wrap; gap: 8px; align-items: flex-start }
 .figures div { background: #f2f5f9; border-radius: 6px; padding: 8px 14px; color: #566173 }
 .figures b { display: block; font-size: 20px; color: #1c2430 }
@@ -46,8 +48,8 @@ struct Look {
 // By NodeState.
 constexpr std::array kLooks{
     Look{"healthy", "no fault"},         Look{"idle", "never had a process"},
-    Look{"process", "a process failed"}, Look{"drained", "drained"},
-    Look{"silent", "went silent"},       Look{"retired", "retired"}};
+    Look{"drained", "drained"},          Look{"retired", "retired without a fault"},
+    Look{"process", "a process failed"}, Look{"silent", "went silent or died"}};
 
 using Row = std::vector<std::string>;
 
@@ -80,6 +82,15 @@ std::string render_heading(const Chronicle& story) {
                      to_text(story.job), format_time(story.begin), escape_html(outcome));
 }
 
+std::string render_verdict(const Chronicle& story) {
+  const bool whole = story.problems.empty();
+  return fmt::format(
+      "<p class=\"verdict{}\"><b>{}</b><br>{}.</p>\n", whole ? "" : " broken",
+      fmt::format("The job {} {}whole", story.end ? "was" : "is", whole ? "" : "NOT "),
+      whole ? "No rank lacks a process, and no recovery is outstanding"
+            : escape_html(list_some(story.problems, "; ")));
+}
+
 std::string render_figures(const Chronicle& story) {
   std::string html;
   const auto figure = [&](const auto& value, const char* name) {
@@ -88,13 +99,16 @@ std::string render_figures(const Chronicle& story) {
   figure(story.nodes.size(), "nodes");
   figure(story.attached, "processes attached");
   figure(story.faults.size(), "faults");
-  if (const std::vector<Duration> times = story.recoveries(); !times.empty()) {
+  if (story.unrecovered() > 0) {
+    figure(story.unrecovered(), "not recovered");
+  } else if (const std::vector<Duration> times = story.recoveries(); !times.empty()) {
     figure(rough_duration(times[times.size() / 2]), "median recovery");
     figure(rough_duration(times.back()), "worst recovery");
   }
   figure(story.versions, "versions");
   figure(story.meetings, "meetings");
   figure(story.spares_left, "spares left");
+  if (story.spares_unusable > 0) figure(story.spares_unusable, "spares unusable");
   return fmt::format("<div class=\"figures\">{}</div>\n", html);
 }
 
@@ -109,10 +123,11 @@ std::vector<Rack> racks_of(const Chronicle& story) {
   std::vector<Rack> racks;
   std::unordered_map<std::string, size_t> places;
   for (uint32_t node = 0; node < story.nodes.size(); ++node) {
-    std::string name = story.nodes[node].host.rack;
-    if (name.empty()) name = fmt::format("from node {}", node / kBlock * kBlock);
-    const auto [place, is_new] = places.try_emplace(name, racks.size());
-    if (is_new) racks.push_back({name});
+    const std::string& rack = story.nodes[node].host.rack;
+    // No rack's name has a space.
+    const std::string key = rack.empty() ? fmt::format("block {}", node / kBlock) : rack;
+    const auto [place, is_new] = places.try_emplace(key, racks.size());
+    if (is_new) racks.push_back({rack.empty() ? fmt::format("from node {}", node) : rack});
     racks[place->second].nodes.push_back(node);
   }
   return racks;
@@ -125,10 +140,11 @@ std::string render_rack(const Chronicle& story, const Rack& rack) {
     const NodeStory& node = story.nodes[number];
     const Look& look = kLooks.at(static_cast<size_t>(node.state));
     hit = hit || node.faults > 0;
-    cells +=
-        fmt::format(R"(<i class="{}{}" title="node {}, {}: {}; {} lost"></i>)", look.style,
-                    story.coordinator == NodeId(number) ? " coordinator" : "", number,
-                    escape_html(node.host.name), look.meaning, counted(node.faults, "process"));
+    cells += fmt::format(R"(<i class="{}{}" title="node {}, {}: {}{}; {} lost"></i>)", look.style,
+                         story.coordinator == NodeId(number) ? " coordinator" : "", number,
+                         escape_html(node.host.name), look.meaning,
+                         node.retired && node.faults > 0 ? ", and was retired" : "",
+                         counted(node.faults, "process"));
   }
   const int columns = rack.nodes.size() <= 20 ? 5 : rack.nodes.size() <= 64 ? 8 : 16;
   return fmt::format("<div class=\"{}\">{}<span style=\"--columns:{}\">{}</span></div>\n",
@@ -151,9 +167,11 @@ std::string render_rack_map(const Chronicle& story) {
 std::string render_tables(const Chronicle& story) {
   std::vector<Row> faults;
   for (const Fault& fault : story.faults) {
-    const char* const unmet = fault.versions.empty() ? "not needed" : "no meeting";
-    faults.push_back({format_time(fault.time), fault.what, list_some(fault.versions),
-                      fault.recovery ? rough_duration(*fault.recovery) : unmet});
+    faults.push_back({format_time(fault.time), list_some(fault.hosts), fault.what,
+                      list_some(fault.effects, "; "), list_some(fault.versions),
+                      fault.recovery.state == Recovery::State::kRecovered
+                          ? rough_duration(fault.recovery.taken)
+                          : to_text(fault.recovery.state)});
   }
   std::vector<Row> milestones;
   for (const auto& [time, what] : story.milestones) milestones.push_back({format_time(time), what});
@@ -162,7 +180,8 @@ std::string render_tables(const Chronicle& story) {
     sets.push_back({name + (set.deleted ? " (deleted)" : ""), std::to_string(set.times.size()),
                     std::to_string(set.size), std::to_string(set.vacancies)});
   }
-  return render_table("Faults", {"Logged at", "What", "New versions", "Recovery"}, faults) +
+  return render_table("Faults", {"Logged at", "Hosts", "What", "Ranks", "New versions", "Recovery"},
+                      faults) +
          render_table("Elections and operators", {"Logged at", "What"}, milestones) +
          render_table("Sets", {"Name", "Versions", "Last size", "Vacant"}, sets);
 }
@@ -170,9 +189,11 @@ std::string render_tables(const Chronicle& story) {
 }  // namespace
 
 std::string render_page(const Chronicle& story) {
-  return kHead + render_heading(story) + render_figures(story) +
-         "<h2>Timeline</h2>\n<p>Recovery runs from the logged verdict to the next meeting of a set "
-         "that it changed. A silent node's verdict comes one timeout after its fault. Point at a "
+  return kHead + render_heading(story) + render_verdict(story) + render_figures(story) +
+         "<h2>Timeline</h2>\n<p>Recovery runs from the logged verdict until the sets that lost a "
+         "member are whole "
+         "and have met again. A silent node's verdict comes one timeout after its fault. Point at "
+         "a "
          "mark or a node for details.</p>\n" +
          render_timeline(story) + render_rack_map(story) + render_tables(story) + "</html>\n";
 }

@@ -57,20 +57,23 @@ class Timeline {
   void draw_faults() {
     Lane faults;
     Lane recoveries;
+    Lane pending;
     uint64_t most = 0;
     Duration longest{};
     for (const Fault& fault : story_.faults) {
       most = std::max(most, fault.processes);
       add(faults, fault.time, std::log1p(fault.processes), fault.what);
-      if (!fault.recovery) continue;
-      longest = std::max(longest, *fault.recovery);
-      add(recoveries, fault.time, fault.recovery->count() + 1,
-          "met again after " + rough_duration(*fault.recovery));
+      if (fault.recovery.pending()) add(pending, fault.time, 1, fault.what);
+      const auto& [state, taken] = fault.recovery;
+      if (state != Recovery::State::kRecovered) continue;
+      longest = std::max(longest, taken);
+      add(recoveries, fault.time, taken.count() + 1, "met again after " + rough_duration(taken));
     }
     draw("processes lost", most == 0 ? "none" : fmt::format("up to {}, log scale", most), faults,
          "fault", kBarsHeight);
     draw("recovery time", recoveries.empty() ? "none" : "up to " + rough_duration(longest),
          recoveries, "recovery", kBarsHeight);
+    if (!pending.empty()) draw("not recovered", "", pending, "fault", kLaneHeight);
   }
 
   // The largest sets get a lane each, and the rest share one.

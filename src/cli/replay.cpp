@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "cli/words.hpp"
 
@@ -60,6 +61,15 @@ std::string author_of(const Change& change) {
   return change.author == ProcessId() ? kOperator : fmt::format("process {}", change.author.value);
 }
 
+const char* evictor_in(const Change& change) {
+  const bool told = std::ranges::count(change.departed, Cause::kNodeDead, &Departed::cause) > 0;
+  return told ? kOperator : kCoordinator;
+}
+
+bool moves_ranks(const Change& change) {
+  return !change.departed.empty() || !change.enlisted.empty();
+}
+
 // For an epoch with no departure and no publish.
 const char* explain_unasked(const Change& change) {
   const auto is_first = [](const SetChange& set) { return set.set.version == Version(1); };
@@ -73,7 +83,7 @@ const char* explain_unasked(const Change& change) {
 
 const char* to_text(EventKind kind) {
   constexpr std::array kWords{"begin",    "version", "departure", "attach", "meeting",
-                              "election", "roster",  "control",   "end"};
+                              "election", "roster",  "control",   "value",  "end"};
   return kWords.at(static_cast<size_t>(kind));
 }
 
@@ -98,11 +108,13 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
         event.time = entry->time;
         event.index = index;
         event.change = change;
+        if (change != nullptr && event.by != kCoordinator) event.origin = origin_of(*change);
         visit(event);
       }
     };
     tell(apply_to_roster(*entry), nullptr);
     for (const Change& change : JobLog::batch_of(*entry).changes) {
+      before_ = moves_ranks(change) ? directory_.view() : View();
       must(directory_.apply(index, entry->time, change));
       tell(explain(change), &change);
     }
@@ -135,6 +147,57 @@ Bitmap Replay::nodes_of(const Runs& processes) const {
   return nodes;
 }
 
+std::vector<std::string> Replay::hosts_of(const Bitmap& nodes) const {
+  std::vector<std::string> hosts;
+  nodes.for_each([&](NodeId node) {
+    if (node.value < roster_.seats()) hosts.push_back(host_of(node));
+  });
+  return hosts;
+}
+
+std::optional<NodeId> Replay::origin_of(const Change& change) const {
+  const std::optional<ProcessRecord> author = directory_.process(change.author);
+  return author ? author->node : change.origin;
+}
+
+Bitmap Replay::nodes_leaving(const Change& change) const {
+  Bitmap nodes;
+  for (const Departed& departed : change.departed) nodes.merge(nodes_of(departed.processes));
+  return nodes;
+}
+
+std::vector<Move> Replay::moves_in(const Event& event) const {
+  if (event.kind != EventKind::kVersion || !moves_ranks(*event.change)) return {};
+  return moves_of(*event.change, before_, directory_);
+}
+
+std::string Replay::headline(const Event& event) const {
+  if (event.nodes.empty()) return event.why;
+  return fmt::format("{}: {}", list_some(hosts_of(event.nodes)), event.why);
+}
+
+std::vector<std::string> Replay::effects(const Event& event) const {
+  std::vector<std::string> clauses;
+  std::set<std::string> vacated;
+  for (const auto& [set, ranks, from, to, dropped] : moves_in(event)) {
+    const std::string which = name_ranks(set, ranks);
+    if (from && to) {
+      clauses.push_back(fmt::format("{} moved from {} to {}", which, host_of(*from), host_of(*to)));
+    } else if (to) {
+      clauses.push_back(fmt::format("{} went to {}", which, host_of(*to)));
+    } else if (from) {
+      clauses.push_back(fmt::format("{} on {} {}", which, host_of(*from),
+                                    dropped ? "dropped out" : "fell vacant"));
+      if (!dropped) vacated.insert(set);
+    }
+  }
+  if (vacated.empty()) return clauses;
+  for (const VacantRanks& vacant : survey_reserves(directory_, event.time).vacant) {
+    if (vacated.contains(vacant.set.name)) clauses.push_back(explain_vacancy(vacant));
+  }
+  return clauses;
+}
+
 std::vector<Event> Replay::apply_to_roster(const Entry& entry) {
   const Roster before = roster_;
   if (entry.roster) roster_ = roster_.changed(*entry.roster);
@@ -150,13 +213,15 @@ std::vector<Event> Replay::apply_to_roster(const Entry& entry) {
     events.push_back({.kind = EventKind::kElection,
                       .why = fmt::format("node {} became the coordinator", coordinator()->value),
                       .by = "daemons"});
+    events.back().nodes.set(coordinator().value_or(NodeId()));
   }
   if (!entry.roster) return events;
   Bitmap restarted;
   for (const Admission& admission : entry.roster->admitted) restarted.set(admission.node);
   const auto note = [&](const Bitmap& nodes, const char* what, const char* by) {
     if (nodes.empty()) return;
-    events.push_back({.kind = EventKind::kRoster, .why = name_nodes(nodes) + what, .by = by});
+    events.push_back(
+        {.kind = EventKind::kRoster, .why = name_nodes(nodes) + what, .by = by, .nodes = nodes});
   };
   note(roster_.voters() - before.voters(), " joined", kCoordinator);
   note(before.voters() - roster_.voters(), " retired", kOperator);
@@ -168,8 +233,9 @@ std::vector<Event> Replay::apply_to_roster(const Entry& entry) {
 
 std::vector<Event> Replay::explain(const Change& change) const {
   std::vector<Event> events;
-  const auto note = [&](EventKind kind, std::string why, std::string by) {
-    events.push_back({.kind = kind, .why = std::move(why), .by = std::move(by)});
+  const auto note = [&](EventKind kind, std::string why, std::string by, Bitmap nodes = {}) {
+    events.push_back(
+        {.kind = kind, .why = std::move(why), .by = std::move(by), .nodes = std::move(nodes)});
   };
   if (!change.attached.empty()) note(EventKind::kAttach, explain_attachments(change), kCoordinator);
   if (change.hold) {
@@ -178,13 +244,18 @@ std::vector<Event> Replay::explain(const Change& change) const {
   }
   if (const std::optional<Drain>& drain = change.drain) {
     note(EventKind::kControl,
-         fmt::format("node {} {}", drain->node.value, drain->drained ? "drained" : "undrained"),
-         kOperator);
+         name_nodes(drain->nodes()) + (drain->drained ? " drained" : " undrained"), kOperator,
+         drain->nodes());
   }
   if (!change.sets.empty()) {
     events.push_back(explain_versions(change));
   } else if (!change.departed.empty()) {
-    note(EventKind::kDeparture, explain_departures(change), kCoordinator);
+    note(EventKind::kDeparture, explain_departures(change), evictor_in(change),
+         nodes_leaving(change));
+  }
+  if (const std::optional<Keep>& kept = change.kept) {
+    note(EventKind::kValue, fmt::format("{} kept the value {}", to_text(kept->set), kept->value),
+         author_of(change));
   }
   for (const Met& met : change.met) note(EventKind::kMeeting, explain_meeting(met), "members");
   if (const std::optional<End>& end = change.end) {
@@ -198,8 +269,10 @@ Event Replay::explain_versions(const Change& change) const {
   Event event{.kind = EventKind::kVersion, .by = kCoordinator};
   if (!change.departed.empty()) {
     event.why = explain_departures(change);
+    event.by = evictor_in(change);
+    event.nodes = nodes_leaving(change);
   } else if (change.drain) {
-    event.why = fmt::format("node {}'s drain changed", change.drain->node.value);
+    event.why = "the drain of " + name_nodes(change.drain->nodes()) + " changed";
   } else if (!change.outcomes.empty() && change.attached.empty()) {
     event.why = "published";
     event.by = author_of(change);

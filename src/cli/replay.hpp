@@ -7,7 +7,7 @@
 
 #include "agreement/roster.hpp"
 #include "cli/job_log.hpp"
-#include "directory/directory.hpp"
+#include "cli/moves.hpp"
 
 namespace pset::cli {
 
@@ -20,6 +20,7 @@ enum class EventKind {
   kElection,
   kRoster,
   kControl,  // hold, release, drain
+  kValue,    // kept for later meetings
   kEnd
 };
 [[nodiscard]] const char* to_text(EventKind kind);
@@ -34,7 +35,9 @@ struct Event {
   Index index;
   const Change* change = nullptr;  // null for an event of the roster or of an election
   std::string why;
-  std::string by;  // "process 7", "operator" or "coordinator"
+  std::string by;                // "process 7", "operator" or "coordinator"
+  Bitmap nodes;                  // that it is about
+  std::optional<NodeId> origin;  // where it was asked for
 };
 
 class Replay {
@@ -46,6 +49,8 @@ class Replay {
 
   // As of the event that is being visited, or else of the log's end.
   [[nodiscard]] const Directory& directory() const { return directory_; }
+  // The sets before a change in which processes depart or spares are enlisted.
+  [[nodiscard]] const View& before() const { return before_; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] JobId job() const { return job_; }
   [[nodiscard]] std::optional<NodeId> coordinator() const;
@@ -56,8 +61,19 @@ class Replay {
   [[nodiscard]] SetPointer history(const SetName& set);
   // The nodes of these processes, of those that ever attached.
   [[nodiscard]] Bitmap nodes_of(const Runs& processes) const;
+  [[nodiscard]] const std::string& host_of(NodeId node) const { return roster_.host(node).name; }
+  [[nodiscard]] std::vector<std::string> hosts_of(const Bitmap& nodes) const;
+
+  // Of the event that is being visited.
+  [[nodiscard]] std::vector<Move> moves_in(const Event& event) const;
+  // Its hosts and its cause: "nid003: process 3 on node 2 crashed".
+  [[nodiscard]] std::string headline(const Event& event) const;
+  // A clause for each of its moves: "ocean rank 2 moved from nid003 to nid007".
+  [[nodiscard]] std::vector<std::string> effects(const Event& event) const;
 
  private:
+  [[nodiscard]] std::optional<NodeId> origin_of(const Change& change) const;
+  [[nodiscard]] Bitmap nodes_leaving(const Change& change) const;
   [[nodiscard]] std::vector<Event> apply_to_roster(const Entry& entry);
   [[nodiscard]] std::vector<Event> explain(const Change& change) const;
   [[nodiscard]] Event explain_versions(const Change& change) const;
@@ -65,6 +81,7 @@ class Replay {
 
   JobLog log_;
   Directory directory_;
+  View before_;
   Roster roster_;
   JobId job_;
   Term term_;

@@ -8,9 +8,9 @@
 namespace pset::cli {
 namespace {
 
-Json milliseconds(std::optional<Duration> duration) {
-  if (!duration) return nullptr;
-  return std::chrono::duration<double, std::milli>(*duration).count();
+Json milliseconds(const Recovery& recovery) {
+  if (recovery.state != Recovery::State::kRecovered) return nullptr;
+  return std::chrono::duration<double, std::milli>(recovery.taken).count();
 }
 
 Json summarize(const Chronicle& story, const std::string& file) {
@@ -20,10 +20,16 @@ Json summarize(const Chronicle& story, const std::string& file) {
                       {"what", fault.what},
                       {"processes", fault.processes},
                       {"versions", fault.versions},
+                      {"hosts", fault.hosts},
+                      {"effects", fault.effects},
+                      {"recovery", to_text(fault.recovery.state)},
                       {"recovery_ms", milliseconds(fault.recovery)}});
   }
   return {{"file", file},
           {"job", to_text(story.job)},
+          {"whole", story.problems.empty()},
+          {"problems", story.problems},
+          {"spares", story.spares_left},
           {"nodes", story.nodes.size()},
           {"versions", story.versions},
           {"meetings", story.meetings},
@@ -38,8 +44,11 @@ int report(const Context& context, const std::string& file) {
   if (!(page << html).flush()) throw system_failure("write " + file);
   context.out.say(
       summarize(story, file),
-      fmt::format("wrote {}: {}, {}, {}", file, counted(story.nodes.size(), "node"),
-                  counted(story.faults.size(), "fault"), counted(story.versions, "version")));
+      fmt::format("wrote {}: {}, {}, {}{}", file, counted(story.nodes.size(), "node"),
+                  counted(story.faults.size(), "fault"), counted(story.versions, "version"),
+                  story.problems.empty()
+                      ? ""
+                      : "; the job is NOT whole: " + list_some(story.problems, "; ")));
   return kExitOk;
 }
 

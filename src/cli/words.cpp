@@ -114,9 +114,9 @@ std::string abridged(std::string ranges) {
   return ranges + "...";
 }
 
-std::string list_some(const std::vector<std::string>& names) {
+std::string list_some(const std::vector<std::string>& names, std::string_view between) {
   const size_t shown = std::min<size_t>(names.size(), 6);
-  return fmt::format("{}{}", fmt::join(names.begin(), names.begin() + shown, ", "),
+  return fmt::format("{}{}", fmt::join(names.begin(), names.begin() + shown, between),
                      shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
 }
 
@@ -149,6 +149,11 @@ std::string why_vacant(const VacantRanks& vacant) {
   const bool waits = vacant.why == Unfilled::kCrashes;
   return fmt::format("{}{}", to_string(vacant.why),
                      waits ? ", and takes no spare until " + format_time(vacant.until) : "");
+}
+
+std::string explain_vacancy(const VacantRanks& vacant) {
+  return fmt::format("{} {} vacant: {}", name_ranks(vacant.set.name, vacant.ranks),
+                     length(vacant.ranks) == 1 ? "is" : "are", why_vacant(vacant));
 }
 
 }  // namespace pset::cli

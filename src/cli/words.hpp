@@ -29,7 +29,8 @@ namespace pset::cli {
 [[nodiscard]] std::string abridged(std::string ranges);
 
 // The first few, then "and 12 more".
-[[nodiscard]] std::string list_some(const std::vector<std::string>& names);
+[[nodiscard]] std::string list_some(const std::vector<std::string>& names,
+                                    std::string_view between = ", ");
 
 // "1 node", "2 nodes", "2 processes".
 [[nodiscard]] std::string counted(uint64_t count, std::string_view noun);
@@ -45,5 +46,7 @@ namespace pset::cli {
 [[nodiscard]] std::string name_ranks(const std::string& set, const Runs& ranks);
 // A clause, such as "no spare is left".
 [[nodiscard]] std::string why_vacant(const VacantRanks& vacant);
+// "ocean rank 2 is vacant: no spare is left".
+[[nodiscard]] std::string explain_vacancy(const VacantRanks& vacant);
 
 }  // namespace pset::cli

@@ -107,7 +107,8 @@ def test_history_is_there_during_and_after_the_job(job):
     assert [(e["why"], e["by"]) for e in job.json_lines("log", "ocean")] == [
         ("formed from the layout", "coordinator"), ("process 3 on node 2 crashed", "coordinator")]
     assert job.json("log", "io@1")["by"] == "operator"
-    assert job.pset("log", "--last", 1).stdout.endswith("</script>\\x1b[2J (by operator)\n")
+    last = job.pset("log", "--last", 1).stdout
+    assert re.search(r"</script>\\x1b\[2J \(by operator on 127[0-9.:]+\)\n$", last)
 
     diff = job.json("diff", "ocean@1", "ocean@2")
     assert (diff["removed"]["processes"], diff["added"]["ranks"]) == ("3", "2")

@@ -1,0 +1,109 @@
+"""Commands must act on what was meant, and must not make a broken job look well."""
+
+import os
+import signal
+
+from harness import eventually, run_pset
+from test_cli_operations import crash, has_met
+
+
+def host(job, node):
+    return (job.dir / "hosts").read_text().split()[node]
+
+
+def report(job):
+    page = job.folder / "report.html"
+    return job.json("report", "--output", page), page.read_text()
+
+
+def test_a_job_that_never_recovered_is_reported_so(job):
+    for version, rank in enumerate((0, 1), start=2):
+        crash(job, rank)
+        eventually(lambda: has_met(job, version))
+    summary, html = report(job)
+    assert summary["whole"] and "The job is whole" in html and "worst recovery" in html
+    crash(job, 5)
+    summary, html = report(job)
+    assert [fault["recovery"] for fault in summary["faults"]] == [
+        "recovered", "recovered", "not repaired"]
+    assert "atmosphere rank 1 is vacant: no spare is left" in summary["problems"]
+    assert "The job is NOT whole" in html and "worst recovery" not in html
+
+    job.start_rank(8, 0)
+    eventually(lambda: job.version("coupled") == 5)
+    eventually(lambda: has_met(job, 5))
+    assert report(job)[0]["whole"]
+    assert f"atmosphere rank 1 went to {host(job, 0)}" in job.pset("log", "--last", 1).stdout
+
+
+def test_a_repair_after_which_nobody_meets_is_no_recovery(job):
+    eventually(lambda: has_met(job, 1))
+    job.json("hold")
+    job.ranks[4].send_signal(signal.SIGSTOP)
+    crash(job, 0)
+    summary, _ = report(job)
+    assert not summary["whole"] and summary["faults"][0]["recovery"] == "not met again"
+    eventually(lambda: [s["hosts"] for s in job.status()["stuck"]] == [[host(job, 1)]])
+
+
+def test_spares_on_a_drained_node_are_not_counted_as_left(job):
+    job.json("publish", "delete", "coupled", "remove", "ocean", "ocean/0,ocean/3")
+    assert job.json("drain", 0)["spares"] == 1
+    status = job.status()
+    assert status["spares"] == report(job)[0]["spares"] == 1
+    assert status["unusable_spares"][0]["hosts"] == [host(job, 0)]
+    assert "on drained nodes" in job.pset("status").stdout
+
+
+def test_drain_and_retire_refuse_to_stop_the_job(job):
+    for words in ("drain 0", "drain 1-2", "retire 0"):
+        refused = job.pset(*words.split())
+        assert refused.returncode == 1 and "--force" in refused.stderr, words
+    status = job.status()
+    assert (status["drained"], status["retired"], job.version("coupled")) == ("", "", 1)
+    assert job.json("drain", "--force", 0)["vacant_ranks"] == 1
+    assert "the spares that are left are on drained" in job.pset("status").stdout
+
+
+def test_a_set_that_has_lost_everyone_shows(job):
+    job.json("publish", "--on-failure", "shrink", "create", "pool", "ocean/0")
+    crash(job, 0)
+    assert job.status()["emptied"] == ["pool"]
+    assert "pool has no member left" in report(job)[0]["problems"]
+
+
+def test_dead_repairs_at_once_even_under_a_hold_and_the_history_names_hosts(job):
+    job.json("hold")
+    job.kill_daemon(2)
+    eventually(lambda: job.pset("dead", host(job, 2).partition(":")[0]).returncode == 0)
+    assert job.json("get", "coupled")["nodes"] == "0-1"
+    event = job.json("log", "coupled@2")
+    assert (event["by"], event["hosts"]) == ("operator", [host(job, 2)])
+    assert [(move["set"], move["ranks"], move["from"]) for move in event["moves"]] == [
+        ("atmosphere", "1", host(job, 2)), ("ocean", "2", host(job, 2))]
+    assert f"ocean rank 2 moved from {host(job, 2)} to 127." in job.pset("log").stdout
+    assert job.json("diff", "ocean")["removed"]["hosts"] == [host(job, 2)]
+
+    job.json("retire", 2)
+    assert job.json("dead", 2)["dead"] == "2"
+    assert "went silent or died (1)" in report(job)[1]
+
+
+def test_recover_follows_a_long_election_timeout_and_says_why_it_gives_up(make_cluster):
+    cluster = make_cluster().up(3, None, "--election-timeout", "3s", "--node-timeout", "10s")
+    for node in range(3):
+        cluster.kill_daemon(node)
+    cluster.restart_daemon(0)
+    alone = cluster.pset("recover", "--accept-losing-commits", "--timeout", "500ms")
+    assert alone.returncode == 3 and "needs a majority" in alone.stderr
+    cluster.restart_daemon(1)
+    assert cluster.json("recover", "--accept-losing-commits", node=0)["forced"]
+    assert cluster.status(0)["good_standing"]
+
+
+def test_numbers_are_decimal_and_an_empty_dir_is_not_the_default(cluster):
+    unset = run_pset("end", "--dir", "", env=os.environ | {"PSET_DIR": str(cluster.dir)})
+    assert unset.returncode == 2 and cluster.status()["state"] == "running"
+    for words in ("top --count -1", "end --status 0x10", "retire 01"):
+        assert cluster.pset(*words.split()).returncode == 2, words
+    assert cluster.json("end", "--status", "010")["status"] == 10
