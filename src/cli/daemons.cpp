@@ -35,6 +35,7 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
   for (const fs::path& candidate : candidates) {
     Result<admin::Status> status = admin::call(candidate, request, kQuickAnswer);
     if (status && status->in_touch) return Daemon{candidate, std::move(*status)};
+    if (!status && status.error().status == PSET_CONFLICT) return tl::unexpected(status.error());
     if (!status && status.error().status != PSET_TIMED_OUT) continue;
     if (!status) slow = candidate;
     if (status && (!out_of_touch || status->applied > out_of_touch->status.applied)) {

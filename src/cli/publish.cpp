@@ -8,6 +8,7 @@
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
+#include "local/job_note.hpp"
 
 namespace pset::cli {
 namespace {
@@ -198,7 +199,9 @@ std::string render_published(const Json& result) {
 
 int publish(const Context& context, const PublishOptions& options) {
   const std::vector<Clause> clauses = parse_clauses(options.words);
-  Observer observer(find_job(context.dir));
+  const Daemon daemon = find_job(context.dir);
+  must(check_job(daemon.dir, JobClaim::from_environment(), Intent::kTakePart));
+  Observer observer(daemon);
   const ViewHandle before = observer.latest();
   ChangeBuilder builder(*before, kRepairs.at(options.on_failure));
   for (const Clause& clause : clauses) builder.add(clause);

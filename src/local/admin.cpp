@@ -6,7 +6,7 @@
 #include <array>
 
 #include "base/duration.hpp"
-#include "local/unix_socket.hpp"
+#include "local/job_note.hpp"
 
 namespace pset::admin {
 namespace {
@@ -77,12 +77,15 @@ Result<Status> unwrap(const Reply& reply) {
 }  // namespace
 
 Result<Status> call(const std::filesystem::path& dir, const Request& request, Duration timeout) {
-  return connect_at(dir, kSocketName).and_then([&](Descriptor socket) {
-    Call exchange(std::move(socket), dir, timeout);
-    return exchange.send(encode(request))
-        .and_then([&] { return exchange.receive(); })
-        .and_then(unwrap);
-  });
+  const Intent intent =
+      std::holds_alternative<GetStatus>(request) ? Intent::kLook : Intent::kTakePart;
+  return connect_to_job(dir, kSocketName, JobClaim::from_environment(), intent)
+      .and_then([&](Descriptor socket) {
+        Call exchange(std::move(socket), dir, timeout);
+        return exchange.send(encode(request))
+            .and_then([&] { return exchange.receive(); })
+            .and_then(unwrap);
+      });
 }
 
 }  // namespace pset::admin
