@@ -19,6 +19,11 @@ DaemonLink::DaemonLink(std::filesystem::path directory, uint64_t seed, int keepe
 
 void DaemonLink::attach(Member& member, AttachOptions options) {
   const Lock lock(mutex_);
+  if (options.role != PSET_ROLE_OBSERVER && intent_ == Intent::kLook) {
+    intent_ = Intent::kTakePart;
+    const Result<> allowed = endpoint_ ? check_job(directory_, claim_, intent_) : Result<>();
+    if (!allowed) fail_for_good({PSET_BAD_ARGUMENT, allowed.error().message});
+  }
   member.attachment = Client::open(std::move(options));
   if (member.attachment->options.manual_heartbeat) manual_.insert(&member);
 }

@@ -13,6 +13,7 @@
 #include "client/endpoint.hpp"
 #include "client/wakers.hpp"
 #include "local/board.hpp"
+#include "local/job_note.hpp"
 #include "local/tether.hpp"
 
 namespace pset {
@@ -99,6 +100,7 @@ class DaemonLink {
   [[nodiscard]] Duration beat_interval() const;
 
   const std::filesystem::path directory_;
+  const JobClaim claim_ = JobClaim::from_environment();
   const int keeper_bell_;
   std::atomic<bool> serving_ = false;  // board_ is that of a daemon that has welcomed the client
   std::atomic<uint64_t> job_ = 0;
@@ -106,6 +108,7 @@ class DaemonLink {
 
   std::mutex mutex_;  // guards the rest
   Client client_;
+  Intent intent_ = Intent::kLook;  // while it has had only observers
   Wakers wakers_;
   Tether tether_;                     // only the keeper changes it
   std::optional<Endpoint> endpoint_;  // only the keeper makes and ends it

@@ -42,14 +42,19 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
 }
 
 void DaemonLink::connect(Time now, Poller& poller) {
+  // Once a process is in a job, the daemon itself tells whether it serves that one.
+  const bool newcomer = job() == JobId();
   const Result<> connected =
-      connect_at(directory_, kClientSocket).and_then([&](Descriptor&& socket) {
-        return poller.add(endpoint_.emplace(std::move(socket)).socket(), this);
-      });
+      (newcomer ? connect_to_job(directory_, kClientSocket, claim_, intent_)
+                : connect_at(directory_, kClientSocket))
+          .and_then([&](Descriptor&& socket) {
+            return poller.add(endpoint_.emplace(std::move(socket)).socket(), this);
+          });
   if (connected) return;
   disconnect(now, poller, connected.error());
   // The note does not say which job ended, so it is only for a process that has been in none.
-  if (const auto status = job() == JobId() ? read_end_note(directory_) : std::nullopt) {
+  if (!newcomer || !check_job(directory_, claim_, Intent::kLook)) return;
+  if (const auto status = read_end_note(directory_)) {
     client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", *status});
     wakers_.nudge();
   }
