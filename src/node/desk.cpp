@@ -107,8 +107,8 @@ DeskEffects Desk::after_flush(Time now, const Effects& effects) {
   confirmed_ = effects.confirmed.value_or(confirmed_);
 
   // A new coordinator knows nothing of what the last one was told.
-  const bool was_in_touch = std::exchange(in_touch_, node_.in_touch(now));
-  if (effects.rerouted || requests_.term() != earlier_term || (in_touch_ && !was_in_touch)) {
+  const bool could_send = std::exchange(can_send_, node_.in_touch(now) && node_.self());
+  if (effects.rerouted || requests_.term() != earlier_term || (can_send_ && !could_send)) {
     residents_.hurry(now);
     requests_.hurry(now);
     meetings_.hurry(now);

@@ -75,9 +75,9 @@ class Desk {
   DeskReplies replies_;
   std::vector<std::string> layout_names_;
   std::string told_stuck_;
-  EntryMark mark_;    // of the last applied entry
-  Ticket confirmed_;  // the last ask for 'latest' that has been answered
-  bool in_touch_ = false;
+  EntryMark mark_;             // of the last applied entry
+  Ticket confirmed_;           // the last ask for 'latest' that has been answered
+  bool can_send_ = false;      // the node is in touch, and has a seat
   bool replayed_ = false;      // the node has once applied all that it held
   bool has_audience_ = false;  // some client has been welcomed
 };

@@ -117,7 +117,7 @@ TEST_F(Daemons, AChangeInDoubtStaysSoUntilARetryResolvesIt) {
 }
 
 TEST_F(Daemons, AProcessLearnsOfItsEvictionWhenItsNodeComesBack) {
-  begin(4, {.node = 2s});
+  begin(4, {.process = 2s, .node = 2s});  // a frozen daemon has as long as a frozen process
   Request waiting = ranks[1].rebuild_start("ocean");
   cluster.daemon(1).stop();
   wait_for(ranks[0], "ocean", 2);

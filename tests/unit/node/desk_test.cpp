@@ -356,5 +356,45 @@ TEST_F(ReportsUnderAHold, GiveWayToACrash) {
   EXPECT_FALSE(is_live(2));
 }
 
+// A fourth node, whose disk is instant, joins the job.
+class Joiner : public DeskTest, public LogReader {
+ protected:
+  Result<EntryPointer> read(Index index) override { return entries.at(index.value - 1); }
+
+  void turn() {
+    for (const auto& [from, send] : job.mail()) {
+      if (send.to == kAddress) node.receive(job.now(), from, send.message);
+    }
+    run(2ms);
+    joiner.before_flush(job.now());
+    Effects effects = node.flush(job.now());
+    welcomed |= !joiner.after_flush(job.now(), effects).replies.empty();
+    for (Send& send : effects.sends) job.mail().push_back({kAddress, std::move(send)});
+    if (!effects.write) return;
+    entries.resize(effects.write->first.value - 1);
+    entries.insert(entries.end(), effects.write->entries.begin(), effects.write->entries.end());
+    node.write_finished(job.now());
+  }
+
+  static constexpr Address kAddress{4};
+  std::vector<EntryPointer> entries;
+  Node node{{{.address = kAddress}, {{Address(1)}, {Address(2)}, {Address(3)}}, Incarnation(4)},
+            {},
+            *this,
+            job.now()};
+  Desk joiner{node};
+  bool welcomed = false;
+};
+
+TEST_F(Joiner, SendsAttachesAsSoonAsItHasItsSeat) {
+  joiner.receive(job.now(), kFirst, Hello{});
+  for (int turns = 0; turns < 1000 && !welcomed; ++turns) turn();
+  ASSERT_TRUE(welcomed && !node.self());
+  for (const uint32_t rank : {2, 3}) joiner.receive(job.now(), kFirst, attach(rank));
+  for (int turns = 0; turns < 1000 && !node.self(); ++turns) turn();
+  for (int turns = 0; turns < 25; ++turns) turn();
+  EXPECT_TRUE(is_live(3) && is_live(4));
+}
+
 }  // namespace
 }  // namespace pset
