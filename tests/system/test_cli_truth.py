@@ -47,7 +47,7 @@ def test_a_repair_after_which_nobody_meets_is_no_recovery(job):
 
 
 def test_spares_on_a_drained_node_are_not_counted_as_left(job):
-    job.json("publish", "delete", "coupled", "remove", "ocean", "ocean/0,ocean/3")
+    job.json("publish", "remove", "ocean", "ocean/0,ocean/3")
     assert job.json("drain", 0)["spares"] == 1
     status = job.status()
     assert status["spares"] == report(job)[0]["spares"] == 1
