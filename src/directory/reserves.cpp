@@ -63,7 +63,7 @@ class Survey {
     if (directory_.spare_count() == 0) return;
     std::map<Unusable, UnusableSpares> unusable;
     const auto note = [&](Unusable why, NodeId node, uint32_t count) {
-      UnusableSpares& spares = unusable.try_emplace(why, why).first->second;
+      UnusableSpares& spares = unusable.try_emplace(why, UnusableSpares{why}).first->second;
       spares.count += count;
       spares.nodes.set(node);
     };
@@ -112,7 +112,7 @@ class Survey {
       if (!is_vacant(slot)) return;
       const std::optional<CrashBar> bar = directory_.faults().bar(owner(slot), wall_time_);
       const Unfilled why = why_vacant(owner(slot), bar);
-      VacantRanks& group = groups.try_emplace(why, set.id, Runs(), why).first->second;
+      VacantRanks& group = groups.try_emplace(why, VacantRanks{set.id, {}, why}).first->second;
       if (bar && why == Unfilled::kCrashes) {
         group.until = group.ranks.empty() ? bar->until : std::min(group.until, bar->until);
       }
