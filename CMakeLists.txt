@@ -11,6 +11,7 @@ if(PROJECT_IS_TOP_LEVEL OR CMAKE_Fortran_COMPILER_LOADED)
   set(fortran_wanted ON)
 endif()
 option(PSET_FORTRAN "Build the Fortran module" ${fortran_wanted})
+option(PSET_PMIX "Build pset-pmix, with which pset launch serves Open MPI" ${PROJECT_IS_TOP_LEVEL})
 option(PSET_MPI "Build the MPI library; needs Open MPI 5" OFF)
 set(PSET_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
 

@@ -1,7 +1,10 @@
-pset_library(cli pset::static pset_local pset_layout_file pset_storage pset_wire pset_agreement
+pset_library(cli pset_launch pset::static pset_local pset_layout_file pset_storage pset_wire pset_agreement
              CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_compile_definitions(pset_cli PRIVATE PSET_VERSION="${PROJECT_VERSION}")
 
 add_executable(pset_command main.cpp)
 set_target_properties(pset_command PROPERTIES OUTPUT_NAME pset)
 target_link_libraries(pset_command PRIVATE pset_cli)
+if(PSET_PMIX)
+  add_dependencies(pset_command pset-pmix)
+endif()

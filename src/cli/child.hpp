@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "launch/process.hpp"
 
 namespace pset::cli {
 
@@ -19,22 +20,19 @@ struct Launch {
   std::map<std::string, std::string> variables;  // on top of our own environment
   std::filesystem::path output;                  // for stdout and stderr; empty to share ours
   bool outlives_us = false;                      // if not, the kernel kills it when we die
+  bool reads_input = false;                      // ours; if not, /dev/null
 };
 
-struct Exit {
-  pid_t pid = 0;
-  int status = 0;  // as a shell gives it: 128 + the signal, if one killed it
-  bool killed = false;
+using launch::Exit;
 
-  // "exited with status 1", or "was killed by SIGSEGV".
-  [[nodiscard]] std::string describe() const;
-};
+// One that is installed in the same folder as this program.
+[[nodiscard]] std::filesystem::path program_beside_us(const std::string& name);
 
 // Our child processes. Each leads a session of its own, so that a terminal's signals reach only us,
 // and whatever it has started ends with it.
 //
-// While this exists, SIGINT, SIGTERM and SIGHUP are held back for pause(). Make it before any
-// thread.
+// While this exists, SIGINT, SIGTERM, SIGHUP, SIGUSR1 and SIGUSR2 are held back for pause(). Make
+// it before any thread.
 class Children {
  public:
   Children();
@@ -53,7 +51,8 @@ class Children {
   void release() { running_.clear(); }
 
   // Sleeps until a child exits, or for `limit`. Throws Interrupted if we are asked to stop.
-  void pause(Duration limit) const;
+  // Returns SIGUSR1 or SIGUSR2 if one has come, or else 0.
+  int pause(Duration limit) const;  // NOLINT(modernize-use-nodiscard): most callers ignore both
 
  private:
   sigset_t held_{};
@@ -62,7 +61,7 @@ class Children {
 
 struct Interrupted {
   int signal = 0;
-  [[nodiscard]] int exit_code() const { return 128 + signal; }
+  [[nodiscard]] int exit_code() const { return launch::status_for(signal); }
 };
 
 }  // namespace pset::cli

@@ -20,7 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kMaxLocalNodes = 4000;
 constexpr const char* kLockName = "cluster.lock";
 
 // Says how far a step has come, if it takes long.
@@ -142,7 +141,7 @@ LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
 
 JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Children& children,
                           bool outlive_us) {
-  const fs::path psetd = fs::read_symlink("/proc/self/exe").replace_filename("psetd");
+  const fs::path psetd = program_beside_us("psetd");
   const std::vector<Address> addresses = free_addresses(plan.nodes);
   set_last_job_aside();
   write_hosts(state_ / "hosts", addresses, plan.nodes_per_rack);

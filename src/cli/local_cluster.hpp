@@ -17,6 +17,8 @@ namespace pset::cli {
 // After the job's end, daemons pass it on, record it and exit by themselves within this time.
 constexpr Duration kTimeToStop = std::chrono::seconds(2);
 
+constexpr uint32_t kMaxLocalNodes = 4000;
+
 struct ClusterPlan {
   uint32_t nodes = 3;
   uint32_t nodes_per_rack = 0;  // 0 names no racks

@@ -5,6 +5,7 @@ int main(int argc, char** argv) {
   Commands commands;
   commands.begin_group("Starting and ending");
   add_run(commands);
+  add_launch(commands);
   add_up_down(commands);
   add_hosts(commands);
   add_init(commands);

@@ -1,6 +1,5 @@
 // pset run
 #include <map>
-#include <set>
 
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
@@ -9,6 +8,7 @@
 #include "cli/local_cluster.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
+#include "cli/workload.hpp"
 
 namespace pset::cli {
 namespace {
@@ -20,27 +20,18 @@ struct RunOptions {
   uint32_t spares = 0;
   Duration patience = std::chrono::seconds(60);
   Duration grace = std::chrono::seconds(10);
-  std::vector<std::string> program;
+  bool mpi = false;
+  uint32_t spare_nodes = 0;
+  LaunchFlags launch;
 };
 
-struct Ranks {
-  std::set<uint32_t> all;
-  size_t needed = 0;  // how many must finish: those whose sets can't shrink, and one at least
-};
-
-Ranks ranks_of(const Layout& layout, uint32_t extra_spares) {
-  Ranks ranks;
-  std::set<uint32_t> needed;
-  for (const LayoutSet& set : layout.sets) {
-    const std::vector<uint32_t> named = expand(set.ranks);
-    ranks.all.insert(named.begin(), named.end());
-    if (set.repair != PSET_REPAIR_SHRINK) needed.insert(named.begin(), named.end());
+Workload workload_for(const Context& context, const RunOptions& options, const Layout& layout) {
+  const Venue venue{state_directory(context.dir), options.cluster.nodes, options.spare_nodes};
+  if (venue.nodes + venue.spare_nodes > kMaxLocalNodes) {
+    throw Failure(PSET_BAD_ARGUMENT, "a local cluster has {} nodes at most", kMaxLocalNodes);
   }
-  for (const uint32_t rank : expand(layout.spares)) ranks.all.insert(rank);
-  if (ranks.all.empty()) throw Failure(PSET_BAD_ARGUMENT, "the layout names no rank to launch");
-  for (uint32_t spare = 0; spare < extra_spares; ++spare) ranks.all.insert(*ranks.all.rbegin() + 1);
-  ranks.needed = std::max<size_t>(needed.size(), 1);
-  return ranks;
+  return options.mpi ? launchers_for(venue, layout, options.launch, options.grace, context.program)
+                     : ranks_for(venue, layout, options.spares, context.program);
 }
 
 bool has_vacancy(const Daemon& daemon, const SetName& set) {
@@ -70,18 +61,20 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting) {
 // One job from its launch to its end.
 class Supervisor {
  public:
-  Supervisor(const std::filesystem::path& state, const RunOptions& options)
+  Supervisor(const Context& context, const RunOptions& options)
       : options_(options),
-        state_(state),
+        state_(state_directory(context.dir)),
         init_(options.cluster.job.request()),
-        ranks_(ranks_of(init_.layout, options.spares)),
-        cluster_(state) {}
+        workload_(workload_for(context, options, init_.layout)),
+        cluster_(state_) {}
 
   End run() {
     End end;
     Duration grace = options_.grace;
     try {
-      cluster_.start(options_.cluster, init_, children_, false);
+      ClusterPlan plan = options_.cluster;
+      plan.nodes += options_.spare_nodes;
+      cluster_.start(plan, init_, children_, false);
       launch();
       end = await_end();
     } catch (const Interrupted& interrupted) {
@@ -89,6 +82,7 @@ class Supervisor {
       grace = Duration::zero();
     }
     try {
+      if (options_.mpi) await_launchers();
       await_exits(grace);
     } catch (const Interrupted&) {
       progress("stopping what is left of the job");
@@ -98,13 +92,8 @@ class Supervisor {
 
  private:
   void launch() {
-    for (const uint32_t rank : ranks_.all) {
-      const Launch launch{
-          .arguments = options_.program,
-          .variables = {{"PSET_DIR", node_directory(state_, rank % options_.cluster.nodes)},
-                        {"PSET_RANK", std::to_string(rank)},
-                        {"PSET_LAUNCH", "0"}}};
-      running_[children_.start(launch, state_ / fmt::format("rank{}.pid", rank))] = rank;
+    for (const Workload::Process& process : workload_.processes) {
+      running_[children_.start(process.launch, process.pid_file)] = process.name;
       children_.pause(Duration::zero());
     }
     launched_ = unhindered_ = working_ = current_time();
@@ -112,7 +101,7 @@ class Supervisor {
 
   End await_end() {
     while (true) {
-      children_.pause(kLookInterval);
+      if (const int warning = children_.pause(kLookInterval)) signal_workload(warning);
       const std::vector<Exit> exits = children_.reap();
       const std::optional<End> ended = find_end(state_).value_or(std::nullopt);
       for (const Exit& exit : exits) note(exit, !ended);
@@ -121,12 +110,16 @@ class Supervisor {
     }
   }
 
+  void signal_workload(int signal) const {
+    for (const auto& [pid, name] : running_) kill(-pid, signal);
+  }
+
   void note(const Exit& exit, bool tell) {
     const auto rank = running_.extract(exit.pid);
     if (rank && exit.status == 0) ++finished_;
     if (rank && first_failure_ == 0) first_failure_ = exit.status;
     if (!tell || exit.status == 0) return;
-    progress(rank ? fmt::format("rank {} {}", rank.mapped(), exit.describe())
+    progress(rank ? fmt::format("{} {}", rank.mapped(), exit.describe())
                   : fmt::format("node {}'s daemon {}", cluster_.node_of(exit.pid).value_or(0),
                                 exit.describe()));
   }
@@ -145,7 +138,7 @@ class Supervisor {
 
   // How the job ends, if its program will never end it.
   std::optional<End> judge() {
-    const int status = finished_ >= ranks_.needed ? 0 : std::max(first_failure_, 1);
+    const int status = finished_ >= workload_.needed ? 0 : std::max(first_failure_, 1);
     if (running_.empty()) return End{status, "every process has exited"};
     const Result<Daemon> daemon = find_daemon(state_);
     const std::string why =
@@ -154,7 +147,7 @@ class Supervisor {
     if (current_time() - unhindered_ > options_.patience) {
       return End{status, fmt::format("for {}, {}", format_duration(options_.patience), why)};
     }
-    if (!daemon || daemon->status.live > daemon->status.spares ||
+    if (options_.mpi || !daemon || daemon->status.live > daemon->status.spares ||
         running_.size() > daemon->status.spares) {
       working_ = current_time();
     }
@@ -170,6 +163,16 @@ class Supervisor {
       std::ignore = admin::call(daemon->dir, admin::Submit{end});
     }
     return find_end(state_).value_or(std::nullopt).value_or(end);
+  }
+
+  // Each gives its ranks their grace, and then passes on the last of their output.
+  void await_launchers() {
+    signal_workload(SIGTERM);
+    signal_workload(SIGCONT);
+    while (!running_.empty()) {
+      children_.pause(kLookInterval);
+      for (const Exit& exit : children_.reap()) note(exit, false);
+    }
   }
 
   // Processes may have results to write, and daemons their logs. Frozen ones are woken for it.
@@ -191,11 +194,11 @@ class Supervisor {
   const RunOptions& options_;
   std::filesystem::path state_;
   admin::Init init_;
-  Ranks ranks_;
+  Workload workload_;
   LocalCluster cluster_;
   Children children_;
-  std::map<pid_t, uint32_t> running_;  // with their ranks
-  size_t finished_ = 0;                // ranks that exited with 0
+  std::map<pid_t, std::string> running_;  // of the workload, with their names
+  size_t finished_ = 0;                   // those that exited with 0
   int first_failure_ = 0;
   bool warned_ = false;  // of the present obstacle
   Time launched_;
@@ -204,8 +207,13 @@ class Supervisor {
 };
 
 int run(const Context& context, const RunOptions& options) {
-  const End end = Supervisor(state_directory(context.dir), options).run();
-  return conclude(context.out, end);
+  const End end = Supervisor(context, options).run();
+  if (!options.mpi || context.out.is_json()) return conclude(context.out, end);
+  // As under mpiexec, standard output is the program's alone.
+  if (end.status != 0) {
+    progress(fmt::format("the job has ended with status {}: {}", end.status, end.reason));
+  }
+  return launch::to_exit_status(end.status);
 }
 
 }  // namespace
@@ -215,12 +223,21 @@ void add_run(Commands& commands) {
       commands.add("run", "Run a whole job on this machine; exit with its status", run);
   options.cluster.add_flags(app);
   app.get_option("--layout")->required();
-  app.add_option("--spares", options.spares, "Spares to launch beyond the layout's")
-      ->check(CLI::Range(0U, kMaxProcesses));
+  CLI::Option* spares =
+      app.add_option("--spares", options.spares, "Spares to launch beyond the layout's")
+          ->check(CLI::Range(0U, kMaxProcesses));
   add_duration(app, "--patience", options.patience, "End a job that can't go on for this long");
   add_duration(app, "--grace", options.grace, "How long processes may outlive the job's end");
-  app.positionals_at_end();  // the program's flags are never ours, with or without "--"
-  app.add_option("program", options.program, "After --, the program and its arguments")->required();
+  CLI::Option* mpi =
+      app.add_flag("--mpi", options.mpi, "Run an MPI program, with pset launch on each node");
+  spares->excludes(mpi);
+  app.add_option("--spare-nodes", options.spare_nodes, "Idle nodes, beyond --nodes")
+      ->check(CLI::Range(0U, kMaxLocalNodes))
+      ->needs(mpi);
+  for (CLI::Option* flag : options.launch.add_flags(app, "as few as hold the layout")) {
+    flag->needs(mpi);
+  }
+  add_program(app);
 }
 
 }  // namespace pset::cli

@@ -1,0 +1,131 @@
+// pset launch, pset checkpoint
+#include <thread>
+
+#include "base/api_handles.hpp"
+#include "base/duration.hpp"
+#include "cli/commands.hpp"
+#include "cli/daemons.hpp"
+#include "cli/job_log.hpp"
+#include "cli/launch_flags.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/observer.hpp"
+#include "launch/launcher.hpp"
+#include "launch/process.hpp"
+
+namespace pset::cli {
+namespace {
+
+struct LaunchOptions {
+  LaunchFlags flags;
+  std::optional<uint32_t> first_rank;
+  Duration grace = launch::Policy().grace;
+  Duration patience = launch::Plan().patience;
+  bool supervised = false;
+};
+
+// The daemon's status once it has a seat in a job, or the job has ended.
+admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
+  for (Time heard = current_time();; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<admin::Status> status = admin::call(dir, admin::GetStatus{});
+    if (status && status->self && status->applied != Index() && JobLog(dir).last() != Index()) {
+      return *status;
+    }
+    if (status) heard = current_time();
+    if (current_time() - heard < patience) continue;
+    if (const auto end = find_end(dir).value_or(std::nullopt)) return {.ended = end};
+    throw Failure(status.error());
+  }
+}
+
+// From the log, since a daemon forgets the layout once its sets exist.
+Layout layout_of(const std::filesystem::path& dir) {
+  for (const Change& change : JobLog::batch_of(*JobLog(dir).entry(Index(1))).changes) {
+    if (change.layout) return *change.layout;
+  }
+  return {};
+}
+
+int launch(const Context& context, const LaunchOptions& options) {
+  if (is_local_cluster(context.dir)) {
+    throw Failure(PSET_BAD_ARGUMENT, "{} is a whole cluster's; give one daemon's, such as {}",
+                  context.dir.string(), node_directory(context.dir, 0).string());
+  }
+  LaunchFlags flags = options.flags;
+  if (flags.slots == 0) flags.slots = std::min(core_count(), launch::kMaxSlots);
+  std::ignore = flags.all_programs(context.program);  // to fail before any waiting
+  launch::hold_signals({SIGUSR1, SIGUSR2});
+  const admin::Status status = await_job(context.dir, options.patience);
+  if (status.ended) return conclude(context.out, *status.ended);
+
+  const Layout layout = layout_of(context.dir);
+  launch::Plan plan = flags.plan(layout, context.program);
+  plan.dir = context.dir;
+  plan.first_rank = options.first_rank.value_or(status.self.value_or(NodeId()).value * plan.slots);
+  const std::filesystem::path helper = program_beside_us("pset-pmix");
+  if (exists(helper)) plan.pmix_helper = helper;
+  plan.policy.grace = options.grace;
+  plan.policy.ride_through = status.settings.node_timeout / 2;
+  plan.policy.tells_end = !options.supervised;
+  plan.frozen_limit = status.settings.process_timeout;
+  plan.patience = options.patience;
+  const uint64_t slots = uint64_t{status.roster_size} * plan.slots;
+  if (plan.first_rank == 0 && !options.first_rank && slots < named_ranks(layout)) {
+    progress(fmt::format("the layout has {} ranks, and {} nodes of {} slots hold only {}",
+                         named_ranks(layout), status.roster_size, plan.slots, slots));
+  }
+  return must(launch::run_launcher(plan));
+}
+
+struct CheckpointOptions {
+  int64_t value = 0;
+  Duration timeout = std::chrono::seconds(60);
+};
+
+int checkpoint(const Context& context, const CheckpointOptions& options) {
+  pset_result world{};
+  check(pset_world(&world));
+  const ViewHandle view(world.view);
+  const SetHandle set(world.set);
+  const pset_options observing{.directory = context.dir.c_str(), .role = PSET_ROLE_OBSERVER};
+  const int64_t timeout_ms = options.timeout / std::chrono::milliseconds(1);
+  pset_process* attached = nullptr;
+  check(pset_attach(&observing, timeout_ms, &attached));
+  const ProcessHandle process(attached);
+
+  const SetName name{pset_set_name(set.get()), Version(pset_set_version(set.get()))};
+  const Time deadline = current_time() + options.timeout;
+  pset_status status = PSET_UNKNOWN;
+  do {
+    status = pset_commit(attached, name.name.c_str(), name.version.value, options.value, timeout_ms,
+                         nullptr);
+  } while ((status == PSET_UNKNOWN || status == PSET_NO_QUORUM) && current_time() < deadline);
+  check(status);
+  if (context.out.is_json()) {
+    context.out.say({{"checkpoint", options.value}},
+                    fmt::format("{} has committed checkpoint {}", to_string(name), options.value));
+  }
+  return kExitOk;
+}
+
+}  // namespace
+
+void add_launch(Commands& commands) {
+  auto [app, options] = commands.add(
+      "launch", "Run this node's ranks of an MPI job, and restart them after a fault", launch);
+  options.flags.add_flags(app, "its cores");
+  app.add_option("--first-rank", options.first_rank,
+                 "The first slot's rank in the layout [the node's number times its slots]")
+      ->check(CLI::Range(0U, kMaxProcesses));
+  add_duration(app, "--grace", options.grace, "How long ranks that are asked to exit may take");
+  add_duration(app, "--patience", options.patience, "Give up when no daemon answers for this long");
+  app.add_flag("--supervised", options.supervised)->group("");  // pset run tells of the job's end
+  add_program(app);
+
+  auto committing = commands.add(
+      "checkpoint", "From a rank: commit a number that the next world is told", checkpoint);
+  committing.app.add_option("value", committing.options.value, "The checkpoint that is complete")
+      ->required();
+  add_duration(committing.app, "--timeout", committing.options.timeout, "Give up after this long");
+}
+
+}  // namespace pset::cli

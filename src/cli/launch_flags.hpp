@@ -1,0 +1,36 @@
+// What to run in a world, and how. `pset launch` and `pset run --mpi` take the same flags for it.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
+
+#include "directory/layout.hpp"
+#include "launch/plan.hpp"
+
+namespace pset::cli {
+
+struct LaunchFlags {
+  uint32_t slots = 0;  // 0 for the command's default
+  std::string set;
+  std::vector<std::string> programs;  // SET=COMMAND
+  bool label = false;
+  uint32_t max_crashes = launch::Policy().max_crashes;
+  Duration init_limit = launch::Plan().init_limit;
+
+  // Returns the options that it adds.
+  std::vector<CLI::Option*> add_flags(CLI::App& app, const std::string& default_slots);
+  // The same flags as words, for `pset launch`.
+  [[nodiscard]] std::vector<std::string> words() const;
+  // `program` is for the ranks that `programs` leave. Fails if one of them can't be run.
+  [[nodiscard]] std::vector<launch::Program> all_programs(
+      const std::vector<std::string>& program) const;
+  // All that the flags and the layout settle. Fails if they don't fit each other.
+  [[nodiscard]] launch::Plan plan(const Layout& layout,
+                                  const std::vector<std::string>& program) const;
+};
+
+// Those that may run on this machine.
+[[nodiscard]] uint32_t core_count();
+
+}  // namespace pset::cli

@@ -1,0 +1,83 @@
+#include "launch/connection.hpp"
+
+#include <sys/socket.h>
+
+#include <array>
+
+namespace pset::launch {
+
+Result<Descriptor> Connection::open() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return fail_errno("make a socket");
+  }
+  *this = Connection(Descriptor(ends[0]));
+  return Descriptor(ends[1]);
+}
+
+void Connection::watch(Poller& poller, std::function<void()> on_input) {
+  auto on_ready = [this, on_input = std::move(on_input)] {
+    exchange();
+    on_input();
+  };
+  poller.add(socket_.get(), std::move(on_ready), !output_.empty());
+}
+
+void Connection::exchange() {
+  if (!socket_) return;
+  flush();
+  static std::array<char, 65536> buffer;
+  const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  if (count > 0) {
+    input_.append(buffer.data(), count);
+  } else if (count == 0 || (errno != EAGAIN && errno != EINTR)) {
+    socket_ = {};
+  }
+}
+
+void Connection::write(std::string_view bytes) {
+  if (!socket_) return;
+  output_ += bytes;
+  flush();
+}
+
+void Connection::flush() {
+  if (output_.empty()) return;
+  const ssize_t count = send(socket_.get(), &output_[written_], output_.size() - written_,
+                             MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (count > 0) written_ += count;
+  if (written_ == output_.size() || (count < 0 && errno != EAGAIN && errno != EINTR)) {
+    output_ = {};
+    written_ = 0;
+  }
+}
+
+std::optional<std::string> Connection::take_line() {
+  const size_t end = input_.find('\n');
+  if (end == std::string::npos) return std::nullopt;
+  std::string line = input_.substr(0, end);
+  input_.erase(0, end + 1);
+  return line;
+}
+
+std::optional<std::string> Connection::take_frame() {
+  const size_t end = input_.find('\n');
+  if (end == std::string::npos) return std::nullopt;
+  const size_t size = std::stoull(input_.substr(0, end));
+  if (input_.size() - end - 1 < size) return std::nullopt;
+  std::string bytes = input_.substr(end + 1, size);
+  input_.erase(0, end + 1 + size);
+  return bytes;
+}
+
+void write_all(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::write(descriptor, bytes.data(), bytes.size());
+    if (count < 0 && errno != EAGAIN && errno != EINTR) return;
+    if (count > 0) bytes.remove_prefix(count);
+    pollfd room{descriptor, POLLOUT};
+    if (!bytes.empty()) poll(&room, 1, -1);
+  }
+}
+
+}  // namespace pset::launch

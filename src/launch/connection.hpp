@@ -1,0 +1,59 @@
+// One end of a stream socket to a child, with buffers. It carries lines or encoded messages.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/codec.hpp"
+#include "base/descriptor.hpp"
+#include "launch/poller.hpp"
+
+namespace pset::launch {
+
+class Connection {
+ public:
+  Connection() = default;
+  explicit Connection(Descriptor socket) : socket_(std::move(socket)) {}
+
+  // Makes a new socket, and returns its other end, which blocks.
+  [[nodiscard]] Result<Descriptor> open();
+  [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
+  void close() { *this = {}; }
+
+  // `on_input` is called after each exchange().
+  void watch(Poller& poller, std::function<void()> on_input);
+  // Writes and reads what it can without blocking. At the end of input it is no longer open.
+  void exchange();
+
+  void write(std::string_view bytes);
+  [[nodiscard]] std::optional<std::string> take_line();
+  [[nodiscard]] size_t unread_bytes() const { return input_.size(); }
+
+  template <class Message>
+  [[nodiscard]] static std::string frame(const Message& message) {
+    std::string bytes = encode(message);
+    return bytes.insert(0, fmt::format("{}\n", bytes.size()));
+  }
+  // Only for a peer that is our own program.
+  template <class Message>
+  [[nodiscard]] std::optional<Message> take() {
+    const std::optional<std::string> bytes = take_frame();
+    if (!bytes) return std::nullopt;
+    return decode<Message>(*bytes).value();
+  }
+
+ private:
+  void flush();
+  [[nodiscard]] std::optional<std::string> take_frame();
+
+  Descriptor socket_;
+  std::string input_;
+  std::string output_;
+  size_t written_ = 0;  // of output_
+};
+
+// Blocks until all is written, or the descriptor fails.
+void write_all(int descriptor, std::string_view bytes);
+
+}  // namespace pset::launch

@@ -1,0 +1,31 @@
+#include "launch/crashes.hpp"
+
+#include <algorithm>
+#include <csignal>
+
+#include "launch/process.hpp"
+
+namespace pset::launch {
+namespace {
+
+bool is_own_making(const Ending& crash) {
+  return crash.kind == Ending::Kind::kSignalled && crash.status != status_for(SIGKILL) &&
+         crash.status != status_for(SIGTERM);
+}
+
+bool are_alike(const Ending& one, const Ending& other) {
+  return one.rank == other.rank || (is_own_making(one) && one.status == other.status);
+}
+
+}  // namespace
+
+bool Crashes::note(const Ending& crash, Duration lifetime) {
+  const auto is_alike = [&](const Ending& earlier) { return are_alike(crash, earlier); };
+  // A bug that strikes long after each restart must still end the job.
+  if (lifetime >= kLongLife) std::erase_if(crashes_, std::not_fn(is_alike));
+  crashes_.push_back(crash);
+  return std::ranges::count_if(crashes_, is_alike) >= limit_ ||
+         crashes_.size() >= size_t{kUnlikeFactor} * limit_;
+}
+
+}  // namespace pset::launch

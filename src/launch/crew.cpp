@@ -1,0 +1,169 @@
+#include "launch/crew.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "launch/environment.hpp"
+#include "local/admin.hpp"
+
+namespace pset::launch {
+namespace {
+
+constexpr Duration kFirstLook = std::chrono::milliseconds(10);
+constexpr Duration kLookInterval = std::chrono::milliseconds(500);
+
+// A file is read from its start by each world.
+int input_for(const LocalRank& rank) {
+  if (rank.rank != 0) return -1;
+  lseek(STDIN_FILENO, 0, SEEK_SET);
+  return STDIN_FILENO;
+}
+
+}  // namespace
+
+Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, std::deque<Event>& events)
+    : plan_(plan),
+      scratch_(scratch),
+      relay_(relay),
+      events_(events),
+      ranks_(scratch.sessions()),
+      needs_pmix_(!plan.pmix_helper.empty()) {
+  prepare();
+}
+
+void Crew::start(const World& world, const Descriptor& world_file) {
+  prepare();
+  Berth berth = std::exchange(next_, std::nullopt).value_or(Berth());
+  Voyage& voyage = present_.emplace(Voyage{world, world_file, berth.folder});
+  if (Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, world.stamp})) {
+    voyage.wire_up.emplace(world, std::move(*fence), std::move(berth.helper), events_);
+  } else {
+    events_.emplace_back(Unfit{fence.error().message});
+  }
+}
+
+void Crew::signal(int signal) {
+  if (!present_) return;
+  ranks_.signal(signal);
+  if (signal == SIGSTOP || signal == SIGCONT) {
+    present_->stopped = signal == SIGSTOP;
+  } else if (signal != SIGUSR1 && signal != SIGUSR2) {
+    present_->unstarted = false;
+  }
+}
+
+void Crew::kill() {
+  if (present_) present_->unstarted = false;
+  ranks_.kill();
+}
+
+void Crew::watch(Poller& poller) {
+  if (present_ && present_->wire_up) present_->wire_up->watch(poller);
+}
+
+void Crew::serve(Time now) {
+  for (const Ranks::Exited& exit : ranks_.reap()) {
+    const Stage stage =
+        present_->wire_up->note_exit(exit.position, exit.status == 0 && !exit.loaded_mpi);
+    events_.emplace_back(
+        RankExited{present_->world.local[exit.position].rank, exit.status,
+                   std::max(stage, exit.loaded_mpi ? Stage::kLoaded : Stage::kUnknown)});
+  }
+  if (!present_) return;
+  std::optional<WireUp>& wire_up = present_->wire_up;
+  if (present_->unstarted) {
+    // Not while there are events: one may say that the world is over.
+    if (events_.empty() && wire_up->is_ready() && !present_->stopped) start_ranks(now);
+    return;
+  }
+  const std::array spared{scratch_.janitor(), wire_up ? wire_up->helper_pid() : 0,
+                          next_ && next_->helper ? next_->helper->pid() : 0};
+  if (ranks_.clear(spared)) {
+    litter_.push_back(present_->folder);
+    present_.reset();
+    events_.emplace_back(RanksGone{});
+  } else if (now >= next_look() && wire_up) {
+    look(now);
+  }
+}
+
+void Crew::tidy() {
+  for (const std::filesystem::path& folder : std::exchange(litter_, {})) Scratch::remove(folder);
+  if (present_ && present_->wire_up && present_->wire_up->speaks_pmi()) needs_pmix_ = false;
+  // Not before the ranks have had the cores for their own start.
+  constexpr Duration kTimeToSettle = std::chrono::seconds(1);
+  if (present_ && present_->looked - present_->started >= kTimeToSettle) prepare();
+}
+
+Duration Crew::longest_wait(Time now) const {
+  return present_ && !present_->unstarted ? next_look() - now : Duration::max();
+}
+
+void Crew::prepare() {
+  if (next_) return;
+  next_ = {scratch_.make_folder()};
+  if (!needs_pmix_) return;
+  if (auto helper = PmixHelper::start(plan_.pmix_helper, next_->folder, relay_.own_errors())) {
+    next_->helper = std::move(*helper);
+  } else {
+    events_.emplace_back(Unfit{helper.error().message});
+  }
+}
+
+void Crew::start_ranks(Time now) {
+  present_->unstarted = false;
+  present_->started = present_->looked = now;
+  for (size_t position = 0; position < present_->world.local.size(); ++position) {
+    if (const Result<> started = start_rank(position); !started) {
+      constexpr int kNotFound = 127;
+      relay_.say(started.error().message);
+      events_.emplace_back(RankExited{present_->world.local[position].rank, kNotFound});
+      return;
+    }
+  }
+}
+
+Result<> Crew::start_rank(size_t position) {
+  const World& world = present_->world;
+  const LocalRank& rank = world.local[position];
+  const Relay::Outlets outlets = relay_.assign(rank.slot, rank.rank);
+  Command command{
+      .arguments = plan_.programs[rank.program].arguments,
+      .variables = variables_for(plan_, world, rank, present_->folder, present_->world_file),
+      .descriptors = {input_for(rank), outlets.output, outlets.errors}};
+  return present_->wire_up->connect(position, command).and_then([&](const Descriptor& /*socket*/) {
+    return ranks_.start(command);
+  });
+}
+
+void Crew::look(Time now) {
+  // Time in which we did not run, as when the whole job is suspended, counts against nobody.
+  const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
+  if (present_->stopped) return;
+  const World& world = present_->world;
+  const auto is_silent = [&](size_t position) {
+    return world.size() > 1 && present_->wire_up->stage(position) == Stage::kUnknown;
+  };
+  for (const Ranks::Look& look : ranks_.look(elapsed, is_silent)) {
+    const uint32_t rank = world.local[look.position].rank;
+    if (look.stopped_for >= plan_.frozen_limit) {
+      if (is_held()) return;
+      events_.emplace_back(RankFailed{Ending::Kind::kFrozen, rank, status_for(SIGKILL)});
+    } else if (plan_.init_limit != Duration() && look.loaded_for >= plan_.init_limit) {
+      events_.emplace_back(RankFailed{Ending::Kind::kSingleton, rank});
+    }
+  }
+}
+
+// Often at first, to see the MPI library of a program that runs only for a moment.
+Time Crew::next_look() const {
+  return present_->looked +
+         std::clamp((present_->looked - present_->started) / 2, kFirstLook, kLookInterval);
+}
+
+bool Crew::is_held() const {
+  const Result<admin::Status> status = admin::call(plan_.dir, admin::GetStatus{}, kTickInterval);
+  return !status || status->held;
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,97 @@
+#include "launch/ending.hpp"
+
+#include <csignal>
+
+#include "launch/process.hpp"
+#include "launch/world.hpp"
+
+namespace pset::launch {
+namespace {
+
+using Kind = Ending::Kind;
+
+constexpr Duration kTick{16};
+constexpr uint64_t kTicks = uint64_t{1} << 28;
+constexpr uint64_t kKinds = 16;
+constexpr uint64_t kStatuses = 256;
+
+// A rank's peers may notice that it was killed, and abort, before its own launcher does. So a kill
+// comes before every failure whatever the clocks say. SIGABRT and SIGPIPE are what those peers may
+// die of, so they are ordered by time like exits.
+uint64_t precedence(const Ending& ending) {
+  switch (ending.kind) {
+    case Kind::kOutOfTouch:
+      return 0;
+    case Kind::kSignalled:
+      return ending.status == status_for(SIGABRT) || ending.status == status_for(SIGPIPE) ? 2 : 1;
+    case Kind::kFrozen:
+    case Kind::kServerLost:
+      return 1;
+    case Kind::kSuperseded:
+      return 3;
+    case Kind::kFinished:
+      return 4;
+    case Kind::kAbsent:
+      return 5;
+    default:
+      return 2;
+  }
+}
+
+}  // namespace
+
+bool Ending::is_crash() const { return kind >= Kind::kSignalled && kind <= Kind::kServerLost; }
+
+bool Ending::is_failure() const { return kind >= Kind::kAborted && kind <= Kind::kTooMuchData; }
+
+std::string Ending::describe() const {
+  switch (kind) {
+    case Kind::kSignalled:
+    case Kind::kExited:
+      return Exit{.status = status, .killed = kind == Kind::kSignalled}.describe();
+    case Kind::kFrozen:
+      return "was frozen";
+    case Kind::kServerLost:
+      return "lost its PMIx server";
+    case Kind::kAborted:
+      return fmt::format("called MPI_Abort with status {}", status);
+    case Kind::kUnfinalized:
+      return "exited without calling MPI_Finalize";
+    case Kind::kNoInit:
+      return "exited without calling MPI_Init, where other ranks wait for it";
+    case Kind::kSingleton:
+      return "loaded an MPI library that never called the launcher, as in a world of size 1: the "
+             "library must speak PMI-1 or PMIx, Open MPI needs pset-pmix beside pset, and a "
+             "wrapper "
+             "must pass on the environment and $PMI_FD";
+    case Kind::kOtherMpi:
+      return "has another kind of MPI library than other ranks";
+    case Kind::kTooMuchData:
+      return "gave more to MPI's start-up exchange than a fence can carry";
+    case Kind::kOutOfTouch:
+      return "was out of touch";
+    default:
+      return "did not fail";
+  }
+}
+
+int64_t Ending::pack() const {
+  uint64_t value = precedence(*this);
+  value = value * kTicks + static_cast<uint64_t>(wall_time / kTick) % kTicks;
+  value = value * kMaxWorldSize + rank % kMaxWorldSize;
+  value = value * kKinds + static_cast<uint64_t>(kind);
+  return static_cast<int64_t>(value * kStatuses + status);
+}
+
+Ending Ending::unpack(int64_t value) {
+  auto rest = static_cast<uint64_t>(value);
+  const auto take = [&](uint64_t range) { return std::exchange(rest, rest / range) % range; };
+  Ending ending;
+  ending.status = take(kStatuses);
+  ending.kind = std::min(static_cast<Kind>(take(kKinds)), Kind::kAbsent);
+  ending.rank = take(kMaxWorldSize);
+  ending.wall_time = kTick * static_cast<int64_t>(take(kTicks));
+  return ending;
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,47 @@
+// Why a world ended, as one launcher saw it. Each launcher brings its ending to the next meeting as
+// its value, and a meeting returns the least value, so all learn the same cause: the one that
+// explains the others.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/ids.hpp"
+
+namespace pset::launch {
+
+struct Ending {
+  enum class Kind : uint8_t {
+    kOutOfTouch,   // the node had stopped its ranks
+    kSignalled,    // a signal killed the rank
+    kFrozen,       // the rank stayed stopped
+    kServerLost,   // the node's PMIx server died
+    kAborted,      // the rank called MPI_Abort, or MPI did so for it
+    kExited,       // with a status other than 0
+    kUnfinalized,  // with 0, between MPI_Init and MPI_Finalize
+    kNoInit,       // with 0 and before MPI_Init, in which other ranks wait for it
+    kSingleton,    // the rank has an MPI library that never called the launcher
+    kOtherMpi,     // the ranks' MPI libraries speak different protocols
+    kTooMuchData,  // for a fence
+    kSuperseded,   // nothing was wrong here
+    kFinished,     // all of the node's ranks exited with 0
+    kAbsent        // the node had no part in the world
+  };
+
+  Kind kind = Kind::kAbsent;
+  uint32_t rank = 0;
+  uint8_t status = 0;    // as a shell gives it: 128 + the signal, if one killed the rank
+  Duration wall_time{};  // orders failures; pack() keeps it roughly, and only within 71 minutes
+
+  // It might not happen again, so the world is restarted.
+  [[nodiscard]] bool is_crash() const;
+  // The program's own, unless a process was lost beside it.
+  [[nodiscard]] bool is_failure() const;
+  // Follows a rank's name: "was killed by SIGSEGV".
+  [[nodiscard]] std::string describe() const;
+
+  [[nodiscard]] int64_t pack() const;
+  [[nodiscard]] static Ending unpack(int64_t value);
+};
+
+}  // namespace pset::launch

@@ -1,0 +1,199 @@
+#include "launch/machine.hpp"
+
+#include <csignal>
+
+#include "base/duration.hpp"
+#include "launch/process.hpp"
+
+namespace pset::launch {
+namespace {
+
+using Kind = Ending::Kind;
+
+constexpr int kCannotExecute = 126;
+constexpr int kNotFound = 127;
+
+// A wrapper script passes on its child's death by a signal as a status.
+bool is_signal(int status) { return status > status_for(0) && status <= status_for(SIGSYS); }
+
+bool never_ran(const RankExited& exited) {
+  return exited.stage < Stage::kInitialized &&
+         (exited.status == kCannotExecute || exited.status == kNotFound ||
+          exited.status == status_for(SIGILL));
+}
+
+std::string cause_of(const Met& met, bool same_shape) {
+  if (!same_shape) return "its members have changed";
+  if (met.least.kind == Kind::kOutOfTouch) return "a node was out of touch";
+  if (met.least.is_crash()) return fmt::format("{} {}", met.culprit, met.least.describe());
+  return "it has a new version";
+}
+
+}  // namespace
+
+std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
+  const Duration gap = clocks.now - std::exchange(clocks_, clocks).now;
+  const bool slept = gap > kTickInterval + policy_.ride_through;
+  if (slept && phase_ == Phase::kRunning) stop_ranks();
+  if (!slept) in_phase_ += gap;
+  std::visit([&](auto& held) { on(held); }, event);
+  return std::exchange(effects_, {});
+}
+
+void Machine::on(Met& met) {
+  if (phase_ != Phase::kWaiting) return;
+  if (const std::optional<End> end = judge(met)) {
+    phase_ = Phase::kDeciding;
+    effects_.emplace_back(EndJob{*end});
+    return;
+  }
+  const bool same_shape = worlds_ > 0 && met.world.shape == world_.shape;
+  const std::string cause = cause_of(met, same_shape);
+  world_ = std::move(met.world);
+  ++worlds_;
+  phase_ = Phase::kRunning;
+  ending_ = {.kind = Kind::kFinished};
+  started_ = clocks_.now;
+  if (world_.restarts > 0 && is_spokesman()) {
+    effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
+                                          to_string(world_.set), world_.size(), cause)});
+  }
+  effects_.emplace_back(StartRanks{});
+}
+
+std::optional<End> Machine::judge(const Met& met) {
+  if (met.world.checkpoint != world_.checkpoint) crashes_.note_progress();
+  if (worlds_ == 0 || met.world.shape != world_.shape) return std::nullopt;
+  const Ending& least = met.least;
+  const std::string what = fmt::format("{} {}", met.culprit, least.describe());
+  if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
+  if (least.is_failure()) return End{least.status, what};
+  if (least.is_crash() && crashes_.note(least, clocks_.now - started_)) {
+    return End{least.status, fmt::format("{}, which was crash number {} with no progress between",
+                                         what, crashes_.count())};
+  }
+  return std::nullopt;
+}
+
+void Machine::on(const RankExited& exited) {
+  if (!has_ranks() || exit_status_) return;
+  if (never_ran(exited) && worlds_ == 1 && world_.restarts > 0) {
+    return on(Unfit{
+        fmt::format("rank {} could not start here, with status {}", exited.rank, exited.status)});
+  }
+  if (exited.status != 0) {
+    on(RankFailed{is_signal(exited.status) ? Kind::kSignalled : Kind::kExited, exited.rank,
+                  exited.status});
+  } else if (exited.stage == Stage::kInitialized) {
+    on(RankFailed{Kind::kUnfinalized, exited.rank});
+  } else if (exited.stage == Stage::kLoaded && world_.size() > 1) {
+    on(RankFailed{Kind::kSingleton, exited.rank});
+  }
+}
+
+void Machine::on(const RankFailed& failed) {
+  if (!has_ranks() || exit_status_) return;
+  // What a rank dies of after it has aborted is no news.
+  if (ending_.is_failure() && ending_.rank == failed.rank) return;
+  note(failed.kind, failed.rank, failed.status);
+  kill_ranks();
+}
+
+void Machine::on(RanksGone /*gone*/) {
+  if (!has_ranks()) return;
+  if (exit_status_) return quit();
+  phase_ = Phase::kWaiting;
+  effects_.emplace_back(Arrive{ending_});
+}
+
+void Machine::on(Checked checked) {
+  if (phase_ != Phase::kRunning && phase_ != Phase::kStopped) return;
+  if (checked.state == PSET_STATE_CHANGED || checked.state == PSET_STATE_EVICTED) {
+    note(Kind::kSuperseded);
+    kill_ranks();
+  } else if (checked.state == PSET_STATE_OUT_OF_TOUCH && phase_ == Phase::kRunning) {
+    stop_ranks();
+  }
+}
+
+void Machine::on(Confirmed /*confirmed*/) {
+  if (phase_ != Phase::kStopped) return;
+  phase_ = Phase::kRunning;
+  effects_.emplace_back(SignalRanks{SIGCONT});
+}
+
+void Machine::on(const JobEnded& ended) {
+  if (exit_status_) return;
+  if (ended.status != 0 && policy_.tells_end && is_spokesman()) {
+    effects_.emplace_back(Say{ended.message});
+  }
+  leave(to_exit_status(ended.status), SIGTERM);
+}
+
+void Machine::on(const Unfit& unfit) {
+  if (exit_status_) return;
+  effects_.emplace_back(Say{"this node leaves the job: " + unfit.why});
+  leave(1, SIGKILL);
+}
+
+void Machine::on(Signalled signalled) {
+  if (signalled.signal == SIGUSR1 || signalled.signal == SIGUSR2) {
+    if (has_ranks()) effects_.emplace_back(SignalRanks{signalled.signal});
+  } else if (!exit_status_) {
+    leave(status_for(signalled.signal), signalled.signal);
+  } else if (signalled.signal == SIGINT && phase_ == Phase::kAsked) {
+    kill_ranks();
+  }
+}
+
+void Machine::on(Tick /*tick*/) {
+  if (phase_ == Phase::kAsked && in_phase_ >= policy_.grace) return kill_ranks();
+  if (phase_ == Phase::kKilling && in_phase_ >= kTimeToDie) {
+    effects_.emplace_back(
+        Say{fmt::format("this node leaves the job: its ranks outlived SIGKILL by {}",
+                        format_duration(kTimeToDie))});
+    quit();
+  }
+}
+
+bool Machine::has_ranks() const { return phase_ >= Phase::kRunning && phase_ <= Phase::kKilling; }
+
+bool Machine::is_spokesman() const { return !world_.local.empty() && world_.local[0].rank == 0; }
+
+void Machine::note(Kind kind, uint32_t rank, int status) {
+  // Whatever happens while a node's ranks are stopped may have happened because of that.
+  if (phase_ == Phase::kStopped) kind = Kind::kOutOfTouch;
+  const Ending ending{kind, rank, static_cast<uint8_t>(to_exit_status(status)), clocks_.wall_time};
+  if (ending.pack() < ending_.pack()) ending_ = ending;
+}
+
+void Machine::stop_ranks() {
+  phase_ = Phase::kStopped;
+  effects_.emplace_back(SignalRanks{SIGSTOP});
+  effects_.emplace_back(Confirm{});
+}
+
+void Machine::kill_ranks() {
+  if (std::exchange(phase_, Phase::kKilling) == Phase::kKilling) return;
+  in_phase_ = {};
+  effects_.emplace_back(KillRanks{});
+}
+
+// The slots stay members meanwhile, so no other world starts while these ranks save their state.
+void Machine::leave(int status, int signal) {
+  exit_status_ = status;
+  if (!has_ranks()) return quit();
+  // Stopped ranks may be of a world that is over, so they never run again.
+  if (phase_ != Phase::kRunning || signal == SIGKILL) return kill_ranks();
+  phase_ = Phase::kAsked;
+  in_phase_ = {};
+  effects_.emplace_back(SignalRanks{signal});
+  effects_.emplace_back(SignalRanks{SIGCONT});
+}
+
+void Machine::quit() {
+  phase_ = Phase::kOver;
+  effects_.emplace_back(Quit{exit_status_.value_or(1)});
+}
+
+}  // namespace pset::launch

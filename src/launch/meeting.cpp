@@ -1,0 +1,107 @@
+#include "launch/meeting.hpp"
+
+#include <algorithm>
+
+#include "base/api_handles.hpp"
+#include "base/hash.hpp"
+#include "launch/process_mapping.hpp"
+
+namespace pset::launch {
+namespace {
+
+std::vector<uint32_t> members_of(const pset_set& set) {
+  std::vector<uint32_t> members(pset_set_size(&set));
+  pset_set_members(&set, members.data(), members.size());
+  return members;
+}
+
+// Null if the view has none of that name.
+SetHandle set_in(const pset_view& view, const std::string& name) {
+  pset_set* set = nullptr;
+  pset_view_set(&view, name.c_str(), &set);
+  return SetHandle(set);
+}
+
+std::vector<std::string> sets_of(const pset_view& view, uint32_t member) {
+  std::vector<size_t> indexes(pset_view_sets_of(&view, member, nullptr, 0));
+  pset_view_sets_of(&view, member, indexes.data(), indexes.size());
+  std::vector<std::string> names;
+  names.reserve(indexes.size());
+  for (const size_t index : indexes) names.emplace_back(pset_view_name(&view, index));
+  return names;
+}
+
+uint32_t node_of(pset_process& reader, uint32_t member) {
+  pset_member_info info{};
+  pset_describe(&reader, member, &info);
+  return info.node;
+}
+
+struct Shape {
+  std::vector<Runs> sets;
+  PSET_FIELDS(sets)
+};
+
+uint64_t shape_of(const Plan& plan, const pset_result& meeting) {
+  Shape shape{{to_runs(members_of(*meeting.set))}};
+  for (const std::string& name : plan.layout_sets) {
+    const SetHandle set = set_in(*meeting.view, name);
+    shape.sets.push_back(set ? to_runs(members_of(*set)) : Runs());
+  }
+  return hash_bytes(encode(shape));
+}
+
+std::string name_of(pset_process& reader, const pset_result& meeting, uint32_t rank) {
+  const uint32_t member = pset_set_member(meeting.set, rank);
+  std::string places;
+  for (const std::string& name : sets_of(*meeting.view, member)) {
+    constexpr size_t kAmpleBytes = 200;
+    if (name == pset_set_name(meeting.set) || places.size() > kAmpleBytes) continue;
+    places +=
+        fmt::format("{}/{}, ", name, pset_set_rank(set_in(*meeting.view, name).get(), member));
+  }
+  return fmt::format("rank {} ({}on node {})", rank, places, node_of(reader, member));
+}
+
+Result<uint32_t> program_of(const Plan& plan, const LocalRank& rank) {
+  const auto found = std::ranges::find_if(plan.programs, [&](const Program& program) {
+    return program.set.empty() || std::ranges::count(rank.sets, program.set) > 0;
+  });
+  if (found != plan.programs.end()) return found - plan.programs.begin();
+  return fail(PSET_BAD_ARGUMENT, "there is no program for rank {}, which is only in {}", rank.rank,
+              fmt::join(rank.sets, ", "));
+}
+
+}  // namespace
+
+Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_result& meeting,
+                         std::span<const uint32_t> slot_ids) {
+  std::vector<uint32_t> nodes = members_of(*meeting.set);
+  if (nodes.size() > kMaxWorldSize) {
+    return fail(PSET_BAD_ARGUMENT, "a world has {} ranks at most, not {}", kMaxWorldSize,
+                nodes.size());
+  }
+  for (uint32_t& member : nodes) member = node_of(reader, member);
+  World world{.set = {plan.set, Version(pset_set_version(meeting.set))},
+              .stamp = pset_set_stamp(meeting.set),
+              .restarts = pset_set_meetings(meeting.set) - 1,
+              .shape = shape_of(plan, meeting),
+              .nodes = renumber_nodes(std::move(nodes))};
+  if (const int64_t value = pset_set_committed(meeting.set); value != PSET_NO_VALUE) {
+    world.checkpoint = value;
+  }
+  for (uint32_t slot = 0; slot < slot_ids.size(); ++slot) {
+    const int64_t rank = pset_set_rank(meeting.set, slot_ids[slot]);
+    if (rank < 0) continue;
+    LocalRank local{static_cast<uint32_t>(rank), slot, sets_of(*meeting.view, slot_ids[slot])};
+    const Result<uint32_t> program = program_of(plan, local);
+    if (!program) return tl::unexpected(program.error());
+    local.program = *program;
+    world.local.push_back(std::move(local));
+  }
+  std::ranges::sort(world.local, {}, &LocalRank::rank);
+  const Ending least = Ending::unpack(meeting.value);
+  return Met{std::move(world), least, name_of(reader, meeting, least.rank)};
+}
+
+}  // namespace pset::launch

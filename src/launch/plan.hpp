@@ -1,0 +1,36 @@
+// What one launcher is to do.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "launch/machine.hpp"
+
+namespace pset::launch {
+
+constexpr uint32_t kMaxSlots = 1024;
+
+struct Program {
+  std::string set;  // empty for the ranks that no earlier program has taken
+  std::vector<std::string> arguments;
+};
+
+struct Plan {
+  std::filesystem::path dir;  // the daemon's
+  std::string set;            // whose versions are the worlds
+  std::vector<std::string> layout_sets;
+  uint32_t slots = 1;
+  uint32_t first_rank = 0;  // in the layout, of slot 0
+  std::vector<Program> programs;
+  std::filesystem::path pmix_helper;  // empty to serve only PMI-1
+  bool label = false;
+  Policy policy;
+  Duration frozen_limit = std::chrono::seconds(5);
+  // For a rank that has loaded an MPI library to call us; 0 for no limit.
+  Duration init_limit = std::chrono::minutes(5);
+  // For a daemon that has gone to come back.
+  Duration patience = std::chrono::seconds(60);
+};
+
+}  // namespace pset::launch

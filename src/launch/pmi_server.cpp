@@ -1,0 +1,109 @@
+#include "launch/pmi_server.hpp"
+
+#include <charconv>
+
+#include "launch/process_mapping.hpp"
+
+namespace pset::launch {
+namespace {
+
+// Cuts off and returns what comes before the first `mark`, or else everything.
+std::string_view cut(std::string_view& text, char mark) {
+  const std::string_view head = text.substr(0, text.find(mark));
+  text.remove_prefix(std::min(head.size() + 1, text.size()));
+  return head;
+}
+
+// A line is of NAME=TEXT words, but `value` comes last and may hold spaces.
+std::string_view field(std::string_view line, std::string_view wanted) {
+  while (!line.empty()) {
+    const std::string_view rest = line;
+    std::string_view word = cut(line, ' ');
+    const std::string_view name = cut(word, '=');
+    if (name == "value")
+      return name == wanted ? rest.substr(std::min(name.size() + 1, rest.size())) : "";
+    if (name == wanted) return word;
+  }
+  return "";
+}
+
+int32_t status_in(std::string_view text) {
+  int32_t status = 1;
+  std::from_chars(text.begin(), text.end(), status);
+  return status;
+}
+
+std::string refusal(std::string_view command) {
+  if (command.ends_with("_name")) command.remove_suffix(std::string_view("_name").size());
+  return fmt::format("cmd={}_result rc=-1 msg=not_supported_by_pset_launch\n", command);
+}
+
+}  // namespace
+
+PmiServer::PmiServer(const World& world) : world_(world) {
+  if (const std::optional<std::string> mapping = process_mapping(world.nodes)) {
+    learn(own_.emplace_back("PMI_process_mapping " + *mapping));
+  }
+}
+
+PmiServer::Answer PmiServer::serve(const LocalRank& rank, std::string_view line) {
+  const std::string_view command = field(line, "cmd");
+  if (command == "get") return {get(field(line, "key"))};
+  if (command == "put") return {put(line)};
+  if (command == "barrier_in") return {"", enter_barrier(rank.rank)};
+  if (command == "init") {
+    const auto reply = [](int code) {
+      return fmt::format("cmd=response_to_init rc={} pmi_version=1 pmi_subversion=1\n", code);
+    };
+    if (field(line, "pmi_version") != "1") return {reply(-1)};
+    return {reply(0), RankInitialized{rank.rank}};
+  }
+  if (command == "get_maxes") {
+    return {fmt::format("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max={}\n",
+                        kMaxValueBytes)};
+  }
+  if (command == "get_appnum") return {fmt::format("cmd=appnum rc=0 appnum={}\n", rank.program)};
+  if (command == "get_universe_size") {
+    return {fmt::format("cmd=universe_size rc=0 size={}\n", world_.size())};
+  }
+  if (command == "get_my_kvsname") {
+    return {fmt::format("cmd=my_kvsname rc=0 kvsname={}\n", world_.name())};
+  }
+  if (command == "finalize") return {"cmd=finalize_ack rc=0\n", RankFinalized{rank.rank}};
+  if (command == "abort") return {"", RankAborted{rank.rank, status_in(field(line, "exitcode"))}};
+  // A spawn is many lines without a command, and then this one.
+  if (line == "endcmd") return {refusal("spawn")};
+  return {command.empty() ? "" : refusal(command)};
+}
+
+void PmiServer::learn(std::string_view part) {
+  while (!part.empty()) {
+    std::string_view line = cut(part, '\n');
+    const std::string_view key = cut(line, ' ');
+    values_[key] = line;
+  }
+}
+
+std::string PmiServer::put(std::string_view line) {
+  const std::string_view key = field(line, "key");
+  if (key.empty()) return "cmd=put_result rc=-1 msg=no_key\n";
+  const std::string& entry = own_.emplace_back(fmt::format("{} {}\n", key, field(line, "value")));
+  learn(entry);
+  unshared_ += entry;
+  return "cmd=put_result rc=0\n";
+}
+
+std::string PmiServer::get(std::string_view key) const {
+  const auto found = values_.find(key);
+  if (found == values_.end()) return "cmd=get_result rc=-1 msg=not_found\n";
+  return fmt::format("cmd=get_result rc=0 value={}\n", found->second);
+}
+
+std::optional<ProtocolEvent> PmiServer::enter_barrier(uint32_t rank) {
+  in_barrier_.insert(rank);
+  if (in_barrier_.size() < world_.local.size()) return std::nullopt;
+  in_barrier_.clear();
+  return FenceEntered{std::exchange(unshared_, {})};
+}
+
+}  // namespace pset::launch

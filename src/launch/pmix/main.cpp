@@ -1,0 +1,133 @@
+// pset-pmix FOLDER: a PMIx server for one node's ranks of one world. Only `pset launch` starts it,
+// talks to it on its standard input, and kills it.
+#include <pmix_server.h>
+
+#include <algorithm>
+#include <csignal>
+#include <deque>
+#include <mutex>
+#include <span>
+
+#include "base/overloaded.hpp"
+#include "launch/connection.hpp"
+#include "launch/pmix/info_list.hpp"
+#include "launch/pmix/registration.hpp"
+
+namespace pset::launch {
+namespace {
+
+struct OpenFence {
+  pmix_modex_cbfunc_t finish = nullptr;
+  void* context = nullptr;
+};
+
+// libpmix calls us on its own thread, and passes nothing of ours.
+struct Shared {
+  std::mutex mutex;
+  uint32_t world_size = 0;
+  std::deque<OpenFence> fences;
+};
+
+Shared& shared() {
+  static Shared state;
+  return state;
+}
+
+void tell(const FromPmix& message) {
+  const std::lock_guard lock(shared().mutex);
+  write_all(STDIN_FILENO, Connection::frame(message));
+}
+
+pmix_status_t on_connected(const pmix_proc_t* process, void* /*object*/, pmix_op_cbfunc_t /*done*/,
+                           void* /*context*/) {
+  tell(RankInitialized{process->rank});
+  return PMIX_OPERATION_SUCCEEDED;
+}
+
+pmix_status_t on_finalized(const pmix_proc_t* process, void* /*object*/, pmix_op_cbfunc_t /*done*/,
+                           void* /*context*/) {
+  tell(RankFinalized{process->rank});
+  return PMIX_OPERATION_SUCCEEDED;
+}
+
+// It is never answered, so the rank stays alive, and its peers calm, until the launcher kills it.
+pmix_status_t on_abort(const pmix_proc_t* process, void* /*object*/, int status,
+                       const char* /*message*/, pmix_proc_t* /*victims*/, size_t /*count*/,
+                       pmix_op_cbfunc_t /*done*/, void* /*context*/) {
+  tell(RankAborted{process->rank, status});
+  return PMIX_SUCCESS;
+}
+
+pmix_status_t on_fence(const pmix_proc_t* processes, size_t count, const pmix_info_t* /*info*/,
+                       size_t /*info_count*/, char* bytes, size_t size, pmix_modex_cbfunc_t finish,
+                       void* context) {
+  {
+    const std::lock_guard lock(shared().mutex);
+    const bool whole = count == shared().world_size || processes[0].rank == PMIX_RANK_WILDCARD;
+    if (!whole) return PMIX_ERR_NOT_SUPPORTED;
+    shared().fences.push_back({finish, context});
+  }
+  tell(FenceEntered{{bytes, bytes + size}});
+  return PMIX_SUCCESS;
+}
+
+void finish_fence(FenceOver& over) {
+  std::unique_lock lock(shared().mutex);
+  const OpenFence fence = shared().fences.front();
+  shared().fences.pop_front();
+  lock.unlock();
+  auto* bytes = new std::string(std::move(over.bytes));
+  fence.finish(
+      PMIX_SUCCESS, bytes->empty() ? nullptr : bytes->data(), bytes->size(), fence.context,
+      [](void* used) { delete static_cast<std::string*>(used); }, bytes);
+}
+
+void start_server(const std::string& folder) {
+  static pmix_server_module_t module{.client_connected = on_connected,
+                                     .client_finalized = on_finalized,
+                                     .abort = on_abort,
+                                     .fence_nb = on_fence};
+  const pmix_data_array_t options = InfoList()
+                                        .add(PMIX_SERVER_TMPDIR, folder)
+                                        .add(PMIX_SYSTEM_TMPDIR, folder)
+                                        .add(PMIX_HOSTNAME, host_name())
+                                        .add_flag(PMIX_SERVER_SHARE_TOPOLOGY)
+                                        .to_array();
+  require_success(PMIx_server_init(&module, static_cast<pmix_info_t*>(options.array), options.size),
+                  "PMIx_server_init");
+}
+
+void serve(const std::string& folder) {
+  // A scheduler sends these to every process of a job. They are for the ranks.
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE}) {
+    std::signal(signal, SIG_IGN);
+  }
+  start_server(folder);
+  const auto begin = [&](const World& world) {
+    shared().world_size = world.size();  // no rank has started yet
+    tell(register_world(world, folder));
+  };
+  Connection launcher{Descriptor(dup(STDIN_FILENO))};
+  while (launcher.is_open()) {
+    Poller poller;
+    launcher.watch(poller, [&] {
+      while (std::optional<ToPmix> message = launcher.take<ToPmix>()) {
+        std::visit(Overloaded{begin, [](FenceOver& over) { finish_fence(over); }}, *message);
+      }
+    });
+    poller.run(std::chrono::hours(1));
+  }
+}
+
+}  // namespace
+}  // namespace pset::launch
+
+int main(int argc, char** argv) {
+  try {
+    if (argc != 2 || argv[1][0] != '/') throw std::runtime_error("only pset launch starts this");
+    pset::launch::serve(argv[1]);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "pset-pmix: {}\n", error.what());
+  }
+  std::_Exit(1);  // libpmix's thread is still running
+}

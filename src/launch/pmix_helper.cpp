@@ -1,0 +1,26 @@
+#include "launch/pmix_helper.hpp"
+
+#include <sys/syscall.h>
+
+#include "launch/process.hpp"
+
+namespace pset::launch {
+
+Result<std::unique_ptr<PmixHelper>> PmixHelper::start(const std::filesystem::path& program,
+                                                      const std::filesystem::path& folder,
+                                                      int errors) {
+  std::unique_ptr<PmixHelper> helper(new PmixHelper);
+  return helper->connection_.open()
+      .and_then([&](const Descriptor& end) {
+        return spawn({.arguments = {program, folder}, .descriptors = {end.get(), errors, errors}});
+      })
+      .map([&](pid_t pid) {
+        helper->pid_ = pid;
+        helper->handle_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+        return std::move(helper);
+      });
+}
+
+PmixHelper::~PmixHelper() { syscall(SYS_pidfd_send_signal, handle_.get(), SIGKILL, nullptr, 0); }
+
+}  // namespace pset::launch

@@ -1,0 +1,35 @@
+// A pset-pmix process, which serves one world. A libpmix server that has seen its clients die can
+// deadlock, so each world gets a fresh one, started ahead of time.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "launch/connection.hpp"
+#include "launch/pmix_messages.hpp"
+
+namespace pset::launch {
+
+class PmixHelper {
+ public:
+  // It keeps its files in `folder`, and complains to `errors`.
+  [[nodiscard]] static Result<std::unique_ptr<PmixHelper>> start(
+      const std::filesystem::path& program, const std::filesystem::path& folder, int errors);
+  PmixHelper(const PmixHelper&) = delete;
+  PmixHelper& operator=(const PmixHelper&) = delete;
+  // Kills it. Our owner reaps it, like any child.
+  ~PmixHelper();
+
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  [[nodiscard]] Connection& connection() { return connection_; }
+  void send(const ToPmix& message) { connection_.write(Connection::frame(message)); }
+
+ private:
+  PmixHelper() = default;
+
+  pid_t pid_ = 0;
+  Descriptor handle_;  // names the process even after it has been reaped
+  Connection connection_;
+};
+
+}  // namespace pset::launch

@@ -1,0 +1,35 @@
+// What a launcher and its pset-pmix say to each other, on the latter's standard input.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "launch/protocol_events.hpp"
+#include "launch/world.hpp"
+
+namespace pset::launch {
+
+// The oldest fence that the server has entered is over.
+struct FenceOver {
+  std::string bytes;  // every node's, end to end
+  PSET_FIELDS(bytes)
+};
+
+// The World comes first, and once.
+using ToPmix = std::variant<World, FenceOver>;
+
+struct RankSettings {
+  std::vector<std::string> settings;  // NAME=VALUE
+  PSET_FIELDS(settings)
+};
+
+// The answer to the World: its local ranks can start, each with these in its environment.
+struct Registered {
+  std::vector<RankSettings> ranks;
+  PSET_FIELDS(ranks)
+};
+
+using FromPmix = std::variant<Registered, ProtocolEvent>;
+
+}  // namespace pset::launch

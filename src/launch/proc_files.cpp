@@ -1,0 +1,86 @@
+#include "launch/proc_files.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+
+#include <array>
+#include <csignal>
+#include <memory>
+#include <sstream>
+
+#include "base/api_handles.hpp"
+#include "base/descriptor.hpp"
+
+namespace pset::launch {
+namespace {
+
+// Neither a stream nor std::filesystem, which throw when the process goes in mid-read.
+std::string contents_of(const std::string& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  std::array<char, 4096> buffer{};
+  for (ssize_t count = 0; (count = read(file.get(), buffer.data(), buffer.size())) > 0;) {
+    text.append(buffer.data(), count);
+  }
+  return text;
+}
+
+std::vector<pid_t> numbers_in(const std::string& folder) {
+  std::vector<pid_t> numbers;
+  const std::unique_ptr<DIR, FreeWith<closedir>> listing(opendir(folder.c_str()));
+  while (const dirent* entry = listing ? readdir(listing.get()) : nullptr) {
+    if (const auto number = std::strtol(entry->d_name, nullptr, 10); number > 0) {
+      numbers.push_back(static_cast<pid_t>(number));
+    }
+  }
+  return numbers;
+}
+
+}  // namespace
+
+ProcessState state_of(pid_t pid) {
+  constexpr uint64_t kExiting = 0x4;
+  constexpr int kFieldsBeforePending = 21;
+  const std::string text = contents_of(fmt::format("/proc/{}/stat", pid));
+  if (text.empty()) return {};
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  char state = 0;
+  pid_t session = 0;
+  uint64_t flags = 0;
+  uint64_t pending = 0;
+  std::string other;
+  fields >> state >> other >> other >> session >> other >> other >> flags;
+  for (int field = 0; field < kFieldsBeforePending; ++field) fields >> other;
+  fields >> pending;
+  const bool dying = (flags & kExiting) != 0 || (pending >> (SIGKILL - 1) & 1) != 0;
+  return {.stopped = state == 'T', .dying = dying, .dead = state == 'Z', .session = session};
+}
+
+std::vector<pid_t> children_of(pid_t pid) {
+  std::vector<pid_t> children;
+  for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {
+    std::istringstream list(contents_of(fmt::format("/proc/{}/task/{}/children", pid, thread)));
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
+}
+
+std::vector<pid_t> family_of(pid_t pid) {
+  std::vector<pid_t> family{pid};
+  for (size_t next = 0; next < family.size(); ++next) {
+    const std::vector<pid_t> children = children_of(family[next]);
+    family.insert(family.end(), children.begin(), children.end());
+  }
+  return family;
+}
+
+std::vector<pid_t> all_processes() { return numbers_in("/proc"); }
+
+bool has_loaded_mpi(pid_t pid) {
+  const std::string maps = contents_of(fmt::format("/proc/{}/maps", pid));
+  return std::ranges::any_of(
+      std::array{"/libmpi.", "/libmpich", "/libmpi_"},
+      [&](const char* name) { return maps.find(name) != std::string::npos; });
+}
+
+}  // namespace pset::launch

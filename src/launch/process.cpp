@@ -1,0 +1,120 @@
+#include "launch/process.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstring>
+#include <filesystem>
+#include <sstream>
+
+#include "base/exec_arrays.hpp"
+
+namespace pset::launch {
+namespace {
+
+std::vector<std::string> environment_with(const Variables& variables) {
+  std::vector<std::string> settings;
+  settings.reserve(variables.size());
+  for (const auto& [name, value] : variables) settings.push_back(fmt::format("{}={}", name, value));
+  return with_our_environment(std::move(settings));
+}
+
+// By way of higher numbers, since one's target may be another's source.
+bool renumber(std::vector<int>& descriptors) {
+  const auto count = static_cast<int>(descriptors.size());
+  for (int& number : descriptors) {
+    if (number < 0) number = open("/dev/null", O_RDWR | O_CLOEXEC);
+    number = fcntl(number, F_DUPFD_CLOEXEC, count);
+  }
+  for (int target = 0; target < count; ++target) {
+    if (dup2(descriptors[target], target) < 0) return false;
+  }
+  return true;
+}
+
+// Runs between fork and exec, so it must not allocate. Returns only on failure, with errno set.
+void become(bool outlives_us, pid_t parent, std::vector<int>& descriptors, char** arguments,
+            char** environment) {
+  sigset_t none;
+  sigemptyset(&none);
+  setsid();
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  if (!outlives_us && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) return;
+  if (renumber(descriptors)) execvpe(arguments[0], arguments, environment);
+}
+
+tl::unexpected<Error> cannot_run(const std::string& program, int error) {
+  return fail(error == ENOENT || error == EACCES ? PSET_BAD_ARGUMENT : PSET_SYSTEM_ERROR,
+              "cannot run {}: {}", program, std::strerror(error));
+}
+
+}  // namespace
+
+Exit Exit::from(const siginfo_t& info) {
+  const bool killed = info.si_code != CLD_EXITED;
+  return {info.si_pid, killed ? status_for(info.si_status) : info.si_status, killed};
+}
+
+std::string Exit::describe() const {
+  const char* signal = killed ? sigabbrev_np(status - status_for(0)) : nullptr;
+  return signal ? fmt::format("was killed by SIG{}", signal)
+                : fmt::format("exited with status {}", status);
+}
+
+// posix_spawn can't ask for a signal on the parent's death.
+Result<pid_t> spawn(const Command& command) {
+  const std::vector<std::string> variables = environment_with(command.variables);
+  std::vector<char*> arguments = pointers_to(command.arguments);
+  std::vector<char*> environment = pointers_to(variables);
+  std::vector<int> descriptors = command.descriptors;
+  const pid_t parent = getpid();
+  std::array<int, 2> ends{};  // closed by a successful exec; otherwise it carries errno
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
+  const Descriptor report(ends[0]);
+
+  const pid_t pid = fork();
+  int error = errno;
+  if (pid == 0) {
+    const int to_parent = fcntl(ends[1], F_DUPFD_CLOEXEC, descriptors.size());
+    become(command.outlives_us, parent, descriptors, arguments.data(), environment.data());
+    error = errno;
+    _exit(write(to_parent, &error, sizeof error) > 0 ? 127 : 126);
+  }
+  close(ends[1]);
+  if (pid > 0 && read(report.get(), &error, sizeof error) <= 0) return pid;
+  if (pid > 0) waitpid(pid, nullptr, 0);
+  return cannot_run(command.arguments[0], error);
+}
+
+Result<> check_program(const std::string& program) {
+  const char* path = std::getenv("PATH");
+  const bool searched = program.find('/') == std::string::npos;
+  std::istringstream folders(!searched ? "." : path ? path : "/bin:/usr/bin");
+  int error = ENOENT;
+  for (std::filesystem::path::string_type folder; std::getline(folders, folder, ':');) {
+    const std::filesystem::path file = std::filesystem::path(folder) / program;
+    if (access(file.c_str(), F_OK) != 0) continue;
+    if (access(file.c_str(), X_OK) == 0 && !is_directory(file)) return {};
+    error = EACCES;
+  }
+  return cannot_run(program, error);
+}
+
+sigset_t hold_signals(std::initializer_list<int> signals) {
+  std::signal(SIGCHLD, SIG_DFL);
+  sigset_t held;
+  sigemptyset(&held);
+  sigaddset(&held, SIGCHLD);
+  for (const int signal : signals) {
+    struct sigaction action {};
+    sigaction(signal, nullptr, &action);
+    const bool under_nohup = signal == SIGHUP && action.sa_handler == SIG_IGN;
+    if (!under_nohup) sigaddset(&held, signal);
+  }
+  sigprocmask(SIG_BLOCK, &held, nullptr);
+  return held;
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,54 @@
+// Starting other programs, and how they end.
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.hpp"
+
+namespace pset::launch {
+
+// As a shell gives it, for a process that a signal killed.
+[[nodiscard]] constexpr int status_for(int signal) { return 128 + signal; }
+// One that exit() can carry, and that is 0 only for 0.
+[[nodiscard]] constexpr int to_exit_status(int status) {
+  return status >= 0 && status <= 255 ? status : 1;
+}
+
+struct Exit {
+  pid_t pid = 0;
+  int status = 0;  // 128 + the signal, if one killed it
+  bool killed = false;
+
+  [[nodiscard]] static Exit from(const siginfo_t& info);
+  // "exited with status 1", or "was killed by SIGSEGV".
+  [[nodiscard]] std::string describe() const;
+};
+
+using Variables = std::map<std::string, std::string>;
+
+struct Command {
+  std::vector<std::string> arguments;  // the first is looked up in PATH
+  Variables variables;                 // on top of our own environment
+  // Ours, to become its 0, 1, 2 and so on. -1 is /dev/null.
+  std::vector<int> descriptors = {-1, STDOUT_FILENO, STDERR_FILENO};
+  bool outlives_us = false;  // if not, the kernel kills it when we die
+};
+
+// The child leads a session of its own, so that a terminal's signals reach only us. It has no
+// signal blocked.
+[[nodiscard]] Result<pid_t> spawn(const Command& command);
+
+// Fails as spawn() would if there is no such program.
+[[nodiscard]] Result<> check_program(const std::string& program);
+
+// Blocks SIGCHLD and `signals`, and returns their set. Under nohup, SIGHUP stays ignored. Call it
+// before any thread is started.
+sigset_t hold_signals(std::initializer_list<int> signals);
+
+}  // namespace pset::launch

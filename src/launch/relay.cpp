@@ -1,0 +1,124 @@
+#include "launch/relay.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <pty.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+
+#include "launch/connection.hpp"
+#include "wire/stream.hpp"
+
+namespace pset::launch {
+namespace {
+
+// The start of a line waits no longer for its end, so that prompts and progress marks show.
+constexpr std::chrono::milliseconds kLongestHold{200};
+constexpr size_t kLongestLineBytes = size_t{1} << 20;
+
+}  // namespace
+
+Result<std::unique_ptr<Relay>> Relay::open(size_t slots, bool label) {
+  std::unique_ptr<Relay> relay(new Relay);
+  relay->label_ = label;
+  Result<> made;
+  for (size_t slot = 0; made && slot < slots; ++slot) {
+    made = relay->add_terminal().and_then([&] { return relay->add_pipe(0); });
+  }
+  return made.and_then([&] { return relay->add_pipe(O_NONBLOCK); }).map([&] {
+    relay->thread_ = std::thread(&Relay::run, relay.get());
+    return std::move(relay);
+  });
+}
+
+Relay::~Relay() {
+  for (Channel& channel : channels_) channel.inlet = {};
+  if (thread_.joinable()) thread_.join();
+}
+
+Relay::Outlets Relay::assign(size_t slot, uint32_t rank) {
+  Channel& output = channels_[2 * slot];
+  Channel& errors = channels_[2 * slot + 1];
+  if (label_) output.label = errors.label = rank;
+  return {output.inlet.get(), errors.inlet.get()};
+}
+
+void Relay::say(std::string_view text) const {
+  const std::string line = fmt::format("pset: {}\n", text);
+  std::ignore = write(own_errors(), line.data(), line.size());
+}
+
+Result<> Relay::add_terminal() {
+  termios raw{};
+  cfmakeraw(&raw);
+  std::array<int, 2> ends{};
+  if (openpty(ends.data(), &ends[1], nullptr, &raw, nullptr) != 0) {
+    return fail_errno("open a terminal for a slot's output");
+  }
+  for (const int end : ends) fcntl(end, F_SETFD, FD_CLOEXEC);
+  channels_.emplace_back(Descriptor(ends[0]), Descriptor(ends[1]), STDOUT_FILENO);
+  return {};
+}
+
+Result<> Relay::add_pipe(int flags) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC | flags) != 0) return fail_errno("make a pipe for output");
+  channels_.emplace_back(Descriptor(ends[0]), Descriptor(ends[1]), STDERR_FILENO);
+  return {};
+}
+
+void Relay::run() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);  // SIGPIPE too: output that nobody reads is dropped
+  std::vector<pollfd> watched;
+  for (const Channel& channel : channels_) watched.push_back({channel.source.get(), POLLIN});
+  bool holding = false;
+  for (size_t open = watched.size(); open > 0;) {
+    poll(watched.data(), watched.size(), holding ? kLongestHold.count() : -1);
+    holding = false;
+    for (size_t position = 0; position < watched.size(); ++position) {
+      Channel& channel = channels_[position];
+      const bool readable = watched[position].revents != 0;
+      const bool ended = readable && !take_in(channel);
+      if (ended) watched[position].fd = -1;
+      if (ended) --open;
+      const bool overdue = !readable && current_time() - channel.held_since >= kLongestHold;
+      const bool whole = ended || overdue || channel.held.size() >= kLongestLineBytes;
+      pass_on(channel, whole ? channel.held.size() : channel.held.rfind('\n') + 1);
+      holding = holding || !channel.held.empty();
+    }
+  }
+}
+
+// False at the end of its input.
+bool Relay::take_in(Channel& channel) {
+  static std::array<char, 65536> buffer;
+  const ssize_t count = read(channel.source.get(), buffer.data(), buffer.size());
+  if (count <= 0) return count < 0 && errno == EAGAIN;
+  channel.held.append(buffer.data(), count);
+  channel.held_since = current_time();
+  return true;
+}
+
+// In pieces that a pipe takes whole, since other launchers may write to the same.
+void Relay::pass_on(Channel& channel, size_t count) {
+  std::string piece;
+  for (std::string_view rest(channel.held.data(), count); !rest.empty();) {
+    const std::string_view line = rest.substr(0, std::min(rest.find('\n'), rest.size() - 1) + 1);
+    const int64_t label = channel.in_line ? -1 : channel.label.load();
+    const std::string prefix = label < 0 ? "" : fmt::format("{}: ", label);
+    if (piece.size() + prefix.size() + line.size() > PIPE_BUF) {
+      write_all(channel.target, std::exchange(piece, {}));
+    }
+    (piece += prefix) += line;
+    channel.in_line = !line.ends_with('\n');
+    rest.remove_prefix(line.size());
+  }
+  write_all(channel.target, piece);
+  channel.held.erase(0, count);
+}
+
+}  // namespace pset::launch

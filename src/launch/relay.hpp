@@ -1,0 +1,60 @@
+// Carries the ranks' output to ours in whole lines. It has a thread of its own, so a stalled reader
+// holds up only those who print, and never a repair.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "base/descriptor.hpp"
+#include "base/ids.hpp"
+
+namespace pset::launch {
+
+class Relay {
+ public:
+  struct Outlets {
+    int output = -1;  // a terminal, so that C's stdio keeps nothing back for a kill to lose
+    int errors = -1;
+  };
+
+  // With `label`, each line of a rank's begins with "RANK: ".
+  [[nodiscard]] static Result<std::unique_ptr<Relay>> open(size_t slots, bool label);
+  Relay(const Relay&) = delete;
+  Relay& operator=(const Relay&) = delete;
+  // Returns when all has been written. No rank may be left.
+  ~Relay();
+
+  // Where the slot's process prints, now that it is this rank.
+  [[nodiscard]] Outlets assign(size_t slot, uint32_t rank);
+  // For the launcher's helpers.
+  [[nodiscard]] int own_errors() const { return channels_.back().inlet.get(); }
+  // A line of the launcher's, which is dropped if the reader is 64 KiB behind.
+  void say(std::string_view text) const;
+
+ private:
+  struct Channel {
+    Descriptor source;
+    Descriptor inlet;
+    int target = STDERR_FILENO;
+    std::atomic<int64_t> label = -1;
+    std::string held;  // the start of a line
+    Time held_since;
+    bool in_line = false;  // some of that line has been written
+  };
+
+  Relay() = default;
+  [[nodiscard]] Result<> add_terminal();
+  [[nodiscard]] Result<> add_pipe(int flags);
+  void run();
+  static bool take_in(Channel& channel);
+  static void pass_on(Channel& channel, size_t count);
+
+  bool label_ = false;
+  std::deque<Channel> channels_;  // two for each slot, and then the launcher's
+  std::thread thread_;
+};
+
+}  // namespace pset::launch

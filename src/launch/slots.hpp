@@ -1,0 +1,74 @@
+// A launcher's attachments to the job: one for each slot, and an observer. A slot is the member, so
+// a rank's exit uses up no spare. A slot that is evicted comes back as a spare.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/api_handles.hpp"
+#include "base/descriptor.hpp"
+#include "launch/plan.hpp"
+
+namespace pset::launch {
+
+class Slots {
+ public:
+  // Begins to attach. Each slot then waits for a world, as after arrive().
+  [[nodiscard]] static Result<std::unique_ptr<Slots>> open(const Plan& plan,
+                                                           std::deque<Event>& events);
+
+  [[nodiscard]] int descriptor() const { return pset_descriptor(observer_.get()); }
+  // Moves every call on, and reports what has happened.
+  void serve(Time now);
+
+  void arrive(const Ending& ending);
+  void confirm() { confirming_ = true; }
+  void end_job(const End& end) { end_ = end; }
+
+  // The meeting of the last Met, as pset_world() reads it.
+  [[nodiscard]] const Descriptor& world_file() const { return world_file_; }
+
+ private:
+  enum class Step : uint8_t {
+    kAttach,
+    kRejoin,
+    kRebuild,
+    kFinish,  // the meeting at which all say that their ranks have exited
+    kHold     // it has a rank in the world
+  };
+  struct Slot {
+    ProcessHandle process;
+    RequestHandle request;
+    Step step = Step::kAttach;
+    int64_t value = Ending().pack();
+    uint64_t newer_than = 0;
+  };
+
+  Slots(const Plan& plan, std::deque<Event>& events) : plan_(plan), events_(events) {}
+
+  template <class Start>
+  pset_status advance(RequestHandle& request, pset_result& result, Start start);
+  pset_status start(Slot& slot, pset_request** request);
+  void serve(Slot& slot);
+  void begin_world(pset_result& meeting);
+  void serve_observer(Time now);
+  void check();
+  void report_failure(pset_status status, const pset_result& result);
+
+  const Plan& plan_;
+  std::deque<Event>& events_;
+  ProcessHandle observer_;
+  std::vector<Slot> slots_;
+  RequestHandle watch_;
+  RequestHandle confirmation_;
+  RequestHandle ending_;
+  bool confirming_ = false;
+  std::optional<End> end_;
+  bool running_ = false;  // from a Met until arrive()
+  SetHandle set_;         // of the last Met
+  Descriptor world_file_;
+  std::optional<Time> daemon_gone_;
+};
+
+}  // namespace pset::launch

@@ -1,0 +1,159 @@
+#include "launch/wire_up.hpp"
+
+#include <charconv>
+
+#include "base/overloaded.hpp"
+
+namespace pset::launch {
+
+using Kind = Ending::Kind;
+
+WireUp::WireUp(const World& world, fence::Client fence, std::unique_ptr<PmixHelper> helper,
+               std::deque<Event>& events)
+    : world_(world),
+      events_(events),
+      fence_(std::move(fence)),
+      helper_(std::move(helper)),
+      pmi_(world),
+      connections_(world.local.size()),
+      stages_(world.local.size()) {
+  if (helper_) helper_->send(world);
+}
+
+Result<Descriptor> WireUp::connect(size_t position, Command& command) {
+  Variables& variables = command.variables;
+  variables["PMI_FD"] = std::to_string(command.descriptors.size());
+  variables["PMI_RANK"] = std::to_string(world_.local[position].rank);
+  variables["PMI_SIZE"] = std::to_string(world_.size());
+  if (registered_) {
+    for (const std::string& setting : registered_->ranks[position].settings) {
+      const size_t mark = setting.find('=');
+      variables[setting.substr(0, mark)] = setting.substr(mark + 1);
+    }
+  }
+  Result<Descriptor> end = connections_[position].open();
+  if (end) command.descriptors.push_back(end->get());
+  return end;
+}
+
+void WireUp::watch(Poller& poller) {
+  for (size_t position = 0; position < connections_.size(); ++position) {
+    connections_[position].watch(poller, [this, position] { serve_rank(position); });
+  }
+  if (helper_) helper_->connection().watch(poller, [this] { serve_helper(); });
+  if (fence_) poller.add(fence_->descriptor(), [this] { serve_fence(); });
+}
+
+Stage WireUp::note_exit(size_t position, bool quietly) {
+  connections_[position].exchange();
+  serve_rank(position);
+  if (helper_) helper_->connection().exchange();
+  serve_helper();
+  if (quietly && stages_[position] == Stage::kUnknown && !without_mpi_) {
+    // That is fine if no rank uses MPI. Those that do are told, or they would wait for ever.
+    without_mpi_ = world_.local[position].rank;
+    if (speaker_ == Speaker::kNone) enter_fence(speaker_, std::to_string(*without_mpi_));
+    if (speaker_ != Speaker::kNone) report(Kind::kNoInit, *without_mpi_);
+  }
+  return stages_[position];
+}
+
+void WireUp::serve_rank(size_t position) {
+  Connection& connection = connections_[position];
+  while (const std::optional<std::string> line = connection.take_line()) {
+    const PmiServer::Answer answer = pmi_.serve(world_.local[position], *line);
+    connection.write(answer.reply);
+    if (answer.event) handle(Speaker::kPmi, *answer.event);
+  }
+  if (connection.unread_bytes() > PmiServer::kMaxLineBytes) {
+    connection.close();
+    report(Kind::kTooMuchData, world_.local[position].rank);
+  }
+}
+
+void WireUp::serve_helper() {
+  if (!helper_) return;
+  while (std::optional<FromPmix> message = helper_->connection().take<FromPmix>()) {
+    std::visit(Overloaded{[&](Registered& registered) { registered_ = std::move(registered); },
+                          [&](const ProtocolEvent& event) { handle(Speaker::kPmix, event); }},
+               *message);
+  }
+  if (!helper_->connection().is_open() && speaker_ != Speaker::kPmi) {
+    report(Kind::kServerLost, world_.local[0].rank);
+  }
+}
+
+void WireUp::serve_fence() {
+  const Result<std::optional<fence::Gathered>> taken = fence_->take();
+  if (taken && *taken) finish_fence(**taken);
+  if (taken) return;
+  fence_.reset();
+  if (taken.error().status == PSET_BAD_ARGUMENT) {
+    report(Kind::kTooMuchData, world_.local[0].rank);
+  } else if (taken.error().status != PSET_SUPERSEDED && taken.error().status != PSET_ENDED) {
+    events_.emplace_back(Unfit{taken.error().message});
+  }
+}
+
+void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
+  std::visit(
+      Overloaded{[&](RankInitialized first) {
+                   stages_[position_of(first.rank)] = Stage::kInitialized;
+                   if (speaker_ == Speaker::kNone) speaker_ = speaker;
+                   if (speaker_ != speaker) report(Kind::kOtherMpi, first.rank);
+                   if (without_mpi_) report(Kind::kNoInit, *without_mpi_);
+                 },
+                 [&](RankFinalized last) { stages_[position_of(last.rank)] = Stage::kFinalized; },
+                 [&](RankAborted aborted) { report(Kind::kAborted, aborted.rank, aborted.status); },
+                 [&](const FenceEntered& entered) { enter_fence(speaker, entered.bytes); }},
+      event);
+}
+
+void WireUp::enter_fence(Speaker speaker, std::string_view bytes) {
+  parts_.emplace_back(1, static_cast<char>(speaker)) += bytes;
+  if (parts_.size() == 1) give_next();
+}
+
+void WireUp::give_next() {
+  if (fence_ && !parts_.empty() && !fence_->give(parts_.front())) {
+    report(Kind::kTooMuchData, world_.local[0].rank);
+  }
+}
+
+void WireUp::finish_fence(const fence::Gathered& gathered) {
+  const auto speaker = static_cast<Speaker>(parts_.front()[0]);
+  parts_.pop_front();
+  if (speaker == Speaker::kNone) return;
+  gathered_.push_back(gathered);
+  FenceOver over;
+  for (const fence::Part& part : gathered.parts()) {
+    if (part.bytes.starts_with(static_cast<char>(Speaker::kNone))) {
+      uint32_t rank = 0;
+      std::from_chars(part.bytes.begin() + 1, part.bytes.end(), rank);
+      return report(Kind::kNoInit, rank);
+    }
+    if (!part.bytes.starts_with(static_cast<char>(speaker))) {
+      return report(Kind::kOtherMpi, world_.local[0].rank);
+    }
+    if (speaker == Speaker::kPmi) pmi_.learn(part.bytes.substr(1));
+    if (speaker == Speaker::kPmix) over.bytes += part.bytes.substr(1);
+  }
+  if (speaker == Speaker::kPmix) {
+    helper_->send(std::move(over));
+  } else {
+    for (Connection& connection : connections_) connection.write(PmiServer::kBarrierOut);
+  }
+  give_next();
+}
+
+void WireUp::report(Kind kind, uint32_t rank, int status) {
+  events_.emplace_back(RankFailed{kind, rank, status});
+}
+
+size_t WireUp::position_of(uint32_t rank) const {
+  const auto found = std::ranges::find(world_.local, rank, &LocalRank::rank);
+  PSET_ASSERT(found != world_.local.end());
+  return found - world_.local.begin();
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,67 @@
+// What MPI_Init needs from its process manager, for one node's ranks of one world: a PMI-1 server,
+// a PMIx server, and the fences that join them to the other nodes'.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "fence/client.hpp"
+#include "launch/machine.hpp"
+#include "launch/pmi_server.hpp"
+#include "launch/pmix_helper.hpp"
+#include "launch/process.hpp"
+
+namespace pset::launch {
+
+class WireUp {
+ public:
+  // `world` must outlive it. Without a helper it offers only PMI-1.
+  WireUp(const World& world, fence::Client fence, std::unique_ptr<PmixHelper> helper,
+         std::deque<Event>& events);
+
+  // Whether ranks can start.
+  [[nodiscard]] bool is_ready() const { return !helper_ || registered_; }
+  // Connects a rank that is about to start, and returns its end of the socket. `position` is in
+  // World::local.
+  [[nodiscard]] Result<Descriptor> connect(size_t position, Command& command);
+
+  void watch(Poller& poller);
+  // Takes in what the rank said last, and returns how far it came.
+  [[nodiscard]] Stage note_exit(size_t position, bool quietly);
+  [[nodiscard]] Stage stage(size_t position) const { return stages_[position]; }
+  // Whether every rank has reached MPI_Init, and a fence is over.
+  [[nodiscard]] bool has_fenced() const { return !gathered_.empty(); }
+  [[nodiscard]] bool speaks_pmi() const { return speaker_ == Speaker::kPmi; }
+  [[nodiscard]] pid_t helper_pid() const { return helper_ ? helper_->pid() : 0; }
+
+ private:
+  // The first byte of a node's part of a fence.
+  enum class Speaker : char { kNone = 'N', kPmi = '1', kPmix = 'X' };
+
+  void serve_rank(size_t position);
+  void serve_helper();
+  void serve_fence();
+  void handle(Speaker speaker, const ProtocolEvent& event);
+  void enter_fence(Speaker speaker, std::string_view bytes);
+  void give_next();
+  void finish_fence(const fence::Gathered& gathered);
+  void report(Ending::Kind kind, uint32_t rank, int status = 1);
+  [[nodiscard]] size_t position_of(uint32_t rank) const;
+
+  const World& world_;
+  std::deque<Event>& events_;
+  std::optional<fence::Client> fence_;  // until it fails
+  std::unique_ptr<PmixHelper> helper_;
+  std::optional<Registered> registered_;
+  PmiServer pmi_;
+  std::vector<Connection> connections_;
+  std::vector<Stage> stages_;
+  Speaker speaker_ = Speaker::kNone;
+  std::optional<uint32_t> without_mpi_;  // a rank that has exited before MPI_Init
+  std::deque<std::string> parts_;        // for our open fences; the first has been given
+  std::vector<fence::Gathered> gathered_;
+};
+
+}  // namespace pset::launch

@@ -1,0 +1,85 @@
+"""Jobs under `pset run --mpi`, and the MPI programs that they run."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BIN, LAYOUT, PATIENCE_S, ROOT, eventually
+
+# Says what it was told, and waits like the probe does.
+SHELL_RANK = r"""
+printf '{"rank": %s, "pid": %s, "restarts": %s, "sets": "%s", "checkpoint": "%s", "node": "%s"}\n' \
+  $PSET_WORLD_RANK $$ $PSET_RESTARTS $PSET_SETS "${PSET_CHECKPOINT-none}" ${PSET_DIR##*/node}
+until [ -e stop ]; do sleep 0.05; done
+"""
+COMPILERS = {"mpich": "mpicc.mpich", "open-mpi-4": "mpicc.openmpi",
+             "open-mpi-5": ROOT / ".deps/mpi/bin/mpicc"}
+
+
+class World:
+    """Six ranks, two on each of three nodes."""
+
+    def __init__(self, cluster, program, flags, layout, **options):
+        self.cluster = cluster
+        self.output = cluster.folder / "output"
+        self.errors = cluster.folder / "errors"
+        command = [BIN / "pset", "run", "--mpi", "--dir", cluster.dir,
+                   "--layout", cluster.layout(layout), *flags, "--", *program]
+        options.setdefault("stdin", subprocess.DEVNULL)
+        with open(self.output, "a") as output, open(self.errors, "a") as errors:
+            self.run = cluster.start(command, stdout=output, stderr=errors, cwd=cluster.folder,
+                                     **options)
+
+    def ranks(self, restarts=0, size=6):
+        """What each rank of the first such world printed, in rank order, once all have."""
+        def whole():
+            assert self.run.poll() is None, self.errors.read_text()
+            lines = [json.loads(line) for line in self.output.read_text().splitlines(True)
+                     if line.startswith("{") and line.endswith("\n")]
+            for count in sorted({line["restarts"] for line in lines}):
+                found = [line for line in lines if line["restarts"] == count]
+                if count >= restarts and len(found) == size:
+                    return sorted(found, key=lambda line: line["rank"])
+        return eventually(whole)
+
+    def launcher_pid(self, node):
+        return int((self.cluster.node(node) / "launcher.pid").read_text())
+
+    def lose_node(self, node):
+        self.cluster.kill_daemon(node)
+        os.kill(self.launcher_pid(node), signal.SIGKILL)
+
+    def status(self):
+        return self.run.wait(2 * PATIENCE_S)
+
+    def finish(self):
+        (self.cluster.folder / "stop").touch()
+        assert self.status() == 0, self.errors.read_text()
+
+
+@pytest.fixture
+def start_world(make_cluster):
+    def start(*flags, program=None, script=SHELL_RANK, layout=LAYOUT, **options):
+        command = ["sh", "-c", script] if program is None else program
+        return World(make_cluster(), command, flags, layout, **options)
+    return start
+
+
+@pytest.fixture
+def shell_rank():
+    return SHELL_RANK
+
+
+@pytest.fixture(scope="session", params=COMPILERS)
+def probe(request, tmp_path_factory):
+    """probe.c, built with each MPI library."""
+    compiler = COMPILERS[request.param]
+    if isinstance(compiler, Path) and not compiler.exists():
+        pytest.skip("./dev test installs Open MPI 5 if it finds micromamba")
+    program = tmp_path_factory.mktemp("probe") / request.param
+    subprocess.run([compiler, Path(__file__).with_name("probe.c"), "-o", program], check=True,
+                   env=os.environ | {"OMPI_CC": "gcc"})
+    return program

@@ -1,0 +1,59 @@
+/* An ordinary MPI program for the launcher's tests: probe FOLDER [RANK ACTION [STATUS]].
+ *
+ * Once all ranks have met, each prints a line. They then keep meeting until FOLDER/stop exists.
+ * RANK does its ACTION instead: abort, exit or crash. */
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+static void act(const char* action, int status) {
+  if (strcmp(action, "abort") == 0) MPI_Abort(MPI_COMM_WORLD, status);
+  if (strcmp(action, "crash") == 0) raise(SIGSEGV);
+  exit(status);
+}
+
+static double seconds(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  return (double)now.tv_sec + (double)now.tv_nsec / 1e9;
+}
+
+int main(int argc, char** argv) {
+  const double began = seconds();
+  int rank = 0;
+  int size = 0;
+  int sum = 0;
+  int neighbours = 0;
+  int found = 0;
+  int* program = NULL;
+  MPI_Comm node;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  const double met = seconds();
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+  MPI_Comm_size(node, &neighbours);
+  MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_APPNUM, &program, &found);
+  const char* restarts = getenv("PSET_RESTARTS");
+  printf(
+      "{\"rank\": %d, \"size\": %d, \"sum\": %d, \"neighbours\": %d, \"program\": %d, "
+      "\"pid\": %d, \"restarts\": %s, \"began\": %.6f, \"met\": %.6f}\n",
+      rank, size, sum, neighbours, found ? *program : -1, getpid(), restarts ? restarts : "0",
+      began, met);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (argc > 3 && rank == atoi(argv[2])) act(argv[3], argc > 4 ? atoi(argv[4]) : 0);
+
+  char stop[4096];
+  snprintf(stop, sizeof stop, "%s/stop", argv[1]);
+  for (int over = 0; !over;) {
+    const int asked = access(stop, F_OK) == 0;
+    MPI_Allreduce(&asked, &over, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+    if (!over) usleep(50000);
+  }
+  return MPI_Finalize();
+}

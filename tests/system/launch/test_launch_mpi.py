@@ -1,0 +1,47 @@
+"""An unmodified MPI program under pset launch, with each MPI library."""
+
+import os
+import re
+import signal
+from pathlib import Path
+
+from harness import eventually
+
+
+def shared_files(pid):
+    maps = Path(f"/proc/{pid}/maps").read_text()
+    return set(map(Path, re.findall(r" (/dev/shm/\S+)$", maps, re.MULTILINE)))
+
+
+def test_a_world_lives_through_a_killed_rank_and_a_lost_node(start_world, probe):
+    world = start_world("--spare-nodes", 1, program=[probe, "."])
+    first = world.ranks()
+    assert {(rank["size"], rank["sum"], rank["neighbours"]) for rank in first} == {(6, 15, 2)}
+    litter = set().union(*(shared_files(rank["pid"]) for rank in first))
+
+    os.kill(first[3]["pid"], signal.SIGKILL)
+    second = world.ranks(restarts=1)
+    assert world.cluster.status()["spares"] == 2
+    eventually(lambda: not any(path.exists() for path in litter))
+    assert "since rank 3 (ocean/3, on node 1) was killed by SIGKILL" in world.errors.read_text()
+
+    litter = set().union(*(shared_files(rank["pid"]) for rank in second))
+    world.lose_node(0)
+    assert {(rank["sum"], rank["neighbours"]) for rank in world.ranks(restarts=2)} == {(15, 2)}
+    world.finish()
+    eventually(lambda: not any(path.exists() for path in litter))
+
+
+def test_mpi_abort_ends_the_job_and_uses_no_spare(start_world, probe):
+    world = start_world("--spare-nodes", 1, "--program", f"atmosphere={probe} . 5 abort 42",
+                        program=[probe, "."])
+    assert world.status() == 42
+    assert "rank 5 (atmosphere/1, on node 2) called MPI_Abort" in world.errors.read_text()
+    programs = re.findall(r'"rank": (\d),.*"program": (\d)', world.output.read_text())
+    assert sorted(programs) == [(str(rank), str(int(rank < 4))) for rank in range(6)]
+
+
+def test_worlds_of_size_one_are_an_error(start_world, probe):
+    world = start_world("--init-limit", "1s", program=["env", "-i", "PATH=/usr/bin", probe, "."])
+    assert world.status() == 1
+    assert "never called the launcher, as in a world of size 1" in world.errors.read_text()

@@ -1,0 +1,231 @@
+#include "launch/machine.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+
+#include "base/overloaded.hpp"
+#include "launch/process.hpp"
+
+namespace pset::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Ending::Kind;
+
+constexpr uint64_t kShape = 1;
+constexpr uint64_t kOtherShape = 2;
+
+std::string word_for(const Effect& effect) {
+  return std::visit(
+      Overloaded{[](StartRanks) -> std::string { return "start"; },
+                 [](SignalRanks ranks) -> std::string { return sigabbrev_np(ranks.signal); },
+                 [](KillRanks) -> std::string { return "kill"; },
+                 [](const Arrive&) -> std::string { return "arrive"; },
+                 [](Confirm) -> std::string { return "confirm"; },
+                 [](const EndJob& job) { return fmt::format("end:{}", job.end.status); },
+                 [](const Say&) -> std::string { return "say"; },
+                 [](Quit quit) { return fmt::format("quit:{}", quit.status); }},
+      effect);
+}
+
+// A launcher that holds ranks 2 and 3 of 4.
+class MachineTest : public testing::Test {
+ protected:
+  std::string step(Event event) {
+    std::vector<std::string> words;
+    for (const Effect& effect : machine_.step(clocks_, std::move(event))) {
+      if (const auto* arrive = std::get_if<Arrive>(&effect)) brought_ = arrive->ending;
+      words.push_back(word_for(effect));
+    }
+    return fmt::to_string(fmt::join(words, " "));
+  }
+
+  std::string meet(const Ending& least, uint64_t shape = kShape) {
+    const World world{.restarts = restarts_++,
+                      .checkpoint = checkpoint_,
+                      .shape = shape,
+                      .nodes = {0, 0, 1, 1},
+                      .local = {{.rank = 2}, {.rank = 3}}};
+    return step(Met{world, Ending::unpack(least.pack())});
+  }
+
+  std::string run_for(Duration time) {
+    std::string words;
+    for (const Time end = clocks_.now + time; clocks_.now < end;) {
+      clocks_.now += kTickInterval;
+      words += step(Tick{});
+    }
+    return words;
+  }
+
+  std::string crash(uint32_t rank, int signal) {
+    EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
+    EXPECT_EQ(step(RanksGone{}), "arrive");
+    return meet({Kind::kSignalled, rank, static_cast<uint8_t>(status_for(signal))});
+  }
+
+  void begin() { ASSERT_EQ(meet({}), "start"); }
+
+  Machine machine_{Policy{}};
+  Clocks clocks_;
+  Ending brought_;
+  uint64_t restarts_ = 0;
+  std::optional<int64_t> checkpoint_;
+};
+
+TEST_F(MachineTest, ArrivesOnlyWhenItsRanksAreGone) {
+  begin();
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}) + run_for(5s), "");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet(brought_), "start");
+}
+
+TEST_F(MachineTest, EndsTheJobWhenAllHaveFinished) {
+  begin();
+  EXPECT_EQ(step(RankExited{2, 0, Stage::kFinalized}), "");
+  EXPECT_EQ(step(RankExited{3, 0, Stage::kFinalized}), "");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet(brought_), "end:0");
+  EXPECT_EQ(step(JobEnded{0}), "quit:0");
+}
+
+TEST_F(MachineTest, RunsAgainIfANodeIsLostBeforeItHasFinished) {
+  begin();
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet(brought_, kOtherShape), "start");
+}
+
+TEST_F(MachineTest, AnAbortIsTheProgramsOwnOnlyIfNobodyWasLost) {
+  begin();
+  for (const auto& [shape, outcome] : {std::pair{kOtherShape, "start"}, {kOtherShape, "end:7"}}) {
+    EXPECT_EQ(step(RankFailed{Kind::kAborted, 3, 7}), "kill");
+    EXPECT_EQ(step(RankExited{3, status_for(SIGSEGV), Stage::kInitialized}), "");
+    EXPECT_EQ(step(RanksGone{}), "arrive");
+    EXPECT_EQ(meet(brought_, shape), outcome);
+  }
+}
+
+TEST_F(MachineTest, AKillExplainsAnAbortThatWasSeenFirst) {
+  begin();
+  EXPECT_EQ(step(RankFailed{Kind::kAborted, 2, 1}), "kill");
+  clocks_.wall_time += 1s;
+  EXPECT_EQ(step(RankExited{3, status_for(SIGKILL), Stage::kInitialized}), "");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(brought_.rank, 3U);
+  EXPECT_EQ(meet(brought_), "start");
+}
+
+TEST_F(MachineTest, ANewcomerLeavesTheJudgementToThoseWhoWereThere) {
+  restarts_ = 3;
+  EXPECT_EQ(meet({Kind::kAborted, 0, 1}), "start");
+}
+
+TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramLeaves) {
+  restarts_ = 3;
+  begin();
+  EXPECT_EQ(step(RankExited{2, 127}), "say kill");
+  EXPECT_EQ(step(RanksGone{}), "quit:1");
+}
+
+TEST_F(MachineTest, AProgramThatNeverRanAnywhereEndsTheJob) {
+  begin();
+  EXPECT_EQ(step(RankExited{2, 127}), "kill");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet(brought_), "end:127");
+}
+
+TEST_F(MachineTest, AQuietExitOfAnMpiProgramIsAFailure) {
+  for (const auto& [stage, kind] :
+       {std::pair{Stage::kLoaded, Kind::kSingleton}, {Stage::kInitialized, Kind::kUnfinalized}}) {
+    ASSERT_EQ(meet({}), "start");
+    EXPECT_EQ(step(RankExited{2, 0, stage}), "kill");
+    EXPECT_EQ(step(RanksGone{}), "arrive");
+    EXPECT_EQ(brought_.kind, kind);
+  }
+}
+
+TEST_F(MachineTest, TheFifthCrashOfAKindEndsTheJob) {
+  begin();
+  for (uint32_t rank = 0; rank < 4; ++rank) EXPECT_EQ(crash(rank, SIGSEGV), "start");
+  EXPECT_EQ(crash(4, SIGSEGV), "end:139");
+}
+
+TEST_F(MachineTest, KillsOfDifferentRanksCountForLess) {
+  begin();
+  for (uint32_t rank = 0; rank < 19; ++rank) EXPECT_EQ(crash(rank, SIGKILL), "start");
+  EXPECT_EQ(crash(19, SIGKILL), "end:137");
+}
+
+TEST_F(MachineTest, ACommittedCheckpointForgivesCrashes) {
+  begin();
+  for (checkpoint_ = 0; *checkpoint_ < 30; ++*checkpoint_) EXPECT_EQ(crash(0, SIGSEGV), "start");
+}
+
+TEST_F(MachineTest, ALongLifeForgivesOnlyOtherCrashes) {
+  begin();
+  for (uint32_t rank = 0; rank < 30; ++rank) {
+    EXPECT_EQ(run_for(Crashes::kLongLife) + crash(rank, SIGKILL), "start");
+  }
+  for (int count = 1; count <= 5; ++count) {
+    run_for(Crashes::kLongLife);
+    EXPECT_EQ(crash(99, SIGFPE), count < 5 ? "start" : "end:136");
+  }
+}
+
+TEST_F(MachineTest, StoppedRanksGoOnOnlyOnAMajoritysWord) {
+  begin();
+  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(step(Checked{PSET_STATE_UNCHANGED}) + run_for(100s), "");
+  EXPECT_EQ(step(Confirmed{}), "CONT");
+  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
+  EXPECT_EQ(step(Confirmed{}), "");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(brought_.kind, Kind::kOutOfTouch);
+}
+
+TEST_F(MachineTest, ALauncherThatSleptStopsItsRanks) {
+  begin();
+  clocks_.now += 30s;
+  EXPECT_EQ(step(Tick{}), "STOP confirm");
+  EXPECT_EQ(step(Signalled{SIGTERM}), "kill");
+}
+
+TEST_F(MachineTest, RanksGetTheirGraceWhateverElseHappens) {
+  begin();
+  EXPECT_EQ(step(Signalled{SIGUSR1}), "USR1");
+  EXPECT_EQ(step(Signalled{SIGTERM}), "TERM CONT");
+  EXPECT_EQ(step(RankExited{2, status_for(SIGTERM)}) + step(Checked{PSET_STATE_CHANGED}), "");
+  EXPECT_EQ(run_for(9s), "");
+  EXPECT_EQ(run_for(1s), "kill");
+  EXPECT_EQ(step(RanksGone{}), "quit:143");
+}
+
+TEST_F(MachineTest, ANodeWhoseRanksWillNotDieLeaves) {
+  begin();
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
+  EXPECT_EQ(run_for(Machine::kTimeToDie), "say quit:1");
+}
+
+TEST(Ending, TheLeastIsTheOneThatExplainsTheOthers) {
+  const std::vector<Ending> ascending{{Kind::kOutOfTouch, 9, 0, 9s},
+                                      {Kind::kSignalled, 9, status_for(SIGKILL), 8s},
+                                      {Kind::kAborted, kMaxWorldSize - 1, 255, 1s},
+                                      {Kind::kSignalled, 0, status_for(SIGABRT), 2s},
+                                      {Kind::kExited, 0, 1, 3s},
+                                      {Kind::kSuperseded},
+                                      {Kind::kFinished},
+                                      {Kind::kAbsent, kMaxWorldSize - 1, 255, 1h}};
+  EXPECT_TRUE(std::ranges::is_sorted(ascending, {}, &Ending::pack));
+  for (const Ending& ending : ascending) {
+    const Ending back = Ending::unpack(ending.pack());
+    EXPECT_EQ(std::tie(back.kind, back.rank, back.status),
+              std::tie(ending.kind, ending.rank, ending.status));
+    EXPECT_LT(ending.pack(), PSET_NO_VALUE);
+  }
+}
+
+}  // namespace
+}  // namespace pset::launch

@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+#include "launch/pmi_server.hpp"
+#include "launch/process_mapping.hpp"
+
+namespace pset::launch {
+namespace {
+
+std::optional<std::string> mapping_of(std::vector<uint32_t> nodes) {
+  return process_mapping(renumber_nodes(std::move(nodes)));
+}
+
+std::vector<uint32_t> full_nodes(uint32_t count, uint32_t ranks_each) {
+  std::vector<uint32_t> nodes;
+  for (uint32_t node = 0; node < count; ++node) nodes.insert(nodes.end(), ranks_each, node);
+  return nodes;
+}
+
+TEST(ProcessMapping, NamesBlocksAndTurns) {
+  EXPECT_EQ(mapping_of({7}), "(vector,(0,1,1))");
+  EXPECT_EQ(mapping_of({7, 7, 3, 3, 5}), "(vector,(0,2,2),(2,1,1))");
+  EXPECT_EQ(mapping_of({4, 5, 6, 4, 5, 6, 4}), "(vector,(0,3,1))");
+  EXPECT_EQ(mapping_of({4, 5, 4, 4}), "(vector,(0,2,1),(0,1,2))");
+}
+
+TEST(ProcessMapping, StaysShortAfter250ReplacementsAt2500NodesOf16) {
+  std::vector<uint32_t> nodes = full_nodes(2500, 16);
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable
+  for (uint32_t spare = 2500; spare < 2750; ++spare) {
+    std::ranges::replace(nodes, uint32_t{nodes[random() % nodes.size()]}, spare);
+  }
+  EXPECT_EQ(mapping_of(nodes), "(vector,(0,2500,16))");
+}
+
+TEST(ProcessMapping, IsLeftOutWhenMpichWouldAbortOnIt) {
+  std::vector<uint32_t> nodes = full_nodes(2500, 16);
+  for (uint32_t spare = 0; spare < 250; ++spare) nodes[spare * 160 + 5] = 2500 + spare / 16;
+  EXPECT_EQ(mapping_of(nodes), std::nullopt);
+}
+
+class PmiServerTest : public testing::Test {
+ protected:
+  PmiServer::Answer ask(std::string_view line, size_t position = 0) {
+    return server_.serve(world_.local[position], line);
+  }
+
+  World world_{.nodes = {0, 0, 1}, .local = {{.rank = 0}, {.rank = 1, .program = 3}}};
+  PmiServer server_{world_};
+};
+
+TEST_F(PmiServerTest, SharesValuesOnceAllLocalRanksAreInTheBarrier) {
+  EXPECT_EQ(ask("cmd=put kvsname=k key=a value=x y key=b").reply, "cmd=put_result rc=0\n");
+  EXPECT_FALSE(ask("cmd=barrier_in").event);
+  EXPECT_FALSE(ask("cmd=barrier_in").event);
+  const PmiServer::Answer last = ask("cmd=barrier_in", 1);
+  EXPECT_EQ(last.reply, "");
+  EXPECT_EQ(std::get<FenceEntered>(last.event.value_or(ProtocolEvent())).bytes, "a x y key=b\n");
+
+  server_.learn("c 1\nd \n");
+  EXPECT_EQ(ask("cmd=get kvsname=k key=a").reply, "cmd=get_result rc=0 value=x y key=b\n");
+  EXPECT_EQ(ask("cmd=get kvsname=k key=c").reply, "cmd=get_result rc=0 value=1\n");
+  EXPECT_EQ(ask("cmd=get kvsname=k key=d").reply, "cmd=get_result rc=0 value=\n");
+  EXPECT_EQ(ask("cmd=get kvsname=k key=b").reply, "cmd=get_result rc=-1 msg=not_found\n");
+}
+
+TEST_F(PmiServerTest, DescribesTheWorld) {
+  EXPECT_EQ(ask("cmd=get_appnum", 1).reply, "cmd=appnum rc=0 appnum=3\n");
+  EXPECT_EQ(ask("cmd=get key=PMI_process_mapping").reply,
+            "cmd=get_result rc=0 value=(vector,(0,1,2),(1,1,1))\n");
+}
+
+TEST_F(PmiServerTest, RefusesWhatItLacksAtOnce) {
+  EXPECT_FALSE(ask("cmd=init pmi_version=2 pmi_subversion=0").event);
+  EXPECT_TRUE(ask("cmd=lookup_name service=s").reply.starts_with("cmd=lookup_result rc=-1"));
+  EXPECT_EQ(ask("mcmd=spawn").reply + ask("nprocs=2").reply + ask("").reply, "");
+  EXPECT_TRUE(ask("endcmd").reply.starts_with("cmd=spawn_result rc=-1"));
+  EXPECT_TRUE(ask("cmd=put value").reply.starts_with("cmd=put_result rc=-1"));
+}
+
+}  // namespace
+}  // namespace pset::launch
