@@ -30,6 +30,13 @@ def do_share(batch: int, rank: int, size: int, results: Path, worker: int) -> No
         partial.replace(results / str(task))
 
 
+def batches_on_disk(batches: int, results: Path) -> int:
+    """How many batches have all their results, from this job or an earlier one."""
+    tasks = batches * TASKS_PER_BATCH
+    missing = (task for task in range(tasks) if not (results / str(task)).exists())
+    return next(missing, tasks) // TASKS_PER_BATCH
+
+
 def lead(me: pset.Process, workers: pset.Set, done: int, batches: int, results: Path) -> None:
     """Rank 0's extra duties between batches."""
     print(f"{done} of {batches} batches done; {workers} has {len(workers)} workers", flush=True)
@@ -48,7 +55,10 @@ def work(me: pset.Process, batches: int, results: Path) -> NoReturn:
     while True:
         with contextlib.suppress(pset.Superseded, pset.NoQuorum, pset.OutcomeUnknown):
             meeting = me.rebuild("workers", done)
-            workers, done = meeting.set, meeting.value or 0
+            workers, done = meeting.set, meeting.value
+            if done is None:  # nobody knows; each looks, and the next meeting takes the least
+                done = batches_on_disk(batches, results)
+                continue
             rank = workers.index(me.id)
             if done < batches:
                 do_share(done, rank, len(workers), results, me.id)

@@ -15,10 +15,17 @@ static pset_status compute(pset_process* me, const pset_set* set) {
   return pset_check(me, set) == PSET_STATE_UNCHANGED ? PSET_OK : PSET_SUPERSEDED;
 }
 
+/* Nobody holds a step at a job's start, or when all members died before they had agreed on one. A
+ * real program looks for its newest complete checkpoint here, as Tidewater does. */
+static int64_t step_on_disk(void) {
+  puts("nobody holds a step, and this program saves none: starting afresh");
+  return 0;
+}
+
 /* Runs from the agreed step until the job ends or the set changes. */
 static pset_status run(pset_process* me, const pset_result* met, int64_t* step) {
   const int64_t rank = pset_set_rank(met->set, pset_id(me));
-  *step = met->value == PSET_NO_VALUE ? 0 : met->value;
+  *step = met->value == PSET_NO_VALUE ? step_on_disk() : met->value;
   printf("rank %" PRId64 " of %" PRIu32 " in world@%" PRIu64 ", from step %" PRId64 "\n", rank,
          pset_set_size(met->set), pset_set_version(met->set), *step);
   fflush(stdout);

@@ -22,7 +22,8 @@ program one_loop
       if (agreed == steps) then
         call pset_end(me, 0, 'done', ierr=ierr)
       else
-        step = merge(0_int64, agreed, agreed == PSET_NO_VALUE)
+        step = agreed
+        if (step == PSET_NO_VALUE) step = step_on_disk()
         call run()
       end if
       call pset_set_free(world)
@@ -42,6 +43,13 @@ program one_loop
   call pset_detach(me)
 
 contains
+
+  ! Nobody holds a step at a job's start, or when all members died before they had agreed on one. A
+  ! real program looks for its newest complete checkpoint here, as Tidewater does.
+  integer(int64) function step_on_disk()
+    print '(a)', 'nobody holds a step, and this program saves none: starting afresh'
+    step_on_disk = 0
+  end function
 
   subroutine run()
     print '(4(a,i0))', 'rank ', pset_set_rank(world, pset_id(me)), ' of ', pset_set_size(world), &

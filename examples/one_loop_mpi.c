@@ -23,6 +23,12 @@ static int compute(const MPI_Comm* comms, int count, char** names, int tell) {
   return MPI_SUCCESS;
 }
 
+/* A real program looks for its newest complete checkpoint here, as Tidewater does. */
+static int64_t step_on_disk(void) {
+  puts("nobody holds a step, and this program saves none: starting afresh");
+  return 0;
+}
+
 static int complain(const char* why) {
   fprintf(stderr, "one-loop-mpi: %s\n", why);
   return 1;
@@ -46,7 +52,7 @@ int main(int argc, char** argv) {
     pset_result met;
     status = pset_mpi_rebuild(mpi, step, PSET_FOREVER, comms, &met); /* spares wait here */
     if (status != PSET_OK) continue;
-    const int64_t first = met.value == PSET_NO_VALUE ? 0 : met.value;
+    const int64_t first = met.value == PSET_NO_VALUE ? step_on_disk() : met.value;
     step = first;
     while (step < kSteps && compute(comms, count, names, step == first) == MPI_SUCCESS) ++step;
     /* The end revokes the communicators, so everyone must be done with them first. */

@@ -19,17 +19,23 @@ class Checkpoints {
     int64_t step;
   };
 
-  // `writer` is the id of this process.
-  Checkpoints(std::filesystem::path directory, uint32_t writer);
+  // No other process, of any job, has the same `writer`.
+  Checkpoints(std::filesystem::path directory, std::string writer);
 
   void save(const Key& key, std::span<const double> field) const;
   void load(const Key& key, std::span<double> field) const;
 
+  // Notes that every rank has saved `step`, for those who have no survivor to tell them.
+  void mark_complete(int64_t step) const;
+  // The step that this job or an earlier one marked last; 0 if there is none.
+  int64_t last_complete() const;
+
  private:
+  void write(const std::filesystem::path& target, std::span<const std::byte> bytes) const;
   std::filesystem::path path(const Key& key) const;
 
   std::filesystem::path directory_;
-  uint32_t writer_;
+  std::string writer_;
 };
 
 }  // namespace tidewater

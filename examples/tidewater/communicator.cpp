@@ -51,20 +51,26 @@ void Communicator::receive_bytes(uint32_t from, std::span<char> bytes) {
   arrived.erase(0, size);
 }
 
-uint64_t Communicator::sum(uint64_t value) {
+// Sums and broadcasts go over a binary tree.
+std::vector<uint32_t> Communicator::children() const {
   std::vector<uint32_t> children{2 * rank_ + 1, 2 * rank_ + 2};
   std::erase_if(children, [&](uint32_t child) { return child >= set_.size(); });
-  for (const uint32_t child : children) {
+  return children;
+}
+
+uint64_t Communicator::sum(uint64_t value) {
+  for (const uint32_t child : children()) {
     uint64_t part = 0;
     receive<uint64_t>(child, {&part, 1});
     value += part;
   }
-  if (rank_ > 0) {
-    const uint32_t parent = (rank_ - 1) / 2;
-    send<uint64_t>(parent, {&value, 1});
-    receive<uint64_t>(parent, {&value, 1});
-  }
-  for (const uint32_t child : children) send<uint64_t>(child, {&value, 1});
+  if (rank_ > 0) send<uint64_t>(parent(), {&value, 1});
+  return broadcast(value);
+}
+
+uint64_t Communicator::broadcast(uint64_t value) {
+  if (rank_ > 0) receive<uint64_t>(parent(), {&value, 1});
+  for (const uint32_t child : children()) send<uint64_t>(child, {&value, 1});
   return value;
 }
 

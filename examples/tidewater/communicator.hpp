@@ -38,11 +38,16 @@ class Communicator {
   }
   // Adds up every member's value. It returns only after all of them have called it.
   uint64_t sum(uint64_t value);
+  // Returns rank 0's value.
+  uint64_t broadcast(uint64_t value);
 
   void pause(std::chrono::milliseconds duration);
   [[noreturn]] void await_interruption();
 
  private:
+  uint32_t parent() const { return (rank_ - 1) / 2; }
+  std::vector<uint32_t> children() const;
+
   using Clock = std::chrono::steady_clock;
 
   // Comes before each message. The first one on a connection says whose connection it is.

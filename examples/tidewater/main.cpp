@@ -45,7 +45,7 @@ class Member {
         // Asking for a newer version covers a link that broke with nobody dead.
         const pset::Result meeting = process_.rebuild("coupled", safe_step_, version_);
         version_ = meeting.set.version();
-        safe_step_ = meeting.value == PSET_NO_VALUE ? 0 : meeting.value;
+        safe_step_ = meeting.value;
         simulate(meeting);
       } catch (const Interrupted&) {
         continue;
@@ -71,11 +71,26 @@ class Member {
     say(fmt::format("process {} was evicted, and is back as spare {}", old_id, process_.id()));
   }
 
+  void give_up(const std::string& reason) {
+    say(reason);
+    process_.end(1, reason);
+  }
+
   void simulate(const pset::Result& meeting) {
     Communicator communicator(process_, meeting.set, listener_);
     const bool speaker = communicator.rank() == 0;
-    const Checkpoints checkpoints(options_.checkpoints / fmt::format("{:016x}", process_.job()),
-                                  process_.id());
+    const Checkpoints checkpoints(options_.checkpoints,
+                                  fmt::format("{:016x}.{}", process_.job(), process_.id()));
+    // The directory knows more than the meeting if no member survived, or if this is a later job.
+    const auto on_disk =
+        static_cast<int64_t>(communicator.broadcast(speaker ? checkpoints.last_complete() : 0));
+    safe_step_ = safe_step_ == PSET_NO_VALUE ? on_disk : std::max(safe_step_, on_disk);
+    if (safe_step_ > options_.steps) {
+      if (speaker)
+        give_up(fmt::format("{} is at step {} already, beyond --steps",
+                            options_.checkpoints.string(), safe_step_));
+      communicator.await_interruption();
+    }
     Model model(meeting, process_.id(), communicator);
     if (speaker) say(fmt::format("coupled@{} runs from step {}", version_, safe_step_));
     if (safe_step_ > 0) model.load(checkpoints, safe_step_);
@@ -90,7 +105,9 @@ class Member {
       // The dead bring no value to a meeting, so offer only a step that they too have saved.
       communicator.sum(0);
       safe_step_ = goal;
-      if (speaker) say(fmt::format("checkpoint at step {}", safe_step_));
+      if (!speaker) continue;
+      checkpoints.mark_complete(safe_step_);
+      say(fmt::format("checkpoint at step {}", safe_step_));
     }
 
     // Nobody leaves before the job has ended: if the speaker dies here, its successor needs the
@@ -125,7 +142,8 @@ int main(int argc, char** argv) {
       ->check(count);
   app.add_option("--step-ms", options.step_ms, "Pause in each step, to stand for real work")
       ->check(CLI::Range(0, 60'000));
-  app.add_option("--checkpoints", options.checkpoints, "A directory that all processes share");
+  app.add_option("--checkpoints", options.checkpoints,
+                 "A directory that all processes share; the run goes on from its last checkpoint");
   app.add_option("--address", options.address, "The IPv4 address at which peers reach this node");
   CLI11_PARSE(app, argc, argv);
 

@@ -57,6 +57,27 @@ def test_the_checksum_sees_one_more_step(launch, tmp_path, expected):
     assert checksum(launch(LAYOUT, *tidewater(tmp_path, step_ms=0, steps=401))) != expected
 
 
+def test_a_later_job_goes_on_from_the_last_checkpoint(launch, tmp_path, expected):
+    assert checksum(launch(LAYOUT, *tidewater(tmp_path, step_ms=0, steps=200))) != expected
+    job = launch(LAYOUT, *tidewater(tmp_path, step_ms=0))
+    assert job.await_line(r"runs from step (\d+)")[1] == "200"
+    assert checksum(job) == expected
+
+    job = launch(LAYOUT, *tidewater(tmp_path, steps=300))
+    job.await_line("is at step 400 already")
+    assert job.finish() == 1
+
+
+def test_spares_go_on_from_the_last_checkpoint_when_no_member_survives(launch, tmp_path, expected):
+    job = launch(LAYOUT, *tidewater(tmp_path), spares=12)
+    job.await_line("checkpoint at step 100")
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for rank in range(12):
+            job.send(job.launched_pid(rank), number)
+    assert int(job.await_line(r"runs from step (\d+)")[1]) >= 100
+    assert checksum(job) == expected
+
+
 def test_overlapping_sets_of_other_sizes(launch, tmp_path, expected):
     layout = tmp_path / "layout.toml"
     layout.write_text(LAYOUT.read_text().replace("0-5", "0-2").replace("6-9", "2-6")
@@ -71,13 +92,14 @@ def test_overlapping_sets_of_other_sizes(launch, tmp_path, expected):
 def test_death_in_a_checkpoint_that_the_others_have_written(launch, tmp_path, expected):
     job = launch(LAYOUT, *tidewater(tmp_path), spares=1)
     job.await_line("checkpoint at step 100")
-    folder, = (tmp_path / "checkpoints").iterdir()
+    folder = tmp_path / "checkpoints"
     victim = job.ask("get", "ocean", "--ranks", "3")["ranks"][0]["process"]
-    while not (folder / f"partial.{victim}").is_fifo():
+    partial = folder / f"partial.{job.ask('status')['job']}.{victim}"
+    while not partial.is_fifo():
         with contextlib.suppress(FileExistsError):
-            os.mkfifo(folder / f"partial.{victim}")  # opening it blocks the victim for good
+            os.mkfifo(partial)  # opening it blocks the victim for good
     step = 100 * (len(list(folder.glob("ocean.3.*"))) + 1)
-    eventually(lambda: len(list(folder.glob(f"*.*.{step}"))) == 11)
+    eventually(lambda: len(list(folder.glob(f"[aco]*.*.{step}"))) == 11)
     job.send(job.launched_pid(3), signal.SIGKILL)
     job.await_line(f"coupled@2 runs from step {step - 100}$")
     assert checksum(job) == expected
