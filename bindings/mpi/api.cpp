@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "abort.hpp"
+#include "derived.hpp"
 #include "open_mpi.hpp"
 #include "pset_mpi.h"
 #include "refusal.hpp"
@@ -25,6 +27,12 @@ constexpr Timeout kFirstPatience = std::chrono::seconds(15);
 
 bool initialized = false;
 thread_local std::string last_error;
+
+// Only a rank of the same mpirun can stand in for another. The program may attach before it calls
+// this library, so that is said as it is loaded.
+[[gnu::constructor]] void name_family() {
+  if (const char* job = mpirun_job()) pset_use_family(job);
+}
 
 // The program's attachment, which is not ours to detach.
 struct BorrowedProcess : Process {
@@ -72,6 +80,8 @@ void initialize() {
   require(found != 0 && *tolerant != 0, "start the program with mpirun --with-ft ulfm");
   Generation::prepare_mpi();
   Watcher::prepare_mpi();
+  AbortHandler::prepare_mpi();
+  prepare_for_derived();
   initialized = true;
 }
 
@@ -99,7 +109,8 @@ class Rebuilder {
         whole_(std::move(whole)),
         count_(names.size()),
         drafter_(process_, names),
-        watcher_(process_) {}
+        watcher_(process_),
+        abort_handler_(process_, watcher_) {}
 
   size_t count() const { return count_; }
 
@@ -108,15 +119,27 @@ class Rebuilder {
     if (process_.id() != id_) {
       throw Refusal(PSET_EVICTED, "this process has rejoined, but is dead to its peers' MPI");
     }
+    forget_failed_creations();
     for (int failures = 0;;) {
       watcher_.release();
+      outwait_mixed_launches(deadline);
       Result meeting = process_.rebuild(whole_, value, used_version_, time_until(deadline));
       used_version_ = meeting.set.version();
+      std::vector<Blueprint> blueprints;
+      try {
+        blueprints = drafter_.draft(meeting);
+      } catch (const MixedLaunches& mixed) {
+        mixed_ = mixed;
+        if (meeting.set.rank(id_) == 0)
+          fmt::print(stderr, "pset: {}; waiting for another version\n", mixed.what());
+        continue;
+      }
       const auto generation = std::make_shared<Generation>();
       watcher_.watch(meeting.view.set(whole_), generation);
-      generation->start(drafter_.draft(meeting));
+      generation->start(std::move(blueprints));
       switch (generation->await(std::min(deadline, Clock::now() + patience_))) {
         case Generation::Phase::kReady:
+          follow_derived(generation);
           std::ranges::copy(generation->comms(), comms);
           return meeting;
         case Generation::Phase::kCreating:
@@ -136,15 +159,30 @@ class Rebuilder {
   }
 
  private:
+  // Asking for a new version would only bring the same members again.
+  void outwait_mixed_launches(Clock::time_point deadline) {
+    try {
+      while (mixed_) {
+        if (process_.wait(time_until(deadline)).view.version(whole_) != used_version_)
+          mixed_.reset();
+      }
+    } catch (const Error& error) {
+      if (error.status() != PSET_TIMED_OUT) throw;
+      throw Refusal(PSET_TIMED_OUT, mixed_->what());
+    }
+  }
+
   BorrowedProcess process_;
   uint32_t id_;
   std::string whole_;
   size_t count_;
   // Peers may be blocked on this version's communicators, and only a newer one frees them.
   uint64_t used_version_ = 0;
+  std::optional<MixedLaunches> mixed_;  // if that version was
   Timeout patience_ = kFirstPatience;
   Drafter drafter_;
   Watcher watcher_;
+  AbortHandler abort_handler_;
 };
 
 }  // namespace

@@ -39,10 +39,10 @@ Drafter::Drafter(const Process& process, const std::vector<std::string>& names)
 std::vector<Blueprint> Drafter::draft(const Result& meeting) {
   learn_ranks(meeting.set);
   std::vector<Blueprint> blueprints;
-  for (const Wanted& wanted : wanted_) {
-    Blueprint blueprint = draft_one(wanted, meeting);
-    blueprint.tag = fmt::format("pset-{:016x}-{}", meeting.set.stamp(), blueprints.size());
-    blueprints.push_back(std::move(blueprint));
+  for (const Wanted& wanted : wanted_) blueprints.push_back(draft_one(wanted, meeting));
+  blueprints.push_back(draft_one({meeting.set.name()}, meeting));
+  for (size_t index = 0; index < blueprints.size(); ++index) {
+    blueprints[index].tag = fmt::format("pset-{:016x}-{}", meeting.set.stamp(), index);
   }
   return blueprints;
 }
@@ -62,8 +62,9 @@ void Drafter::learn_ranks(const Set& whole) {
     }
     const pset_member_info info = process_.describe(member);
     if (info.launch != self.launch) {
-      throw mistake("{} has members of launches {} and {}; give its sets same_launch = true",
-                    whole.name(), self.launch, info.launch);
+      throw MixedLaunches(
+          fmt::format("{}@{} has members of launches {} and {}, which MPI can't join", whole.name(),
+                      whole.version(), self.launch, info.launch));
     }
     ranks.emplace(member, static_cast<int>(info.rank));
   }

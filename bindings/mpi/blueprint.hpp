@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -17,12 +18,18 @@ struct Blueprint {
   std::vector<int> remote;  // empty but for an inter-communicator
 };
 
+// A version that is of no use, as one with a vacant rank is.
+struct MixedLaunches : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 // Both calls throw Refusal for a mistake of the program's.
 class Drafter {
  public:
   Drafter(const Process& process, const std::vector<std::string>& names);
 
-  // One blueprint for each name, from a meeting that this process has attended.
+  // One blueprint for each name and then one for the meeting's set, from a meeting that this
+  // process has attended. Throws MixedLaunches.
   std::vector<Blueprint> draft(const Result& meeting);
 
  private:

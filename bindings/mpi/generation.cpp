@@ -3,15 +3,17 @@
 #include <mpi-ext.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 #include <utility>
 
-#include "open_mpi.hpp"
+#include "groups.hpp"
 
 namespace pset::mpi {
 namespace {
 
 thread_local const Generation* being_created = nullptr;
+thread_local std::promise<std::optional<int>>* outcome_of_attempt = nullptr;
 std::mutex polling;  // held by a creation's thread while it polls
 
 // A creation that was left behind must not poll even once more: it could take in the first message
@@ -21,6 +23,7 @@ int poll_unless_abandoned(Poll poll) {
   std::unique_lock lock(polling);
   if (being_created->is_revoked()) {
     lock.unlock();
+    if (outcome_of_attempt != nullptr) outcome_of_attempt->set_value(std::nullopt);
     for (;;) ::pause();
   }
   const Generation* const generation = std::exchange(being_created, nullptr);  // polls can nest
@@ -98,18 +101,54 @@ void Generation::revoke() {
     for (MPI_Comm comm : comms_) {
       if (comm != MPI_COMM_NULL) MPIX_Comm_revoke(comm);
     }
+    for (MPI_Comm comm : derived_) MPIX_Comm_revoke(comm);
   }
   changed_.notify_all();
 }
 
 std::vector<MPI_Comm> Generation::comms() {
   const std::scoped_lock lock(mutex_);
-  return comms_;
+  return {comms_.begin(), comms_.end() - 1};
 }
 
 int Generation::error() {
   const std::scoped_lock lock(mutex_);
   return error_;
+}
+
+bool Generation::is_damaged() { return phase_ != Phase::kReady || has_dead_member(comms_.back()); }
+
+std::optional<int> Generation::attempt(const Step& step) {
+  std::promise<std::optional<int>> outcome;
+  auto result = outcome.get_future();
+  std::thread([self = shared_from_this(), step, outcome = std::move(outcome)]() mutable {
+    being_created = self.get();
+    outcome_of_attempt = &outcome;
+    outcome.set_value(step());
+  }).detach();
+  return result.get();
+}
+
+// As in add(), nobody may use it until every member has it. Here the barrier can't be on the new
+// communicator: a member whose creation has failed gives that number to a later one.
+bool Generation::adopt(MPI_Comm derived) {
+  const std::vector<int> members = ranks_within(derived, comms_.back());
+  if (members.empty()) return false;
+  {
+    const std::scoped_lock lock(mutex_);
+    derived_.insert(derived);
+  }
+  if (barrier_among(members, comms_.back()) != MPI_SUCCESS || is_revoked()) {
+    MPIX_Comm_revoke(derived);
+  }
+  return true;
+}
+
+// With no error so far, this process has taken every message that was meant for it there.
+bool Generation::disown(MPI_Comm comm) {
+  if (is_damaged()) return false;
+  const std::scoped_lock lock(mutex_);
+  return derived_.erase(comm) > 0;
 }
 
 }  // namespace pset::mpi

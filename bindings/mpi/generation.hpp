@@ -8,15 +8,17 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <unordered_set>
 
 #include "blueprint.hpp"
+#include "open_mpi.hpp"
 
 namespace pset::mpi {
 
 using Clock = std::chrono::steady_clock;
 
-// Thread-safe. The communicators are never freed: Open MPI would give their numbers to new ones,
-// which a late message from an evicted process could then reach.
+// Thread-safe. A communicator that a fault has touched is never freed: Open MPI would give its
+// number to a new one, which a late message could then reach.
 class Generation : public std::enable_shared_from_this<Generation> {
  public:
   enum class Phase { kCreating, kReady, kFailed, kRevoked };
@@ -25,6 +27,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
   static void prepare_mpi();
 
   // Creates on a thread of its own, which is left behind if a member's death blocks it for good.
+  // The last blueprint is for the library's own communicator, of all the meeting's members.
   void start(std::vector<Blueprint> blueprints);
 
   // Waits until the phase is not kCreating, or the deadline.
@@ -33,8 +36,18 @@ class Generation : public std::enable_shared_from_this<Generation> {
   void revoke();
   bool is_revoked() const { return phase_ == Phase::kRevoked; }
 
-  std::vector<MPI_Comm> comms();  // once kReady: one for each blueprint
+  std::vector<MPI_Comm> comms();  // once kReady: one for each blueprint but the last
   int error();                    // once kFailed: MPI's code
+
+  // Whether a fault may have made one of this process's MPI calls fail.
+  bool is_damaged();
+  // Runs a part of a creation on a thread of its own, which is left behind at a revocation.
+  std::optional<int> attempt(const Step& step);
+  // Takes in a communicator that the program has derived; all its members call this together. False
+  // if this process is not in it, or if it reaches beyond the meeting's members.
+  bool adopt(MPI_Comm derived);
+  // Lets go of a derived communicator so that it can be freed, or returns false if it must not be.
+  bool disown(MPI_Comm comm);
 
  private:
   void create(const std::vector<Blueprint>& blueprints);
@@ -43,7 +56,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::atomic<Phase> phase_ = Phase::kCreating;  // changed under the mutex
-  std::vector<MPI_Comm> comms_;
+  std::vector<MPI_Comm> comms_;                  // unchanged once kReady
+  std::unordered_set<MPI_Comm> derived_;
   int error_ = MPI_SUCCESS;
 };
 

@@ -1,11 +1,17 @@
 #include "open_mpi.hpp"
 
 #include <dlfcn.h>
+#include <mpi-ext.h>
 
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <cstddef>
+#include <cstdint>
 #include <cstdlib>
+#include <memory>
+
+#include "chains.hpp"
 
 // Open MPI's packages come without these headers. The PMIx part is that standard's stable ABI.
 struct pmix_info;
@@ -14,6 +20,7 @@ struct pmix_proc {
   uint32_t rank;
 };
 extern "C" {
+extern char ompi_communicator_t_class;
 int opal_progress_register(int (*hook)());
 void PMIx_Load_procid(pmix_proc* process, const char* job, uint32_t rank);
 pmix_info* PMIx_Info_create(size_t count);
@@ -21,35 +28,47 @@ int PMIx_Info_load(pmix_info* info, const char* key, const void* data, uint16_t 
 void PMIx_Info_free(pmix_info* infos, size_t count);
 int PMIx_Job_control(const pmix_proc* targets, size_t target_count, const pmix_info* directives,
                      size_t directive_count, pmix_info** results, size_t* result_count);
-int PMIx_Notify_event(int event, const pmix_proc* source, uint8_t range, const pmix_info* infos,
-                      size_t count, void (*done)(int, void*), void* context);
 }
 
 namespace pset::mpi {
 namespace {
 
-constexpr const char* kKill = "pmix.jctrl.kill";         // PMIX_JOB_CTRL_KILL
-constexpr uint16_t kBoolean = 1;                         // PMIX_BOOL
-constexpr int kEndedWithoutFinalize = -200;              // PMIX_ERR_PROC_TERM_WO_SYNC
-constexpr const char* kAffectedProcess = "pmix.evproc";  // PMIX_EVENT_AFFECTED_PROC
-constexpr uint16_t kProcess = 22;                        // PMIX_PROC
-constexpr uint8_t kThisProcessOnly = 7;                  // PMIX_RANGE_PROC_LOCAL
+constexpr const char* kSignal = "pmix.jctrl.sig";  // PMIX_JOB_CTRL_SIGNAL
+constexpr uint16_t kInteger = 6;                   // PMIX_INT
+constexpr uint32_t kEveryRank = UINT32_MAX - 1;    // PMIX_RANK_WILDCARD
 
 std::atomic<int (*)(Poll)> poll_wrapper = +[](Poll poll) { return poll(); };
+std::atomic<void (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
+    +[](MPI_Comm, MPI_Comm, MPI_Comm) {};
+std::atomic<std::optional<int> (*)(MPI_Comm, MPI_Comm, const Step&)> step_wrapper =
+    +[](MPI_Comm, MPI_Comm, const Step& step) { return std::optional(step()); };
+std::atomic<bool (*)(MPI_Comm)> freeing_hook = +[](MPI_Comm) { return true; };
+std::atomic<void (*)(int)> abort_hook = +[](int) {};
 
-pmix_proc process_at(uint32_t world_rank) {
-  pmix_proc process{};
-  PMIx_Load_procid(&process, std::getenv("PMIX_NAMESPACE"), world_rank);
-  return process;
+// Open MPI's own function of the name that `stand_in` has taken.
+template <typename Function>
+Function* original(Function& /*stand_in*/, const char* name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
 }
 
-pmix_info* new_info(const char* key, const void* data, uint16_t type) {
-  pmix_info* info = PMIx_Info_create(1);
-  PMIx_Info_load(info, key, data, type);
-  return info;
+// A communicator's count of references follows its class, which is first unless Open MPI was built
+// for debugging.
+void keep_for_ever(MPI_Comm comm) {
+  auto* word = reinterpret_cast<void**>(comm);
+  if (*word != &ompi_communicator_t_class) ++word;
+  ++std::atomic_ref(*reinterpret_cast<int32_t*>(word + 1));
+}
+
+// A step that is left behind still refers to `made`, which its caller is about to release.
+int take_step(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge, const Step& step) {
+  const std::optional<int> code = step_wrapper.load()(parent, bridge, step);
+  if (!code) keep_for_ever(made);
+  return code.value_or(MPIX_ERR_REVOKED);
 }
 
 }  // namespace
+
+const char* mpirun_job() { return std::getenv("PMIX_NAMESPACE"); }
 
 void tune_open_mpi() {
   // The broadcast of a revocation names the communicator by the sender's own number for it. Those
@@ -63,30 +82,89 @@ void call_while_waiting(int (*hook)()) { opal_progress_register(hook); }
 
 void wrap_polling(int (*wrapper)(Poll)) { poll_wrapper = wrapper; }
 
-void kill_rank(uint32_t world_rank) {
-  const pmix_proc target = process_at(world_rank);
-  const bool yes = true;
-  pmix_info* directive = new_info(kKill, &yes, kBoolean);
+void wrap_creation_steps(std::optional<int> (*wrapper)(MPI_Comm, MPI_Comm, const Step&)) {
+  step_wrapper = wrapper;
+}
+
+void call_after_creation(void (*hook)(MPI_Comm, MPI_Comm, MPI_Comm)) { creation_hook = hook; }
+
+void ask_before_freeing(bool (*hook)(MPI_Comm)) { freeing_hook = hook; }
+
+void call_before_abort(void (*hook)(int)) { abort_hook = hook; }
+
+// Creations take turns, lowest parent first, and only a success ends a turn. No parent but
+// MPI_COMM_WORLD is lower than this one.
+void forget_failed_creations() {
+  MPI_Comm copy = MPI_COMM_NULL;
+  if (MPI_Comm_dup(MPI_COMM_SELF, &copy) == MPI_SUCCESS) MPI_Comm_free(&copy);
+}
+
+void wake_stopped_ranks() {
+  pmix_proc everyone{};
+  PMIx_Load_procid(&everyone, mpirun_job(), kEveryRank);
+  const int signal = SIGCONT;
+  pmix_info* directive = PMIx_Info_create(1);
+  PMIx_Info_load(directive, kSignal, &signal, kInteger);
   pmix_info* results = nullptr;
   size_t count = 0;
-  PMIx_Job_control(&target, 1, directive, 1, &results, &count);
+  PMIx_Job_control(&everyone, 1, directive, 1, &results, &count);
   PMIx_Info_free(results, count);
   PMIx_Info_free(directive, 1);
 }
 
-void report_death(uint32_t world_rank) {
-  const pmix_proc dead = process_at(world_rank);
-  pmix_info* affected = new_info(kAffectedProcess, &dead, kProcess);
-  const auto free = [](int, void* info) { PMIx_Info_free(static_cast<pmix_info*>(info), 1); };
-  PMIx_Notify_event(kEndedWithoutFinalize, &dead, kThisProcessOnly, affected, 1, free, affected);
-}
-
 }  // namespace pset::mpi
+
+using namespace pset::mpi;
 
 // Stands in front of Open MPI's poll. A hook would not do: it runs after the messages are taken in.
 extern "C" [[gnu::visibility("default")]] int opal_progress() {
-  static const auto poll = reinterpret_cast<pset::mpi::Poll>(::dlsym(RTLD_NEXT, "opal_progress"));
-  return pset::mpi::poll_wrapper.load()(poll);
+  static const auto poll = original(opal_progress, __func__);
+  return poll_wrapper.load()(poll);
+}
+
+// The next four stand in front of functions that all of Open MPI's bindings lead to. The
+// standard's profiling interface would not do: it misses Fortran, and belongs to the user's tools.
+
+extern "C" [[gnu::visibility("default")]] int ompi_comm_nextcid(MPI_Comm made, MPI_Comm parent,
+                                                                MPI_Comm bridge, const void* first,
+                                                                const void* second, bool send_first,
+                                                                int mode) {
+  static const auto number = original(ompi_comm_nextcid, __func__);
+  return take_step(made, parent, bridge,
+                   [=] { return number(made, parent, bridge, first, second, send_first, mode); });
+}
+
+extern "C" [[gnu::visibility("default")]] int ompi_comm_activate(MPI_Comm* made, MPI_Comm parent,
+                                                                 MPI_Comm bridge, const void* first,
+                                                                 const void* second,
+                                                                 bool send_first, int mode) {
+  static const auto activate = original(ompi_comm_activate, __func__);
+  const auto place = std::make_shared<MPI_Comm>(*made);  // the step may outlive the caller's
+  const int error = take_step(*made, parent, bridge, [=] {
+    return activate(place.get(), parent, bridge, first, second, send_first, mode);
+  });
+  *made = *place;
+  if (error == MPI_SUCCESS) creation_hook.load()(*made, parent, bridge);
+  return error;
+}
+
+extern "C" [[gnu::visibility("default")]] int ompi_comm_free(MPI_Comm* comm) {
+  static const auto free = original(ompi_comm_free, __func__);
+  if (freeing_hook.load()(*comm)) return free(comm);
+  *comm = MPI_COMM_NULL;
+  return MPI_SUCCESS;
+}
+
+extern "C" [[gnu::visibility("default")]] int ompi_mpi_abort(MPI_Comm comm, int code) {
+  static const auto abort = original(ompi_mpi_abort, __func__);
+  abort_hook.load()(code);
+  return abort(comm, code);
+}
+
+extern "C" [[gnu::visibility("default")]] int ompi_comm_request_schedule_append_w_flags(
+    MPI_Request chain, Link link, MPI_Request* exchanges, int count, uint32_t flags) {
+  static const auto append = original(ompi_comm_request_schedule_append_w_flags, __func__);
+  return append(chain, guard_for(link), exchanges, count, flags);
 }
 
 // Takes the place of Open MPI's function of this name, which ends the collectives of each

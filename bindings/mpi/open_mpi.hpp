@@ -1,9 +1,15 @@
 // All that this library needs of Open MPI 5 beyond the MPI standard and its ULFM extension.
 #pragma once
 
-#include <cstdint>
+#include <mpi.h>
+
+#include <functional>
+#include <optional>
 
 namespace pset::mpi {
+
+// The name that mpirun has given to its ranks together; null without mpirun.
+const char* mpirun_job();
 
 // Before MPI_Init.
 void tune_open_mpi();
@@ -19,12 +25,26 @@ using Poll = int (*)();
 // other threads go on without its caller.
 void wrap_polling(int (*wrapper)(Poll poll));
 
-// Asks mpirun to kill a rank of MPI_COMM_WORLD. It returns before the death, and mpirun reports
-// such a death to nobody.
-void kill_rank(uint32_t world_rank);
+// These hooks see calls from every language, and those that Open MPI makes for files and windows.
 
-// Makes this process's MPI give up its messages to and from that rank. The rank must really be
-// dead: a late answer from it could complete some other message.
-void report_death(uint32_t world_rank);
+// Making a communicator has two steps that wait for the other members, and that a revocation does
+// not always end. `wrapper` runs in place of each, and returns its code, or nothing if it has left
+// the step behind on another thread. `bridge` is the peer communicator of MPI_Intercomm_create; it
+// and `parent` may be null pointers.
+using Step = std::function<int()>;
+void wrap_creation_steps(std::optional<int> (*wrapper)(MPI_Comm parent, MPI_Comm bridge,
+                                                       const Step& step));
+// `hook` runs near the end of each blocking call that makes a communicator, once that can be used.
+void call_after_creation(void (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge));
+// If `hook` returns false, the communicator only seems to be freed.
+void ask_before_freeing(bool (*hook)(MPI_Comm comm));
+// For MPI_Abort, and for a fatal error.
+void call_before_abort(void (*hook)(int code));
+
+// After a call that derives a communicator has failed, all later ones would wait for it for ever.
+void forget_failed_creations();
+
+// Asks mpirun to send SIGCONT to every rank; it can't signal just one.
+void wake_stopped_ranks();
 
 }  // namespace pset::mpi

@@ -2,6 +2,9 @@
 
 #include <poll.h>
 
+#include <cstdio>
+#include <cstdlib>
+
 #include "open_mpi.hpp"
 
 namespace pset::mpi {
@@ -12,9 +15,6 @@ constexpr int kIdleSleepMs = 250;
 constexpr int kBusySleepMs = 5;
 // A program that is still in MPI this long after the revocation is taken to be stuck.
 constexpr Timeout kStuckAfter{500};
-// mpirun wakes its victim, asks it to end, and then kills it.
-constexpr Timeout kTimeToDie{3000};
-constexpr Timeout kDaemonPatience{1000};
 
 thread_local bool is_watcher = false;
 std::atomic<bool> program_has_waited = false;
@@ -38,7 +38,7 @@ Watcher::Watcher(Process& process)
 
 void Watcher::watch(Set whole, std::shared_ptr<Generation> generation) {
   const std::scoped_lock lock(mutex_);
-  killed_through_ = whole.version();
+  stuck_after_ = kStuckAfter;
   whole_ = std::move(whole);
   generation_ = std::move(generation);
   revoked_.reset();
@@ -53,6 +53,13 @@ void Watcher::release() {
   revoked_ = Clock::now();
 }
 
+bool Watcher::sees_fault() {
+  if (is_watcher) return true;  // it is in MPI only after a revocation, and holds the mutex then
+  const std::scoped_lock lock(mutex_);
+  look();
+  return generation_ && generation_->is_damaged();
+}
+
 void Watcher::run(const std::stop_token& stop) {
   is_watcher = true;
   pollfd news{.fd = process_.descriptor(), .events = POLLIN};
@@ -65,9 +72,7 @@ void Watcher::run(const std::stop_token& stop) {
     if (!busy) continue;
     turn_mpi_over();
     const bool in_mpi = program_has_waited.exchange(false) && generation_;
-    if (!in_mpi) continue;
-    if (Clock::now() > *revoked_ + kStuckAfter) kill_the_departed();
-    report_the_killed();
+    if (in_mpi && Clock::now() > *revoked_ + stuck_after_) free_the_program();
   }
 }
 
@@ -80,29 +85,14 @@ void Watcher::look() {
   revoked_ = Clock::now();
 }
 
-// It reads history, which leaves alone the versions that the program may still look up.
-void Watcher::kill_the_departed() {
-  try {
-    const Set next = process_.history(whole_.name(), killed_through_ + 1, kDaemonPatience).set;
-    for (const uint32_t rank : next.diff(whole_)) {
-      const uint32_t member = whole_.member(rank);
-      if (next.rank(member) || member == process_.id()) continue;
-      const uint32_t world_rank = process_.describe(member).rank;
-      kill_rank(world_rank);
-      dying_.emplace(world_rank, Clock::now());
-    }
-    ++killed_through_;
-  } catch (const Error&) {
-    revoked_ = Clock::now();  // there is no newer version, or no daemon, for now
+void Watcher::free_the_program() {
+  // The job has gone on, and this death frees those who in turn wait for this process.
+  if (process_.check(whole_) == PSET_STATE_EVICTED) {
+    std::fputs("pset: this rank was evicted, and MPI does not let go of it\n", stderr);
+    std::_Exit(EXIT_FAILURE);
   }
-}
-
-void Watcher::report_the_killed() {
-  std::erase_if(dying_, [](const auto& victim) {
-    const bool dead = Clock::now() > victim.second + kTimeToDie;
-    if (dead) report_death(victim.first);
-    return dead;
-  });
+  wake_stopped_ranks();
+  stuck_after_ *= 2;
 }
 
 }  // namespace pset::mpi

@@ -2,11 +2,12 @@
 //
 // - a frozen peer gives no MPI error, so the communicators are revoked;
 // - a long send outlasts that until its receiver declines it, so MPI is kept turning over;
-// - a frozen receiver declines nothing, so if that is not enough, those who left the set are
-// killed.
+// - a stopped receiver declines nothing, so if that is not enough, it is woken.
+//
+// MPI is never told to give up a message to a process that may be alive: a late answer would
+// complete some other message. Only mpirun reports deaths, once it has seen them.
 #pragma once
 
-#include <map>
 #include <mutex>
 #include <thread>
 
@@ -27,21 +28,21 @@ class Watcher {
   void watch(Set whole, std::shared_ptr<Generation> generation);
   // The program has come out of MPI, and is done with that generation.
   void release();
+  // Whether a fault may have made one of the program's MPI calls fail since its last rebuild.
+  bool sees_fault();
 
  private:
   void run(const std::stop_token& stop);
   void look();
-  void kill_the_departed();
-  void report_the_killed();
+  void free_the_program();
 
   Process& process_;
   std::mutex mutex_;
   Set whole_;
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
-  uint64_t killed_through_ = 0;                  // a version of the set
-  std::map<uint32_t, Clock::time_point> dying_;  // world ranks, and when their death was ordered
-  std::jthread thread_;                          // last, so that it stops before the rest goes
+  Clock::duration stuck_after_{};  // from the revocation
+  std::jthread thread_;            // last, so that it stops before the rest goes
 };
 
 }  // namespace pset::mpi

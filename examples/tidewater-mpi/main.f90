@@ -37,7 +37,7 @@ program tidewater
     call pset_mpi_rebuild(mpi, comms, members, value=saved, least=agreed, ierr=ierr)  ! spares wait
     select case (ierr)
     case (PSET_OK)
-      saved = merge(0_int64, agreed, agreed == PSET_NO_VALUE)
+      saved = agreed
       call run()
       call pset_set_free(members)
     case (PSET_EVICTED)
@@ -58,11 +58,13 @@ program tidewater
 
 contains
 
-  ! From the step `saved` to the job's end, or to the first error.
+  ! From the last checkpoint to the job's end, or to the first error.
   subroutine run()
     type(part) :: self
     character(80) :: role
     integer(int64) :: step, total
+    call choose_first_step()
+    if (ierr /= MPI_SUCCESS) return
     self = take_part(comms)
     if (saved > 0) call load_checkpoint(self, trim(folder), saved)
     write (role, '(2a,i0)') trim(comm_names(self%component)), '/', self%rank
@@ -86,6 +88,16 @@ contains
     if (ierr == PSET_OK) call pset_end(me, 0, 'the result is '//text(total), ierr=ierr)
   end subroutine
 
+  ! The folder knows more than the meeting if no member survived, or if this is a later job.
+  subroutine choose_first_step()
+    integer(int64) :: on_disk
+    if (is_speaker()) on_disk = last_complete(trim(folder))
+    call MPI_Bcast(on_disk, 1, MPI_INTEGER8, 0, comms(COUPLED), ierr)
+    if (ierr /= MPI_SUCCESS) return
+    saved = merge(on_disk, max(saved, on_disk), saved == PSET_NO_VALUE)
+    if (saved > steps) call give_up(trim(folder)//' is at step '//text(saved)//' already')
+  end subroutine
+
   ! A step may be offered at a meeting only once every rank's file is known to be there.
   subroutine checkpoint(self, step)
     type(part), intent(in) :: self
@@ -94,8 +106,14 @@ contains
     call MPI_Barrier(comms(COUPLED), ierr)
     if (ierr /= MPI_SUCCESS) return
     saved = step
-    if (pset_set_rank(members, pset_id(me)) == 0) call say('saved step '//text(step))
+    if (.not. is_speaker()) return
+    call mark_complete(trim(folder), step, writer=pset_id(me))
+    call say('saved step '//text(step))
   end subroutine
+
+  logical function is_speaker()
+    is_speaker = pset_set_rank(members, pset_id(me)) == 0
+  end function
 
   subroutine read_arguments()
     character(20) :: numbers(2)

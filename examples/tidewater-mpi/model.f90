@@ -1,11 +1,11 @@
 ! The science, which knows nothing of pset: three components, each with one field on a ring of
 ! cells. Every routine that communicates returns at MPI's first error, and the field is then void.
 module model
-  use, intrinsic :: iso_fortran_env, only: int64, real64
+  use, intrinsic :: iso_fortran_env, only: error_unit, int64, real64
   use mpi_f08
   implicit none
   private
-  public :: part, take_part, advance, digest
+  public :: part, take_part, advance, digest, give_up
 
   ! The communicators. The first three are also the components.
   integer, parameter, public :: OCEAN = 1, ATMOSPHERE = 2, COUPLER = 3
@@ -72,6 +72,13 @@ contains
       own = ieor(own, ishftc(transfer(self%field(cell), own), mod(cell*self%component, 61)))
     end do
     call MPI_Allreduce(own, total, 1, MPI_INTEGER8, MPI_BXOR, self%comms(COUPLED), ierr)
+  end subroutine
+
+  ! Ends the job, for a mistake that no spare would mend.
+  subroutine give_up(reason)
+    character(*), intent(in) :: reason
+    write (error_unit, '(a)') 'tidewater: '//reason
+    call MPI_Abort(MPI_COMM_WORLD, 1)
   end subroutine
 
   ! Gives this part to the other side of an inter-communicator, and gets that side's whole field.

@@ -1,3 +1,6 @@
+# For ./launch-trials.
+add_library(doze MODULE doze.c)
+
 # Programs for tests/system/users/test_mpi.py and for ./trials.
 if(NOT PSET_MPI)
   return()
@@ -8,3 +11,10 @@ target_link_libraries(fault_in_creation PRIVATE MPI::MPI_C)
 
 add_executable(death-after-death death_after_death.c fault_in_creation.c)
 target_link_libraries(death-after-death PRIVATE pset::mpi m)
+
+add_library(deaf_mpirun MODULE deaf_mpirun.c)
+
+foreach(program aborts derived)
+  add_executable(mpi-${program} ${program}.c)
+  target_link_libraries(mpi-${program} PRIVATE pset::mpi)
+endforeach()

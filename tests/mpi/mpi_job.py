@@ -6,20 +6,18 @@ import re
 import shlex
 import signal
 import subprocess
-import tempfile
-import threading
 import time
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-BIN = Path(os.environ.get("PSET_BIN", ROOT / "build/bin")).resolve()
+from transcript import BIN, ROOT, Failed, Transcript
+
 MPIRUN = Path(os.environ.get("PSET_MPIRUN", ROOT / ".deps/mpi/bin/mpirun"))
 LAYOUT = ROOT / "examples/tidewater-mpi/layout.toml"
+SMALL_LAYOUT = ROOT / "tests/mpi/small.toml"
 ROLES = [f"{name}/{rank}" for name, size in [("ocean", 8), ("atmosphere", 6), ("coupler", 2)]
          for rank in range(size)]
-PATIENCE_S = 120
 CREATION_LIMIT_S = 15  # the library's
 
 # Many ranks share each core, so one that waits must sleep. All traffic stays on loopback.
@@ -36,27 +34,18 @@ SETTINGS = {
 }
 
 
-class Failed(Exception):
-    """The job did not do what it should."""
-
-
-class MpiJob(contextlib.ExitStack):
+class MpiJob(Transcript):
     """Leaving its `with` block stops whatever is left of the job."""
 
-    def __init__(self):
-        super().__init__()
-        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="pset-")))
-        self.lines = []
-        self._over = False
-        self._news = threading.Condition()
-
-    def start(self, program, ranks, layout=LAYOUT, init=(), faults=None, ft="ulfm"):
-        """`faults` maps ranks to the FAULT of fault_in_creation.c."""
+    def start(self, program, ranks, layout=LAYOUT, init=(), faults=None, ft="ulfm", deaf=False):
+        """`faults` maps ranks to the FAULT of fault_in_creation.c. `deaf` is deaf_mpirun.c."""
         self.pset("up", "--nodes", "3", "--layout", layout, *init).check_returncode()
         self.callback(self.pset, "down")
         preload = shlex.quote(str(BIN.parent / "lib/libfault_in_creation.so"))
         cases = "".join(f"{rank}) export FAULT='{fault}' LD_PRELOAD={preload};; "
                         for rank, fault in (faults or {}).items())
+        if deaf:
+            cases += f"*) export LD_PRELOAD={shlex.quote(str(BIN.parent / 'lib/libdeaf_mpirun.so'))};;"
         wrapper = (f"r=$OMPI_COMM_WORLD_RANK; case $r in {cases} esac; echo rank $r: pid $$; "
                    'PSET_DIR=$0/node$((r % 3)) exec "$@"')
         files = {"TMPDIR": str(self.folder), "OMPI_MCA_btl_sm_backing_directory": str(self.folder)}
@@ -65,7 +54,7 @@ class MpiJob(contextlib.ExitStack):
              "sh", "-c", wrapper, self.folder / "state", *map(str, program)],
             env=SETTINGS | os.environ | files, cwd=self.folder, text=True, errors="replace",
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-        threading.Thread(target=self._read, daemon=True).start()
+        self.follow(self._mpirun.stdout)
         self.callback(self._stop)
         return self
 
@@ -73,21 +62,8 @@ class MpiJob(contextlib.ExitStack):
         return subprocess.run([BIN / "pset", command, "--dir", self.folder / "state", *arguments],
                               capture_output=True, text=True)
 
-    def find(self, pattern):
-        """The matches among the lines so far."""
-        return [match for line in list(self.lines) if (match := re.search(pattern, line))]
-
-    def await_lines(self, pattern, count=1):
-        with self._news:
-            self._news.wait_for(lambda: self._over or len(self.find(pattern)) >= count, PATIENCE_S)
-        if len(found := self.find(pattern)) < count:
-            raise Failed(f"{len(found)} of {count} lines like {pattern!r} came")
-        return found
-
-    def await_exit(self):
-        with self._news:
-            if not self._news.wait_for(lambda: self._over, PATIENCE_S):
-                raise Failed("mpirun did not exit")
+    def story(self):
+        return "\n".join([*self.lines, self.pset("status").stdout, self.pset("log", "--all").stdout])
 
     def stalls(self):
         """How often the library gave up a creation because its time had run out."""
@@ -103,16 +79,6 @@ class MpiJob(contextlib.ExitStack):
             if f"\nPPid:\t{self._mpirun.pid}\n" in Path(f"/proc/{pid}/status").read_text():
                 os.kill(pid, number)
 
-    def _read(self):
-        with self._mpirun.stdout as output:
-            for line in output:
-                with self._news:
-                    self.lines.append(line.strip("\0").rstrip())  # mpirun's notices end in a NUL
-                    self._news.notify_all()
-        with self._news:
-            self._over = True
-            self._news.notify_all()
-
     def _stop(self):
         for started in self.find(r"^rank (\d+): pid"):
             self.send(started[1], signal.SIGKILL)
@@ -123,9 +89,11 @@ class MpiJob(contextlib.ExitStack):
 class Tidewater(MpiJob):
     """The Fortran example: 16 working ranks, and spares."""
 
-    def launch(self, steps, step_ms=50, spares=4, program=BIN / "tidewater-mpi", **options):
+    def launch(self, steps, step_ms=50, spares=4, program=BIN / "tidewater-mpi", checkpoints=None,
+               **options):
         self.ranks = len(ROLES) + spares
-        return self.start([program, self.folder, steps, step_ms], self.ranks, **options)
+        folder = checkpoints or self.folder
+        return self.start([program, folder, steps, step_ms], self.ranks, **options)
 
     def strike(self, number, dice):
         """Signals a random member soon after the next checkpoint, and waits until all have rebuilt.
@@ -186,3 +154,17 @@ def death_after_death(job, deaths, dice):
     job.await_exit()
     if (crashes := job.pset("log", "--all").stdout.count(" crashed")) != deaths:
         raise Failed(f"{crashes} ranks crashed, and not {deaths}")
+
+
+def faults_on_derived(job, faults, dice, mode="churn", signals=(signal.SIGKILL,)):
+    """One fault for each version, and so for each way in which derived.c makes its communicator."""
+    members = 6
+    job.start([BIN / "mpi-derived", mode], members + faults, SMALL_LAYOUT)
+    for done in range(faults + 1):
+        holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$", members)
+        time.sleep(dice.uniform(0, 0.1))
+        if done < faults:  # by turns, since a rank that crashes too often stays vacant
+            victim, = (match[1] for match in holders if int(match[2]) == done % members)
+            job.send(victim, dice.choice(signals))
+    if wrong := job.find("WRONG SUM"):
+        raise Failed(wrong[0].string)

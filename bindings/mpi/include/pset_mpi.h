@@ -17,7 +17,10 @@ extern "C" {
 typedef struct pset_mpi pset_mpi;
 
 /* Takes the place of MPI_Init. It asks for MPI_THREAD_MULTIPLE, makes MPI's errors return, keeps
- * revocations local and ignores SIGPIPE. Don't call MPI_Finalize: it waits for frozen ranks. */
+ * revocations local and ignores SIGPIPE. Don't call MPI_Finalize: it waits for frozen ranks.
+ *
+ * From then on MPI_Abort ends the job with its code, unless a fault has struck since this process's
+ * last rebuild. In that case it is a crash like any other. */
 pset_status pset_mpi_init(void);
 
 /* Names the communicators to make: "ocean" for a set's, "ocean:coupler" for an inter-communicator
@@ -32,13 +35,15 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
  * after a failure. If a member dies meanwhile, the call starts over. It can stall for 15 s or more
  * if another thread is in MPI meanwhile.
  *
- * When `whole` changes or this process is evicted, the communicators are revoked: every MPI call on
- * them, blocked or new, returns an error. Call this again then, or after any other MPI error. If
- * `whole` has not changed, the call asks for a new version, which brings the other members here
- * too. Never free the communicators. `result` is as for pset_rebuild, and may be NULL.
+ * When `whole` changes or this process is evicted, the communicators are revoked, and so are those
+ * derived from them by any call but MPI_Comm_idup: every MPI call on them, blocked or new, returns
+ * an error. Call this again then, or after any other MPI error. If `whole` has not changed, the
+ * call asks for a new version, which brings the other members here too. A version with members of
+ * several launches is waited out, as one with a vacant rank is. `result` is as for pset_rebuild,
+ * and may be NULL.
  *
  * A process that has dropped out of `whole` is dead to the others' MPI, and can't come back. After
- * PSET_EVICTED it should exit. */
+ * PSET_EVICTED it should exit. If MPI keeps it from getting here, the library makes it exit. */
 pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, MPI_Comm* comms,
                              pset_result* result);
 

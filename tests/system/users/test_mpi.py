@@ -1,17 +1,21 @@
 """The MPI library under real mpirun. tests/mpi/trials runs the same faults many times."""
 
+import json
 import os
 import random
 import signal
 import subprocess
 import sys
+import time
 from collections import Counter
 
 import pytest
-from harness import BIN, LAYOUT, ROOT
+from harness import BIN, ROOT, eventually
 
 sys.path.append(str(ROOT / "tests/mpi"))
 import mpi_job  # noqa: E402
+
+import pset  # noqa: E402
 
 pytestmark = pytest.mark.skipif(
     not (mpi_job.MPIRUN.exists() and (BIN / "tidewater-mpi").exists()),
@@ -35,9 +39,7 @@ def job():
 
 def start_one_loop(job, *names, program=BIN / "one-loop-mpi", ranks=6, **options):
     """With four ranks in the ocean and two in the atmosphere."""
-    layout = job.folder / "layout.toml"
-    layout.write_text(LAYOUT)
-    job.start([program, *names], ranks, layout, **options)
+    job.start([program, *names], ranks, mpi_job.SMALL_LAYOUT, **options)
 
 
 def test_tidewater_survives_two_kills_and_a_freeze(job, expected):
@@ -61,6 +63,81 @@ def test_senders_of_long_messages_get_away_from_a_frozen_receiver(job, expected)
     job.await_lines(" in coupled@2 ", len(mpi_job.ROLES))
     job.send(0, signal.SIGCONT)
     assert job.verdict([0]) == expected
+
+
+def test_senders_wait_as_long_as_their_receiver_may_be_alive(job, expected):
+    job.launch(STEPS, 10, deaf=True)
+    job.await_lines("saved step")
+    job.send(0, signal.SIGSTOP)
+    eventually(lambda: job.pset("get", "coupled@2").returncode == 0)
+    time.sleep(6)
+    assert not job.find(" in coupled@2 ")  # its answer could complete one of their later messages
+    job.send(0, signal.SIGCONT)
+    assert job.verdict([0]) == expected
+
+
+def test_senders_that_stay_stuck_are_replaced_at_the_meeting_limit(job, expected):
+    layout = job.folder / "layout.toml"
+    layout.write_text(mpi_job.LAYOUT.read_text().replace('"60s"', '"8s"'))
+    job.launch(STEPS, 10, spares=16, layout=layout, deaf=True)
+    job.await_lines("saved step")
+    job.send(0, signal.SIGSTOP)
+    job.await_lines("evicted, and MPI does not let go")
+    results = job.await_lines(r"has the result (\S+)", len(mpi_job.ROLES))
+    assert {match[1] for match in results} == {expected}
+
+
+def test_a_later_job_goes_on_from_the_last_checkpoint(job, expected):
+    with mpi_job.Tidewater() as earlier:
+        assert earlier.launch(STEPS - 20, 0, spares=0, checkpoints=job.folder).verdict() != expected
+    assert job.launch(STEPS, 0, spares=0).verdict() == expected
+    assert {match[1] for match in job.find(r"from step (\d+)")} == {str(STEPS - 20)}
+
+
+@pytest.mark.parametrize("mode", ["keep", "churn"])
+def test_derived_communicators_are_interrupted_too(job, mode):
+    mpi_job.faults_on_derived(job, 7, random.Random(1), mode)
+
+
+@pytest.mark.parametrize("when", ["start", "step"])
+def test_an_abort_ends_the_job_with_its_code(job, when):
+    start_one_loop(job, when, program=BIN / "mpi-aborts", ranks=8)
+    ended = job.pset("wait", "--timeout", "60s")
+    assert ended.returncode == 7
+    assert "MPI rank 2 aborted with code 7" in ended.stdout + ended.stderr
+    assert not job.find("in coupled@2")
+    job.await_exit()
+
+
+def test_an_abort_after_a_fault_is_only_a_crash(job):
+    start_one_loop(job, "error", program=BIN / "mpi-aborts", ranks=8)
+    job.await_lines("in coupled@1", 6)
+    job.send(4, signal.SIGKILL)
+    job.await_lines("in coupled@[2-9]", 6)
+
+
+def test_a_spare_of_another_launch_takes_no_rank(job):
+    start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=7)
+    job.await_lines("in coupled@1", 6)
+    with pset.attach(job.folder / "state/node0", launch=7, rank=0):
+        eventually(lambda: json.loads(job.pset("status", "--json").stdout)["processes"] == 8)
+        job.send(3, signal.SIGKILL)
+        job.await_lines("in coupled@[23]", 6)
+        job.send(0, signal.SIGKILL)
+        eventually(lambda: "vacant" in job.pset("get", "coupled").stdout)
+
+
+def test_a_member_of_another_launch_is_waited_out(job):
+    start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=7)
+    job.await_lines("in coupled@1", 6)
+    with pset.attach(job.folder / "state/node0", launch=7, rank=0) as stranger:
+        eventually(lambda: json.loads(job.pset("status", "--json").stdout)["processes"] == 8)
+        ocean = stranger.latest(timeout=60)["ocean"]
+        stranger.publish(pset.Change().add(ocean, [stranger.id]))
+        stranger.rebuild("coupled", timeout=60)
+        job.await_lines("coupled@2 has members of launches 0 and 7")
+        stranger.publish(pset.Change().remove(stranger.latest(timeout=60)["ocean"], [stranger.id]))
+    job.await_lines("in coupled@3", 6)
 
 
 def test_each_rank_gets_its_communicators_and_a_spare_takes_the_same_ranks(job):

@@ -1,0 +1,17 @@
+// Communicators that the program derives from a generation's, with MPI_Comm_dup, MPI_Cart_create
+// and their like, become part of that generation.
+#pragma once
+
+#include <memory>
+
+#include "generation.hpp"
+
+namespace pset::mpi {
+
+// Once, after MPI_Init.
+void prepare_for_derived();
+
+// `generation` is ready, and the program is about to get its communicators.
+void follow_derived(const std::shared_ptr<Generation>& generation);
+
+}  // namespace pset::mpi

@@ -1,0 +1,35 @@
+/* Rank 2 calls MPI_Abort with code 7: at the `start`, before it has attached; in the first `step`;
+ * or after the first MPI `error`. The others meet at barriers until the job ends. */
+#include <pset_mpi.h>
+#include <stdio.h>
+#include <string.h>
+
+static void abort_if(const char* when, const char* now) {
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (rank == 2 && strcmp(when, now) == 0) MPI_Abort(MPI_COMM_WORLD, 7);
+}
+
+int main(int argc, char** argv) {
+  if (argc != 2 || pset_mpi_init() != PSET_OK) return 2;
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  abort_if(argv[1], "start");
+  pset_process* me = NULL;
+  pset_mpi* mpi = NULL;
+  if (pset_attach(NULL, 5000, &me) != PSET_OK ||
+      pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
+    return 1;
+  }
+  MPI_Comm all = MPI_COMM_NULL;
+  pset_result met;
+  while (pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &all, &met) == PSET_OK) {
+    abort_if(argv[1], "step");
+    printf("in coupled@%d\n", (int)pset_set_version(met.set));
+    while (MPI_Barrier(all) == MPI_SUCCESS) continue;
+    abort_if(argv[1], "error");
+    pset_result_clear(&met);
+  }
+  pset_mpi_close(mpi);
+  pset_detach(me);
+  return 0;
+}

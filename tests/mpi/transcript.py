@@ -1,0 +1,57 @@
+"""What jobs under mpirun and under `pset launch` have in common: a folder, and output to wait for."""
+
+import contextlib
+import os
+import re
+import tempfile
+import threading
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BIN = Path(os.environ.get("PSET_BIN", ROOT / "build/bin")).resolve()
+PATIENCE_S = 120
+
+
+class Failed(Exception):
+    """The job did not do what it should."""
+
+
+class Transcript(contextlib.ExitStack):
+    def __init__(self):
+        super().__init__()
+        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="pset-")))
+        self.lines = []
+        self._open_outputs = 0
+        self._news = threading.Condition()
+
+    def follow(self, output):
+        with self._news:
+            self._open_outputs += 1
+        threading.Thread(target=self._read, args=[output], daemon=True).start()
+
+    def find(self, pattern):
+        """The matches among the lines so far."""
+        return [match for line in list(self.lines) if (match := re.search(pattern, line))]
+
+    def await_lines(self, pattern, count=1):
+        with self._news:
+            self._news.wait_for(lambda: not self._open_outputs or len(self.find(pattern)) >= count,
+                                PATIENCE_S)
+        if len(found := self.find(pattern)) < count:
+            raise Failed(f"{len(found)} of {count} lines like {pattern!r} came")
+        return found
+
+    def await_exit(self):
+        with self._news:
+            if not self._news.wait_for(lambda: not self._open_outputs, PATIENCE_S):
+                raise Failed("the job did not exit")
+
+    def _read(self, output):
+        with output:
+            for line in output:
+                with self._news:
+                    self.lines.append(line.strip("\0").rstrip())  # mpirun's notices end in a NUL
+                    self._news.notify_all()
+        with self._news:
+            self._open_outputs -= 1
+            self._news.notify_all()
