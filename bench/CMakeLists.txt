@@ -1,3 +1,5 @@
 add_subdirectory(calls)
 add_subdirectory(agent)
 add_subdirectory(barrier)
+add_subdirectory(changes)
+add_subdirectory(fence)
