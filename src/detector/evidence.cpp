@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace pset {
-namespace {
-
-constexpr uint32_t kWitnesses = 3;  // or all that there are
-
-}  // namespace
 
 void Evidence::add(Time now, const Testimony& testimony) {
   File& file = files_[testimony.node];

@@ -21,12 +21,13 @@ Silence::Watch& Silence::watch(NodeId node) {
   return watches_[node.value];
 }
 
-// The node may have come back during the election, so it keeps time to show that.
+// The node may have come back during the election, so it keeps time to show that, even if a brief
+// outage follows.
 void Silence::inherit(const std::vector<Lapse>& lapses, Duration age) {
+  const Duration kept = settings_.ride_through() + patience_.for_election();
   for (const Lapse& lapse : lapses) {
     Watch& known = watch(lapse.node);
-    known.silent = known.unwell =
-        std::min(lapse.length + age, patience_.for_daemon() - patience_.for_election());
+    known.silent = known.unwell = std::min(lapse.length + age, patience_.for_daemon() - kept);
   }
 }
 

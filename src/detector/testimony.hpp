@@ -7,6 +7,9 @@
 
 namespace pset {
 
+// A verdict needs so many, or all that there are.
+constexpr uint32_t kWitnesses = 3;
+
 struct Testimony {
   NodeId witness;
   NodeId node;

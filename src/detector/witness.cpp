@@ -38,12 +38,14 @@ void Witness::accepted(Address peer) {
   count_round();
 }
 
-// Rounds in which the control was silent too count only if they are few, as lost packets are.
+// The count begins with the first round that the control answers: the doubt may have come from this
+// daemon's own outage. Later rounds without its answer count only if they are few, as lost packets.
 void Witness::count_round() {
   for (auto& [node, open] : cases_) {
-    if (!open.counted_to) continue;
+    if (!open.probed) continue;
     const Duration longest = std::max(log_.settings().beat_interval(), spacing());
-    open.silent += std::min(round_at_ - std::exchange(*open.counted_to, round_at_), longest);
+    open.silent += std::min(round_at_ - open.counted_to.value_or(round_at_), longest);
+    open.counted_to = round_at_;
   }
 }
 
@@ -86,7 +88,7 @@ bool Witness::is_news(const Case& open) const {
 void Witness::probe(Time now, std::vector<Address>& probes) {
   for (auto& [node, open] : cases_) {
     probes.push_back(open.address);
-    if (!open.counted_to) open.counted_to = now;
+    open.probed = true;
   }
   if (!controls_.empty()) probes.push_back(controls_.back());
   round_at_ = now;

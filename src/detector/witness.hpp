@@ -40,8 +40,9 @@ class Witness {
     Address address;
     Duration silent{};
     std::optional<Time> counted_to;  // the round up to which `silent` counts
-    Duration told{};                 // in the last testimony
-    Duration cleared{};              // for so long, beats have not named it
+    bool probed = false;
+    Duration told{};     // in the last testimony
+    Duration cleared{};  // for so long, beats have not named it
   };
 
   void count_round();

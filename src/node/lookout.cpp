@@ -15,6 +15,10 @@ void Lookout::beat(Time now, Address from, NodeId coordinator, const Bulletin& b
   if (!self || coordinator.value >= roster.seats()) return;
   witness_.review(bulletin.late, [&](NodeId node) { return directory_.has_live_processes(node); });
   for (const NodeId node : observed_by(roster, bulletin, coordinator, *self)) doubt(now, node);
+  // The coordinator observes nobody, but with so few left a verdict needs its word too.
+  if (coordinator == *self && (roster.voters() - bulletin.late).count() <= kWitnesses) {
+    bulletin.late.for_each([&](NodeId node) { doubt(now, node); });
+  }
 
   const Settings& settings = log_.settings();
   const bool is_child = coordinator != *self && from == roster.host(coordinator).address;

@@ -25,6 +25,14 @@ Steward::Steward(Log& log, const Applier& applier, Patience& patience, Time now,
 
 void Steward::receive(Time now, Upward upward) {
   if (upward.ask) coordinator_.ask(now, upward.ask->ticket, upward.ask->last);
+  // One that asks to be admitted is not ailing: it is the job's rounds that keep it waiting.
+  Tally waiting;
+  const Roster& roster = log_.membership().committed();
+  for (const auto& [admission, replaces] : upward.roster.admit) {
+    if (roster.voters().test(admission.node) && roster.incarnation(admission.node) == replaces)
+      waiting.alive.set(admission.node);
+  }
+  judge_.heard(waiting);
   roster_requests_.merge(upward.roster);
   if (!upward.roster.join.empty() || !upward.roster.retire.empty())
     resizing_until_ = now + kResizeLasts;
