@@ -1,7 +1,5 @@
 #include "agreement/founding.hpp"
 
-#include "base/hash.hpp"
-
 namespace pset {
 namespace {
 
@@ -9,18 +7,10 @@ constexpr Duration kLongestFirstCommit = std::chrono::seconds(30);
 
 }  // namespace
 
-uint64_t digest_of(const std::vector<Host>& hosts) {
-  uint64_t digest = 0;
-  for (const Host& host : hosts) digest = hash_number(host.address.value, digest);
-  return digest;
-}
-
-Founding::Founding(Log& log, const Patience& patience, Entry first, uint64_t hosts_digest, Time now,
-                   Duration wait)
+Founding::Founding(Log& log, const Patience& patience, Entry first, Time now, Duration wait)
     : log_(log),
       patience_(patience),
       first_(std::move(first)),
-      hosts_digest_(hosts_digest),
       repeat_at_(now),
       give_up_at_(now + wait) {}
 
@@ -30,7 +20,7 @@ void Founding::forget_if_stale(Time now) {
 }
 
 Census Founding::census(Time now) const {
-  return {hosts_digest_, first_.genesis->job, now.time_since_epoch(), fate_.has_value()};
+  return {first_.genesis->job, now.time_since_epoch(), fate_.has_value()};
 }
 
 void Founding::count(Time now, const Census& census, const Tally& tally) {
@@ -40,9 +30,7 @@ void Founding::count(Time now, const Census& census, const Tally& tally) {
     const Roster& hosts = log_.membership().latest();
     std::string name = "a daemon";
     (tally.no & hosts.voters()).for_each([&](NodeId node) { name = hosts.host(node).name; });
-    fate_ = fail(PSET_CONFLICT,
-                 "{} already belongs to a job, has another host list, or is in another `pset init`",
-                 name);
+    fate_ = fail(PSET_CONFLICT, "{} already belongs to a job, or is in another `pset init`", name);
   } else if (tally.yes.count() >= census_.yes.count()) {
     census_ = tally;
     census_at_ = Time(census.asked_at);

@@ -9,14 +9,10 @@
 
 namespace pset {
 
-// Equal for lists of the same addresses in the same order.
-[[nodiscard]] uint64_t digest_of(const std::vector<Host>& hosts);
-
 class Founding {
  public:
   // `first` lacks only its roster. After `wait` for all hosts, a majority will do.
-  Founding(Log& log, const Patience& patience, Entry first, uint64_t hosts_digest, Time now,
-           Duration wait);
+  Founding(Log& log, const Patience& patience, Entry first, Time now, Duration wait);
 
   // Takes the tally so far of one of this daemon's censuses.
   void count(Time now, const Census& census, const Tally& tally);
@@ -35,7 +31,6 @@ class Founding {
   Log& log_;
   const Patience& patience_;
   Entry first_;
-  uint64_t hosts_digest_;
   Time repeat_at_;
   Time give_up_at_;
   Tally census_;  // the fullest one that is still good

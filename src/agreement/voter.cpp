@@ -111,8 +111,7 @@ Voter::Answer Voter::enlist(Time now, const Census& census) {
     if (rival == census.job) reserved_until_ = now;
     return Answer::kAbstain;
   }
-  if (!log_.empty() || census.hosts_digest != hosts_digest_ || rival > census.job)
-    return Answer::kNo;
+  if (!log_.empty() || rival > census.job) return Answer::kNo;
   if (rival && *rival != census.job) return Answer::kAbstain;
   reserved_for_ = census.job;
   reserved_until_ = now + Census::kReservation;

@@ -15,9 +15,7 @@ struct Reply {
 
 class Voter {
  public:
-  // `hosts_digest` stands for this daemon's host list, in a census.
-  Voter(Log& log, uint64_t hosts_digest)
-      : log_(log), hosts_digest_(hosts_digest), voted_in_(log.term()) {}
+  explicit Voter(Log& log) : log_(log), voted_in_(log.term()) {}
 
   // Takes in what the wave brings, and answers it. It may be given one wave many times.
   Reply consider(Time now, const Wave& wave);
@@ -51,7 +49,6 @@ class Voter {
   [[nodiscard]] bool counts_in(const Wave& wave, NodeId self) const;
 
   Log& log_;
-  uint64_t hosts_digest_;
   // The last vote. It is not stored: a restarted daemon gives none in its stored term.
   Term voted_in_;
   std::optional<Incarnation> voted_for_;

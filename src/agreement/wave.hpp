@@ -71,12 +71,11 @@ struct Bulletin {
 struct Census {
   static constexpr Duration kReservation = std::chrono::seconds(5);
 
-  uint64_t hosts_digest = 0;
   JobId job;
   Duration asked_at{};     // by the founder's clock, which alone reads it
   bool withdrawn = false;  // the founder has given up
 
-  PSET_FIELDS(hosts_digest, job, asked_at, withdrawn)
+  PSET_FIELDS(job, asked_at, withdrawn)
 };
 
 struct PreVote {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/address.hpp"
 #include "base/stride.hpp"
 
 namespace pset {
@@ -15,6 +16,7 @@ constexpr size_t kRememberedControls = 8;
 void Witness::doubt(Time now, NodeId node) {
   const Membership& membership = log_.membership();
   if (node == membership.self() || !membership.audience().test(node)) return;
+  if (is_unknown(membership.latest().host(node).address)) return;
   if (cases_.try_emplace(node, Case{membership.latest().host(node).address}).second) {
     probe_at_ = now;
   }
@@ -24,6 +26,11 @@ void Witness::heard(Address peer) {
   std::erase_if(cases_, [&](const auto& item) {
     const auto& [node, open] = item;
     if (open.address != peer) return false;
+    if (open.silent >= log_.settings().ride_through() / 10) {
+      notes_.push_back(fmt::format("{} answered no probe for {} ms",
+                                   log_.membership().latest().host(node).name,
+                                   open.silent.count() / 1000));
+    }
     if (open.told > Duration()) ended_.push_back({{}, node, open.silent, true});
     return true;
   });

@@ -9,6 +9,8 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "agreement/log.hpp"
@@ -30,6 +32,9 @@ class Witness {
   void review(const Bitmap& late, const std::function<bool(NodeId)>& matters);
   // Silence counts only while the job works.
   void forget() { cases_.clear(); }
+
+  // The outages that have ended since the last call, for the daemon's log.
+  [[nodiscard]] std::vector<std::string> take_notes() { return std::exchange(notes_, {}); }
 
   // Adds the probes and the testimony that are due.
   void flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony);
@@ -55,6 +60,7 @@ class Witness {
   const Patience& patience_;
   std::map<NodeId, Case> cases_;
   std::vector<Testimony> ended_;
+  std::vector<std::string> notes_;
   Bitmap late_;
   Time round_at_{};  // the last
   Time probe_at_{};

@@ -28,6 +28,7 @@ class Lookout {
 
   // Adds the probes that are due, and returns what is to go up.
   [[nodiscard]] Testimonies flush(Time now, bool in_touch, std::vector<Address>& probes);
+  [[nodiscard]] std::vector<std::string> take_notes() { return witness_.take_notes(); }
   [[nodiscard]] Time deadline() const { return std::min(witness_.deadline(), overdue_at_); }
 
  private:

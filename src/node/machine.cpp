@@ -14,12 +14,11 @@ constexpr int kStepsInAFlush = 8;
 Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader& disk, Time now)
     : self_(std::move(config.self)),
       wall_offset_(config.wall_offset),
-      hosts_digest_(digest_of(config.hosts)),
       log_(Membership(self_.address, config.incarnation, config.hosts), recovered, disk,
            config.unwritten_bytes),
       clock_(now),
       patience_(log_.settings()),
-      voter_(log_, hosts_digest_),
+      voter_(log_),
       catch_up_(log_, self_.address, now),
       election_(log_, patience_, now),
       tree_(log_, patience_, outbox_),
@@ -111,7 +110,7 @@ Result<> Node::Machine::init(const Genesis& genesis, const Layout& layout, Durat
     Entry first{.time = wall_time(),
                 .genesis = genesis,
                 .batch = encode(Batch{{Change{.layout = layout}}})};
-    founding_.emplace(log_, patience_, std::move(first), hosts_digest_, clock_.real(), wait);
+    founding_.emplace(log_, patience_, std::move(first), clock_.real(), wait);
   });
 }
 
@@ -150,6 +149,7 @@ void Node::Machine::look_out(Time now) {
        upstream_.pass_on(lookout_.flush(now, in_touch(), effects_.probes))) {
     if (steward_) steward_->judge().add(now, testimony);
   }
+  for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
 }
 
 // One pass over the parts. True if it gave them more to do.

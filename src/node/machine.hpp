@@ -53,7 +53,6 @@ class Node::Machine {
 
   Host self_;
   Duration wall_offset_;
-  uint64_t hosts_digest_;
   Outbox outbox_;
   Log log_;
   RunningClock clock_;

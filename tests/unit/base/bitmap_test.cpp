@@ -50,6 +50,16 @@ RC_GTEST_PROP(Bitmap, CombinesLikeASet, ()) {
   check(bitmap_of(left) - bitmap_of(right), only_left);
 }
 
+TEST(Bitmap, OfOneSeatIsSmallInAJobOfAnySize) {
+  EXPECT_LE(encode(bitmap_of({kMaxNodes - 1})).size(), 6U);
+}
+
+TEST(Bitmap, IsReadAsReleasedLogsHoldIt) {
+  const Bitmap stored = decode<Bitmap>(std::string("\x0a\x03\x00\x00\x05", 5)).value();
+  EXPECT_EQ(stored, bitmap_of({16, 18}));
+  EXPECT_EQ(stored - bitmap_of({16}), bitmap_of({18}));
+}
+
 RC_GTEST_PROP(Bitmap, ClearsLikeASet, ()) {
   Seats seats = draw_seats();
   Bitmap bitmap = bitmap_of(seats);

@@ -16,7 +16,7 @@ struct Relaying {
   MemoryDisk disk;
   Log log;
   Outbox outbox;
-  Voter voter{log, 0};
+  Voter voter{log};
   Patience patience{log.settings()};
   Tree tree{log, patience, outbox};
   Relay relay{log, patience, voter, tree, outbox};
