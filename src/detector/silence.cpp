@@ -21,13 +21,16 @@ Silence::Watch& Silence::watch(NodeId node) {
   return watches_[node.value];
 }
 
-// The node may have come back during the election, so it keeps time to show that, even if a brief
-// outage follows.
+// The node may have come back during the election. So the election counts only while that leaves
+// room for a brief outage after it, and the node always has a beat or two to show itself.
 void Silence::inherit(const std::vector<Lapse>& lapses, Duration age) {
-  const Duration kept = settings_.ride_through() + patience_.for_election();
+  const Duration limit = patience_.for_daemon();
+  const Duration roomy = limit - settings_.ride_through() - patience_.for_election();
   for (const Lapse& lapse : lapses) {
     Watch& known = watch(lapse.node);
-    known.silent = known.unwell = std::min(lapse.length + age, patience_.for_daemon() - kept);
+    known.silent = known.unwell =
+        std::min(std::max(lapse.length, std::min(lapse.length + age, roomy)),
+                 limit - 2 * patience_.for_reply());
   }
 }
 
