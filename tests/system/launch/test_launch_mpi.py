@@ -42,6 +42,7 @@ def test_mpi_abort_ends_the_job_and_uses_no_spare(start_world, probe):
 
 
 def test_worlds_of_size_one_are_an_error(start_world, probe):
-    world = start_world("--init-limit", "1s", program=["env", "-i", "PATH=/usr/bin", probe, "."])
+    world = start_world("--init-limit", "1s",
+                        program=["env", "-i", "PATH=/usr/bin", "HOME=.", probe, "."])
     assert world.status() == 1
     assert "never called the launcher, as in a world of size 1" in world.errors.read_text()
