@@ -5,12 +5,15 @@
 #include <cstdlib>
 
 #include "base/exec_arrays.hpp"
+#include "launch/pmix_messages.hpp"
 
 namespace pset::launch {
 namespace {
 
 constexpr std::array kForeignPrefixes{"PMI_", "PMIX_", "OMPI_COMM_WORLD_",
                                       "PSET_CHECKPOINT=", "PSET_RANK="};
+
+bool is_set(const char* name) { return std::getenv(name) != nullptr; }
 
 Variables mpi_defaults(const World& world, const std::string& folder) {
   return {// MPICH 5 refuses to choose between the two protocols.
@@ -25,6 +28,31 @@ Variables mpi_defaults(const World& world, const std::string& folder) {
           {"OMPI_MCA_btl_sm_backing_directory", folder},
           {"OMPI_MCA_osc_sm_backing_directory", folder},
           {"OMPI_MCA_osc_rdma_backing_directory", folder}};
+}
+
+bool has_any(std::initializer_list<const char*> paths) {
+  return std::ranges::any_of(paths, [](const std::filesystem::path& path) {
+    std::error_code missing;
+    return exists(path, missing) && !(is_directory(path) && is_empty(path));
+  });
+}
+
+// Each rank's MPI_Init would find out again what this node has, which takes most of a restart.
+Variables shortcuts(const std::filesystem::path& topology) {
+  static const bool has_gpu = has_any({"/dev/nvidiactl", "/dev/kfd", "/dev/dri/renderD128"});
+  static const bool has_fabric = has_any({"/sys/class/infiniband", "/sys/class/cxi", "/dev/kgni0"});
+  Variables variables;
+  if (has_gpu) return variables;  // our hwloc may not see it as the program's would
+  if (!is_set("HWLOC_XMLFILE") && exists(topology)) {
+    variables = {{"HWLOC_XMLFILE", topology}, {"HWLOC_THISSYSTEM", "1"}};
+  }
+  if (has_fabric) return variables;
+  variables["UCX_MEM_EVENTS"] = "no";  // they only serve memory that is registered with a device
+  if (!is_set("OMPI_MCA_pml") && !is_set("OMPI_MCA_mtl") && !is_set("OMPI_MCA_btl")) {
+    variables["OMPI_MCA_mtl"] = "^psm,psm2,ofi";
+    variables["OMPI_MCA_btl"] = "^ofi,openib,uct,usnic";
+  }
+  return variables;
 }
 
 }  // namespace
@@ -57,12 +85,13 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
                       {"PSET_WORLD_FILE", path_of(world_file)}};
   if (world.checkpoint) variables["PSET_CHECKPOINT"] = std::to_string(*world.checkpoint);
   add_defaults(variables, mpi_defaults(world, folder));
+  add_defaults(variables, shortcuts(topology_file(folder)));
   return variables;
 }
 
 void add_defaults(Variables& variables, const Variables& defaults) {
   for (const auto& setting : defaults) {
-    if (std::getenv(setting.first.c_str()) == nullptr) variables.insert(setting);
+    if (!is_set(setting.first.c_str())) variables.insert(setting);
   }
 }
 

@@ -110,7 +110,7 @@ Result<int> run_launcher(const Plan& plan) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   forget_other_managers();
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
-    return Scratch::open(plan.slots).and_then([&](std::unique_ptr<Scratch> scratch) {
+    return Scratch::open(plan.dir, plan.slots).and_then([&](std::unique_ptr<Scratch> scratch) {
       return Relay::open(plan.slots, plan.label).and_then([&](std::unique_ptr<Relay> relay) {
         const Result<int> status = Launcher(plan, std::move(signals), *scratch, *relay).run();
         scratch.reset();  // before the output is waited for

@@ -1,6 +1,7 @@
 // What a launcher and its pset-pmix say to each other, on the latter's standard input.
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <variant>
 #include <vector>
@@ -9,6 +10,12 @@
 #include "launch/world.hpp"
 
 namespace pset::launch {
+
+// The node's hardware as hwloc describes it. A launcher's first pset-pmix writes it, above its
+// world's folder.
+[[nodiscard]] inline std::filesystem::path topology_file(const std::filesystem::path& folder) {
+  return folder.parent_path() / "topology.xml";
+}
 
 // The oldest fence that the server has entered is over.
 struct FenceOver {

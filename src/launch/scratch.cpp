@@ -61,7 +61,7 @@ bool kill_sessions(std::span<const pid_t> sessions) {
 
 }  // namespace
 
-Result<std::unique_ptr<Scratch>> Scratch::open(size_t slots) {
+Result<std::unique_ptr<Scratch>> Scratch::open(const fs::path& dir, size_t slots) {
   std::unique_ptr<Scratch> scratch(new Scratch);
   void* shared = mmap(nullptr, slots * sizeof(pid_t), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -75,6 +75,10 @@ Result<std::unique_ptr<Scratch>> Scratch::open(size_t slots) {
   std::string root = fmt::format("{}/{}XXXXXX", kSharedMemory, kOurPrefix);
   if (mkdtemp(root.data()) == nullptr) return fail_errno("make a folder in /dev/shm");
   scratch->root_ = root;
+  scratch->link_ = dir / ("launch-" + root.substr(root.rfind('-') + 1));
+  if (symlink(root.c_str(), scratch->link_.c_str()) != 0) {
+    return fail_errno("write in " + dir.string());
+  }
   scratch->janitor_ = fork();
   if (scratch->janitor_ == 0) scratch->be_janitor(lifeline);
   if (scratch->janitor_ < 0) return fail_errno("start a process");
@@ -89,7 +93,7 @@ Scratch::~Scratch() {
     kill(janitor_, SIGCONT);
     waitpid(janitor_, nullptr, 0);
   }
-  if (!root_.empty()) remove(root_);
+  remove_all();
   munmap(sessions_.data(), sessions_.size_bytes());
 }
 
@@ -107,6 +111,11 @@ void Scratch::remove(const fs::path& folder) {
   }
 }
 
+void Scratch::remove_all() const {
+  remove(root_);
+  unlink(link_.c_str());
+}
+
 void Scratch::be_janitor(const Descriptor& lifeline) const {
   constexpr int kMaxRounds = 200;
   setsid();
@@ -118,7 +127,7 @@ void Scratch::be_janitor(const Descriptor& lifeline) const {
   for (int round = 0; round < kMaxRounds && kill_sessions(sessions_); ++round) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-  remove(root_);
+  remove_all();
   _exit(0);
 }
 

@@ -14,8 +14,10 @@ namespace pset::launch {
 
 class Scratch {
  public:
-  // Forks, so call it before any thread is started.
-  [[nodiscard]] static Result<std::unique_ptr<Scratch>> open(size_t slots);
+  // A link to the folder is kept in `dir`, for a scheduler that kills the janitor too. It forks, so
+  // call it before any thread is started.
+  [[nodiscard]] static Result<std::unique_ptr<Scratch>> open(const std::filesystem::path& dir,
+                                                             size_t slots);
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   // Returns when the janitor is done.
@@ -24,7 +26,6 @@ class Scratch {
   // The janitor kills every process of these sessions; 0 is none.
   [[nodiscard]] std::span<pid_t> sessions() const { return sessions_; }
   [[nodiscard]] pid_t janitor() const { return janitor_; }
-  [[nodiscard]] const std::filesystem::path& root() const { return root_; }
 
   // An empty folder for one world.
   [[nodiscard]] std::filesystem::path make_folder();
@@ -33,9 +34,11 @@ class Scratch {
 
  private:
   Scratch() = default;
+  void remove_all() const;
   [[noreturn]] void be_janitor(const Descriptor& lifeline) const;
 
   std::filesystem::path root_;
+  std::filesystem::path link_;
   Descriptor lock_;      // on the root, to show that it is in use
   Descriptor lifeline_;  // the janitor begins when this closes
   std::span<pid_t> sessions_;

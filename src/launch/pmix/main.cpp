@@ -1,5 +1,6 @@
 // pset-pmix FOLDER: a PMIx server for one node's ranks of one world. Only `pset launch` starts it,
 // talks to it on its standard input, and kills it.
+#include <hwloc.h>
 #include <pmix_server.h>
 
 #include <algorithm>
@@ -82,6 +83,23 @@ void finish_fence(FenceOver& over) {
       [](void* used) { delete static_cast<std::string*>(used); }, bytes);
 }
 
+// Looking at the hardware takes longer than all else that the server does.
+void use_saved_topology(const std::filesystem::path& file) {
+  if (!exists(file)) {
+    const std::string draft = fmt::format("{}.{}", file.string(), getpid());
+    hwloc_topology_t topology = nullptr;
+    hwloc_topology_init(&topology);
+    hwloc_topology_set_io_types_filter(topology, HWLOC_TYPE_FILTER_KEEP_IMPORTANT);
+    if (hwloc_topology_load(topology) != 0 ||
+        hwloc_topology_export_xml(topology, draft.c_str(), 0) != 0) {
+      throw std::runtime_error("cannot save the node's topology in " + draft);
+    }
+    std::filesystem::rename(draft, file);
+  }
+  setenv("HWLOC_XMLFILE", file.c_str(), 1);
+  setenv("HWLOC_THISSYSTEM", "1", 1);
+}
+
 void start_server(const std::string& folder) {
   static pmix_server_module_t module{.client_connected = on_connected,
                                      .client_finalized = on_finalized,
@@ -102,6 +120,7 @@ void serve(const std::string& folder) {
   for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE}) {
     std::signal(signal, SIG_IGN);
   }
+  use_saved_topology(topology_file(folder));
   start_server(folder);
   const auto begin = [&](const World& world) {
     shared().world_size = world.size();  // no rank has started yet
