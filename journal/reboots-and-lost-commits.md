@@ -22,7 +22,7 @@ start to the new version at another node:
 ## Files off the event loop
 
 The tethers and `/proc/PID/status` were read on the loop, so a hung directory stalled beats, and a directory in which the file
-could not be made stopped the daemon's start. Each now has a thread, started at first use. With one shared thread, or libuv's
+could not be made stopped the daemon's start. Each now has a thread of its own. With one shared thread, or libuv's
 pool of one, a hung directory would have got a debugged process evicted. The desk still asks
 plain questions, and gets the last answer: the look for a debugger begins at half the process timeout.
 

@@ -34,7 +34,10 @@ LocalTethers::LocalTethers(uv_loop_t* loop, std::filesystem::path directory,
                            std::function<void()> on_gone)
     : shelf_(std::make_shared<Shelf>(std::move(directory))),
       on_gone_(std::move(on_gone)),
-      worker_(loop) {}
+      worker_(loop) {
+  worker_.run(
+      [shelf = shelf_] { shelf->book(); });  // so that processes seldom have to make the file
+}
 
 void LocalTethers::tie(RequestId attachment, TetherId tether) {
   unsynced_ = true;

@@ -56,7 +56,10 @@ std::optional<bool> is_held(const Descriptor& file, TetherId tether) {
 Tether::Tether(uint64_t seed) : id_((hash_number(seed) >> 2) + 1) {}
 
 void Tether::fasten(const std::filesystem::path& directory) {
-  Descriptor file(::open((directory / kTetherFile).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, kMode));
+  const std::filesystem::path path = directory / kTetherFile;
+  // On a frozen file system O_CREAT blocks even if the file is there.
+  Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) file = Descriptor(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, kMode));
   const std::optional<uint64_t> identity = identity_of(file);
   if (!identity || files_.contains(*identity)) return;
   const struct flock lock = lock_on(id_, F_RDLCK);

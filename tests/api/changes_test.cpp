@@ -77,5 +77,16 @@ TEST_F(Changes, AVeryLargeChangeReachesEveryProcess) {
   EXPECT_EQ(watcher.wait(kLong).view.set("set399").members(), ids);
 }
 
+TEST_F(Changes, ASpareTakesOnlyAPlaceOfItsOwnFamily) {
+  begin();
+  pset::use_family("another mpirun");
+  const Process stranger = attach(4, PSET_ROLE_SPARE);
+  pset::use_family("");
+  ranks[3] = Process();
+  EXPECT_EQ(wait_for(ranks[0], "ice", 2).view.set("ice").vacancies(), 1U);
+  const Process kin = attach(5, PSET_ROLE_SPARE);
+  EXPECT_EQ(wait_for(ranks[0], "ice", 3).view.set("ice").member(0), kin.id());
+}
+
 }  // namespace
 }  // namespace api_test
