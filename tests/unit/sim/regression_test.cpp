@@ -87,15 +87,21 @@ TEST(Regression, ADaemonThatIsBehindAnswersAFetchOnceItCan) {
     [[nodiscard]] bool awake() const override { return true; }
     bool answered = false;
   } client;
-  Stage stage(1);
-  Daemon& daemon = stage.daemon(0);
+  Stage stage(3);
+  const Machine behind = stage.leaves().back();
+  Process& publisher = stage.observer(stage.coordinator());
+  stage.settle();
+  stage.cluster.network().cut({0, 1, 2}, {behind}, true);
+  ASSERT_EQ(stage.publish(publisher, create("ice")).status, PSET_OK);
+  Daemon& daemon = stage.daemon(behind);
   const ConnectionId connection = daemon.local().connect(client);
   for (const ToDesk& message : {ToDesk(Hello{}), ToDesk(Fetch{daemon.node().applied().next()})}) {
     daemon.post([&] { daemon.local().desk().receive(daemon.now(), connection, message); });
     stage.run_for(1ms);
   }
-  ASSERT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
-  EXPECT_TRUE(client.answered);
+  EXPECT_FALSE(client.answered);
+  stage.cluster.network().mend_all();
+  EXPECT_TRUE(stage.eventually([&] { return client.answered; }));
 }
 
 TEST(Regression, AnAttachInANodesEarlierSeatIsNotMadeAgain) {
