@@ -166,7 +166,8 @@ void Daemon::send(Send send) {
   }
   const auto transmit = [&](Message message) {
     Network& network = cluster_.network();
-    const bool fits = !network.is_narrow(peer) || !carries_entries(message);
+    const bool fits =
+        !(network.is_narrow(peer) || network.is_narrow(machine_)) || !carries_entries(message);
     const std::optional<Duration> delay = fits ? network.delay(machine_, peer) : std::nullopt;
     if (timeline_.tracing()) {
       timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");

@@ -47,7 +47,7 @@ class Network {
   void mend_all();
   [[nodiscard]] bool passes(Machine from, Machine to) const;
 
-  // The path to a narrow machine loses what carries log entries, as a wrong MTU does.
+  // The path to and from a narrow machine loses what carries log entries, as a wrong MTU does.
   void set_narrow(Machine machine, bool narrow);
   [[nodiscard]] bool is_narrow(Machine machine) const { return narrow_.contains(machine); }
 
