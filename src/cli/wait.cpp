@@ -1,6 +1,8 @@
 // pset wait
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <sysexits.h>
 
 #include <algorithm>
 #include <thread>
@@ -21,16 +23,26 @@ constexpr Duration kLookInterval = 250ms;
 // A look that takes longer has been paused itself, and the rest counts against nobody.
 constexpr Duration kLongestLook = 1s;
 
+constexpr int kExitStalled = EX_TEMPFAIL;
+
 struct WaitOptions {
   Duration timeout{};  // 0 for none
   Duration patience = 30s;
+  Duration stall{};  // 0 for none
 };
 
 // What one look at the job shows.
 struct Sight {
   std::optional<End> end;
   std::optional<Error> lost;  // why no daemon is left, not even a paused one
+  std::string hindrance;      // why the job can't go on, as far as a daemon here can tell
 };
+
+std::string hindrance_in(const admin::Status& status) {
+  if (status.job == JobId()) return "has not begun";
+  if (!status.in_touch) return "has had no quorum";
+  return status.vacant_ranks > 0 ? "has had a vacant rank" : "";
+}
 
 // A daemon holds its lock however long it is paused.
 bool has_daemon(const fs::path& dir) {
@@ -43,6 +55,9 @@ Sight look_at_cluster(const fs::path& dir) {
   const Result<std::optional<End>> end = find_end(dir);
   if (end && *end) return {*end};
   std::this_thread::sleep_for(kLookInterval);
+  if (const Result<Daemon> daemon = end ? find_daemon(dir) : tl::unexpected(end.error())) {
+    return {.hindrance = hindrance_in(daemon->status)};
+  }
   if (end || std::ranges::any_of(daemon_directories(dir), has_daemon)) return {};
   return {.lost = end.error()};
 }
@@ -60,14 +75,16 @@ class NodeWatch {
     if (status && status->in_touch) {
       lookout_.reset();
       std::this_thread::sleep_for(kLookInterval);
-      return {};
+      return {.hindrance = hindrance_in(*status)};
     }
     if (status || has_daemon(dir_)) {
-      log_read_ = false;
-      if (peers_.empty()) std::ignore = learn_from_log();
-      return look_elsewhere(std::nullopt);
+      if (peers_.empty() && log_has_changed()) {
+        if (std::optional<End> end = learn_from_log()) return {end};
+      }
+      return {.end = look_elsewhere(std::nullopt).end,
+              .hindrance = status ? hindrance_in(*status) : ""};
     }
-    if (!std::exchange(log_read_, true)) {
+    if (log_has_changed()) {
       if (std::optional<End> end = learn_from_log()) return {end};
     }
     return look_elsewhere(Error{
@@ -78,6 +95,8 @@ class NodeWatch {
   }
 
  private:
+  using LogStamp = std::tuple<ino_t, off_t, time_t, long>;
+
   // An earlier job may still have it, and a later one may take it.
   Result<> check_directory() {
     const Result<JobNote> note = read_job_note(dir_);
@@ -101,8 +120,15 @@ class NodeWatch {
     known_ = status.applied;
   }
 
+  // A long log takes too long to read at every look.
+  bool log_has_changed() {
+    struct stat facts {};
+    if (::stat((dir_ / "log").c_str(), &facts) != 0) return false;
+    const LogStamp stamp{facts.st_ino, facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec};
+    return std::exchange(log_stamp_, stamp) != stamp;
+  }
+
   std::optional<End> learn_from_log() {
-    if (!fs::exists(dir_ / "log")) return std::nullopt;
     JobLog log(dir_);
     if (peers_.empty()) {
       Roster roster;
@@ -136,7 +162,7 @@ class NodeWatch {
   uint32_t voters_ = 0;
   std::vector<Address> peers_;
   Index known_;            // no entry up to it ends the job
-  bool log_read_ = false;  // since the daemon went
+  LogStamp log_stamp_;
   std::optional<Lookout> lookout_;
 };
 
@@ -148,6 +174,7 @@ int wait(const Context& context, const WaitOptions& options) {
   NodeWatch node(context.dir);
   const Time start = current_time();
   Duration lost_for{};
+  Duration stalled_for{};
   bool told = false;
   while (true) {
     const Time before = current_time();
@@ -159,6 +186,12 @@ int wait(const Context& context, const WaitOptions& options) {
     if (lost_for > kLongestLook && !std::exchange(told, true)) {
       progress(fmt::format("{}; waiting up to {}", sight.lost->message,
                            format_duration(options.patience)));
+    }
+    stalled_for = sight.hindrance.empty() ? Duration() : stalled_for + spent;
+    if (options.stall != Duration::zero() && stalled_for >= options.stall) {
+      context.out.print(Failure(PSET_TIMED_OUT, "the job {} for {}", sight.hindrance,
+                                format_duration(options.stall)));
+      return kExitStalled;
     }
     if (options.timeout != Duration::zero() && current_time() - start >= options.timeout) {
       throw Failure(PSET_TIMED_OUT, "the job has not ended after {}",
@@ -174,6 +207,8 @@ void add_wait(Commands& commands) {
   add_duration(app, "--timeout", options.timeout, "Give up after this long; 0 waits for ever");
   add_duration(app, "--patience", options.patience,
                "Give up when the job has had no daemon for this long");
+  add_duration(app, "--stall", options.stall,
+               "Exit with 75 after this long with a vacant rank or no quorum; 0 waits for ever");
 }
 
 }  // namespace pset::cli

@@ -33,6 +33,13 @@ void prepare_process() {
     std::signal(signal, SIG_IGN);
   }
   for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) std::signal(signal, SIG_IGN);
+  // As with nohup, what the launcher ignores stays ignored. SIGINT still stops the daemon.
+  if (struct sigaction given{}; ::sigaction(SIGTERM, nullptr, &given) == 0 && given.sa_handler == SIG_IGN) {
+    sigset_t term;
+    ::sigemptyset(&term);
+    ::sigaddset(&term, SIGTERM);
+    ::sigprocmask(SIG_BLOCK, &term, nullptr);
+  }
   if (rlimit files{}; ::getrlimit(RLIMIT_NOFILE, &files) == 0) {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);

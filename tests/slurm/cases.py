@@ -1,34 +1,63 @@
 """The batch scripts of examples/slurm, as a user submits them. ./run gives them their cluster."""
 
+import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 
 sys.path.append(str(Path(__file__).parents[1] / "system"))
-from harness import ROOT, eventually  # noqa: E402
+from harness import ROOT, eventually, is_running  # noqa: E402
 
+HERE = Path(__file__).parent
 SCRIPTS = ROOT / "examples/slurm"
 LAYOUT = ROOT / "examples/tidewater/layout.toml"  # twelve ranks
 # Each task notes its pid under its job and rank, so that a test can strike it.
 TIDEWATER = ["sh", "-c", 'echo $$ >pid-$SLURM_JOB_ID-$SLURM_PROCID; exec tidewater "$@"', "sh",
              "--steps", "400"]
 SLOWLY = [*TIDEWATER, "--step-ms", "30"]
+# It runs until a test ends the job, and ignores warnings.
+WORKER = ["sh", "-c", 'trap "" USR1; PSET_RANK=$SLURM_PROCID exec "$@"', "sh", sys.executable,
+          ROOT / "tests/system/worker.py"]
 
 
-def run(*command, **options):
-    return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True,
+def run(*command, check=True, **options):
+    return subprocess.run(list(map(str, command)), check=check, stdout=subprocess.PIPE, text=True,
                           timeout=120, **options).stdout.strip()
 
 
+def set_down(node):
+    run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
+
+
+def reboot(node):
+    """Everything on it dies at once, and Slurm is told."""
+    pids = list(map(int, run("ip", "netns", "pids", node).split()))
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in filter(is_running, pids):
+            os.kill(pid, number)
+    eventually(lambda: not any(map(is_running, pids)))
+    set_down(node)
+    run(HERE / "boot", node)
+
+
+def left_on_nodes():
+    return [*Path("/run/slurm").glob("nid*/tmp/*"), *Path("/run/slurm").glob("nid*/shm/*")]
+
+
 class Job:
-    def __init__(self, folder, nodes, script, *arguments):
+    """`nodes` are sbatch's flags for them; " : " separates a heterogeneous job's components."""
+
+    def __init__(self, folder, nodes, script, *arguments, tasks=4, **variables):
         self.folder = folder
-        self.id = run("sbatch", "--parsable", "--nodelist", nodes, "--ntasks-per-node", 4,
-                      "--open-mode", "append", SCRIPTS / script, *arguments, cwd=folder)
+        components = " : ".join(f"{part} --ntasks-per-node {tasks}" for part in nodes.split(" : "))
+        self.id = run("sbatch", "--parsable", *components.split(), SCRIPTS / script, *arguments,
+                      cwd=folder, env=os.environ | variables)
 
     def output(self):
         path = self.folder / f"slurm-{self.id}.out"
@@ -48,10 +77,17 @@ class Job:
     def kill_rank(self, rank):
         run("sh", "-c", 'kill -9 "$(cat "$0")"', self.folder / f"pid-{self.id}-{rank}")
 
-    def pset(self, command, *arguments):
+    def pset(self, command, *arguments, check=True):
         """As an operator would run it, on the job's first node."""
         return run("srun", "--jobid", self.id, "--overlap", "--nodes", 1, "--ntasks", 1,
-                   "pset", command, "--dir", f"/tmp/pset-{self.id}.0", *arguments)
+                   "pset", command, "--dir", f"/tmp/pset-{self.id}.0", *arguments, check=check)
+
+    def await_status(self, pattern):
+        eventually(lambda: "has begun" in self.output())
+        eventually(lambda: re.search(pattern, self.pset("status", check=False), re.S))
+
+    def history(self, restarts=0):
+        return run("pset", "log", "--dir", self.state(restarts))
 
     def state(self, restarts=0):
         return self.folder / f"pset-{self.id}.{restarts}"
@@ -59,13 +95,28 @@ class Job:
 
 @pytest.fixture
 def submit():
+    """Afterwards it checks that the jobs, finished or cancelled, left nothing on the nodes."""
     jobs = []
-    with tempfile.TemporaryDirectory(dir="/run/slurm") as folder:
-        yield lambda *arguments: jobs.append(Job(Path(folder), *arguments)) or jobs[-1]
+    with tempfile.TemporaryDirectory(dir="/run/slurm") as name:
+        folder = Path(name)
+        for layout, ranks in [("three.toml", "0-2"), ("four.toml", "0-3")]:
+            (folder / layout).write_text(f'[[set]]\nname = "coupled"\nranks = "{ranks}"\n')
+        yield lambda *words, **options: jobs.append(Job(folder, *words, **options)) or jobs[-1]
         for job in jobs:
             print(job.output())
             run("scancel", "--quiet", job.id)
+        for node in run("sinfo", "--noheader", "--Node", "--states=down", "--format=%N").split():
+            run("scontrol", "update", f"NodeName={node}", "State=RESUME")
         eventually(lambda: not run("squeue", "--noheader"))
+        assert not left_on_nodes()
+
+
+@pytest.fixture(scope="module", params=["mpich", "openmpi"])
+def model(request):
+    """An MPI program that knows nothing of pset."""
+    program = Path("/run/slurm") / f"model-{request.param}"
+    run(f"mpicc.{request.param}", "-O1", "-o", program, HERE / "model.c")
+    return program
 
 
 @pytest.fixture(scope="module")
@@ -77,40 +128,38 @@ def expected(tmp_path_factory):
 
 
 def test_a_killed_task_is_replaced_and_the_history_is_kept(submit, expected):
-    job = submit("nid00[1-4]", "job.sbatch", LAYOUT, *SLOWLY)
+    job = submit("-w nid00[1-4]", "job.sbatch", LAYOUT, *SLOWLY)
     job.await_output("checkpoint at")
     job.kill_rank(5)
     assert job.checksum() == expected
     assert "process 6 on node 1 crashed" in run("pset", "log", "--dir", job.state())
     assert expected in run("pset", "wait", "--dir", job.state(), "--patience", "1s")
     assert (job.state() / "hosts").read_text() == (
-        "nid001 rack1\nnid002 rack1\nnid003 rack2\nnid004 rack2\n")
+        "nid001 rack1 address=10.9.0.1\nnid002 rack1 address=10.9.0.2\n"
+        "nid003 rack2 address=10.9.0.3\nnid004 rack2 address=10.9.0.4\n")
 
 
 def test_the_job_outlives_a_node_that_slurm_marks_down(submit, expected):
-    job = submit("nid00[1-4]", "job.sbatch", LAYOUT, *SLOWLY)
+    job = submit("-w nid00[1-4]", "job.sbatch", LAYOUT, *SLOWLY)
     job.await_output("checkpoint at")
-    run("scontrol", "update", "NodeName=nid002", "State=DOWN", "Reason=test")
-    try:
-        job.await_output(r"coupled@[2-9] runs")
-        assert job.checksum() == expected
-    finally:
-        run("scontrol", "update", "NodeName=nid002", "State=RESUME")
+    set_down("nid002")
+    job.await_output(r"coupled@[2-9] runs")
+    assert job.checksum() == expected
 
 
 def test_added_nodes_fill_a_vacant_rank(submit, expected):
-    job = submit("nid00[1-3]", "job.sbatch", LAYOUT, *SLOWLY)
+    job = submit("-w nid00[1-3]", "job.sbatch", LAYOUT, *SLOWLY)
     job.await_output("checkpoint at")
     job.kill_rank(7)
     eventually(lambda: re.search(r"vacant +atmosphere@2", job.pset("status")))
-    more = submit("nid005", "add-nodes.sbatch", job.state(), *SLOWLY)
+    more = submit("-w nid006", "add-nodes.sbatch", job.state(), *SLOWLY)
     assert job.checksum() == expected
     assert more.exit_status() == 0
     assert "node 3 joined" in run("pset", "log", "--dir", job.state())
 
 
 def test_a_requeued_job_is_a_new_job(submit, expected):
-    job = submit("nid00[1-3]", "job.sbatch", LAYOUT, *SLOWLY)
+    job = submit("-w nid00[1-3]", "job.sbatch", LAYOUT, *SLOWLY)
     job.await_output("checkpoint at")
     run("scontrol", "requeue", job.id)
     job.await_output("coupled@1 runs from step 0", count=2)
@@ -120,13 +169,100 @@ def test_a_requeued_job_is_a_new_job(submit, expected):
 
 
 def test_slurm_gets_the_status_that_the_job_was_ended_with(submit):
-    job = submit("nid00[1-3]", "job.sbatch", LAYOUT, *SLOWLY)
+    job = submit("-w nid00[1-3]", "job.sbatch", LAYOUT, *SLOWLY)
     job.await_output("checkpoint at")
     job.pset("end", "--status", 42)
     assert job.exit_status() == 42
 
 
 def test_a_program_that_never_attaches_fails_the_job(submit):
-    job = submit("nid00[1-3]", "job.sbatch", LAYOUT, "false")
+    job = submit("-w nid00[1-3]", "job.sbatch", LAYOUT, "false")
     assert job.exit_status() == 1
     assert "every process has exited" in job.output()
+
+
+def test_two_jobs_share_nodes_and_one_has_a_node_known_only_by_its_address(submit):
+    jobs = [submit(nodes, "job.sbatch", "four.toml", *WORKER, tasks=2)
+            for nodes in ("-w nid00[3-5]", "-w nid00[4-6]")]
+    for job in jobs:
+        job.await_status(r"needs 2 of 3.*spares left +2")
+
+
+def test_a_heterogeneous_job_is_one_job(submit, expected):
+    job = submit("-w nid00[1-2] : -w nid00[3-4]", "job.sbatch", LAYOUT, *TIDEWATER)
+    assert job.checksum() == expected
+    assert "began on 4 nodes" in job.history()
+
+
+def test_a_warning_signal_and_a_pause_cost_nothing(submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+    job.await_status(r"spares left +2")
+    run("scancel", "--signal=USR1", job.id)
+    run("scancel", "--signal=STOP", job.id)
+    time.sleep(35)  # beyond the patience of pset wait, which is not stopped
+    run("scancel", "--signal=CONT", job.id)
+    job.await_status(r"running.*spares left +2")
+    job.pset("end")
+    assert job.exit_status() == 0
+
+
+def test_the_daemons_outlast_sigterm_for_as_long_as_the_program_does(submit):
+    program = ["sh", "-c", """trap 'sleep 1; exec pset end --reason saved' TERM
+               echo ready; while :; do sleep 0.1; done"""]
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *program, tasks=1)
+    job.await_output("ready", count=3)
+    run("scancel", job.id)
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert "saved" in job.history()
+
+
+def test_added_nodes_that_are_cancelled_leave_the_roster(submit):
+    job = submit("-w nid00[1-2]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+    job.await_status("needs 2 of 2")
+    more = submit("-w nid00[4-5]", "add-nodes.sbatch", job.state(), *WORKER, tasks=2)
+    job.await_status(r"needs 3 of 4.*spares left +4")
+    run("scancel", more.id)
+    job.await_status("running.*needs 2 of 2")
+
+
+# ---- MPI ----
+
+def finish(job):
+    (job.folder / "finish").touch()
+    assert job.exit_status() == 0
+    assert "model: every step was done once" in job.output()
+
+
+def test_mpi_outlives_an_idle_node_and_a_busy_one_and_then_goes_on_with_an_added_one(submit, model):
+    job = submit("-w nid00[1-4]", "job.sbatch", "--mpi", "four.toml", model, tasks=2)
+    job.await_output("model: checkpoint")
+    set_down("nid004")
+    job.await_status(r"needs 2 of 3.*spares left +2")
+    assert job.output().count("model: runs") == 1
+    set_down("nid002")
+    job.await_output("model: runs from step [1-9].* on nid001 nid001 nid003 nid003")
+    more = submit("-w nid00[5-6]", "add-nodes.sbatch", "--mpi", job.state(), model, tasks=2)
+    job.await_status(r"needs 3 of 4.*spares left +4")
+    reboot("nid003")
+    job.await_output(r"model: runs from step [1-9].* on nid001 nid001 (nid00[56]) \1")
+    finish(job)
+    assert more.exit_status() == 0
+
+
+def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
+    job = submit("-N 3 -w nid001", "job.sbatch", "--mpi", "three.toml", model, tasks=1, PSET_STALL="2s")
+    job.await_output("model: checkpoint")
+    set_down(job.await_output(r"model: runs from step 0 .* (nid\d+)"))
+    job.await_output("model: runs from step [1-9]")
+    finish(job)
+    assert "has had a vacant rank for 2s" in job.output()
+    assert job.state(restarts=1).exists()
+
+
+def test_the_history_survives_the_first_node_and_the_job_resumes(submit, model):
+    job = submit("-N 3", "job.sbatch", "--mpi", "three.toml", model, tasks=1)
+    job.await_output("model: checkpoint")
+    reboot(job.await_output(r"model: runs from step 0 .*? on (nid\d+)"))
+    job.await_output("model: runs from step [1-9]")
+    finish(job)
+    assert "coupled@1" in job.history()

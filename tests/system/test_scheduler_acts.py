@@ -66,3 +66,27 @@ def test_wait_gives_up_when_no_daemon_is_left(job):
     job.kill(1, 2, 3)
     done = job.pset(1, "wait", SHORT_PATIENCE)
     assert done.returncode == 1 and "no daemon answers" in done.stderr
+
+
+def test_wait_tells_when_the_job_cannot_go_on(job):
+    rank = job.start_rank(1)
+    eventually(lambda: job.status(1)["sets"])
+    assert job.pset(1, "wait", "--stall=1ms", "--timeout=600ms").returncode == 1
+    rank.kill()
+    done = job.pset(1, "wait", "--stall=500ms")
+    assert done.returncode == 75 and "has had a vacant rank for 500ms" in done.stderr
+    job.kill(2, 3)
+    eventually(lambda: "no quorum" in job.pset(1, "wait", "--stall=1ms").stderr)
+
+
+def test_a_daemon_that_is_started_to_ignore_sigterm_does(job):
+    job.kill(3)
+    usual = signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    try:
+        daemon = job.start(3)
+    finally:
+        signal.signal(signal.SIGTERM, usual)
+    daemon.terminate()
+    job.await_standing(3)
+    end_through(job, 3)
+    assert daemon.wait(PATIENCE_S) == 0 and "SIGTERM" not in job.messages(3)
