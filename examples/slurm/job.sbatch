@@ -10,7 +10,8 @@
 #SBATCH --open-mode=append
 # shellcheck disable=SC2016 # the nodes expand what is in single quotes
 set -eu
-trap '' TERM # pset stays for as long as the program does
+deaf='trap "" TERM HUP USR1 USR2 XCPU' # pset stays for as long as the program does
+eval "$deaf"
 
 if [[ $1 == --mpi ]]; then # each node's first task runs all of its ranks
   set -- "$2" --mpi=none --cpu-bind=none bash -c '((SLURM_LOCALID)) || {
@@ -30,7 +31,7 @@ if [[ -v SLURM_HET_SIZE ]]; then
   nodes=$(seq -f SLURM_JOB_NODELIST_HET_GROUP_%g 0 $((SLURM_HET_SIZE - 1)) | xargs printenv | paste -sd,)
   step+=("--het-group=0-$((SLURM_HET_SIZE - 1))")
 fi
-mkdir -m 700 "$shared"
+mkdir -m 700 "$shared" "$PSET_DIR"
 pset hosts "$nodes" --racks <(scontrol show topology) \
   --addresses <(scontrol --oneliner show nodes "$nodes") --resolve >"$shared/hosts"
 
@@ -38,7 +39,7 @@ pset hosts "$nodes" --racks <(scontrol show topology) \
 last=$(($(wc -l <"$shared/hosts") - 1))
 cat >"$shared/epilog" <<END && chmod +x "$shared/epilog"
 #!/bin/sh
-trap '' TERM
+$deaf
 case \$SLURM_NODEID in 0 | $((last / 2)) | $last)
   copy=\$shared/log.\$SLURM_NODEID
   cp -p "\$PSET_DIR/log" "\$copy" && mv -u "\$copy" "\$shared/log"; rm -f "\$copy"
@@ -48,7 +49,7 @@ END
 (
   unset "${!SLURM_NTASKS@}" "${!SLURM_NPROCS@}"
   "${step[@]}" --ntasks-per-node 1 --task-epilog="$shared/epilog" --output "$shared/psetd-%N.log" \
-    sh -c 'trap "" TERM; for _ in 1 2 3 4 5; do
+    sh -c "$deaf"'; for _ in 1 2 3 4 5; do
       psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
         --hosts-file "$first/hosts" --added-file "$shared/hosts"
       [ $? -gt 128 ] || break; done' 2>&1 |

@@ -183,7 +183,7 @@ int wait(const Context& context, const WaitOptions& options) {
     const Duration spent = std::min(current_time() - before, kLongestLook);
     lost_for = sight.lost ? lost_for + spent : Duration();
     if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
-    if (lost_for > kLongestLook && !std::exchange(told, true)) {
+    if (lost_for > kHandoverTime && !std::exchange(told, true)) {
       progress(fmt::format("{}; waiting up to {}", sight.lost->message,
                            format_duration(options.patience)));
     }

@@ -1,5 +1,6 @@
 """The batch scripts of examples/slurm, as a user submits them. ./run gives them their cluster."""
 
+import json
 import os
 import re
 import signal
@@ -18,7 +19,8 @@ HERE = Path(__file__).parent
 SCRIPTS = ROOT / "examples/slurm"
 LAYOUT = ROOT / "examples/tidewater/layout.toml"  # twelve ranks
 # Each task notes its pid under its job and rank, so that a test can strike it.
-TIDEWATER = ["sh", "-c", 'echo $$ >pid-$SLURM_JOB_ID-$SLURM_PROCID; exec tidewater "$@"', "sh",
+TIDEWATER = ["sh", "-c", """echo $$ >pid-$SLURM_JOB_ID-$SLURM_PROCID
+             exec tidewater --address 10.9.0.${SLURMD_NODENAME#nid00} "$@" """, "sh",
              "--steps", "400"]
 SLOWLY = [*TIDEWATER, "--step-ms", "30"]
 # It runs until a test ends the job, and ignores warnings.
@@ -204,6 +206,15 @@ def test_a_warning_signal_and_a_pause_cost_nothing(submit):
     job.await_status(r"running.*spares left +2")
     job.pset("end")
     assert job.exit_status() == 0
+
+
+def test_a_daemon_that_crashes_is_started_again(submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+    job.await_status(r"spares left +2")
+    os.kill(json.loads(job.pset("status", "--json"))["daemon"]["pid"], signal.SIGKILL)
+    eventually(lambda: (job.state() / "psetd-nid001.log").read_text().count("listening on") == 2)
+    eventually(lambda: "status 7" in job.pset("end", "--status", 7, check=False))
+    assert job.exit_status() == 7
 
 
 def test_the_daemons_outlast_sigterm_for_as_long_as_the_program_does(submit):
