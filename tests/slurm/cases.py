@@ -1,6 +1,5 @@
 """The batch scripts of examples/slurm, as a user submits them. ./run gives them their cluster."""
 
-import json
 import os
 import re
 import signal
@@ -211,7 +210,8 @@ def test_a_warning_signal_and_a_pause_cost_nothing(submit):
 def test_a_daemon_that_crashes_is_started_again(submit):
     job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *WORKER, tasks=2)
     job.await_status(r"spares left +2")
-    os.kill(json.loads(job.pset("status", "--json"))["daemon"]["pid"], signal.SIGKILL)
+    daemon = run("ss", "--net", "nid001", "--listening", "--tcp", "--processes")
+    os.kill(int(re.search(r'"psetd",pid=(\d+)', daemon)[1]), signal.SIGKILL)
     eventually(lambda: (job.state() / "psetd-nid001.log").read_text().count("listening on") == 2)
     eventually(lambda: "status 7" in job.pset("end", "--status", 7, check=False))
     assert job.exit_status() == 7

@@ -105,6 +105,36 @@ def test_a_damaged_note_costs_no_log(site):
     job.await_standing(1)
 
 
+def test_another_jobs_processes_and_commands_are_kept_from_a_daemon(site):
+    first = Job(site, [1], **FIRST).begin()
+    second = Job(site, [1], **NEXT[1])
+    complaint = 'belongs to job "41.0", and this is job "41.1"'
+    assert complaint in refusal_of_attach(second, 1)
+    for command in [["end"], ["publish", "create", "ice", "none"], ["wait", "--patience=0"]]:
+        assert complaint in second.pset(1, *command).stderr
+    operator = Job(site, [1])
+    assert operator.status(1)["processes"] == 0
+    assert operator.pset(1, "end", "--status=7").returncode == 0
+    assert first.daemons[1].wait(PATIENCE_S) == 0
+    # Nor does the first job's end count for the second.
+    assert "Unreachable" in refusal_of_attach(second, 1)
+    assert second.pset(1, "wait", "--patience=0").returncode == 1
+
+
+def test_a_directory_that_two_unnamed_jobs_want_takes_nobody_new(site):
+    first = Job(site, [1]).begin()
+    second = Job(site, [1, 2])
+    assert second.spawn(1).wait(PATIENCE_S) == 1
+    assert "with another host list; give each job a directory of its own" in second.messages(1)
+    assert "a second job has tried" in refusal_of_attach(second, 1)
+    for command in [["end"], ["publish", "create", "ice", "none"]]:
+        assert "a second job has tried" in second.pset(1, *command).stderr
+    assert first.pset(1, "ls").returncode == 0
+    (first.dir(1) / "contested").unlink()
+    first.start_rank(1)
+    eventually(lambda: first.status(1)["processes"] == 1)
+
+
 @pytest.mark.parametrize("prefix", ["n", "other"])
 def test_a_job_starts_on_the_port_and_directory_of_one_that_has_just_ended(site, prefix):
     first = Job(site, [1]).begin()
