@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs a program under pset, and exits with the job's status. docs/cluster.md explains each line.
+# Runs a program under pset, and exits with the job's status. docs/cluster.md explains each part.
 #
 #   sbatch --nodes 5 --ntasks-per-node 4 job.sbatch [--mpi] LAYOUT PROGRAM [ARGUMENT...]
 #
@@ -8,64 +8,77 @@
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
-# shellcheck disable=SC2016 # the nodes expand what is in single quotes
 set -eu
-deaf='trap "" TERM HUP USR1 USR2 XCPU' # pset stays for as long as the program does
-eval "$deaf"
 
-if [[ $1 == --mpi ]]; then # each node's first task runs all of its ranks
-  set -- "$2" --mpi=none --cpu-bind=none bash -c '((SLURM_LOCALID)) || {
-    tasks=(${SLURM_GTIDS//,/ })
-    exec pset launch --slots ${#tasks[@]} --first-rank "$tasks" "$@"; }' pset "${@:3}"
-fi
+# ---- On each node, as copies of this script under these names ----
+
+launcher() { # the node's first task runs all of its ranks
+  IFS=, read -ra tasks <<<"$SLURM_GTIDS"
+  ((SLURM_LOCALID)) || exec pset launch --slots ${#tasks[@]} --first-rank "${tasks[0]}" "$@"
+}
+
+daemon() {
+  while is_keeper && sleep 10 && [[ -e /proc/$$ ]]; do # Slurm may not miss the batch script
+    alive=$(squeue -h -j "$SLURM_JOB_ID" -w "${keepers%% *}") && [[ ! $alive ]] &&
+      scontrol requeue "$SLURM_JOB_ID" && break
+  done &
+  for _ in {1..5}; do # again, if a signal killed it
+    psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
+      --hosts-file "$first/hosts" --added-file "$shared/hosts" && break || (($? > 128)) || break
+  done
+}
+
+epilog() { # after the daemon, however that ends
+  copy=$shared/log.$SLURMD_NODENAME
+  if is_keeper && cp -p "$PSET_DIR/log" "$copy"; then mv -u "$copy" "$shared/log" || true; fi
+  readlink -z "$PSET_DIR"/launch-* | xargs -0 rm -rf "$PSET_DIR" "$copy"
+}
+
+is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
+
+role=${0##*/}
+[[ $role == launcher ]] || trap '' TERM HUP USR1 USR2 XCPU # pset stays as long as the program
+case $role in launcher | daemon | epilog) "$role" "$@"; exit ;; esac
+
+# ---- On the first node ----
+
 restarts=${SLURM_RESTART_COUNT:-0}
-export PSET_JOB=$SLURM_JOB_ID.$restarts PSET_DIR=/tmp/pset-$SLURM_JOB_ID.$restarts
-export shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB
+export PSET_JOB=$SLURM_JOB_ID.$restarts
+export PSET_DIR=/tmp/pset-$PSET_JOB shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
+mkdir -m 700 "$shared" "$PSET_DIR"
+for role in launcher daemon epilog; do install -m 700 "$0" "$shared/$role"; done
+[[ $1 != --mpi ]] || set -- "$2" --mpi=none --cpu-bind=none "$shared/launcher" "${@:3}"
 if [[ -d $1 ]]; then # the tasks of another launch are spares
   first=$(realpath "$1")
   export PSET_JOB=${first##*/pset-} PSET_LAUNCH=$SLURM_JOB_ID
 fi
+
 nodes=$SLURM_JOB_NODELIST
 step=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0)
-if [[ -v SLURM_HET_SIZE ]]; then
-  nodes=$(seq -f SLURM_JOB_NODELIST_HET_GROUP_%g 0 $((SLURM_HET_SIZE - 1)) | xargs printenv | paste -sd,)
-  step+=("--het-group=0-$((SLURM_HET_SIZE - 1))")
-fi
-mkdir -m 700 "$shared" "$PSET_DIR"
+for ((group = 1; group < ${SLURM_HET_SIZE:-0}; group++)); do
+  nodes+=,$(printenv SLURM_JOB_NODELIST_HET_GROUP_$group) step[5]=--het-group=0-$group
+done
 pset hosts "$nodes" --racks <(scontrol show topology) \
   --addresses <(scontrol --oneliner show nodes "$nodes") --resolve >"$shared/hosts"
+keepers=$(awk '{ host[NR] = $1 } END { print host[1], host[int(NR / 2) + 1], $1 }' "$shared/hosts")
 
-# Slurm runs this after a node's daemon, however that ends. Three nodes far apart keep the history.
-last=$(($(wc -l <"$shared/hosts") - 1))
-cat >"$shared/epilog" <<END && chmod +x "$shared/epilog"
-#!/bin/sh
-$deaf
-case \$SLURM_NODEID in 0 | $((last / 2)) | $last)
-  copy=\$shared/log.\$SLURM_NODEID
-  cp -p "\$PSET_DIR/log" "\$copy" && mv -u "\$copy" "\$shared/log"; rm -f "\$copy"
-esac
-rm -rf "\$PSET_DIR"
-END
 (
   unset "${!SLURM_NTASKS@}" "${!SLURM_NPROCS@}"
-  "${step[@]}" --ntasks-per-node 1 --task-epilog="$shared/epilog" --output "$shared/psetd-%N.log" \
-    sh -c "$deaf"'; for _ in 1 2 3 4 5; do
-      psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
-        --hosts-file "$first/hosts" --added-file "$shared/hosts"
-      [ $? -gt 128 ] || break; done' 2>&1 |
-    while read -r line; do # a node that Slurm has taken away never comes back to this job
-      echo "$line"
-      if [[ $line =~ Node\ failure\ on\ (.*) ]]; then pset retire --force "${BASH_REMATCH[1]}" || true; fi
-    done
-) &
+  "${step[@]}" --ntasks-per-node 1 --output "$shared/psetd-%N.log" \
+    --task-epilog="$shared/epilog" "$shared/daemon" 2>&1
+) | while read -r line; do # a node that Slurm has taken away never comes back to this job
+  echo "$line"
+  [[ $line != *"Node failure on "* ]] || pset retire --force "${line##* }" || true
+done &
 [[ -d $1 ]] || pset init --layout "$1"
 
 {
   "${step[@]}" "${@:2}" || true
-  if [[ -d $1 ]]; then pset retire --force "$nodes"; else pset end --status 1 --reason 'every process has exited'; fi >/dev/null 2>&1
+  [[ -d $1 ]] && exec pset retire --force "$nodes" &>/dev/null
+  pset end --status 1 --reason 'every process has exited' &>/dev/null
 } &
-pset wait --stall "${PSET_STALL:-10m}" >/dev/null || status=$?
-[[ -d $1 ]] && exit
-((${status:-0} == 75 && restarts < ${PSET_REQUEUES:-5})) && scontrol requeue "$SLURM_JOB_ID"
-((${status:-0} == 75)) && exit 75
-pset wait --dir "$shared"
+pset wait --stall "${PSET_STALL:-10m}" >/dev/null && status=0 || status=$?
+[[ -d $1 ]] && exit 0
+((status == 75)) || exec pset wait --dir "$shared" # once the history is there
+((restarts >= ${PSET_REQUEUES:-5})) || scontrol requeue "$SLURM_JOB_ID"
+exit 75
