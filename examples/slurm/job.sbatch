@@ -8,6 +8,7 @@
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
+# shellcheck disable=SC2317 # the functions are called by name
 set -eu
 
 # ---- On each node, as copies of this script under these names ----
@@ -18,7 +19,7 @@ launcher() { # the node's first task runs all of its ranks
 }
 
 daemon() {
-  while is_keeper && sleep 10 && [[ -e /proc/$$ ]]; do # Slurm may not miss the batch script
+  while is_keeper && sleep 10 && [[ -e /proc/$$ ]]; do # has Slurm taken the first node?
     alive=$(squeue -h -j "$SLURM_JOB_ID" -w "${keepers%% *}") && [[ ! $alive ]] &&
       scontrol requeue "$SLURM_JOB_ID" && break
   done &

@@ -161,7 +161,7 @@ class NodeWatch {
   JobId job_;
   uint32_t voters_ = 0;
   std::vector<Address> peers_;
-  Index known_;            // no entry up to it ends the job
+  Index known_;  // no entry up to it ends the job
   LogStamp log_stamp_;
   std::optional<Lookout> lookout_;
 };

@@ -34,7 +34,8 @@ void prepare_process() {
   }
   for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) std::signal(signal, SIG_IGN);
   // As with nohup, what the launcher ignores stays ignored. SIGINT still stops the daemon.
-  if (struct sigaction given{}; ::sigaction(SIGTERM, nullptr, &given) == 0 && given.sa_handler == SIG_IGN) {
+  if (struct sigaction given{};
+      ::sigaction(SIGTERM, nullptr, &given) == 0 && given.sa_handler == SIG_IGN) {
     sigset_t term;
     ::sigemptyset(&term);
     ::sigaddset(&term, SIGTERM);
