@@ -6,13 +6,13 @@
 #include "daemon/metrics.hpp"
 #include "daemon/status.hpp"
 #include "local/end_note.hpp"
+#include "local/unix_socket.hpp"
 
 namespace pset {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kDiskRetryInterval = 500ms;
 constexpr Duration kExitPatience = 1s;  // for the last sends and the last write
 constexpr Duration kStall = 5ms;
 
@@ -20,7 +20,7 @@ constexpr Duration kStall = 5ms;
 
 Daemon::Daemon(uv_loop_t* loop, DaemonOptions options)
     : loop_(loop),
-      options_(std::move(options)),
+      options_(std::make_shared<const DaemonOptions>(std::move(options))),
       logger_(STDERR_FILENO),
       prepare_(make_handle(loop, this, uv_prepare_init)),
       timer_(make_handle(loop, this, uv_timer_init)),
@@ -29,11 +29,11 @@ Daemon::Daemon(uv_loop_t* loop, DaemonOptions options)
       metrics_(loop, {.max_request_bytes = kMaxHttpRequestBytes,
                       .terminator = "\r\n\r\n",
                       .on_request = [this](ExchangeId id, std::string_view request) {
-                        metrics_.reply(id, metrics_response(request, status(false)));
+                        metrics_.reply(id, metrics_response(request, status(true)));
                       }}) {}
 
-Result<> Daemon::run() {
-  if (Result<> started = start(); !started) return started;
+Result<> Daemon::run(DirectoryLock lock) {
+  if (Result<> started = start(std::move(lock)); !started) return started;
   uv_prepare_start(&prepare_->prepare,
                    [](uv_prepare_t* handle) { static_cast<Daemon*>(handle->data)->before_poll(); });
   uv_run(loop_, UV_RUN_DEFAULT);
@@ -41,13 +41,23 @@ Result<> Daemon::run() {
 }
 
 // The admin socket comes last, so a daemon that answers there is ready.
-Result<> Daemon::start() {
+Result<> Daemon::start(DirectoryLock lock) {
   for (const int signal : {SIGTERM, SIGINT}) signals_.push_back(stop_on_signal(signal));
-  return begin_life()
-      .map([&] { remove_end_note(options_.dir); })
-      .and_then(
-          [&] { return options_.metrics ? metrics_.listen_on(*options_.metrics) : Result<>(); })
-      .and_then([&] { return admin_.listen_locally(options_.dir, admin::kSocketName); });
+  return Life::begin({loop_, options_, logger_, counters_}, std::move(lock))
+      .and_then([&](std::unique_ptr<Life> life) {
+        life_ = std::move(life);
+        remove_end_note(options_->dir);
+        return options_->metrics ? metrics_.listen_on(*options_->metrics) : Result<>();
+      })
+      .and_then([&] { return listen_to_operators(); });
+}
+
+Result<> Daemon::listen_to_operators() {
+  return listen_at(options_->dir, admin::kSocketName).map([&](Descriptor listener) {
+    admin_.listen(std::move(listener));
+    life_->disk().keep_socket(admin::kSocketName,
+                              std::bind_front(&ExchangeServer::listen, &admin_));
+  });
 }
 
 Handle Daemon::stop_on_signal(int signal) {
@@ -57,14 +67,6 @@ Handle Daemon::stop_on_signal(int signal) {
   };
   uv_signal_start(&watcher->signal, on_signal, signal);
   return watcher;
-}
-
-Result<> Daemon::begin_life() {
-  return Life::begin({loop_, options_, logger_, counters_}, resume_at_)
-      .map([&](std::unique_ptr<Life> life) {
-        life_ = std::move(life);
-        disk_error_.clear();
-      });
 }
 
 // ---- The loop ----
@@ -78,49 +80,30 @@ void Daemon::before_poll() {
   if (polled_again_) return wake_by(now);
 
   step(now);
-  if (exit_by_ != kNever && (now >= exit_by_ || !life_ || life_->quiet())) uv_stop(loop_);
+  if (exit_by_ != kNever && (now >= exit_by_ || life_->quiet())) uv_stop(loop_);
   wake_by(deadline());
 }
 
 void Daemon::step(Time now) {
-  if (!life_) recover(now);
-  if (life_) {
-    if (const Result<> stepped = life_->step(now); !stepped) {
-      note_disk_error(now, stepped.error());
-      life_->halt();
-    }
-    if (const std::optional<Error>& verdict = life_->verdict()) {
-      if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
-      stop(verdict->message);
-    }
-    if (!disk_error_.empty()) resume_at_ = std::exchange(life_, nullptr)->synced_bytes();
+  life_->step(now);
+  if (const std::optional<Error>& verdict = life_->verdict()) {
+    if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
+    stop(verdict->message);
   }
   admin_.tick(now);
   metrics_.tick(now);
-}
-
-void Daemon::recover(Time now) {
-  if (now < retry_at_ || exit_by_ != kNever) return;
-  if (const Result<> begun = begin_life(); !begun) note_disk_error(now, begun.error());
-}
-
-void Daemon::note_disk_error(Time now, const Error& error) {
-  ++counters_.disk_failures;
-  disk_error_ = error.message;
-  retry_at_ = now + kDiskRetryInterval;
-  logger_.complain(now, "out of the job until the log can be written", error.message);
 }
 
 void Daemon::stop(std::string_view reason) {
   if (exit_by_ != kNever) return;
   logger_.say(fmt::format("stopping: {}", reason));
   exit_by_ = current_time() + kExitPatience;
-  if (life_) life_->halt();
+  life_->halt();
 }
 
 Time Daemon::deadline() const {
   return std::min(
-      {life_ ? life_->deadline() : retry_at_, admin_.deadline(), metrics_.deadline(), exit_by_});
+      {life_->deadline(), admin_.deadline(), metrics_.deadline(), exit_by_});
 }
 
 // libuv turns the timer into the poll's timeout, so it costs no system call.
@@ -152,12 +135,8 @@ void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
 
 void Daemon::dispatch(const admin::Request& request, const Operations::Answer& answer) {
   const auto serving = [&] {
-    if (exit_by_ != kNever) {
-      answer(fail(PSET_UNREACHABLE, "the daemon is stopping"));
-    } else if (!life_) {
-      answer(fail(PSET_SYSTEM_ERROR, "the daemon is out of the job: {}", disk_error_));
-    }
-    return exit_by_ == kNever && life_;
+    if (exit_by_ != kNever) answer(fail(PSET_UNREACHABLE, "the daemon is stopping"));
+    return exit_by_ == kNever;
   };
   std::visit(Overloaded{[&](const admin::GetStatus&) { answer({}); },
                         [&](const admin::Shutdown&) {
@@ -176,8 +155,8 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
 }
 
 admin::Status Daemon::status(bool with_roster) const {
-  admin::Status status{::getpid(), options_.self, counters_, disk_error_};
-  if (life_) add_node_status(status, life_->node(), current_time(), with_roster);
+  admin::Status status{::getpid(), options_->self, counters_, life_->disk_error()};
+  add_node_status(status, life_->node(), current_time(), with_roster);
   return status;
 }
 

@@ -1,5 +1,4 @@
-// psetd's OS process: the event loop, signals, the operators' sockets, and one incarnation after
-// another.
+// psetd's OS process: the event loop, signals, the operators' sockets, and the node's Life.
 #pragma once
 
 #include "daemon/exchange_server.hpp"
@@ -9,23 +8,20 @@ namespace pset {
 
 class Daemon {
  public:
-  // The caller must hold the directory's lock. The loop must run once more after the daemon is
-  // destroyed, to free its handles.
+  // The loop must run once more after the daemon is destroyed, to free its handles.
   Daemon(uv_loop_t* loop, DaemonOptions options);
 
   // Serves until the job ends or it is told to stop. Fails if it can't start, or must leave the
-  // job.
-  [[nodiscard]] Result<> run();
+  // job. `lock` is the directory's.
+  [[nodiscard]] Result<> run(DirectoryLock lock);
 
  private:
-  [[nodiscard]] Result<> start();
+  [[nodiscard]] Result<> start(DirectoryLock lock);
+  [[nodiscard]] Result<> listen_to_operators();
   [[nodiscard]] Handle stop_on_signal(int signal);
-  [[nodiscard]] Result<> begin_life();
 
   void before_poll();
   void step(Time now);
-  void recover(Time now);
-  void note_disk_error(Time now, const Error& error);
   void stop(std::string_view reason);
   [[nodiscard]] Time deadline() const;
   void wake_by(Time deadline);
@@ -35,7 +31,7 @@ class Daemon {
   [[nodiscard]] admin::Status status(bool with_roster) const;
 
   uv_loop_t* loop_;
-  DaemonOptions options_;
+  std::shared_ptr<const DaemonOptions> options_;  // the disk's thread may outlive the daemon
   Logger logger_;
   admin::Counters counters_;
   Handle prepare_;
@@ -43,11 +39,7 @@ class Daemon {
   std::vector<Handle> signals_;
   ExchangeServer admin_;
   ExchangeServer metrics_;
-
-  std::unique_ptr<Life> life_;  // null while the disk fails
-  std::string disk_error_;
-  std::optional<uint64_t> resume_at_;
-  Time retry_at_;
+  std::unique_ptr<Life> life_;
 
   Time wake_at_ = kNever;
   bool polled_again_ = false;

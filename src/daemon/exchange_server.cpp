@@ -63,20 +63,12 @@ class ExchangeServer::Exchange final : private Stream {
 ExchangeServer::ExchangeServer(uv_loop_t* loop, Protocol protocol)
     : loop_(loop), protocol_(std::move(protocol)) {}
 
-ExchangeServer::~ExchangeServer() {
-  if (!socket_path_.empty()) ::unlink(socket_path_.c_str());
-}
+ExchangeServer::~ExchangeServer() = default;
 
-Result<> ExchangeServer::listen_locally(const std::filesystem::path& dir, std::string_view name) {
-  return listen_at(dir, name).and_then([&](Descriptor socket) -> Result<> {
-    socket_path_ = dir / name;
-    listener_ = make_handle(loop_, this, uv_pipe_init, 0);
-    int error = uv_pipe_open(&listener_->pipe, socket.release());
-    if (error == 0) error = uv_listen(&listener_->stream, SOMAXCONN, on_connection);
-    if (error == 0) return {};
-    return fail(PSET_SYSTEM_ERROR, "cannot listen at {}: {}", socket_path_.string(),
-                uv_strerror(error));
-  });
+void ExchangeServer::listen(Descriptor listener) {
+  listener_ = make_handle(loop_, this, uv_pipe_init, 0);
+  PSET_ASSERT(uv_pipe_open(&listener_->pipe, listener.release()) == 0);
+  PSET_ASSERT(uv_listen(&listener_->stream, SOMAXCONN, on_connection) == 0);
 }
 
 Result<> ExchangeServer::listen_on(Address address) {

@@ -1,10 +1,10 @@
 // Serves connections that each carry one request and one reply: the admin socket, and metrics.
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <map>
 
+#include "base/descriptor.hpp"
 #include "wire/stream.hpp"
 
 namespace pset {
@@ -21,11 +21,11 @@ class ExchangeServer {
   };
 
   ExchangeServer(uv_loop_t* loop, Protocol protocol);
-  // Removes the socket's file.
   ~ExchangeServer();
 
-  // Call one of these two, once. The first serves only this process's user.
-  [[nodiscard]] Result<> listen_locally(const std::filesystem::path& dir, std::string_view name);
+  // Each takes the place of any earlier listener. The first takes a Unix socket that is listening,
+  // and serves only this process's user.
+  void listen(Descriptor listener);
   [[nodiscard]] Result<> listen_on(Address address);
 
   // Does nothing if the caller has gone.
@@ -42,7 +42,6 @@ class ExchangeServer {
   uv_loop_t* loop_;
   Protocol protocol_;
   Handle listener_;
-  std::filesystem::path socket_path_;
   ExchangeId last_id_;
   std::map<ExchangeId, std::unique_ptr<Exchange>> exchanges_;
 };

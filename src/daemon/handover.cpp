@@ -55,8 +55,8 @@ Result<> check_port(Address address) {
 }
 
 // The processes of a job that is refused the directory will still look for their daemon there.
-Result<Descriptor> lock_or_contest(const DaemonOptions& options) {
-  Result<Descriptor> lock = lock_directory(options.dir);
+Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
+  Result<DirectoryLock> lock = lock_directory(options.dir);
   if (lock || lock.error().status != PSET_CONFLICT) return lock;
   const Result<JobNote> holder = read_job_note(options.dir);
   if (!holder || holder->identity == options.job) return lock;
@@ -176,8 +176,8 @@ Result<> leave_note(const DaemonOptions& options) {
   return sync_directory(options.dir);
 }
 
-Result<Descriptor> take_over(const DaemonOptions& options, Logger& logger) {
-  return patiently(logger, [&] { return lock_or_contest(options); }).and_then([&](Descriptor lock) {
+Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
+  return patiently(logger, [&] { return lock_or_contest(options); }).and_then([&](DirectoryLock lock) {
     return settle_in(options, logger)
         .and_then(
             [&] { return patiently(logger, [&] { return check_port(options.self.address); }); })

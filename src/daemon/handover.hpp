@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "base/descriptor.hpp"
 #include "daemon/logger.hpp"
 #include "daemon/options.hpp"
+#include "storage/data_directory.hpp"
 #include "wire/hosts.hpp"
 
 namespace pset {
@@ -15,7 +15,7 @@ namespace pset {
 // Locks the directory, and waits for the port. Each may be held for a few seconds by a daemon whose
 // job has just ended. Another job's files then go to DIR/earlier, and this job's come back from
 // there.
-[[nodiscard]] Result<Descriptor> take_over(const DaemonOptions& options, Logger& logger);
+[[nodiscard]] Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger);
 
 // Writes DIR/job, unless it is there and right. take_over() does this too.
 [[nodiscard]] Result<> leave_note(const DaemonOptions& options);

@@ -7,8 +7,8 @@
 namespace pset {
 namespace {
 
-// A write that finishes at once lets the node answer without a poll between. The limit keeps a long
-// chain of them from starving the sockets.
+// The node hears at once of links that its sends found broken. The limit keeps a long chain of such
+// news from starving the sockets.
 constexpr int kMaxFlushesPerStep = 4;
 // It goes out at once, so that a relay's copies for its children take turns in the same memory.
 constexpr size_t kLargeMessageBytes = 16 << 10;
@@ -24,72 +24,75 @@ NodeConfig make_config(const DaemonOptions& options) {
 
 }  // namespace
 
-Life::Life(const Surroundings& around, std::unique_ptr<DurableLog> log)
+Life::Life(const Surroundings& around)
     : around_(around),
-      writer_(around.loop, std::move(log)),
-      node_(make_config(around.options), writer_.log().stored().state(), writer_.log().stored(),
-            current_time()),
-      prober_(around.loop, around.options.self.address, std::bind_front(&Life::on_probed, this)) {}
+      prober_(around.loop, around.options->self.address, std::bind_front(&Life::on_probed, this)) {}
 
-Life::~Life() { ::unlink((around_.options.dir / kClientSocket).c_str()); }
-
-Result<std::unique_ptr<Life>> Life::begin(const Surroundings& around,
-                                          std::optional<uint64_t> resume_at) {
-  const DaemonOptions& options = around.options;
-  auto log = DurableLog::open({options.dir, options.self.address, random_id(), resume_at});
-  if (!log) return tl::unexpected(log.error());
-  if (!(*log)->repair_note().empty()) around.logger.say((*log)->repair_note());
-  const Index last = (*log)->stored().state().last;
-
-  std::unique_ptr<Life> life(new Life(around, std::move(*log)));
-  auto transport = Transport::open(around.loop, options.identity(), *life, around.counters);
-  if (!transport) return tl::unexpected(transport.error());
-  life->transport_ = std::move(*transport);
-  auto local = LocalServer::open(around.loop, options.dir, life->node_);
-  if (!local) return tl::unexpected(local.error());
-  life->local_ = std::move(*local);
-
-  around.logger.say(fmt::format("listening on {}, with {} entries in the log",
-                                to_string(options.self.address), last.value));
-  return life;
+// The port opens first. A long log takes a while, and to others a closed port means a dead daemon.
+Result<std::unique_ptr<Life>> Life::begin(const Surroundings& around, DirectoryLock lock) {
+  std::unique_ptr<Life> life(new Life(around));
+  return life->listen()
+      .and_then([&] { return life->read_log(std::move(lock)); })
+      .and_then([&] { return life->serve_processes(); })
+      .map([&] { return std::move(life); });
 }
 
-Result<> Life::step(Time now) {
-  if (Result<> written = collect_write(now); !written) return written;
+Result<> Life::listen() {
+  return Transport::open(around_.loop, around_.options->identity(), *this, around_.counters)
+      .map([&](std::unique_ptr<Transport> transport) { transport_ = std::move(transport); });
+}
+
+Result<> Life::read_log(DirectoryLock lock) {
+  return Disk::open(around_.loop, around_.options, std::move(lock), around_.logger, *this)
+      .map([&](std::unique_ptr<Disk> disk) {
+        disk_ = std::move(disk);
+        const Recovered stored = disk_->log().state();
+        node_.emplace(make_config(*around_.options), stored, disk_->log(), current_time());
+        operations_.emplace(*node_);
+        disk_->begin();
+        around_.logger.say(fmt::format("listening on {}, with {} entries in the log",
+                                       to_string(around_.options->self.address),
+                                       stored.last.value));
+      });
+}
+
+Result<> Life::serve_processes() {
+  auto local = LocalServer::open(around_.loop, around_.options->dir, *node_);
+  if (!local) return tl::unexpected(local.error());
+  local_ = std::move(*local);
+  disk_->keep_socket(kClientSocket, std::bind_front(&LocalServer::listen, local_.get()));
+  return {};
+}
+
+// ---- Running the node ----
+
+void Life::step(Time now) {
   for (int flushes = 0; flushes < kMaxFlushesPerStep && !halted_; ++flushes) {
     flush_node(now);
-    if (Result<> written = collect_write(now); !written) return written;
     if (!news_) break;
   }
-  if (!halted_) return {};
+  if (!halted_) {
+    disk_->tick(now);
+    watch_vote(now);
+    return;
+  }
   transport_->flush(now);
-  if (const std::optional<Write> last = node_.last_write(now)) writer_.start(*last);
-  return collect_write(now);
-}
-
-Result<> Life::collect_write(Time now) {
-  const std::optional<Result<>> outcome = writer_.take_outcome();
-  if (!outcome) return {};
-  if (!*outcome) return *outcome;
-  ++around_.counters.syncs;
-  node_.write_finished(now);
-  news_ = true;
-  return {};
+  if (std::optional<Write> last = node_->last_write(now)) disk_->start(std::move(*last));
 }
 
 void Life::flush_node(Time now) {
   local_->before_flush(now);
-  operations_.before_flush(now);
-  const Effects effects = node_.flush(now);
+  operations_->before_flush(now);
+  const Effects effects = node_->flush(now);
   news_ = false;
 
   send(now, effects.sends);
+  if (effects.write) disk_->start(*effects.write);
   local_->after_flush(now, effects);
   prober_.tick(now);
   for (const Address target : effects.probes) prober_.probe(now, target);
-  if (effects.write) writer_.start(*effects.write);
 
-  operations_.after_flush(now, effects);
+  operations_->after_flush(now, effects);
   for (const std::string& note : effects.notes) around_.logger.say(note);
   if (effects.stop) {
     verdict_ = effects.stop;
@@ -114,29 +117,32 @@ void Life::send(Time now, const std::vector<Send>& sends) {
 Time Life::deadline() const {
   if (halted_) return transport_->deadline();
   if (news_) return Time();
-  return std::min({node_.deadline(), local_->deadline(), operations_.deadline(),
-                   transport_->deadline(), prober_.deadline()});
+  return std::min({node_->deadline(), local_->deadline(), operations_->deadline(),
+                   transport_->deadline(), prober_.deadline(), disk_->deadline()});
 }
 
 void Life::halt() {
   if (std::exchange(halted_, true)) return;
-  if (const std::optional<End>& end = node_.directory().ended()) {
-    leave_end_note(around_.options.dir, end->status);
+  if (const std::optional<End>& end = node_->directory().ended()) {
+    leave_end_note(around_.options->dir, end->status);
   }
-  operations_.abandon();
+  operations_->abandon();
+  disk_->halt();
   local_.reset();
 }
+
+// ---- From the network ----
 
 void Life::on_message(Time now, Address from, std::string_view body) {
   if (halted_) return;
   const Result<Message> message = decode<Message>(body);
-  if (message) return node_.receive(now, from, *message);
+  if (message) return node_->receive(now, from, *message);
   around_.logger.complain(now, "ignored a message from " + to_string(from), "it is malformed");
 }
 
 void Life::on_link_lost(Time now, Address peer) {
   if (halted_) return;
-  node_.link_lost(now, peer);
+  node_->link_lost(now, peer);
   news_ = true;
 }
 
@@ -144,11 +150,37 @@ void Life::on_probed(const Prober::Answer& answer) {
   if (halted_) return;
   const Time now = current_time();
   if (answer.listening) transport_->path_works(now, answer.from, answer.asked);
-  node_.probed(now, answer.from, answer.listening ? Probed::kListening : Probed::kRefused);
+  node_->probed(now, answer.from, answer.listening ? Probed::kListening : Probed::kRefused);
 }
 
 void Life::on_bad_input(Address from, const Error& error) {
   around_.logger.complain(current_time(), "closed a link with " + to_string(from), error.message);
+}
+
+// ---- From the disk ----
+
+void Life::on_written() {
+  ++around_.counters.syncs;
+  node_->write_finished(current_time());
+}
+
+void Life::on_disk_failed(const Error& error, bool lost) {
+  const Time now = current_time();
+  ++around_.counters.disk_failures;
+  node_->write_failed(now, lost ? Index() : disk_->log().state().last);
+  note_disk_error(now, error.message);
+}
+
+void Life::watch_vote(Time now) {
+  if (node_->voteless() == !disk_error_.empty()) return;
+  if (node_->voteless()) return note_disk_error(now, "the disk hangs, or is too slow to keep up");
+  disk_error_.clear();
+  around_.logger.say("the log is written again, and this daemon has its vote back");
+}
+
+void Life::note_disk_error(Time now, std::string cause) {
+  disk_error_ = std::move(cause);
+  around_.logger.complain(now, "no vote until the log can be written", disk_error_);
 }
 
 }  // namespace pset

@@ -1,68 +1,73 @@
-// One incarnation of a daemon: a Node, joined to its log, its links and its processes. A failed
-// write ends it, and nothing of it is used by the next.
+// A daemon's Node, joined to its disk, its links and its processes.
 #pragma once
 
+#include "daemon/disk.hpp"
 #include "daemon/local_server.hpp"
-#include "daemon/log_writer.hpp"
-#include "daemon/logger.hpp"
 #include "daemon/operations.hpp"
-#include "daemon/options.hpp"
 #include "wire/prober.hpp"
 #include "wire/transport.hpp"
 
 namespace pset {
 
-class Life final : private Transport::Receiver {
+class Life final : private Transport::Receiver, private Disk::Owner {
  public:
-  // All must outlive the incarnation.
+  // The logger and the counters must outlive it.
   struct Surroundings {
     uv_loop_t* loop;
-    const DaemonOptions& options;
+    std::shared_ptr<const DaemonOptions> options;
     Logger& logger;
     admin::Counters& counters;
   };
 
-  // `resume_at` is as in DurableLog::Options.
+  // Blocks while it reads the log. A disk that takes no writes is no failure.
   [[nodiscard]] static Result<std::unique_ptr<Life>> begin(const Surroundings& around,
-                                                           std::optional<uint64_t> resume_at);
-  ~Life() override;
+                                                           DirectoryLock lock);
 
   // Runs the node and carries out its effects. Call it before each poll, and no later than
-  // deadline(). It fails if the log could not be written; the incarnation must then be dropped.
-  [[nodiscard]] Result<> step(Time now);
+  // deadline().
+  void step(Time now);
   [[nodiscard]] Time deadline() const;
 
   // Why the node wants the daemon to exit, if it does.
   [[nodiscard]] const std::optional<Error>& verdict() const { return verdict_; }
   // From now on step() only finishes the sends and the write under way, and records the commits.
   void halt();
-  [[nodiscard]] bool quiet() const { return !writer_.busy() && transport_->drained(); }
+  [[nodiscard]] bool quiet() const { return !disk_->busy() && transport_->drained(); }
 
-  [[nodiscard]] Node& node() { return node_; }
-  [[nodiscard]] Operations& operations() { return operations_; }
-  [[nodiscard]] uint64_t synced_bytes() { return writer_.log().synced_bytes(); }
+  [[nodiscard]] Node& node() { return *node_; }
+  [[nodiscard]] Operations& operations() { return *operations_; }
+  [[nodiscard]] Disk& disk() { return *disk_; }
+  // Empty, or why the node has no vote.
+  [[nodiscard]] const std::string& disk_error() const { return disk_error_; }
 
  private:
-  Life(const Surroundings& around, std::unique_ptr<DurableLog> log);
+  explicit Life(const Surroundings& around);
+
+  [[nodiscard]] Result<> listen();
+  [[nodiscard]] Result<> read_log(DirectoryLock lock);
+  [[nodiscard]] Result<> serve_processes();
 
   void on_message(Time now, Address from, std::string_view body) override;
   void on_link_lost(Time now, Address peer) override;
   void on_bad_input(Address from, const Error& error) override;
-
   void on_probed(const Prober::Answer& answer);
+  void on_written() override;
+  void on_disk_failed(const Error& error, bool lost) override;
 
-  [[nodiscard]] Result<> collect_write(Time now);
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);
+  void watch_vote(Time now);
+  void note_disk_error(Time now, std::string cause);
 
   Surroundings around_;
-  LogWriter writer_;
-  Node node_;
-  Operations operations_{node_};
+  std::unique_ptr<Disk> disk_;
+  std::optional<Node> node_;
+  std::optional<Operations> operations_;
   std::unique_ptr<Transport> transport_;
   Prober prober_;
   std::unique_ptr<LocalServer> local_;
   std::string body_;  // of the message being sent
+  std::string disk_error_;
   std::optional<Error> verdict_;
   bool halted_ = false;
   bool news_ = false;  // the node has had an event since its last flush

@@ -1,8 +1,9 @@
-// The daemon's messages for people. Logging never blocks: lines that nobody reads are dropped, and
-// counted.
+// The daemon's messages for people. Logging never blocks, whatever the output is: a thread writes
+// the lines, and those that find too many waiting are dropped, and counted.
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -13,8 +14,11 @@ namespace pset {
 
 class Logger {
  public:
-  // `output` stays open, and its flags are left alone: other processes may share them.
+  // `output` must stay open. Its flags are left alone: other processes may share them.
   explicit Logger(int output);
+  Logger(Logger&&) = delete;
+  // Waits up to a second for the last lines to be taken.
+  ~Logger();
 
   // One line, with the time. Control characters are escaped, and very long text is cut.
   void say(std::string_view text);
@@ -22,12 +26,9 @@ class Logger {
   void complain(Time now, std::string_view subject, const std::string& cause);
 
  private:
-  [[nodiscard]] bool write(std::string_view line) const;
+  struct Backlog;
 
-  int output_;
-  bool socket_ = false;
-  Descriptor reopened_;
-  uint64_t dropped_ = 0;
+  std::shared_ptr<Backlog> backlog_;  // a thread that hangs keeps it
   std::map<std::string, Time> muted_until_;
 };
 

@@ -4,7 +4,6 @@
 #include <sys/resource.h>
 
 #include <csignal>
-#include <cstdlib>
 
 #include "daemon/daemon.hpp"
 #include "daemon/handover.hpp"
@@ -45,7 +44,6 @@ void prepare_process() {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
   }
-  ::setenv("UV_THREADPOOL_SIZE", "1", 1);
   // Each large entry passes through several buffers. Memory that went back to the kernel after one
   // would be faulted in again for the next.
   for (const int threshold : {M_MMAP_THRESHOLD, M_TRIM_THRESHOLD})
@@ -53,7 +51,7 @@ void prepare_process() {
 }
 
 int serve(DaemonOptions options) {
-  const Result<Descriptor> lock = [&] {
+  Result<DirectoryLock> lock = [&] {
     Logger logger(STDERR_FILENO);
     for (const std::string& remark : options.remarks) logger.say(remark);
     return take_over(options, logger);
@@ -63,10 +61,9 @@ int serve(DaemonOptions options) {
   if (const int error = uv_loop_init(&loop); error != 0) {
     return report(fail(PSET_SYSTEM_ERROR, "cannot make an event loop: {}", uv_strerror(error)));
   }
-  const int exit_status = report(Daemon(&loop, std::move(options)).run());
+  const int exit_status = report(Daemon(&loop, std::move(options)).run(std::move(*lock)));
   uv_run(&loop, UV_RUN_NOWAIT);
-  // Only a sync that hangs keeps the loop busy now, and a normal exit would wait for its thread.
-  if (uv_loop_close(&loop) != 0) std::_Exit(exit_status);
+  uv_loop_close(&loop);
   return exit_status;
 }
 

@@ -21,16 +21,71 @@ Result<> make_directories(const std::filesystem::path& dir) {
   return {};
 }
 
+// Whoever can write there can replace the log and the sockets. So can the owner of a link to it.
+Result<> check_private(const std::filesystem::path& dir, const Descriptor& directory) {
+  struct stat facts {};
+  struct stat link {};
+  const std::filesystem::path name = dir.has_filename() ? dir : dir.parent_path();
+  if (::fstat(directory.get(), &facts) != 0 || ::lstat(name.c_str(), &link) != 0) {
+    return fail_errno("examine " + dir.string());
+  }
+  if (facts.st_uid != ::geteuid() || (link.st_uid != ::geteuid() && link.st_uid != 0)) {
+    return fail(PSET_BAD_ARGUMENT, "{} belongs to user {}; give the daemon a directory of your own",
+                dir.string(), facts.st_uid != ::geteuid() ? facts.st_uid : link.st_uid);
+  }
+  if ((facts.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    return fail(PSET_BAD_ARGUMENT,
+                "{0} has mode {1:04o}, so other users can write to it; name a new directory, or if "
+                "you trust what is in it, run: chmod go-w {0}",
+                dir.string(), facts.st_mode & ALLPERMS);
+  }
+  return {};
+}
+
+Result<Descriptor> open_directory(const std::filesystem::path& dir) {
+  return make_directories(dir).and_then([&]() -> Result<Descriptor> {
+    Descriptor directory(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!directory) return fail_errno("open " + dir.string(), PSET_BAD_ARGUMENT);
+    return check_private(dir, directory).map([&] { return std::move(directory); });
+  });
+}
+
+Result<> lock(const Descriptor& file, const std::filesystem::path& dir) {
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) return {};
+  if (errno != EWOULDBLOCK) return fail_errno("lock " + dir.string());
+  return fail(PSET_CONFLICT, "another daemon is running on {}", dir.string());
+}
+
 }  // namespace
 
-Result<Descriptor> lock_directory(const std::filesystem::path& dir) {
-  if (const Result<> made = make_directories(dir); !made) return tl::unexpected(made.error());
-  const std::string path = dir / "lock";
-  Descriptor lock(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!lock) return fail_errno("open " + path, PSET_BAD_ARGUMENT);
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno != EWOULDBLOCK) return fail_errno("lock " + path);
-  return fail(PSET_CONFLICT, "another daemon is running on {}", dir.string());
+std::optional<FileId> id_of(const std::filesystem::path& path) {
+  struct stat facts {};
+  if (::stat(path.c_str(), &facts) != 0) return std::nullopt;
+  return FileId(facts.st_dev, facts.st_ino);
+}
+
+bool leads_to(const std::filesystem::path& path, const Descriptor& file) {
+  struct stat facts {};
+  return ::fstat(file.get(), &facts) == 0 && id_of(path) == FileId(facts.st_dev, facts.st_ino);
+}
+
+Result<> DirectoryLock::renew() {
+  if (!leads_to(dir_, directory_)) {
+    Result<Descriptor> directory = open_directory(dir_);
+    if (!directory) return tl::unexpected(directory.error());
+    if (Result<> locked = lock(*directory, dir_); !locked) return locked;
+    directory_ = std::move(*directory);
+  }
+  const std::filesystem::path path = dir_ / "lock";
+  if (leads_to(path, file_)) return {};
+  Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file) return fail_errno("open " + path.string(), PSET_BAD_ARGUMENT);
+  return lock(file, dir_).map([&] { file_ = std::move(file); });
+}
+
+Result<DirectoryLock> lock_directory(const std::filesystem::path& dir) {
+  DirectoryLock lock(dir);
+  return lock.renew().map([&] { return std::move(lock); });
 }
 
 Result<> sync_directory(const std::filesystem::path& dir) {

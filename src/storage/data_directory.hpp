@@ -1,15 +1,39 @@
 // A daemon's directory, and the lock that keeps a second daemon out of it.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
+#include <optional>
+#include <utility>
 
 #include "base/descriptor.hpp"
 
 namespace pset {
 
-// Makes the directory (mode 0700) if it is missing, and locks it until the descriptor is closed.
-// Fails with PSET_CONFLICT if another process holds the lock.
-[[nodiscard]] Result<Descriptor> lock_directory(const std::filesystem::path& dir);
+// A device and an inode. No other file can get them while this one is open.
+using FileId = std::pair<dev_t, ino_t>;
+[[nodiscard]] std::optional<FileId> id_of(const std::filesystem::path& path);
+// Whether the path still leads to the open file.
+[[nodiscard]] bool leads_to(const std::filesystem::path& path, const Descriptor& file);
+
+class DirectoryLock {
+ public:
+  explicit DirectoryLock(std::filesystem::path dir) : dir_(std::move(dir)) {}
+
+  // Makes and locks whatever the path does not lead to yet, or any more: the directory (mode 0700)
+  // and the file `lock` in it. Fails with PSET_CONFLICT if another process holds either, and with
+  // PSET_BAD_ARGUMENT if another user owns the directory or can write to it.
+  [[nodiscard]] Result<> renew();
+
+ private:
+  std::filesystem::path dir_;
+  Descriptor directory_;  // this lock can't be deleted by itself, and /tmp's cleaner respects it
+  Descriptor file_;       // this one reaches other hosts, on a shared file system
+};
+
+// A DirectoryLock that has been taken.
+[[nodiscard]] Result<DirectoryLock> lock_directory(const std::filesystem::path& dir);
 
 // Makes the names in a directory durable.
 [[nodiscard]] Result<> sync_directory(const std::filesystem::path& dir);

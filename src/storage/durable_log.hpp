@@ -14,11 +14,8 @@ class DurableLog {
     std::filesystem::path dir;
     Address owner;      // a log with records in it is refused to any other address
     uint64_t salt = 0;  // random, for a new file
-    // After a failed append: what synced_bytes() was. The file is cut back to that, and must then
-    // take a record and sync it.
-    std::optional<uint64_t> resume_at;
     // Whether to write room ahead of the records, which makes a sync cheaper on a journalling file
-    // system. By default it does, unless in_memory().
+    // system. By default it does, unless the file system is in memory.
     std::optional<bool> makes_room;
   };
 
@@ -26,33 +23,47 @@ class DurableLog {
   // name, and its intact beginning becomes a log that is not `readable`. All that the log then
   // holds is durable.
   [[nodiscard]] static Result<std::unique_ptr<DurableLog>> open(const Options& options);
+  // What open() would begin with, or why it would refuse the file. It changes nothing.
+  [[nodiscard]] static Result<std::unique_ptr<StoredLog>> find(const Options& options);
+  // Gives whatever is in the log's place a name of its own, as open() does with a damaged file.
+  [[nodiscard]] static Result<> set_aside(const std::filesystem::path& dir);
 
   [[nodiscard]] StoredLog& stored() { return *stored_; }
   [[nodiscard]] uint64_t synced_bytes() const { return stored_->end().offset; }
   // Empty, or what open() did about damage.
   [[nodiscard]] const std::string& repair_note() const { return repair_note_; }
-  // Whether the file system keeps files in memory only, so that a sync has nothing to wait for.
-  [[nodiscard]] bool in_memory() const;
 
-  // An append in three steps. sync() alone blocks, and may run on another thread while stored() is
-  // read. If it fails, the only thing left to do is to open the log again.
+  // An append in three steps. The first two may run on another thread while stored() is read. One
+  // that is not finished, for whatever reason, is undone by the next.
   void prepare(const Write& write);
   [[nodiscard]] Result<> sync();
   void finish();
   // All three.
   [[nodiscard]] Result<> append(const Write& write);
 
+  // ---- These too may run on that thread, also between sync() and finish() ----
+  // Whether the open file still ends as this log left it, and was not cut short or overwritten.
+  [[nodiscard]] Result<bool> is_intact() const;
+  // Whether a daemon that started now would find the open file.
+  [[nodiscard]] bool is_in_place() const;
+  // Copies the open file to the log's path, and goes on in the copy. The directory must exist.
+  [[nodiscard]] Result<> put_back();
+
  private:
   DurableLog(std::filesystem::path path, Descriptor file, std::unique_ptr<StoredLog> stored)
       : path_(std::move(path)), file_(std::move(file)), stored_(std::move(stored)) {}
 
   [[nodiscard]] Result<> make_room();
+  [[nodiscard]] Result<> undo();
 
   std::filesystem::path path_;
   Descriptor file_;
   std::unique_ptr<StoredLog> stored_;
   std::string repair_note_;
   log_format::EncodedRecord prepared_;
+  bool unfinished_ = false;
+  bool named_ = true;  // durably
+  std::string ending_;  // the last bytes before synced_bytes()
   bool makes_room_ = false;
   uint64_t room_end_ = 0;  // long records may have gone past it
 };

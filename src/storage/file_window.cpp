@@ -1,13 +1,23 @@
 #include "storage/file_window.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 namespace pset {
 namespace {
 
 constexpr uint64_t kReadAheadBytes = 16 << 10;
+constexpr uint64_t kFetchAheadBytes = 256 << 10;
 
 }  // namespace
+
+void spare_access_time(const Descriptor& file) { ::fcntl(file.get(), F_SETFL, O_NOATIME); }
+
+void FileWindow::stop_waiting() {
+  waits_ = false;
+  spare_access_time(file_);
+}
 
 void FileWindow::resize(uint64_t size) {
   if (size < size_) buffer_.clear();
@@ -44,11 +54,24 @@ void FileWindow::trim() {
   if (buffer_.capacity() > 2 * kReadAheadBytes) std::string().swap(buffer_);
 }
 
+Result<bool> FileWindow::fetch(ByteRange range) const {
+  std::string bytes(range.length + kFetchAheadBytes, '\0');
+  if (::pread(file_.get(), bytes.data(), bytes.size(), range.offset) < 0) return fail_errno("read the log");
+  const iovec wanted{bytes.data(), range.length};
+  return ::preadv2(file_.get(), &wanted, 1, range.offset, RWF_NOWAIT) >= 0;
+}
+
 Result<> FileWindow::fill(uint64_t offset, uint64_t length) {
   start_ = offset;
   buffer_.resize(length);
   for (uint64_t done = 0; done < length;) {
-    const ssize_t count = ::pread(file_.get(), &buffer_[done], length - done, offset + done);
+    const iovec rest{&buffer_[done], length - done};
+    const ssize_t count = ::preadv2(file_.get(), &rest, 1, offset + done, waits_ ? 0 : read_flags_);
+    if (count < 0 && errno == EOPNOTSUPP && std::exchange(read_flags_, 0) != 0) continue;
+    if (count < 0 && !waits_) {
+      missed_ = {offset, length};
+      return fail(PSET_PENDING, "it is not in memory");
+    }
     if (count < 0) return fail_errno("read it");
     if (count == 0) return fail(PSET_SYSTEM_ERROR, "the file was cut short while it was open");
     done += count;

@@ -1,12 +1,22 @@
 // Reads a file through one small buffer, so that neighbouring reads share a system call.
 #pragma once
 
+#include <sys/uio.h>
+
 #include <string>
 #include <string_view>
 
 #include "base/descriptor.hpp"
 
 namespace pset {
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+// A read would otherwise write its time to the disk, and could wait for that.
+void spare_access_time(const Descriptor& file);
 
 class FileWindow {
  public:
@@ -24,6 +34,20 @@ class FileWindow {
   // Gives back the memory that a long view took.
   void trim();
 
+  // From now on a view that would wait for the disk, or that the disk fails, fails with
+  // PSET_PENDING. Where the file system can't tell, as on tmpfs and NFS, it reads as before.
+  void stop_waiting() ;
+  // For a file system that has no cache to ask.
+  void do_without_cache() { read_flags_ = 0; }
+  // What the last such view lacked.
+  [[nodiscard]] ByteRange missed() const { return missed_; }
+
+  // ---- For any thread ----
+  // Brings the range, and some of what follows it, into the kernel's cache. False if that did not
+  // help.
+  [[nodiscard]] Result<bool> fetch(ByteRange range) const;
+  [[nodiscard]] const Descriptor& descriptor() const { return file_; }
+
  private:
   [[nodiscard]] Result<> fill(uint64_t offset, uint64_t length);
 
@@ -31,6 +55,9 @@ class FileWindow {
   uint64_t size_;
   uint64_t start_ = 0;  // of buffer_, in the file
   std::string buffer_;
+  bool waits_ = true;
+  int read_flags_ = RWF_NOWAIT;  // unless it waits
+  ByteRange missed_;
 };
 
 }  // namespace pset

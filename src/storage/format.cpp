@@ -38,6 +38,28 @@ std::optional<std::string_view> take_piece(std::string_view& bytes) {
   return piece.substr(kPieceHeaderBytes);
 }
 
+// The header as it was written, if it is intact, or has one flipped bit, or is wrong only in its
+// version. With 64 bits of checksum, a few hundred guesses find no wrong one.
+std::optional<std::string> mend_header(std::string_view bytes) {
+  if (bytes.size() != kFileHeaderBytes) return std::nullopt;
+  std::string guess(bytes);
+  const auto is_sound = [&] {
+    return load_fixed<uint64_t>(guess, kChecksumAt) ==
+           hash_bytes(std::string_view(guess).substr(0, kChecksumAt));
+  };
+  if (is_sound()) return guess;
+  for (size_t bit = 0; bit < 8 * kFileHeaderBytes; ++bit) {
+    guess[bit / 8] = static_cast<char>(bytes[bit / 8] ^ (1 << bit % 8));
+    if (is_sound()) return guess;
+    guess[bit / 8] = bytes[bit / 8];
+  }
+  for (uint32_t version = 1; version <= kVersion; ++version) {
+    store_fixed(&guess[kVersionAt], version);
+    if (is_sound()) return guess;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string make_file_header(const FileHeader& header) {
@@ -50,19 +72,20 @@ std::string make_file_header(const FileHeader& header) {
 }
 
 Result<std::optional<FileHeader>> parse_file_header(std::string_view bytes) {
-  if (bytes.size() < kOwnerAt || !bytes.starts_with(kMagic)) return std::nullopt;
-  const auto version = load_fixed<uint32_t>(bytes, kVersionAt);
-  if (version > kVersion) {
+  const std::optional<std::string> sound = mend_header(bytes);
+  const std::string_view header = sound ? *sound : bytes;
+  if (header.size() < kOwnerAt || !header.starts_with(kMagic)) return std::nullopt;
+  // A later format may have another header, so only garbage in its version shows a damaged one.
+  const auto version = load_fixed<uint32_t>(header, kVersionAt);
+  if (version > kVersion && (sound || version <= UINT8_MAX)) {
     return fail(PSET_BAD_ARGUMENT, "it has format version {}, and this pset reads none above {}",
                 version, kVersion);
   }
-  if (bytes.size() < kFileHeaderBytes ||
-      load_fixed<uint64_t>(bytes, kChecksumAt) != hash_bytes(bytes.substr(0, kChecksumAt))) {
-    return std::nullopt;
-  }
-  return FileHeader{.owner = Address(load_fixed<uint64_t>(bytes, kOwnerAt)),
-                    .salt = load_fixed<uint64_t>(bytes, kSaltAt),
-                    .version = version};
+  if (!sound) return std::nullopt;
+  return FileHeader{.owner = Address(load_fixed<uint64_t>(header, kOwnerAt)),
+                    .salt = load_fixed<uint64_t>(header, kSaltAt),
+                    .version = version,
+                    .mended = header != bytes};
 }
 
 EncodedRecord make_record(Place place, const Write& write) {

@@ -24,10 +24,11 @@ struct FileHeader {
   Address owner;
   uint64_t salt = 0;  // random, so that nothing but this file's own records passes for one
   uint32_t version = kVersion;
+  bool mended = false;  // the file has it with slight damage
 };
 
 [[nodiscard]] std::string make_file_header(const FileHeader& header);
-// Nothing if the bytes are damaged or foreign. Fails if they are of a newer format.
+// Nothing if the bytes are foreign, or damaged beyond repair. Fails if they are of a newer format.
 [[nodiscard]] Result<std::optional<FileHeader>> parse_file_header(std::string_view bytes);
 
 // A record is valid only in the file and at the offset for which it was made.

@@ -25,6 +25,7 @@ class StoredLog : public LogReader {
   [[nodiscard]] Result<EntryPointer> read(Index index) override;
 
   // ---- For the log's writer ----
+  [[nodiscard]] FileWindow& file() { return file_; }
   // Nothing if the file is empty, or its header is damaged.
   [[nodiscard]] const std::optional<log_format::FileHeader>& header() const { return header_; }
   // Where the record after the last intact one belongs.

@@ -45,8 +45,6 @@ void Link::on_connected() {
 void Link::begin_handshake() {
   phase_ = Phase::kHandshaking;
   set_tcp_option(descriptor(), TCP_NODELAY, 1);
-  // Retries that don't double their gaps find the end of a short cut sooner.
-  set_tcp_option(descriptor(), TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_tcp_option(descriptor(), TCP_USER_TIMEOUT,
                  times_.unacknowledged / std::chrono::milliseconds(1));
   owner_.on_changed(*this);

@@ -21,7 +21,7 @@ class AdminSocket : public testing::Test {
     };
     server_ = std::make_unique<ExchangeServer>(
         loop_.get(), ExchangeServer::Protocol{.max_request_bytes = 100, .on_request = on_request});
-    must(server_->listen_locally(dir_.path(), admin::kSocketName));
+    server_->listen(must(listen_at(dir_.path(), admin::kSocketName)));
   }
 
   Result<admin::Status> call(const admin::Request& request = {}, Duration timeout = 60s) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace pset {
@@ -10,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::EndsWith;
-using testing::HasSubstr;
 
 // The parameter tells a socket, as systemd gives a service, from a pipe.
 class Logging : public testing::TestWithParam<bool> {
@@ -22,12 +20,10 @@ class Logging : public testing::TestWithParam<bool> {
     writer_ = Descriptor(ends[1]);
   }
 
-  [[nodiscard]] std::string drain() const {
-    int waiting = 0;
-    ioctl(reader_.get(), FIONREAD, &waiting);
-    std::string text(waiting, '\0');
-    if (waiting > 0) text.resize(read(reader_.get(), text.data(), text.size()));
-    return text;
+  [[nodiscard]] std::string next_line() const {
+    std::string line;
+    for (char each = 0; each != '\n' && read(reader_.get(), &each, 1) == 1;) line += each;
+    return line;
   }
 
   Descriptor reader_;
@@ -38,14 +34,20 @@ TEST_P(Logging, UnreadLinesAreDroppedAndCounted) {
   Logger logger(writer_.get());
   for (int line = 0; line < 10'000; ++line) logger.say(std::string(500, 'x'));
   EXPECT_EQ(fcntl(writer_.get(), F_GETFL) & O_NONBLOCK, 0);
-  const auto written = std::ranges::count(drain(), '\n');
-  logger.say("back");
-  EXPECT_THAT(drain(), HasSubstr(fmt::format("dropped {} lines", 10'000 - written)));
+  int written = 0;
+  int dropped = 0;
+  while (written + dropped < 10'000) {
+    const std::string line = next_line();
+    const size_t count = line.find("dropped ");
+    count == std::string::npos ? ++written : dropped += std::stoi(line.substr(count + 8));
+  }
+  EXPECT_EQ(written + dropped, 10'000);
+  EXPECT_GT(dropped, 5'000);
 }
 
 TEST_P(Logging, TextCannotForgeALineOrSteerATerminal) {
   Logger(writer_.get()).say("a\nb\x1b[2J");
-  EXPECT_THAT(drain(), EndsWith("Z a\\x0ab\\x1b[2J\n"));
+  EXPECT_THAT(next_line(), EndsWith("Z a\\x0ab\\x1b[2J\n"));
 }
 
 TEST_P(Logging, ACauseIsGivenOnceInTenSeconds) {
@@ -54,8 +56,9 @@ TEST_P(Logging, ACauseIsGivenOnceInTenSeconds) {
     logger.complain(Time(second), std::to_string(second.count()), "wrong key");
   }
   logger.complain(Time(10s), "11", "garbage");
-  EXPECT_THAT(drain(), testing::MatchesRegex(
-                           "[^ ]* 0: wrong key\n[^ ]* 10: wrong key\n[^ ]* 11: garbage\n"));
+  for (const char* text : {"Z 0: wrong key\n", "Z 10: wrong key\n", "Z 11: garbage\n"}) {
+    EXPECT_THAT(next_line(), EndsWith(text));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(PipeAndSocket, Logging, testing::Bool());

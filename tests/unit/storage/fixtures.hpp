@@ -35,9 +35,8 @@ class Log : public testing::Test {
  protected:
   ~Log() override { syncs_fail = false; }
 
-  Result<std::unique_ptr<DurableLog>> open(std::optional<uint64_t> resume_at = {},
-                                           Address owner = kOwner) {
-    return DurableLog::open({dir_.path(), owner, ++salt_, resume_at, makes_room_});
+  Result<std::unique_ptr<DurableLog>> open(Address owner = kOwner) {
+    return DurableLog::open({dir_.path(), owner, ++salt_, makes_room_});
   }
 
   // One record each; returns where each begins, and where the last ends.

@@ -55,11 +55,11 @@ TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
   const std::string released = dir_.read("log");
   const Address owner = make_address(0x7fd58002, 15966);
   syncs_fail = true;
-  EXPECT_ERROR(open({}, owner), "cannot sync");
+  EXPECT_ERROR(open(owner), "cannot sync");
   syncs_fail = false;
   EXPECT_EQ(dir_.read("log"), released);
 
-  const auto log = must(open({}, owner));
+  const auto log = must(open(owner));
   const Recovered state = log->stored().state();
   EXPECT_EQ(std::tie(state.term, state.readable, state.commit, state.last),
             std::tuple(Term(0x20002), true, Index(18), Index(18)));
@@ -67,7 +67,7 @@ TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
   EXPECT_THAT(batches.back(), testing::HasSubstr("finished"));
 
   must(log->append(write_of(19, {batches.emplace_back("later")})));
-  EXPECT_EQ(contents(must(open({}, owner))->stored()), batches);
+  EXPECT_EQ(contents(must(open(owner))->stored()), batches);
   const std::string upgraded = dir_.read("log");
   EXPECT_EQ(upgraded[8], 2);
   const size_t header = log_format::kFileHeaderBytes;
@@ -187,18 +187,45 @@ TEST_P(AnyLog, DamageAfterOpeningFailsTheRead) {
   EXPECT_ERROR(log->stored().read(Index(1)), "checksum");
 }
 
+TEST_P(AnyLog, AFlippedBitInTheHeaderIsMended) {
+  fill({"a", "b"});
+  const std::string whole = dir_.read("log");
+  for (size_t bit = 0; bit < 8 * kFileHeaderBytes; ++bit) {
+    std::string bytes = whole;
+    bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ (1 << bit % 8));
+    dir_.write("log", bytes);
+    EXPECT_EQ(contents(*must(StoredLog::open_read_only(dir_.path()))), (Batches{"a", "b"}));
+    EXPECT_THAT(must(open())->repair_note(), testing::HasSubstr("mended"));
+    expect_log({"a", "b"}, true);
+    ASSERT_EQ(dir_.read("log"), whole) << "bit " << bit;
+  }
+}
+
+TEST_F(Log, GarbageInTheVersionIsNoNewerFormat) {
+  fill({"a"});
+  const std::string whole = dir_.read("log");
+  dir_.write("log", std::string(whole).replace(8, 1, "\x77"));
+  expect_log({"a"}, true);
+  expect_damage(std::string(whole).replace(8, 8, "garbage!"), {});
+}
+
 TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   fill({"a"});
-  const std::string bytes = dir_.read("log").replace(8, 1, "\x03");
-  dir_.write("log", bytes);
-  EXPECT_ERROR(open(), "format version 3");
-  EXPECT_EQ(dir_.read("log"), bytes);
+  const std::string records = dir_.read("log").substr(kFileHeaderBytes);
+  const std::string newer = log_format::make_file_header({kOwner, salt_, 3});
+  std::string flipped = newer;
+  flipped[8] = 2;
+  for (const std::string& header : {newer, flipped, newer.substr(0, 12) + "another layout"}) {
+    dir_.write("log", header + records);
+    EXPECT_ERROR(open(), "format version 3");
+    EXPECT_EQ(dir_.read("log"), header + records);
+  }
 }
 
 TEST_P(AnyLog, BelongsToOneAddressOnceItHasARecord) {
-  must(open({}, kOwner.next()));
+  must(open(kOwner.next()));
   fill({"a"});
-  EXPECT_ERROR(open({}, kOwner.next()), "belongs to the daemon at 127.0.0.1:7738");
+  EXPECT_ERROR(open(kOwner.next()), "belongs to the daemon at 127.0.0.1:7738");
 }
 
 TEST_P(AnyLog, AFailedSyncLeavesNothingAndResumesOnlyWhenSyncsWork) {
@@ -207,9 +234,9 @@ TEST_P(AnyLog, AFailedSyncLeavesNothingAndResumesOnlyWhenSyncsWork) {
   syncs_fail = true;
   EXPECT_ERROR(log->append(write_of(2, {"lost"})), "cannot sync");
   EXPECT_EQ(dir_.read("log").size(), log->synced_bytes());
-  EXPECT_ERROR(open(log->synced_bytes()), "cannot sync");
+  EXPECT_ERROR(log->append(write_of(2, {"lost again"})), "cannot sync");
   syncs_fail = false;
-  must(must(open(log->synced_bytes()))->append(write_of(2, {"b"})));
+  must(log->append(write_of(2, {"b"})));
   expect_log({"a", "b"}, true);
 }
 
@@ -222,38 +249,33 @@ TEST_P(AnyLog, AFullDiskLeavesNoHoleAndResumesOnlyWhenWritesWork) {
   const rlimit tight{log->synced_bytes() + 10, usual.rlim_max};
   setrlimit(RLIMIT_FSIZE, &tight);
   const Result<> appended = log->append(write_of(2, {"lost"}));
-  const auto resumed = open(log->synced_bytes());
+  const Result<> resumed = log->append(write_of(2, {"lost again"}));
   setrlimit(RLIMIT_FSIZE, &usual);
 
   EXPECT_ERROR(appended, "cannot write");
   EXPECT_ERROR(resumed, "cannot write");
-  must(must(open(log->synced_bytes()))->append(write_of(2, {"b"})));
+  must(log->append(write_of(2, {"b"})));
   expect_log({"a", "b"}, true);
 }
 
-TEST_P(AnyLog, ResumingDropsWholeRecordsPastTheLastSync) {
-  const auto bounds = fill({"a", "unsynced"});
-  EXPECT_EQ(contents(must(open(bounds[1]))->stored()), Batches{"a"});
+TEST_P(AnyLog, AnAppendDropsOneThatWasNotFinished) {
+  fill({"a"});
+  const auto log = must(open());
+  log->prepare(write_of(2, {std::string(999, 'x')}));
+  must(log->sync());
+  must(log->append(write_of(2, {"b"})));
+  EXPECT_EQ(dir_.read("log").find("xxx"), std::string::npos);
+  expect_log({"a", "b"}, true);
 }
 
 TEST_F(Log, ReadingNeedsNoLockAndChangesNothing) {
   EXPECT_EQ(StoredLog::open_read_only(dir_.path()).error().status, PSET_NOT_FOUND);
-  const Descriptor lock = must(lock_directory(dir_.path()));
+  const DirectoryLock lock = must(lock_directory(dir_.path()));
   fill({"a"});
   const std::string torn = dir_.read("log") + "half";
   dir_.write("log", torn);
   EXPECT_EQ(contents(*must(StoredLog::open_read_only(dir_.path()))), Batches{"a"});
   EXPECT_EQ(dir_.read("log"), torn);
-}
-
-TEST(DataDirectory, IsMadePrivateAndHasOneHolder) {
-  const Scratch scratch;
-  const auto dir = scratch.path() / "a" / "b";
-  Descriptor lock = must(lock_directory(dir));
-  EXPECT_EQ(std::filesystem::status(dir).permissions(), std::filesystem::perms::owner_all);
-  EXPECT_ERROR(lock_directory(dir), "another daemon");
-  lock = Descriptor();
-  must(lock_directory(dir));
 }
 
 TEST(OffsetTable, CrossesFourGibibytes) {

@@ -1,0 +1,98 @@
+#include "daemon/disk.hpp"
+
+#include "wire/key.hpp"
+
+namespace pset {
+namespace {
+
+constexpr Duration kInspectionInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> Disk::open(uv_loop_t* loop,
+                                         const std::shared_ptr<const DaemonOptions>& options,
+                                         DirectoryLock lock, Logger& logger, Owner& owner) {
+  auto shared = std::make_shared<Shared>(Shared{.folder = {options, std::move(lock)}});
+  return LogKeeper::open({options->dir, options->self.address, random_id()},
+                         [&folder = shared->folder] { return folder.claim(); })
+      .map([&](std::unique_ptr<LogKeeper> log) {
+        shared->log = std::move(log);
+        return std::unique_ptr<Disk>(new Disk(loop, std::move(shared), logger, owner));
+      });
+}
+
+Disk::~Disk() {
+  if (!busy_) shared_->folder.remove_sockets();
+}
+
+void Disk::begin() {
+  log().stop_waiting();
+  report(log().settle(), false);
+  inspect_at_ = current_time() + kInspectionInterval;
+}
+
+void Disk::keep_socket(std::string_view name, OnSocket on_socket) {
+  PSET_ASSERT(!busy_);
+  shared_->folder.adopt_socket(name);
+  on_sockets_.emplace(name, std::move(on_socket));
+}
+
+void Disk::start(Write write) {
+  PSET_ASSERT(!waiting_);
+  waiting_ = std::move(write);
+  if (!busy_) run_chore();
+}
+
+void Disk::tick(Time now) {
+  if (busy_ || inspect_at_ == kNever) return;
+  if (now >= inspect_at_ || (log().wants_inspection() && !failed_)) run_chore();
+}
+
+void Disk::halt() {
+  inspect_at_ = kNever;
+  on_sockets_.clear();
+}
+
+// When writes follow each other without a pause, the look at the folder goes with one of them.
+void Disk::run_chore() {
+  const Time now = current_time();
+  const bool looks_around = now >= inspect_at_;
+  if (looks_around) inspect_at_ = now + kInspectionInterval;
+  busy_ = true;
+  log().prepare();
+  shared_->write = std::exchange(waiting_, std::nullopt);
+  worker_.ask(
+      [shared = shared_, looks_around] {
+        shared->write ? shared->log->write(*shared->write) : shared->log->inspect();
+        return looks_around ? shared->folder.restore(shared->sockets) : Result<>();
+      },
+      std::bind_front(&Disk::end_chore, this));
+}
+
+void Disk::end_chore(const Result<>& restored) {
+  busy_ = false;
+  if (!restored) {
+    logger_.complain(current_time(), "cannot restore this daemon's files", restored.error().message);
+  }
+  for (auto& [name, listener] : std::exchange(shared_->sockets, {})) {
+    const auto taker = on_sockets_.find(name);
+    if (taker == on_sockets_.end()) continue;
+    logger_.say(fmt::format("{} was removed; made it anew", name));
+    taker->second(std::move(listener));
+  }
+  report(log().settle(), std::exchange(shared_->write, std::nullopt).has_value());
+  if (waiting_) run_chore();
+}
+
+void Disk::report(const LogKeeper::Settlement& settled, bool wrote) {
+  if (!settled.note.empty()) logger_.say(settled.note);
+  failed_ = settled.failure.has_value();
+  if (settled.failure) {
+    waiting_.reset();
+    owner_.on_disk_failed(*settled.failure, settled.lost);
+  } else if (wrote) {
+    owner_.on_written();
+  }
+}
+
+}  // namespace pset

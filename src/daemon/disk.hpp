@@ -1,0 +1,78 @@
+// The event loop's way to the daemon's directory. All that can block there is done on one thread:
+// the node's writes, reads that miss the kernel's cache, and a look each second at whether the
+// daemon's files are still in place.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "daemon/folder.hpp"
+#include "daemon/logger.hpp"
+#include "daemon/worker.hpp"
+#include "storage/log_keeper.hpp"
+
+namespace pset {
+
+class Disk {
+ public:
+  // It is called from the loop.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_written() = 0;
+    // It ends any write that was started. If `lost`, the log has no entries any more.
+    virtual void on_disk_failed(const Error& error, bool lost) = 0;
+  };
+  using OnSocket = std::function<void(Descriptor listener)>;
+
+  // Blocks while it reads the log. `logger` and `owner` must outlive the disk.
+  [[nodiscard]] static Result<std::unique_ptr<Disk>> open(
+      uv_loop_t* loop, const std::shared_ptr<const DaemonOptions>& options, DirectoryLock lock,
+      Logger& logger, Owner& owner);
+  // Removes the sockets' files, unless the disk hangs.
+  ~Disk();
+
+  // ---- Before the loop runs ----
+  [[nodiscard]] LogKeeper& log() { return *shared_->log; }
+  // Ends the reads that wait, and tells the owner if the log could not be opened for writing.
+  void begin();
+  // For a socket that has been made in the directory. `on_socket` gets any that replaces it.
+  void keep_socket(std::string_view name, OnSocket on_socket);
+
+  // One at a time.
+  void start(Write write);
+  // Call it before each poll, and no later than deadline().
+  void tick(Time now);
+  [[nodiscard]] Time deadline() const { return busy_ ? kNever : inspect_at_; }
+  [[nodiscard]] bool busy() const { return busy_; }
+  // From now on it only writes.
+  void halt();
+
+ private:
+  // The thread may outlive the disk. While it is busy, the loop only reads entries.
+  struct Shared {
+    Folder folder;
+    std::unique_ptr<LogKeeper> log;
+    std::optional<Write> write;
+    std::vector<Folder::NewSocket> sockets;
+  };
+
+  Disk(uv_loop_t* loop, std::shared_ptr<Shared> shared, Logger& logger, Owner& owner)
+      : shared_(std::move(shared)), logger_(logger), owner_(owner), worker_(loop) {}
+
+  void run_chore();
+  void end_chore(const Result<>& restored);
+  void report(const LogKeeper::Settlement& settled, bool wrote);
+
+  std::shared_ptr<Shared> shared_;
+  Logger& logger_;
+  Owner& owner_;
+  Worker worker_;
+  std::map<std::string, OnSocket> on_sockets_;
+  std::optional<Write> waiting_;  // for an inspection to end
+  Time inspect_at_{};
+  bool busy_ = false;
+  bool failed_ = false;  // the last chore did
+};
+
+}  // namespace pset

@@ -1,0 +1,44 @@
+#include "daemon/folder.hpp"
+
+#include "daemon/handover.hpp"
+#include "local/job_note.hpp"
+#include "local/unix_socket.hpp"
+
+namespace pset {
+
+Result<> Folder::claim() {
+  return lock_.renew().and_then([&] { return keep_note(); });
+}
+
+Result<> Folder::keep_note() const {
+  return id_of(options_->dir / kJobNoteName) ? Result<>() : leave_note(*options_);
+}
+
+void Folder::adopt_socket(std::string_view name) {
+  sockets_.push_back({std::string(name), id_of(options_->dir / name)});
+}
+
+bool Folder::is_in_place(const Socket& socket) const {
+  return socket.id && id_of(options_->dir / socket.name) == socket.id;
+}
+
+// A disk without room for the note may still take sockets.
+Result<> Folder::restore(std::vector<NewSocket>& made) {
+  if (Result<> locked = lock_.renew(); !locked) return locked;
+  for (Socket& socket : sockets_) {
+    if (is_in_place(socket)) continue;
+    Result<Descriptor> listener = listen_at(options_->dir, socket.name);
+    if (!listener) return tl::unexpected(listener.error());
+    socket.id = id_of(options_->dir / socket.name);
+    made.push_back({socket.name, std::move(*listener)});
+  }
+  return keep_note();
+}
+
+void Folder::remove_sockets() {
+  for (const Socket& socket : sockets_) {
+    if (is_in_place(socket)) ::unlink((options_->dir / socket.name).c_str());
+  }
+}
+
+}  // namespace pset

@@ -1,0 +1,47 @@
+// What a running daemon has in its directory besides the log: the lock, the job's note and its
+// sockets. Cleaners and epilogs remove such things, so it makes them anew. Every call can block.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "daemon/options.hpp"
+#include "storage/data_directory.hpp"
+
+namespace pset {
+
+class Folder {
+ public:
+  struct NewSocket {
+    std::string name;
+    Descriptor listener;
+  };
+
+  Folder(std::shared_ptr<const DaemonOptions> options, DirectoryLock lock)
+      : options_(std::move(options)), lock_(std::move(lock)) {}
+
+  // Makes the directory, its lock and the note, where they are missing.
+  [[nodiscard]] Result<> claim();
+  // Takes charge of a socket's file that this daemon has just made.
+  void adopt_socket(std::string_view name);
+  // Claims the directory, and adds to `made` a listener for each socket whose file has gone.
+  [[nodiscard]] Result<> restore(std::vector<NewSocket>& made);
+  // Those that are still this daemon's.
+  void remove_sockets();
+
+ private:
+  struct Socket {
+    std::string name;
+    std::optional<FileId> id;
+  };
+
+  [[nodiscard]] Result<> keep_note() const;
+  [[nodiscard]] bool is_in_place(const Socket& socket) const;
+
+  std::shared_ptr<const DaemonOptions> options_;
+  DirectoryLock lock_;
+  std::vector<Socket> sockets_;
+};
+
+}  // namespace pset

@@ -1,0 +1,134 @@
+#include "storage/log_keeper.hpp"
+
+namespace pset {
+namespace {
+
+bool is_same_log(const StoredLog* known, const StoredLog& found) {
+  const Index last = known != nullptr ? known->state().last : Index();
+  return found.state().last == last && (last == Index() || found.end().salt == known->end().salt);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LogKeeper>> LogKeeper::open(DurableLog::Options options,
+                                                   ClaimDirectory claim) {
+  std::unique_ptr<LogKeeper> keeper(new LogKeeper(std::move(options), std::move(claim)));
+  auto log = keeper->claim_().and_then([&] { return DurableLog::open(keeper->options_); });
+  if (log) {
+    keeper->chore_.settlement.note = (*log)->repair_note();
+    keeper->log_ = std::move(*log);
+    return keeper;
+  }
+  keeper->chore_.settlement.failure = log.error();
+  auto found = DurableLog::find(keeper->options_);
+  if (!found && found.error().status != PSET_NOT_FOUND) return tl::unexpected(found.error());
+  if (found) keeper->unopened_ = std::move(*found);
+  return keeper;
+}
+
+Recovered LogKeeper::state() const { return stored() != nullptr ? stored()->state() : Recovered(); }
+
+// ---- Reading ----
+
+void LogKeeper::stop_waiting() {
+  waits_ = false;
+  if (stored() != nullptr) stored()->file().stop_waiting();
+}
+
+Result<EntryPointer> LogKeeper::read(Index index) {
+  PSET_ASSERT(stored() != nullptr);
+  Result<EntryPointer> entry = stored()->read(index);
+  if (entry || waits_) return entry;
+  if (entry.error().status == PSET_PENDING) {
+    missed_ = stored()->file().missed();
+  } else {
+    spoiled_ = entry.error().message;
+  }
+  return fail(PSET_PENDING, "entry {} is not in memory yet", index.value);
+}
+
+// ---- Chores ----
+
+void LogKeeper::prepare() {
+  chore_.fetch = std::exchange(missed_, std::nullopt);
+  chore_.spoiled = std::exchange(spoiled_, std::nullopt);
+}
+
+void LogKeeper::write(const Write& write) {
+  // A retry must not write to a file that has moved away, and may be another daemon's by now.
+  if (failing_ || chore_.fetch || chore_.spoiled) inspect();
+  if (chore_.settlement.failure) return;
+  const Result<> written = (log_ ? Result<>() : reopen()).and_then([&] {
+    DurableLog& log = log_ ? *log_ : *chore_.opened;
+    log.prepare(write);
+    return log.sync().and_then([&] { return secure(log); });
+  });
+  chore_.wrote = written.has_value();
+  if (!written) chore_.settlement.failure = written.error();
+}
+
+void LogKeeper::inspect() {
+  discarded_.clear();
+  Result<> sound = chore_.spoiled ? lose(*chore_.spoiled) : Result<>();
+  if (sound && log_) sound = secure(*log_);
+  if (sound && chore_.fetch) {
+    sound = stored()->file().fetch(*chore_.fetch).map([&](bool cached) {
+      chore_.uncached = !cached;
+    });
+  }
+  if (!sound) chore_.settlement.failure = sound.error();
+}
+
+Result<> LogKeeper::reopen() {
+  if (Result<> claimed = claim_(); !claimed) return claimed;
+  if (must_set_aside_) {
+    if (Result<> moved = DurableLog::set_aside(options_.dir); !moved) return moved;
+    must_set_aside_ = false;
+  }
+  return DurableLog::open(options_).and_then([&](std::unique_ptr<DurableLog> log) {
+    if (!is_same_log(unopened_.get(), log->stored())) return lose("it was replaced");
+    chore_.opened = std::move(log);
+    return Result<>();
+  });
+}
+
+Result<> LogKeeper::secure(DurableLog& log) {
+  const Result<bool> intact = log.is_intact();
+  if (!intact) return tl::unexpected(intact.error());
+  if (!*intact) return lose("it was cut short or overwritten");
+  if (log.is_in_place()) return {};
+  return claim_().and_then([&] { return log.put_back(); }).map([&] {
+    chore_.settlement.note =
+        fmt::format("the log in {} was removed, renamed or replaced; put it back from the open file",
+                    options_.dir.string());
+  });
+}
+
+Result<> LogKeeper::lose(std::string_view cause) {
+  chore_.settlement.lost = must_set_aside_ = true;
+  return fail(PSET_SYSTEM_ERROR, "the log in {} must be filled anew: {}", options_.dir.string(),
+              cause);
+}
+
+LogKeeper::Settlement LogKeeper::settle() {
+  Chore chore = std::exchange(chore_, {});
+  if (chore.uncached) stored()->file().do_without_cache();
+  if (chore.opened) {
+    if (chore.settlement.note.empty()) chore.settlement.note = chore.opened->repair_note();
+    log_ = std::move(chore.opened);
+    discarded_.emplace_back(std::move(unopened_));
+    missed_.reset();
+    if (!waits_) stop_waiting();
+  }
+  if (chore.wrote) log_->finish();
+  if (chore.settlement.lost) {
+    discarded_.emplace_back(std::move(log_));
+    discarded_.emplace_back(std::move(unopened_));
+    missed_.reset();
+    spoiled_.reset();
+  }
+  failing_ = chore.settlement.failure || (failing_ && !chore.wrote);
+  return std::move(chore.settlement);
+}
+
+}  // namespace pset

@@ -1,0 +1,82 @@
+// Keeps DIR/log through faults of its disk. It opens on a full disk, tries again after a failed
+// write, puts a removed or renamed file back, and begins anew if the file's contents are lost.
+#pragma once
+
+#include <functional>
+
+#include "storage/durable_log.hpp"
+
+namespace pset {
+
+// One thread owns it. The *chores* block, and may run on another thread meanwhile: one at a time,
+// and each followed by the owner's call of settle().
+class LogKeeper final : public LogReader {
+ public:
+  // Makes sure that the directory is there and this daemon's. It is called within chores.
+  using ClaimDirectory = std::function<Result<>()>;
+
+  struct Settlement {
+    std::optional<Error> failure;  // the log takes no writes, or the last one is not durable
+    bool lost = false;             // and it now holds no entry
+    std::string note;              // what was done about damage or a missing file, for a person
+  };
+
+  // Fails only if the log can't be read, or is another daemon's. Call settle() next.
+  [[nodiscard]] static Result<std::unique_ptr<LogKeeper>> open(DurableLog::Options options,
+                                                               ClaimDirectory claim);
+
+  [[nodiscard]] Recovered state() const;
+  // From now on read() does not wait for the disk, and fails only with PSET_PENDING. What it could
+  // not read is left to inspect().
+  void stop_waiting();
+  [[nodiscard]] Result<EntryPointer> read(Index index) override;
+  [[nodiscard]] bool wants_inspection() const { return missed_ || spoiled_; }
+
+  // ---- Chores ----
+  // It is durable if the log's path leads to a synced file with it, and with all that came before.
+  void write(const Write& write);
+  // Does without a write what that would do about a missing or altered file.
+  void inspect();
+
+  // Before a chore: hands it what read() has found.
+  void prepare();
+  [[nodiscard]] Settlement settle();
+
+ private:
+  LogKeeper(DurableLog::Options options, ClaimDirectory claim)
+      : options_(std::move(options)), claim_(std::move(claim)) {}
+
+  [[nodiscard]] StoredLog* stored() const { return log_ ? &log_->stored() : unopened_.get(); }
+  [[nodiscard]] Result<> reopen();
+  [[nodiscard]] Result<> secure(DurableLog& log);
+  [[nodiscard]] Result<> lose(std::string_view cause);
+
+  DurableLog::Options options_;
+  ClaimDirectory claim_;
+
+  // ---- Changed only between chores ----
+  std::unique_ptr<DurableLog> log_;
+  std::unique_ptr<StoredLog> unopened_;  // what there is to read, until it can be written
+  bool waits_ = true;
+
+  // ---- The owner's ----
+  std::optional<ByteRange> missed_;
+  std::optional<std::string> spoiled_;  // why an entry could not be read
+
+  // ---- The chore's ----
+  struct Chore {
+    std::optional<ByteRange> fetch;
+    std::optional<std::string> spoiled;
+    std::unique_ptr<DurableLog> opened;
+    bool uncached = false;
+    bool wrote = false;
+    Settlement settlement;
+  };
+  Chore chore_;
+  bool failing_ = false;
+  bool must_set_aside_ = false;
+  // Closing a deleted file can block, so the next chore does it.
+  std::vector<std::shared_ptr<void>> discarded_;
+};
+
+}  // namespace pset

@@ -1,0 +1,43 @@
+/* Preloaded into psetd. The files in a directory DIR take no writes while DIR.full exists, and
+ * their writes and syncs don't return while DIR.hung does. For standard error, wherever it is, only
+ * DIR.stalled counts, and holds up its writes. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <libgen.h>
+#include <limits.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int has_fault(int descriptor, const char* fault) {
+  char path[PATH_MAX + 16];
+  char target[PATH_MAX] = "";
+  snprintf(path, sizeof path, "/proc/self/fd/%d", descriptor);
+  if (readlink(path, target, sizeof target - 1) < 0 || target[0] != '/') return 0;
+  snprintf(path, sizeof path, "%s.%s", dirname(target), fault);
+  return access(path, F_OK) == 0;
+}
+
+static void wait_for_disk(int descriptor) {
+  while (has_fault(descriptor, descriptor == STDERR_FILENO ? "stalled" : "hung")) usleep(5000);
+}
+
+static int has_room(int descriptor) {
+  wait_for_disk(descriptor);
+  if (descriptor == STDERR_FILENO || !has_fault(descriptor, "full")) return 1;
+  errno = ENOSPC;
+  return 0;
+}
+
+ssize_t write(int descriptor, const void* bytes, size_t size) {
+  return has_room(descriptor) ? syscall(SYS_write, descriptor, bytes, size) : -1;
+}
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  return has_room(descriptor) ? syscall(SYS_pwrite64, descriptor, bytes, size, offset) : -1;
+}
+
+int fdatasync(int descriptor) {
+  wait_for_disk(descriptor);
+  return (int)syscall(SYS_fdatasync, descriptor);
+}

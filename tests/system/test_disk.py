@@ -1,0 +1,166 @@
+"""A running job against disks that fill or hang, files that vanish, and a stalled stderr."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pset
+import pytest
+from harness import PATIENCE_S, Cluster, eventually
+
+LAYOUT = '[[set]]\nname = "world"\nranks = "0-2"\n'
+
+
+@pytest.fixture(scope="module")
+def faulty_disk(tmp_path_factory):
+    library = tmp_path_factory.mktemp("preload") / "faulty_disk.so"
+    source = Path(__file__).with_name("faulty_disk.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return library
+
+
+class Job(Cluster):
+    """Has one rank on each of its first three nodes."""
+
+    def begin(self, nodes=3, *flags):
+        self.up(nodes, LAYOUT, *flags)
+        self.ranks = [self.start_rank(rank, rank) for rank in range(3)]
+        eventually(lambda: all(self.version("world", node) for node in range(3)))
+        return self
+
+    @contextlib.contextmanager
+    def fault(self, kind, *nodes):
+        flags = [self.node(node).with_suffix(f".{kind}") for node in nodes]
+        for flag in flags:
+            flag.touch()
+        try:
+            yield
+        finally:
+            for flag in flags:
+                flag.unlink()
+
+    def create(self, name, node=0):
+        """Commits a set. An election may get in the way, so it tries until the set is there."""
+        eventually(lambda: self.pset("publish", "create", name, "none", node=node).returncode == 0
+                   or self.version(name, node))
+
+    def has_stored(self, node, name):
+        return f"{name}@1" in self.pset("log", node=node).stdout
+
+    def absent(self):
+        return self.status(0)["absent"]
+
+    def assert_ranks_untouched(self):
+        assert self.json("get", "world", node=0)["version"] == 1
+        assert [rank.poll() for rank in self.ranks] == [None] * 3
+
+
+@pytest.fixture
+def job(faulty_disk, monkeypatch):
+    """On tmpfs, where a write seems too quick to need a thread."""
+    monkeypatch.setenv("LD_PRELOAD", str(faulty_disk))
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
+    with tempfile.TemporaryDirectory(prefix="pset-", dir="/dev/shm") as folder:
+        with contextlib.closing(Job(Path(folder))) as made:
+            yield made
+
+
+@pytest.mark.parametrize("kind", ["full", "hung"])
+def test_a_bad_disk_costs_a_node_its_vote_and_not_its_rank(job, kind):
+    job.begin(10)  # a smaller roster has no room for an absent seat
+    with job.fault(kind, 2):
+        job.create("ice", node=2)
+        eventually(lambda: job.absent() == "2")
+        assert job.status(2)["disk_error"]
+        with pset.attach(directory=job.node(2), rank=3, timeout=PATIENCE_S):
+            job.create("land", node=2)
+        assert job.json("get", "land", node=2)["version"] == 1
+        job.assert_ranks_untouched()
+    eventually(lambda: not job.absent() and job.has_stored(2, "land"))
+    assert job.status(2)["disk_error"] is None
+    job.assert_ranks_untouched()
+
+
+def test_nothing_commits_while_most_disks_are_full(job):
+    job.begin()
+    with job.fault("full", 1, 2):
+        assert job.pset("publish", "create", "ice", "none", node=0).returncode != 0
+        assert not any(job.version("ice", node) for node in range(3))
+    job.create("land")
+    job.assert_ranks_untouched()
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_daemon_starts_on_a_full_disk_and_follows_the_log(job, emptied):
+    job.begin()
+    job.kill_daemon(2)
+    if emptied:
+        for name in ("log", "job", "tethers"):
+            (job.node(2) / name).unlink()
+    with job.fault("full", 2):
+        job.restart_daemon(2)
+        job.create("ice", node=2)
+        assert job.json("get", "ice", node=2)["version"] == 1
+        assert "No space left" in job.status(2)["disk_error"]
+    eventually(lambda: job.status(2)["good_standing"] and job.has_stored(2, "ice"))
+
+
+def test_a_stalled_stderr_holds_up_no_election(job):
+    job.begin()
+    coordinator = job.status(0)["coordinator"]
+    others = [node for node in range(3) if node != coordinator]
+    with job.fault("stalled", *others):
+        job.kill_daemon(coordinator)
+        job.create("ice", node=others[0])
+    eventually(lambda: any("elected" in (job.node(node) / "psetd.log").read_text()
+                           for node in others))
+
+
+def remove_folder(folder):
+    folder.rename(folder.with_suffix(".gone"))  # in one step, so the daemon does not refill it
+    shutil.rmtree(folder.with_suffix(".gone"))
+
+
+def remove_files(folder):
+    for name in os.listdir(folder):
+        (folder / name).unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("mishap", [
+    remove_folder, remove_files, lambda folder: folder.rename(folder.with_suffix(".old"))])
+def test_a_job_outlives_the_loss_of_every_daemons_files(job, mishap):
+    job.begin()
+    pids = [job.daemon_pid(node) for node in range(3)]
+    with pset.attach(directory=job.node(0), rank=3, timeout=PATIENCE_S) as process:
+        for node in range(3):
+            mishap(job.node(node))
+        process.publish(pset.Change().create("ice", []), timeout=PATIENCE_S)
+        # The commit has been reported, so a restart of the daemons must find it.
+        logs = [job.node(node) / "log" for node in range(3)]
+        assert sum(log.exists() and b"ice" in log.read_bytes() for log in logs) >= 2
+    for node, pid in enumerate(pids):
+        eventually(lambda: job.pset("get", "ice", node=node).returncode == 0)
+        assert {"lock", "job", "log", "admin.sock"} <= set(os.listdir(job.node(node)))
+        (job.node(node) / "pid").write_text(f"{pid}\n")
+    job.assert_ranks_untouched()
+
+    for node in range(3):
+        job.kill_daemon(node)
+    for node in range(3):
+        job.restart_daemon(node)
+    eventually(lambda: job.pset("get", "ice", node=0).returncode == 0)
+
+
+def test_a_log_that_is_cut_short_is_refilled_from_peers(job):
+    job.begin()
+    with pset.attach(directory=job.node(0), rank=3, timeout=PATIENCE_S) as process:
+        for number in range(100):  # more than a daemon keeps in memory
+            process.publish(pset.Change().create(f"set{number}", []), timeout=PATIENCE_S)
+    eventually(lambda: job.has_stored(2, "set99"))
+    os.truncate(job.node(2) / "log", 0)
+    eventually(lambda: job.has_stored(2, "set0") and job.has_stored(2, "set99"))
+    eventually(lambda: job.status(2)["disk_error"] is None)
+    job.assert_ranks_untouched()
