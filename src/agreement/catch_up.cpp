@@ -39,7 +39,8 @@ void CatchUp::want(Time now, Address source, Index last, Index commit) {
 }
 
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
-  if (log_.refill(pulled.log)) {
+  if (pulled.refill) {
+    if (!log_.refill(pulled.log)) return;
     refiller_ = from;
     refill_at_ = now;
     return;
@@ -99,7 +100,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
   refill_at_ = now + 2 * log_.settings().beat_interval();
   const auto peer = refiller_ ? std::exchange(refiller_, std::nullopt) : next_peer();
   if (!peer) return std::nullopt;
-  return std::pair(*peer, Pull{log_.durable(), log_.durable(), log_.term()});
+  return std::pair(*peer, Pull{log_.durable(), log_.durable(), log_.term(), false, true});
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_touch) {
@@ -110,8 +111,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
   }
   if (now < pull_at_) return std::nullopt;
 
-  // A source has just been heard. In a launch it is probably slow, and its large reply on the way.
-  const Duration interval = 2 * (source_ ? log_.beat_interval() : log_.settings().beat_interval());
+  const Duration interval = 2 * log_.settings().beat_interval();
   const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer();
   pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause());
   if (++attempts_ > 2) more_ = false;
@@ -130,24 +130,34 @@ void CatchUp::serve(Time now, Address from, const Pull& pull) {
 std::vector<std::pair<Address, Pulled>> CatchUp::take_replies(Time now) {
   std::vector<std::pair<Address, Pulled>> replies;
   std::erase_if(waiters_, [&](const Waiter& waiter) {
-    // Across terms, only the committed part of two logs is sure to be the same.
-    const Pull& pull = waiter.pull;
-    const Index after = pull.term == log_.term() ? pull.after : pull.commit;
-    const Index usable = pull.term > log_.term() ? log_.commit() : log_.matched();
-    const bool news = usable > after || log_.commit() > pull.commit;
-    if (!news && !pull.seatless && now < waiter.until) return false;
-    if (log_.empty()) return true;
-    Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
-    pulled.more = pulled.log.last() < usable;
-    // The first entry may be on its way from the disk.
-    if (pulled.more && pulled.log.entries.empty() && now < waiter.until) return false;
-    if (pull.seatless && log_.matched() < log_.last()) {
-      pulled.unmatched = read(log_.matched(), log_.last());
-    }
-    replies.emplace_back(waiter.peer, std::move(pulled));
-    return true;
+    if (log_.empty()) return waiter.pull.seatless || now >= waiter.until;
+    const bool overdue = now >= waiter.until;
+    std::optional<Pulled> pulled = answer(waiter.pull, overdue);
+    if (pulled) replies.emplace_back(waiter.peer, std::move(*pulled));
+    return pulled || overdue;
   });
   return replies;
+}
+
+// A reply without entries waits in any case if the first may be on its way from the disk.
+std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
+  if (pull.refill) {
+    Segment wanted = read(std::min(pull.after, log_.last()), log_.last());
+    if (wanted.entries.empty()) return std::nullopt;
+    return Pulled{.log = std::move(wanted), .refill = true};
+  }
+  // Across terms, only the committed part of two logs is sure to be the same.
+  const Index after = pull.term == log_.term() ? pull.after : pull.commit;
+  const Index usable = pull.term > log_.term() ? log_.commit() : log_.matched();
+  const bool news = usable > after || log_.commit() > pull.commit;
+  if (!news && !pull.seatless && !overdue) return std::nullopt;
+  Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
+  pulled.more = pulled.log.last() < usable;
+  if (pulled.more && pulled.log.entries.empty() && !overdue) return std::nullopt;
+  if (pull.seatless && log_.matched() < log_.last()) {
+    pulled.unmatched = read(log_.matched(), log_.last());
+  }
+  return pulled;
 }
 
 Segment CatchUp::read(Index after, Index through) {

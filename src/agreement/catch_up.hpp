@@ -15,15 +15,17 @@ struct Pull {
   Index commit;
   Term term;
   bool seatless = false;
+  bool refill = false;  // for entries that its sender knows by their terms, committed or not
   [[nodiscard]] bool valid() const { return commit <= after && term.value < kMaxCounter; }
-  PSET_FIELDS(after, commit, term, seatless)
+  PSET_FIELDS(after, commit, term, seatless, refill)
 };
 
 struct Pulled {
   Segment log;
   bool more = false;
   std::optional<Segment> unmatched;  // the rest of the sender's log, for a daemon without a seat
-  PSET_FIELDS(log, more, unmatched)
+  bool refill = false;               // `log` answers such a pull, and need not be matched
+  PSET_FIELDS(log, more, unmatched, refill)
 };
 
 class CatchUp {
@@ -61,6 +63,8 @@ class CatchUp {
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_refill(Time now);
   [[nodiscard]] std::optional<Address> next_peer();
   [[nodiscard]] uint32_t longest_pause() const;  // between pulls, in intervals
+  // Nothing while the pull should wait.
+  [[nodiscard]] std::optional<Pulled> answer(const Pull& pull, bool overdue);
   [[nodiscard]] Segment read(Index after, Index through);
 
   Log& log_;

@@ -9,11 +9,6 @@ constexpr size_t kTailEntries = 64;
 constexpr size_t kTailBytes = size_t{256} * 1024;
 constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
-constexpr int kSeatsPerSlowness = 200;
-// A daemon that has restarted only guesses at a launch, and a slow election eats into the ten
-// seconds in which the job must settle.
-constexpr int kSeatsPerGuessedSlowness = 512;
-constexpr int kSlowest = 3;
 
 // Roughly what it takes in memory.
 size_t weight_of(const Entry& entry) {
@@ -39,7 +34,12 @@ Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, siz
       failure_ = entry.error();
       return;
     }
-    index_entry(**entry);
+    // No peer need have an uncommitted entry, should the disk lose it.
+    if (last_ < recovered.commit) {
+      index_entry(**entry);
+    } else {
+      append(*entry);
+    }
   }
   commit_through(recovered.commit);
   // A log that ends in an entry of some term is a prefix of the log of that term's coordinator.
@@ -50,12 +50,6 @@ LogPosition Log::position(Index index) const {
   PSET_ASSERT(index <= last_);
   const auto next = std::ranges::upper_bound(term_starts_, index, {}, &LogPosition::index);
   return {next == term_starts_.begin() ? Term() : std::prev(next)->term, index};
-}
-
-int Log::slowness() const {
-  if (!launching_ && membership_.good_standing()) return 1;
-  const int step = launching_ ? kSeatsPerSlowness : kSeatsPerGuessedSlowness;
-  return std::min(1 + static_cast<int>(membership_.latest().seats()) / step, kSlowest);
 }
 
 Result<EntryPointer> Log::read(Index index) {
@@ -178,7 +172,7 @@ void Log::trim_tail() {
     if (tail_first() >= durable_.index) {
       return tail_first() <= applied_ && tail_bytes_ > unwritten_bytes_;
     }
-    return tail_.size() > kTailEntries || tail_bytes_ > kTailBytes;
+    return tail_first() <= commit_ && (tail_.size() > kTailEntries || tail_bytes_ > kTailBytes);
   };
   while (tail_.size() > 1 && is_spare()) {
     tail_bytes_ -= weight_of(*tail_.front());

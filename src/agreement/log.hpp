@@ -32,17 +32,6 @@ class Log {
   // Before `pset init`: job 0 and the default settings.
   [[nodiscard]] const Genesis& genesis() const { return genesis_; }
   [[nodiscard]] const Settings& settings() const { return genesis_.settings; }
-  // How many times longer than the settings say to wait for others: 1 to 3, by the job's size,
-  // while it is starting. Nodes are busiest then, and impatience would add candidates, relays,
-  // observers and links to their work. A daemon that has restarted must assume that all have.
-  [[nodiscard]] int slowness() const;
-  // Those of the settings, times slowness().
-  [[nodiscard]] Duration election_timeout() const {
-    return settings().election_timeout * slowness();
-  }
-  [[nodiscard]] Duration beat_interval() const { return settings().beat_interval() * slowness(); }
-  // As a coordinator has lately said.
-  void note_launch(bool launching) { launching_ = launching; }
   // Fails with PSET_PENDING for an entry that is in the gap, or on its way from the disk.
   [[nodiscard]] Result<EntryPointer> read(Index index);
   // The commit index that the entry at `index` records.
@@ -106,7 +95,6 @@ class Log {
   Index matched_;
   bool readable_;
   bool voteless_ = false;
-  bool launching_ = false;
   std::vector<LogPosition> term_starts_;
   std::deque<EntryPointer> tail_;  // ends at last_, and holds all that is not handed, bar the gap
   size_t tail_bytes_ = 0;

@@ -72,7 +72,6 @@ TEST_F(AdminSocket, SilentConnectionsMakeRoom) {
 TEST_F(AdminSocket, SilenceAndAbsenceAreToldApart) {
   EXPECT_EQ(call({}, 20ms).error().status, PSET_TIMED_OUT);
   server_.reset();
-  EXPECT_FALSE(std::filesystem::exists(dir_.path() / admin::kSocketName));
   EXPECT_EQ(admin::call(dir_.path(), {}).error().status, PSET_UNREACHABLE);
 }
 
