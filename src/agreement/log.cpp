@@ -12,7 +12,8 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
 // Roughly what it takes in memory.
 size_t weight_of(const Entry& entry) {
-  const size_t seats = entry.roster ? entry.roster->added.size() + entry.roster->admitted.size() : 0;
+  const size_t seats =
+      entry.roster ? entry.roster->added.size() + entry.roster->admitted.size() : 0;
   return sizeof entry + entry.batch.size() + seats * sizeof(NewSeat);
 }
 
@@ -27,7 +28,8 @@ Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, siz
       durable_{recovered.term, recovered.last},
       handed_(durable_),
       handed_commit_(recovered.commit),
-      handed_readable_(recovered.readable) {
+      handed_readable_(recovered.readable),
+      durable_readable_(recovered.readable) {
   while (last_ < recovered.last) {
     const auto entry = disk_.read(last_.next());
     if (!entry) {
@@ -211,7 +213,7 @@ Write Log::next_write() const {
   const Index first = handed_.index.next();
   if (has_gap()) {
     const Index last(handed_.index.value + refill_.size());
-    return {term_, false, std::min(commit_, last), first, refill_};
+    return {term_, durable_readable_ && readable_, std::min(commit_, last), first, refill_};
   }
   const auto unwritten = static_cast<ptrdiff_t>(last_.value - handed_.index.value);
   return {term_, readable_, commit_, first, {tail_.end() - unwritten, tail_.end()}};
@@ -235,6 +237,7 @@ void Log::write_finished() {
   PSET_ASSERT(writing_);
   writing_ = false;
   durable_ = handed_;
+  durable_readable_ = handed_readable_;
   refill_.clear();
   if (handed_all_ && !overdue_) voteless_ = false;
   trim_tail();
@@ -246,6 +249,7 @@ void Log::write_failed(Time now, Index intact) {
   retry_at_ = now + kRetryInterval;
   if (intact < durable_.index) {
     durable_.index = intact;
+    durable_readable_ = false;
     refill_.clear();
   }
   handed_ = durable_;

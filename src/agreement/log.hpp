@@ -58,7 +58,8 @@ class Log {
   [[nodiscard]] bool readable() const { return readable_; }
   // The disk takes no writes, so this daemon may say yes to nothing, and may not stand or lead. It
   // still follows the log, from memory. It begins when a write fails, when there is a gap, and when
-  // the job has gone on without a write for the process timeout. It ends once the disk has caught up.
+  // the job has gone on without a write for the process timeout. It ends once the disk has caught
+  // up.
   [[nodiscard]] bool voteless() const { return voteless_; }
   // The next record for the disk, unless one is under way. A new commit index alone makes a record
   // only after a quiet second, since no promise rests on it; but at once if it ends a roster
@@ -107,6 +108,7 @@ class Log {
   LogPosition handed_;   // the same, counting the write under way
   Index handed_commit_;
   bool handed_readable_;
+  bool durable_readable_;
   bool handed_all_ = false;  // the last write reached the end that the log had then
   bool writing_ = false;
   Time handed_at_{};

@@ -6,7 +6,6 @@
 #include "daemon/metrics.hpp"
 #include "daemon/status.hpp"
 #include "local/end_note.hpp"
-#include "local/unix_socket.hpp"
 
 namespace pset {
 namespace {
@@ -49,15 +48,10 @@ Result<> Daemon::start(DirectoryLock lock) {
         remove_end_note(options_->dir);
         return options_->metrics ? metrics_.listen_on(*options_->metrics) : Result<>();
       })
-      .and_then([&] { return listen_to_operators(); });
-}
-
-Result<> Daemon::listen_to_operators() {
-  return listen_at(options_->dir, admin::kSocketName).map([&](Descriptor listener) {
-    admin_.listen(std::move(listener));
-    life_->disk().keep_socket(admin::kSocketName,
-                              std::bind_front(&ExchangeServer::listen, &admin_));
-  });
+      .and_then([&] {
+        return life_->disk().make_socket(admin::kSocketName,
+                                         std::bind_front(&ExchangeServer::listen, &admin_));
+      });
 }
 
 Handle Daemon::stop_on_signal(int signal) {
@@ -102,8 +96,7 @@ void Daemon::stop(std::string_view reason) {
 }
 
 Time Daemon::deadline() const {
-  return std::min(
-      {life_->deadline(), admin_.deadline(), metrics_.deadline(), exit_by_});
+  return std::min({life_->deadline(), admin_.deadline(), metrics_.deadline(), exit_by_});
 }
 
 // libuv turns the timer into the poll's timeout, so it costs no system call.

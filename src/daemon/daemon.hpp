@@ -17,7 +17,6 @@ class Daemon {
 
  private:
   [[nodiscard]] Result<> start(DirectoryLock lock);
-  [[nodiscard]] Result<> listen_to_operators();
   [[nodiscard]] Handle stop_on_signal(int signal);
 
   void before_poll();

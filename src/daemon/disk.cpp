@@ -1,5 +1,6 @@
 #include "daemon/disk.hpp"
 
+#include "local/unix_socket.hpp"
 #include "wire/key.hpp"
 
 namespace pset {
@@ -37,6 +38,13 @@ void Disk::keep_socket(std::string_view name, OnSocket on_socket) {
   on_sockets_.emplace(name, std::move(on_socket));
 }
 
+Result<> Disk::make_socket(std::string_view name, const OnSocket& on_socket) {
+  return listen_at(shared_->folder.path(), name).map([&](Descriptor listener) {
+    on_socket(std::move(listener));
+    keep_socket(name, on_socket);
+  });
+}
+
 void Disk::start(Write write) {
   PSET_ASSERT(!waiting_);
   waiting_ = std::move(write);
@@ -72,7 +80,8 @@ void Disk::run_chore() {
 void Disk::end_chore(const Result<>& restored) {
   busy_ = false;
   if (!restored) {
-    logger_.complain(current_time(), "cannot restore this daemon's files", restored.error().message);
+    logger_.complain(current_time(), "cannot restore this daemon's files",
+                     restored.error().message);
   }
   for (auto& [name, listener] : std::exchange(shared_->sockets, {})) {
     const auto taker = on_sockets_.find(name);

@@ -38,6 +38,8 @@ class Disk {
   void begin();
   // For a socket that has been made in the directory. `on_socket` gets any that replaces it.
   void keep_socket(std::string_view name, OnSocket on_socket);
+  // The same for one that is still to be made.
+  [[nodiscard]] Result<> make_socket(std::string_view name, const OnSocket& on_socket);
 
   // One at a time.
   void start(Write write);

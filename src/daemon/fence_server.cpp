@@ -38,19 +38,12 @@ class FileStore final : public fence::Store {
 
 }  // namespace
 
-FenceServer::FenceServer(uv_loop_t* loop, std::filesystem::path path, const Node& node,
-                         Descriptor listener)
-    : loop_(loop), path_(std::move(path)), node_(node), listener_(std::move(listener)) {}
+FenceServer::FenceServer(uv_loop_t* loop, const Node& node) : loop_(loop), node_(node) {}
 
-FenceServer::~FenceServer() { ::unlink(path_.c_str()); }
-
-Result<std::unique_ptr<FenceServer>> FenceServer::open(uv_loop_t* loop,
-                                                       const std::filesystem::path& dir,
-                                                       const Node& node) {
-  return listen_at(dir, fence::kSocketName).map([&](Descriptor listener) {
-    return std::unique_ptr<FenceServer>(
-        new FenceServer(loop, dir / fence::kSocketName, node, std::move(listener)));
-  });
+void FenceServer::listen(Descriptor listener) {
+  listening_.reset();
+  listener_ = std::move(listener);
+  listen_at_ = Time();
 }
 
 bool FenceServer::receive(Time now, Address from, std::string_view body) {
@@ -60,7 +53,7 @@ bool FenceServer::receive(Time now, Address from, std::string_view body) {
 }
 
 void FenceServer::step(Time now, Transport& transport) {
-  listen(now);
+  watch_listener(now);
   for (const fence::ClientId client : std::exchange(readable_, {})) {
     const auto found = connections_.find(client);
     if (found == connections_.end()) continue;
@@ -79,7 +72,7 @@ void FenceServer::step(Time now, Transport& transport) {
 
 // ---- Launchers ----
 
-void FenceServer::listen(Time now) {
+void FenceServer::watch_listener(Time now) {
   if (listen_at_ == kNever) return;
   listening_.reset();
   if (now < listen_at_) return;

@@ -1,7 +1,6 @@
 // Joins the fences' machine to DIR/fence.sock, the daemons' links and the directory.
 #pragma once
 
-#include <filesystem>
 #include <map>
 
 #include "daemon/local_connection.hpp"
@@ -14,11 +13,10 @@ namespace pset {
 class FenceServer final : private fence::Surroundings {
  public:
   // `node` must outlive the server.
-  [[nodiscard]] static Result<std::unique_ptr<FenceServer>> open(uv_loop_t* loop,
-                                                                 const std::filesystem::path& dir,
-                                                                 const Node& node);
-  // Removes the socket's file.
-  ~FenceServer() override;
+  FenceServer(uv_loop_t* loop, const Node& node);
+
+  // Call it before the first step(), and again for a socket that replaces this one.
+  void listen(Descriptor listener);
 
   // False if the message is not a fence's.
   [[nodiscard]] bool receive(Time now, Address from, std::string_view body);
@@ -33,20 +31,17 @@ class FenceServer final : private fence::Surroundings {
     std::optional<ReadWatch> watch;
   };
 
-  FenceServer(uv_loop_t* loop, std::filesystem::path path, const Node& node, Descriptor listener);
-
   [[nodiscard]] bool is_superseded(const SetName& set) const override;
   [[nodiscard]] Result<std::optional<fence::Place>> place_in(const SetName& set) const override;
   [[nodiscard]] Result<std::shared_ptr<fence::Store>> new_store() override;
 
-  void listen(Time now);
+  void watch_listener(Time now);
   void accept();
   [[nodiscard]] Result<> read(fence::ClientId client, int socket);
   void deliver(const fence::Delivery& delivery);
   void hang_up(fence::ClientId client, const Error& error);
 
   uv_loop_t* loop_;
-  std::filesystem::path path_;
   const Node& node_;
   fence::Machine machine_{*this};
   Descriptor listener_;

@@ -21,6 +21,7 @@ class Folder {
   Folder(std::shared_ptr<const DaemonOptions> options, DirectoryLock lock)
       : options_(std::move(options)), lock_(std::move(lock)) {}
 
+  [[nodiscard]] const std::filesystem::path& path() const { return options_->dir; }
   // Makes the directory, its lock and the note, where they are missing.
   [[nodiscard]] Result<> claim();
   // Takes charge of a socket's file that this daemon has just made.

@@ -177,12 +177,13 @@ Result<> leave_note(const DaemonOptions& options) {
 }
 
 Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
-  return patiently(logger, [&] { return lock_or_contest(options); }).and_then([&](DirectoryLock lock) {
-    return settle_in(options, logger)
-        .and_then(
-            [&] { return patiently(logger, [&] { return check_port(options.self.address); }); })
-        .map([&] { return std::move(lock); });
-  });
+  return patiently(logger, [&] { return lock_or_contest(options); })
+      .and_then([&](DirectoryLock lock) {
+        return settle_in(options, logger)
+            .and_then(
+                [&] { return patiently(logger, [&] { return check_port(options.self.address); }); })
+            .map([&] { return std::move(lock); });
+      });
 }
 
 std::optional<std::vector<Host>> recall_hosts(const fs::path& dir, const JobIdentity& job) {

@@ -1,6 +1,7 @@
 #include "daemon/life.hpp"
 
 #include "base/address.hpp"
+#include "fence/parcel.hpp"
 #include "local/end_note.hpp"
 #include "local/greeting.hpp"
 
@@ -61,7 +62,8 @@ Result<> Life::serve_processes() {
   if (!local) return tl::unexpected(local.error());
   local_ = std::move(*local);
   disk_->keep_socket(kClientSocket, std::bind_front(&LocalServer::listen, local_.get()));
-  return {};
+  fences_.emplace(around_.loop, *node_);
+  return disk_->make_socket(fence::kSocketName, std::bind_front(&FenceServer::listen, &*fences_));
 }
 
 // ---- Running the node ----
@@ -72,6 +74,7 @@ void Life::step(Time now) {
     if (!news_) break;
   }
   if (!halted_) {
+    fences_->step(now, *transport_);
     disk_->tick(now);
     watch_vote(now);
     return;
@@ -117,8 +120,9 @@ void Life::send(Time now, const std::vector<Send>& sends) {
 Time Life::deadline() const {
   if (halted_) return transport_->deadline();
   if (news_) return Time();
-  return std::min({node_->deadline(), local_->deadline(), operations_->deadline(),
-                   transport_->deadline(), prober_.deadline(), disk_->deadline()});
+  return std::min({node_->deadline(), local_->deadline(), fences_->deadline(),
+                   operations_->deadline(), transport_->deadline(), prober_.deadline(),
+                   disk_->deadline()});
 }
 
 void Life::halt() {
@@ -129,12 +133,14 @@ void Life::halt() {
   operations_->abandon();
   disk_->halt();
   local_.reset();
+  fences_.reset();
 }
 
 // ---- From the network ----
 
 void Life::on_message(Time now, Address from, std::string_view body) {
   if (halted_) return;
+  if (fences_->receive(now, from, body)) return;
   const Result<Message> message = decode<Message>(body);
   if (message) return node_->receive(now, from, *message);
   around_.logger.complain(now, "ignored a message from " + to_string(from), "it is malformed");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/disk.hpp"
+#include "daemon/fence_server.hpp"
 #include "daemon/local_server.hpp"
 #include "daemon/operations.hpp"
 #include "wire/prober.hpp"
@@ -66,6 +67,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   std::unique_ptr<Transport> transport_;
   Prober prober_;
   std::unique_ptr<LocalServer> local_;
+  std::optional<FenceServer> fences_;
   std::string body_;  // of the message being sent
   std::string disk_error_;
   std::optional<Error> verdict_;

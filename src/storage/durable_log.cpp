@@ -139,8 +139,8 @@ Result<std::unique_ptr<StoredLog>> recover(const DurableLog::Options& options, s
     if (!header || header->owner != options.owner) return create(options).and_then(reread);
     if (header->version == log_format::kVersion && !header->mended) return found;
     if (header->mended && note.empty()) {
-      note = fmt::format("mended the header of the log in {}; nothing was lost",
-                         options.dir.string());
+      note =
+          fmt::format("mended the header of the log in {}; nothing was lost", options.dir.string());
     }
     return renew_header(options.dir, *header).and_then(reread);
   }
@@ -238,7 +238,8 @@ Result<> DurableLog::make_room() {
 // A failed sync can leave bytes that read well now, and are not on the disk.
 Result<> DurableLog::undo() {
   room_end_ = synced_bytes();
-  if (::ftruncate(file_.get(), synced_bytes()) != 0) return fail_errno("cut back " + path_.string());
+  if (::ftruncate(file_.get(), synced_bytes()) != 0)
+    return fail_errno("cut back " + path_.string());
   return {};
 }
 

@@ -62,7 +62,7 @@ class DurableLog {
   std::string repair_note_;
   log_format::EncodedRecord prepared_;
   bool unfinished_ = false;
-  bool named_ = true;  // durably
+  bool named_ = true;   // durably
   std::string ending_;  // the last bytes before synced_bytes()
   bool makes_room_ = false;
   uint64_t room_end_ = 0;  // long records may have gone past it

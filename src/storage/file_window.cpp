@@ -56,7 +56,8 @@ void FileWindow::trim() {
 
 Result<bool> FileWindow::fetch(ByteRange range) const {
   std::string bytes(range.length + kFetchAheadBytes, '\0');
-  if (::pread(file_.get(), bytes.data(), bytes.size(), range.offset) < 0) return fail_errno("read the log");
+  if (::pread(file_.get(), bytes.data(), bytes.size(), range.offset) < 0)
+    return fail_errno("read the log");
   const iovec wanted{bytes.data(), range.length};
   return ::preadv2(file_.get(), &wanted, 1, range.offset, RWF_NOWAIT) >= 0;
 }

@@ -36,7 +36,7 @@ class FileWindow {
 
   // From now on a view that would wait for the disk, or that the disk fails, fails with
   // PSET_PENDING. Where the file system can't tell, as on tmpfs and NFS, it reads as before.
-  void stop_waiting() ;
+  void stop_waiting();
   // For a file system that has no cache to ask.
   void do_without_cache() { read_flags_ = 0; }
   // What the last such view lacked.

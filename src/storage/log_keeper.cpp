@@ -72,9 +72,8 @@ void LogKeeper::inspect() {
   Result<> sound = chore_.spoiled ? lose(*chore_.spoiled) : Result<>();
   if (sound && log_) sound = secure(*log_);
   if (sound && chore_.fetch) {
-    sound = stored()->file().fetch(*chore_.fetch).map([&](bool cached) {
-      chore_.uncached = !cached;
-    });
+    sound =
+        stored()->file().fetch(*chore_.fetch).map([&](bool cached) { chore_.uncached = !cached; });
   }
   if (!sound) chore_.settlement.failure = sound.error();
 }
@@ -98,9 +97,9 @@ Result<> LogKeeper::secure(DurableLog& log) {
   if (!*intact) return lose("it was cut short or overwritten");
   if (log.is_in_place()) return {};
   return claim_().and_then([&] { return log.put_back(); }).map([&] {
-    chore_.settlement.note =
-        fmt::format("the log in {} was removed, renamed or replaced; put it back from the open file",
-                    options_.dir.string());
+    chore_.settlement.note = fmt::format(
+        "the log in {} was removed, renamed or replaced; put it back from the open file",
+        options_.dir.string());
   });
 }
 

@@ -123,8 +123,8 @@ Result<EntryPointer> StoredLog::read(Index index) {
   Result<Entry> entry = read_entry(offset);
   file_.trim();
   if (!entry) {
-    return fail(entry.error().status == PSET_PENDING ? PSET_PENDING : PSET_SYSTEM_ERROR, "entry {}, at byte {} of the log: {}", index.value, offset,
-                entry.error().message);
+    return fail(entry.error().status == PSET_PENDING ? PSET_PENDING : PSET_SYSTEM_ERROR,
+                "entry {}, at byte {} of the log: {}", index.value, offset, entry.error().message);
   }
   return std::make_shared<const Entry>(std::move(*entry));
 }

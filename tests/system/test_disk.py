@@ -11,7 +11,7 @@ import pset
 import pytest
 from harness import PATIENCE_S, Cluster, eventually
 
-LAYOUT = '[[set]]\nname = "world"\nranks = "0-2"\n'
+LAYOUT = '[[set]]\nname = "coupled"\nranks = "0-2"\n'
 
 
 @pytest.fixture(scope="module")
@@ -28,7 +28,7 @@ class Job(Cluster):
     def begin(self, nodes=3, *flags):
         self.up(nodes, LAYOUT, *flags)
         self.ranks = [self.start_rank(rank, rank) for rank in range(3)]
-        eventually(lambda: all(self.version("world", node) for node in range(3)))
+        eventually(lambda: all(self.version("coupled", node) for node in range(3)))
         return self
 
     @contextlib.contextmanager
@@ -54,7 +54,7 @@ class Job(Cluster):
         return self.status(0)["absent"]
 
     def assert_ranks_untouched(self):
-        assert self.json("get", "world", node=0)["version"] == 1
+        assert self.json("get", "coupled", node=0)["version"] == 1
         assert [rank.poll() for rank in self.ranks] == [None] * 3
 
 

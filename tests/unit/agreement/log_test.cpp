@@ -50,8 +50,8 @@ class FailingDisk : public testing::Test, private LogReader {
     now_ += 500ms;
   }
 
-  // Until the vote is back. A disk that lacks entries must not pass for readable.
-  void heal() {
+  // Until the vote is back. A disk that has lost entries must not pass for readable.
+  void heal(bool lost = false) {
     CatchUp asker(log_, address_of(0), now_);
     CatchUp server(peer_, address_of(1), now_);
     for (int steps = 0; log_.voteless(); ++steps) {
@@ -60,7 +60,7 @@ class FailingDisk : public testing::Test, private LogReader {
       for (const auto& [to, pulled] : server.take_replies(now_)) asker.receive(now_, {}, pulled);
       const Write write = take();
       finish(write);
-      EXPECT_EQ(write.readable, stored_.size() == log_.last().value);
+      EXPECT_EQ(write.readable, !lost || stored_.size() == log_.last().value);
     }
     ASSERT_EQ(stored_.size(), peer_.last().value);
     for (Index index(1); index <= peer_.last(); index = index.next()) {
@@ -159,7 +159,7 @@ TEST_F(FailingDisk, ALostFileIsRefilledFromTheFirstEntry) {
   stored_.clear();
   log_.write_failed(now_, Index());
   now_ += 500ms;
-  heal();
+  heal(true);
 }
 
 TEST_F(FailingDisk, ARefillTakesNoEntryOfAnotherTerm) {

@@ -16,8 +16,8 @@ class KeptLog : public testing::TestWithParam<bool> {
   ~KeptLog() override { syncs_fail = false; }
 
   LogKeeper::Settlement start() {
-    keeper_ = must(LogKeeper::open({dir_, kOwner, ++salt_, GetParam()},
-                                   [this] { return lock_.renew(); }));
+    keeper_ = must(
+        LogKeeper::open({dir_, kOwner, ++salt_, GetParam()}, [this] { return lock_.renew(); }));
     keeper_->stop_waiting();
     return keeper_->settle();
   }
@@ -48,10 +48,8 @@ INSTANTIATE_TEST_SUITE_P(Room, KeptLog, testing::Bool());
 
 TEST_P(KeptLog, AWriteIsDurableOnlyAtTheLogsPath) {
   const std::vector<std::function<void()>> mishaps{
-      [&] { fs::remove(dir_ / "log"); },
-      [&] { fs::rename(dir_ / "log", dir_ / "log.1"); },
-      [&] { fs::remove_all(dir_); },
-      [&] { fs::rename(dir_, scratch_.path() / "moved"); },
+      [&] { fs::remove(dir_ / "log"); }, [&] { fs::rename(dir_ / "log", dir_ / "log.1"); },
+      [&] { fs::remove_all(dir_); }, [&] { fs::rename(dir_, scratch_.path() / "moved"); },
       [&] {
         scratch_.write("other", "not mine");
         fs::rename(scratch_.path() / "other", dir_ / "log");
