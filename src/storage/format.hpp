@@ -11,7 +11,7 @@
 namespace pset::log_format {
 
 constexpr const char* kFileName = "log";
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 constexpr size_t kFileHeaderBytes = 36;
 constexpr size_t kRecordHeaderBytes = 16;
 constexpr size_t kPieceHeaderBytes = 8;

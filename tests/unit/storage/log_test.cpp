@@ -69,7 +69,7 @@ TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
   must(log->append(write_of(19, {batches.emplace_back("later")})));
   EXPECT_EQ(contents(must(open(owner))->stored()), batches);
   const std::string upgraded = dir_.read("log");
-  EXPECT_EQ(upgraded[8], 2);
+  EXPECT_EQ(upgraded[8], 3);
   const size_t header = log_format::kFileHeaderBytes;
   EXPECT_TRUE(upgraded.substr(header).starts_with(released.substr(header)));
 }
@@ -212,12 +212,12 @@ TEST_F(Log, GarbageInTheVersionIsNoNewerFormat) {
 TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   fill({"a"});
   const std::string records = dir_.read("log").substr(kFileHeaderBytes);
-  const std::string newer = log_format::make_file_header({kOwner, salt_, 3});
+  const std::string newer = log_format::make_file_header({kOwner, salt_, 4});
   std::string flipped = newer;
-  flipped[8] = 2;
+  flipped[8] = 0;
   for (const std::string& header : {newer, flipped, newer.substr(0, 12) + "another layout"}) {
     dir_.write("log", header + records);
-    EXPECT_ERROR(open(), "format version 3");
+    EXPECT_ERROR(open(), "format version 4");
     EXPECT_EQ(dir_.read("log"), header + records);
   }
 }
