@@ -81,11 +81,11 @@ void Election::come_forward(Time now, const Bitmap& refused) {
   waiting->until = std::min(waiting->until, now + delay_for_rank(*self, others));
 }
 
-void Election::stand(Time now, Questions& questions) {
+void Election::stand(Time now, Questions& questions, std::optional<NodeId> deposes) {
   if (log_.empty() || log_.voteless() || !log_.membership().self()) return postpone(now);
   phase_ = PreVoting{now, now};
   draw_patience(now);
-  questions.push_back({PreVote{log_.end()}});
+  questions.push_back({PreVote{log_.end(), deposes}});
 }
 
 Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {

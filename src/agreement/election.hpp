@@ -22,7 +22,7 @@ class Election {
   void heard(Time now, const Wave& wave);
   // Starts the wait again, with this daemon last in the order.
   void give_way(Time now);
-  void stand(Time now, Questions& questions);
+  void stand(Time now, Questions& questions, std::optional<NodeId> deposes = {});
   [[nodiscard]] bool is_standing() const { return !std::holds_alternative<Waiting>(phase_); }
   // `late` daemons are passed over in the order.
   void tick(Time now, const Bitmap& late, Questions& questions);

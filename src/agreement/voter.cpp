@@ -71,7 +71,7 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
   }
   return std::visit(Overloaded{
                         [&](const PreVote& asked) {
-                          return yes_if(!loyal(now, wave.origin) && asked.last >= log_.end());
+                          return yes_if(!loyal(now, wave) && asked.last >= log_.end());
                         },
                         [&](const Vote& asked) { return vote(asked, wave.id.origin); },
                         [&](const Append& asked) {
@@ -124,7 +124,7 @@ std::optional<JobId> Voter::reserved_for(Time now) const {
 
 void Voter::take_note(Time now, const Wave& wave, const Vouch& vouch) {
   const bool listed = std::ranges::count(vouch.incarnations, log_.membership().incarnation()) != 0;
-  if (listed && !loyal(now, wave.origin)) vouched_ = vouch.seats;
+  if (listed && !loyal(now, wave)) vouched_ = vouch.seats;
 }
 
 Voter::Answer Voter::vote(const Vote& vote, Incarnation candidate) {
@@ -146,16 +146,18 @@ void Voter::heard_coordinator(Time now, NodeId coordinator) {
 }
 
 // A little under the election timeout, since the candidate may have had the last beat sooner.
-bool Voter::loyal(Time now, NodeId candidate) const {
+bool Voter::loyal(Time now, const Wave& challenge) const {
+  const auto* pre_vote = std::get_if<PreVote>(&challenge.question);
+  if (pre_vote && pre_vote->deposes == coordinator_) return false;
   const Time until = coordinator_heard_ + log_.settings().election_timeout * 3 / 4;
-  return coordinator_ && now < until && *coordinator_ != candidate;
+  return coordinator_ && now < until && *coordinator_ != challenge.origin;
 }
 
 bool Voter::worth_relaying(Time now, const Wave& wave) const {
   if (const Segment* segment = wave.segment()) return segment->term >= log_.term();
   if (const auto* vote = std::get_if<Vote>(&wave.question)) return vote->term >= log_.term();
   if (std::holds_alternative<Census>(wave.question)) return log_.empty();
-  return !loyal(now, wave.origin);
+  return !loyal(now, wave);
 }
 
 }  // namespace pset

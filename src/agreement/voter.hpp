@@ -45,7 +45,7 @@ class Voter {
   Answer enlist(Time now, const Census& census);
   void take_note(Time now, const Wave& wave, const Vouch& vouch);
   Answer vote(const Vote& vote, Incarnation candidate);
-  [[nodiscard]] bool loyal(Time now, NodeId candidate) const;
+  [[nodiscard]] bool loyal(Time now, const Wave& challenge) const;
   [[nodiscard]] bool counts_in(const Wave& wave, NodeId self) const;
 
   Log& log_;

@@ -80,8 +80,9 @@ struct Census {
 
 struct PreVote {
   LogPosition last;
+  std::optional<NodeId> deposes;  // a coordinator that is known to be dead, and so owed no loyalty
 
-  PSET_FIELDS(last)
+  PSET_FIELDS(last, deposes)
 };
 
 struct Vote {
