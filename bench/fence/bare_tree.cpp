@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -38,6 +39,13 @@ size_t receive(const Descriptor& socket, void* bytes, size_t size, int flags) {
   const ssize_t count = ::recv(socket.get(), bytes, size, flags);
   require(count > 0, "cannot receive");
   return count;
+}
+
+// The allocator would hand back the last round's pages.
+std::shared_ptr<char> new_memory(size_t size) {
+  void* memory = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  require(memory != MAP_FAILED, "out of memory");
+  return {static_cast<char*>(memory), [size](char* bytes) { ::munmap(bytes, size); }};
 }
 
 // Here a node's address is its number.
@@ -83,9 +91,9 @@ void BareTree::fence(size_t part_bytes, bool keep) {
     send_all(parent_, block_.data(), std::min(size - sent, kBlockBytes));
   }
 
-  if (keep && parent_) kept_ = std::make_unique_for_overwrite<char[]>(total);
+  if (keep && parent_) kept_ = new_memory(total);
   for (size_t have = 0, count = 0; have < total; have += count) {
-    char* const block = kept_ ? &kept_[have] : block_.data();
+    char* const block = kept_ ? kept_.get() + have : block_.data();
     count = std::min(total - have, kBlockBytes);
     if (parent_) count = receive(parent_, block, count, 0);
     for (const Descriptor& child : children_) send_all(child, block, count);

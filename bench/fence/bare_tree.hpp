@@ -23,7 +23,7 @@ class BareTree {
   uint32_t nodes_;
   Descriptor parent_;
   std::vector<Descriptor> children_;
-  std::unique_ptr<char[]> kept_;
+  std::shared_ptr<char> kept_;
   std::string block_;
 };
 

@@ -11,6 +11,9 @@ namespace fs = std::filesystem;
 constexpr Duration kQuickAnswer = std::chrono::milliseconds(250);
 constexpr size_t kMostTried = 8;
 
+// After a restart nothing may have been applied yet.
+auto knowledge(const admin::Status& status) { return std::pair(status.applied, status.last); }
+
 }  // namespace
 
 fs::path node_directory(const fs::path& state, uint32_t node) {
@@ -38,7 +41,7 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
     if (!status && status.error().status == PSET_CONFLICT) return tl::unexpected(status.error());
     if (!status && status.error().status != PSET_TIMED_OUT) continue;
     if (!status) slow = candidate;
-    if (status && (!out_of_touch || status->applied > out_of_touch->status.applied)) {
+    if (status && (!out_of_touch || knowledge(*status) > knowledge(out_of_touch->status))) {
       out_of_touch = Daemon{candidate, std::move(*status)};
     }
     if (++tried == kMostTried) break;

@@ -18,16 +18,6 @@ struct Answer : pset_result {
   SetHandle take_set() { return SetHandle(std::exchange(set, nullptr)); }
 };
 
-std::string vacant_ranks(const pset_set& set) {
-  if (pset_set_vacancies(&set) == 0) return "";
-  const std::vector<uint32_t> members = members_of(set);
-  Runs vacant;
-  for (uint32_t rank = 0; rank < members.size(); ++rank) {
-    if (members[rank] == PSET_VACANT) append(vacant, rank);
-  }
-  return format_ranges(vacant);
-}
-
 }  // namespace
 
 void check(pset_status status) {
@@ -110,12 +100,26 @@ std::vector<uint32_t> members_of(const pset_set& set) {
   return members;
 }
 
+std::string vacant_ranks(const std::vector<uint32_t>& members) {
+  Runs vacant;
+  for (uint32_t rank = 0; rank < members.size(); ++rank) {
+    if (members[rank] == PSET_VACANT) append(vacant, rank);
+  }
+  return format_ranges(vacant);
+}
+
+Json summary_of(const SetName& set, Epoch epoch, uint32_t size, const std::string& vacant) {
+  return {{"name", set.name},
+          {"version", set.version.value},
+          {"epoch", epoch.value},
+          {"size", size},
+          {"vacant", vacant}};
+}
+
 Json summary_of(const pset_set& set) {
-  return {{"name", pset_set_name(&set)},
-          {"version", pset_set_version(&set)},
-          {"epoch", pset_set_epoch(&set)},
-          {"size", pset_set_size(&set)},
-          {"vacant", vacant_ranks(set)}};
+  return summary_of({pset_set_name(&set), Version(pset_set_version(&set))},
+                    Epoch(pset_set_epoch(&set)), pset_set_size(&set),
+                    pset_set_vacancies(&set) == 0 ? "" : vacant_ranks(members_of(set)));
 }
 
 Json summaries_of(const pset_view& view) {

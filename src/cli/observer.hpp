@@ -45,8 +45,12 @@ class Observer {
 // Fails with a suggestion if the view has no such set.
 [[nodiscard]] SetHandle set_in(const pset_view& view, const std::string& name);
 [[nodiscard]] std::vector<uint32_t> members_of(const pset_set& set);
+// As ranges.
+[[nodiscard]] std::string vacant_ranks(const std::vector<uint32_t>& members);
 
 // {name, version, epoch, size, vacant}, the last as ranges.
+[[nodiscard]] Json summary_of(const SetName& set, Epoch epoch, uint32_t size,
+                              const std::string& vacant);
 [[nodiscard]] Json summary_of(const pset_set& set);
 // An array of them, one for each set.
 [[nodiscard]] Json summaries_of(const pset_view& view);

@@ -1,8 +1,9 @@
-// pset ls, pset get, pset watch
+// pset ls, pset watch
 #include <map>
 
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
+#include "cli/get.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
 
@@ -14,73 +15,6 @@ int ls(const Context& context, const NoOptions& /*options*/) {
   const ViewHandle view = observer.latest();
   context.out.print({{"epoch", pset_view_epoch(view.get())}, {"sets", summaries_of(*view)}},
                     [](const Json& result) { return table_of_sets(result["sets"]); });
-  return kExitOk;
-}
-
-struct GetOptions {
-  std::string set;
-  bool all_ranks = false;
-  std::string ranks;
-};
-
-Json describe_rank(Observer& observer, const admin::Status& status, const pset_set& set,
-                   uint32_t rank) {
-  if (rank >= pset_set_size(&set)) {
-    throw Failure(PSET_BAD_ARGUMENT, "{} has no rank {}: its size is {}", pset_set_name(&set), rank,
-                  pset_set_size(&set));
-  }
-  Json row{{"rank", rank},    {"process", nullptr}, {"node", nullptr},
-           {"host", nullptr}, {"label", nullptr},   {"contact", nullptr}};
-  const uint32_t member = pset_set_member(&set, rank);
-  if (member == PSET_VACANT) return row;
-  const pset_member_info info = observer.describe(member);
-  row["process"] = member;
-  row["node"] = info.node;
-  if (info.node < status.roster.size()) row["host"] = status.roster[info.node].host.name;
-  row["label"] = fmt::format("{}:{}", info.launch, info.rank);
-  row["contact"] = info.contact;
-  return row;
-}
-
-std::string render_set(const Json& set) {
-  std::string text =
-      fmt::format("{}@{}: {}, since epoch {}\n", text_of(set["name"]), text_of(set["version"]),
-                  counted(set["size"], "rank"), text_of(set["epoch"]));
-  if (set.contains("ranks")) {
-    return text + table(set["ranks"], {"rank", "process", "node", "host", "label", "contact"});
-  }
-  for (const char* key : {"members", "nodes", "vacant"}) {
-    const std::string ranges = text_of(set[key]);
-    if (!ranges.empty()) text += fmt::format("{:9}{}\n", key, ranges);
-  }
-  return text;
-}
-
-int get(const Context& context, const GetOptions& options) {
-  const SetName name = parse_set_name(options.set);
-  Runs ranks = must(parse_ranges(options.ranks));
-  const bool each_rank = options.all_ranks || !ranks.empty();
-  const Daemon daemon = find_job(context.dir, {.roster = each_rank});
-  Observer observer(daemon);
-  const SetHandle set =
-      name.version == Version() ? set_in(*observer.latest(), name.name) : observer.history(name);
-
-  const std::vector<uint32_t> members = members_of(*set);
-  Bitmap nodes;
-  for (const uint32_t member : members) {
-    if (member != PSET_VACANT) nodes.set(NodeId(observer.describe(member).node));
-  }
-  Json result = summary_of(*set);
-  result["members"] = ranges_of(members);
-  result["nodes"] = ranges_of(nodes);
-  if (each_rank) {
-    if (ranks.empty()) ranks = {{0, pset_set_size(set.get()), 1}};
-    Json& rows = result["ranks"] = Json::array();
-    for (const uint32_t rank : expand(ranks)) {
-      rows.push_back(describe_rank(observer, daemon.status, *set, rank));
-    }
-  }
-  context.out.print(result, render_set);
   return kExitOk;
 }
 
@@ -181,12 +115,7 @@ int watch(const Context& context, const WatchOptions& options) {
 void add_reads(Commands& commands) {
   commands.add("ls", "List the latest version of every set", ls);
 
-  auto getting = commands.add("get", "Show a set's latest version, or the one named", get);
-  getting.app.add_option("set", getting.options.set, "NAME or NAME@VERSION")->required();
-  getting.app.add_flag("-l,--long", getting.options.all_ranks,
-                       "A line for each rank: its process, node, label and contact");
-  getting.app.add_option("--ranks", getting.options.ranks, "Such lines for these ranks only")
-      ->type_name("RANGES");
+  add_get(commands);
 
   auto watching = commands.add("watch", "Print each new version, until the job ends", watch);
   watching.app.add_option("names", watching.options.names, "Only these sets");

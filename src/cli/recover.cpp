@@ -33,6 +33,10 @@ Failure give_up(const admin::Status& status, Duration limit) {
     return {PSET_TIMED_OUT,
             "the job has a quorum again, but this daemon was not admitted within {}", after};
   }
+  if (status.answering == 0) {
+    return {PSET_TIMED_OUT, "no count of the daemons ended within {}; give a longer --timeout",
+            after};
+  }
   if (status.answering < majority_of(status.roster_size)) {
     return {PSET_NO_QUORUM, "even a forced recovery needs a majority, and {} of {} answered in {}",
             status.answering, status.roster_size, after};
@@ -52,7 +56,11 @@ int recover(const Context& context, const RecoverOptions& options) {
         "again. If the daemons can't be brought back, repeat this with {}",
         kRiskFlag);
   }
-  auto [dir, status] = find_job(context.dir);
+  auto [dir, status] = must(find_daemon(context.dir));
+  if (status.job == JobId()) {
+    throw Failure(PSET_NOT_YET, "the daemon in {} has no log; recover from a node that has one",
+                  dir.string());
+  }
   if (status.in_touch) {
     context.out.say({{"forced", false}}, "the job has a quorum; nothing was forced");
     return kExitOk;
@@ -65,7 +73,9 @@ int recover(const Context& context, const RecoverOptions& options) {
     const Duration limit = options.timeout == 0s ? usual_limit(status.settings) : options.timeout;
     if (now - start > limit) throw give_up(status, limit);
     if (now >= tell_at) {
-      progress(fmt::format("{} of {} daemons answer", status.answering, status.roster_size));
+      progress(status.answering == 0
+                   ? "counting the daemons"
+                   : fmt::format("{} of {} daemons answer", status.answering, status.roster_size));
       tell_at = now + kProgressInterval;
     }
     if (now >= repeat_at) {

@@ -28,6 +28,7 @@ Json host_of(const admin::Status& status, std::optional<NodeId> node) {
 // In the terms of the quorum rule, as agreement/quorum.hpp has it.
 std::string what_is_missing(const admin::Status& status) {
   const uint32_t majority = majority_of(status.roster_size);
+  if (status.answering == 0) return "not known yet: no count of the daemons has ended";
   if (status.answering < majority) {
     return fmt::format("{} more must answer: restart them, or mend the network",
                        counted(majority - status.answering, "daemon"));

@@ -1,9 +1,13 @@
 """Commands must act on what was meant, and must not make a broken job look well."""
 
 import os
+import re
 import signal
+import subprocess
+import urllib.request
+from pathlib import Path
 
-from harness import eventually, run_pset
+from harness import ROOT, eventually, run_pset
 from test_cli_operations import crash, has_met
 
 
@@ -65,6 +69,28 @@ def test_drain_and_retire_refuse_to_stop_the_job(job):
     assert "the spares that are left are on drained" in job.pset("status").stdout
 
 
+def test_metrics_count_vacancies_and_usable_spares_and_have_all_that_alerts_need(job):
+    job.json("hold")
+    address = host(job, 1).partition(":")[0]
+    command = Path(f"/proc/{job.daemon_pid(1)}/cmdline").read_text().split("\0")[:-1]
+    job.kill_daemon(1)
+    job.start([*command, "--metrics", f"{address}:9901"], stderr=subprocess.DEVNULL)
+    eventually(lambda: job.status(1).get("good_standing"))
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def scrape():
+        with direct.open(f"http://{address}:9901/metrics") as page:
+            return dict(re.findall(r"^(\w+) (\d+)$", page.read().decode(), re.MULTILINE))
+    assert scrape()["pset_spare_processes"] == "2"
+    job.json("drain", "--force", 0, node=1)
+    metrics = scrape()
+    names = ("vacant_ranks", "spare_processes", "emptied_sets")
+    assert [metrics[f"pset_{name}"] for name in names] == ["2", "0", "0"]
+    assert int(metrics["pset_unusable_spare_processes"]) >= 1
+    rules = (ROOT / "examples/prometheus/alerts.yml").read_text()
+    assert set(re.findall(r"pset_\w+", rules)) <= set(metrics)
+
+
 def test_a_set_that_has_lost_everyone_shows(job):
     job.json("publish", "--on-failure", "shrink", "create", "pool", "ocean/0")
     crash(job, 0)
@@ -88,14 +114,19 @@ def test_dead_repairs_at_once_even_under_a_hold_and_the_history_names_hosts(job)
     assert job.json("dead", 2)["dead"] == "2"
     assert "went silent or died (1)" in report(job)[1]
 
+    live = job.json("get", "coupled@1", "--long")
+    job.json("down")
+    assert job.json("get", "coupled@1", "--long") == live
+    assert job.pset("get", "coupled").returncode == 1
+
 
 def test_recover_follows_a_long_election_timeout_and_says_why_it_gives_up(make_cluster):
     cluster = make_cluster().up(3, None, "--election-timeout", "3s", "--node-timeout", "10s")
     for node in range(3):
         cluster.kill_daemon(node)
     cluster.restart_daemon(0)
-    alone = cluster.pset("recover", "--accept-losing-commits", "--timeout", "500ms")
-    assert alone.returncode == 3 and "needs a majority" in alone.stderr
+    eventually(lambda: "needs a majority, and 1 of 3" in cluster.pset(
+        "recover", "--accept-losing-commits", "--timeout", "500ms").stderr)
     cluster.restart_daemon(1)
     assert cluster.json("recover", "--accept-losing-commits", node=0)["forced"]
     assert cluster.status(0)["good_standing"]
