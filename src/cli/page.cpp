@@ -35,7 +35,8 @@ i.silent { background: #c62828 } i.retired { background: #1c2430 }
 i.coordinator { outline: 2px solid #00796b; z-index: 1 }
 table { border-collapse: collapse; width: 100% } th { color: #566173 }
 td, th { text-align: left; vertical-align: top; padding: 3px 16px 3px 0;
-         border-bottom: 1px solid #dfe4ec } td:first-child, th { white-space: nowrap }
+         overflow-wrap: break-word; border-bottom: 1px solid #dfe4ec }
+td:first-child, th { white-space: nowrap }
 </style>
 )";
 

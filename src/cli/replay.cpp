@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "cli/words.hpp"
 
@@ -64,6 +63,17 @@ std::string author_of(const Change& change) {
 const char* evictor_in(const Change& change) {
   const bool told = std::ranges::count(change.departed, Cause::kNodeDead, &Departed::cause) > 0;
   return told ? kOperator : kCoordinator;
+}
+
+// Of its first rank.
+std::string reason_for(const Move& move, const Reserves& reserves) {
+  for (const VacantRanks& vacant : reserves.vacant) {
+    if (vacant.set.name != move.set) continue;
+    if (std::ranges::count(expand(vacant.ranks), move.ranks[0].first) > 0) {
+      return ": " + why_vacant(vacant);
+    }
+  }
+  return "";
 }
 
 bool moves_ranks(const Change& change) {
@@ -178,22 +188,19 @@ std::string Replay::headline(const Event& event) const {
 
 std::vector<std::string> Replay::effects(const Event& event) const {
   std::vector<std::string> clauses;
-  std::set<std::string> vacated;
-  for (const auto& [set, ranks, from, to, dropped] : moves_in(event)) {
-    const std::string which = name_ranks(set, ranks);
-    if (from && to) {
-      clauses.push_back(fmt::format("{} moved from {} to {}", which, host_of(*from), host_of(*to)));
-    } else if (to) {
-      clauses.push_back(fmt::format("{} went to {}", which, host_of(*to)));
-    } else if (from) {
-      clauses.push_back(fmt::format("{} on {} {}", which, host_of(*from),
-                                    dropped ? "dropped out" : "fell vacant"));
-      if (!dropped) vacated.insert(set);
+  std::optional<Reserves> reserves;  // a survey reads every process
+  for (const Move& move : moves_in(event)) {
+    std::string& clause = clauses.emplace_back(name_ranks(move.set, move.ranks));
+    if (move.to) {
+      clause += move.from ? " moved from " + host_of(*move.from) : " went";
+      clause += " to " + host_of(*move.to);
+      continue;
     }
-  }
-  if (vacated.empty()) return clauses;
-  for (const VacantRanks& vacant : survey_reserves(directory_, event.time).vacant) {
-    if (vacated.contains(vacant.set.name)) clauses.push_back(explain_vacancy(vacant));
+    if (move.from) clause += " on " + host_of(*move.from);
+    clause += move.dropped ? " dropped out" : " fell vacant";
+    if (move.dropped) continue;
+    if (!reserves) reserves = survey_reserves(directory_, event.time);
+    clause += reason_for(move, *reserves);
   }
   return clauses;
 }

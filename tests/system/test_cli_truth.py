@@ -32,6 +32,7 @@ def test_a_job_that_never_recovered_is_reported_so(job):
         "recovered", "recovered", "not repaired"]
     assert "atmosphere rank 1 is vacant: no spare is left" in summary["problems"]
     assert "The job is NOT whole" in html and "worst recovery" not in html
+    assert f"rank 1 on {host(job, 2)} fell vacant: no spare is left" in job.pset("log").stdout
 
     job.start_rank(8, 0)
     eventually(lambda: job.version("coupled") == 5)
