@@ -42,7 +42,7 @@ Machine::Series* Machine::series_for(ClientId client, const World& world) {
     }
     series_.erase(left);
   }
-  return &series_.emplace_back(world, client);
+  return &series_.emplace_back(Series{world, client});
 }
 
 void Machine::closed(ClientId client) {
