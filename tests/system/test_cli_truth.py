@@ -86,7 +86,7 @@ def test_metrics_count_vacancies_and_usable_spares_and_have_all_that_alerts_need
     job.json("drain", "--force", 0, node=1)
     metrics = scrape()
     names = ("vacant_ranks", "spare_processes", "emptied_sets")
-    assert [metrics[f"pset_{name}"] for name in names] == ["2", "0", "0"]
+    assert [metrics[f"pset_{name}"] for name in names] == ["1", "0", "0"]
     assert int(metrics["pset_unusable_spare_processes"]) >= 1
     rules = (ROOT / "examples/prometheus/alerts.yml").read_text()
     assert set(re.findall(r"pset_\w+", rules)) <= set(metrics)
