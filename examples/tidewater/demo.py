@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Runs Tidewater without faults and with them, and compares the results."""
+"""Runs Tidewater, and then an unmodified MPI program, without faults and with them, and compares
+the results."""
 
 import argparse
 import signal
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -13,6 +15,7 @@ NODES = 7
 SPARES = 6
 STEPS = 1500
 LAYOUT = Path(__file__).with_name("layout.toml")
+COUPLED = Path(__file__).resolve().parents[1] / "coupled"
 REBUILT = r"coupled@\d+ runs from step"
 CHECKPOINT = r"checkpoint at step"
 
@@ -67,14 +70,41 @@ def strike(job: LocalJob) -> None:
     job.send(sleeper, signal.SIGCONT)
 
 
-def demonstrate(programs: Path, folder: Path) -> bool:
+def show_tidewater(programs: Path, folder: Path) -> bool:
     say(f"Tidewater without faults: 12 processes and {SPARES} spares on {NODES} nodes")
     with start(programs, folder / "calm", step_ms=0) as job:
         expected = result(job)
     say("The same again, slowed down, with faults")
     with start(programs, folder / "stormy", step_ms=5) as job:
         strike(job)
-        found = result(job)
+        return compare(expected, result(job))
+
+
+def start_coupled(programs: Path, folder: Path, name: str, step_ms: int) -> LocalJob:
+    (restarts := folder / f"{name}-restarts").mkdir()
+    return LocalJob(programs / "pset", folder / f"{name}-state", [
+        "--mpi", "--nodes", "4", "--spare-nodes", "1", "--layout", COUPLED / "layout.toml", "--",
+        "env", "OMPI_MCA_mpi_yield_when_idle=1",  # there may be fewer cores than ranks
+        folder / "coupled", restarts, "80", str(step_ms)], show)
+
+
+def show_mpi(programs: Path, folder: Path) -> bool:
+    say("A Fortran model that knows nothing of pset: 8 MPI ranks on 4 nodes, and a spare node")
+    sources = [COUPLED / f"{name}.f90" for name in ("grid", "restarts", "main")]
+    subprocess.run(["mpif90.openmpi", "-O2", *sources, "-o", "coupled"], cwd=folder, check=True)
+    with start_coupled(programs, folder, "calm", step_ms=0) as job:
+        expected = result(job)
+    say("The same again, slowed down")
+    with start_coupled(programs, folder, "stormy", step_ms=60) as job:
+        job.await_line("checkpoint at step 20")
+        say("Killing node 0, with its daemon, its launcher and ranks 0 and 1")
+        for name in "pid", "launcher.pid":
+            job.send(int((job.state / "node0" / name).read_text()), signal.SIGKILL)
+        job.await_line("starting from step")
+        return compare(expected, result(job))
+
+
+def compare(expected: str, found: str) -> bool:
     say(f"Without faults: {expected}. With faults: {found}. "
         + ("The checksums are equal." if found == expected else "THE CHECKSUMS DIFFER."))
     return found == expected
@@ -86,8 +116,9 @@ def main() -> int:
     programs = parser.parse_args().programs.resolve()
     try:
         with tempfile.TemporaryDirectory(prefix="pset-demo-") as folder:
-            return 0 if demonstrate(programs, Path(folder)) else 1
-    except (JobError, OSError) as error:
+            equal = [act(programs, Path(folder)) for act in (show_tidewater, show_mpi)]
+            return 0 if all(equal) else 1
+    except (JobError, OSError, subprocess.CalledProcessError) as error:
         print(f"demo: {error}", file=sys.stderr)
         return 1
     except KeyboardInterrupt:

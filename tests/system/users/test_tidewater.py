@@ -49,8 +49,9 @@ def test_the_demo():
     demo = subprocess.run([sys.executable, ROOT / "examples/tidewater/demo.py", BIN], text=True,
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=600)
     assert demo.returncode == 0, demo.stdout
-    for text in ["ocean@2", "was evicted, and is back as spare", "The checksums are equal."]:
+    for text in ["ocean@2", "was evicted, and is back as spare", "restarting coupled@"]:
         assert text in demo.stdout
+    assert demo.stdout.count("The checksums are equal.") == 2
 
 
 def test_the_checksum_sees_one_more_step(launch, tmp_path, expected):
