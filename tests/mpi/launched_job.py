@@ -134,7 +134,7 @@ class LaunchedJob(Transcript):
         doze = shlex.quote(str(BIN.parent / "lib/libdoze.so"))
         self.command = ["sh", "-c", f"[ $PSET_WORLD_RANK != {late_rank} ] || "
                         "until [ -e released ]; do sleep 0.01; done; "
-                        f'LD_PRELOAD={doze} exec "$@"', "rank", *map(str, command)]
+                        f'LD_PRELOAD=$LD_PRELOAD:{doze} exec "$@"', "rank", *map(str, command)]
         (self.folder / "hosts").write_text(
             "".join(f"{address_of(index)} rack{index // RACK_SIZE}\n" for index in range(nodes)))
         self.nodes = []
