@@ -1,8 +1,15 @@
 #include "daemon/folder.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+
 #include "daemon/handover.hpp"
 #include "local/job_note.hpp"
+#include "local/tether.hpp"
 #include "local/unix_socket.hpp"
+#include "storage/format.hpp"
 
 namespace pset {
 
@@ -12,6 +19,15 @@ Result<> Folder::claim() {
 
 Result<> Folder::keep_note() const {
   return id_of(options_->dir / kJobNoteName) ? Result<>() : leave_note(*options_);
+}
+
+// Cleaners go by age, and not all respect a lock. A quiet job writes nothing for days.
+void Folder::mark_as_used() const {
+  constexpr std::array<timespec, 2> kAccessed{{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+  for (const std::string_view name : std::initializer_list<std::string_view>{
+           log_format::kFileName, kLockName, kJobNoteName, kTetherFile}) {
+    ::utimensat(AT_FDCWD, (path() / name).c_str(), kAccessed.data(), 0);
+  }
 }
 
 void Folder::adopt_socket(std::string_view name) {
@@ -25,6 +41,7 @@ bool Folder::is_in_place(const Socket& socket) const {
 // A disk without room for the note may still take sockets.
 Result<> Folder::restore(std::vector<NewSocket>& made) {
   if (Result<> locked = lock_.renew(); !locked) return locked;
+  mark_as_used();
   for (Socket& socket : sockets_) {
     if (is_in_place(socket)) continue;
     Result<Descriptor> listener = listen_at(options_->dir, socket.name);

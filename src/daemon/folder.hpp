@@ -26,7 +26,8 @@ class Folder {
   [[nodiscard]] Result<> claim();
   // Takes charge of a socket's file that this daemon has just made.
   void adopt_socket(std::string_view name);
-  // Claims the directory, and adds to `made` a listener for each socket whose file has gone.
+  // Claims the directory, shows cleaners that its files are in use, and adds to `made` a listener
+  // for each socket whose file has gone.
   [[nodiscard]] Result<> restore(std::vector<NewSocket>& made);
   // Those that are still this daemon's.
   void remove_sockets();
@@ -37,6 +38,7 @@ class Folder {
     std::optional<FileId> id;
   };
 
+  void mark_as_used() const;
   [[nodiscard]] Result<> keep_note() const;
   [[nodiscard]] bool is_in_place(const Socket& socket) const;
 

@@ -76,7 +76,7 @@ Result<> DirectoryLock::renew() {
     if (Result<> locked = lock(*directory, dir_); !locked) return locked;
     directory_ = std::move(*directory);
   }
-  const std::filesystem::path path = dir_ / "lock";
+  const std::filesystem::path path = dir_ / kLockName;
   if (leads_to(path, file_)) return {};
   Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return fail_errno("open " + path.string(), PSET_BAD_ARGUMENT);

@@ -11,6 +11,8 @@
 
 namespace pset {
 
+constexpr std::string_view kLockName = "lock";
+
 // A device and an inode. No other file can get them while this one is open.
 using FileId = std::pair<dev_t, ino_t>;
 [[nodiscard]] std::optional<FileId> id_of(const std::filesystem::path& path);

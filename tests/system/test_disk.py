@@ -119,6 +119,14 @@ def test_a_stalled_stderr_holds_up_no_election(job):
                            for node in others))
 
 
+def test_an_idle_daemons_files_do_not_age(job):
+    job.begin()
+    files = [job.node(0) / name for name in ("log", "lock", "job", "tethers")]
+    for file in files:
+        os.utime(file, (0, 0))
+    eventually(lambda: all(file.stat().st_atime > 0 for file in files))
+
+
 def remove_folder(folder):
     folder.rename(folder.with_suffix(".gone"))  # in one step, so the daemon does not refill it
     shutil.rmtree(folder.with_suffix(".gone"))
