@@ -73,8 +73,11 @@ def restart(folder: Path, program: Path, ranks: int) -> Sample:
     (folder / "finish").touch()
     await_condition(lambda: not run(folder, "squeue", "--noheader"))
     history = run(folder, "pset", "log", "--dir", f"pset-{job}.0")
-    verdict = next(line for line in history.splitlines() if "world@2" in line).split()[0]
-    return last_world(output.read_text(), ranks, datetime.datetime.fromisoformat(verdict).timestamp())
+    # The first entry that names the node: its processes' deaths, or the version that replaces them.
+    verdict = next(line for line in history.splitlines()
+                   if "world@2" in line or re.search(f"nid00{VICTIM}: process", line)).split()[0]
+    start = datetime.datetime.fromisoformat(verdict).timestamp()
+    return last_world(output.read_text(), ranks, start)
 
 
 def start_afresh(folder: Path, program: Path, ranks: int, launcher: str) -> Sample:
@@ -85,9 +88,14 @@ def start_afresh(folder: Path, program: Path, ranks: int, launcher: str) -> Samp
     return last_world(output, ranks, float(output.split()[0]))
 
 
+TOPOLOGY = "/run/slurm/topology.xml"
+# What pset launch gives its ranks on a node like these, to shorten MPI_Init.
+SHORTCUTS = (f"HWLOC_XMLFILE={TOPOLOGY} HWLOC_THISSYSTEM=1 UCX_MEM_EVENTS=no "
+             "OMPI_MCA_mtl=^psm,psm2,ofi OMPI_MCA_btl=^ofi,openib,uct,usnic")
 LAUNCHERS = {
-    "mpich": {"srun": "srun --mpi=pmi2", "mpiexec": "mpiexec.mpich"},
-    "openmpi": {"srun": "srun --mpi=pmix",
+    "mpich": {"srun": "srun --mpi=pmi2", "srun+": f"{SHORTCUTS} srun --mpi=pmi2",
+              "mpiexec": "mpiexec.mpich"},
+    "openmpi": {"srun": "srun --mpi=pmix", "srun+": f"{SHORTCUTS} srun --mpi=pmix",
                 "mpiexec": "mpiexec.openmpi --allow-run-as-root --bind-to none"},
 }
 
@@ -116,6 +124,7 @@ def main() -> None:
     parser.add_argument("--ranks", nargs="+", type=int, choices=range(4, 65, 4), default=[16, 64])
     parser.add_argument("--rounds", type=int, default=5)
     options = parser.parse_args()
+    run(ROOT, "lstopo-no-graphics", TOPOLOGY)
     print("library  ranks way       to main MPI_Init    total  least   most  (ms; medians first)")
     for library in options.libraries:
         for ranks in options.ranks:

@@ -205,6 +205,21 @@ def test_a_warning_signal_and_a_pause_cost_nothing(submit):
     job.await_status(r"running.*spares left +2")
     job.pset("end")
     assert job.exit_status() == 0
+    assert "coupled@2" not in job.history()
+
+
+def test_a_resume_that_reaches_one_node_late_costs_nothing(submit):
+    job = submit("-w nid00[1-5]", "job.sbatch", "four.toml", *WORKER, tasks=1)
+    job.await_status(r"spares left +1")
+    run("scontrol", "suspend", job.id)
+    time.sleep(6)  # Slurm takes 2 s from SIGTSTP to SIGSTOP
+    late = int(Path("/run/slurm/slurmd-nid003.pid").read_text())
+    os.kill(late, signal.SIGSTOP)
+    run("scontrol", "resume", job.id)
+    time.sleep(2.5)
+    os.kill(late, signal.SIGCONT)
+    job.await_status("running.*stragglers +none")
+    assert job.pset("get", "coupled").startswith("coupled@1:")
 
 
 def test_a_daemon_that_crashes_is_started_again(submit):
