@@ -21,7 +21,7 @@ uint32_t ip_in(const sockaddr* address) {
 Ips usable(Ips ips) {
   if (!std::ranges::all_of(ips, is_loopback)) std::erase_if(ips, is_loopback);
   std::ranges::sort(ips);
-  ips.erase(std::ranges::unique(ips).begin(), ips.end());
+  ips.erase(std::unique(ips.begin(), ips.end()), ips.end());
   return ips;
 }
 

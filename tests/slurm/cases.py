@@ -276,7 +276,8 @@ def test_mpi_outlives_an_idle_node_and_a_busy_one_and_then_goes_on_with_an_added
 
 
 def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
-    job = submit("-N 3 -w nid001", "job.sbatch", "--mpi", "three.toml", model, tasks=1, PSET_STALL="2s")
+    job = submit("-N 3 -w nid001", "job.sbatch", "--mpi", "three.toml", model, tasks=1,
+                 PSET_STALL="2s")
     job.await_output("model: checkpoint")
     set_down(job.await_output(r"model: runs from step 0 .* (nid\d+)"))
     job.await_output("model: runs from step [1-9]")
