@@ -11,7 +11,7 @@
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/job_log.hpp"
-#include "cli/lookout.hpp"
+#include "cli/remote_log.hpp"
 
 namespace pset::cli {
 namespace {
@@ -73,7 +73,7 @@ class NodeWatch {
     if (status && status->ended) return {status->ended};
     if (status) learn_from(*status);
     if (status && status->in_touch) {
-      lookout_.reset();
+      remote_.reset();
       std::this_thread::sleep_for(kLookInterval);
       return {.hindrance = hindrance_in(*status)};
     }
@@ -112,7 +112,7 @@ class NodeWatch {
   void learn_from(const admin::Status& status) {
     if (status.job == JobId()) return;
     job_ = status.job;
-    // The lookout must not miss the entries that add seats.
+    // The remote log must not miss the entries that add seats.
     if (status.roster_size != std::exchange(voters_, status.roster_size)) peers_.clear();
     for (const admin::Seat& seat : status.roster) {
       if (!seat.retired) peers_.push_back(seat.host.address);
@@ -145,15 +145,15 @@ class NodeWatch {
 
   // `lost` is what to say if no daemon is there either.
   Sight look_elsewhere(const std::optional<Error>& lost) {
-    if (!lookout_ && note_ && !peers_.empty() && fs::exists(note_->key_file)) {
-      lookout_.emplace(*note_, job_, peers_, known_);
+    if (!remote_ && note_ && !peers_.empty() && fs::exists(note_->key_file)) {
+      remote_.emplace(*note_, job_, peers_, known_);
     }
-    if (!lookout_) {
+    if (!remote_) {
       std::this_thread::sleep_for(kLookInterval);
       return {.lost = lost};
     }
-    const bool alive = lookout_->watch(kLookInterval);
-    return {lookout_->end(), alive ? std::nullopt : lost};
+    const bool alive = remote_->watch(kLookInterval);
+    return {remote_->end(), alive ? std::nullopt : lost};
   }
 
   fs::path dir_;
@@ -163,7 +163,7 @@ class NodeWatch {
   std::vector<Address> peers_;
   Index known_;  // no entry up to it ends the job
   LogStamp log_stamp_;
-  std::optional<Lookout> lookout_;
+  std::optional<RemoteLog> remote_;
 };
 
 int wait(const Context& context, const WaitOptions& options) {

@@ -13,11 +13,11 @@
 namespace pset::cli {
 
 // It pulls entries as a joining daemon would, but asks for no seat.
-class Lookout final : private Transport::Receiver {
+class RemoteLog final : private Transport::Receiver {
  public:
   // `peers` are some of the job's daemons; entries up to `known` need not be fetched.
-  Lookout(const JobNote& note, JobId job, std::vector<Address> peers, Index known);
-  ~Lookout() override;
+  RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers, Index known);
+  ~RemoteLog() override;
 
   // Asks a few daemons, and listens for this long. True if there is still one: it has answered, or
   // its kernel has taken the call, as that of a paused daemon does.

@@ -1,4 +1,4 @@
-#include "cli/lookout.hpp"
+#include "cli/remote_log.hpp"
 
 #include <algorithm>
 
@@ -33,7 +33,7 @@ Address with_free_port(Address address) {
 
 }  // namespace
 
-Lookout::Lookout(const JobNote& note, JobId job, std::vector<Address> peers, Index known)
+RemoteLog::RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers, Index known)
     : job_(job), peers_(std::move(peers)), known_(known) {
   const Identity self{with_free_port(note.address), must(load_key(note.key_file)),
                       note.identity.digests()};
@@ -42,14 +42,14 @@ Lookout::Lookout(const JobNote& note, JobId job, std::vector<Address> peers, Ind
   timer_ = make_handle(&loop_, this, uv_timer_init);
 }
 
-Lookout::~Lookout() {
+RemoteLog::~RemoteLog() {
   transport_.reset();
   timer_.reset();
   uv_run(&loop_, UV_RUN_DEFAULT);
   uv_loop_close(&loop_);
 }
 
-bool Lookout::watch(Duration time) {
+bool RemoteLog::watch(Duration time) {
   const Time start = current_time();
   answered_ = false;
   // Neighbours in the list share a rack, and fail together.
@@ -71,12 +71,12 @@ bool Lookout::watch(Duration time) {
          });
 }
 
-void Lookout::ask(Time now, Address peer) {
+void RemoteLog::ask(Time now, Address peer) {
   unanswered_.emplace(peer, now);
   transport_->send(now, peer, encode(Message{job_, Pull{known_, known_}}));
 }
 
-void Lookout::on_message(Time now, Address from, std::string_view body) {
+void RemoteLog::on_message(Time now, Address from, std::string_view body) {
   const Result<Message> message = decode<Message>(body);
   const auto* pulled = message ? std::get_if<Pulled>(&message->body) : nullptr;
   if (pulled == nullptr || message->job != job_) return;
@@ -91,9 +91,9 @@ void Lookout::on_message(Time now, Address from, std::string_view body) {
   if (pulled->more && known_ != before) ask(now, from);
 }
 
-void Lookout::on_link_lost(Time /*now*/, Address peer) { unanswered_.erase(peer); }
+void RemoteLog::on_link_lost(Time /*now*/, Address peer) { unanswered_.erase(peer); }
 
-void Lookout::learn(const Entry& entry) {
+void RemoteLog::learn(const Entry& entry) {
   known_ = known_.next();
   if (entry.roster) {
     for (const NewSeat& seat : entry.roster->added) add_once(peers_, seat.host.address);
