@@ -60,7 +60,8 @@ launch::Program parse_program(const std::string& text) {
     throw Failure(PSET_BAD_ARGUMENT, "--program takes SET=COMMAND, not {:?}", text);
   }
   must(check_name(text.substr(0, mark)));
-  return {text.substr(0, mark), {"/bin/sh", "-c", text.substr(mark + 1)}};
+  const std::string command = text.substr(mark + 1);
+  return {text.substr(0, mark), {"/bin/sh", "-c", command}, command.substr(0, command.find(' '))};
 }
 
 }  // namespace
@@ -97,8 +98,8 @@ std::vector<launch::Program> LaunchFlags::all_programs(
   std::vector<launch::Program> all;
   std::ranges::transform(programs, std::back_inserter(all), parse_program);
   if (!program.empty()) {
-    must(launch::check_program(program[0]));
-    all.push_back({"", program});
+    must(launch::find_program(program[0]));
+    all.push_back({"", program, program[0]});
   }
   if (all.empty()) throw Failure(PSET_BAD_ARGUMENT, "give a program after --, or --program");
   return all;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "launch/environment.hpp"
+#include "launch/libraries.hpp"
 #include "local/admin.hpp"
 
 namespace pset::launch {
@@ -27,7 +28,8 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, std::deque<Event>& 
       relay_(relay),
       events_(events),
       ranks_(scratch.sessions()),
-      needs_pmix_(!plan.pmix_helper.empty()) {
+      needs_pmix_(!plan.pmix_helper.empty()),
+      pmix_library_(modern_pmix_of(plan.programs)) {
   prepare();
 }
 
@@ -103,7 +105,8 @@ void Crew::prepare() {
   if (next_) return;
   next_ = {scratch_.make_folder()};
   if (!needs_pmix_) return;
-  if (auto helper = PmixHelper::start(plan_.pmix_helper, next_->folder, relay_.own_errors())) {
+  if (auto helper =
+          PmixHelper::start(plan_.pmix_helper, next_->folder, pmix_library_, relay_.own_errors())) {
     next_->helper = std::move(*helper);
   } else {
     events_.emplace_back(Unfit{helper.error().message});

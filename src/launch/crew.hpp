@@ -61,6 +61,7 @@ class Crew {
   std::optional<Voyage> present_;
   std::vector<std::filesystem::path> litter_;
   bool needs_pmix_;
+  std::string pmix_library_;
 };
 
 }  // namespace pset::launch

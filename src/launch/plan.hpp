@@ -14,6 +14,7 @@ constexpr uint32_t kMaxSlots = 1024;
 struct Program {
   std::string set;  // empty for the ranks that no earlier program has taken
   std::vector<std::string> arguments;
+  std::string file;  // the first word of the user's command
 };
 
 struct Plan {

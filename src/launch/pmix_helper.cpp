@@ -8,11 +8,16 @@ namespace pset::launch {
 
 Result<std::unique_ptr<PmixHelper>> PmixHelper::start(const std::filesystem::path& program,
                                                       const std::filesystem::path& folder,
-                                                      int errors) {
+                                                      const std::string& preload, int errors) {
   std::unique_ptr<PmixHelper> helper(new PmixHelper);
   return helper->connection_.open()
       .and_then([&](const Descriptor& end) {
-        return spawn({.arguments = {program, folder}, .descriptors = {end.get(), errors, errors}});
+        Command command{.arguments = {program, folder}, .descriptors = {end.get(), errors, errors}};
+        if (!preload.empty()) {
+          command.arguments.emplace_back(kSameLibraryFlag);
+          command.variables["LD_PRELOAD"] = preload;
+        }
+        return spawn(command);
       })
       .map([&](pid_t pid) {
         helper->pid_ = pid;

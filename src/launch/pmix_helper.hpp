@@ -12,9 +12,11 @@ namespace pset::launch {
 
 class PmixHelper {
  public:
-  // It keeps its files in `folder`, and complains to `errors`.
+  // It keeps its files in `folder`, and complains to `errors`. `preload` is what modern_pmix_of()
+  // found.
   [[nodiscard]] static Result<std::unique_ptr<PmixHelper>> start(
-      const std::filesystem::path& program, const std::filesystem::path& folder, int errors);
+      const std::filesystem::path& program, const std::filesystem::path& folder,
+      const std::string& preload, int errors);
   PmixHelper(const PmixHelper&) = delete;
   PmixHelper& operator=(const PmixHelper&) = delete;
   // Kills it. Our owner reaps it, like any child.

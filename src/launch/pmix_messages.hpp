@@ -11,6 +11,9 @@
 
 namespace pset::launch {
 
+// On pset-pmix's command line: the ranks load the same libpmix, of version 5 or later.
+constexpr std::string_view kSameLibraryFlag = "--same-library";
+
 // The node's hardware as hwloc describes it. A launcher's first pset-pmix writes it, above its
 // world's folder.
 [[nodiscard]] inline std::filesystem::path topology_file(const std::filesystem::path& folder) {

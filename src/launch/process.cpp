@@ -88,15 +88,15 @@ Result<pid_t> spawn(const Command& command) {
   return cannot_run(command.arguments[0], error);
 }
 
-Result<> check_program(const std::string& program) {
+Result<std::string> find_program(const std::string& program) {
   const char* path = std::getenv("PATH");
   const bool searched = program.find('/') == std::string::npos;
   std::istringstream folders(!searched ? "." : path ? path : "/bin:/usr/bin");
   int error = ENOENT;
-  for (std::filesystem::path::string_type folder; std::getline(folders, folder, ':');) {
+  for (std::string folder; std::getline(folders, folder, ':');) {
     const std::filesystem::path file = std::filesystem::path(folder) / program;
     if (access(file.c_str(), F_OK) != 0) continue;
-    if (access(file.c_str(), X_OK) == 0 && !is_directory(file)) return {};
+    if (access(file.c_str(), X_OK) == 0 && !is_directory(file)) return file;
     error = EACCES;
   }
   return cannot_run(program, error);

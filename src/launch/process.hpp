@@ -44,8 +44,8 @@ struct Command {
 // signal blocked.
 [[nodiscard]] Result<pid_t> spawn(const Command& command);
 
-// Fails as spawn() would if there is no such program.
-[[nodiscard]] Result<> check_program(const std::string& program);
+// The file that spawn() would run, or its error.
+[[nodiscard]] Result<std::string> find_program(const std::string& program);
 
 // Blocks SIGCHLD and `signals`, and returns their set. Under nohup, SIGHUP stays ignored. Call it
 // before any thread is started.

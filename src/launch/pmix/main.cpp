@@ -1,5 +1,5 @@
-// pset-pmix FOLDER: a PMIx server for one node's ranks of one world. Only `pset launch` starts it,
-// talks to it on its standard input, and kills it.
+// pset-pmix FOLDER [--same-library]: a PMIx server for one node's ranks of one world. Only `pset
+// launch` starts it, talks to it on its standard input, and kills it.
 #include <hwloc.h>
 #include <pmix_server.h>
 
@@ -115,16 +115,18 @@ void start_server(const std::string& folder) {
                   "PMIx_server_init");
 }
 
-void serve(const std::string& folder) {
+void serve(const std::string& folder, bool same_library) {
   // A scheduler sends these to every process of a job. They are for the ranks.
   for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE}) {
     std::signal(signal, SIG_IGN);
   }
   use_saved_topology(topology_file(folder));
   start_server(folder);
+  // Only libpmix 5's store in shared memory does without the maps.
+  const bool with_maps = !same_library || std::getenv("PMIX_MCA_gds") != nullptr;
   const auto begin = [&](const World& world) {
     shared().world_size = world.size();  // no rank has started yet
-    tell(register_world(world, folder));
+    tell(register_world(world, folder, with_maps));
   };
   Connection launcher{Descriptor(dup(STDIN_FILENO))};
   while (launcher.is_open()) {
@@ -143,8 +145,8 @@ void serve(const std::string& folder) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc != 2 || argv[1][0] != '/') throw std::runtime_error("only pset launch starts this");
-    pset::launch::serve(argv[1]);
+    if (argc < 2 || argv[1][0] != '/') throw std::runtime_error("only pset launch starts this");
+    pset::launch::serve(argv[1], argc > 2 && argv[2] == pset::launch::kSameLibraryFlag);
   } catch (const std::exception& error) {
     fmt::print(stderr, "pset-pmix: {}\n", error.what());
   }

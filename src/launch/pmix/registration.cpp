@@ -41,7 +41,7 @@ void add_maps(InfoList& job, const World& world) {
   job.add(PMIX_PROC_MAP, map, PMIX_REGEX);
 }
 
-InfoList describe(const World& world, const std::string& folder) {
+InfoList describe(const World& world, const std::string& folder, bool with_maps) {
   InfoList job;
   job.add(PMIX_JOBID, world.name())
       .add(PMIX_JOB_SIZE, world.size())
@@ -54,7 +54,7 @@ InfoList describe(const World& world, const std::string& folder) {
       .add(PMIX_TMPDIR, folder)
       .add(PMIX_NSDIR, folder)
       .add_flag(PMIX_TDIR_RMCLEAN);
-  add_maps(job, world);
+  if (with_maps) add_maps(job, world);
   uint16_t position = 0;
   for (const LocalRank& rank : world.local) {
     job.add(PMIX_PROC_DATA, InfoList()
@@ -92,8 +92,8 @@ std::string host_name() {
   return name.data();
 }
 
-Registered register_world(const World& world, const std::string& folder) {
-  const pmix_data_array_t job = describe(world, folder).to_array();
+Registered register_world(const World& world, const std::string& folder, bool with_maps) {
+  const pmix_data_array_t job = describe(world, folder, with_maps).to_array();
   pmix_nspace_t name{};
   world.name().copy(name, PMIX_MAX_NSLEN);
   require_success(

@@ -6,7 +6,9 @@
 namespace pset::launch {
 
 [[nodiscard]] std::string host_name();
-// `folder` is for the ranks' files.
-[[nodiscard]] Registered register_world(const World& world, const std::string& folder);
+// `folder` is for the ranks' files. The maps, of which ranks each node has, cost 0.2 s and hundreds
+// of megabytes at 40,000 ranks.
+[[nodiscard]] Registered register_world(const World& world, const std::string& folder,
+                                        bool with_maps);
 
 }  // namespace pset::launch
