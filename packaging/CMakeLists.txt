@@ -65,8 +65,8 @@ if(PROJECT_IS_TOP_LEVEL)
   set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "agreed, versioned process sets for parallel jobs")
   set(CPACK_PACKAGE_DESCRIPTION
       "Keeps one directory of named process sets for a job whose processes crash,
-stall or join from a spare pool. Holds the daemon, the pset command, and the
-library for C, C++, Fortran and Python.")
+stall or join from a spare pool. Holds the daemon, the pset command with its
+launcher for MPI programs, and the library for C, C++, Fortran and Python.")
   set(CPACK_STRIP_FILES ON)
   set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
   set(CPACK_DEBIAN_PACKAGE_SECTION science)

@@ -13,12 +13,18 @@ namespace {
 constexpr Duration kFirstLook = std::chrono::milliseconds(10);
 constexpr Duration kLookInterval = std::chrono::milliseconds(500);
 
-// A file is read from its start by each world.
-int input_for(const LocalRank& rank) {
-  if (rank.rank != 0) return -1;
-  lseek(STDIN_FILENO, 0, SEEK_SET);
-  return STDIN_FILENO;
+// Each world reads a file from where our own input stands. Not by seeking: our parent shares that.
+Descriptor reopen_input() {
+  struct stat status {};
+  if (fstat(STDIN_FILENO, &status) != 0 || !S_ISREG(status.st_mode)) {
+    return Descriptor(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
+  }
+  Descriptor file(open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
+  lseek(file.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
+  return file;
 }
+
+pid_t pid_of(const PmixHelper* helper) { return helper != nullptr ? helper->pid() : 0; }
 
 }  // namespace
 
@@ -34,11 +40,15 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, std::deque<Event>& 
 }
 
 void Crew::start(const World& world, const Descriptor& world_file) {
+  if (next_ && next_->helper && !next_->helper->wake()) {
+    litter_.push_back(next_->folder);
+    next_.reset();
+  }
   prepare();
-  Berth berth = std::exchange(next_, std::nullopt).value_or(Berth());
-  Voyage& voyage = present_.emplace(Voyage{world, world_file, berth.folder});
+  Kit kit = std::exchange(next_, std::nullopt).value_or(Kit());
+  Part& part = present_.emplace(Part{world, world_file, kit.folder});
   if (Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, world.stamp})) {
-    voyage.wire_up.emplace(world, std::move(*fence), std::move(berth.helper), events_);
+    part.wire_up.emplace(world, std::move(*fence), std::move(kit.helper), events_);
   } else {
     events_.emplace_back(Unfit{fence.error().message});
   }
@@ -78,8 +88,8 @@ void Crew::serve(Time now) {
     if (events_.empty() && wire_up->is_ready() && !present_->stopped) start_ranks(now);
     return;
   }
-  const std::array spared{scratch_.janitor(), wire_up ? wire_up->helper_pid() : 0,
-                          next_ && next_->helper ? next_->helper->pid() : 0};
+  const std::array spared{scratch_.janitor(), pid_of(wire_up ? wire_up->helper() : nullptr),
+                          pid_of(next_ ? next_->helper.get() : nullptr)};
   if (ranks_.clear(spared)) {
     litter_.push_back(present_->folder);
     present_.reset();
@@ -118,7 +128,6 @@ void Crew::start_ranks(Time now) {
   present_->started = present_->looked = now;
   for (size_t position = 0; position < present_->world.local.size(); ++position) {
     if (const Result<> started = start_rank(position); !started) {
-      constexpr int kNotFound = 127;
       relay_.say(started.error().message);
       events_.emplace_back(RankExited{present_->world.local[position].rank, kNotFound});
       return;
@@ -130,10 +139,11 @@ Result<> Crew::start_rank(size_t position) {
   const World& world = present_->world;
   const LocalRank& rank = world.local[position];
   const Relay::Outlets outlets = relay_.assign(rank.slot, rank.rank);
+  const Descriptor input = rank.rank == 0 ? reopen_input() : Descriptor();
   Command command{
       .arguments = plan_.programs[rank.program].arguments,
       .variables = variables_for(plan_, world, rank, present_->folder, present_->world_file),
-      .descriptors = {input_for(rank), outlets.output, outlets.errors}};
+      .descriptors = {input.get(), outlets.output, outlets.errors}};
   return present_->wire_up->connect(position, command).and_then([&](const Descriptor& /*socket*/) {
     return ranks_.start(command);
   });
@@ -143,6 +153,7 @@ void Crew::look(Time now) {
   // Time in which we did not run, as when the whole job is suspended, counts against nobody.
   const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
   if (present_->stopped) return;
+  if (const PmixHelper* helper = present_->wire_up->helper()) helper->wake();
   const World& world = present_->world;
   const auto is_silent = [&](size_t position) {
     return world.size() > 1 && present_->wire_up->stage(position) == Stage::kUnknown;

@@ -30,11 +30,11 @@ class Crew {
 
  private:
   // What is made for a world before it is known.
-  struct Berth {
+  struct Kit {
     std::filesystem::path folder;
     std::unique_ptr<PmixHelper> helper;
   };
-  struct Voyage {
+  struct Part {
     const World& world;
     const Descriptor& world_file;
     std::filesystem::path folder;
@@ -57,8 +57,8 @@ class Crew {
   Relay& relay_;
   std::deque<Event>& events_;
   Ranks ranks_;
-  std::optional<Berth> next_;
-  std::optional<Voyage> present_;
+  std::optional<Kit> next_;
+  std::optional<Part> present_;
   std::vector<std::filesystem::path> litter_;
   bool needs_pmix_;
   std::string pmix_library_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include "base/overloaded.hpp"
@@ -108,6 +109,10 @@ Result<int> run_launcher(const Plan& plan) {
   const sigset_t held = hold_signals({SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2});
   Descriptor signals(signalfd(-1, &held, SFD_NONBLOCK | SFD_CLOEXEC));
   prctl(PR_SET_CHILD_SUBREAPER, 1);
+  rlimit files{};  // each slot takes five
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
   forget_other_managers();
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
     return Scratch::open(plan.dir, plan.slots).and_then([&](std::unique_ptr<Scratch> scratch) {

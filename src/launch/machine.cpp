@@ -10,9 +10,6 @@ namespace {
 
 using Kind = Ending::Kind;
 
-constexpr int kCannotExecute = 126;
-constexpr int kNotFound = 127;
-
 // A wrapper script passes on its child's death by a signal as a status.
 bool is_signal(int status) { return status > status_for(0) && status <= status_for(SIGSYS); }
 
@@ -47,8 +44,7 @@ void Machine::on(Met& met) {
     effects_.emplace_back(EndJob{*end});
     return;
   }
-  const bool same_shape = worlds_ > 0 && met.world.shape == world_.shape;
-  const std::string cause = cause_of(met, same_shape);
+  const std::string cause = cause_of(met, has_same_members(met.world));
   world_ = std::move(met.world);
   ++worlds_;
   phase_ = Phase::kRunning;
@@ -63,7 +59,7 @@ void Machine::on(Met& met) {
 
 std::optional<End> Machine::judge(const Met& met) {
   if (met.world.checkpoint != world_.checkpoint) crashes_.note_progress();
-  if (worlds_ == 0 || met.world.shape != world_.shape) return std::nullopt;
+  if (!has_same_members(met.world)) return std::nullopt;
   const Ending& least = met.least;
   const std::string what = fmt::format("{} {}", met.culprit, least.describe());
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
@@ -77,7 +73,7 @@ std::optional<End> Machine::judge(const Met& met) {
 
 void Machine::on(const RankExited& exited) {
   if (!has_ranks() || exit_status_) return;
-  if (never_ran(exited) && worlds_ == 1 && world_.restarts > 0) {
+  if (never_ran(exited) && is_newcomer()) {
     return on(Unfit{
         fmt::format("rank {} could not start here, with status {}", exited.rank, exited.status)});
   }
@@ -93,6 +89,7 @@ void Machine::on(const RankExited& exited) {
 
 void Machine::on(const RankFailed& failed) {
   if (!has_ranks() || exit_status_) return;
+  if (failed.kind == Kind::kServerLost && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
   // What a rank dies of after it has aborted is no news.
   if (ending_.is_failure() && ending_.rank == failed.rank) return;
   note(failed.kind, failed.rank, failed.status);
@@ -155,6 +152,13 @@ void Machine::on(Tick /*tick*/) {
     quit();
   }
 }
+
+bool Machine::has_same_members(const World& next) const {
+  return worlds_ > 0 && next.restarts == world_.restarts + 1 && next.shape == world_.shape;
+}
+
+// The program has run elsewhere, so if it can't start here, the fault is this node's.
+bool Machine::is_newcomer() const { return worlds_ == 1 && world_.restarts > 0; }
 
 bool Machine::has_ranks() const { return phase_ >= Phase::kRunning && phase_ <= Phase::kKilling; }
 

@@ -137,10 +137,10 @@ class Machine {
  private:
   enum class Phase : uint8_t {
     kWaiting,   // for a meeting, with no ranks
-    kRunning,   //
+    kRunning,   // until all have exited
     kStopped,   // the ranks are, until a majority confirms their world
     kAsked,     // the ranks have been asked to exit
-    kKilling,   //
+    kKilling,   // until all are gone
     kDeciding,  // the job's end is on its way to the log
     kOver
   };
@@ -156,6 +156,8 @@ class Machine {
   void on(Signalled signalled);
   void on(Tick);
 
+  [[nodiscard]] bool has_same_members(const World& next) const;
+  [[nodiscard]] bool is_newcomer() const;
   [[nodiscard]] bool has_ranks() const;
   [[nodiscard]] bool is_spokesman() const;
   [[nodiscard]] std::optional<End> judge(const Met& met);

@@ -26,6 +26,10 @@ Result<std::unique_ptr<PmixHelper>> PmixHelper::start(const std::filesystem::pat
       });
 }
 
-PmixHelper::~PmixHelper() { syscall(SYS_pidfd_send_signal, handle_.get(), SIGKILL, nullptr, 0); }
+PmixHelper::~PmixHelper() { signal(SIGKILL); }
+
+bool PmixHelper::signal(int number) const {
+  return syscall(SYS_pidfd_send_signal, handle_.get(), number, nullptr, 0) == 0;
+}
 
 }  // namespace pset::launch

@@ -2,6 +2,7 @@
 // deadlock, so each world gets a fresh one, started ahead of time.
 #pragma once
 
+#include <csignal>
 #include <filesystem>
 #include <memory>
 
@@ -24,10 +25,13 @@ class PmixHelper {
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   [[nodiscard]] Connection& connection() { return connection_; }
+  // Lets it go on if somebody has stopped it. False if it has exited and been reaped.
+  bool wake() const { return signal(SIGCONT); }  // NOLINT(modernize-use-nodiscard)
   void send(const ToPmix& message) { connection_.write(Connection::frame(message)); }
 
  private:
   PmixHelper() = default;
+  bool signal(int number) const;  // NOLINT(modernize-use-nodiscard)
 
   pid_t pid_ = 0;
   Descriptor handle_;  // names the process even after it has been reaped

@@ -80,7 +80,7 @@ Result<pid_t> spawn(const Command& command) {
     const int to_parent = fcntl(ends[1], F_DUPFD_CLOEXEC, descriptors.size());
     become(command.outlives_us, parent, descriptors, arguments.data(), environment.data());
     error = errno;
-    _exit(write(to_parent, &error, sizeof error) > 0 ? 127 : 126);
+    _exit(write(to_parent, &error, sizeof error) > 0 ? kNotFound : kCannotExecute);
   }
   close(ends[1]);
   if (pid > 0 && read(report.get(), &error, sizeof error) <= 0) return pid;

@@ -13,6 +13,9 @@
 
 namespace pset::launch {
 
+// A shell's statuses.
+constexpr int kCannotExecute = 126;
+constexpr int kNotFound = 127;
 // As a shell gives it, for a process that a signal killed.
 [[nodiscard]] constexpr int status_for(int signal) { return 128 + signal; }
 // One that exit() can carry, and that is 0 only for 0.

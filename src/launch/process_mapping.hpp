@@ -9,8 +9,8 @@
 
 namespace pset::launch {
 
-// MPICH 4.0 aborts on a longer one.
-constexpr size_t kMaxMappingBytes = 640;
+// MPICH 4.0 takes this much, and aborts on 900 bytes.
+constexpr size_t kMaxMappingBytes = 600;
 
 // Numbers the nodes from 0 in the order of their first ranks. A node that takes over all of
 // another's ranks thus takes its number too, and the mapping stays as short as it was.

@@ -44,6 +44,7 @@ Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& 
 
 void Slots::serve(Time now) {
   pset_acknowledge(observer_.get());
+  if (over_) return;
   // First, since pset_check does not tell the job's end from a new version.
   serve_observer(now);
   if (running_) check();
@@ -177,9 +178,11 @@ void Slots::check() {
 }
 
 void Slots::report_failure(pset_status status, const pset_result& result) {
+  if (is_passing(status)) return;
+  over_ = true;
   if (status == PSET_ENDED) {
     events_.emplace_back(JobEnded{static_cast<int>(result.value), pset_error_message()});
-  } else if (!is_passing(status)) {
+  } else {
     events_.emplace_back(Unfit{pset_error_message()});
   }
 }

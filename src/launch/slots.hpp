@@ -63,6 +63,7 @@ class Slots {
   RequestHandle watch_;
   RequestHandle confirmation_;
   RequestHandle ending_;
+  bool over_ = false;  // no call can succeed any more
   bool confirming_ = false;
   std::optional<End> end_;
   bool running_ = false;  // from a Met until arrive()

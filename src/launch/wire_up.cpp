@@ -124,7 +124,7 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
   const auto speaker = static_cast<Speaker>(parts_.front()[0]);
   parts_.pop_front();
   if (speaker == Speaker::kNone) return;
-  gathered_.push_back(gathered);
+  if (speaker == Speaker::kPmi) gathered_.push_back(gathered);
   FenceOver over;
   for (const fence::Part& part : gathered.parts()) {
     if (part.bytes.starts_with(static_cast<char>(Speaker::kNone))) {

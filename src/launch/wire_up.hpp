@@ -31,10 +31,9 @@ class WireUp {
   // Takes in what the rank said last, and returns how far it came.
   [[nodiscard]] Stage note_exit(size_t position, bool quietly);
   [[nodiscard]] Stage stage(size_t position) const { return stages_[position]; }
-  // Whether every rank has reached MPI_Init, and a fence is over.
-  [[nodiscard]] bool has_fenced() const { return !gathered_.empty(); }
   [[nodiscard]] bool speaks_pmi() const { return speaker_ == Speaker::kPmi; }
-  [[nodiscard]] pid_t helper_pid() const { return helper_ ? helper_->pid() : 0; }
+  // Null if there is none.
+  [[nodiscard]] const PmixHelper* helper() const { return helper_.get(); }
 
  private:
   // The first byte of a node's part of a fence.
@@ -59,9 +58,9 @@ class WireUp {
   std::vector<Connection> connections_;
   std::vector<Stage> stages_;
   Speaker speaker_ = Speaker::kNone;
-  std::optional<uint32_t> without_mpi_;  // a rank that has exited before MPI_Init
-  std::deque<std::string> parts_;        // for our open fences; the first has been given
-  std::vector<fence::Gathered> gathered_;
+  std::optional<uint32_t> without_mpi_;    // a rank that has exited before MPI_Init
+  std::deque<std::string> parts_;          // for our open fences; the first has been given
+  std::vector<fence::Gathered> gathered_;  // which pmi_ points into
 };
 
 }  // namespace pset::launch

@@ -1,6 +1,7 @@
 """pset launch, with shell scripts for ranks."""
 
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -44,6 +45,26 @@ def test_output_comes_in_whole_lines_and_input_goes_to_rank_0(start_world, tmp_p
         f"{rank}: {line} {'' if rank else 'deck'} [1,2]"
         for rank in range(6) for line in range(1, 20001))
     assert sorted(world.errors.read_text().splitlines()) == [f"{rank}: oops" for rank in range(6)]
+
+
+def test_each_world_reads_the_same_input(start_world, tmp_path):
+    (tmp_path / "input").write_text("used\ndeck\n")
+    script = '[ $PSET_WORLD_RANK = 0 ] || exit 0; cat; [ $PSET_RESTARTS = 1 ] || kill -KILL $$'
+    with open(tmp_path / "input", "rb", buffering=0) as deck:
+        deck.read(5)
+        world = start_world(script=script, stdin=deck)
+        assert world.status() == 0 and deck.tell() == 5
+    assert world.output.read_text() == "deck\ndeck\n"
+
+
+def test_a_node_can_have_hundreds_of_slots(start_world):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_NOFILE,
+                           (1024, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+    world = start_world("--nodes", 1, script="echo $PSET_LOCAL_RANK", preexec_fn=limit,
+                        layout='[[set]]\nname = "all"\nranks = "0-255"\n')
+    assert world.status() == 0
+    assert sorted(map(int, world.output.read_text().split())) == list(range(256))
 
 
 @pytest.mark.parametrize("deed, status, words", [

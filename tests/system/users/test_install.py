@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import BIN
+from harness import BIN, ROOT
 
 BUILD = BIN.parent
 
@@ -85,6 +85,15 @@ def test_pkg_config(examples, library, run_main_job, tmp_path, compiler, source,
     assert run_main_job(tmp_path / "program") == 0
 
 
+def test_the_launcher_serves_open_mpi(prefix, examples, tmp_path):
+    output("mpicc.openmpi", ROOT / "tests/system/launch/probe.c", "-o", tmp_path / "probe")
+    (tmp_path / "stop").touch()
+    printed = output(prefix / "bin/pset", "run", "--mpi", "--dir", tmp_path / "state", "--layout",
+                     examples / "one_loop.toml", tmp_path / "probe", tmp_path,
+                     stdin=subprocess.DEVNULL)
+    assert printed.count('"size": 4') == 4
+
+
 def test_python_finds_the_library(prefix, library):
     assert output("/usr/bin/python3", "-c", "import pset; print(pset.Change().create('a', []))",
                   env={"PYTHONPATH": str(prefix / "lib/python3/dist-packages"),
@@ -104,10 +113,11 @@ def test_the_debian_package(tmp_path):
     package, = tmp_path.glob("pset_*.deb")
     depends = output("dpkg-deb", "--field", package, "Depends")
     owned = output("dpkg-query", "--listfiles", *re.findall(r"(?:^|, )([\w.+-]+)", depends))
-    for binary in [BIN / "pset", BIN / "psetd", BUILD / "lib/libpset.so"]:
+    for binary in [BIN / "pset", BIN / "psetd", BIN / "pset-pmix", BUILD / "lib/libpset.so"]:
         for needed in re.findall(r"NEEDED +(\S+)", output("objdump", "-p", binary)):
             assert f"/{needed}\n" in owned
     contents = output("dpkg-deb", "--contents", package)
     for name in ["bin/psetd", "bin/pset", "include/pset.hpp", "libpset.so.0", "libpset.a",
-                 "pset.mod", "dist-packages/pset/py.typed", "man1/pset.1", "pset/copyright"]:
+                 "pset.mod", "dist-packages/pset/py.typed", "man1/pset.1", "pset/copyright",
+                 "bin/pset-pmix"]:
         assert name in contents
