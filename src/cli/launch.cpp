@@ -10,6 +10,7 @@
 #include "cli/local_cluster.hpp"
 #include "cli/observer.hpp"
 #include "launch/launcher.hpp"
+#include "launch/old_mpich.hpp"
 #include "launch/process.hpp"
 
 namespace pset::cli {
@@ -63,6 +64,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.first_rank = options.first_rank.value_or(status.self.value_or(NodeId()).value * plan.slots);
   const std::filesystem::path helper = program_beside_us("pset-pmix");
   if (exists(helper)) plan.pmix_helper = helper;
+  if (launch::uses_old_mpich(plan.programs)) plan.preload = program_beside_us("pset-mpich.so");
   plan.policy.grace = options.grace;
   plan.policy.ride_through = status.settings.node_timeout / 2;
   plan.policy.tells_end = !options.supervised;

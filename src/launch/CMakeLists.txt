@@ -1,5 +1,6 @@
 pset_library(launch pset::static pset_fence Threads::Threads)
 
+add_subdirectory(mpich)
 if(PSET_PMIX)
   add_subdirectory(pmix)
 endif()

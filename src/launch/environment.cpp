@@ -84,6 +84,10 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
                       {"PSET_LOCAL_SIZE", std::to_string(world.local.size())},
                       {"PSET_WORLD_FILE", path_of(world_file)}};
   if (world.checkpoint) variables["PSET_CHECKPOINT"] = std::to_string(*world.checkpoint);
+  if (!plan.preload.empty()) {
+    const char* others = std::getenv("LD_PRELOAD");
+    variables["LD_PRELOAD"] = fmt::format("{}:{}", others ? others : "", plan.preload.string());
+  }
   add_defaults(variables, mpi_defaults(world, folder));
   add_defaults(variables, shortcuts(topology_file(folder)));
   return variables;

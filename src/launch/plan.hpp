@@ -25,6 +25,7 @@ struct Plan {
   uint32_t first_rank = 0;  // in the layout, of slot 0
   std::vector<Program> programs;
   std::filesystem::path pmix_helper;  // empty to serve only PMI-1
+  std::filesystem::path preload;      // a library for every rank, or empty
   bool label = false;
   Policy policy;
   Duration frozen_limit = std::chrono::seconds(5);
