@@ -58,6 +58,14 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting) {
   return "";
 }
 
+// Daemons linger only to pass the end on.
+bool all_know_of_the_end(const std::filesystem::path& state) {
+  return std::ranges::all_of(daemon_directories(state), [](const std::filesystem::path& dir) {
+    const Result<admin::Status> status = admin::call(dir, admin::GetStatus{}, kLookInterval);
+    return status ? status->ended.has_value() : status.error().status == PSET_UNREACHABLE;
+  });
+}
+
 // One job from its launch to its end.
 class Supervisor {
  public:
@@ -182,6 +190,7 @@ class Supervisor {
     const Time start = current_time();
     while (!children_.empty() &&
            current_time() - start < std::max(running_.empty() ? Duration() : grace, kTimeToStop)) {
+      if (running_.empty() && all_know_of_the_end(state_)) return;
       children_.pause(kLookInterval);
       for (const Exit& exit : children_.reap()) note(exit, false);
     }

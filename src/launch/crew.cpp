@@ -34,7 +34,6 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, std::deque<Event>& 
       relay_(relay),
       events_(events),
       ranks_(scratch.sessions()),
-      needs_pmix_(!plan.pmix_helper.empty()),
       pmix_library_(modern_pmix_of(plan.programs)) {
   prepare();
 }
@@ -101,7 +100,7 @@ void Crew::serve(Time now) {
 
 void Crew::tidy() {
   for (const std::filesystem::path& folder : std::exchange(litter_, {})) Scratch::remove(folder);
-  if (present_ && present_->wire_up && present_->wire_up->speaks_pmi()) needs_pmix_ = false;
+  if (present_ && present_->wire_up && present_->wire_up->speaks_pmi()) spoke_pmi_ = true;
   // Not before the ranks have had the cores for their own start.
   constexpr Duration kTimeToSettle = std::chrono::seconds(1);
   if (present_ && present_->looked - present_->started >= kTimeToSettle) prepare();
@@ -114,7 +113,7 @@ Duration Crew::longest_wait(Time now) const {
 void Crew::prepare() {
   if (next_) return;
   next_ = {scratch_.make_folder()};
-  if (!needs_pmix_) return;
+  if (spoke_pmi_ || plan_.pmix_helper.empty()) return;
   if (auto helper =
           PmixHelper::start(plan_.pmix_helper, next_->folder, pmix_library_, relay_.own_errors())) {
     next_->helper = std::move(*helper);
@@ -143,7 +142,7 @@ Result<> Crew::start_rank(size_t position) {
   Command command{
       .arguments = plan_.programs[rank.program].arguments,
       .variables = variables_for(plan_, world, rank, present_->folder, present_->world_file),
-      .descriptors = {input.get(), outlets.output, outlets.errors}};
+      .descriptors = {{0, input.get()}, {1, outlets.output}, {2, outlets.errors}}};
   return present_->wire_up->connect(position, command).and_then([&](const Descriptor& /*socket*/) {
     return ranks_.start(command);
   });
@@ -163,7 +162,8 @@ void Crew::look(Time now) {
     if (look.stopped_for >= plan_.frozen_limit) {
       if (is_held()) return;
       events_.emplace_back(RankFailed{Ending::Kind::kFrozen, rank, status_for(SIGKILL)});
-    } else if (plan_.init_limit != Duration() && look.loaded_for >= plan_.init_limit) {
+    } else if ((look.cut_off && !spoke_pmi_) ||
+               (plan_.init_limit != Duration() && look.loaded_for >= plan_.init_limit)) {
       events_.emplace_back(RankFailed{Ending::Kind::kSingleton, rank});
     }
   }

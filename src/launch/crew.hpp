@@ -60,8 +60,8 @@ class Crew {
   std::optional<Kit> next_;
   std::optional<Part> present_;
   std::vector<std::filesystem::path> litter_;
-  bool needs_pmix_;
   std::string pmix_library_;
+  bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };
 
 }  // namespace pset::launch

@@ -61,9 +61,8 @@ std::string Ending::describe() const {
       return "exited without calling MPI_Init, where other ranks wait for it";
     case Kind::kSingleton:
       return "loaded an MPI library that never called the launcher, as in a world of size 1: the "
-             "library must speak PMI-1 or PMIx, Open MPI needs pset-pmix beside pset, and a "
-             "wrapper "
-             "must pass on the environment and $PMI_FD";
+             "library must speak PMI-1 or PMIx, Open MPI needs pset-pmix beside pset, a wrapper "
+             "must pass on the environment, and MPI_Init must come within --init-limit";
     case Kind::kOtherMpi:
       return "has another kind of MPI library than other ranks";
     case Kind::kTooMuchData:

@@ -17,7 +17,8 @@ constexpr int kFirstModernMinor = 13;  // PMIx 5.0 is libpmix.so.2.13
 std::string libraries_of(const Program& program) {
   const Descriptor listing(memfd_create("ldd", MFD_CLOEXEC));
   const Result<pid_t> pid = find_program(program.file).and_then([&](const std::string& path) {
-    return spawn({.arguments = {"ldd", path}, .descriptors = {-1, listing.get(), -1}});
+    return spawn(
+        {.arguments = {"ldd", path}, .descriptors = {{0, -1}, {1, listing.get()}, {2, -1}}});
   });
   if (pid) waitpid(*pid, nullptr, 0);
   return read_text_file(path_of(listing)).value_or("");

@@ -12,7 +12,8 @@ Result<std::unique_ptr<PmixHelper>> PmixHelper::start(const std::filesystem::pat
   std::unique_ptr<PmixHelper> helper(new PmixHelper);
   return helper->connection_.open()
       .and_then([&](const Descriptor& end) {
-        Command command{.arguments = {program, folder}, .descriptors = {end.get(), errors, errors}};
+        Command command{.arguments = {program, folder},
+                        .descriptors = {{0, end.get()}, {1, errors}, {2, errors}}};
         if (!preload.empty()) {
           command.arguments.emplace_back(kSameLibraryFlag);
           command.variables["LD_PRELOAD"] = preload;

@@ -76,11 +76,17 @@ std::vector<pid_t> family_of(pid_t pid) {
 
 std::vector<pid_t> all_processes() { return numbers_in("/proc"); }
 
-bool has_loaded_mpi(pid_t pid) {
+MpiLibrary mpi_library_of(pid_t pid) {
   const std::string maps = contents_of(fmt::format("/proc/{}/maps", pid));
-  return std::ranges::any_of(
-      std::array{"/libmpi.", "/libmpich", "/libmpi_"},
-      [&](const char* name) { return maps.find(name) != std::string::npos; });
+  const auto has = [&](const char* name) { return maps.find(name) != std::string::npos; };
+  // Open MPI 4 starts a daemon of its own for a world of size 1.
+  if (has("/orted\n")) return MpiLibrary::kCutOff;
+  if (!has("/libmpi.") && !has("/libmpich") && !has("/libmpi_")) return MpiLibrary::kNone;
+  const std::string variables = contents_of(fmt::format("/proc/{}/environ", pid));
+  const bool led =
+      variables.find(has("/libopen-pal") ? "PMIX_NAMESPACE=" : "PMI_FD=") != std::string::npos;
+  // A process that is gone, or in mid-exec, shows none at all.
+  return led || variables.empty() ? MpiLibrary::kLoaded : MpiLibrary::kCutOff;
 }
 
 }  // namespace pset::launch

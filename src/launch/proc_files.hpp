@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <vector>
 
 namespace pset::launch {
@@ -19,6 +20,12 @@ struct ProcessState {
 // The process, and then all its descendants.
 [[nodiscard]] std::vector<pid_t> family_of(pid_t pid);
 [[nodiscard]] std::vector<pid_t> all_processes();
-[[nodiscard]] bool has_loaded_mpi(pid_t pid);
+
+enum class MpiLibrary : uint8_t {
+  kNone,
+  kLoaded,
+  kCutOff  // loaded, and without the variables that would lead it to us
+};
+[[nodiscard]] MpiLibrary mpi_library_of(pid_t pid);
 
 }  // namespace pset::launch

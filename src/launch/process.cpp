@@ -21,21 +21,22 @@ std::vector<std::string> environment_with(const Variables& variables) {
   return with_our_environment(std::move(settings));
 }
 
+int copy_above(const std::map<int, int>& descriptors, int source) {
+  return fcntl(source, F_DUPFD_CLOEXEC, descriptors.rbegin()->first + 1);
+}
+
 // By way of higher numbers, since one's target may be another's source.
-bool renumber(std::vector<int>& descriptors) {
-  const auto count = static_cast<int>(descriptors.size());
-  for (int& number : descriptors) {
-    if (number < 0) number = open("/dev/null", O_RDWR | O_CLOEXEC);
-    number = fcntl(number, F_DUPFD_CLOEXEC, count);
+bool renumber(std::map<int, int>& descriptors) {
+  for (auto& [target, source] : descriptors) {
+    if (source < 0) source = open("/dev/null", O_RDWR | O_CLOEXEC);
+    source = copy_above(descriptors, source);
   }
-  for (int target = 0; target < count; ++target) {
-    if (dup2(descriptors[target], target) < 0) return false;
-  }
-  return true;
+  return std::ranges::all_of(descriptors,
+                             [](const auto& pair) { return dup2(pair.second, pair.first) >= 0; });
 }
 
 // Runs between fork and exec, so it must not allocate. Returns only on failure, with errno set.
-void become(bool outlives_us, pid_t parent, std::vector<int>& descriptors, char** arguments,
+void become(bool outlives_us, pid_t parent, std::map<int, int>& descriptors, char** arguments,
             char** environment) {
   sigset_t none;
   sigemptyset(&none);
@@ -68,7 +69,7 @@ Result<pid_t> spawn(const Command& command) {
   const std::vector<std::string> variables = environment_with(command.variables);
   std::vector<char*> arguments = pointers_to(command.arguments);
   std::vector<char*> environment = pointers_to(variables);
-  std::vector<int> descriptors = command.descriptors;
+  std::map<int, int> descriptors = command.descriptors;
   const pid_t parent = getpid();
   std::array<int, 2> ends{};  // closed by a successful exec; otherwise it carries errno
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
@@ -77,7 +78,7 @@ Result<pid_t> spawn(const Command& command) {
   const pid_t pid = fork();
   int error = errno;
   if (pid == 0) {
-    const int to_parent = fcntl(ends[1], F_DUPFD_CLOEXEC, descriptors.size());
+    const int to_parent = copy_above(descriptors, ends[1]);
     become(command.outlives_us, parent, descriptors, arguments.data(), environment.data());
     error = errno;
     _exit(write(to_parent, &error, sizeof error) > 0 ? kNotFound : kCannotExecute);

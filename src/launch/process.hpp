@@ -38,8 +38,8 @@ using Variables = std::map<std::string, std::string>;
 struct Command {
   std::vector<std::string> arguments;  // the first is looked up in PATH
   Variables variables;                 // on top of our own environment
-  // Ours, to become its 0, 1, 2 and so on. -1 is /dev/null.
-  std::vector<int> descriptors = {-1, STDOUT_FILENO, STDERR_FILENO};
+  // Which of ours each of its descriptors is to be. -1 is /dev/null.
+  std::map<int, int> descriptors = {{0, -1}, {1, 1}, {2, 2}};
   bool outlives_us = false;  // if not, the kernel kills it when we die
 };
 

@@ -45,7 +45,7 @@ std::vector<Ranks::Exited> Ranks::reap() {
     if (rank == ranks_.end()) continue;
     rank->pid = 0;
     const auto position = static_cast<size_t>(rank - ranks_.begin());
-    if (!rank->killed) exits.push_back({position, exit.status, rank->loaded_for.has_value()});
+    if (!rank->killed) exits.push_back({position, exit.status, rank->loaded_mpi});
   }
   return exits;
 }
@@ -69,10 +69,14 @@ std::vector<Ranks::Look> Ranks::look(Duration elapsed, const std::function<bool(
     const std::vector<pid_t> family = family_of(rank.pid);
     time_while(std::ranges::any_of(family, [](pid_t pid) { return state_of(pid).stopped; }),
                rank.stopped_for, elapsed);
-    time_while(wanted(position) && (rank.loaded_for || std::ranges::any_of(family, has_loaded_mpi)),
-               rank.loaded_for, elapsed);
-    looks.push_back(
-        {position, rank.stopped_for.value_or(Duration()), rank.loaded_for.value_or(Duration())});
+    MpiLibrary library = MpiLibrary::kNone;
+    if (wanted(position)) {
+      for (const pid_t pid : family) library = std::max(library, mpi_library_of(pid));
+    }
+    rank.loaded_mpi = rank.loaded_mpi || library != MpiLibrary::kNone;
+    time_while(library != MpiLibrary::kNone, rank.loaded_for, elapsed);
+    looks.push_back({position, rank.stopped_for.value_or(Duration()),
+                     rank.loaded_for.value_or(Duration()), library == MpiLibrary::kCutOff});
   }
   return looks;
 }

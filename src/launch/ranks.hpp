@@ -20,7 +20,8 @@ class Ranks {
   struct Look {
     size_t position = 0;
     Duration stopped_for{};  // some process of it, without a break
-    Duration loaded_for{};   // since it was seen with an MPI library
+    Duration loaded_for{};   // with an MPI library, without a break
+    bool cut_off = false;    // that library can't find us
   };
 
   // The sessions of the running ranks are kept in `sessions`, which has room for all.
@@ -46,6 +47,7 @@ class Ranks {
   struct Rank {
     pid_t pid = 0;  // 0 once it has been reaped
     bool killed = false;
+    bool loaded_mpi = false;  // ever
     std::optional<Duration> stopped_for;
     std::optional<Duration> loaded_for;
   };

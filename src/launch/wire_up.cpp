@@ -21,8 +21,9 @@ WireUp::WireUp(const World& world, fence::Client fence, std::unique_ptr<PmixHelp
 }
 
 Result<Descriptor> WireUp::connect(size_t position, Command& command) {
+  constexpr int kSocketNumber = 40;  // clear of those that wrapper scripts use
   Variables& variables = command.variables;
-  variables["PMI_FD"] = std::to_string(command.descriptors.size());
+  variables["PMI_FD"] = std::to_string(kSocketNumber);
   variables["PMI_RANK"] = std::to_string(world_.local[position].rank);
   variables["PMI_SIZE"] = std::to_string(world_.size());
   if (registered_) {
@@ -32,7 +33,7 @@ Result<Descriptor> WireUp::connect(size_t position, Command& command) {
     }
   }
   Result<Descriptor> end = connections_[position].open();
-  if (end) command.descriptors.push_back(end->get());
+  if (end) command.descriptors[kSocketNumber] = end->get();
   return end;
 }
 

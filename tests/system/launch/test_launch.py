@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 from harness import BIN, PATIENCE_S, eventually, is_running, run_pset, stat_fields
 
-PMI_INIT = "echo cmd=init pmi_version=1 pmi_subversion=1 >&3; read -r _ <&3"
-PMI_BARRIER = "echo cmd=barrier_in >&3; read -r _ <&3"
+PMI_INIT = "echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -r _ <&$PMI_FD"
+PMI_BARRIER = "echo cmd=barrier_in >&$PMI_FD; read -r _ <&$PMI_FD"
 
 
 def is_stopped(pid):
@@ -73,8 +73,9 @@ def test_a_node_can_have_hundreds_of_slots(start_world):
     (PMI_INIT, 1, "exited without calling MPI_Finalize"),
     ("true", 1, "exited without calling MPI_Init")])
 def test_the_programs_own_failure_ends_the_job(start_world, deed, status, words):
-    world = start_world("--nodes", 6, "--spare-nodes", 1, script=(
-        f'if [ $PSET_WORLD_RANK = 4 ]; then {deed}; else {PMI_INIT}; {PMI_BARRIER}; sleep 600; fi'))
+    world = start_world("--nodes", 6, "--spare-nodes", 1, program=[
+        "bash", "-c",
+        f'if [ $PSET_WORLD_RANK = 4 ]; then {deed}; else {PMI_INIT}; {PMI_BARRIER}; sleep 600; fi'])
     assert world.status() == status
     assert f"{status}: rank 4 (atmosphere/0, on node 4) {words}" in world.errors.read_text()
 

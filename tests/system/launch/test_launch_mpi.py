@@ -14,7 +14,8 @@ def shared_files(pid):
 
 
 def test_a_world_lives_through_a_killed_rank_and_a_lost_node(start_world, probe):
-    world = start_world("--spare-nodes", 1, program=[probe, "."])
+    world = start_world("--spare-nodes", 1,
+                        program=["sh", "-c", f"exec 3>log 4>&3; {probe} .; exit $?"])
     first = world.ranks()
     assert {(rank["size"], rank["sum"], rank["neighbours"]) for rank in first} == {(6, 15, 2)}
     litter = set().union(*(shared_files(rank["pid"]) for rank in first))
@@ -42,7 +43,13 @@ def test_mpi_abort_ends_the_job_and_uses_no_spare(start_world, probe):
 
 
 def test_worlds_of_size_one_are_an_error(start_world, probe):
-    world = start_world("--init-limit", "1s",
+    world = start_world("--init-limit", "0",
                         program=["env", "-i", "PATH=/usr/bin", "HOME=.", probe, "."])
     assert world.status() == 1
     assert "never called the launcher, as in a world of size 1" in world.errors.read_text()
+
+
+def test_so_is_a_library_that_never_calls(start_world):
+    world = start_world("--init-limit", "1s", script="LD_PRELOAD=libmpich.so.12 sleep 600")
+    assert world.status() == 1
+    assert "never called the launcher" in world.errors.read_text()
