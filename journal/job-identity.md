@@ -53,7 +53,9 @@ It has two costs. A firewall that opens only 7738 needs `--port`. And a joiner w
 a closed port and gets no refusal that names the cause, so each daemon's first message gives its name.
 
 A daemon stays up to 2.5 s after its job has ended, which is when the next job starts. Its successor
-waits 5 s for the port and the lock.
+waits 5 s for the port and the lock. That wait exposed a worse fault: with no name, the next run has
+the same identity, pulled the ended log from a daemon that was still there, and exited. So an ended job
+ignores empty daemons.
 
 ## Addresses
 

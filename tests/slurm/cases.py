@@ -163,7 +163,7 @@ def test_a_requeued_job_is_a_new_job(submit, expected):
     job = submit("-w nid00[1-3]", "job.sbatch", LAYOUT, *SLOWLY)
     job.await_output("checkpoint at")
     run("scontrol", "requeue", job.id)
-    job.await_output("coupled@1 runs from step 0", count=2)
+    job.await_output("coupled@1 runs from step [1-9]")
     assert job.checksum() == expected
     assert len(set(re.findall(r"job (\w+) has begun", job.output()))) == 2
     assert (job.state(restarts=1) / "log").exists()

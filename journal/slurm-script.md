@@ -1,0 +1,40 @@
+# What the Slurm script has to do itself
+
+All of this was seen on Slurm 22.05, with six `slurmd` in namespaces.
+
+## Leaving nothing, and keeping the history
+
+The script used to copy the log in an exit trap on the first node, and left its folder on every node.
+
+| Option | Outcome |
+| --- | --- |
+| A trap around the daemon on each node | Slurm kills the tasks of a node that is set down with no warning. And to clean up on SIGTERM the daemon must leave then, while the program may be writing its last checkpoint |
+| A last `srun` from the batch script | No step starts once a job is cancelled, or without its first node |
+| **`srun --task-epilog`** | It ran after a normal end, a cancel, SIGKILL and a node set down |
+
+With the epilog the daemon can ignore SIGTERM. Every node copying its log would be 2,500 copies of one
+file, so three do, and the newest stays. The launcher's own janitor dies with a node's other tasks, so
+the epilog also removes its folder in `/dev/shm`.
+
+The epilog can remove the folder before a starved `pset wait` has seen the end. So Slurm's status comes
+from a second `pset wait`, on the saved log. That also keeps the job running until the history is there.
+
+## The first node
+
+We took it that Slurm requeues a job whose batch host fails, and the manual said so. With `--no-kill`
+it does not: it removed the node, and the job ran on with no script and no output, and with nobody to
+end it. The old tests never lost that node. Now the nodes that keep the history ask `squeue` every
+10 s, and requeue the job. Letting it run on would lose no work, but all of its output.
+
+## Word from the scheduler
+
+`srun` prints a line for a node that Slurm has set down. It is no quicker than pset's own verdict on a
+silent node, for which Slurm waits minutes. Its worth is that the node will never be back, so the script
+retires it and does not only declare it dead. Without that, four nodes that lose two have no majority,
+whatever spares they had. The MPI test does just that before it adds nodes.
+
+## Slots
+
+A job's nodes may have different numbers of tasks, and the components of a heterogeneous job usually
+do. In place of parsing `SLURM_TASKS_PER_NODE`, the script starts every task. Each node's first becomes
+the launcher, with its slots and first rank from `SLURM_GTIDS`, and the others exit.
