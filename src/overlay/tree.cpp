@@ -146,9 +146,18 @@ bool Tree::late(Arc arc) const {
 }
 
 uint32_t Tree::working_children(Time now) const {
-  return std::ranges::count_if(branches_, [&](const Branch& branch) {
-    return !branch.late && now < branch.used_at + 2 * patience();
-  });
+  return std::ranges::count_if(branches_,
+                               [&](const Branch& branch) { return is_working(now, branch); });
+}
+
+std::optional<Address> Tree::find_child(Time now, std::span<const Address> except,
+                                        const std::function<bool(NodeId)>& wanted) {
+  for (const Branch& branch : branches_) {
+    if (!is_working(now, branch) || std::ranges::count(except, branch.address) != 0) continue;
+    const auto served = [&](NodeId seat) { return seat != branch.origin && wanted(seat); };
+    if (std::ranges::any_of(members(branch.arc), served)) return branch.address;
+  }
+  return std::nullopt;
 }
 
 void Tree::tick(Time now) {

@@ -6,6 +6,8 @@
 // and any daemon can be the root of the same links.
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -40,6 +42,9 @@ class Tree {
   [[nodiscard]] bool late(Arc arc) const;
   // How many children have been sent a wave lately, and are not late.
   [[nodiscard]] uint32_t working_children(Time now) const;
+  // One of those, but none of `except`, that serves a seat which is `wanted`.
+  [[nodiscard]] std::optional<Address> find_child(Time now, std::span<const Address> except,
+                                                  const std::function<bool(NodeId)>& wanted);
 
   void tick(Time now);
   [[nodiscard]] Time deadline() const;
@@ -62,6 +67,9 @@ class Tree {
   void look_for_relay(Time now, Branch& branch);
   [[nodiscard]] std::span<const NodeId> members(Arc arc);
   [[nodiscard]] Address address_of(NodeId node) const;
+  [[nodiscard]] bool is_working(Time now, const Branch& branch) const {
+    return !branch.late && now < branch.used_at + 2 * patience();
+  }
   [[nodiscard]] Duration patience() const { return patience_.for_reply(); }
 
   const Log& log_;
