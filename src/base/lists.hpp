@@ -1,7 +1,8 @@
-// Short vectors used as sets.
+// Vectors used as short sets, and as queues.
 #pragma once
 
 #include <algorithm>
+#include <iterator>
 #include <vector>
 
 namespace pset {
@@ -12,6 +13,11 @@ bool add_once(std::vector<T>& list, const T& item) {
   const bool fresh = std::ranges::find(list, item) == list.end();
   if (fresh) list.push_back(item);
   return fresh;
+}
+
+template <class T>
+void move_onto(std::vector<T>& target, std::vector<T>& source) {
+  target.insert(target.end(), std::move_iterator(source.begin()), std::move_iterator(source.end()));
 }
 
 }  // namespace pset
