@@ -26,12 +26,19 @@ class Coordinator {
   [[nodiscard]] bool has_quorum(Time now) const {
     return now < quorum_at_ + patience_.for_election();
   }
+  [[nodiscard]] bool was_working(Time now) const {
+    return now < quorum_at_ + 2 * patience_.for_reply();
+  }
   [[nodiscard]] bool must_step_down(Time now) const;
 
   // Only when idle.
   void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
   // `last` says that no more asks are expected, so that the beat need not wait for any.
   void ask(Time now, Ticket ticket, bool last);
+  // Makes a routine beat due now, unless one has gone out since `time`.
+  void beat_after(Time time) {
+    if (routine_beat_at_ < time) routine_beat_at_ = Time::min();
+  }
   // Puts the next routine beat off by up to one interval, so that it won't compete with a repair.
   void make_way(Time now);
   // Takes the tally so far of one of this daemon's waves, which has a quorum.

@@ -42,6 +42,8 @@ void Election::postpone(Time now) {
 void Election::give_way(Time now) {
   after_ = log_.membership().self().value_or(after_);
   postpone(now);
+  // With entries that reach nobody it has the best log, and would win again and again.
+  if (log_.commit() < log_.last()) wait(now + 2 * timeout(), after_);
 }
 
 void Election::wait(Time now, NodeId after) {

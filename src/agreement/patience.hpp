@@ -46,6 +46,7 @@ class Patience {
   [[nodiscard]] Duration for_reply() const;
   // For a coordinator or a candidate: the election timeout, to two and a half.
   [[nodiscard]] Duration for_election() const;
+  [[nodiscard]] Duration ride_through() const { return settings_.ride_through(); }
   // For a kernel that answers no probe: just over the ride-through, to three node timeouts.
   [[nodiscard]] Duration for_kernel() const;
   // For a daemon that is silent or stuck, on a kernel that may be alive.

@@ -27,6 +27,10 @@ class Voter {
   // The job whose census this daemon has lately said yes to, while it has no log.
   [[nodiscard]] std::optional<JobId> reserved_for(Time now) const;
   [[nodiscard]] bool is_vouched_for() const { return vouched_.has_value(); }
+  // Whether it has long had beats, but none of the entries that they tell of.
+  [[nodiscard]] bool is_stuck() const {
+    return progress_.stuck && progress_.term == log_.term() && log_.matched() < progress_.goal;
+  }
 
  private:
   enum class Answer { kYes, kNo, kNotYet, kAbstain };

@@ -35,16 +35,33 @@ Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
   for (const auto& [node, file] : files_) {
     const Time unheard_since = std::max(silence_.unanswered_since(node), file.alive_at);
     if (file.words.empty() || unheard_since == kNever) continue;
-    const bool counted = std::ranges::any_of(
-        file.words, [&](const auto& word) { return word.second.silent >= wait; });
     const bool backed = file.words.size() >= std::min(kWitnesses, able_count - able.test(node));
-    if (counted && backed && now >= unheard_since + wait) {
-      findings.dead.set(node);
-    } else if (silence_.late().test(node)) {
-      findings.suspects.set(node);
+    const Time since = began(file, unheard_since);
+    if (since != kNever && backed && now >= std::max(since, unheard_since) + wait) {
+      const Time needed = since + patience_.ride_through();
+      if (silence_.backed_at() >= needed) {
+        findings.dead.set(node);
+        continue;
+      }
+      findings.beat_after = std::max(findings.beat_after, needed);
     }
+    if (silence_.late().test(node)) findings.suspects.set(node);
   }
   return findings;
+}
+
+// When the silence began, if a witness has counted the whole wait. Of the time before this term
+// only witnesses can tell, and only those who were not cut off from the majority themselves.
+Time Evidence::began(const File& file, Time unheard_since) const {
+  const Time elected_at = silence_.elected_at();
+  Time earliest = kNever;
+  for (const auto& [witness, word] : file.words) {
+    if (word.silent < patience_.for_kernel()) continue;
+    if (unheard_since >= elected_at) return unheard_since;
+    const bool trusted = silence_.first_quorum().test(witness);
+    earliest = std::min(earliest, trusted ? word.at - word.silent : elected_at);
+  }
+  return earliest;
 }
 
 }  // namespace pset

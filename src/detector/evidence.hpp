@@ -18,10 +18,13 @@ class Evidence {
 
   struct Findings {
     Bitmap dead;
-    Bitmap suspects;  // silent to some witness, but not yet shown dead
+    Bitmap suspects;                // silent to some witness, but not yet shown dead
+    Time beat_after = Time::min();  // some verdict lacks only a quorum for a beat from then on
   };
   // A node is dead if one witness has counted the whole wait for a kernel, two more find it silent
-  // now, and neither its daemon nor its kernel has been heard by anyone for as long.
+  // now, and neither its daemon nor its kernel has been heard by anyone for as long. A beat from
+  // beyond the ride-through must have found a quorum: the witnesses may be cut off with this
+  // daemon.
   [[nodiscard]] Findings weigh(Time now, const Bitmap& roster);
 
  private:
@@ -35,6 +38,7 @@ class Evidence {
   };
 
   void forget_old(Time now);
+  [[nodiscard]] Time began(const File& file, Time unheard_since) const;
 
   const Silence& silence_;
   Patience& patience_;

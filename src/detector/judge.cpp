@@ -36,6 +36,7 @@ Bulletin Judge::bulletin() const {
 
 std::optional<Verdicts> Judge::take_verdicts(Time now) {
   Evidence::Findings findings = evidence_.weigh(now, log_.membership().committed().voters());
+  beat_after_ = findings.beat_after;
   Verdicts verdicts;
   Burst::Signs signs;
   if (!is_spared(Cause::kNodeSilent)) {

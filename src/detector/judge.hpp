@@ -34,6 +34,7 @@ class Judge {
 
   // A routine beat goes out.
   void beat(Time now, bool has_quorum);
+  void backed(Time started, const Bitmap& answering) { silence_.backed(started, answering); }
   // The detector's part of any beat.
   [[nodiscard]] Bulletin bulletin() const;
   [[nodiscard]] const Silence& silence() const { return silence_; }
@@ -41,6 +42,8 @@ class Judge {
   // Only while no round is under way, so that the directory shows what came of the last verdicts.
   void begin_turn() { burst_.end_round(); }
   [[nodiscard]] std::optional<Verdicts> take_verdicts(Time now);
+  // Those verdicts wait for a routine beat from this time on.
+  [[nodiscard]] Time beat_after() const { return beat_after_; }
   [[nodiscard]] Time deadline(Time now) const { return burst_.deadline(now); }
 
  private:
@@ -53,6 +56,7 @@ class Judge {
   Silence silence_;
   Evidence evidence_;
   Burst burst_;
+  Time beat_after_ = Time::min();
   std::vector<Lapse> lapses_;
   uint32_t shift_ = 0;               // in eighths
   std::map<NodeId, Time> found_at_;  // the nodes that have lately been found dead

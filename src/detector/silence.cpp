@@ -14,7 +14,10 @@ Silence::Silence(const Settings& settings, const Patience& patience, Time now)
     : settings_(settings),
       patience_(patience),
       began_(now + patience.for_reply() - patience.for_kernel()),
-      beat_at_(now) {}
+      beat_at_(now),
+      elected_at_(now),
+      backed_at_(now),
+      counted_to_(now) {}
 
 Silence::Watch& Silence::watch(NodeId node) {
   if (node.value >= watches_.size()) watches_.resize(node.value + 1, Watch{began_});
@@ -56,22 +59,33 @@ void Silence::heard(const Tally& tally) {
 
 void Silence::beat(Time now, const Bitmap& roster, bool has_quorum) {
   const Duration gap = std::min(now - std::exchange(beat_at_, now), 2 * settings_.beat_interval());
+  const bool backed = std::exchange(counted_to_, backed_at_) != backed_at_;
   late_ = away_ = broken_ = missing_ = gone_ = {};
   roster.for_each([&](NodeId node) {
     if (!has_quorum) watch(node).asked_at = now;
-    update(now, node, has_quorum ? gap : Duration());
+    update(now, node, has_quorum ? gap : Duration(), backed);
   });
   began_ = std::max(began_, has_quorum ? Time() : now);
   standing_ = standing_ - late_;
   heard_ = heard_well_ = heard_standing_ = {};
 }
 
-void Silence::update(Time now, NodeId node, Duration step) {
+// A beat that found no quorum may have failed to reach the node for the same reason.
+void Silence::backed(Time started, const Bitmap& answering) {
+  if (first_quorum_.empty()) first_quorum_ = answering;
+  if (started <= backed_at_) return;
+  for (Watch& watch : watches_) {
+    if (watch.asked_at > backed_at_) watch.asked_at = std::max(watch.asked_at, started);
+  }
+  backed_at_ = started;
+}
+
+void Silence::update(Time now, NodeId node, Duration step, bool backed) {
   Watch& watch = this->watch(node);
   const auto count = [&](Duration& length, const Bitmap& heard) {
     length = heard.test(node) ? Duration() : length + step;
   };
-  count(watch.unwell, heard_well_);
+  if (backed || heard_well_.test(node)) count(watch.unwell, heard_well_);
   // One that was away has had no chance to catch up, or to be admitted.
   if (heard_.test(node) && watch.silent >= settings_.node_timeout) watch.unwell = {};
   count(watch.silent, heard_);

@@ -51,7 +51,10 @@ void Witness::count_round() {
   for (auto& [node, open] : cases_) {
     if (!open.probed) continue;
     const Duration longest = std::max(log_.settings().beat_interval(), spacing());
-    open.silent += std::min(round_at_ - open.counted_to.value_or(round_at_), longest);
+    const Duration gap = round_at_ - open.counted_to.value_or(round_at_);
+    // After a long gap, this may be another outage.
+    open.silent = gap > 3 * longest ? Duration() : open.silent + std::min(gap, longest);
+    open.told = std::min(open.told, open.silent);
     open.counted_to = round_at_;
   }
 }
@@ -102,13 +105,15 @@ void Witness::probe(Time now, std::vector<Address>& probes) {
   probe_at_ = now + spacing();
 }
 
-// Close together when a verdict is near, and far apart once it is due.
+// Close together at both ends of the count, where lost probes would lengthen an outage, and far
+// apart once a verdict is due.
 Duration Witness::spacing() const {
   const Duration usual = log_.settings().ride_through() / 25;
   Duration spacing = std::max(usual, log_.settings().beat_interval() / 2);
   for (const auto& [node, open] : cases_) {
     const Duration left = patience_.for_kernel() - open.silent;
-    if (left > Duration()) spacing = std::min(spacing, left > 3 * usual ? usual : usual / 4);
+    if (left > Duration())
+      spacing = std::min(spacing, left > 3 * usual && open.silent >= 2 * usual ? usual : usual / 4);
   }
   return spacing;
 }

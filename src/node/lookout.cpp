@@ -13,6 +13,7 @@ void Lookout::beat(Time now, Address from, NodeId coordinator, const Bulletin& b
   const Roster& roster = log_.membership().latest();
   const auto self = log_.membership().self();
   if (!self || coordinator.value >= roster.seats()) return;
+  witness_.heard(roster.host(coordinator).address);
   witness_.review(bulletin.late, [&](NodeId node) { return directory_.has_live_processes(node); });
   for (const NodeId node : observed_by(roster, bulletin, coordinator, *self)) doubt(now, node);
   // The coordinator observes nobody, but with so few left a verdict needs its word too.
@@ -22,8 +23,14 @@ void Lookout::beat(Time now, Address from, NodeId coordinator, const Bulletin& b
 
   const Settings& settings = log_.settings();
   const bool is_child = coordinator != *self && from == roster.host(coordinator).address;
-  coordinator_ = coordinator;
-  overdue_at_ = is_child ? now + settings.beat_interval() + settings.doubt_delay() : kNever;
+  // A small tree gives it too few children for a verdict, so its observers back them in time.
+  if (std::exchange(coordinator_, coordinator) != coordinator) {
+    const std::vector<NodeId> observers = observers_of(roster, {}, coordinator, coordinator);
+    observes_coordinator_ = std::ranges::count(observers, *self) != 0;
+  }
+  overdue_at_ = is_child                ? now + settings.beat_interval() + settings.doubt_delay()
+                : observes_coordinator_ ? now + settings.ride_through() * 3 / 4
+                                        : kNever;
 }
 
 void Lookout::pass_on(const Testimonies& testimonies) {
@@ -34,7 +41,7 @@ void Lookout::pass_on(const Testimonies& testimonies) {
 Testimonies Lookout::flush(Time now, bool in_touch, std::vector<Address>& probes) {
   for (const NodeId child : tree_.take_doubts(now)) doubt(now, child);
   if (now >= overdue_at_) {
-    doubt(now, coordinator_);
+    doubt(now, *coordinator_);
     overdue_at_ = now + log_.settings().beat_interval() / 2;
   }
   if (!in_touch) {

@@ -1,7 +1,7 @@
 // A daemon's part in finding the dead: whom it doubts, and how testimony gets to the coordinator.
 //
 // It doubts a child that has not answered a beat, a late node that it observes, and, as the
-// coordinator's child, a coordinator whose beat is overdue.
+// coordinator's child or observer, a coordinator whose beat is overdue.
 #pragma once
 
 #include <optional>
@@ -38,7 +38,8 @@ class Lookout {
   const Directory& directory_;
   Tree& tree_;
   Witness witness_;
-  NodeId coordinator_;
+  std::optional<NodeId> coordinator_;
+  bool observes_coordinator_ = false;
   Time overdue_at_ = kNever;
   Testimonies upward_;
 };

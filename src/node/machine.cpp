@@ -38,6 +38,8 @@ Time Node::Machine::enter(Time real) {
 void Node::Machine::receive(Time now, Address from, const Message& message) {
   const JobId job = voter_.reserved_for(now).value_or(log_.genesis().job);
   if (job != JobId() && message.job != JobId() && message.job != job) return;
+  // A daemon with no log may be of the next run on these hosts, which must not inherit this end.
+  if (message.job == JobId() && applier_.directory().ended()) return;
   tree_.heard(from);
   lookout_.heard(from);
   std::visit(Overloaded{
@@ -46,7 +48,9 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                    relay_.receive(now, from, up);
                    if (!up.tally.no.empty()) catch_up_.suggest(from);
                  },
-                 [&](const Ping&) { outbox_.send(from, Pong{}); },
+                 [&](const Ping&) {
+                   if (!voter_.is_stuck() || !in_touch()) outbox_.send(from, Pong{});
+                 },
                  [&](const Pong&) { relay_.receive_pong(now, from); },
                  [&](const Upward& upward) { upstream_.add(now, from, upward); },
                  [&](const AskAnswer& answer) { upstream_.answer(answer); },
@@ -59,6 +63,10 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
 
 void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   const Wave& wave = *down.wave;
+  // A relay that gets no entries keeps them from all below it. In silence it is replaced.
+  const bool as_relay = down.arc.end - down.arc.begin > 1;
+  if (as_relay && voter_.is_stuck() && wave.segment() && wave.segment()->term == log_.term())
+    return;
   if (!relay_.receive(now, from, down) || wave.job == JobId()) return;
   if (!log_.empty() && wave.job != log_.genesis().job) return;
   if (log_.empty()) {
@@ -202,7 +210,7 @@ void Node::Machine::take_office(Time now) {
 void Node::Machine::run_role(Time now) {
   if (founding_ && founding_->tick(clock_.real(), questions_)) election_.stand(now, questions_);
   if (steward_ && steward_->must_step_down(now)) {
-    const bool deposed = steward_->term() != log_.term();
+    const bool deposed = steward_->term() != log_.term() && steward_->was_working(now);
     steward_.reset();
     effects_.notes.emplace_back("no longer the coordinator");
     // If only a failed candidate's term deposed it, the others will have it back at once.

@@ -57,6 +57,7 @@ std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tal
     turnout_wave_ = wave.id.number;
     turnout_ = log_.membership().shortfall(tally).turnout;
   }
+  if (beat && beat->routine && quorum) judge_.backed(Time(wave.started), tally.alive);
   return quorum ? coordinator_.count(now, wave) : std::nullopt;
 }
 
@@ -124,6 +125,7 @@ std::shared_ptr<const RosterChange> Steward::plan_roster(Time now, const Batch& 
 
 void Steward::release_deaths(Time now) {
   const std::optional<Verdicts> verdicts = judge_.take_verdicts(now);
+  coordinator_.beat_after(judge_.beat_after());
   if (!verdicts) return;
   coordinator_.make_way(now);
   for (const Death& death : verdicts->deaths) planner_->evict(death);

@@ -27,6 +27,7 @@ class Steward {
                                                   bool quorum);
   void tick(Time now, Duration wall_time, Questions& questions);
   [[nodiscard]] Time deadline(Time now) const;
+  [[nodiscard]] bool was_working(Time now) const { return coordinator_.was_working(now); }
   [[nodiscard]] bool must_step_down(Time now) const { return coordinator_.must_step_down(now); }
 
  private:

@@ -148,6 +148,16 @@ def test_a_job_starts_on_the_port_and_directory_of_one_that_has_just_ended(site,
     assert second.init().id != first.id
 
 
+def test_a_job_that_has_ended_takes_in_no_daemon_of_its_next_run(site):
+    first = Job(site, [1, 2, 3], "a").begin()
+    assert first.pset(1, "end").returncode == 0
+    first.kill(1)
+    second = Job(site, [1, 2, 3], "b")
+    for node in second.nodes:
+        second.spawn(node)
+    assert second.init("--wait=10s").id != first.id
+
+
 def test_a_name_that_is_gone_stops_no_start_and_no_restart(site):
     job = Job(site, [1, 2, 3])
     job.hosts = "".join(f"n{node} address={host(node)}\n" for node in job.nodes)
