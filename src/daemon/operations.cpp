@@ -84,6 +84,8 @@ void Operations::start(Time now, const admin::Retire& retire, Answer answer) {
 void Operations::start(Time now, const admin::Submit& submit, Answer answer) {
   Request request{.id = RequestId(random_id())};
   std::visit([&](const auto& action) { request.action = action; }, submit.action);
+  if (const auto* dead = std::get_if<DeclareDead>(&request.action))
+    node_.told_dead(now, dead->nodes);
   enqueue(now, std::move(request), std::move(answer));
 }
 

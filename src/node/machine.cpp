@@ -122,6 +122,11 @@ Result<> Node::Machine::init(const Genesis& genesis, const Layout& layout, Durat
   });
 }
 
+void Node::Machine::told_dead(Time now, const Bitmap& nodes) {
+  if (steward_ || election_.is_standing() || !coordinator_ || !nodes.test(*coordinator_)) return;
+  election_.stand(now, questions_, coordinator_);
+}
+
 void Node::Machine::force_recovery(Time now) {
   if (log_.empty()) return;
   Vouch vouch =

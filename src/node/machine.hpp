@@ -28,6 +28,7 @@ class Node::Machine {
   void receive(Time now, Address from, const Message& message);
   void link_lost(Time now, Address peer);
   [[nodiscard]] Result<> init(const Genesis& genesis, const Layout& layout, Duration wait);
+  void told_dead(Time now, const Bitmap& nodes);
   void force_recovery(Time now);
   [[nodiscard]] Effects flush(Time now);
 

@@ -63,6 +63,10 @@ void Node::retire(Time now, const std::vector<NodeId>& nodes) {
   machine_->upstream_.add(machine_->enter(now), {.roster = {.retire = nodes}});
 }
 
+void Node::told_dead(Time now, const Bitmap& nodes) {
+  machine_->told_dead(machine_->enter(now), nodes);
+}
+
 void Node::force_recovery(Time now) { machine_->force_recovery(machine_->enter(now)); }
 
 Effects Node::flush(Time now) { return machine_->flush(machine_->enter(now)); }

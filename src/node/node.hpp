@@ -108,6 +108,9 @@ class Node {
                               Duration patience);
   // Sent once, like submit(); done when roster() lacks the seats.
   void retire(Time now, const std::vector<NodeId>& nodes);
+  // They are known to be dead. If one is the coordinator, the election need not wait for its
+  // silence.
+  void told_dead(Time now, const Bitmap& nodes);
   // Vouches for the daemons that answered earlier calls, so that a majority of them is a quorum.
   // Call it about twice a second, until the job is back. It can lose commits.
   void force_recovery(Time now);
