@@ -23,8 +23,8 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       election_(log_, patience_, now),
       tree_(log_, patience_, outbox_),
       relay_(log_, patience_, voter_, tree_, outbox_),
-      upstream_(log_, self_.address, outbox_),
       applier_(log_),
+      upstream_(log_, applier_.directory(), tree_, self_.address, outbox_),
       tenure_(log_, catch_up_, upstream_, outbox_, self_, recovered.readable),
       lookout_(log_, patience_, applier_.directory(), tree_) {}
 
@@ -174,7 +174,7 @@ bool Node::Machine::step(Time now) {
     count(now, wave, tally);
   });
   if (auto applied = applier_.advance(effects_.applied); !applied) effects_.stop = applied.error();
-  auto upward = upstream_.flush(now, tree_.working_children(now));
+  auto upward = upstream_.flush(now);
   if (upward && steward_) steward_->receive(now, std::move(*upward));
   run_role(now);
 

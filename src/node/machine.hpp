@@ -63,8 +63,8 @@ class Node::Machine {
   Election election_;
   Tree tree_;
   Relay relay_;
-  Upstream upstream_;
   Applier applier_;
+  Upstream upstream_;
   Tenure tenure_;
   Lookout lookout_;
   std::optional<Steward> steward_;

@@ -1,5 +1,6 @@
 #include "node/upstream.hpp"
 
+#include <algorithm>
 #include <bit>
 
 namespace pset {
@@ -9,8 +10,11 @@ constexpr uint32_t kDetourHops = 8;  // by way of observers
 
 }  // namespace
 
-Upstream::Upstream(const Log& log, Address self, Outbox& outbox)
+Upstream::Upstream(const Log& log, const Directory& directory, Tree& tree, Address self,
+                   Outbox& outbox)
     : log_(log),
+      directory_(directory),
+      tree_(tree),
       self_(self),
       outbox_(outbox),
       tickets_(self, log.membership().incarnation(), outbox),
@@ -30,15 +34,31 @@ bool Upstream::lost(Address peer) {
   return true;
 }
 
-std::optional<Upward> Upstream::flush(Time now, uint32_t children) {
+std::optional<Upward> Upstream::flush(Time now) {
   if (now >= ask_at_) {
     add(now, {.ask = Ask{log_.membership().incarnation(), asked_}});
     ask_at_ = now + 3 * log_.settings().beat_interval();
   }
-  auto upward = uplink_.take(now, parent_ == self_ ? 0 : children);
+  auto upward = uplink_.take(now, parent_ == self_ ? 0 : tree_.working_children(now),
+                             std::bind_front(&Upstream::find_awaited, this, now));
   if (parent_ == self_) return upward;
   if (upward && parent_ && upward->hops++ < most_hops()) outbox_.send(*parent_, std::move(*upward));
   return std::nullopt;
+}
+
+std::optional<Address> Upstream::find_awaited(Time now, const SetName& name,
+                                              std::span<const Address> senders) {
+  const SetPointer set = directory_.view().find(name.name);
+  if (!set || set->id != name) return std::nullopt;
+  const auto has_members = [&](NodeId node) {
+    return std::ranges::any_of(directory_.live_processes_on(node), [&](ProcessId process) {
+      return !directory_.processes().is_spare(process) && set->members.rank_of(process);
+    });
+  };
+  if (const auto child = tree_.find_child(now, senders, has_members)) return child;
+  const auto seat = log_.membership().self();
+  const bool own = seat && std::ranges::count(senders, self_) == 0 && has_members(*seat);
+  return own ? std::optional(self_) : std::nullopt;
 }
 
 std::vector<Testimony> Upstream::pass_on(Testimonies testimonies) {

@@ -5,13 +5,15 @@
 #include <optional>
 
 #include "agreement/coordinator.hpp"
+#include "directory/directory.hpp"
+#include "overlay/tree.hpp"
 #include "overlay/uplink.hpp"
 
 namespace pset {
 
 class Upstream {
  public:
-  Upstream(const Log& log, Address self, Outbox& outbox);
+  Upstream(const Log& log, const Directory& directory, Tree& tree, Address self, Outbox& outbox);
 
   // The way up is the way by which the coordinator's newest wave came down.
   void follow(Time now, Address parent, uint64_t route);
@@ -22,7 +24,7 @@ class Upstream {
   void add(Time now, Address from, Upward upward) { uplink_.add(now, from, std::move(upward)); }
   void add(Time now, Upward upward) { add(now, self_, std::move(upward)); }
   // Sends what is due. At the coordinator, returns it instead.
-  [[nodiscard]] std::optional<Upward> flush(Time now, uint32_t children);
+  [[nodiscard]] std::optional<Upward> flush(Time now);
 
   // Sends them on at once. At the coordinator, returns them instead.
   [[nodiscard]] std::vector<Testimony> pass_on(Testimonies testimonies);
@@ -36,8 +38,12 @@ class Upstream {
 
  private:
   [[nodiscard]] uint32_t most_hops() const;
+  [[nodiscard]] std::optional<Address> find_awaited(Time now, const SetName& name,
+                                                    std::span<const Address> senders);
 
   const Log& log_;
+  const Directory& directory_;
+  Tree& tree_;
   Address self_;
   Outbox& outbox_;
   Tickets tickets_;

@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 
 // The least time between two messages that could have been one.
 constexpr Duration kSpacing = 1ms;
-// How long to wait for one more child's arrivals. It is paid only when an expected child sends
-// none.
+// How long to wait for one more child's arrivals. No meeting can hold without them, so it only lets
+// the coordinator name the missing, and covers a child that has found another way up.
 constexpr Duration kGatheringQuiet = 8ms;
 constexpr size_t kRememberedSets = 8;
 
@@ -46,26 +46,24 @@ void Uplink::gather(Time now, Address from, const Arrival& arrival) {
       gatherings_, [&](const Gathering& known) { return known.set.name == arrival.set.name; });
   if (gathering == gatherings_.end()) {
     if (gatherings_.size() == kRememberedSets) gatherings_.erase(gatherings_.begin());
-    gathering =
-        gatherings_.insert(gatherings_.end(), {arrival.set, arrival.meeting, {}, kMaxNodes});
+    gathering = gatherings_.insert(gatherings_.end(), {arrival.set, arrival.meeting});
   } else if (std::tie(arrival.set, arrival.meeting) >
              std::tie(gathering->set, gathering->meeting)) {
-    gathering->set.version = arrival.set.version;
-    gathering->meeting = arrival.meeting;
-    gathering->expected = gathering->senders.size();
-    gathering->senders.clear();
+    *gathering = {arrival.set, arrival.meeting};
   }
+  if (gathering->awaited == from) gathering->awaited.reset();
   const bool fresh = add_once(gathering->senders, from);
   if (fresh || gathered_at_ == kNever) gathered_at_ = now + kGatheringQuiet;
 }
 
-bool Uplink::gathered(uint32_t children) const {
-  return std::ranges::any_of(gatherings_, [&](const Gathering& gathering) {
+bool Uplink::gathered(const FindAwaited& find_awaited) {
+  return std::ranges::any_of(gatherings_, [&](Gathering& gathering) {
     const auto waiting = [&](const Arrival& arrival) {
       return arrival.set.name == gathering.set.name;
     };
-    return gathering.senders.size() >= std::min<size_t>(gathering.expected, children + 1) &&
-           std::ranges::any_of(pending_.arrivals, waiting);
+    if (gathering.awaited || std::ranges::none_of(pending_.arrivals, waiting)) return false;
+    gathering.awaited = find_awaited(gathering.set, gathering.senders);
+    return !gathering.awaited;
   });
 }
 
@@ -89,9 +87,10 @@ void Uplink::merge(Request request) {
   }
 }
 
-std::optional<Upward> Uplink::take(Time now, uint32_t children) {
+std::optional<Upward> Uplink::take(Time now, uint32_t children, const FindAwaited& find_awaited) {
   if (senders_.empty()) return std::nullopt;
-  if (now < deadline() && senders_.size() <= children && !gathered(children)) return std::nullopt;
+  if (now < deadline() && senders_.size() <= children && !gathered(find_awaited))
+    return std::nullopt;
   senders_.clear();
   due_ = gathered_at_ = kNever;
   sent_at_ = now;

@@ -2,12 +2,18 @@
 // keeps nothing once sent: whoever needs a thing repeats it.
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "overlay/tickets.hpp"
 
 namespace pset {
+
+// A child, or this daemon itself, that has members of the set and is none of `senders`.
+using FindAwaited =
+    std::function<std::optional<Address>(const SetName& set, std::span<const Address> senders)>;
 
 class Uplink {
  public:
@@ -16,7 +22,8 @@ class Uplink {
   // `from` is a child, or this daemon itself.
   void add(Time now, Address from, Upward upward);
   // What is due, if anything. `children` is how many daemons may add to it; with none, all is due.
-  [[nodiscard]] std::optional<Upward> take(Time now, uint32_t children);
+  [[nodiscard]] std::optional<Upward> take(Time now, uint32_t children,
+                                           const FindAwaited& find_awaited);
   [[nodiscard]] Time deadline() const { return std::min(due_, gathered_at_); }
 
  private:
@@ -25,13 +32,13 @@ class Uplink {
     SetName set;
     uint64_t meeting = 0;
     std::vector<Address> senders;
-    size_t expected = 0;  // as many as for the meeting before
+    std::optional<Address> awaited;  // one who has yet to
   };
 
   void gather(Time now, Address from, const Arrival& arrival);
   void merge(Arrival arrival);
   void merge(Request request);
-  [[nodiscard]] bool gathered(uint32_t children) const;
+  [[nodiscard]] bool gathered(const FindAwaited& find_awaited);
 
   Tickets& tickets_;
   Upward pending_;
