@@ -71,7 +71,17 @@ TEST_P(Verdict, SoDoesTheCoordinator) {
   EXPECT_LT(time_until_out(machine), 680ms);
 }
 
-TEST_P(Verdict, SoDoesANodeWhoseKernelSaysThatTheDaemonIsGone) {
+TEST_P(Verdict, ACoordinatorThatIsKnownToBeDeadIsReplacedAtOnce) {
+  const Machine dead = stage_.coordinator();
+  Daemon& told = stage_.daemon(stage_.leaves().back());
+  Bitmap nodes;
+  nodes.set(NodeId(dead));
+  stage_.power_off(dead);
+  told.post([&] { told.node().told_dead(told.now(), nodes); });
+  EXPECT_TRUE(stage_.eventually([&] { return stage_.cluster.coordinator().has_value(); }, 30ms));
+}
+
+TEST_P(Verdict, ANodeWhoseKernelSaysThatTheDaemonIsGoneGoesAsSoon) {
   const Machine machine = stage_.leaves().back();
   stage_.population.excuse(machine);
   stage_.kill_daemon(machine);
