@@ -26,6 +26,10 @@ Time alone does not order the accounts. A killed rank's peers can abort, and be 
 reaped it, so a kill outranks any abort. SIGABRT and SIGPIPE can be what those peers die of, so they go by time. And a
 launcher about to kill its ranks first notes those that are already dying, or it would take another's SIGKILL for its own.
 
+That was not enough under a wrapper script. A soak that killed a random rank of four every 0.1 s passed 1,466 kills
+without wrappers, but with them MPICH 4.0's job ended twice, after 346 and 65: the shell was about to report the kill
+when the launcher killed it. A wrapper whose MPI process has died now gets a second to pass the status on.
+
 "The same members" covers the layout's sets too, not just the world's. Moving a rank from one component to the next
 can leave their union as it was, and the aborts that the restart causes would have ended the job.
 

@@ -11,6 +11,8 @@ namespace pset::launch {
 namespace {
 
 constexpr Duration kFirstLook = std::chrono::milliseconds(10);
+// To pass on the status of a program that has died under them.
+constexpr Duration kTimeForWrappers = std::chrono::seconds(1);
 constexpr Duration kLookInterval = std::chrono::milliseconds(500);
 
 // Each world reads a file from where our own input stands. Not by seeking: our parent shares that.
@@ -63,9 +65,11 @@ void Crew::signal(int signal) {
   }
 }
 
-void Crew::kill() {
-  if (present_) present_->unstarted = false;
-  ranks_.kill();
+void Crew::kill(Time now) {
+  if (!present_) return;
+  present_->unstarted = false;
+  present_->kill_all_at = present_->stopped ? now : now + kTimeForWrappers;
+  ranks_.kill_living();
 }
 
 void Crew::watch(Poller& poller) {
@@ -87,6 +91,10 @@ void Crew::serve(Time now) {
     if (events_.empty() && wire_up->is_ready() && !present_->stopped) start_ranks(now);
     return;
   }
+  for (size_t position = 0; position < ranks_.size(); ++position) {
+    ranks_.note_in_mpi(position, wire_up->stage(position) == Stage::kInitialized);
+  }
+  if (now >= present_->kill_all_at) ranks_.kill_all();
   const std::array spared{scratch_.janitor(), pid_of(wire_up ? wire_up->helper() : nullptr),
                           pid_of(next_ ? next_->helper.get() : nullptr)};
   if (ranks_.clear(spared)) {

@@ -19,7 +19,7 @@ class Crew {
   // Both must stay as they are until RanksGone, which always follows.
   void start(const World& world, const Descriptor& world_file);
   void signal(int signal);
-  void kill();
+  void kill(Time now);
 
   void watch(Poller& poller);
   // Moves on, and reports what has happened.
@@ -43,6 +43,7 @@ class Crew {
     bool stopped = false;
     Time started;
     Time looked;
+    Time kill_all_at = kNever;
   };
 
   void prepare();

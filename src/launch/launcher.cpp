@@ -57,7 +57,7 @@ class Launcher {
     std::visit(Overloaded{
                    [&](StartRanks) { crew_.start(machine_.world(), slots_->world_file()); },
                    [&](SignalRanks ranks) { crew_.signal(ranks.signal); },
-                   [&](KillRanks) { crew_.kill(); },
+                   [&](KillRanks) { crew_.kill(current_time()); },
                    [&](const Arrive& arrive) { slots_->arrive(arrive.ending); },
                    [&](Confirm) { slots_->confirm(); },
                    [&](const EndJob& job) { slots_->end_job(job.end); },
@@ -117,7 +117,7 @@ Result<int> run_launcher(const Plan& plan) {
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
     return Scratch::open(plan.dir, plan.slots).and_then([&](std::unique_ptr<Scratch> scratch) {
       return Relay::open(plan.slots, plan.label).and_then([&](std::unique_ptr<Relay> relay) {
-        const Result<int> status = Launcher(plan, std::move(signals), *scratch, *relay).run();
+        Result<int> status = Launcher(plan, std::move(signals), *scratch, *relay).run();
         scratch.reset();  // before the output is waited for
         return status;
       });

@@ -42,7 +42,7 @@ ProcessState state_of(pid_t pid) {
   constexpr uint64_t kExiting = 0x4;
   constexpr int kFieldsBeforePending = 21;
   const std::string text = contents_of(fmt::format("/proc/{}/stat", pid));
-  if (text.empty()) return {};
+  if (text.empty()) return {.dying = true, .dead = true};
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   char state = 0;
   pid_t session = 0;

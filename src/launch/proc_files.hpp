@@ -1,4 +1,4 @@
-// What /proc says of processes. One that is gone has nothing to say.
+// What /proc says of processes. One that is gone has no children and no libraries.
 #pragma once
 
 #include <sys/types.h>
@@ -10,8 +10,8 @@ namespace pset::launch {
 
 struct ProcessState {
   bool stopped = false;  // by a signal, and not by a debugger
-  bool dying = false;
-  bool dead = false;  // it only waits to be reaped
+  bool dying = false;    // or dead
+  bool dead = false;     // reaped or not
   pid_t session = 0;
 };
 

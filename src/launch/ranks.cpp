@@ -23,16 +23,38 @@ Result<> Ranks::start(const Command& command) {
 void Ranks::signal(int signal) {
   for (Rank& rank : ranks_) {
     if (rank.pid == 0) continue;
-    ::kill(-rank.pid, signal);
+    kill(-rank.pid, signal);
     if (signal != SIGSTOP && signal != SIGCONT) continue;
-    for (const pid_t pid : family_of(rank.pid)) ::kill(pid, signal);
+    for (const pid_t pid : family_of(rank.pid)) kill(pid, signal);
     rank.stopped_for.reset();
   }
 }
 
-void Ranks::kill() {
-  // One that somebody else has just killed may be why the world ends, so its exit still counts.
-  for (Rank& rank : ranks_) rank.killed = rank.pid != 0 && !state_of(rank.pid).dying;
+void Ranks::note_in_mpi(size_t position, bool in_mpi) {
+  Rank& rank = ranks_[position];
+  if (!in_mpi) rank.in_mpi.reset();
+  if (!in_mpi || rank.in_mpi || rank.pid == 0) return;
+  const std::vector<pid_t> family = family_of(rank.pid);
+  const auto found = std::find_if(family.begin() + 1, family.end(), [](pid_t pid) {
+    return mpi_library_of(pid) != MpiLibrary::kNone;
+  });
+  rank.in_mpi = found == family.end() ? rank.pid : *found;
+}
+
+void Ranks::kill_living() {
+  for (Rank& rank : ranks_) {
+    rank.killed = rank.pid != 0 && !state_of(rank.pid).dying &&
+                  !(rank.in_mpi && state_of(*rank.in_mpi).dying);
+  }
+  for (const Rank& rank : ranks_) {
+    if (rank.killed) kill(-rank.pid, SIGKILL);
+  }
+}
+
+void Ranks::kill_all() {
+  for (Rank& rank : ranks_) {
+    rank.killed = rank.killed || (rank.pid != 0 && !state_of(rank.pid).dying);
+  }
   signal(SIGKILL);
 }
 
@@ -54,7 +76,7 @@ bool Ranks::clear(std::span<const pid_t> spared) {
   if (std::ranges::any_of(ranks_, &Rank::pid)) return false;
   std::vector<pid_t> strays = children_of(getpid());
   std::erase_if(strays, [&](pid_t pid) { return std::ranges::count(spared, pid) > 0; });
-  for (const pid_t pid : strays) ::kill(pid, SIGKILL);
+  for (const pid_t pid : strays) kill(pid, SIGKILL);
   if (!strays.empty()) return false;
   ranks_.clear();
   std::ranges::fill(sessions_, 0);

@@ -31,10 +31,14 @@ class Ranks {
   [[nodiscard]] size_t size() const { return ranks_.size(); }
   // To each rank's process group. SIGSTOP and SIGCONT also go to what has left the group.
   void signal(int signal);
-  void kill();
+  // Call it whenever a rank may have entered MPI, or left it.
+  void note_in_mpi(size_t position, bool in_mpi);
+  // All but those that are dying already, whose status may tell why the world ends. A wrapper whose
+  // MPI program has died counts as such.
+  void kill_living();
+  void kill_all();
 
-  // Reaps every child of ours that has exited. Returns the ranks among them that kill() didn't
-  // kill.
+  // Reaps every child of ours that has exited. Returns the ranks among them that we didn't kill.
   [[nodiscard]] std::vector<Exited> reap();
   // Once every rank has been reaped, kills our other children but for `spared`. True, and it is
   // empty again, when none is left.
@@ -45,7 +49,8 @@ class Ranks {
 
  private:
   struct Rank {
-    pid_t pid = 0;  // 0 once it has been reaped
+    pid_t pid = 0;                // 0 once it has been reaped
+    std::optional<pid_t> in_mpi;  // its process that is between MPI_Init and MPI_Finalize
     bool killed = false;
     bool loaded_mpi = false;  // ever
     std::optional<Duration> stopped_for;

@@ -58,14 +58,14 @@ Result<> Relay::add_terminal() {
     return fail_errno("open a terminal for a slot's output");
   }
   for (const int end : ends) fcntl(end, F_SETFD, FD_CLOEXEC);
-  channels_.emplace_back(Descriptor(ends[0]), Descriptor(ends[1]), STDOUT_FILENO);
+  channels_.emplace_back(ends, STDOUT_FILENO);
   return {};
 }
 
 Result<> Relay::add_pipe(int flags) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC | flags) != 0) return fail_errno("make a pipe for output");
-  channels_.emplace_back(Descriptor(ends[0]), Descriptor(ends[1]), STDERR_FILENO);
+  channels_.emplace_back(ends, STDERR_FILENO);
   return {};
 }
 

@@ -2,6 +2,7 @@
 // holds up only those who print, and never a repair.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -36,9 +37,11 @@ class Relay {
 
  private:
   struct Channel {
+    Channel(std::array<int, 2> ends, int into) : source(ends[0]), inlet(ends[1]), target(into) {}
+
     Descriptor source;
     Descriptor inlet;
-    int target = STDERR_FILENO;
+    int target;
     std::atomic<int64_t> label = -1;
     std::string held;  // the start of a line
     Time held_since;

@@ -22,7 +22,8 @@ namespace fs = std::filesystem;
 constexpr const char* kSharedMemory = "/dev/shm";
 constexpr std::string_view kOurPrefix = "pset-launch-";
 // Of the libraries that can't be told to use our folder.
-constexpr std::array kMpiPrefixes{"mpich_", "ucx_shm_", "psm2_shm", "psm3_shm", "fi_shm"};
+constexpr std::array kMpiPrefixes{"mpich_",   "open_mpi.", "ucx_shm_",
+                                  "psm2_shm", "psm3_shm",  "fi_shm"};
 // Between making its folder and locking it, a launcher is safe by this alone.
 constexpr time_t kYouthSeconds = 60;
 

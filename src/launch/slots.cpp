@@ -118,8 +118,7 @@ void Slots::begin_world(pset_result& meeting) {
     const auto collect = [&] {
       return advance(slot.request, same, [&](pset_request** out) { return start(slot, out); });
     };
-    const bool collected = collect() == PSET_OK || collect() == PSET_OK;
-    PSET_ASSERT(collected);
+    if (collect() != PSET_OK) PSET_ASSERT(collect() == PSET_OK);
     slot.step = Step::kHold;
   }
   running_ = true;

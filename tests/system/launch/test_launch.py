@@ -47,6 +47,20 @@ def test_output_comes_in_whole_lines_and_input_goes_to_rank_0(start_world, tmp_p
     assert sorted(world.errors.read_text().splitlines()) == [f"{rank}: oops" for rank in range(6)]
 
 
+def test_output_that_nobody_reads_holds_up_no_restart(make_cluster):
+    cluster = make_cluster()
+    script = f'cd {cluster.folder}; echo $$ >rank$PSET_WORLD_RANK.$PSET_RESTARTS; exec yes'
+    job = cluster.start_pset("run", "--mpi", "--layout", cluster.layout(), "sh", "-c", script)
+    first = cluster.folder / "rank0.0"
+    pid = int(eventually(lambda: first.exists() and first.read_text()))
+    eventually(lambda: stat_fields(pid)[0] == "S")
+    os.kill(pid, signal.SIGKILL)
+    eventually(lambda: len(list(cluster.folder.glob("rank?.1"))) == 6)
+    job.stdout.close()
+    cluster.json("end", "--status", 3)
+    assert job.wait(PATIENCE_S) == 3
+
+
 def test_each_world_reads_the_same_input(start_world, tmp_path):
     (tmp_path / "input").write_text("used\ndeck\n")
     script = '[ $PSET_WORLD_RANK = 0 ] || exit 0; cat; [ $PSET_RESTARTS = 1 ] || kill -KILL $$'

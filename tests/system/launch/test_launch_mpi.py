@@ -33,6 +33,19 @@ def test_a_world_lives_through_a_killed_rank_and_a_lost_node(start_world, probe)
     eventually(lambda: not any(path.exists() for path in litter))
 
 
+def test_a_slow_wrapper_does_not_hide_that_its_program_was_killed(start_world, probe):
+    # Rank 0's wrapper fails as if its program had lost a peer, before rank 5's tells of the kill.
+    world = start_world(script=f"""
+        {probe} . & program=$!
+        if [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ]; then read -r _ <killed; exit 1; fi
+        wait $program; status=$?
+        if [ $PSET_WORLD_RANK$status = 5137 ]; then echo >killed; sleep 0.1; fi
+        exit $status""", preexec_fn=lambda: os.mkfifo("killed"))
+    os.kill(world.ranks()[5]["pid"], signal.SIGKILL)
+    world.ranks(restarts=1)
+    world.finish()
+
+
 def test_mpi_abort_ends_the_job_and_uses_no_spare(start_world, probe):
     world = start_world("--spare-nodes", 1, "--program", f"atmosphere={probe} . 5 abort 42",
                         program=[probe, "."])
