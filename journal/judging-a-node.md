@@ -57,8 +57,8 @@ patience differ (commit 5dd81d0), so this is their gain without flow control or 
 | For probes after an outage to be answered | 31 ms | At 20% loss each way, six probes in a row fail once in 460 |
 | The repair, with 2,550 daemons on 32 cores | about 70 ms | By a faster protocol |
 
-With no margin at all that is 620 ms. We kept both margins: a cut made with `nft; sleep 0.5; nft` really lasts
-up to 540 ms, and a false eviction rolls back a whole job.
+With no margin at all that is 620 ms. We kept both margins: a cut made with `nft; sleep 0.5; nft` lasts longer
+than 0.5 s by the time that `nft` takes, and a false eviction rolls back a whole job.
 
 ## One clock, one patience
 
