@@ -17,6 +17,7 @@ struct Shape {
   Duration sync_time = 1ms;   // from half to twice this
   Duration loop_time = 30us;  // at most, from an event to the flush after it
   Duration wall_skew{};       // at most, between wall clocks
+  size_t unwritten_bytes = kUnwrittenBytes;
 };
 
 class Cluster {

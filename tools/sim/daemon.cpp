@@ -45,7 +45,7 @@ void Daemon::start() {
   const Duration wall_time = kWallTimeAtStart + timeline_.now().time_since_epoch() +
                              cluster_.random().between(0s, cluster_.shape().wall_skew);
   NodeConfig config{host_, cluster_.first_hosts(), incarnation_,
-                    wall_time - now().time_since_epoch()};
+                    wall_time - now().time_since_epoch(), cluster_.shape().unwritten_bytes};
   node_ = std::make_unique<Node>(std::move(config), stored, disk_, now());
   powered_ = true;
   applied_ = Index();
@@ -59,8 +59,8 @@ void Daemon::crash(Exit how) {
   powered_ = powered_ && how == Exit::kKilled;
   if (!running()) return;
   timeline_.trace(name(), "{}", powered_ ? "stops" : "loses power");
-  if (disk_.writing() && cluster_.random().chance(powered_ ? 0.7 : 0.2)) sync();
-  disk_.tear();
+  if (disk_.writing() && !disk_full_ && cluster_.random().chance(powered_ ? 0.7 : 0.2)) sync();
+  give_up_write();
   local_->hang_up();
   local_.reset();
   node_.reset();
@@ -233,19 +233,39 @@ void Daemon::begin_write(Write write) {
   cluster_.reached(moment_of(write, disk_.state()), machine_);
   disk_.begin(std::move(write));
   timeline_.after(cluster_.random().between(sync_time_ / 2, sync_time_ * 2),
-                  [this, writer = incarnation_] {
-                    if (writer == incarnation_) finish_write();
+                  [this, write = ++writes_] {
+                    if (write == writes_) finish_write();
                   });
 }
 
+void Daemon::set_disk_hung(bool hung) {
+  disk_hung_ = hung;
+  if (std::exchange(write_hangs_, false)) finish_write();
+}
+
+void Daemon::delete_log() {
+  PSET_ASSERT(awake());
+  timeline_.trace(name(), "loses its log");
+  give_up_write();
+  disk_.roll_back(0);
+  disk_lost_ = true;
+  post([this] { node_->write_failed(now(), Index()); });
+}
+
+void Daemon::give_up_write() {
+  disk_.tear();
+  write_hangs_ = false;
+  ++writes_;
+}
+
 void Daemon::finish_write() {
+  write_hangs_ = disk_hung_;
+  if (write_hangs_) return;
   if (disk_full_) {
     timeline_.trace(name(), "write fails");
-    disk_.tear();
-    return post([this] {
-      crash(Exit::kKilled);
-      timeline_.after(100ms, [this] { start(); });
-    });
+    const Index intact = disk_.state().last;
+    give_up_write();
+    return post([this, intact] { node_->write_failed(now(), intact); });
   }
   sync();
   cluster_.reached(Moment::kSynced, machine_);

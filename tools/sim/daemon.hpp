@@ -43,8 +43,12 @@ class Daemon {
   void pause();
   void resume();
   void set_sync_time(Duration typical) { sync_time_ = typical; }
-  // While it is full, each write fails, and the daemon begins a new incarnation.
+  // While it is full, each write fails.
   void set_disk_full(bool full) { disk_full_ = full; }
+  // While it hangs, no write ends.
+  void set_disk_hung(bool hung);
+  // Deletes the log under a daemon that is awake, which notices at once.
+  void delete_log();
   void set_port(Port port) { port_ = port; }
   void skew_clock(int64_t rate, Duration jump);
   void reset_links();
@@ -66,6 +70,7 @@ class Daemon {
   [[nodiscard]] LocalLinks& local() const { return *local_; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] NodeStatus status() const { return node_->status(now()); }
+  [[nodiscard]] Port port() const { return port_; }
   [[nodiscard]] Disk& disk() { return disk_; }
   [[nodiscard]] const Clock& clock() const { return clock_; }
   [[nodiscard]] Time now() const;  // by this machine's clock
@@ -88,6 +93,7 @@ class Daemon {
   void lose_link(Machine peer);
   void begin_write(Write write);
   void finish_write();
+  void give_up_write();
   void sync();
   void exit(const Error& reason);
 
@@ -100,8 +106,10 @@ class Daemon {
   Alarm alarm_;
   Duration sync_time_;
   bool disk_full_ = false;
+  bool disk_hung_ = false;
   bool disk_lost_ = true;
   bool powered_ = true;
+  uint64_t writes_ = 0;  // begun or given up
   Port port_ = Port::kHonest;
   uint64_t messages_ = 0;
 
@@ -111,6 +119,7 @@ class Daemon {
   std::unique_ptr<LocalLinks> local_;
   bool paused_ = false;
   std::vector<Timeline::Action> backlog_;
+  bool write_hangs_ = false;  // it would have ended by now
   std::set<Machine> peers_;
   Index applied_;
   uint32_t hurried_steps_ = 0;

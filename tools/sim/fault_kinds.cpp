@@ -133,7 +133,6 @@ void Faults::storm(const Machines& /*victims*/) {
 void Faults::slow_disk(const Machines& victims) {
   const Duration sync_time = random_.spread(10ms, 1s);
   for (const Machine machine : victims) {
-    population_.excuse(machine);
     cluster_.daemon(machine).set_sync_time(sync_time);
     later(draw_length(),
           [this, machine] { cluster_.daemon(machine).set_sync_time(cluster_.shape().sync_time); });
@@ -142,9 +141,22 @@ void Faults::slow_disk(const Machines& victims) {
 
 void Faults::fill_disk(const Machines& victims) {
   for (const Machine machine : victims) {
-    population_.excuse(machine);
     cluster_.daemon(machine).set_disk_full(true);
     later(draw_length(), [this, machine] { cluster_.daemon(machine).set_disk_full(false); });
+  }
+}
+
+void Faults::hang_disk(const Machines& victims) {
+  for (const Machine machine : victims) {
+    cluster_.daemon(machine).set_disk_hung(true);
+    later(2 * draw_length(), [this, machine] { cluster_.daemon(machine).set_disk_hung(false); });
+  }
+}
+
+void Faults::delete_log(const Machines& victims) {
+  for (const Machine machine : victims) {
+    Daemon& daemon = cluster_.daemon(machine);
+    if (daemon.awake() && bound_.allows_loss(machine)) daemon.delete_log();
   }
 }
 
@@ -225,11 +237,33 @@ void Faults::hold(const Machines& /*victims*/) {
   later(draw_length(), [this] { command(Hold{false}); });
 }
 
+Bitmap Faults::seats_of(const Machines& machines) {
+  Bitmap seats;
+  for (const Machine machine : machines) {
+    if (const auto seat = cluster_.ledger().roster().seat_at(address_of(machine))) seats.set(*seat);
+  }
+  return seats;
+}
+
 void Faults::drain(const Machines& victims) {
-  const auto seat = cluster_.ledger().roster().seat_at(address_of(random_.pick(victims)));
-  if (!seat) return;
-  command(Drain{*seat, true});
-  later(draw_length(), [this, seat] { command(Drain{*seat, false}); });
+  Drain drain{.forced = random_.chance(0.5), .others = seats_of(victims)};
+  if (drain.others.empty()) return;
+  drain.others.for_each([&](NodeId seat) { drain.node = seat; });
+  command(drain);
+  drain.drained = false;
+  later(draw_length(), [this, drain] { command(drain); });
+}
+
+// Rightly or not.
+void Faults::declare_dead(const Machines& victims) {
+  for (const Machine machine : victims) population_.excuse(machine);
+  if (random_.chance(0.7)) power_off(victims);
+  if (const Bitmap seats = seats_of(victims); !seats.empty()) command(DeclareDead{seats});
+}
+
+void Faults::keep_value(const Machines& /*victims*/) {
+  const auto value = static_cast<int64_t>(random_.below(1000));
+  command(Keep{{kCoupled, cluster_.sets().last_version(kCoupled)}, value});
 }
 
 void Faults::recover(const Machines& victims) {

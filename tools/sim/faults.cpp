@@ -9,10 +9,10 @@ const Faults::Kind Faults::kKinds[] = {
     {"kill the daemon", &Faults::kill_daemon, true},
     {"power off", &Faults::power_off, true},
     {"stall", &Faults::stall, true},
-    {"starve", &Faults::starve, false},
-    {"restart at once", &Faults::bounce, false},
-    {"cut briefly", &Faults::blink_links, false},
-    {"lose a fifth", &Faults::lose_a_fifth, false},
+    {"starve", &Faults::starve, true},
+    {"restart at once", &Faults::bounce, true},
+    {"cut briefly", &Faults::blink_links, true},
+    {"lose a fifth", &Faults::lose_a_fifth, true},
     {"lie to probes", &Faults::lie_to_probes, true},
     {"narrow the path", &Faults::narrow_path, true},
     {"pause", &Faults::pause, true},
@@ -22,8 +22,12 @@ const Faults::Kind Faults::kKinds[] = {
     {"retire", &Faults::retire, true},
     {"hold", &Faults::hold, true},
     {"drain", &Faults::drain, true},
+    {"declare dead", &Faults::declare_dead, true},
+    {"keep a value", &Faults::keep_value, true},
     {"recover", &Faults::recover, true},
     {"fill the disk", &Faults::fill_disk, true},
+    {"hang the disk", &Faults::hang_disk, true},
+    {"delete the log", &Faults::delete_log, true},
     {"empty the disk", &Faults::empty_disk, true},
     {"roll back the disk", &Faults::roll_back_disk, true},
     {"damage the disk", &Faults::damage_disk, true},
@@ -71,6 +75,7 @@ void Faults::calm(const Machines& machines) {
     Daemon& daemon = cluster_.daemon(machine);
     daemon.set_sync_time(cluster_.shape().sync_time);
     daemon.set_disk_full(false);
+    daemon.set_disk_hung(false);
     daemon.skew_clock(Clock::kTrueRate, 0s);
     daemon.resume();
     population_.resume_processes(machine);

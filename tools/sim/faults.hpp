@@ -65,6 +65,8 @@ class Faults {
   void storm(const Machines& victims);
   void slow_disk(const Machines& victims);
   void fill_disk(const Machines& victims);
+  void hang_disk(const Machines& victims);
+  void delete_log(const Machines& victims);
   void empty_disk(const Machines& victims);
   void roll_back_disk(const Machines& victims);
   void damage_disk(const Machines& victims);
@@ -74,8 +76,11 @@ class Faults {
   void retire(const Machines& victims);
   void hold(const Machines& victims);
   void drain(const Machines& victims);
+  void declare_dead(const Machines& victims);
+  void keep_value(const Machines& victims);
   void recover(const Machines& victims);
   void black_out_and_recover(const Machines& victims);
+  [[nodiscard]] Bitmap seats_of(const Machines& machines);
   void command(const Operator::Action& action);
 
   // In hiccups.cpp.

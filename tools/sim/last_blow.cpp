@@ -1,5 +1,6 @@
 #include "sim/last_blow.hpp"
 
+#include "agreement/patience.hpp"
 #include "sim/violation.hpp"
 
 namespace pset::sim {
@@ -9,25 +10,49 @@ enum class Blow : uint8_t { kCrash, kFreeze, kPowerOff, kKillDaemon, kFreezeDaem
 constexpr const char* kBlowNames[] = {"a crash",         "a freeze",        "a power cut",
                                       "a killed daemon", "a frozen daemon", "a narrow path"};
 
-// From the blow to the verdict.
-Duration patience_for(Blow blow, const Settings& settings) {
-  return blow == Blow::kCrash ? Duration() : 8s + settings.process_timeout;
+// From the blow to the verdict. Unless the evidence is `clean`, a node's may need the slow way.
+Duration patience_for(Blow blow, const Settings& settings, bool clean) {
+  switch (blow) {
+    case Blow::kCrash:
+      return {};
+    case Blow::kFreeze:
+      return settings.process_timeout * 33 / 32 + settings.beat_interval();
+    case Blow::kPowerOff:
+    case Blow::kKillDaemon:
+      if (clean) return settings.ride_through();
+      [[fallthrough]];
+    case Blow::kFreezeDaemon:
+      return std::max(settings.process_timeout, clean ? Duration() : 2 * settings.node_timeout) +
+             settings.election_timeout * (clean ? 1 : 3);
+    case Blow::kNarrowPath:
+      return std::max(settings.process_timeout, 2 * settings.node_timeout) +
+             4 * settings.election_timeout;
+  }
+  return {};
 }
 
-// For a beat, the wait for further deaths, an election, and their rounds.
-Duration slack_for(const Shape& shape) { return 1s + 20 * (shape.sync_time + shape.latency); }
+// For a beat, and the rounds of an election and a repair.
+Duration slack_for(const Shape& shape, bool rested) {
+  return 200ms + 8 * shape.sync_time + 40 * (shape.latency + shape.loop_time) +
+         (rested ? Duration() : shape.settings.burst_quiet);
+}
 
 }  // namespace
 
 void strike_last_blow(Cluster& cluster, Population& population, Workload& workload) {
   Random& random = cluster.random();
   Timeline& timeline = cluster.timeline();
+  // The delays that the faults caused are then forgotten.
+  const bool rested = random.chance(0.5);
+  if (rested) timeline.run_for(Delay::kRemembered + 1s);
+  const auto lies = [](const Daemon& daemon) { return daemon.port() != Port::kHonest; };
+  const bool clean = rested && cluster.select(lies).empty();
   const Machines voters = random.sample(cluster.voters(), cluster.voters().size());
   const Machine machine =
       random.chance(0.3) ? cluster.coordinator().value_or(voters[0]) : voters[0];
   Program* const victim = population.any_on(machine);
   if (!victim) return;
-  const auto blow = static_cast<Blow>(random.below(voters.size() < 3 ? 2 : 5));
+  const auto blow = static_cast<Blow>(random.below(voters.size() < 3 ? 2 : 6));
   const char* const name = kBlowNames[static_cast<size_t>(blow)];
   timeline.trace("phase", "last blow: {} on n{}", name, machine);
 
@@ -62,7 +87,8 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   };
   // A hold that was long on its way ends the test.
   const auto over = [&] { return cluster.held() || !population.member(struck); };
-  const Duration limit = patience_for(blow, cluster.shape().settings) + slack_for(cluster.shape());
+  const Duration limit =
+      patience_for(blow, cluster.shape().settings, clean) + slack_for(cluster.shape(), rested);
   require(timeline.run_until(over, limit, 20ms),
           "a dead member stays: {:.3f} s after {} on n{}, it is still in the job", seconds(limit),
           name, machine);
