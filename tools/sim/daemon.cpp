@@ -166,8 +166,7 @@ void Daemon::send(Send send) {
   }
   const auto transmit = [&](Message message) {
     Network& network = cluster_.network();
-    const bool fits =
-        !(network.is_narrow(peer) || network.is_narrow(machine_)) || !carries_entries(message);
+    const bool fits = !(network.is_narrow(peer) || network.is_narrow(machine_)) || !carries_entries(message);
     const std::optional<Duration> delay = fits ? network.delay(machine_, peer) : std::nullopt;
     if (timeline_.tracing()) {
       timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");
@@ -207,7 +206,7 @@ void Daemon::probe(Machine peer) {
     const std::optional<Probed> answer = asked.answer_probe();
     std::optional<Duration> back = network.delay(peer, machine_);
     if (!answer || !back) return;
-    if (asked.port_ == Port::kTardy) *back += cluster_.random().spread(10ms, 5s);
+    if (asked.port_ == Port::kTardy) *back += cluster_.random().spread(10ms, kLongestStraggle);
     timeline_.after(*back, [this, peer, asker, answer = *answer] {
       if (asker != incarnation_) return;
       post([this, peer, answer] {

@@ -42,6 +42,8 @@ Duration slack_for(const Shape& shape, bool rested) {
 void strike_last_blow(Cluster& cluster, Population& population, Workload& workload) {
   Random& random = cluster.random();
   Timeline& timeline = cluster.timeline();
+  // A straggler from the victim would be a sign of life.
+  if (cluster.network().has_had_stragglers()) timeline.run_for(kLongestStraggle);
   // The delays that the faults caused are then forgotten.
   const bool rested = random.chance(0.5);
   if (rested) timeline.run_for(Delay::kRemembered + 1s);

@@ -18,11 +18,16 @@ bool has(const std::vector<bool>& flags, Machine machine) {
 
 }  // namespace
 
+void Network::set_weather(const Weather& weather) {
+  weather_ = weather;
+  has_had_stragglers_ |= weather.stragglers > 0;
+}
+
 std::optional<Duration> Network::delay(Machine from, Machine to) {
   if (!passes(from, to) || random_.chance(weather_.loss)) return std::nullopt;
   Duration delay = latency_ + Duration(hash_number(from, to) % latency_.count());
   if (weather_.jitter > 0s) delay += random_.between(0s, weather_.jitter);
-  if (random_.chance(weather_.stragglers)) delay += random_.spread(10ms, 5s);
+  if (random_.chance(weather_.stragglers)) delay += random_.spread(10ms, kLongestStraggle);
   return delay;
 }
 

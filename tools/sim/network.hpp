@@ -22,6 +22,8 @@ constexpr Address address_of(Machine machine) {
 }
 constexpr Machine machine_at(Address address) { return ip_of(address) - kFirstIp; }
 
+constexpr Duration kLongestStraggle = 5s;
+
 // With the defaults, each link delivers everything, once and in order.
 struct Weather {
   double loss = 0;
@@ -36,7 +38,8 @@ class Network {
 
   Network(Random& random, Duration latency) : random_(random), latency_(latency) {}
 
-  void set_weather(const Weather& weather) { weather_ = weather; }
+  void set_weather(const Weather& weather);
+  [[nodiscard]] bool has_had_stragglers() const { return has_had_stragglers_; }
   // How long one copy of a message takes; nothing if it is lost.
   [[nodiscard]] std::optional<Duration> delay(Machine from, Machine to);
   [[nodiscard]] bool repeats() { return random_.chance(weather_.repeats); }
@@ -61,6 +64,7 @@ class Network {
   Random& random_;
   Duration latency_;  // each link takes from one to two times this
   Weather weather_;
+  bool has_had_stragglers_ = false;
   std::map<CutId, Cut> cuts_;
   CutId last_cut_ = 0;
   std::set<Machine> narrow_;
