@@ -66,6 +66,8 @@ void Faults::blink(const Machines& victims, uint64_t times) {
   if (times == 0) return;
   const Duration length = draw_up_to(ride_through());
   Machines side = victims;
+  // Otherwise it would be the rest who are cut off from the job.
+  side.resize(std::min(side.size(), cluster_.voters().size() / 2));
   std::erase_if(side, [&](Machine machine) { return !book(machine, length); });
   if (!side.empty()) later(length, [this, cut = cluster_.isolate(side)] { cluster_.mend(cut); });
   later(length + ride_through(), [=, this] { blink(victims, times - 1); });
