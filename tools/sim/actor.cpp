@@ -35,6 +35,14 @@ void Actor::leave() {
   call(LeaveCall{}, kForever, [this](const Answer&) { soon([this] { join(); }); });
 }
 
+void Actor::check() {
+  if (!computing_ || !process_.program().awake()) return;
+  if (process_.check(held_) != PSET_STATE_OUT_OF_TOUCH) return look_for_change();
+  computing_ = false;
+  astray_ = true;
+  soon([this] { rebuild(Version()); });
+}
+
 void Actor::join() {
   if (shut()) return;
   call(JoinCall{}, kForever, [this](const Answer& answer) {
@@ -76,6 +84,7 @@ void Actor::attended(const Call& meeting, const Answer& answer) {
     case PSET_OK:
       held_ = answer.set->id;
       computing_ = true;
+      astray_ = false;
       return;
     case PSET_EVICTED:
       return soon([this] { join(); });

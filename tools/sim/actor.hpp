@@ -21,11 +21,15 @@ class Actor {
   void meet_again();
   void ask_for_new_version();
   void leave();
+  // Stops computing unless pset_check says that all is well, as the documented loop does.
+  void check();
 
   [[nodiscard]] Process& process() const { return process_; }
   [[nodiscard]] bool attached() const { return process_.id() != ProcessId(); }
   // The version on which it last met, while it computes.
   [[nodiscard]] const SetName* computing_on() const { return computing_ ? &held_ : nullptr; }
+  // It stopped because it was out of touch, and has not met since.
+  [[nodiscard]] bool astray() const { return astray_; }
 
  private:
   void join();
@@ -46,6 +50,7 @@ class Actor {
   bool restless_;
   bool watching_ = false;
   bool computing_ = false;
+  bool astray_ = false;
   SetName held_;
 };
 

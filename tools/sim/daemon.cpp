@@ -49,7 +49,8 @@ void Daemon::start() {
   node_ = std::make_unique<Node>(std::move(config), stored, disk_, now());
   powered_ = true;
   applied_ = Index();
-  local_ = std::make_unique<LocalLinks>(*node_);
+  local_ =
+      std::make_unique<LocalLinks>(*node_, boot(), cluster_.shape().tethers ? &tethers_ : nullptr);
   cluster_.reach_changed();
   cluster_.reached(Moment::kStarted, machine_);
   wake();
@@ -70,6 +71,14 @@ void Daemon::crash(Exit how) {
   reset_links();
   cluster_.reach_changed();
 }
+
+void Daemon::reboot() {
+  crash(Exit::kPowerLost);
+  boot_ = boot_.next();
+  tethers_.clear();
+}
+
+BootId Daemon::boot() const { return cluster_.shape().boot_ids ? boot_ : BootId(); }
 
 void Daemon::pause() {
   if (!awake()) return;
@@ -166,7 +175,8 @@ void Daemon::send(Send send) {
   }
   const auto transmit = [&](Message message) {
     Network& network = cluster_.network();
-    const bool fits = !(network.is_narrow(peer) || network.is_narrow(machine_)) || !carries_entries(message);
+    const bool fits =
+        !(network.is_narrow(peer) || network.is_narrow(machine_)) || !carries_entries(message);
     const std::optional<Duration> delay = fits ? network.delay(machine_, peer) : std::nullopt;
     if (timeline_.tracing()) {
       timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");

@@ -40,6 +40,8 @@ class Daemon {
 
   void start();
   void crash(Exit how);
+  // A loss of power that its processes do not outlive. The daemon is not started again.
+  void reboot();
   void pause();
   void resume();
   void set_sync_time(Duration typical) { sync_time_ = typical; }
@@ -70,6 +72,7 @@ class Daemon {
   [[nodiscard]] LocalLinks& local() const { return *local_; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] NodeStatus status() const { return node_->status(now()); }
+  [[nodiscard]] BootId boot() const;
   [[nodiscard]] Port port() const { return port_; }
   [[nodiscard]] Disk& disk() { return disk_; }
   [[nodiscard]] const Clock& clock() const { return clock_; }
@@ -110,6 +113,8 @@ class Daemon {
   bool disk_lost_ = true;
   bool powered_ = true;
   uint64_t writes_ = 0;  // begun or given up
+  BootId boot_{1};
+  Tethers tethers_;
   Port port_ = Port::kHonest;
   uint64_t messages_ = 0;
 

@@ -21,8 +21,11 @@ void Faults::pause_process(const Machines& victims) {
 
 void Faults::take_down(Machine machine, Daemon::Exit how) {
   population_.excuse(machine);
-  cluster_.daemon(machine).crash(how);
-  if (how == Daemon::Exit::kPowerLost) population_.kill_processes(machine);
+  if (how == Daemon::Exit::kPowerLost) {
+    population_.power_off(machine);
+  } else {
+    cluster_.daemon(machine).crash(how);
+  }
   later(draw_length(), [this, machine] {
     cluster_.daemon(machine).start();
     workload_.refill(machine);

@@ -11,7 +11,7 @@ constexpr const char* kBlowNames[] = {"a crash",         "a freeze",        "a p
                                       "a killed daemon", "a frozen daemon", "a narrow path"};
 
 // From the blow to the verdict. Unless the evidence is `clean`, a node's may need the slow way.
-Duration patience_for(Blow blow, const Settings& settings, bool clean, bool coordinator) {
+Duration patience_for(Blow blow, const Settings& settings, bool clean) {
   switch (blow) {
     case Blow::kCrash:
       return {};
@@ -19,18 +19,15 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean, bool coor
       return settings.process_timeout * 33 / 32 + settings.beat_interval();
     case Blow::kPowerOff:
     case Blow::kKillDaemon:
-      // With few children, further witnesses come only after the election.
-      if (clean && coordinator && settings.fanout < 4) return settings.node_timeout;
       if (clean) return settings.ride_through();
       [[fallthrough]];
     case Blow::kFreezeDaemon:
       return std::max(settings.process_timeout, clean ? Duration() : 2 * settings.node_timeout) +
              settings.election_timeout * (clean ? 1 : 3);
     case Blow::kNarrowPath:
-      // A coordinator is first found stuck and replaced, maybe by itself, and then found stuck as a
-      // follower.
+      // As a coordinator or a relay it first holds up the rounds, which can take several elections.
       return std::max(settings.process_timeout, 2 * settings.node_timeout) +
-             (coordinator ? 20 : 8) * settings.election_timeout;
+             20 * settings.election_timeout;
   }
   return {};
 }
@@ -64,7 +61,6 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
 
   const bool whole_node = blow != Blow::kCrash && blow != Blow::kFreeze;
   if (whole_node) population.excuse(machine);
-  const bool coordinator = machine == cluster.coordinator();
   Daemon& daemon = cluster.daemon(machine);
   switch (blow) {
     case Blow::kCrash:
@@ -74,8 +70,7 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
       victim->pause();
       break;
     case Blow::kPowerOff:
-      daemon.crash(Daemon::Exit::kPowerLost);
-      population.kill_processes(machine);
+      population.power_off(machine);
       break;
     case Blow::kKillDaemon:
       daemon.crash(Daemon::Exit::kKilled);
@@ -94,8 +89,8 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   };
   // A hold that was long on its way ends the test.
   const auto over = [&] { return cluster.held() || !population.member(struck); };
-  const Duration limit = patience_for(blow, cluster.shape().settings, clean, coordinator) +
-                         slack_for(cluster.shape(), rested);
+  const Duration limit =
+      patience_for(blow, cluster.shape().settings, clean) + slack_for(cluster.shape(), rested);
   require(timeline.run_until(over, limit, 20ms),
           "a dead member stays: {:.3f} s after {} on n{}, it is still in the job", seconds(limit),
           name, machine);

@@ -2,6 +2,21 @@
 
 namespace pset::sim {
 
+LocalLinks::LocalLinks(Node& node, BootId boot, Tethers* tethers)
+    : node_(node), desk_(node, make_kernel(boot, tethers)) {}
+
+Kernel LocalLinks::make_kernel(BootId boot, Tethers* tethers) {
+  Kernel kernel{.boot = boot};
+  if (!tethers) return kernel;
+  kernel.tie = [this, tethers](RequestId attach, ConnectionId connection) {
+    if (peers_.contains(connection)) (*tethers)[attach] = peers_.at(connection);
+  };
+  kernel.is_gone = [tethers](RequestId attach) {
+    return tethers->contains(attach) && !tethers->at(attach)->alive();
+  };
+  return kernel;
+}
+
 ConnectionId LocalLinks::connect(LocalPeer& peer) {
   last_connection_ = last_connection_.next();
   peers_[last_connection_] = &peer;
@@ -30,6 +45,8 @@ void LocalLinks::before_flush(Time now) {
 
 void LocalLinks::after_flush(Time now, const Effects& effects) {
   DeskEffects out = desk_.after_flush(now, effects);
+  *in_touch_until_ = node_.in_touch(now) ? now + node_.settings().node_timeout * 3 / 2
+                                         : std::min(now, *in_touch_until_);
   if (out.news.empty() && out.replies.empty()) return;
   for (const auto& [connection, peer] : peers_) {
     std::vector<ToClient> replies;

@@ -14,16 +14,23 @@ class LocalPeer {
   virtual void hear(std::vector<News> news, std::vector<ToClient> replies) = 0;
   virtual void hung_up() = 0;
   virtual void clock_changed() = 0;
+  [[nodiscard]] virtual bool alive() const = 0;
   // Whether its heartbeat counter moves.
   [[nodiscard]] virtual bool awake() const = 0;
 };
 
+// Whose each attach is. The kernel keeps that across the daemon's restarts.
+using Tethers = std::map<RequestId, const LocalPeer*>;
+
 // Lives as long as one incarnation's Node.
 class LocalLinks {
  public:
-  explicit LocalLinks(Node& node) : desk_(node) {}
+  // `tethers` may be null.
+  LocalLinks(Node& node, BootId boot, Tethers* tethers);
 
   [[nodiscard]] Desk& desk() { return desk_; }
+  // As the board shows it, which a process can read after its daemon has gone.
+  [[nodiscard]] std::shared_ptr<const Time> in_touch_until() const { return in_touch_until_; }
   [[nodiscard]] ConnectionId connect(LocalPeer& peer);
   void close(ConnectionId connection);
   void hang_up();
@@ -33,7 +40,11 @@ class LocalLinks {
   void after_flush(Time now, const Effects& effects);
 
  private:
+  [[nodiscard]] Kernel make_kernel(BootId boot, Tethers* tethers);
+
+  const Node& node_;
   Desk desk_;
+  std::shared_ptr<Time> in_touch_until_ = std::make_shared<Time>();
   std::map<ConnectionId, LocalPeer*> peers_;
   ConnectionId last_connection_;
 };

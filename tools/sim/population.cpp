@@ -31,6 +31,11 @@ void Population::kill_processes(Machine machine) {
   for (Program* program : on(machine)) program->kill();
 }
 
+void Population::power_off(Machine machine) {
+  cluster_.daemon(machine).reboot();
+  kill_processes(machine);
+}
+
 void Population::pause_processes(Machine machine) {
   for (Program* program : on(machine)) program->pause();
 }
@@ -73,6 +78,7 @@ std::optional<std::string> Population::disagreement() const {
 }
 
 void Population::check(const Change& change) {
+  if (change.layout) meeting_limit_ = change.layout->meeting_limit;
   for (const Attached& attached : change.attached.rows()) {
     owners_[attached.process] = &programs_.at(std::stoul(attached.contact));
   }
@@ -102,6 +108,11 @@ void Population::check_eviction(ProcessId process, Cause cause) const {
     return require(drained_.contains(program.machine()), "p{} is drained, but n{} never was",
                    process.value, program.machine());
   }
+  if (cause == Cause::kMissedMeeting) {
+    return require(meeting_limit_ > 0s, "p{} missed a meeting that had no limit", process.value);
+  }
+  require(cause != Cause::kNodeRebooted || !program.alive(), "live p{} is said to have rebooted",
+          process.value);
   require(all_excused_ || program.harmed() || excused_.contains(program.machine()),
           "false eviction of p{} on n{}", process.value, program.machine());
 }

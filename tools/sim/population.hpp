@@ -14,6 +14,8 @@ class Population {
   [[nodiscard]] std::vector<Program*> on(Machine machine) const;
   [[nodiscard]] Program* any_on(Machine machine) const;
   void kill_processes(Machine machine);
+  // The machine's daemon and processes.
+  void power_off(Machine machine);
   void pause_processes(Machine machine);
   void resume_processes(Machine machine);
   void stall_processes(Machine machine);
@@ -41,6 +43,7 @@ class Population {
   std::map<ProcessId, const Program*> owners_;
   std::set<Machine> excused_;
   std::set<Machine> drained_;  // ever
+  Duration meeting_limit_{};
   bool all_excused_ = false;
 };
 

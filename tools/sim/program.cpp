@@ -9,7 +9,7 @@ constexpr double kShareOverrun = 0.01;  // of entries: gone from shared memory b
 
 constexpr const char* kCallNames[] = {"join", "leave", "end",     "latest",  "lookup",
                                       "wait", "meet",  "rebuild", "publish", "commit"};
-static_assert(std::size(kCallNames) >= std::variant_size_v<Call>);
+static_assert(std::size(kCallNames) == std::variant_size_v<Call>);
 
 std::string describe(const Answer& answer) {
   if (answer.status != PSET_OK) return answer.message;
@@ -26,6 +26,12 @@ void Process::call(Call call, Duration timeout, Then then) {
   program_.post([this, call = std::move(call), timeout, then = std::move(then)]() mutable {
     program_.start(*this, std::move(call), timeout, std::move(then));
   });
+}
+
+pset_state Process::check(const SetName& set) {
+  Client& client = program_.client_;
+  if (program_.in_touch_until_) client.observe_touch(*program_.in_touch_until_);
+  return client.advise(program_.daemon_.now(), *attachment_, set);
 }
 
 Program::Program(Cluster& cluster, Machine machine, size_t number)
@@ -110,6 +116,7 @@ void Program::step() {
   const Time now = daemon_.now();
   if (connection_ == ConnectionId()) connect();
   client_.observe(announced_, daemon_.awake() ? now : Time());
+  if (in_touch_until_) client_.observe_touch(*in_touch_until_);
   collect_answers();
   if (std::vector<ToDesk> messages = client_.flush(now); !messages.empty()) {
     tell_daemon([this, messages = std::move(messages)](LocalLinks& local, ConnectionId from) {
@@ -126,7 +133,8 @@ void Program::connect() {
   connection_ = daemon_.local().connect(*this);
   connected_to_ = daemon_.incarnation();
   announced_ = Index();
-  client_.connected();
+  in_touch_until_ = daemon_.local().in_touch_until();
+  client_.connected(TetherId(), daemon_.boot());
 }
 
 // Any thread may poll first, so the order is drawn.

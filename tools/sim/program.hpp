@@ -23,6 +23,9 @@ class Process {
   // A frozen program makes the call when it wakes, and a dead one never.
   void call(Call call, Duration timeout, Then then);
 
+  // As pset_check, in a program that is awake.
+  [[nodiscard]] pset_state check(const SetName& set);
+
   [[nodiscard]] ProcessId id() const { return attachment_->id; }
   [[nodiscard]] bool in() const { return attachment_->state == Attachment::State::kIn; }
   [[nodiscard]] Epoch given() const { return witness_.epoch(); }
@@ -51,7 +54,7 @@ class Program : public LocalPeer {
   void stall();
 
   [[nodiscard]] Machine machine() const { return daemon_.machine(); }
-  [[nodiscard]] bool alive() const { return alive_; }
+  [[nodiscard]] bool alive() const override { return alive_; }
   [[nodiscard]] bool awake() const override { return alive_ && !paused_; }
   // Whether it was ever killed or frozen, which excuses an eviction.
   [[nodiscard]] bool harmed() const { return harmed_; }
@@ -91,6 +94,7 @@ class Program : public LocalPeer {
   std::vector<Timeline::Action> backlog_;
   ConnectionId connection_;  // 0 while there is none
   Incarnation connected_to_;
+  std::shared_ptr<const Time> in_touch_until_;
   Index announced_;  // by that incarnation
 };
 

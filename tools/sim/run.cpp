@@ -30,6 +30,8 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   shape.sync_time = random.spread(50us, 10ms);
   shape.loop_time = random.spread(5us, 500us);
   shape.wall_skew = random.pick<Duration>({0s, 50ms, 1h});
+  shape.boot_ids = random.chance(0.5);
+  shape.tethers = random.chance(0.5);
   shape.unwritten_bytes = random.pick<size_t>({200, 1000, kUnwrittenBytes});
   return shape;
 }

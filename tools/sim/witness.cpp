@@ -51,10 +51,12 @@ void Witness::check(ProcessId self, const Question& question, const Answer& answ
              question.call);
   check_marks(answer);
 
-  // A publish that is answered or tried again after a rejoin is still the earlier process's.
+  // A publish or a commit that is answered or tried again after a rejoin is still the earlier
+  // process's.
   const auto* publish = std::get_if<PublishCall>(&question.call);
   const ProcessId author = publish ? publish->petition->request.author : ProcessId();
-  const bool author_out = publish && !truth_.live(author != ProcessId() ? author : question.asker);
+  const bool petition = publish || std::holds_alternative<CommitCall>(question.call);
+  const bool author_out = petition && !truth_.live(author != ProcessId() ? author : question.asker);
   require(answer.status != PSET_EVICTED || !truth_.live(self) || author_out ||
               cluster_.was_retired(machine_),
           "process {} is told that it is out, but it is not", self.value);

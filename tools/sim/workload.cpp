@@ -18,7 +18,8 @@ Layout draw_layout(Random& random, uint32_t ranks) {
                     .ranks = {{working - 1, working - air_first, -1}},
                     .repair = random.pick({PSET_REPAIR_REPLACE, PSET_REPAIR_SHRINK})},
                    {.name = kCoupled, .parents = {"ocean", "air"}}},
-          .startup_limit = 2s};
+          .startup_limit = 2s,
+          .meeting_limit = random.chance(0.15) ? 1500ms : 0ms};
 }
 
 PetitionPointer petition_for(std::vector<Edit> edits) {
@@ -34,6 +35,7 @@ Workload::Workload(Cluster& cluster, Population& population)
       programs_per_machine_(cluster.size() < 10 ? random_.between(1, 2) : 1),
       ranks_per_program_(cluster.size() < 10 ? random_.between(1, 2) : 1),
       longest_gap_(random_.pick<Duration>({100ms, 500ms, 500ms, 2s})),
+      checking_(random_.chance(0.5)),
       layout_(draw_layout(random_, cluster.size() * programs_per_machine_ * ranks_per_program_)) {}
 
 void Workload::begin() {
@@ -61,6 +63,9 @@ void Workload::act() {
   if (!active_) return;
   cluster_.timeline().after(random_.spread(longest_gap_ / 256, longest_gap_), [this] { act(); });
   const uint64_t percent = random_.below(100);
+  if (checking_) {
+    for (Actor& actor : actors_) actor.check();
+  }
   if (percent < 4) {
     for (Actor& actor : actors_) actor.meet_again();
   } else if (percent < 6) {
@@ -81,6 +86,9 @@ void Workload::act_alone(Actor& actor) {
     actor.call(LatestCall{}, draw_timeout());
   } else if (percent < 70) {
     actor.call(LookupCall{draw_version(), random_.chance(0.3)}, draw_timeout());
+  } else if (percent < 74) {
+    const SetName set{kCoupled, cluster_.sets().last_version(kCoupled)};
+    actor.call(CommitCall{{set, static_cast<int64_t>(random_.below(1000))}}, draw_timeout());
   } else if (percent < 98) {
     std::vector<Edit> edits{draw_edit()};
     if (random_.chance(0.2)) edits.push_back(draw_edit());
@@ -169,6 +177,13 @@ std::optional<std::string> Workload::unfinished() const {
   for (const Actor& actor : actors_) {
     const Process& process = actor.process();
     if (!process.program().alive() || !truth.live(process.id())) continue;
+    const bool must_meet = whole && std::ranges::count(coupled->members, process.id().value) != 0 &&
+                           (actor.astray() || layout_.meeting_limit > 0s);
+    if (must_meet && !actor.computing_on() &&
+        cluster_.daemon(process.program().machine()).running()) {
+      return fmt::format("p{} waits at a meeting to which the others never come",
+                         process.id().value);
+    }
     if (process.given() != truth.epoch()) {
       return fmt::format("p{} has not been given the current view", process.id().value);
     }

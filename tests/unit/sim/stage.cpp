@@ -75,10 +75,7 @@ void Stage::at_step(uint32_t steps, Timeline::Action action) {
   };
 }
 
-void Stage::power_off(Machine machine) {
-  daemon(machine).crash(Daemon::Exit::kPowerLost);
-  population.kill_processes(machine);
-}
+void Stage::power_off(Machine machine) { population.power_off(machine); }
 
 void Stage::kill_daemon(Machine machine) { daemon(machine).crash(Daemon::Exit::kKilled); }
 
