@@ -14,7 +14,7 @@ class LocalPeer {
   virtual void hear(std::vector<News> news, std::vector<ToClient> replies) = 0;
   virtual void hung_up() = 0;
   virtual void clock_changed() = 0;
-  [[nodiscard]] virtual bool alive() const = 0;
+  [[nodiscard]] virtual bool alive() const { return true; }
   // Whether its heartbeat counter moves.
   [[nodiscard]] virtual bool awake() const = 0;
 };
