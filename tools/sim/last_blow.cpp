@@ -11,7 +11,7 @@ constexpr const char* kBlowNames[] = {"a crash",         "a freeze",        "a p
                                       "a killed daemon", "a frozen daemon", "a narrow path"};
 
 // From the blow to the verdict. Unless the evidence is `clean`, a node's may need the slow way.
-Duration patience_for(Blow blow, const Settings& settings, bool clean) {
+Duration patience_for(Blow blow, const Settings& settings, bool clean, bool relay) {
   switch (blow) {
     case Blow::kCrash:
       return {};
@@ -19,7 +19,8 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean) {
       return settings.process_timeout * 33 / 32 + settings.beat_interval();
     case Blow::kPowerOff:
     case Blow::kKillDaemon:
-      if (clean) return settings.ride_through();
+      // A relay with a majority below it takes the quorum of two beats with it.
+      if (clean) return settings.ride_through() + (relay ? 2 : 0) * settings.beat_interval();
       [[fallthrough]];
     case Blow::kFreezeDaemon:
       return std::max(settings.process_timeout, clean ? Duration() : 2 * settings.node_timeout) +
@@ -62,6 +63,7 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   const bool whole_node = blow != Blow::kCrash && blow != Blow::kFreeze;
   if (whole_node) population.excuse(machine);
   Daemon& daemon = cluster.daemon(machine);
+  const bool relay = daemon.status().children > 0 && machine != cluster.coordinator();
   switch (blow) {
     case Blow::kCrash:
       victim->kill();
@@ -89,8 +91,8 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   };
   // A hold that was long on its way ends the test.
   const auto over = [&] { return cluster.held() || !population.member(struck); };
-  const Duration limit =
-      patience_for(blow, cluster.shape().settings, clean) + slack_for(cluster.shape(), rested);
+  const Duration limit = patience_for(blow, cluster.shape().settings, clean, relay) +
+                         slack_for(cluster.shape(), rested);
   require(timeline.run_until(over, limit, 20ms),
           "a dead member stays: {:.3f} s after {} on n{}, it is still in the job", seconds(limit),
           name, machine);
