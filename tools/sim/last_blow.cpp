@@ -11,7 +11,7 @@ constexpr const char* kBlowNames[] = {"a crash",         "a freeze",        "a p
                                       "a killed daemon", "a frozen daemon", "a narrow path"};
 
 // From the blow to the verdict. Unless the evidence is `clean`, a node's may need the slow way.
-Duration patience_for(Blow blow, const Settings& settings, bool clean, bool relay) {
+Duration patience_for(Blow blow, const Settings& settings, bool clean) {
   switch (blow) {
     case Blow::kCrash:
       return {};
@@ -19,8 +19,7 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean, bool rela
       return settings.process_timeout * 33 / 32 + settings.beat_interval();
     case Blow::kPowerOff:
     case Blow::kKillDaemon:
-      // A relay with a majority below it takes the quorum of two beats with it.
-      if (clean) return settings.ride_through() + (relay ? 2 : 0) * settings.beat_interval();
+      if (clean) return settings.ride_through();
       [[fallthrough]];
     case Blow::kFreezeDaemon:
       return std::max(settings.process_timeout, clean ? Duration() : 2 * settings.node_timeout) +
@@ -63,7 +62,8 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   const bool whole_node = blow != Blow::kCrash && blow != Blow::kFreeze;
   if (whole_node) population.excuse(machine);
   Daemon& daemon = cluster.daemon(machine);
-  const bool relay = daemon.status().children > 0 && machine != cluster.coordinator();
+  // In so narrow a tree it may take the quorum of several beats with it, or most of the witnesses.
+  const bool pivotal = daemon.status().children > 0 && cluster.shape().settings.fanout < 4;
   switch (blow) {
     case Blow::kCrash:
       victim->kill();
@@ -91,8 +91,9 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   };
   // A hold that was long on its way ends the test.
   const auto over = [&] { return cluster.held() || !population.member(struck); };
-  const Duration limit = patience_for(blow, cluster.shape().settings, clean, relay) +
-                         slack_for(cluster.shape(), rested);
+  const Duration limit = patience_for(blow, cluster.shape().settings, clean) +
+                         slack_for(cluster.shape(), rested) +
+                         (pivotal ? cluster.shape().settings.election_timeout : 0s);
   require(timeline.run_until(over, limit, 20ms),
           "a dead member stays: {:.3f} s after {} on n{}, it is still in the job", seconds(limit),
           name, machine);

@@ -1,0 +1,70 @@
+// Faults that the random runs found to do harm only together, or only in one place in the tree.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+size_t live_processes(const Stage& stage) { return stage.cluster.sets().processes().size(); }
+
+// Its neighbours answer the coordinator's witnesses, who then think that they see well.
+TEST(Overlap, WitnessesThatAreCutOffWithTheCoordinatorEvictNobody) {
+  for (Duration lead = 20ms; lead < 500ms; lead += 40ms) {
+    Stage stage({.nodes = 11, .settings = {.fanout = 2}}, ocean_of(11));
+    stage.attach_ranks(11);
+    stage.run_for(6s + lead / 7);
+    Machines island = stage.relays();
+    island.resize(std::min<size_t>(island.size(), 4));
+    island.push_back(stage.coordinator());
+    const Machine leaf = stage.leaves().back();
+    const Network::CutId first = stage.cluster.isolate({leaf});
+    stage.run_for(500ms - lead);
+    const Network::CutId second = stage.cluster.isolate(island);
+    stage.run_for(lead);
+    stage.cluster.mend(first);
+    stage.run_for(500ms - lead);
+    stage.cluster.mend(second);
+    stage.run_for(3s);
+    EXPECT_EQ(live_processes(stage), 11);
+  }
+}
+
+TEST(Overlap, ACoordinatorWithOneChildGoesAsSoonAsAnyNode) {
+  Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));
+  stage.attach_ranks(8);
+  stage.run_for(6s);
+  const Machine lost = stage.coordinator();
+  ASSERT_EQ(stage.daemon(lost).status().children, 1);
+  stage.population.excuse(lost);
+  stage.power_off(lost);
+  EXPECT_TRUE(stage.eventually([&] { return live_processes(stage) == 7; }, 700ms));
+}
+
+TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
+  Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));
+  stage.attach_ranks(8);
+  Process& tool = stage.observer(stage.coordinator());
+  const Machine relay = stage.relays().front();
+  stage.population.excuse(relay);
+  stage.cluster.network().set_narrow(relay, true);
+  ASSERT_EQ(stage.publish(tool, create("ice")).status, PSET_OK);
+  stage.run_for(10s);
+  EXPECT_EQ(live_processes(stage), 7);
+  EXPECT_EQ(stage.daemon(relay).status().children, 0);
+  EXPECT_EQ(stage.call(tool, create("land"), 50ms).status, PSET_OK);
+}
+
+TEST(Overlap, ARestartGoesOnThoughALogIsDeletedWhileItsLastEntryIsUncommitted) {
+  Stage stage(3);
+  stage.population.excuse_all();
+  const Machine victim = stage.leaves().front();
+  ASSERT_EQ(stage.publish(stage.observer(victim), create("ice")).status, PSET_OK);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.crash(Daemon::Exit::kPowerLost);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  stage.run_for(10ms);
+  ASSERT_LT(stage.daemon(victim).status().commit, stage.daemon(victim).status().last);
+  stage.daemon(victim).delete_log();
+  stage.settle();
+}
+
+}  // namespace
+}  // namespace pset::sim
