@@ -17,6 +17,7 @@ struct Shape {
   Duration sync_time = 1ms;   // from half to twice this
   Duration loop_time = 30us;  // at most, from an event to the flush after it
   Duration wall_skew{};       // at most, between wall clocks
+  bool cold_reads = false;    // the first read of a part of the log finds it not in memory
   bool boot_ids = false;
   bool tethers = false;  // a restarted daemon learns from the kernel which processes have died
   size_t unwritten_bytes = kUnwrittenBytes;

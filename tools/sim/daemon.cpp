@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kWallTimeAtStart = 24h * 365 * 57;
 constexpr double kShareEncoded = 1.0 / 32;
 constexpr size_t kLargestMessage = 1 << 20;
+constexpr uint64_t kEntriesInAPage = 8;
 constexpr uint32_t kMostHurriedSteps = 1000;
 
 Moment moment_of(const Write& write, const Recovered& stored) {
@@ -46,7 +47,8 @@ void Daemon::start() {
                              cluster_.random().between(0s, cluster_.shape().wall_skew);
   NodeConfig config{host_, cluster_.first_hosts(), incarnation_,
                     wall_time - now().time_since_epoch(), cluster_.shape().unwritten_bytes};
-  node_ = std::make_unique<Node>(std::move(config), stored, disk_, now());
+  node_ = std::make_unique<Node>(std::move(config), stored, static_cast<LogReader&>(*this), now());
+  pages_.clear();
   powered_ = true;
   applied_ = Index();
   local_ =
@@ -119,6 +121,20 @@ void Daemon::lose_link(Machine peer) {
     timeline_.trace(name(), "link to n{} lost", peer);
     node_->link_lost(now(), address_of(peer));
   });
+}
+
+// Only the Node's constructor waits for the disk.
+Result<EntryPointer> Daemon::read(Index index) {
+  if (!running() || !cluster_.shape().cold_reads) return disk_.read(index);
+  const uint64_t page = index.value / kEntriesInAPage;
+  const auto [known, fresh] = pages_.try_emplace(page, false);
+  if (known->second) return disk_.read(index);
+  if (fresh) {
+    timeline_.after(cluster_.shape().sync_time, [this, page, reader = incarnation_] {
+      if (reader == incarnation_) post([this, page] { pages_[page] = true; });
+    });
+  }
+  return fail(PSET_PENDING, "entry {} is not in memory yet", index.value);
 }
 
 // The delay lets several events share one flush, as they do in a real loop.

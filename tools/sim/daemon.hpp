@@ -29,7 +29,7 @@ enum class Port : uint8_t {
 };
 constexpr Port kLyingPorts[] = {Port::kDropping, Port::kResetting, Port::kSquatted, Port::kTardy};
 
-class Daemon {
+class Daemon : private LogReader {
  public:
   enum class Exit : uint8_t {
     kKilled,    // peers see their links reset, and a write under way may survive
@@ -86,6 +86,7 @@ class Daemon {
   void mark_disk_lost() { disk_lost_ = true; }
 
  private:
+  [[nodiscard]] Result<EntryPointer> read(Index index) override;
   void wake();
   void step();
   void check_progress(Time deadline);
@@ -126,6 +127,7 @@ class Daemon {
   std::vector<Timeline::Action> backlog_;
   bool write_hangs_ = false;  // it would have ended by now
   std::set<Machine> peers_;
+  std::map<uint64_t, bool> pages_;  // of the log, that it has asked for: whether each has come
   Index applied_;
   uint32_t hurried_steps_ = 0;
 };

@@ -62,8 +62,11 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   const bool whole_node = blow != Blow::kCrash && blow != Blow::kFreeze;
   if (whole_node) population.excuse(machine);
   Daemon& daemon = cluster.daemon(machine);
-  // In so narrow a tree it may take the quorum of several beats with it, or most of the witnesses.
-  const bool pivotal = daemon.status().children > 0 && cluster.shape().settings.fanout < 4;
+  // Where the tree has few branches, it may take the quorum of several beats with it, or most of
+  // the witnesses.
+  const bool pivotal =
+      daemon.status().children > 0 &&
+      cluster.daemon(cluster.coordinator().value_or(machine)).status().children < 4;
   switch (blow) {
     case Blow::kCrash:
       victim->kill();

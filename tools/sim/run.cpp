@@ -30,6 +30,7 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   shape.sync_time = random.spread(50us, 10ms);
   shape.loop_time = random.spread(5us, 500us);
   shape.wall_skew = random.pick<Duration>({0s, 50ms, 1h});
+  shape.cold_reads = random.chance(0.3);
   shape.boot_ids = random.chance(0.5);
   shape.tethers = random.chance(0.5);
   shape.unwritten_bytes = random.pick<size_t>({200, 1000, kUnwrittenBytes});
@@ -140,16 +141,17 @@ class Run {
   // Some never come back from a power cut, and the operator's word must bring the job back without
   // them, however slow the disks are.
   void recover_from_blackout() {
-    if (!faults_.roster_settled()) return;
+    // Otherwise an old disk might know another roster.
+    if (!faults_.roster_settled() || cluster_.ledger().electorates().size() > 1) return;
     const Machines& voters = cluster_.voters();
     const Machines back =
         random_.sample(voters, random_.between(majority_of(voters.size()), voters.size()));
-    const auto knows_roster = [&](Machine machine) {
-      const Daemon& daemon = cluster_.daemon(machine);
-      return daemon.running() && daemon.node().roster().voters() == roster().voters();
+    const auto counts = [&](Machine machine) {
+      return !cluster_.ledger().absent_or_nearly().test(NodeId(machine));
     };
-    if (!faults_.bound().allows_recovery_without(cluster_.all_but(back)) ||
-        !std::ranges::all_of(back, knows_roster) || cluster_.ledger().electorates().size() > 1) {
+    const size_t present = std::ranges::count_if(back, counts);
+    if (present < majority_of(voters.size()) ||
+        !faults_.bound().allows_recovery_without(cluster_.all_but(back))) {
       return;
     }
 

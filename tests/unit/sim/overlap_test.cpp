@@ -29,14 +29,16 @@ TEST(Overlap, WitnessesThatAreCutOffWithTheCoordinatorEvictNobody) {
 }
 
 TEST(Overlap, ACoordinatorWithOneChildGoesAsSoonAsAnyNode) {
-  Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));
-  stage.attach_ranks(8);
-  stage.run_for(6s);
-  const Machine lost = stage.coordinator();
-  ASSERT_EQ(stage.daemon(lost).status().children, 1);
-  stage.population.excuse(lost);
-  stage.power_off(lost);
-  EXPECT_TRUE(stage.eventually([&] { return live_processes(stage) == 7; }, 700ms));
+  for (Duration phase{}; phase < 100ms; phase += 20ms) {
+    Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));
+    stage.attach_ranks(8);
+    stage.run_for(6s + phase);
+    const Machine lost = stage.coordinator();
+    ASSERT_EQ(stage.daemon(lost).status().children, 1);
+    stage.population.excuse(lost);
+    stage.power_off(lost);
+    EXPECT_TRUE(stage.eventually([&] { return live_processes(stage) == 7; }, 700ms));
+  }
 }
 
 TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
