@@ -188,23 +188,41 @@ void Faults::damage_disk(const Machines& victims) {
   lose_disks(victims, [&](Disk& disk) { disk.damage(random_.between(0, disk.records())); });
 }
 
-// The worst case for a restart: a bare majority goes on alone, then as many of it as may be are
-// rolled back and put with the others, while those who remember are cut off.
-void Faults::forget_narrow_commits(const Machines& /*victims*/) {
+// A bare majority goes on alone for a while. `then` is given it, and what rolls its members' disks
+// back to before that, as far as the bound allows.
+void Faults::commit_narrowly(const std::function<void(const Machines&, const Forget&)>& then) {
   const Machines side = random_.sample(cluster_.voters(), majority_of(cluster_.voters().size()));
   std::map<Machine, size_t> records;
   for (const Machine machine : side) records[machine] = cluster_.daemon(machine).disk().records();
   later(random_.between(100ms, 2s), [=, this, cut = cluster_.isolate(side)] {
-    Machines remembering;
-    for (const Machine machine : side) {
-      if (!bound_.allows_loss(machine)) remembering.push_back(machine);
+    then(side, [&](Machine machine) {
       lose_disks({machine}, [&](Disk& disk) {
         disk.roll_back(std::min(disk.records(), records.at(machine)));
       });
-    }
+    });
     cluster_.mend(cut);
+  });
+}
+
+// The worst case for a restart: as many as may be forget, while those who remember are cut off.
+void Faults::forget_narrow_commits(const Machines& /*victims*/) {
+  commit_narrowly([this](const Machines& side, const Forget& forget) {
+    Machines remembering;
+    for (const Machine machine : side) {
+      if (!bound_.allows_loss(machine)) remembering.push_back(machine);
+      forget(machine);
+    }
     later(2s + draw_length(),
           [this, next = cluster_.isolate(remembering)] { cluster_.mend(next); });
+  });
+}
+
+// The worst case for a recovery: of the two who remember, one is gone.
+void Faults::forget_and_recover(const Machines& /*victims*/) {
+  commit_narrowly([this](const Machines& side, const Forget& forget) {
+    for (size_t next = 2; next < side.size(); ++next) forget(side[next]);
+    population_.power_off(side.front());
+    restart_and_recover(cluster_.all_but({side.front()}));
   });
 }
 
@@ -226,68 +244,6 @@ void Faults::retire(const Machines& victims) {
   if (awake.empty() || leavers.empty() || !bound_.allow_retirement(leavers)) return;
   for (const Machine machine : leavers) population_.excuse(machine);
   cluster_.retire(random_.pick(awake), leavers);
-}
-
-// ---- Operators ----
-
-void Faults::command(const Operator::Action& action) {
-  const Machines awake = cluster_.select(&Daemon::awake);
-  if (!awake.empty()) operator_.submit(random_.pick(awake), action);
-}
-
-void Faults::hold(const Machines& /*victims*/) {
-  command(Hold{true});
-  later(draw_length(), [this] { command(Hold{false}); });
-}
-
-Bitmap Faults::seats_of(const Machines& machines) {
-  Bitmap seats;
-  for (const Machine machine : machines) {
-    if (const auto seat = cluster_.ledger().roster().seat_at(address_of(machine))) seats.set(*seat);
-  }
-  return seats;
-}
-
-void Faults::drain(const Machines& victims) {
-  Drain drain{.forced = random_.chance(0.5), .others = seats_of(victims)};
-  if (drain.others.empty()) return;
-  drain.others.for_each([&](NodeId seat) { drain.node = seat; });
-  command(drain);
-  drain.drained = false;
-  later(draw_length(), [this, drain] { command(drain); });
-}
-
-// Rightly or not.
-void Faults::declare_dead(const Machines& victims) {
-  for (const Machine machine : victims) population_.excuse(machine);
-  if (random_.chance(0.7)) power_off(victims);
-  if (const Bitmap seats = seats_of(victims); !seats.empty()) command(DeclareDead{seats});
-}
-
-void Faults::keep_value(const Machines& /*victims*/) {
-  const auto value = static_cast<int64_t>(random_.below(1000));
-  command(Keep{{kCoupled, cluster_.sets().last_version(kCoupled)}, value});
-}
-
-void Faults::recover(const Machines& victims) {
-  for (const Machine machine : random_.sample(victims, 2)) {
-    operator_.recover(machine, [this] {
-      return active_ &&
-             bound_.allows_recovery_without(cluster_.select(std::not_fn(&Daemon::awake)));
-    });
-  }
-}
-
-// All restart at once but the victims, and the operator does not wait for those.
-void Faults::black_out_and_recover(const Machines& victims) {
-  const Machines others = cluster_.all_but(victims);
-  if (others.empty()) return;
-  for (const Machine machine : victims) take_down(machine, Daemon::Exit::kPowerLost);
-  for (const Machine machine : others) {
-    cluster_.daemon(machine).crash(Daemon::Exit::kKilled);
-    cluster_.daemon(machine).start();
-  }
-  later(random_.between(0s, 1s), [=, this] { recover(others); });
 }
 
 }  // namespace pset::sim

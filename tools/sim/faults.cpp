@@ -1,4 +1,5 @@
-// When and whom faults strike. fault_kinds.cpp and hiccups.cpp have what each kind does.
+// When and whom faults strike. fault_kinds.cpp, commands.cpp and hiccups.cpp have what each kind
+// does.
 #include "sim/faults.hpp"
 
 namespace pset::sim {
@@ -41,6 +42,7 @@ const Faults::Kind Faults::kKinds[] = {
     {"network storm", &Faults::storm, false},
     {"skew the clock", &Faults::skew_clock, false},
     {"commit narrowly, then forget", &Faults::forget_narrow_commits, false},
+    {"commit narrowly, forget, and recover", &Faults::forget_and_recover, false},
 };
 
 Faults::Faults(Cluster& cluster, Population& population, Workload& workload, Operator& staff)

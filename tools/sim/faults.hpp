@@ -45,6 +45,8 @@ class Faults {
   void later(Duration delay, Timeline::Action action);
   void take_down(Machine machine, Daemon::Exit how);
   void lose_disks(const Machines& victims, const std::function<void(Disk&)>& loss);
+  using Forget = std::function<void(Machine)>;
+  void commit_narrowly(const std::function<void(const Machines&, const Forget&)>& then);
   void cut_for_a_while(const Machines& from, const Machines& to, bool both_ways);
   void flap(const Machines& victims, Duration period, uint64_t times);
   void weather_for_a_while(const Weather& weather);
@@ -71,9 +73,13 @@ class Faults {
   void roll_back_disk(const Machines& victims);
   void damage_disk(const Machines& victims);
   void forget_narrow_commits(const Machines& victims);
+  void forget_and_recover(const Machines& victims);
   void skew_clock(const Machines& victims);
   void join(const Machines& victims);
   void retire(const Machines& victims);
+
+  // In commands.cpp.
+  void restart_and_recover(const Machines& machines);
   void hold(const Machines& victims);
   void drain(const Machines& victims);
   void declare_dead(const Machines& victims);
