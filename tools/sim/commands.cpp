@@ -13,6 +13,21 @@ void Faults::hold(const Machines& /*victims*/) {
   later(draw_length(), [this] { command(Hold{false}); });
 }
 
+// The operator reacts just as a frozen program is judged, and another death holds that verdict
+// back.
+void Faults::hold_at_a_verdict(const Machines& victims) {
+  Program* frozen = population_.any_on(victims.front());
+  if (!frozen) return;
+  frozen->pause();
+  later(cluster_.shape().settings.process_timeout - 100ms, [=, this] {
+    kill_process(draw_victims());
+    later(random_.between(100ms, 400ms), [=, this] {
+      hold(victims);
+      later(draw_length(), [frozen] { frozen->kill(); });
+    });
+  });
+}
+
 Bitmap Faults::seats_of(const Machines& machines) {
   Bitmap seats;
   for (const Machine machine : machines) {

@@ -22,6 +22,7 @@ const Faults::Kind Faults::kKinds[] = {
     {"join", &Faults::join, true},
     {"retire", &Faults::retire, true},
     {"hold", &Faults::hold, true},
+    {"hold at a verdict", &Faults::hold_at_a_verdict, true},
     {"drain", &Faults::drain, true},
     {"declare dead", &Faults::declare_dead, true},
     {"keep a value", &Faults::keep_value, true},

@@ -81,6 +81,7 @@ class Faults {
   // In commands.cpp.
   void restart_and_recover(const Machines& machines);
   void hold(const Machines& victims);
+  void hold_at_a_verdict(const Machines& victims);
   void drain(const Machines& victims);
   void declare_dead(const Machines& victims);
   void keep_value(const Machines& victims);
