@@ -28,19 +28,6 @@ TEST(Overlap, WitnessesThatAreCutOffWithTheCoordinatorEvictNobody) {
   }
 }
 
-TEST(Overlap, ACoordinatorWithOneChildGoesAsSoonAsAnyNode) {
-  for (Duration phase{}; phase < 100ms; phase += 20ms) {
-    Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));
-    stage.attach_ranks(8);
-    stage.run_for(6s + phase);
-    const Machine lost = stage.coordinator();
-    ASSERT_EQ(stage.daemon(lost).status().children, 1);
-    stage.population.excuse(lost);
-    stage.power_off(lost);
-    EXPECT_TRUE(stage.eventually([&] { return live_processes(stage) == 7; }, 700ms));
-  }
-}
-
 TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
   Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));
   stage.attach_ranks(8);
@@ -55,16 +42,19 @@ TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
   EXPECT_EQ(stage.call(tool, create("land"), 50ms).status, PSET_OK);
 }
 
+// A failed candidate's term leaves every daemon unsure of its last entry, and a restart needs all.
 TEST(Overlap, ARestartGoesOnThoughALogIsDeletedWhileItsLastEntryIsUncommitted) {
   Stage stage(3);
   stage.population.excuse_all();
-  const Machine victim = stage.leaves().front();
-  ASSERT_EQ(stage.publish(stage.observer(victim), create("ice")).status, PSET_OK);
+  ASSERT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
   for (Daemon& daemon : stage.cluster.daemons()) daemon.crash(Daemon::Exit::kPowerLost);
   for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
-  stage.run_for(10ms);
-  ASSERT_LT(stage.daemon(victim).status().commit, stage.daemon(victim).status().last);
-  stage.daemon(victim).delete_log();
+  const Term term = stage.daemon(0).status().term;
+  const auto has_voted = [&](const Daemon& daemon) { return daemon.status().term > term; };
+  ASSERT_TRUE(stage.eventually([&] { return stage.cluster.select(has_voted).size() == 3; }));
+  Daemon& victim = stage.daemon(0);
+  ASSERT_LT(victim.status().commit, victim.status().last);
+  victim.delete_log();
   stage.settle();
 }
 

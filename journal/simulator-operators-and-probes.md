@@ -1,0 +1,74 @@
+# Operators, probes and hiccups in the simulator and the model
+
+A review found five bugs, and none of the three checkers had seen any of them. Four were in what the
+random runs and the model left out: holds, forced recovery and rival inits. At the same time the detector was
+replaced by one that rests on the kernel's answers, and its promise grew from "stalls of 0.5 s evict
+nobody" to pauses of 3 s, quick restarts, bursts of cuts and 20% loss. The old simulator excused every
+eviction in a seed that had any cut, so it could not judge that promise at all.
+
+## Choices
+
+**How to keep a random `pset recover` inside its assumption.** The operator can't know who will answer.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Recover only when no disk is lost | Any majority is then safe, so no safety rule of recovery is tested |
+| Recover only on a calm network | Leaves out late and partial words, which is what the old bug was |
+| Read the Vouch wave, and end the seed if it breaks the bound (chosen) | About 1.5% of seeds end early. It was 2.8% while a Vouch could list a minority |
+
+**How to check that the dead go.** The healed phase restarts every daemon, and a restarted daemon reports
+its own dead, so that phase hides a broken detector. A clock for each dead member that runs "while the job works" would
+need a second detector to say when that is. Instead there are two quiet phases: a bare majority must evict
+all the rest, and a settled job takes one last blow with a limit from the design. The blow comes in the same
+term as the faults before it, so it meets whatever they left behind.
+
+**Which overlaps must evict nobody.** The first version let any group be cut off. But when the group is a
+majority, it is the rest who are out, and two such cuts in a row are one long outage for them. The same holds when the
+coordinator is cut off in company. Both are now booked against those nodes. These were the only two cases in which
+the workload gave way and not the detector.
+
+## What the model found in the first design of recovery
+
+That design vouched for incarnations, made a *candidate* wait for all who had answered, and let a
+coordinator take any vouched majority. Spin broke it twice, each within seconds, with three seats and one old disk.
+
+1. A coordinator of an old term wakes, and commits with a vouched daemon that has forgotten its vote in a later term.
+   My first fix was to make the origin wait for its own list in every wave. On paper that fails too: the origin's list can be older
+   and shorter than its voters'. So each vouched yes now carries its list, and the rule is a function of the tally
+   alone (`no-every-named`).
+2. A commit rests on a vouched seat that is absent, and a later restart does not wait for that seat
+   (`no-vouched-present`). The price of the fix is that a recovery needs a majority that is not absent; the random runs met that case
+   once in 10,000 seeds.
+
+Three larger cases ran out of 12 GB or of time and were cut down: two words with two restarts, two entries with two restarts,
+and five seats.
+
+## What the random runs found in the new detector and the voteless log
+
+Rates are from runs of 3,000 to 16,000 seeds, each on the code of that minute.
+
+| Bug | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| A dead node kept its ranks for the process timeout | 4 in 3,000, with the next | With four daemons a verdict needed three witnesses, and the coordinator was none | It witnesses when so few are left |
+| A coordinator's death took 0.7 to 0.8 s | | In a small roster it has one child, and further witnesses came only after the election | Its observers watch it too. After a quick election that gains only 21 ms |
+| False eviction of a restarted daemon | 1 in 3,000 | It counted as ailing while its admission waited for the job's own round | Asking for admission is a sign of health |
+| False eviction 487 ms into a cut | 2 in 6,000 | A witness that was itself cut off got a beat's credit when its control came back | The count begins with the control's first answer |
+| False eviction across an election | 2 in 8,000 | An inherited lapse left less than a ride-through | It leaves one |
+| False eviction from an island | 2 in 10,000 | Witnesses cut off with the coordinator are each other's controls | A beat from beyond the ride-through must find a quorum. From before the term, only its first quorum's counts hold |
+| Two outages counted as one | 2 in 16,000 | A count survived the witness's own blindness, and a beat did not end a case on its sender | Both end it |
+| A narrow relay starved all below it, for ever | 1 in 10,000 | It passed beats on, so it was never replaced, and each commit cost an election | A stuck daemon does not relay |
+| A narrow coordinator won every election | 1 in 14,000 | Entries that reach nobody make its log the best | With uncommitted entries it waits longer |
+| A deleted log stopped the job | 9 in 6,000 | Peers served no uncommitted entry for a refill | They do, and such entries stay in memory |
+| Too few readable logs after full disks and a blackout | 3 in 10,000 | A refill marked the disk unreadable although it had lost nothing | Only after a loss |
+| A refill never found a live peer | 1 in 10,000 | Two kinds of pull shared one turn, and so each got every other peer | A turn each |
+
+One fix of mine made things far worse: 82 failures in 14,000. To stop elections from hiding a stuck daemon I let
+"stuck" outlast the term. After a narrow coordinator all followers are stuck, so none relayed the next term's first
+entry, and they stayed stuck. It now ends with the term, or as soon as the entries come.
+
+## Planted bugs need aimed faults
+
+A recovery that does without those who answered was not caught in 3,200 seeds. Pulls mend nearly every log before
+the vote, so only an entry that a bare majority holds and nobody knows to be committed is at risk. It needed a
+fault of its own. So did the hold that overtakes a verdict. That one first seemed caught, but by a seed that failed
+without the patch too: an `Expect:` line must name the failure narrowly.
