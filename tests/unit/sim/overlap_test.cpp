@@ -42,20 +42,17 @@ TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
   EXPECT_EQ(stage.call(tool, create("land"), 50ms).status, PSET_OK);
 }
 
-// A failed candidate's term leaves every daemon unsure of its last entry, and a restart needs all.
-TEST(Overlap, ARestartGoesOnThoughALogIsDeletedWhileItsLastEntryIsUncommitted) {
-  Stage stage(3);
-  stage.population.excuse_all();
-  ASSERT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
-  for (Daemon& daemon : stage.cluster.daemons()) daemon.crash(Daemon::Exit::kPowerLost);
-  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
-  const Term term = stage.daemon(0).status().term;
-  const auto has_voted = [&](const Daemon& daemon) { return daemon.status().term > term; };
-  ASSERT_TRUE(stage.eventually([&] { return stage.cluster.select(has_voted).size() == 3; }));
-  Daemon& victim = stage.daemon(0);
-  ASSERT_LT(victim.status().commit, victim.status().last);
-  victim.delete_log();
-  stage.settle();
+// In a new term no daemon is sure of its last entry, and a restart needs them all.
+TEST(Overlap, ARestartGoesOnThoughALogIsDeletedAtAnyStepOfIt) {
+  for (uint32_t step = 0; step < 45; ++step) {
+    Stage stage(3);
+    stage.population.excuse_all();
+    ASSERT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
+    for (Daemon& daemon : stage.cluster.daemons()) daemon.crash(Daemon::Exit::kPowerLost);
+    for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+    stage.at_step(step / 3, [&] { stage.daemon(step % 3).delete_log(); });
+    stage.settle();
+  }
 }
 
 }  // namespace
