@@ -57,7 +57,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC USE_SOURCE_PERMISSIONS
         PATTERN __pycache__ EXCLUDE PATTERN CMakeLists.txt EXCLUDE)
 
 install(EXPORT pset NAMESPACE pset:: FILE pset-config.cmake DESTINATION ${config_dir})
-write_basic_package_version_file(pset-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(pset-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pset-config-version.cmake DESTINATION ${config_dir})
 
 if(PROJECT_IS_TOP_LEVEL)
