@@ -1,6 +1,7 @@
 /* The one loop with MPI: rebuild, communicate until MPI gives an error, repeat.
  *
- * Its arguments are a set, and then the communicators to make. docs/mpi.md says how to run it. */
+ * Its arguments are a set, and then the communicators to make.
+ * docs/mpi-library.md says how to run it. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <unistd.h>

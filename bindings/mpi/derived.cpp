@@ -1,5 +1,8 @@
 #include "derived.hpp"
 
+#include <mpi-ext.h>
+
+#include <thread>
 #include <unordered_map>
 
 #include "open_mpi.hpp"
@@ -33,6 +36,37 @@ void note_creation(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge) {
   owners[made] = generation;
 }
 
+// A request that is completed by hand, and then ends with `*code`. It owns `code`.
+MPI_Request manual_request(int* code) {
+  const auto query = [](void* state, MPI_Status* status) {
+    MPI_Status_set_cancelled(status, 0);
+    return status->MPI_ERROR = *static_cast<int*>(state);
+  };
+  const auto free = [](void* state) {
+    delete static_cast<int*>(state);
+    return MPI_SUCCESS;
+  };
+  const auto cancel = [](void*, int) { return MPI_SUCCESS; };
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Grequest_start(query, free, cancel, code, &request);
+  return request;
+}
+
+// A thread does the rest of what a blocking call would.
+MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
+  const auto generation = owner_of(parent);
+  if (!generation) return begun;
+  auto* const code = new int(MPI_SUCCESS);
+  MPI_Request request = manual_request(code);
+  std::thread([=] {
+    const auto wait = [begun]() mutable { return MPI_Wait(&begun, MPI_STATUS_IGNORE); };
+    *code = generation->attempt(wait).value_or(MPIX_ERR_REVOKED);
+    if (*code == MPI_SUCCESS) note_creation(made, parent, nullptr);
+    MPI_Grequest_complete(request);
+  }).detach();
+  return request;
+}
+
 bool may_free(MPI_Comm comm) {
   const auto generation = owner_of(comm);
   if (!generation) return true;
@@ -47,6 +81,7 @@ bool may_free(MPI_Comm comm) {
 void prepare_for_derived() {
   wrap_creation_steps(take_step);
   call_after_creation(note_creation);
+  call_after_idup(finish_aside);
   ask_before_freeing(may_free);
 }
 

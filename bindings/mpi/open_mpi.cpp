@@ -22,6 +22,7 @@ struct pmix_proc {
 extern "C" {
 extern char ompi_communicator_t_class;
 int opal_progress_register(int (*hook)());
+void opal_threads_base_wait_sync_global_wakeup_mt(int status);
 void PMIx_Load_procid(pmix_proc* process, const char* job, uint32_t rank);
 pmix_info* PMIx_Info_create(size_t count);
 int PMIx_Info_load(pmix_info* info, const char* key, const void* data, uint16_t type);
@@ -42,6 +43,8 @@ std::atomic<void (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
     +[](MPI_Comm, MPI_Comm, MPI_Comm) {};
 std::atomic<std::optional<int> (*)(MPI_Comm, MPI_Comm, const Step&)> step_wrapper =
     +[](MPI_Comm, MPI_Comm, const Step& step) { return std::optional(step()); };
+std::atomic<MPI_Request (*)(MPI_Comm, MPI_Comm, MPI_Request)> idup_hook =
+    +[](MPI_Comm, MPI_Comm, MPI_Request begun) { return begun; };
 std::atomic<bool (*)(MPI_Comm)> freeing_hook = +[](MPI_Comm) { return true; };
 std::atomic<void (*)(int)> abort_hook = +[](int) {};
 
@@ -88,6 +91,8 @@ void wrap_creation_steps(std::optional<int> (*wrapper)(MPI_Comm, MPI_Comm, const
 
 void call_after_creation(void (*hook)(MPI_Comm, MPI_Comm, MPI_Comm)) { creation_hook = hook; }
 
+void call_after_idup(MPI_Request (*hook)(MPI_Comm, MPI_Comm, MPI_Request)) { idup_hook = hook; }
+
 void ask_before_freeing(bool (*hook)(MPI_Comm)) { freeing_hook = hook; }
 
 void call_before_abort(void (*hook)(int)) { abort_hook = hook; }
@@ -98,6 +103,8 @@ void forget_failed_creations() {
   MPI_Comm copy = MPI_COMM_NULL;
   if (MPI_Comm_dup(MPI_COMM_SELF, &copy) == MPI_SUCCESS) MPI_Comm_free(&copy);
 }
+
+void rouse_waiting_threads() { opal_threads_base_wait_sync_global_wakeup_mt(MPIX_ERR_REVOKED); }
 
 void wake_stopped_ranks() {
   pmix_proc everyone{};
@@ -122,7 +129,7 @@ extern "C" [[gnu::visibility("default")]] int opal_progress() {
   return poll_wrapper.load()(poll);
 }
 
-// The next four stand in front of functions that all of Open MPI's bindings lead to. The
+// The next five stand in front of functions that all of Open MPI's bindings lead to. The
 // standard's profiling interface would not do: it misses Fortran, and belongs to the user's tools.
 
 extern "C" [[gnu::visibility("default")]] int ompi_comm_nextcid(MPI_Comm made, MPI_Comm parent,
@@ -148,6 +155,15 @@ extern "C" [[gnu::visibility("default")]] int ompi_comm_activate(MPI_Comm* made,
   return error;
 }
 
+extern "C" [[gnu::visibility("default")]] int ompi_comm_idup_with_info(MPI_Comm parent, void* info,
+                                                                       MPI_Comm* made,
+                                                                       MPI_Request* request) {
+  static const auto begin = original(ompi_comm_idup_with_info, __func__);
+  const int error = begin(parent, info, made, request);
+  if (error == MPI_SUCCESS) *request = idup_hook.load()(*made, parent, *request);
+  return error;
+}
+
 extern "C" [[gnu::visibility("default")]] int ompi_comm_free(MPI_Comm* comm) {
   static const auto free = original(ompi_comm_free, __func__);
   if (freeing_hook.load()(*comm)) return free(comm);
@@ -165,6 +181,16 @@ extern "C" [[gnu::visibility("default")]] int ompi_comm_request_schedule_append_
     MPI_Request chain, Link link, MPI_Request* exchanges, int count, uint32_t flags) {
   static const auto append = original(ompi_comm_request_schedule_append_w_flags, __func__);
   return append(chain, guard_for(link), exchanges, count, flags);
+}
+
+// When its leaders' exchange has failed, MPI_Intercomm_create broadcasts no bytes, and this
+// function would divide by that count.
+extern "C" [[gnu::visibility("default")]] int ompi_coll_base_bcast_intra_generic(
+    void* buffer, int count, MPI_Datatype type, int root, MPI_Comm comm, void* module,
+    uint32_t segment, void* tree) {
+  static const auto broadcast = original(ompi_coll_base_bcast_intra_generic, __func__);
+  return count == 0 ? MPIX_ERR_REVOKED
+                    : broadcast(buffer, count, type, root, comm, module, segment, tree);
 }
 
 // Takes the place of Open MPI's function of this name, which ends the collectives of each

@@ -36,6 +36,9 @@ void wrap_creation_steps(std::optional<int> (*wrapper)(MPI_Comm parent, MPI_Comm
                                                        const Step& step));
 // `hook` runs near the end of each blocking call that makes a communicator, once that can be used.
 void call_after_creation(void (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge));
+// `hook` runs as MPI_Comm_idup returns, and gives the request that the program gets in place of
+// `begun`.
+void call_after_idup(MPI_Request (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Request begun));
 // If `hook` returns false, the communicator only seems to be freed.
 void ask_before_freeing(bool (*hook)(MPI_Comm comm));
 // For MPI_Abort, and for a fatal error.
@@ -43,6 +46,10 @@ void call_before_abort(void (*hook)(int code));
 
 // After a call that derives a communicator has failed, all later ones would wait for it for ever.
 void forget_failed_creations();
+
+// Makes each thread that waits in MPI look again whether its call has failed. A revocation does
+// that once, which a thread misses if it has just looked and is not waiting yet.
+void rouse_waiting_threads();
 
 // Asks mpirun to send SIGCONT to every rank; it can't signal just one.
 void wake_stopped_ranks();

@@ -86,6 +86,7 @@ void Watcher::look() {
 }
 
 void Watcher::free_the_program() {
+  rouse_waiting_threads();
   // The job has gone on, and this death frees those who in turn wait for this process.
   if (process_.check(whole_) == PSET_STATE_EVICTED) {
     std::fputs("pset: this rank was evicted, and MPI does not let go of it\n", stderr);

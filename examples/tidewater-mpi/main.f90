@@ -1,5 +1,5 @@
 ! Tidewater in Fortran and MPI. It ends with the same fields, bit for bit, whichever ranks die or
-! freeze. docs/mpi.md says how to run it.
+! freeze. docs/mpi-library.md says how to run it.
 program tidewater
   use, intrinsic :: iso_c_binding, only: c_int
   use, intrinsic :: iso_fortran_env, only: error_unit, int64, output_unit

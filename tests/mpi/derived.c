@@ -12,7 +12,7 @@
 
 enum { kLongMessage = 8192 };
 enum Comm { kCoupled, kOcean, kAtmosphere, kLink, kComms };
-enum Way { kCart, kDup, kSplit, kCreateGroup, kIntercomm, kMerge, kGrandchild, kWays };
+enum Way { kCart, kDup, kSplit, kCreateGroup, kIntercomm, kMerge, kIdup, kGrandchild, kWays };
 
 static int derive(enum Way way, const MPI_Comm* comms, MPI_Comm* made) {
   const MPI_Comm all = comms[kCoupled];
@@ -23,6 +23,7 @@ static int derive(enum Way way, const MPI_Comm* comms, MPI_Comm* made) {
   MPI_Comm_rank(all, &rank);
   MPI_Group group = MPI_GROUP_NULL;
   MPI_Comm child = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
   int error = MPI_SUCCESS;
   switch (way) {
     case kCart:
@@ -41,6 +42,9 @@ static int derive(enum Way way, const MPI_Comm* comms, MPI_Comm* made) {
                                   0, made);
     case kMerge:
       return MPI_Intercomm_merge(comms[kLink], in_ocean, made);
+    case kIdup:
+      error = MPI_Comm_idup(all, made, &request);
+      return error != MPI_SUCCESS ? error : MPI_Wait(&request, MPI_STATUS_IGNORE);
     default:
       error = MPI_Comm_split_type(all, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &child);
       if (error != MPI_SUCCESS) return error;

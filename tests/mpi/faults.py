@@ -1,9 +1,11 @@
 """The faults of launch-trials. Each takes a job that has not started, the function that gives the
 program's command for a pace, and dice; it returns once the job should be able to finish."""
 
+import contextlib
 import os
 import signal
 import time
+from functools import partial
 
 from launched_job import RACK_SIZE, RANKS, SLOTS, eventually, state_of
 from transcript import Failed
@@ -86,6 +88,8 @@ def sleep(job, command, dice):
     waking = time.monotonic() + SLEEP_S
     survive(job, lambda: node.signal_all(signal.SIGSTOP))
     time.sleep(max(0, waking - time.monotonic()))
+    if job.find("the launcher exited"):
+        raise Failed("the job ended before the node woke")
     node.heal()
     node.signal_all(signal.SIGCONT)
     eventually(lambda: all(state_of(pid) == "Z" for pid in old_ranks), "the old ranks go")
@@ -136,5 +140,30 @@ def cut(job, command, dice):
     eventually(lambda: all(state_of(pid) == "Z" for pid in old_ranks), "the old ranks go")
 
 
-FAULTS = {fault.__name__: fault
-          for fault in [kill, freeze, silent, coordinator, rack, sleep, init, drain, dry, cut]}
+def storm(job, command, dice):
+    """Six faults of mixed kinds, which don't wait for the job to recover."""
+    def replace_node():
+        some_node(job, dice).power_off()
+        job.add_node()
+
+    def blip():
+        (node := some_node(job, dice)).cut()
+        time.sleep(dice.uniform(0.2, 2))
+        node.heal()
+
+    def nap():
+        (node := some_node(job, dice)).signal_all(signal.SIGSTOP)
+        time.sleep(dice.uniform(0.2, 2))
+        node.signal_all(signal.SIGCONT)
+
+    strikes = [replace_node, blip, nap, partial(signal_a_rank, job, dice, signal.SIGKILL),
+               partial(signal_a_rank, job, dice, signal.SIGSTOP)]
+    get_going(job, command, dice, step_ms=3 * STEP_MS)
+    for strike in dice.sample(strikes * 2, 6):
+        with contextlib.suppress(ProcessLookupError):  # an earlier fault has taken that rank
+            strike()
+        time.sleep(dice.uniform(0, 1) ** 2)
+
+
+FAULTS = {fault.__name__: fault for fault in
+          [kill, freeze, silent, coordinator, rack, sleep, init, drain, dry, cut, storm]}

@@ -36,7 +36,7 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
  * if another thread is in MPI meanwhile.
  *
  * When `whole` changes or this process is evicted, the communicators are revoked, and so are those
- * derived from them by any call but MPI_Comm_idup: every MPI call on them, blocked or new, returns
+ * derived from them: every MPI call on them, blocked or new, returns
  * an error. Call this again then, or after any other MPI error. If `whole` has not changed, the
  * call asks for a new version, which brings the other members here too. A version with members of
  * several launches is waited out, as one with a vacant rank is. `result` is as for pset_rebuild,

@@ -96,7 +96,7 @@ def test_a_later_job_goes_on_from_the_last_checkpoint(job, expected):
 
 @pytest.mark.parametrize("mode", ["keep", "churn"])
 def test_derived_communicators_are_interrupted_too(job, mode):
-    mpi_job.faults_on_derived(job, 7, random.Random(1), mode)
+    mpi_job.faults_on_derived(job, 8, random.Random(1), mode)
 
 
 @pytest.mark.parametrize("when", ["start", "step"])
