@@ -1,6 +1,7 @@
 #include "daemon/daemon.hpp"
 
 #include <csignal>
+#include <cstdlib>
 
 #include "base/overloaded.hpp"
 #include "daemon/metrics.hpp"
@@ -35,7 +36,10 @@ Result<> Daemon::run(DirectoryLock lock) {
   if (Result<> started = start(std::move(lock)); !started) return started;
   uv_prepare_start(&prepare_->prepare,
                    [](uv_prepare_t* handle) { static_cast<Daemon*>(handle->data)->before_poll(); });
-  uv_run(loop_, UV_RUN_DEFAULT);
+  while (!finished_) {
+    life_->disk().do_quick_chore();
+    uv_run(loop_, UV_RUN_DEFAULT);
+  }
   return outcome_;
 }
 
@@ -74,7 +78,7 @@ void Daemon::before_poll() {
   if (polled_again_) return wake_by(now);
 
   step(now);
-  if (exit_by_ != kNever && (now >= exit_by_ || life_->quiet())) uv_stop(loop_);
+  if (exit_by_ != kNever && (now >= exit_by_ || life_->quiet())) finish();
   wake_by(deadline());
 }
 
@@ -93,6 +97,13 @@ void Daemon::stop(std::string_view reason) {
   logger_.say(fmt::format("stopping: {}", reason));
   exit_by_ = current_time() + kExitPatience;
   life_->halt();
+}
+
+void Daemon::finish() {
+  // run() can't return while its thread hangs. stop() has said why the daemon goes.
+  if (life_->disk().holds_main_thread()) std::_Exit(outcome_ ? EXIT_SUCCESS : EXIT_FAILURE);
+  finished_ = true;
+  uv_stop(loop_);
 }
 
 Time Daemon::deadline() const {

@@ -22,6 +22,7 @@ class Daemon {
   void before_poll();
   void step(Time now);
   void stop(std::string_view reason);
+  void finish();
   [[nodiscard]] Time deadline() const;
   void wake_by(Time deadline);
 
@@ -43,6 +44,7 @@ class Daemon {
   Time wake_at_ = kNever;
   bool polled_again_ = false;
   Time exit_by_ = kNever;
+  bool finished_ = false;
   Result<> outcome_;
 };
 

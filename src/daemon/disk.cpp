@@ -7,6 +7,8 @@ namespace pset {
 namespace {
 
 constexpr Duration kInspectionInterval = std::chrono::seconds(1);
+// Well under a beat's leeway, and over the kernel's tick, so that the alarm costs no interrupt.
+constexpr Duration kQuickChoreTime = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -20,6 +22,11 @@ Result<std::unique_ptr<Disk>> Disk::open(uv_loop_t* loop,
         shared->log = std::move(log);
         return std::unique_ptr<Disk>(new Disk(loop, std::move(shared), logger, owner));
       });
+}
+
+Disk::Disk(uv_loop_t* loop, std::shared_ptr<Shared> shared, Logger& logger, Owner& owner)
+    : loop_(loop), shared_(std::move(shared)), logger_(logger), owner_(owner), worker_(loop) {
+  if (is_in_memory(shared_->folder.path())) stand_in_.emplace(loop, kQuickChoreTime);
 }
 
 Disk::~Disk() {
@@ -69,12 +76,21 @@ void Disk::run_chore() {
   busy_ = true;
   log().prepare();
   shared_->write = std::exchange(waiting_, std::nullopt);
-  worker_.ask(
-      [shared = shared_, looks_around] {
-        shared->write ? shared->log->write(*shared->write) : shared->log->inspect();
-        return looks_around ? shared->folder.restore(shared->sockets) : Result<>();
-      },
-      std::bind_front(&Disk::end_chore, this));
+  const auto chore = [shared = shared_, looks_around] {
+    shared->write ? shared->log->write(*shared->write) : shared->log->inspect();
+    return looks_around ? shared->folder.restore(shared->sockets) : Result<>();
+  };
+  if (!stand_in_) return worker_.ask(chore, std::bind_front(&Disk::end_chore, this));
+  quick_chore_ = chore;
+  uv_stop(loop_);
+}
+
+void Disk::do_quick_chore() {
+  const std::function<Result<>()> chore = std::exchange(quick_chore_, nullptr);
+  if (!chore || !stand_in_) return;
+  Result<> restored;
+  stand_in_->cover([&] { restored = chore(); });
+  end_chore(restored);
 }
 
 void Disk::end_chore(const Result<>& restored) {

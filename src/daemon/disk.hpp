@@ -1,6 +1,6 @@
-// The event loop's way to the daemon's directory. All that can block there is done on one thread:
-// the node's writes, reads that miss the kernel's cache, and a look each second at whether the
-// daemon's files are still in place.
+// The event loop's way to the daemon's directory. All that can block there is a chore, done
+// outside the loop and one at a time: the node's writes, reads that miss the kernel's cache, and a
+// look each second at whether the daemon's files are still in place.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,7 @@
 
 #include "daemon/folder.hpp"
 #include "daemon/logger.hpp"
+#include "daemon/stand_in.hpp"
 #include "daemon/worker.hpp"
 #include "storage/log_keeper.hpp"
 
@@ -47,6 +48,11 @@ class Disk {
   void tick(Time now);
   [[nodiscard]] Time deadline() const { return busy_ ? kNever : inspect_at_; }
   [[nodiscard]] bool busy() const { return busy_; }
+  // Call it whenever the loop has stopped, and then run the loop again. On a memory file system a
+  // chore stops the loop and is done here, since waking a thread would cost far more.
+  void do_quick_chore();
+  // For the loop's callbacks: whether its own thread is stuck in such a chore.
+  [[nodiscard]] bool holds_main_thread() const { return stand_in_ && stand_in_->is_running_loop(); }
   // From now on it only writes.
   void halt();
 
@@ -59,17 +65,19 @@ class Disk {
     std::vector<Folder::NewSocket> sockets;
   };
 
-  Disk(uv_loop_t* loop, std::shared_ptr<Shared> shared, Logger& logger, Owner& owner)
-      : shared_(std::move(shared)), logger_(logger), owner_(owner), worker_(loop) {}
+  Disk(uv_loop_t* loop, std::shared_ptr<Shared> shared, Logger& logger, Owner& owner);
 
   void run_chore();
   void end_chore(const Result<>& restored);
   void report(const LogKeeper::Settlement& settled, bool wrote);
 
+  uv_loop_t* loop_;
   std::shared_ptr<Shared> shared_;
   Logger& logger_;
   Owner& owner_;
   Worker worker_;
+  std::optional<StandIn> stand_in_;  // on a memory file system
+  std::function<Result<>()> quick_chore_;
   std::map<std::string, OnSocket> on_sockets_;
   std::optional<Write> waiting_;  // for an inspection to end
   Time inspect_at_{};

@@ -1,8 +1,10 @@
 #include "storage/data_directory.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 namespace pset {
 namespace {
@@ -67,6 +69,12 @@ std::optional<FileId> id_of(const std::filesystem::path& path) {
 bool leads_to(const std::filesystem::path& path, const Descriptor& file) {
   struct stat facts {};
   return ::fstat(file.get(), &facts) == 0 && id_of(path) == FileId(facts.st_dev, facts.st_ino);
+}
+
+bool is_in_memory(const std::filesystem::path& path) {
+  struct statfs facts {};
+  return ::statfs(path.c_str(), &facts) == 0 &&
+         (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
 }
 
 Result<> DirectoryLock::renew() {

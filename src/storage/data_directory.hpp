@@ -19,6 +19,9 @@ using FileId = std::pair<dev_t, ino_t>;
 // Whether the path still leads to the open file.
 [[nodiscard]] bool leads_to(const std::filesystem::path& path, const Descriptor& file);
 
+// Whether its file system keeps files in memory only, so that a sync has nothing to wait for.
+[[nodiscard]] bool is_in_memory(const std::filesystem::path& path);
+
 class DirectoryLock {
  public:
   explicit DirectoryLock(std::filesystem::path dir) : dir_(std::move(dir)) {}

@@ -1,9 +1,7 @@
 #include "storage/durable_log.hpp"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/sendfile.h>
-#include <sys/vfs.h>
 
 #include <array>
 #include <climits>
@@ -150,12 +148,6 @@ Result<std::unique_ptr<StoredLog>> recover(const DurableLog::Options& options, s
   });
 }
 
-bool is_in_memory(const Descriptor& file) {
-  struct statfs facts {};
-  return ::fstatfs(file.get(), &facts) == 0 &&
-         (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
-}
-
 Result<Descriptor> copy_durably(const Descriptor& from, const fs::path& path) {
   Descriptor copy = open_to_write(path, O_TRUNC);
   if (!copy) return fail_errno("write " + path.string());
@@ -208,7 +200,7 @@ Result<std::unique_ptr<DurableLog>> DurableLog::open(const Options& options) {
   std::unique_ptr<DurableLog> log(new DurableLog(path, std::move(*file), std::move(*stored)));
   log->repair_note_ = std::move(note);
   log->ending_ = *ending;
-  log->makes_room_ = options.makes_room.value_or(!is_in_memory(log->file_));
+  log->makes_room_ = options.makes_room.value_or(!is_in_memory(path));
   log->room_end_ = log->stored_->intact_size();
   return log;
 }

@@ -3,13 +3,14 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 from pathlib import Path
 
 import pset
 import pytest
-from harness import PATIENCE_S, Cluster, eventually
+from harness import PATIENCE_S, Cluster, eventually, is_running
 
 LAYOUT = '[[set]]\nname = "coupled"\nranks = "0-2"\n'
 
@@ -59,11 +60,12 @@ class Job(Cluster):
 
 
 @pytest.fixture
-def job(faulty_disk, monkeypatch):
-    """On tmpfs, where a write seems too quick to need a thread."""
+def job(request, faulty_disk, monkeypatch):
+    """On tmpfs, unless it is given another place. There the loop's own thread does the writes."""
     monkeypatch.setenv("LD_PRELOAD", str(faulty_disk))
     monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
-    with tempfile.TemporaryDirectory(prefix="pset-", dir="/dev/shm") as folder:
+    place = getattr(request, "param", "/dev/shm")
+    with tempfile.TemporaryDirectory(prefix="pset-", dir=place) as folder:
         with contextlib.closing(Job(Path(folder))) as made:
             yield made
 
@@ -84,10 +86,23 @@ def test_a_bad_disk_costs_a_node_its_vote_and_not_its_rank(job, kind):
     job.assert_ranks_untouched()
 
 
+@pytest.mark.parametrize("job", ["/dev/shm", "/var/tmp"], indirect=True)
+def test_a_daemon_whose_sync_hangs_serves_and_can_be_stopped(job):
+    job.begin()
+    with job.fault("hung", 2):
+        job.create("ice", node=2)
+        assert job.json("get", "ice", node=2)["version"] == 1
+        os.kill(job.daemon_pid(2), signal.SIGTERM)
+        eventually(lambda: not is_running(job.daemon_pid(2)))
+
+
 def test_nothing_commits_while_most_disks_are_full(job):
     job.begin()
     with job.fault("full", 1, 2):
-        assert job.pset("publish", "create", "ice", "none", node=0).returncode != 0
+        publisher = job.start_pset("publish", "create", "ice", "none")
+        eventually(lambda: job.status(1)["disk_error"] and job.status(2)["disk_error"])
+        eventually(lambda: job.status(0)["state"] == "no quorum")
+        assert publisher.poll() != 0
         assert not any(job.version("ice", node) for node in range(3))
     job.create("land")
     job.assert_ranks_untouched()

@@ -1,9 +1,8 @@
-#include <linux/magic.h>
-#include <sys/vfs.h>
 #include <atomic>
 #include <thread>
 
 #include "fixtures.hpp"
+#include "storage/data_directory.hpp"
 
 namespace pset {
 namespace {
@@ -27,11 +26,9 @@ class Room : public Log {
 TEST_F(Room, IsMadeByDefaultUnlessInMemory) {
   for (const char* parent : {".", "/dev/shm"}) {
     const Scratch dir(parent);
-    struct statfs facts {};
-    const bool is_tmpfs = ::statfs(dir.path().c_str(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
     const auto log = must(DurableLog::open({.dir = dir.path()}));
     must(log->append(write_of(1, {"a"})));
-    EXPECT_EQ(dir.read("log").size() == log->synced_bytes(), is_tmpfs);
+    EXPECT_EQ(dir.read("log").size() == log->synced_bytes(), is_in_memory(parent));
   }
 }
 
