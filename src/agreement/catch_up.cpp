@@ -68,15 +68,13 @@ std::optional<Address> CatchUp::caught_up_with(Time now) const {
   return now < caught_up_until_ ? std::optional(caught_up_with_) : std::nullopt;
 }
 
-std::optional<Address> CatchUp::next_peer() {
+std::optional<Address> CatchUp::next_peer(uint32_t& turn) const {
   const Membership& membership = log_.membership();
   const Roster& roster = membership.latest();
-  const bool seated = !log_.empty() && membership.self();
-  if (seated && !behind() && !log_.wants_refill() && turn_ >= kUsualPeers) turn_ = 0;
   // Neighbours in the list share a rack, and fail together.
   const uint64_t stride = scattering_stride(roster.seats());
   for (uint32_t tried = 0; tried < roster.seats(); ++tried) {
-    const NodeId peer((hash_number(self_.value) % roster.seats() + stride * turn_++) %
+    const NodeId peer((hash_number(self_.value) % roster.seats() + stride * turn++) %
                       roster.seats());
     const Address address = roster.host(peer).address;
     if (address != self_ && membership.audience().test(peer)) return address;
@@ -98,7 +96,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
 std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
   if (!log_.wants_refill() || now < refill_at_) return std::nullopt;
   refill_at_ = now + 2 * log_.settings().beat_interval();
-  const auto peer = refiller_ ? std::exchange(refiller_, std::nullopt) : next_peer();
+  const auto peer = refiller_ ? std::exchange(refiller_, std::nullopt) : next_peer(refill_turn_);
   if (!peer) return std::nullopt;
   return std::pair(*peer, Pull{log_.durable(), log_.durable(), log_.term(), false, true});
 }
@@ -112,7 +110,9 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
   if (now < pull_at_) return std::nullopt;
 
   const Duration interval = 2 * log_.settings().beat_interval();
-  const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer();
+  const bool seated = !log_.empty() && log_.membership().self();
+  if (seated && !behind() && turn_ >= kUsualPeers) turn_ = 0;
+  const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer(turn_);
   pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause());
   if (++attempts_ > 2) more_ = false;
   if (!peer) return std::nullopt;

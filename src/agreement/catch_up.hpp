@@ -61,7 +61,7 @@ class CatchUp {
   [[nodiscard]] bool behind() const;
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_news(Time now, bool in_touch);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_refill(Time now);
-  [[nodiscard]] std::optional<Address> next_peer();
+  [[nodiscard]] std::optional<Address> next_peer(uint32_t& turn) const;
   [[nodiscard]] uint32_t longest_pause() const;  // between pulls, in intervals
   // Nothing while the pull should wait.
   [[nodiscard]] std::optional<Pulled> answer(const Pull& pull, bool overdue);
@@ -80,6 +80,7 @@ class CatchUp {
   Address caught_up_with_;
   Time caught_up_until_{};
   std::optional<Address> refiller_;  // it served the last refill
+  uint32_t refill_turn_ = 0;  // its own, or each kind of pull could get every other peer for ever
   Time refill_at_{};
   std::vector<Waiter> waiters_;
 };
