@@ -4,8 +4,11 @@ import contextlib
 import os
 import shutil
 import signal
+import socket
+import struct
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pset
@@ -121,6 +124,37 @@ def test_a_daemon_starts_on_a_full_disk_and_follows_the_log(job, emptied):
         assert job.json("get", "ice", node=2)["version"] == 1
         assert "No space left" in job.status(2)["disk_error"]
     eventually(lambda: job.status(2)["good_standing"] and job.has_stored(2, "ice"))
+
+
+def probe(address):
+    """As another daemon does it."""
+    with socket.socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection.settimeout(PATIENCE_S)
+        return connection.connect_ex(address) == 0
+
+
+def address_of(job, node):
+    host, port = (job.dir / "hosts").read_text().splitlines()[node].split()[0].split(":")
+    return host, int(port)
+
+
+def test_the_port_answers_while_the_log_is_being_opened(job):
+    job.up(3, LAYOUT).kill_daemon(2)
+    assert not probe(address_of(job, 2))
+    with ThreadPoolExecutor() as pool, job.fault("hung", 2):
+        pool.submit(job.restart_daemon, 2)
+        eventually(lambda: probe(address_of(job, 2)))
+        assert "error" in job.status(2)
+
+
+def test_a_stopped_daemons_port_answers_more_probes_than_its_backlog_holds(job):
+    address = address_of(job.up(3, LAYOUT), 2)
+    os.kill(job.daemon_pid(2), signal.SIGSTOP)
+    try:
+        assert all(probe(address) for _ in range(5000))
+    finally:
+        os.kill(job.daemon_pid(2), signal.SIGCONT)
 
 
 def test_a_stalled_stderr_holds_up_no_election(job):
