@@ -1,5 +1,6 @@
-// Lets the event loop's thread do work that is nearly always quick, but may hang. If it does, another
-// thread runs the loop meanwhile. Unlike a Worker's job, work that is quick wakes no thread.
+// Lets the event loop's thread do work that is nearly always quick, but may hang. If it does,
+// another thread runs the loop meanwhile. Unlike a Worker's job, work that is quick wakes no
+// thread.
 #pragma once
 
 #include <condition_variable>
