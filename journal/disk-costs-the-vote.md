@@ -41,8 +41,11 @@ peers. A read *error* is not taken for that: a hiccup of a shared file system wo
 
 **Cleaners.** We locked the folder, since `systemd-tmpfiles` skips locked ones. Version 252 still emptied it: it
 did not heed a lock on the folder that it was told to clean. The sticky bit would protect the files for ever, also
-after a crash. Renewing their access times each second protects them just while the daemon runs, from any
-cleaner that looks at those. The lock stayed, since unlike the file `lock` it can't be deleted from under a daemon.
+after a crash. Access times protect them just while the daemon runs, from any
+cleaner that looks at those. We first renewed them each second, and looked at every file as often. At full size an idle
+daemon then took 0.083% of a core, where the last release took 0.066%. Now the times are set two hours ahead, once an hour. The
+look comes every 5 s, on a wake-up that is due anyway, and goes to the sockets and the lock only if the folder's own time has changed.
+`inotify` would need no look, but a user gets 128 instances by default, and it does not see a parent folder move. The lock stayed, since unlike the file `lock` it can't be deleted from under a daemon.
 
 ## A flipped bit in the header
 

@@ -7,6 +7,7 @@ namespace pset {
 namespace {
 
 constexpr Duration kInspectionInterval = std::chrono::seconds(1);
+constexpr Duration kSettledInterval = std::chrono::seconds(5);
 // Well under a beat's leeway, and over the kernel's tick, so that the alarm costs no interrupt.
 constexpr Duration kQuickChoreTime = std::chrono::milliseconds(10);
 
@@ -63,6 +64,11 @@ void Disk::tick(Time now) {
   if (now >= inspect_at_ || (log().wants_inspection() && !failed_)) run_chore();
 }
 
+// An inspection waits a little for a wake-up that is due anyway.
+Time Disk::deadline() const {
+  return busy_ || inspect_at_ == kNever ? kNever : inspect_at_ + kInspectionInterval;
+}
+
 void Disk::halt() {
   inspect_at_ = kNever;
   on_sockets_.clear();
@@ -72,7 +78,9 @@ void Disk::halt() {
 void Disk::run_chore() {
   const Time now = current_time();
   const bool looks_around = now >= inspect_at_;
-  if (looks_around) inspect_at_ = now + kInspectionInterval;
+  if (looks_around) {
+    inspect_at_ = now + (shared_->folder.is_settled() ? kSettledInterval : kInspectionInterval);
+  }
   busy_ = true;
   log().prepare();
   shared_->write = std::exchange(waiting_, std::nullopt);
@@ -105,7 +113,10 @@ void Disk::end_chore(const Result<>& restored) {
     logger_.say(fmt::format("{} was removed; made it anew", name));
     taker->second(std::move(listener));
   }
-  report(log().settle(), std::exchange(shared_->write, std::nullopt).has_value());
+  const LogKeeper::Settlement settled = log().settle();
+  // What has happened to the log may have happened to the rest.
+  if (!settled.note.empty() && inspect_at_ != kNever) inspect_at_ = Time();
+  report(settled, std::exchange(shared_->write, std::nullopt).has_value());
   if (waiting_) run_chore();
 }
 

@@ -1,6 +1,6 @@
 // The event loop's way to the daemon's directory. All that can block there is a chore, done
 // outside the loop and one at a time: the node's writes, reads that miss the kernel's cache, and a
-// look each second at whether the daemon's files are still in place.
+// look now and then at whether the daemon's files are still in place.
 #pragma once
 
 #include <functional>
@@ -46,7 +46,7 @@ class Disk {
   void start(Write write);
   // Call it before each poll, and no later than deadline().
   void tick(Time now);
-  [[nodiscard]] Time deadline() const { return busy_ ? kNever : inspect_at_; }
+  [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool busy() const { return busy_; }
   // Call it whenever the loop has stopped, and then run the loop again. On a memory file system a
   // chore stops the loop and is done here, since waking a thread would cost far more.

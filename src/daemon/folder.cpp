@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <ctime>
 
 #include "daemon/handover.hpp"
 #include "local/job_note.hpp"
@@ -12,6 +13,11 @@
 #include "storage/format.hpp"
 
 namespace pset {
+namespace {
+
+constexpr time_t kMarkIntervalSeconds = 3600;
+
+}  // namespace
 
 Result<> Folder::claim() {
   return lock_.renew().and_then([&] { return keep_note(); });
@@ -21,12 +27,15 @@ Result<> Folder::keep_note() const {
   return id_of(options_->dir / kJobNoteName) ? Result<>() : leave_note(*options_);
 }
 
-// Cleaners go by age, and not all respect a lock. A quiet job writes nothing for days.
-void Folder::mark_as_used() const {
-  constexpr std::array<timespec, 2> kAccessed{{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+// Cleaners go by age, and not all respect a lock. An access time in the future keeps them off at no
+// cost, and unlike the sticky bit it lapses once the daemon has gone.
+void Folder::mark_as_used() {
+  mark_at_ = std::time(nullptr) + kMarkIntervalSeconds;
+  const std::array<timespec, 2> accessed{
+      {{.tv_sec = mark_at_ + kMarkIntervalSeconds}, {.tv_nsec = UTIME_OMIT}}};
   for (const std::string_view name : std::initializer_list<std::string_view>{
            log_format::kFileName, kLockName, kJobNoteName, kTetherFile}) {
-    ::utimensat(AT_FDCWD, (path() / name).c_str(), kAccessed.data(), 0);
+    ::utimensat(AT_FDCWD, (path() / name).c_str(), accessed.data(), 0);
   }
 }
 
@@ -38,8 +47,24 @@ bool Folder::is_in_place(const Socket& socket) const {
   return socket.id && id_of(options_->dir / socket.name) == socket.id;
 }
 
-// A disk without room for the note may still take sockets.
+std::optional<Folder::Stamp> Folder::stamp() const {
+  struct stat facts {};
+  if (::stat(path().c_str(), &facts) != 0) return std::nullopt;
+  return Stamp(facts.st_dev, facts.st_ino, facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
+}
+
+// Two changes can bear one time, so a stamp is trusted only after a second look.
 Result<> Folder::restore(std::vector<NewSocket>& made) {
+  const std::optional<Stamp> before = std::exchange(seen_, stamp());
+  const bool unchanged = seen_ && seen_ == before;
+  if (unchanged && settled_ && std::time(nullptr) < mark_at_) return {};
+  Result<> remade = remake(made);
+  settled_ = unchanged && remade;
+  return remade;
+}
+
+// A disk without room for the note may still take sockets.
+Result<> Folder::remake(std::vector<NewSocket>& made) {
   if (Result<> locked = lock_.renew(); !locked) return locked;
   mark_as_used();
   for (Socket& socket : sockets_) {

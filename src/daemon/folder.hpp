@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "daemon/options.hpp"
@@ -29,6 +30,8 @@ class Folder {
   // Claims the directory, shows cleaners that its files are in use, and adds to `made` a listener
   // for each socket whose file has gone.
   [[nodiscard]] Result<> restore(std::vector<NewSocket>& made);
+  // Whether restore() has lately found no change. Its next call then costs one system call.
+  [[nodiscard]] bool is_settled() const { return settled_; }
   // Those that are still this daemon's.
   void remove_sockets();
 
@@ -38,13 +41,21 @@ class Folder {
     std::optional<FileId> id;
   };
 
-  void mark_as_used() const;
+  // The directory's inode, and when its names last changed.
+  using Stamp = std::tuple<dev_t, ino_t, time_t, int64_t>;
+
+  [[nodiscard]] std::optional<Stamp> stamp() const;
+  [[nodiscard]] Result<> remake(std::vector<NewSocket>& made);
+  void mark_as_used();
   [[nodiscard]] Result<> keep_note() const;
   [[nodiscard]] bool is_in_place(const Socket& socket) const;
 
   std::shared_ptr<const DaemonOptions> options_;
   DirectoryLock lock_;
   std::vector<Socket> sockets_;
+  std::optional<Stamp> seen_;
+  bool settled_ = false;
+  time_t mark_at_ = 0;
 };
 
 }  // namespace pset

@@ -8,6 +8,7 @@ import socket
 import struct
 import subprocess
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -171,9 +172,7 @@ def test_a_stalled_stderr_holds_up_no_election(job):
 def test_an_idle_daemons_files_do_not_age(job):
     job.begin()
     files = [job.node(0) / name for name in ("log", "lock", "job", "tethers")]
-    for file in files:
-        os.utime(file, (0, 0))
-    eventually(lambda: all(file.stat().st_atime > 0 for file in files))
+    eventually(lambda: all(file.stat().st_atime > time.time() + 3000 for file in files))
 
 
 def remove_folder(folder):
