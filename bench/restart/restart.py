@@ -2,6 +2,7 @@
 srun or mpiexec in an allocation that is already there. ./run gives it its cluster."""
 
 import argparse
+import contextlib
 import datetime
 import os
 import re
@@ -52,11 +53,12 @@ def last_world(output: str, ranks: int, start: float) -> Sample:
 def strike(folder: Path, node: int) -> None:
     """The node falls silent, and all of the job's processes on it die. Slurm is not told."""
     run(folder, "ip", "link", "set", f"port{node}", "down")
-    pids = [int(pid) for pid in run(folder, "ip", "netns", "pids", f"nid00{node}").split()
-            if not Path(f"/proc/{pid}/comm").read_text().startswith("slurm")]
+    pids = run(folder, "ip", "netns", "pids", f"nid00{node}").split()
     for number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
-            os.kill(pid, number)
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if not Path(f"/proc/{pid}/comm").read_text().startswith("slurm"):
+                    os.kill(int(pid), number)
 
 
 def restart(folder: Path, program: Path, ranks: int) -> Sample:

@@ -1,5 +1,6 @@
 """The batch scripts of examples/slurm, as a user submits them. ./run gives them their cluster."""
 
+import contextlib
 import os
 import re
 import signal
@@ -40,8 +41,9 @@ def reboot(node):
     """Everything on it dies at once, and Slurm is told."""
     pids = list(map(int, run("ip", "netns", "pids", node).split()))
     for number in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in filter(is_running, pids):
-            os.kill(pid, number)
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
     eventually(lambda: not any(map(is_running, pids)))
     set_down(node)
     run(HERE / "boot", node)
