@@ -38,3 +38,12 @@ whatever spares they had. The MPI test does just that before it adds nodes.
 A job's nodes may have different numbers of tasks, and the components of a heterogeneous job usually
 do. In place of parsing `SLURM_TASKS_PER_NODE`, the script starts every task. Each node's first becomes
 the launcher, with its slots and first rank from `SLURM_GTIDS`, and the others exit.
+
+## A restart beside `srun`
+
+The aim was half of a fresh `srun`. The first single runs at 16 ranks gave 520 ms against 562 with
+MPICH and 401 against 658 with Open MPI. pset reached `main` sooner, in 30 and 115 ms against 80 and
+365, but `MPI_Init` took as long under both and was most of the time. The launcher's variables then cut
+that. Over 16 and 64 ranks and both libraries a restart now takes 0.12 to 0.33 of plain `srun`. Given
+the same variables, `srun` closes much of the gap: 0.22 to 0.55, the worst with MPICH at 64 ranks. The
+machine was busy throughout.
