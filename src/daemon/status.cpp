@@ -59,7 +59,6 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   status.absent = node.roster().absent();
   if (!with_roster) return;
   status.roster = list_seats(node.roster(), node.directory());
-  status.layout = node.directory().layout();
   // Unless the job is held, a late node soon answers or loses its spares.
   const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
   status.reserves = survey_reserves(node.directory(), std::chrono::floor<Duration>(wall_time),

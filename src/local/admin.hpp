@@ -22,7 +22,7 @@ constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 
 // Answered at once, from what this daemon knows.
 struct GetStatus {
-  bool roster = false;  // also fill in Status::roster, reserves and layout
+  bool roster = false;  // also fill in Status::roster and reserves
   PSET_FIELDS(roster)
 };
 
@@ -106,7 +106,6 @@ struct Status {
   uint32_t live = 0;                 // processes, as Directory::live_count()
   uint32_t spares = 0;               // usable or not
   Reserves reserves;                 // only if asked for
-  Layout layout;                     // likewise; as Directory::layout()
   uint64_t vacant_ranks = 0;         // of the sets that are not unions
   std::vector<std::string> emptied;  // such sets that have had members, and now have no rank
   bool held = false;
@@ -116,7 +115,7 @@ struct Status {
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
-              ended, awaited, absent, reserves, vacant_ranks, emptied, layout)
+              ended, awaited, absent, reserves, vacant_ranks, emptied)
 };
 
 [[nodiscard]] inline bool is_emptied(const Set& set) {
