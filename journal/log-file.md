@@ -20,7 +20,7 @@ cuts on every read. With 100,000 entries of 200 bytes on tmpfs:
 | One append with its sync | 1.6 us |
 
 The last figure is why a memory file system is written from the event loop: a hand-off to a thread
-and back costs two wake-ups. If such a write takes over 20 ms, the thread takes the next.
+and back costs two wake-ups. [What happens if it hangs](no-file-on-the-loop.md) came later.
 
 ## Room ahead of the records
 
