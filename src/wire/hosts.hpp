@@ -1,4 +1,4 @@
-// Host lists as users write them. Nothing here resolves a name.
+// Host lists as users write them. resolver.hpp finds their addresses.
 #pragma once
 
 #include <filesystem>
@@ -40,7 +40,7 @@ using HostList = std::vector<ListedHost>;
 
 // A list as for expand_hosts(), of HOST[:PORT], with no repeats.
 [[nodiscard]] Result<HostList> parse_host_list(std::string_view list, uint16_t default_port);
-// The same, resolved.
+// The same, resolved; every name must have an address.
 [[nodiscard]] Result<std::vector<Host>> parse_host_list(std::string_view list);
 // Lines of `LIST [RACK] [address=ADDRESS]`, with # comments. The files of PBS, MPICH and Open MPI
 // will do: a repeated host counts once, and `slots=16` and the like are skipped. Errors begin with
