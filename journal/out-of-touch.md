@@ -57,8 +57,12 @@ The faults took the nodes in turn, the coordinator's too. The machine was busy, 
 | Daemon stopped for 2 s | 5 | 5 | 5 | 0 |
 | Everything stopped for 3 s | 5 | 5, by 22 processes in all | 5 | 0 |
 
-So the lease saves the roll-back in the first rows, and the renewal ends the hang in the last. A long
-suspension still costs one version: a process can't tell it from its own node's sleep, which must be reported.
+So the lease saves the roll-back in the first rows, and the renewal ends the hang in the last.
+
+The last row was still wrong: an independent check paused a whole job, as a scheduler does, and it rolled back.
+A process that wakes can't tell that from its own node's sleep. Counting only its running time would have it say
+`UNCHANGED` for 1.5 s to a sleeper whose peers have moved on, which is the very fault that pset is for. So after a
+suspension, and only then, `pset_check` waits until its daemon is in touch again, for two node timeouts at most.
 
 ## Two clocks
 

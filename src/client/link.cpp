@@ -6,6 +6,9 @@
 namespace pset {
 namespace {
 
+// A daemon rings no bell when it is back in touch.
+constexpr Duration kWakingPoll = std::chrono::milliseconds(5);
+
 Time deadline_after(Time now, int64_t timeout_ms) {
   constexpr int64_t kCentury = int64_t{100} * 365 * 24 * 3600 * 1000;
   if (timeout_ms == PSET_FOREVER || timeout_ms > kCentury) return kNever;
@@ -111,16 +114,34 @@ SetPointer DaemonLink::look_up_current(const Member& member, std::string_view na
 pset_state DaemonLink::check_slowly(Member& member, const SetName& set,
                                     std::atomic<uint64_t>& current_at) {
   if (disowned_) return PSET_STATE_OUT_OF_TOUCH;
-  const Lock lock(mutex_);
-  const Time now = read_clock();  // first, so that a pause here is not taken for the daemon's
-  take_in(now);
-  give_out(now);
+  Lock lock(mutex_);
+  Time now;
+  for (;;) {
+    now = read_clock();  // first, so that a pause here is not taken for the daemon's
+    take_in(now);
+    give_out(now);
+    if (!is_waking(now, member, set)) break;
+    ++member.blocked_calls;
+    wakers_.sleep(lock, now + kWakingPoll);
+    --member.blocked_calls;
+  }
   if (client_.check(*member.attachment, set) == PSET_STATE_UNCHANGED) {
     const uint64_t index = client_.session().replica.index().value;
     member.clear_at.store(index);
     current_at.store(index);
   }
   return client_.advise(now, *member.attachment, set);
+}
+
+// A process that wakes can't tell whether the whole job was suspended, or went on without its node.
+// Either answer could be wrong, so it gives none until its daemon has had the time to find out.
+bool DaemonLink::is_waking(Time now, const Member& member, const SetName& set) {
+  notice_sleep(now);
+  const Session& session = client_.session();
+  if (session.closed || now < session.in_touch_until) return false;
+  const pset_state state = client_.check(*member.attachment, set);
+  return state != PSET_STATE_CHANGED && state != PSET_STATE_EVICTED &&
+         now < woke_at_ + 2 * session.node_timeout;
 }
 
 std::optional<pset_member_info> DaemonLink::describe(ProcessId process) {

@@ -84,6 +84,7 @@ class DaemonLink {
   [[nodiscard]] Answer await(Lock& lock, Member& member, CallId id);
   [[nodiscard]] pset_state check_slowly(Member& member, const SetName& set,
                                         std::atomic<uint64_t>& current_at);
+  [[nodiscard]] bool is_waking(Time now, const Member& member, const SetName& set);
   void reset_alarm(Time now);
   void catch_up();
   void read_board();
@@ -97,6 +98,7 @@ class DaemonLink {
   void greet(Time now, Poller& poller);
   void disconnect(Time now, Poller& poller, const Error& error);
   void show_life(Time now);
+  void notice_sleep(Time now);
   [[nodiscard]] Duration beat_interval() const;
 
   const std::filesystem::path directory_;
@@ -116,6 +118,7 @@ class DaemonLink {
   std::set<Member*> manual_;          // those with a manual heartbeat
   Time tend_at_;
   Time beaten_;
+  Time woke_at_;  // from the last suspension of this OS process
   Time connect_at_;
   Duration connect_gap_{};
 };

@@ -96,7 +96,14 @@ void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
   connect_at_ = now + connect_gap_;
 }
 
+// The keeper's thread has missed its turn by far.
+void DaemonLink::notice_sleep(Time now) {
+  const bool kept = beaten_ != Time();
+  if (kept && now > std::max(beaten_, woke_at_) + beat_interval() * 3 / 2) woke_at_ = now;
+}
+
 void DaemonLink::show_life(Time now) {
+  notice_sleep(now);
   if (endpoint_ && endpoint_->greeted()) endpoint_->beat();
   // While this thread was stopped, the program was too.
   const Duration elapsed = std::min(now - std::exchange(beaten_, now), 2 * beat_interval());

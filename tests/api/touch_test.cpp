@@ -1,5 +1,6 @@
 // When pset_check says that a process is out of touch, and what a rebuild does after that.
 #include <sched.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -90,6 +91,26 @@ TEST_F(Touch, OutagesWithinTheRideThroughAreNotReported) {
   expect_unchanged_for(500ms);
   touch(ranks[1], "ocean");
   await_state(0, PSET_STATE_CHANGED);
+}
+
+TEST_F(Touch, ASuspensionOfTheWholeJobIsNotReported) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer lets no child of a threaded process start a thread";
+#endif
+  begin_loop({.node = 2s});
+  Child program([&] {
+    Process process = observe(0);
+    const pset::Set ocean = latest(process).view.set("ocean");
+    ::raise(SIGSTOP);
+    ::_exit(process.check(ocean));
+  });
+  ASSERT_EQ(::waitpid(program.pid(), nullptr, WUNTRACED), program.pid());
+  for (const size_t node : {0, 1, 2}) cluster.daemon(node).stop();
+  await_state(0, PSET_STATE_OUT_OF_TOUCH);
+  program.signal(SIGCONT);
+  std::this_thread::sleep_for(200ms);
+  for (const size_t node : {0, 1, 2}) cluster.daemon(node).signal(SIGCONT);
+  EXPECT_EQ(program.join(), PSET_STATE_UNCHANGED);
 }
 
 TEST_F(Touch, AProcessInATimeNamespaceIsInTouch) {
