@@ -14,27 +14,29 @@ namespace {
 // Out of descriptors, the listener stays readable, so it rests for this long.
 constexpr Duration kListenerRest = std::chrono::milliseconds(100);
 
-// The launcher maps the same file. The daemon doesn't: a page fault costs more than a copy.
+// The launcher maps the same file, and the links send from it. The daemon doesn't map it: a page
+// fault costs more than a copy.
 class FileStore final : public fence::Store {
  public:
-  explicit FileStore(Descriptor file) : file_(std::move(file)) {}
+  FileStore(Descriptor file, std::vector<Descriptor>& spent)
+      : file_(std::move(file)), spent_(spent) {}
+  ~FileStore() override { spent_.push_back(std::move(file_)); }
 
   Result<> append(std::string_view bytes) override {
     if (::write(file_.get(), bytes.data(), bytes.size()) == std::ssize(bytes)) return {};
     return fail_errno("keep a fence's result");
   }
 
-  Result<> read(uint32_t offset, uint32_t size, std::string& out) const override {
-    out.resize(out.size() + size);
-    if (::pread(file_.get(), &out[out.size() - size], size, offset) == size) return {};
-    return fail_errno("read a fence's result");
-  }
-
   [[nodiscard]] const Descriptor& file() const { return file_; }
 
  private:
   Descriptor file_;
+  std::vector<Descriptor>& spent_;
 };
+
+const Descriptor& file_of(const fence::Store& store) {
+  return static_cast<const FileStore&>(store).file();
+}
 
 }  // namespace
 
@@ -47,12 +49,13 @@ void FenceServer::listen(Descriptor listener) {
 }
 
 bool FenceServer::receive(Time now, Address from, std::string_view body) {
-  const std::optional<fence::Packet> packet = fence::read_packet(body);
+  const std::optional<fence::Packet> packet = fence::read_packet({body, transport_->digest()});
   if (packet) machine_.receive(now, from, *packet);
   return packet.has_value();
 }
 
 void FenceServer::step(Time now, Transport& transport) {
+  transport_ = &transport;
   watch_listener(now);
   for (const fence::ClientId client : std::exchange(readable_, {})) {
     const auto found = connections_.find(client);
@@ -62,12 +65,33 @@ void FenceServer::step(Time now, Transport& transport) {
     }
   }
 
-  const fence::Effects effects = machine_.flush(now);
-  for (const fence::Send& send : effects.sends) {
-    for (const Address to : send.to) transport.send(now, to, send.body);
+  fence::Effects effects = machine_.flush(now);
+  send(now, std::move(effects.sends));
+  for (const fence::Delivery& delivery : effects.deliveries) {
+    deliver(delivery);
+    // The news of a repair is still on its way to other nodes.
+    if (!delivery.result) free_at_ = now + 2 * node_.settings().beat_interval();
   }
-  if (!effects.sends.empty()) transport.flush(now);
-  for (const fence::Delivery& delivery : effects.deliveries) deliver(delivery);
+  if (now >= free_at_) spent_.clear();
+}
+
+Time FenceServer::deadline() const {
+  return std::min({machine_.deadline(), listen_at_, spent_.empty() ? kNever : free_at_});
+}
+
+// One neighbour after another, so that each wakes once.
+void FenceServer::send(Time now, std::vector<fence::Send> sends) {
+  if (sends.empty()) return;
+  std::ranges::stable_sort(sends, {}, &fence::Send::to);
+  for (const auto& [to, body, rest] : sends) {
+    if (rest) {
+      const FileRange bytes{file_of(*rest->store).get(), rest->offset, rest->size};
+      transport_->send(now, to, FileMessage{body, bytes, rest->digest});
+    } else {
+      transport_->send(now, to, body);
+    }
+  }
+  transport_->flush(now);
 }
 
 // ---- Launchers ----
@@ -105,8 +129,7 @@ void FenceServer::deliver(const fence::Delivery& delivery) {
   const auto found = connections_.find(delivery.to);
   if (found == connections_.end()) return;
   const Result<> sent = delivery.result.and_then([&](const std::shared_ptr<fence::Store>& store) {
-    return fence::send_parcel(found->second.socket.get(), delivery.number,
-                              static_cast<const FileStore&>(*store).file());
+    return fence::send_parcel(found->second.socket.get(), delivery.number, file_of(*store));
   });
   if (!sent) hang_up(delivery.to, sent.error());
 }
@@ -143,9 +166,22 @@ Result<std::optional<fence::Place>> FenceServer::place_in(const SetName& set) co
 }
 
 Result<std::shared_ptr<fence::Store>> FenceServer::new_store() {
-  return fence::wrap(0, {}).map([](fence::Parcel empty) -> std::shared_ptr<fence::Store> {
-    return std::make_shared<FileStore>(std::move(empty.file));
+  return fence::wrap(0, {}).map([&](fence::Parcel empty) -> std::shared_ptr<fence::Store> {
+    return std::make_shared<FileStore>(std::move(empty.file), spent_);
   });
+}
+
+Digest FenceServer::digest_of(std::string_view packet) const {
+  return transport_->digester()(packet);
+}
+
+// A node without processes needs no repair, and under a hold a silent one gets none.
+bool FenceServer::repair_looms(Time now) const {
+  const Directory& directory = node_.directory();
+  const NodeStatus status = node_.status(now);
+  bool late = false;
+  status.late.for_each([&](NodeId node) { late = late || directory.has_live_processes(node); });
+  return !status.coordinator || (late && !directory.held());
 }
 
 }  // namespace pset

@@ -23,7 +23,7 @@ class FenceServer final : private fence::Surroundings {
   // Does a bounded amount of work. Call it after the node's messages have gone out, before each
   // poll, and no later than deadline().
   void step(Time now, Transport& transport);
-  [[nodiscard]] Time deadline() const { return std::min(machine_.deadline(), listen_at_); }
+  [[nodiscard]] Time deadline() const;
 
  private:
   struct Connection {
@@ -34,6 +34,10 @@ class FenceServer final : private fence::Surroundings {
   [[nodiscard]] bool is_superseded(const SetName& set) const override;
   [[nodiscard]] Result<std::optional<fence::Place>> place_in(const SetName& set) const override;
   [[nodiscard]] Result<std::shared_ptr<fence::Store>> new_store() override;
+  [[nodiscard]] Digest digest_of(std::string_view packet) const override;
+  [[nodiscard]] bool repair_looms(Time now) const override;
+
+  void send(Time now, std::vector<fence::Send> sends);
 
   void watch_listener(Time now);
   void accept();
@@ -43,6 +47,10 @@ class FenceServer final : private fence::Surroundings {
 
   uv_loop_t* loop_;
   const Node& node_;
+  Transport* transport_ = nullptr;  // from the first step, which comes before any message
+  // Results that the machine has let go of. Freeing one takes a while, so it waits its turn.
+  std::vector<Descriptor> spent_;
+  Time free_at_;
   fence::Machine machine_{*this};
   Descriptor listener_;
   std::optional<ReadWatch> listening_;

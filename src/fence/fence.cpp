@@ -12,18 +12,19 @@ uint32_t size_of(const Chunk& chunk) { return std::min(kChunkBytes, chunk.total 
 }  // namespace
 
 Fence::Fence(Time now, FenceId id, const Place& place, std::string_view bytes,
-             std::shared_ptr<Store> store)
+             std::shared_ptr<Store> store, DigestOf digest_of)
     : id_(id),
       place_(place),
       gathering_(now, write_part({place.self, bytes}), place.children.size()),
       store_(std::move(store)),
+      digest_of_(std::move(digest_of)),
       to_children_(place.children.size()) {}
 
 Result<> Fence::receive(Time now, Address from, const Packet& packet) {
   const auto* chunk = std::get_if<Chunk>(&packet.header.about);
   const auto* ack = std::get_if<Ack>(&packet.header.about);
   if (from == place_.parent) {
-    if (chunk != nullptr) return take_result(now, *chunk, packet.bytes);
+    if (chunk != nullptr) return take_result(now, *chunk, packet.bytes, packet.digest);
     up_.acknowledge(*ack);
   }
   const size_t child = std::ranges::find(place_.children, from) - place_.children.begin();
@@ -33,21 +34,23 @@ Result<> Fence::receive(Time now, Address from, const Packet& packet) {
   return {};
 }
 
-Result<> Fence::take_result(Time now, const Chunk& chunk, std::string_view bytes) {
-  return down_.accept(now, chunk, bytes.size()) ? store_->append(bytes) : Result<>();
+Result<> Fence::take_result(Time now, const Chunk& chunk, std::string_view bytes,
+                            const Digest& digest) {
+  if (!down_.accept(now, chunk, bytes.size())) return {};
+  digests_.push_back(digest);
+  return store_->append(bytes);
 }
 
 Result<> Fence::flush(Time now, Step& step) {
   acknowledge(now, step);
   // What is here goes down before the root takes more, or it would fill its store first.
-  return send_down(step).and_then([&] { return send_up(now, step); }).and_then([&] {
-    return send_down(step);
-  });
+  send_down(step);
+  return send_up(now, step).map([&] { send_down(step); });
 }
 
 void Fence::acknowledge(Time now, Step& step) {
   const auto send = [&](Address to, std::optional<Ack> ack) {
-    if (ack) step.sends.push_back({{to}, begin_packet({id_, *ack})});
+    if (ack) step.sends.push_back({to, begin_packet({id_, *ack})});
   };
   for (size_t child = 0; child < place_.children.size(); ++child) {
     send(place_.children[child], gathering_.take_ack(now, child));
@@ -62,37 +65,36 @@ Result<> Fence::send_up(Time now, Step& step) {
     const std::optional<uint32_t> offset = up_.next(stream);
     if (!offset) break;
     const Chunk chunk{stream.total.value_or(0), *offset};
-    std::string body = place_.parent ? begin_packet({id_, chunk}) : std::string();
+    std::string body = begin_packet({id_, chunk});
     gathering_.read(chunk.offset, size_of(chunk), body);
     up_.sent_next();
     step.allowance -= size_of(chunk);
     if (place_.parent) {
-      step.sends.push_back({{*place_.parent}, std::move(body)});
+      step.sends.push_back({*place_.parent, std::move(body)});
       down_.expect(now + kAskAgainAfter);
     } else {
-      if (Result<> taken = take_result(now, chunk, body); !taken) return taken;
+      const auto bytes = std::string_view(body).substr(body.size() - size_of(chunk));
+      if (Result<> taken = take_result(now, chunk, bytes, digest_of_(body)); !taken) return taken;
       up_.acknowledge({down_.extent().have});
     }
   }
   return {};
 }
 
-// The child that is furthest behind goes first, and those level with it share its packet.
-Result<> Fence::send_down(Step& step) {
+// The child that is furthest behind goes first.
+void Fence::send_down(Step& step) {
   while (step.allowance > 0) {
     const std::optional<uint32_t> offset = next_down();
     if (!offset) break;
     const Chunk chunk{down_.extent().total.value_or(0), *offset};
-    Send& send = step.sends.emplace_back(Send{.body = begin_packet({id_, chunk})});
-    if (Result<> read = store_->read(chunk.offset, size_of(chunk), send.body); !read) return read;
+    const Slice slice{store_, chunk.offset, size_of(chunk), digests_[chunk.offset / kChunkBytes]};
     for (size_t child = 0; child < to_children_.size(); ++child) {
       if (to_children_[child].next(down_.extent()) != offset) continue;
       to_children_[child].sent_next();
-      send.to.push_back(place_.children[child]);
-      step.allowance -= size_of(chunk);
+      step.sends.push_back({place_.children[child], begin_packet({id_, chunk}), slice});
+      step.allowance -= slice.size;
     }
   }
-  return {};
 }
 
 std::optional<uint32_t> Fence::next_down() const {

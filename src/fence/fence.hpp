@@ -16,14 +16,23 @@ class Store {
  public:
   virtual ~Store() = default;
   [[nodiscard]] virtual Result<> append(std::string_view bytes) = 0;
-  // Appends to `out`.
-  [[nodiscard]] virtual Result<> read(uint32_t offset, uint32_t size, std::string& out) const = 0;
+};
+
+// Some of a result, behind the header that it came with.
+struct Slice {
+  std::shared_ptr<Store> store;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  Digest digest;  // of the whole packet
 };
 
 struct Send {
-  std::vector<Address> to;
+  Address to;
   std::string body;
+  std::optional<Slice> rest;  // of the body
 };
+
+using DigestOf = std::function<Digest(std::string_view)>;
 
 // What one step sends, and how many more bytes it may move.
 struct Step {
@@ -36,7 +45,7 @@ class Fence {
  public:
   // `place` must outlive the fence.
   Fence(Time now, FenceId id, const Place& place, std::string_view bytes,
-        std::shared_ptr<Store> store);
+        std::shared_ptr<Store> store, DigestOf digest_of);
 
   // Ignores a packet from any node but its neighbours in the tree.
   [[nodiscard]] Result<> receive(Time now, Address from, const Packet& packet);
@@ -49,10 +58,11 @@ class Fence {
   [[nodiscard]] bool too_large() const { return down_.extent().total == 0U; }
 
  private:
-  [[nodiscard]] Result<> take_result(Time now, const Chunk& chunk, std::string_view bytes);
+  [[nodiscard]] Result<> take_result(Time now, const Chunk& chunk, std::string_view bytes,
+                                     const Digest& digest);
   void acknowledge(Time now, Step& step);
   [[nodiscard]] Result<> send_up(Time now, Step& step);
-  [[nodiscard]] Result<> send_down(Step& step);
+  void send_down(Step& step);
   [[nodiscard]] std::optional<uint32_t> next_down() const;
 
   FenceId id_;
@@ -61,6 +71,8 @@ class Fence {
   Outflow up_;
   Inflow down_;
   std::shared_ptr<Store> store_;
+  DigestOf digest_of_;
+  std::vector<Digest> digests_;  // of the result's packets, which are the same on every hop
   std::vector<Outflow> to_children_;
 };
 

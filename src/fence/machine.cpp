@@ -62,12 +62,17 @@ void Machine::receive(Time now, Address from, const Packet& packet) {
 }
 
 Effects Machine::flush(Time now) {
-  Step step{.allowance = kStepBytes};
+  if (series_.empty()) return {.deliveries = std::exchange(deliveries_, {})};
+  yielding_ = around_.repair_looms(now);
+  const int64_t allowance = !yielding_ ? kStepBytes : now >= rested_at_ ? kChunkBytes : 0;
+  Step step{.allowance = allowance};
   series_.remove_if([&](Series& series) {
     const Result<> advanced = advance(now, series, step);
     if (!advanced) refuse(series.client, advanced.error());
     return !advanced;
   });
+  const int64_t moved = allowance - step.allowance;
+  if (moved > 0) rested_at_ = now + kRestPerChunk * moved / kChunkBytes;
   return {std::move(step.sends), std::exchange(deliveries_, {})};
 }
 
@@ -95,7 +100,8 @@ Result<> Machine::begin_fences(Time now, Series& series) {
     Result<std::shared_ptr<Store>> store = around_.new_store();
     if (!store) return tl::unexpected(store.error());
     series.fences.try_emplace(number, now, FenceId{series.world.stamp, number}, *series.place,
-                              bytes, std::move(*store));
+                              bytes, std::move(*store),
+                              std::bind_front(&Surroundings::digest_of, &around_));
   }
   return {};
 }
@@ -123,7 +129,7 @@ Time Machine::deadline() const {
   Time earliest = deliveries_.empty() ? kNever : Time();
   for (const Series& series : series_) {
     for (const auto& [number, fence] : series.fences) {
-      earliest = std::min(earliest, fence.deadline());
+      earliest = std::min(earliest, std::max(fence.deadline(), yielding_ ? rested_at_ : Time()));
     }
   }
   return earliest;

@@ -16,7 +16,9 @@ namespace pset::fence {
 using ClientId = Tagged<struct ClientTag, uint64_t>;
 
 // One flush moves little more than this, so that the daemon's other work never waits long.
-constexpr uint32_t kStepBytes = 8 * kChunkBytes;
+constexpr uint32_t kStepBytes = kFanout * kWindowBytes;
+// While a repair may be coming, a daemon rests for this long for each chunk that it has moved.
+constexpr Duration kRestPerChunk = std::chrono::milliseconds(50);
 
 struct Delivery {
   ClientId to;
@@ -36,6 +38,9 @@ class Surroundings {
   // For a version that is not superseded. Nothing if the daemon has yet to learn of it.
   [[nodiscard]] virtual Result<std::optional<Place>> place_in(const SetName& set) const = 0;
   [[nodiscard]] virtual Result<std::shared_ptr<Store>> new_store() = 0;
+  [[nodiscard]] virtual Digest digest_of(std::string_view packet) const = 0;
+  // Whether the job may be about to need the cores and the network.
+  [[nodiscard]] virtual bool repair_looms(Time now) const = 0;
 };
 
 class Machine {
@@ -69,6 +74,8 @@ class Machine {
   Surroundings& around_;
   std::list<Series> series_;  // oldest first
   std::vector<Delivery> deliveries_;
+  Time rested_at_;  // from what it last moved
+  bool yielding_ = false;
 };
 
 }  // namespace pset::fence

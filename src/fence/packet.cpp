@@ -17,12 +17,13 @@ std::string begin_packet(const Header& header) {
   return body;
 }
 
-std::optional<Packet> read_packet(std::string_view body) {
+std::optional<Packet> read_packet(const Frame& frame) {
+  const std::string_view body = frame.body;
   if (body.size() < kHeaderAt || body[0] != kMark) return std::nullopt;
   const size_t length = static_cast<uint8_t>(body[1]);
   const Result<Header> header = decode<Header>(body.substr(kHeaderAt, length));
   if (!header || body.size() < kHeaderAt + length) return std::nullopt;
-  return Packet{*header, body.substr(kHeaderAt + length)};
+  return Packet{*header, body.substr(kHeaderAt + length), frame.digest};
 }
 
 }  // namespace pset::fence

@@ -9,12 +9,13 @@
 
 #include "base/codec.hpp"
 #include "fence/world.hpp"
+#include "wire/frames.hpp"
 
 namespace pset::fence {
 
 // A message that shares a link with a fence waits behind one window at most.
-constexpr uint32_t kChunkBytes = 32 << 10;
-constexpr uint32_t kWindowBytes = 4 * kChunkBytes;
+constexpr uint32_t kChunkBytes = 128 << 10;
+constexpr uint32_t kWindowBytes = 2 * kChunkBytes;
 
 struct FenceId {
   uint64_t stamp = 0;
@@ -45,12 +46,13 @@ struct Header {
 struct Packet {
   Header header;
   std::string_view bytes;
+  Digest digest;  // of the whole packet
 };
 
 // A packet with no bytes yet: append them.
 [[nodiscard]] std::string begin_packet(const Header& header);
 // Safe on any bytes. Nothing if they are no packet, and no message in the common encoding is one.
-// The result points into `body`.
-[[nodiscard]] std::optional<Packet> read_packet(std::string_view body);
+// The result points into its body.
+[[nodiscard]] std::optional<Packet> read_packet(const Frame& frame);
 
 }  // namespace pset::fence

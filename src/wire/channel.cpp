@@ -4,6 +4,7 @@ namespace pset {
 
 Channel::Channel(const Identity& self, std::optional<Address> peer, const Nonce& nonce)
     : peer_(peer.value_or(Address())),
+      digester_(self.key),
       phase_(peer ? Handshake::dial(self, *peer, nonce, output_) : Handshake::accept(self, nonce)) {
 }
 
@@ -29,14 +30,21 @@ Result<> Channel::consume(std::string_view& input, Listener& listener) {
     listener.on_established();
   }
   while (true) {
-    const auto taken = std::get<Frames>(phase_).reader.take(input);
+    const auto taken = std::get<Frames>(phase_).reader.take(input, digester_);
     if (!taken) return tl::unexpected(taken.error());
-    const std::optional<std::string_view>& body = *taken;
-    if (!body) return {};
-    listener.on_frame(*body);
+    const std::optional<Frame>& frame = *taken;
+    if (!frame) return {};
+    listener.on_frame(*frame);
   }
 }
 
-void Channel::send(std::string_view body) { std::get<Frames>(phase_).writer.append(output_, body); }
+void Channel::send(std::string_view body) {
+  send_header(body.size(), digester_(body));
+  output_ += body;
+}
+
+void Channel::send_header(size_t size, const Digest& digest) {
+  std::get<Frames>(phase_).writer.append_header(output_, size, digest);
+}
 
 }  // namespace pset

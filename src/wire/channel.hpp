@@ -18,14 +18,16 @@ class Channel {
    public:
     virtual ~Listener() = default;
     virtual void on_established() = 0;
-    // `body` is valid during the call.
-    virtual void on_frame(std::string_view body) = 0;
+    // Its body is valid during the call.
+    virtual void on_frame(const Frame& frame) = 0;
   };
 
   // Takes any bytes, split anywhere. After a failure, send what output() holds and close.
   [[nodiscard]] Result<> receive(std::string_view bytes, Listener& listener);
   // Once established.
   void send(std::string_view body);
+  // The same, but the caller must put the body behind output().
+  void send_header(size_t size, const Digest& digest);
 
   [[nodiscard]] bool established() const { return std::holds_alternative<Frames>(phase_); }
   // As Handshake::peer().
@@ -45,6 +47,7 @@ class Channel {
   std::string output_;
   std::string partial_;  // the beginning of a message or frame
   Address peer_;
+  Digester digester_;
   std::variant<Handshake, Frames> phase_;
 };
 

@@ -10,27 +10,27 @@ using Tag = std::array<char, crypto_aead_chacha20poly1305_ABYTES>;
 constexpr size_t kTagAt = 4;
 static_assert(kTagAt + sizeof(Tag) == kFrameHeaderBytes);
 
-// The body goes in as associated data: authenticated, with its length, but not encrypted.
-Tag tag_of(const Key& key, uint64_t number, std::string_view body) {
+// The digest goes in as associated data, and the tag tells nothing of it.
+Tag tag_of(const Key& key, uint64_t number, const Digest& digest) {
   std::array<char, crypto_aead_chacha20poly1305_NPUBBYTES> nonce{};
   store_fixed(nonce.data(), number);
   Tag tag;
   crypto_aead_chacha20poly1305_encrypt(reinterpret_cast<unsigned char*>(tag.data()), nullptr,
-                                       nullptr, 0, as_bytes(body), body.size(), nullptr,
+                                       nullptr, 0, digest.data(), digest.size(), nullptr,
                                        as_bytes({nonce.data(), nonce.size()}), key.bytes.data());
   return tag;
 }
 
 }  // namespace
 
-void FrameWriter::append(std::string& output, std::string_view body) {
-  PSET_ASSERT(body.size() <= kMaxFrameBytes);
-  const Tag tag = tag_of(key_, count_++, body);
-  append_fixed(output, static_cast<uint32_t>(body.size()));
-  output.append(tag.data(), tag.size()).append(body);
+void FrameWriter::append_header(std::string& output, size_t size, const Digest& digest) {
+  PSET_ASSERT(size <= kMaxFrameBytes);
+  const Tag tag = tag_of(key_, count_++, digest);
+  append_fixed(output, static_cast<uint32_t>(size));
+  output.append(tag.data(), tag.size());
 }
 
-Result<std::optional<std::string_view>> FrameReader::take(std::string_view& input) {
+Result<std::optional<Frame>> FrameReader::take(std::string_view& input, const Digester& digester) {
   if (input.size() < kFrameHeaderBytes) return std::nullopt;
   const auto length = load_fixed<uint32_t>(input);
   if (length > kMaxFrameBytes) {
@@ -40,12 +40,13 @@ Result<std::optional<std::string_view>> FrameReader::take(std::string_view& inpu
   if (input.size() < kFrameHeaderBytes + length) return std::nullopt;
 
   const std::string_view body = input.substr(kFrameHeaderBytes, length);
-  const Tag tag = tag_of(key_, count_++, body);
+  const Frame frame{body, digester(body)};
+  const Tag tag = tag_of(key_, count_++, frame.digest);
   if (sodium_memcmp(tag.data(), &input[kTagAt], tag.size()) != 0) {
     return fail(PSET_BAD_ARGUMENT, "a frame has a wrong tag");
   }
   input.remove_prefix(kFrameHeaderBytes + length);
-  return body;
+  return frame;
 }
 
 }  // namespace pset

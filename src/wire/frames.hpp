@@ -6,17 +6,23 @@
 #include <string>
 #include <string_view>
 
-#include "wire/key.hpp"
+#include "wire/digest.hpp"
 
 namespace pset {
 
 constexpr size_t kFrameHeaderBytes = 20;
 constexpr size_t kMaxFrameBytes = size_t{64} << 20;  // of a body
 
+struct Frame {
+  std::string_view body;
+  Digest digest;
+};
+
 class FrameWriter {
  public:
   explicit FrameWriter(const Key& key) : key_(key) {}
-  void append(std::string& output, std::string_view body);
+  // The body must follow.
+  void append_header(std::string& output, size_t size, const Digest& digest);
 
  private:
   Key key_;
@@ -27,7 +33,8 @@ class FrameReader {
  public:
   explicit FrameReader(const Key& key) : key_(key) {}
   // Takes the next frame off `input`, if all of it is there. The body points into `input`.
-  [[nodiscard]] Result<std::optional<std::string_view>> take(std::string_view& input);
+  [[nodiscard]] Result<std::optional<Frame>> take(std::string_view& input,
+                                                  const Digester& digester);
 
  private:
   Key key_;

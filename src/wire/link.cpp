@@ -70,9 +70,9 @@ void Link::on_established() {
   owner_.on_established(*this);
 }
 
-void Link::on_frame(std::string_view body) {
+void Link::on_frame(const Frame& frame) {
   if (ended()) return;
-  if (body != kGoodbye) return owner_.on_message(*this, body, active_);
+  if (frame.body != kGoodbye) return owner_.on_message(*this, frame, active_);
   // The peer reads until this end closes, so what the socket has taken will still arrive.
   flush();
   end(unwritten_bytes() == 0 ? Ending::kIdle : Ending::kBroken);
@@ -89,6 +89,13 @@ void Link::send(std::string_view body, Time now) {
   channel_.send(body);
   active_ = now;
   if (!had_output) owner_.on_changed(*this);
+}
+
+void Link::send(const FileMessage& message, Time now) {
+  channel_.send_header(message.size(), message.digest);
+  channel_.output() += message.head;
+  active_ = now;
+  if (const int error = write(channel_.output(), message.rest); error != 0) on_error(error);
 }
 
 void Link::flush() {

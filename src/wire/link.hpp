@@ -17,6 +17,14 @@ struct LinkTimes {
   Duration hold_down = std::chrono::milliseconds(50);  // between dials of a peer that refuses
 };
 
+// A message that ends in a file's bytes. The digest is of both parts together.
+struct FileMessage {
+  std::string_view head;
+  FileRange rest;
+  Digest digest;
+  [[nodiscard]] size_t size() const { return head.size() + rest.size; }
+};
+
 class Link final : private Stream, private Channel::Listener {
  public:
   enum class Ending : uint8_t {
@@ -31,7 +39,7 @@ class Link final : private Stream, private Channel::Listener {
    public:
     virtual ~Owner() = default;
     virtual void on_established(Link& link) = 0;
-    virtual void on_message(Link& link, std::string_view body, Time now) = 0;
+    virtual void on_message(Link& link, const Frame& frame, Time now) = 0;
     // Garbage or a wrong key. on_ended() follows.
     virtual void on_bad_input(Address from, const Error& error) = 0;
     virtual void on_ended(Link& link, Ending ending) = 0;
@@ -47,6 +55,8 @@ class Link final : private Stream, private Channel::Listener {
 
   // While open(). An empty body is reserved.
   void send(std::string_view body, Time now);
+  // It flushes too.
+  void send(const FileMessage& message, Time now);
   void flush();
   // Call it no later than deadline().
   void tick(Time now);
@@ -59,7 +69,8 @@ class Link final : private Stream, private Channel::Listener {
   [[nodiscard]] bool open() const { return phase_ == Phase::kOpen; }
   [[nodiscard]] bool ended() const { return phase_ == Phase::kEnded; }
   [[nodiscard]] bool authenticated() const { return channel_.established(); }
-  // It waits for the peer's kernel: for a connection, or for TCP's next retry after one that failed.
+  // It waits for the peer's kernel: for a connection, or for TCP's next retry after one that
+  // failed.
   [[nodiscard]] bool stalled() const;
   [[nodiscard]] Time started() const { return started_; }
   [[nodiscard]] Time established() const { return established_; }
@@ -74,7 +85,7 @@ class Link final : private Stream, private Channel::Listener {
   void on_bytes(std::string_view bytes) override;
   void on_error(int error) override;
   void on_established() override;
-  void on_frame(std::string_view body) override;
+  void on_frame(const Frame& frame) override;
 
   void begin_handshake();
 

@@ -1,6 +1,7 @@
 #include "wire/stream.hpp"
 
 #include <netinet/tcp.h>
+#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <utility>
@@ -10,7 +11,8 @@
 namespace pset {
 namespace {
 
-constexpr size_t kReadBufferBytes = 64 << 10;
+// A fence's window fits, so its frames are mostly read where they lie.
+constexpr size_t kReadBufferBytes = 320 << 10;
 constexpr size_t kKeptCapacityBytes = 4 << 10;
 constexpr int kBacklog = 4096;
 
@@ -124,6 +126,19 @@ int Stream::write(std::string& bytes) {
     return write_later(std::exchange(bytes, {}), result);
   recycle(bytes);
   return std::min(result, 0);
+}
+
+// What these two calls leave, for whatever cause, goes the usual way, which also finds the error.
+int Stream::write(std::string& bytes, FileRange rest) {
+  if (unwritten_bytes() == 0) {
+    bytes.erase(0, std::max(::send(descriptor(), bytes.data(), bytes.size(), MSG_MORE), ssize_t{}));
+    if (bytes.empty()) {
+      rest.size -=
+          std::max(::sendfile(descriptor(), rest.file, &rest.offset, rest.size), ssize_t{});
+    }
+    if (rest.size == 0) return 0;
+  }
+  return rest.append_to(bytes) ? write(bytes) : UV_EIO;
 }
 
 int Stream::write_later(std::string bytes, size_t offset) {

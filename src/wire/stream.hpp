@@ -9,6 +9,7 @@
 
 #include "base/ids.hpp"
 #include "base/result.hpp"
+#include "wire/file_range.hpp"
 
 namespace pset {
 
@@ -61,6 +62,8 @@ class Stream {
   [[nodiscard]] int connect(uv_loop_t* loop, Address from, Address to);
   // Empties `bytes`. What the socket can't take now is kept and sent later.
   [[nodiscard]] int write(std::string& bytes);
+  // The same, with `rest` behind them. The process must ignore SIGPIPE.
+  [[nodiscard]] int write(std::string& bytes, FileRange rest);
 
   void close() { handle_.reset(); }
   [[nodiscard]] bool closed() const { return !handle_; }

@@ -33,14 +33,30 @@ Result<std::unique_ptr<Transport>> Transport::open(uv_loop_t* loop, const Identi
 
 // ---- Sending ----
 
-void Transport::send(Time now, Address to, std::string_view body) {
-  PSET_ASSERT(!body.empty() && body.size() <= kMaxFrameBytes);
-  Peer& peer = peers_[to];
+bool Transport::admit(Address to, const Peer& peer, size_t size) {
+  PSET_ASSERT(size > 0 && size <= kMaxFrameBytes);
   const size_t backlog = peer.reachable() ? peer.current->backlog_bytes() : peer.waiting_bytes;
-  if (backlog > limits_.backlog_bytes) return note_loss(to);
-
+  if (backlog > limits_.backlog_bytes) {
+    note_loss(to);
+    return false;
+  }
   ++counters_.messages_sent;
-  counters_.bytes_sent += body.size();
+  counters_.bytes_sent += size;
+  return true;
+}
+
+void Transport::send(Time now, Address to, const FileMessage& message) {
+  Peer& peer = peers_[to];
+  if (!peer.reachable()) {
+    std::string body(message.head);
+    return message.rest.append_to(body) ? send(now, to, body) : note_loss(to);
+  }
+  if (admit(to, peer, message.size())) peer.current->send(message, now);
+}
+
+void Transport::send(Time now, Address to, std::string_view body) {
+  Peer& peer = peers_[to];
+  if (!admit(to, peer, body.size())) return;
   if (peer.reachable()) return peer.current->send(body, now);
   peer.waiting.emplace_back(body);
   peer.waiting_bytes += body.size();
@@ -148,10 +164,11 @@ bool Transport::supersedes(const Link& fresh, const Link& current) const {
   return !simultaneous || fresh.dialed() == (self_.address < fresh.peer());
 }
 
-void Transport::on_message(Link& link, std::string_view body, Time now) {
+void Transport::on_message(Link& link, const Frame& frame, Time now) {
   ++counters_.messages_received;
-  counters_.bytes_received += body.size();
-  receiver_.on_message(now, link.peer(), body);
+  counters_.bytes_received += frame.body.size();
+  digest_ = frame.digest;
+  receiver_.on_message(now, link.peer(), frame.body);
 }
 
 void Transport::on_bad_input(Address from, const Error& error) {

@@ -19,7 +19,7 @@ struct TransportLimits {
 
 class Transport final : private Link::Owner {
  public:
-  // It may call send(), but no other method of the transport.
+  // It may call send() and digest(), but no other method of the transport.
   class Receiver {
    public:
     virtual ~Receiver() = default;
@@ -30,7 +30,8 @@ class Transport final : private Link::Owner {
     virtual void on_bad_input(Address from, const Error& error) = 0;
   };
 
-  // It listens from now on, and accepts once the loop runs. `receiver` and `counters` must outlive the transport.
+  // It listens from now on, and accepts once the loop runs. `receiver` and `counters` must outlive
+  // the transport.
   [[nodiscard]] static Result<std::unique_ptr<Transport>> open(uv_loop_t* loop,
                                                                const Identity& self,
                                                                Receiver& receiver,
@@ -40,6 +41,11 @@ class Transport final : private Link::Owner {
 
   // Only queues the message, which must have from 1 to kMaxFrameBytes bytes.
   void send(Time now, Address to, std::string_view body);
+  // The same, but on an open link it goes out at once, and the file's bytes are not read.
+  void send(Time now, Address to, const FileMessage& message);
+  [[nodiscard]] const Digester& digester() const { return digester_; }
+  // Of the message that on_message() is being given.
+  [[nodiscard]] const Digest& digest() const { return digest_; }
   // The peer's kernel has answered a probe that was sent at `asked`. So a cut is over, and a link
   // or a dial that it has stalled is not worth waiting for.
   void path_works(Time now, Address peer, Time asked);
@@ -66,11 +72,12 @@ class Transport final : private Link::Owner {
             const TransportLimits& limits);
 
   void on_established(Link& link) override;
-  void on_message(Link& link, std::string_view body, Time now) override;
+  void on_message(Link& link, const Frame& frame, Time now) override;
   void on_bad_input(Address from, const Error& error) override;
   void on_ended(Link& link, Link::Ending ending) override;
   void on_changed(Link& link) override;
 
+  [[nodiscard]] bool admit(Address to, const Peer& peer, size_t size);
   void answer();
   void evict_stranger();
   void dial_if_due(Time now, Address address, Peer& peer);
@@ -82,6 +89,8 @@ class Transport final : private Link::Owner {
 
   uv_loop_t* loop_;
   Identity self_;
+  Digester digester_{self_.key};
+  Digest digest_{};
   Receiver& receiver_;
   TransportCounters& counters_;
   TransportLimits limits_;

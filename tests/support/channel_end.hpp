@@ -13,7 +13,7 @@ struct ChannelEnd : Channel::Listener {
       : channel(self, peer, Nonce{nonce}) {}
 
   void on_established() override {}
-  void on_frame(std::string_view body) override { frames.emplace_back(body); }
+  void on_frame(const Frame& frame) override { frames.emplace_back(frame.body); }
 
   Result<> receive(std::string_view bytes) { return channel.receive(bytes, *this); }
   std::string take_output() { return std::exchange(channel.output(), {}); }

@@ -140,6 +140,33 @@ TEST(Fence, TheResultIsPipelinedAndCrossesEachHopOnce) {
   EXPECT_LT(network.bytes, size * (85 + 5));
 }
 
+TEST(Fence, WhileARepairLoomsALargeFenceTricklesAndThenGoesOnAtOnce) {
+  Network network(6);
+  const auto trouble = [&](bool troubled) {
+    for (Station& station : network.stations) station.troubled = troubled;
+  };
+  give_all(network, kMaxPartBytes);
+  network.run(10ms);
+  trouble(true);
+  const size_t before = network.bytes;
+  network.run(20 * kRestPerChunk);
+  EXPECT_GT(network.bytes, before + kChunkBytes);
+  EXPECT_LT(network.bytes, before + 3 * 21 * kChunkBytes);  // two relays, and a leaf's part
+  for (const Station& station : network.stations)
+    EXPECT_GT(station.machine->deadline(), network.now - 1ms);
+  trouble(false);
+  network.run(100ms);
+  expect_results(network, 1);
+}
+
+TEST(Fence, ASmallFenceHardlyWaitsForARepairThatLooms) {
+  Network network(23);
+  for (Station& station : network.stations) station.troubled = true;
+  give_all(network, 10);
+  network.run(20ms);
+  expect_results(network, 1);
+}
+
 TEST(Fence, AFinishedFenceSendsNothingAndIsDroppedByTheNext) {
   Network network(6);
   for (int fence = 0; fence < 3; ++fence) {
@@ -247,9 +274,9 @@ TEST(FenceTree, ParentsAndChildrenAgreeAndTheTreeIsShallow) {
 TEST(FenceBytes, CutPacketsAndResultsAreRefused) {
   const std::string packet = begin_packet({{1, 2}, Ack{3, true}});
   const std::string result = write_part({NodeId(4), "abc"});
-  EXPECT_TRUE(read_packet(packet));
+  EXPECT_TRUE(read_packet({packet}));
   for (size_t size = 1; size < packet.size(); ++size) {
-    EXPECT_FALSE(read_packet(packet.substr(0, size)));
+    EXPECT_FALSE(read_packet({packet.substr(0, size)}));
   }
   for (size_t size = 1; size < result.size(); ++size) {
     EXPECT_FALSE(read_parts(result.substr(0, size)));

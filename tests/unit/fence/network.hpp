@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/draws.hpp"
+#include "base/fixed.hpp"
 #include "fence/machine.hpp"
 #include "fence/parts.hpp"
 
@@ -15,12 +16,14 @@ struct TextStore final : Store {
     bytes += more;
     return {};
   }
-  Result<> read(uint32_t offset, uint32_t size, std::string& out) const override {
-    out += bytes.substr(offset, size);
-    return {};
-  }
   std::string bytes;
 };
+
+inline Digest digest_of(std::string_view packet) {
+  Digest digest{};
+  store_fixed(reinterpret_cast<char*>(digest.data()), std::hash<std::string_view>()(packet));
+  return digest;
+}
 
 inline Address address_of(uint32_t node) { return Address(node + 1); }
 
@@ -72,10 +75,13 @@ class Station final : public Surroundings {
     stores_.push_back(store);
     return store;
   }
+  Digest digest_of(std::string_view packet) const override { return fence::digest_of(packet); }
+  bool repair_looms(Time /*now*/) const override { return troubled; }
 
   std::unique_ptr<Machine> machine = std::make_unique<Machine>(*this);
   Version known = kWorld.set.version;
   bool out_of_memory = false;
+  bool troubled = false;
   bool paused = false;
   std::vector<Give> given;
   std::vector<std::string> results;
@@ -129,7 +135,7 @@ class Network {
     if (station.paused) return {};
     if (started_ && station.inbox.empty() && now < station.machine->deadline()) return {};
     for (const auto& [from, body] : std::exchange(station.inbox, {})) {
-      station.machine->receive(now, from, read_packet(body).value());  // NOLINT
+      station.machine->receive(now, from, read_packet({body, digest_of(body)}).value());  // NOLINT
     }
     return station.machine->flush(now);
   }
@@ -137,8 +143,12 @@ class Network {
   void carry(uint32_t from, const Effects& effects) {
     for (const Delivery& delivery : effects.deliveries) stations[from].take(delivery);
     const size_t before = bytes;
-    for (const Send& send : effects.sends) {
-      for (const Address to : send.to) post(from, stations[to.value - 1], send.body);
+    for (auto [to, body, rest] : effects.sends) {
+      if (rest) {
+        body.append(dynamic_cast<TextStore&>(*rest->store).bytes, rest->offset, rest->size);
+        PSET_ASSERT(rest->digest == digest_of(body));
+      }
+      post(from, stations[to.value - 1], body);
     }
     largest_step = std::max(largest_step, bytes - before);
   }

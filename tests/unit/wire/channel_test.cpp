@@ -94,6 +94,18 @@ TEST_F(Channels, FramesCannotBeRepeatedSkippedOrReflected) {
   EXPECT_ERROR(dialer_.receive(first), "wrong tag");
 }
 
+TEST_F(Channels, AKnownDigestServesOnlyItsOwnBodyAndKeyAndIsNotSent) {
+  must(dialer_.shake_hands(acceptor_));
+  const Digest digest = Digester(a_.key)("body");
+  EXPECT_NE(digest, Digester(derive_key("another secret"))("body"));
+  dialer_.channel.send_header(4, digest);
+  const std::string header = dialer_.take_output();
+  EXPECT_EQ(header.find(std::string(digest.begin(), digest.end())), std::string::npos);
+  EXPECT_ERROR(ChannelEnd(acceptor_).receive(header + "bodY"), "wrong tag");
+  must(acceptor_.receive(header + "body"));
+  EXPECT_EQ(acceptor_.frames.at(0), "body");
+}
+
 TEST_F(Channels, AnOverlongFrameIsRefusedByItsHeader) {
   must(dialer_.shake_hands(acceptor_));
   std::string header(kFrameHeaderBytes, '\0');

@@ -1,5 +1,8 @@
 #include "wire/transport.hpp"
 
+#include <sys/mman.h>
+
+#include "base/descriptor.hpp"
 #include "support/loop.hpp"
 #include "support/results.hpp"
 #include "support/silent_port.hpp"
@@ -104,6 +107,30 @@ TEST_F(Transports, OneLinkCarriesBothDirectionsInOrder) {
 TEST_F(Transports, TheLargestMessageGetsThrough) {
   deliver(a_, b_, std::string(kMaxFrameBytes, 'x'));
   deliver(a_, b_, "and the next");
+  EXPECT_THAT(a_.lost, IsEmpty());
+}
+
+// The first finds no link, and the last ones find the socket full.
+TEST_F(Transports, MessagesFromAFileKeepTheirPlaceAmongOthers) {
+  std::string bytes;
+  while (bytes.size() < 1'000'000) bytes += std::to_string(bytes.size());
+  const Descriptor file(::memfd_create("test", 0));
+  ASSERT_EQ(::write(file.get(), bytes.data(), bytes.size()), bytes.size());
+  TransportLimits roomy = patient();
+  roomy.backlog_bytes = kMaxFrameBytes;
+  start(a_, roomy);
+  std::vector<std::string> sent;
+  for (const int burst : {1, 30}) {
+    for (int offset = 0; offset < burst; ++offset) {
+      const FileRange rest{file.get(), offset, 999'000};
+      const std::string body = sent.emplace_back("head" + bytes.substr(offset, rest.size));
+      a_.transport->send(current_time(), b_.address,
+                         FileMessage{"head", rest, a_.transport->digester()(body)});
+      a_.send(b_, sent.emplace_back("between"));
+    }
+    run_until([&] { return b_.got.size() == sent.size(); });
+  }
+  EXPECT_TRUE(b_.got == sent);
   EXPECT_THAT(a_.lost, IsEmpty());
 }
 

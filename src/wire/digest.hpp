@@ -1,0 +1,26 @@
+// What a frame's tag covers in place of its body. It is the same on all of a job's links, so a
+// daemon that passes a body on need not read it again.
+//
+// It is a universal hash under a key that never changes. That is sound only while no digest is
+// disclosed, so never send or log one.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "wire/key.hpp"
+
+namespace pset {
+
+using Digest = std::array<unsigned char, 16>;
+
+class Digester {
+ public:
+  explicit Digester(const Key& job_key);
+  [[nodiscard]] Digest operator()(std::string_view body) const;
+
+ private:
+  Key key_;
+};
+
+}  // namespace pset
