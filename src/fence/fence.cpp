@@ -27,11 +27,23 @@ Result<> Fence::receive(Time now, Address from, const Packet& packet) {
     if (chunk != nullptr) return take_result(now, *chunk, packet.bytes, packet.digest);
     up_.acknowledge(*ack);
   }
-  const size_t child = std::ranges::find(place_.children, from) - place_.children.begin();
-  if (child == place_.children.size()) return {};
-  if (chunk != nullptr) gathering_.receive(now, child, *chunk, packet.bytes);
-  if (ack != nullptr) to_children_[child].acknowledge(*ack);
+  const std::optional<size_t> child = child_at(from);
+  if (child && chunk != nullptr) gathering_.receive(now, *child, *chunk, packet.bytes);
+  if (child && ack != nullptr) to_children_[*child].acknowledge(*ack);
   return {};
+}
+
+void Fence::catch_up(Time now, const EarlyStream& stream) {
+  const std::optional<size_t> child = child_at(stream.from);
+  if (!child) return;
+  if (!stream.bytes) return gathering_.ask(now, *child);
+  gathering_.receive(now, *child, {static_cast<uint32_t>(stream.bytes->size())}, *stream.bytes);
+}
+
+std::optional<size_t> Fence::child_at(Address address) const {
+  const auto found = std::ranges::find(place_.children, address);
+  if (found == place_.children.end()) return std::nullopt;
+  return found - place_.children.begin();
 }
 
 Result<> Fence::take_result(Time now, const Chunk& chunk, std::string_view bytes,

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "fence/early.hpp"
 #include "fence/gathering.hpp"
 #include "fence/place.hpp"
 
@@ -49,6 +50,7 @@ class Fence {
 
   // Ignores a packet from any node but its neighbours in the tree.
   [[nodiscard]] Result<> receive(Time now, Address from, const Packet& packet);
+  void catch_up(Time now, const EarlyStream& stream);
   [[nodiscard]] Result<> flush(Time now, Step& step);
   [[nodiscard]] Time deadline() const;
 
@@ -60,6 +62,7 @@ class Fence {
  private:
   [[nodiscard]] Result<> take_result(Time now, const Chunk& chunk, std::string_view bytes,
                                      const Digest& digest);
+  [[nodiscard]] std::optional<size_t> child_at(Address address) const;
   void acknowledge(Time now, Step& step);
   [[nodiscard]] Result<> send_up(Time now, Step& step);
   void send_down(Step& step);

@@ -6,7 +6,7 @@ namespace pset::fence {
 
 Gathering::Gathering(Time now, std::string own_part, size_t children)
     : own_part_(std::move(own_part)), branches_(children) {
-  for (Branch& branch : branches_) branch.flow.expect(now);
+  for (Branch& branch : branches_) branch.flow.expect(now + kAskAgainAfter);
 }
 
 void Gathering::receive(Time now, size_t child, const Chunk& chunk, std::string_view bytes) {

@@ -10,10 +10,10 @@ namespace pset::fence {
 
 class Gathering {
  public:
-  // It asks the children at once, since it may have ignored what they sent before it began.
   Gathering(Time now, std::string own_part, size_t children);
 
   void receive(Time now, size_t child, const Chunk& chunk, std::string_view bytes);
+  void ask(Time now, size_t child) { branches_[child].flow.expect(now); }
   [[nodiscard]] std::optional<Ack> take_ack(Time now, size_t child);
   [[nodiscard]] Time deadline() const;
 

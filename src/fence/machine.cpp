@@ -52,13 +52,16 @@ void Machine::closed(ClientId client) {
 
 void Machine::receive(Time now, Address from, const Packet& packet) {
   const FenceId id = packet.header.fence;
+  bool entered = false;
   series_.remove_if([&](Series& series) {
     const auto fence = series.fences.find(id.number);
     if (series.world.stamp != id.stamp || fence == series.fences.end()) return false;
+    entered = true;
     const Result<> received = fence->second.receive(now, from, packet);
     if (!received) refuse(series.client, received.error());
     return !received;
   });
+  if (!entered) early_.note(from, packet);
 }
 
 Effects Machine::flush(Time now) {
@@ -99,9 +102,12 @@ Result<> Machine::begin_fences(Time now, Series& series) {
   for (const auto& [number, bytes] : std::exchange(series.given, {})) {
     Result<std::shared_ptr<Store>> store = around_.new_store();
     if (!store) return tl::unexpected(store.error());
-    series.fences.try_emplace(number, now, FenceId{series.world.stamp, number}, *series.place,
-                              bytes, std::move(*store),
-                              std::bind_front(&Surroundings::digest_of, &around_));
+    const FenceId id{series.world.stamp, number};
+    Fence& fence = series.fences
+                       .try_emplace(number, now, id, *series.place, bytes, std::move(*store),
+                                    std::bind_front(&Surroundings::digest_of, &around_))
+                       .first->second;
+    for (const EarlyStream& stream : early_.take(id)) fence.catch_up(now, stream);
   }
   return {};
 }

@@ -2,7 +2,7 @@
 // events, then call flush(), and again no later than deadline(). Packets may be lost, repeated,
 // delayed and reordered.
 //
-// It holds nothing for a fence that its own launcher has not entered, and at most two fences of a
+// It holds little for a fence that its own launcher has not entered, and at most two fences of a
 // world: once one has a result, every node has had the result of the one before.
 #pragma once
 
@@ -74,6 +74,7 @@ class Machine {
   Surroundings& around_;
   std::list<Series> series_;  // oldest first
   std::vector<Delivery> deliveries_;
+  EarlyStreams early_;
   Time rested_at_;  // from what it last moved
   bool yielding_ = false;
 };

@@ -20,6 +20,7 @@ constexpr uint32_t kWindowBytes = 2 * kChunkBytes;
 struct FenceId {
   uint64_t stamp = 0;
   uint32_t number = 0;  // within its world, from 0
+  bool operator==(const FenceId&) const = default;
   PSET_FIELDS(stamp, number)
 };
 

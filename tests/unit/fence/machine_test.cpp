@@ -55,6 +55,18 @@ TEST(Fence, NobodyGetsAResultUntilTheLastHasGivenAndThenAllDoAtOnce) {
   }
 }
 
+TEST(Fence, EarlyChildrenAreAskedAgainOnlyForLargeParts) {
+  for (const size_t size : {kMaxEarlyBytes - 8, kMaxEarlyBytes - 7}) {
+    Network network(5);
+    for (uint32_t node = 5; node-- > 0;) {
+      network.stations[node].give(std::string(size, 'x'));
+      network.run(10ms);
+    }
+    expect_results(network, 1);
+    EXPECT_EQ(network.packets, size + 8 <= kMaxEarlyBytes ? 2 * 4 : 4 * 4);
+  }
+}
+
 TEST(Fence, ItWaitsForItsDaemonToLearnOfTheVersion) {
   Network network(3);
   network.stations[1].known = kWorld.set.version.previous();
