@@ -7,11 +7,25 @@
 namespace pset {
 namespace {
 
+// By then the operator has been told that the outcome is unknown, and may have thought better of
+// it.
+constexpr Duration kRetirementLapses = std::chrono::seconds(2);
+
+bool is_moot(const Roster& roster, const AdmitRequest& request) {
+  const NodeId seat = request.admission.node;
+  return !roster.voters().test(seat) || roster.incarnation(seat) != request.replaces;
+}
+
+bool is_moot(const Roster& roster, const JoinRequest& request) {
+  const auto held = roster.seat_at(request.seat.host.address);
+  return held && (roster.voters().test(*held) || held->value >= request.seats_known);
+}
+
 std::vector<Admission> plan_admissions(const Roster& roster, const RosterRequests& requests) {
   std::vector<Admission> admitted;
   Bitmap open = roster.voters();
   for (const auto& [admission, replaces] : requests.admit) {
-    if (!open.test(admission.node) || roster.incarnation(admission.node) != replaces) continue;
+    if (!open.test(admission.node)) continue;
     open.clear(admission.node);
     admitted.push_back(admission);
   }
@@ -51,8 +65,6 @@ std::vector<NewSeat> plan_joins(const Roster& roster, const RosterRequests& requ
   for (const JoinRequest& request : requests.join) {
     if (added.size() == room) break;
     const Address address = request.seat.host.address;
-    const auto held = roster.seat_at(address);
-    if (held && (roster.voters().test(*held) || held->value >= request.seats_known)) continue;
     const auto same = [&](const NewSeat& other) { return other.host.address == address; };
     if (std::ranges::none_of(added, same)) added.push_back(request.seat);
   }
@@ -67,20 +79,48 @@ void RosterRequests::merge(const RosterRequests& other) {
   retire.insert(retire.end(), other.retire.begin(), other.retire.end());
 }
 
-std::shared_ptr<const RosterChange> plan_roster_change(const Roster& roster,
-                                                       const RosterRequests& requests,
-                                                       const Hearing& hearing) {
-  RosterChange change{.admitted = plan_admissions(roster, requests),
+void RosterQueue::add(Time now, const RosterRequests& requests) {
+  waiting_.merge(requests);
+  if (!requests.retire.empty()) retirements_lapse_ = now + kRetirementLapses;
+}
+
+void RosterQueue::drop_settled(Time now, const Roster& roster) {
+  const auto moot = [&](const auto& request) { return is_moot(roster, request); };
+  std::erase_if(waiting_.admit, moot);
+  std::erase_if(waiting_.join, moot);
+  std::erase_if(waiting_.retire, [&](NodeId node) {
+    return now >= retirements_lapse_ || !roster.voters().test(node);
+  });
+}
+
+Bitmap RosterQueue::applicants(const Roster& roster) const {
+  Bitmap seats;
+  for (const AdmitRequest& request : waiting_.admit) {
+    if (!is_moot(roster, request)) seats.set(request.admission.node);
+  }
+  return seats;
+}
+
+// One kind at a time. Admissions and absences come first, since they raise the margin that the
+// others use up, but not twice in a row while one of the others could go.
+std::shared_ptr<const RosterChange> RosterQueue::plan(const Roster& roster,
+                                                      const Hearing& hearing) {
+  RosterChange change{.admitted = plan_admissions(roster, waiting_),
                       .absent = plan_absences(roster, hearing),
                       .returned = roster.absent() & hearing.standing};
-  // One kind at a time, and these first: they raise the margin that the others use up.
-  if (change.admitted.empty() && change.absent.empty() && change.returned.empty()) {
-    if (requests.size() == 0) return nullptr;
-    change.retired = plan_retirements(roster, requests, hearing.standing);
-    if (change.retired.empty()) change.added = plan_joins(roster, requests, hearing.standing);
-    if (change.retired.empty() && change.added.empty()) return nullptr;
+  const bool mending =
+      !change.admitted.empty() || !change.absent.empty() || !change.returned.empty();
+  const bool asked = !waiting_.retire.empty() || !waiting_.join.empty();
+  if (asked && (!mending || resizing_is_next_)) {
+    RosterChange resize{.retired = plan_retirements(roster, waiting_, hearing.standing)};
+    if (resize.retired.empty()) resize.added = plan_joins(roster, waiting_, hearing.standing);
+    if (!resize.retired.empty() || !resize.added.empty()) {
+      resizing_is_next_ = false;
+      return std::make_shared<const RosterChange>(std::move(resize));
+    }
   }
-  return std::make_shared<const RosterChange>(std::move(change));
+  resizing_is_next_ = mending && asked;
+  return mending ? std::make_shared<const RosterChange>(std::move(change)) : nullptr;
 }
 
 }  // namespace pset

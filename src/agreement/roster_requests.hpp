@@ -37,10 +37,25 @@ struct Hearing {
   const Bitmap& gone;      // for much longer
 };
 
-// Null if nothing is to change. Joins and retirements that would leave those in good standing short
-// of a majority are left out, to be asked for again.
-[[nodiscard]] std::shared_ptr<const RosterChange> plan_roster_change(const Roster& roster,
-                                                                     const RosterRequests& requests,
-                                                                     const Hearing& hearing);
+// The coordinator's side. Each request is sent once, so it waits here until it is done or moot.
+class RosterQueue {
+ public:
+  void add(Time now, const RosterRequests& requests);
+  // Call it with the committed roster, while no round is under way.
+  void drop_settled(Time now, const Roster& roster);
+  [[nodiscard]] bool empty() const { return waiting_.size() == 0; }
+  // The seats whose daemons wait to be admitted.
+  [[nodiscard]] Bitmap applicants(const Roster& roster) const;
+
+  // Null if nothing is to change. Joins and retirements that would leave those in good standing
+  // short of a majority go on waiting.
+  [[nodiscard]] std::shared_ptr<const RosterChange> plan(const Roster& roster,
+                                                         const Hearing& hearing);
+
+ private:
+  RosterRequests waiting_;
+  Time retirements_lapse_{};
+  bool resizing_is_next_ = false;
+};
 
 }  // namespace pset

@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 // Operators are promised an answer within 2 s. Without a majority they are refused as soon as
 // processes are.
 constexpr Duration kPatience = 1800ms;
-constexpr Duration kRepeatInterval = 250ms;
 
 std::optional<Result<>> find_outcome(RequestId id, const Effects& effects) {
   for (const Applied& applied : effects.applied) {
@@ -94,18 +93,23 @@ void Operations::enqueue(Time now, Action action, Answer answer) {
 }
 
 Time Operations::Pending::give_up() const {
-  return since + (next_send == kNever ? DeskRequests::kPatience : kPatience);
+  return since + (approved ? kPatience : DeskRequests::kPatience);
 }
 
 void Operations::before_flush(Time now) {
   for (Pending& pending : pending_) {
-    if (now >= pending.next_send) send(now, pending);
+    if (is_due(pending)) send(now, pending);
   }
 }
 
+bool Operations::is_due(const Pending& pending) const {
+  const auto* request = std::get_if<Request>(&pending.action);
+  return pending.approved && pending.sent_in != node_.spell() &&
+         (request == nullptr || node_.can_submit(*request));
+}
+
 void Operations::send(Time now, Pending& pending) {
-  pending.sent = true;
-  pending.next_send = now + kRepeatInterval;
+  pending.sent_in = node_.spell();
   if (auto* request = std::get_if<Request>(&pending.action)) {
     request->base = node_.applied();
     node_.submit(now, *request);
@@ -126,12 +130,11 @@ void Operations::after_flush(Time now, const Effects& effects) {
 }
 
 std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Effects& effects) {
-  if (pending.sent) {
+  if (pending.sent_in != Spell()) {
     if (auto fate = outcome(pending.action, effects)) return fate;
-    if (effects.rerouted) pending.next_send = now;
   } else if (effects.confirmed && *effects.confirmed >= pending.ticket) {
     if (Result<> checked = check(pending.action); !checked) return checked;
-    pending.next_send = now;
+    pending.approved = true;
   }
   if (node_.directory().ended()) return fail(PSET_ENDED, "the job has ended");
   if (now >= pending.give_up()) return unanswered(pending);
@@ -161,7 +164,7 @@ std::optional<Result<>> Operations::outcome(const Action& action, const Effects&
 }
 
 Result<> Operations::unanswered(const Pending& pending) const {
-  if (pending.sent) {
+  if (pending.sent_in != Spell()) {
     return fail(PSET_UNKNOWN, "the request was sent, but its outcome is not known; repeat it");
   }
   if (node_.job() == JobId()) {
@@ -174,7 +177,7 @@ Result<> Operations::unanswered(const Pending& pending) const {
 Time Operations::deadline() const {
   Time earliest = kNever;
   for (const Pending& pending : pending_) {
-    earliest = std::min({earliest, pending.give_up(), pending.next_send});
+    earliest = std::min(earliest, is_due(pending) ? Time() : pending.give_up());
   }
   return earliest;
 }

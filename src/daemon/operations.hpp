@@ -36,13 +36,14 @@ class Operations {
     Answer answer;
     Ticket ticket;
     Time since;
-    Time next_send = kNever;  // until a majority has answered
-    bool sent = false;
+    bool approved = false;  // a majority has answered, and the action has been checked
+    Spell sent_in;          // 0 until it is sent
 
     [[nodiscard]] Time give_up() const;
   };
 
   void enqueue(Time now, Action action, Answer answer);
+  [[nodiscard]] bool is_due(const Pending& pending) const;
   void send(Time now, Pending& pending);
   [[nodiscard]] Result<> check(const Action& action) const;
   [[nodiscard]] std::optional<Result<>> advance(Time now, Pending& pending, const Effects& effects);

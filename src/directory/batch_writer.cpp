@@ -1,7 +1,8 @@
 #include "directory/batch_writer.hpp"
 
 #include <algorithm>
-#include <iterator>
+
+#include "base/lists.hpp"
 
 namespace pset {
 namespace {
@@ -9,12 +10,6 @@ namespace {
 constexpr size_t kFullBytes = 60 << 10;
 // Each round costs every daemon a sync, and two hold 40,000 attaches without contacts.
 constexpr size_t kFullAttachBytes = 240 << 10;
-constexpr size_t kFloodBytes = 30 << 10;
-
-template <class T>
-void move_onto(std::vector<T>& target, std::vector<T>& source) {
-  std::ranges::move(source, std::back_inserter(target));
-}
 
 void merge_departed(std::vector<Departed>& groups, const Departed& departed) {
   auto group = std::ranges::find(groups, departed.cause, &Departed::cause);
@@ -48,12 +43,6 @@ void merge(Change& change, Change& part) {
 }
 
 }  // namespace
-
-bool has_flood_of_attaches(const Batch& batch) {
-  size_t bytes = 0;
-  for (const Change& change : batch.changes) bytes += change.attached.bytes();
-  return bytes >= kFloodBytes;
-}
 
 bool BatchWriter::full() const { return bytes_ >= kFullBytes || attach_bytes_ >= kFullAttachBytes; }
 

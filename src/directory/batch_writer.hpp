@@ -5,9 +5,6 @@
 
 namespace pset {
 
-// Whether it has so many that more attaches are probably on their way.
-[[nodiscard]] bool has_flood_of_attaches(const Batch& batch);
-
 class BatchWriter {
  public:
   BatchWriter(Directory& ahead, Index index, Duration wall_time)

@@ -18,6 +18,7 @@ class Inbox {
   // Drops a request that is a repeat, or might be one, or finds no room. Its sender will try again.
   // A DeclareDead goes to the front, and always finds room.
   void push(Request request);
+  [[nodiscard]] size_t room() const;
   // Null if there is none.
   [[nodiscard]] const Request* front() const;
   [[nodiscard]] size_t size() const { return waiting_.size(); }
@@ -25,7 +26,7 @@ class Inbox {
   // Takes the oldest request, whose outcome will be in entry `index`.
   [[nodiscard]] Request pop(Index index);
   // Forgets some nodes' waiting attaches as if they had been lost on the way.
-  void drop_attaches(const Bitmap& nodes);
+  void drop_attaches(NodeId node);
 
  private:
   struct Waiting {

@@ -65,6 +65,12 @@ struct Planner::State {
     const SetPointer current = ahead.view().find(set.name);
     return current && current->id == set;
   }
+  // Returns the node's processes. Its waiting attaches are dropped only if it has some, since their
+  // departure is what tells a node that still runs to send those again.
+  [[nodiscard]] std::vector<ProcessId> give_up_on(NodeId node) {
+    if (ahead.has_live_processes(node)) inbox.drop_attaches(node);
+    return ahead.live_processes_on(node);
+  }
 
   Directory ahead;  // with every planned batch applied
   Startup startup;
@@ -289,11 +295,8 @@ class Planner::Round {
   }
 
   Result<> carry_out(const Request& /*request*/, const DeclareDead& dead) {
-    state_.inbox.drop_attaches(dead.nodes);
     dead.nodes.for_each([&](NodeId node) {
-      for (const ProcessId process : directory_.live_processes_on(node)) {
-        depart(process, Cause::kNodeDead);
-      }
+      for (const ProcessId process : state_.give_up_on(node)) depart(process, Cause::kNodeDead);
     });
     return {};
   }
@@ -379,6 +382,8 @@ Planner::Planner(Planner&& other) noexcept = default;
 Planner& Planner::operator=(Planner&& other) noexcept = default;
 Planner::~Planner() = default;
 
+size_t Planner::room() const { return state_->inbox.room(); }
+
 void Planner::submit(Request request) {
   const Renew* renew = std::get_if<Renew>(&request.action);
   if (renew == nullptr) {
@@ -399,10 +404,7 @@ void Planner::evict(const Death& death) {
 }
 
 void Planner::evict_node(NodeId node, Cause cause) {
-  Bitmap nodes;
-  nodes.set(node);
-  state_->inbox.drop_attaches(nodes);
-  for (const ProcessId process : state_->ahead.live_processes_on(node)) evict({process, cause});
+  for (const ProcessId process : state_->give_up_on(node)) evict({process, cause});
 }
 
 Batch Planner::plan(const Moment& moment) {

@@ -21,6 +21,8 @@ class Planner {
   Planner& operator=(Planner&& other) noexcept;
   ~Planner();
 
+  // The weight of the further bulk requests that it should be given for now.
+  [[nodiscard]] size_t room() const;
   void submit(Request request);
   void arrive(const Arrival& arrival, Time now);
   // Deaths given between two plans go out as one epoch, before anything else. Those for silence

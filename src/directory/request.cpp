@@ -1,11 +1,34 @@
 #include "directory/request.hpp"
 
+#include "base/overloaded.hpp"
+
 namespace pset {
 
 Bitmap Drain::nodes() const {
   Bitmap all = others;
   all.set(node);
   return all;
+}
+
+Urgency urgency_of(const Request& request) {
+  return std::visit(Overloaded{[](const Attach&) { return Urgency::kComingOrGoing; },
+                               [](const Leave&) { return Urgency::kComingOrGoing; },
+                               [](const Publish&) { return Urgency::kChange; },
+                               [](const Keep&) { return Urgency::kChange; },
+                               [](const auto&) { return Urgency::kUrgent; }},
+                    request.action);
+}
+
+size_t weight_of(const Request& request) {
+  size_t bytes = sizeof(Request);
+  if (const auto* attach = std::get_if<Attach>(&request.action)) bytes += attach->contact.size();
+  if (const auto* publish = std::get_if<Publish>(&request.action)) {
+    for (const Edit& edit : publish->edits) {
+      bytes += sizeof(Edit) + edit.set.name.size() + edit.members.size() * sizeof(Run) +
+               edit.parents.size() * sizeof(SetName);
+    }
+  }
+  return bytes;
 }
 
 std::string_view to_string(Cause cause) {

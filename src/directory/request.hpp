@@ -117,9 +117,9 @@ struct DeclareDead {
   PSET_FIELDS(nodes)
 };
 
-// Applied at most once. The sender repeats it until it sees an Outcome with its id in the log, each
-// time with `base` set to an index through which it has seen none. The coordinator remembers recent
-// ids, and ignores a request whose base is older than its memory.
+// Applied at most once. The sender may repeat it until it sees an Outcome with its id in the log,
+// each time with `base` set to an index through which it has seen none. The coordinator ignores a
+// request whose base is before an earlier term's outcome, or before its last kRememberedOutcomes.
 struct Request {
   RequestId id;
   Index base;
@@ -128,6 +128,14 @@ struct Request {
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead> action;
   PSET_FIELDS(id, base, node, author, action)
 };
+
+constexpr size_t kRememberedOutcomes = 1U << 16;  // three full batches
+
+// Renewals and operators' words never wait behind the other two kinds, which are bulk.
+enum class Urgency : uint8_t { kUrgent, kComingOrGoing, kChange };
+[[nodiscard]] Urgency urgency_of(const Request& request);
+// About the bytes that it takes in memory.
+[[nodiscard]] size_t weight_of(const Request& request);
 
 // Processes that have come to one meeting. Repeating or merging arrivals does no harm.
 struct Arrival {
@@ -158,7 +166,7 @@ constexpr Cause kLastCause = Cause::kMissedMeeting;
 // "ocean@7".
 [[nodiscard]] std::string to_string(const SetName& set);
 
-// A daemon's word on one of its own processes, repeated until the log shows it.
+// A daemon's word on one of its own processes. It may be repeated.
 struct Death {
   ProcessId process;
   Cause cause = Cause::kCrashed;

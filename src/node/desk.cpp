@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
-#include "directory/batch_writer.hpp"
 #include "node/desk_news.hpp"
 
 namespace pset {
@@ -56,7 +55,7 @@ void Desk::serve(Time now, ConnectionId from, ToDesk message) {
                      attach->boot = residents_.vouch_for(connections_.at(from).hello.boot);
                      residents_.expect(from, submit.request.id);
                    }
-                   requests_.submit(now, from, submit);
+                   requests_.submit(now, from, std::move(submit), replies_);
                  },
                  [&](const Withdraw& withdraw) { requests_.withdraw(withdraw.request); },
                  [&](const Arrival& arrival) { meetings_.arrive(now, arrival, residents_.live()); },
@@ -93,11 +92,10 @@ void Desk::before_flush(Time now) {
   }
 }
 
-DeskEffects Desk::after_flush(Time now, const Effects& effects) {
+DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
   DeskEffects out;
-  const Term earlier_term = requests_.term();
   for (const Applied& applied : effects.applied) {
-    absorb(now, applied);
+    absorb(applied);
     if (has_audience_)
       out.news.push_back(to_news(node_, applied.index, *applied.entry, applied.batch));
   }
@@ -105,14 +103,6 @@ DeskEffects Desk::after_flush(Time now, const Effects& effects) {
   replayed_ = replayed_ || (node_.applied() != Index() && !node_.is_replaying());
   if (effects.confirmed) requests_.confirm(*effects.confirmed, replies_);
   confirmed_ = effects.confirmed.value_or(confirmed_);
-
-  // A new coordinator knows nothing of what the last one was told.
-  const bool could_send = std::exchange(can_send_, node_.in_touch(now) && node_.self());
-  if (effects.rerouted || requests_.term() != earlier_term || (can_send_ && !could_send)) {
-    residents_.hurry(now);
-    requests_.hurry(now);
-    meetings_.hurry(now);
-  }
 
   std::erase_if(unattended_, [&](ConnectionId id) {
     Connection& connection = connections_.at(id);
@@ -130,12 +120,9 @@ Time Desk::deadline() const {
   return std::min({residents_.deadline(), requests_.deadline(), meetings_.deadline()});
 }
 
-void Desk::absorb(Time now, const Applied& applied) {
+void Desk::absorb(const Applied& applied) {
   mark_ = mark_of(*applied.entry);
-  requests_.absorb(now, applied);
-  // The coordinator holds deaths back in a flood, so their absence does not mean that they are
-  // lost.
-  if (has_flood_of_attaches(applied.batch)) residents_.rest_until(now + kAttachRest);
+  requests_.absorb(applied, residents_.live());
   for (const Change& change : applied.batch.changes) {
     residents_.absorb(change);
     if (!change.layout) continue;

@@ -1,5 +1,5 @@
 // The daemon's side of its processes, as a pure machine beside the Node. It carries their requests,
-// arrivals and asks to the node, repeats them, and reports their deaths.
+// arrivals and asks to the node, gives them again in each new spell, and reports their deaths.
 //
 // Give it any number of events. Then call before_flush(), Node::flush() and after_flush(), and do
 // so again no later than deadline(). A new Node needs a new Desk, from its first flush on.
@@ -56,7 +56,7 @@ class Desk {
   void serve(Time now, ConnectionId from, ToDesk message);
   // False if the entry is not at hand yet.
   [[nodiscard]] bool send_missed(ConnectionId to, Index first);
-  void absorb(Time now, const Applied& applied);
+  void absorb(const Applied& applied);
   void attend(ConnectionId id, Connection& connection);
   // Whether the job has gone on without an entry that the client knows; nothing if it is too soon
   // to say.
@@ -77,7 +77,6 @@ class Desk {
   std::string told_stuck_;
   EntryMark mark_;             // of the last applied entry
   Ticket confirmed_;           // the last ask for 'latest' that has been answered
-  bool can_send_ = false;      // the node is in touch, and has a seat
   bool replayed_ = false;      // the node has once applied all that it held
   bool has_audience_ = false;  // some client has been welcomed
 };

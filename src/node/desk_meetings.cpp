@@ -15,32 +15,28 @@ void DeskMeetings::arrive(Time now, const Arrival& arrival, const std::set<Proce
 }
 
 void DeskMeetings::renew(Time now, const SetName& set) {
-  if (!is_current(set) || !renewals_.insert(set).second) return;
-  send_renewal(now, set);
-  repeater_.start(now);
+  if (is_current(set) && renewals_.insert(set).second) send_renewal(now, set);
 }
 
 void DeskMeetings::prune() {
   gatherings_.prune(node_.directory().view());
   std::erase_if(renewals_, [&](const SetName& set) { return !is_current(set); });
-  if (gatherings_.empty() && renewals_.empty()) repeater_.stop();
 }
 
 void DeskMeetings::flush(Time now, const std::set<ProcessId>& locals) {
-  const bool repeating = repeater_.fire(now);
-  if (repeating) {
+  if (std::exchange(spell_, node_.spell()) != node_.spell()) {
     gatherings_.repeat(now);
     for (const SetName& set : renewals_) send_renewal(now, set);
   }
   if (gatherings_.empty()) return;
   for (Arrival& arrival : gatherings_.take_ready(now, node_.directory().view(), locals)) {
     node_.arrive(now, std::move(arrival));
-    if (!repeating) repeater_.start(now);
   }
 }
 
 Time DeskMeetings::deadline() const {
-  return std::min(gatherings_.deadline(), repeater_.deadline());
+  const bool waiting = !gatherings_.empty() || !renewals_.empty();
+  return waiting && spell_ != node_.spell() ? Time() : gatherings_.deadline();
 }
 
 void DeskMeetings::send_renewal(Time now, const SetName& set) {

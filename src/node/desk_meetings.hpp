@@ -1,10 +1,9 @@
-// The desk's part in meetings: this node's arrivals and renewals, merged and repeated.
+// The desk's part in meetings: this node's arrivals and renewals, merged.
 #pragma once
 
 #include <set>
 
 #include "directory/gatherings.hpp"
-#include "node/desk_types.hpp"
 #include "node/node.hpp"
 
 namespace pset {
@@ -18,7 +17,6 @@ class DeskMeetings {
   void renew(Time now, const SetName& set);
   // Forgets what the directory has settled.
   void prune();
-  void hurry(Time now) { repeater_.hurry(now); }
 
   void flush(Time now, const std::set<ProcessId>& locals);
   [[nodiscard]] Time deadline() const;
@@ -31,7 +29,7 @@ class DeskMeetings {
   Node& node_;
   Gatherings gatherings_;
   std::set<SetName> renewals_;
-  Repeater repeater_;
+  Spell spell_;  // in which the node was given all that has been sent
 };
 
 }  // namespace pset

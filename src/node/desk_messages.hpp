@@ -54,7 +54,7 @@ struct Hung {
   PSET_FIELDS(process)
 };
 
-// The desk repeats the request until the log shows its outcome, or else says Refused.
+// The desk sees to the request until the log shows its outcome, or else says Refused.
 struct Submit {
   Request request;
   uint32_t attempt = 0;
@@ -112,12 +112,13 @@ struct Farewell {
   PSET_FIELDS(status, message, job_status)
 };
 
-// No majority is in reach, and the desk has dropped the request.
+// No majority is in reach, or too many changes wait, and the desk has dropped the request.
 struct Refused {
   RequestId request;
   uint32_t attempt = 0;
   bool sent = false;  // whether this attempt left the node
-  PSET_FIELDS(request, attempt, sent)
+  bool busy = false;  // too many wait
+  PSET_FIELDS(request, attempt, sent, busy)
 };
 
 // A majority has answered since the request came, so it is slow and not cut off.

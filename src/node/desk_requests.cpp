@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "directory/batch_writer.hpp"
-
 namespace pset {
 namespace {
+
+constexpr int kProbesInAPatience = 5;
 
 template <class Visit>
 void for_each_settled(const Batch& batch, Visit visit) {
@@ -19,6 +19,16 @@ bool can_be_refused(const Request& request) {
   return !std::holds_alternative<Attach>(request.action);
 }
 
+// The coordinator drops a node's waiting attaches when it takes the node for dead.
+bool takes_for_dead(const Batch& batch, const std::set<ProcessId>& locals) {
+  return std::ranges::any_of(batch.changes, [&](const Change& change) {
+    return std::ranges::any_of(change.departed, [&](const Departed& departed) {
+      return (departed.cause == Cause::kNodeSilent || departed.cause == Cause::kNodeDead) &&
+             !departed.among(locals).empty();
+    });
+  });
+}
+
 // Other requests come first.
 Label place_in_order(const Request& request) {
   const auto* attach = std::get_if<Attach>(&request.action);
@@ -27,13 +37,28 @@ Label place_in_order(const Request& request) {
 
 }  // namespace
 
-void DeskRequests::submit(Time now, ConnectionId from, const Submit& submit) {
-  pending_.insert_or_assign(submit.request.id,
-                            Pending{.from = from,
-                                    .submit = submit,
-                                    .since = now,
-                                    .read_through = submit.exposed ? submit.request.base : seen_,
-                                    .came_at = seen_});
+void DeskRequests::submit(Time now, ConnectionId from, Submit submit, DeskReplies& replies) {
+  const RequestId id = submit.request.id;
+  withdraw(id);
+  if (urgency_of(submit.request) == Urgency::kChange && pending_bytes_ >= kMostBytes) {
+    return replies.push_back({from, Refused{id, submit.attempt, false, true}});
+  }
+  pending_bytes_ += sizeof(Pending) + weight_of(submit.request);
+  const Index read_through = submit.exposed ? submit.request.base : seen_;
+  pending_.emplace(id, Pending{.from = from,
+                               .submit = std::move(submit),
+                               .since = now,
+                               .read_through = read_through,
+                               .came_at = seen_});
+}
+
+void DeskRequests::withdraw(RequestId request) {
+  if (const auto item = pending_.find(request); item != pending_.end()) erase(item);
+}
+
+DeskRequests::Pendings::iterator DeskRequests::erase(Pendings::iterator item) {
+  pending_bytes_ -= sizeof(Pending) + weight_of(item->second.submit.request);
+  return pending_.erase(item);
 }
 
 // Reads on, as far as entries are at hand.
@@ -61,23 +86,23 @@ void DeskRequests::ask_latest(Time now, ConnectionId from, uint64_t ask) {
 }
 
 void DeskRequests::closed(ConnectionId connection) {
-  std::erase_if(pending_, [&](const auto& item) { return item.second.from == connection; });
+  for (auto item = pending_.begin(); item != pending_.end();) {
+    item = item->second.from == connection ? erase(item) : std::next(item);
+  }
   std::erase_if(asks_, [&](const Ask& ask) { return ask.from == connection; });
 }
 
-void DeskRequests::absorb(Time now, const Applied& applied) {
+void DeskRequests::absorb(const Applied& applied, const std::set<ProcessId>& locals) {
   seen_ = applied.index;
-  const bool new_term = term_ != applied.entry->term;
-  term_ = applied.entry->term;
   if (pending_.empty()) return;
-  for_each_settled(applied.batch, [&](RequestId id) { pending_.erase(id); });
-  const bool queueing = has_flood_of_attaches(applied.batch);
+  for_each_settled(applied.batch, [&](RequestId id) {
+    withdraw(id);
+    ++outcomes_;
+  });
+  const bool dropped = takes_for_dead(applied.batch, locals);
   for (auto& [id, pending] : pending_) {
-    if (new_term) {
-      pending.resting_until = {};
-    } else if (queueing && pending.resting_until != Time()) {
-      pending.resting_until = now + kAttachRest;
-    }
+    // After so many outcomes, the coordinator can't tell it from a repeat of an earlier one.
+    if (dropped || outcomes_ >= pending.sent_after + kRememberedOutcomes) pending.sent_in = {};
   }
 }
 
@@ -91,57 +116,56 @@ void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
     }
     asks_.pop_front();
   }
-  for (const auto& [id, pending] : pending_) {
-    if (can_be_refused(pending.submit.request) && pending.since < proven_) {
-      replies.push_back({pending.from, Underway{id}});
-    }
-  }
-}
-
-void DeskRequests::hurry(Time now) {
   for (auto& [id, pending] : pending_) {
-    pending.repeater.start(now);
-    pending.repeater.hurry(now);
+    if (!can_be_refused(pending.submit.request) || pending.since >= proven_) continue;
+    if (!std::exchange(pending.reassured, true)) replies.push_back({pending.from, Underway{id}});
   }
 }
 
 void DeskRequests::flush(Time now, DeskReplies& replies) {
   lost_touch_ = node_.in_touch(now) ? kNever : std::min(lost_touch_, now);
-  std::vector<Request> due;
+  std::vector<Pending*> due;
   for (auto item = pending_.begin(); item != pending_.end();) {
     Pending& pending = item->second;
     if (is_settled(pending)) {
-      item = pending_.erase(item);
+      item = erase(item);
     } else if (now >= refusal_time(pending)) {
       replies.push_back({pending.from, Refused{item->first, pending.submit.attempt, pending.sent}});
-      item = pending_.erase(item);
+      item = erase(item);
     } else {
-      if (take_turn(now, pending)) due.push_back(pending.submit.request);
+      if (lost_touch_ == kNever && is_due(pending)) due.push_back(&pending);
+      if (now >= probe_time(pending)) ask_latest(probed_ = now, ConnectionId(), 0);
       ++item;
     }
   }
   // Attaches in the order of their ranks make cohorts, which cost every daemon less.
-  std::ranges::stable_sort(due, {}, place_in_order);
-  for (Request& request : due) node_.submit(now, std::move(request));
+  std::ranges::stable_sort(due, {}, [](const Pending* pending) {
+    return std::pair(place_in_order(pending->submit.request), pending->since);
+  });
+  for (Pending* pending : due) {
+    if (is_due(*pending)) send(now, *pending);
+  }
   flush_asks(now, replies);
 }
 
-bool DeskRequests::take_turn(Time now, Pending& pending) {
-  if (now < pending.resting_until) return false;
-  const bool repeating = pending.repeater.fire(now);
-  // Until its seat is committed, a node that joins would drop the request.
-  const bool can_send = lost_touch_ == kNever && node_.self().has_value();
-  if (!can_send || pending.read_through < pending.came_at) return false;
-  if (pending.sent && !repeating) return false;
-  Request& request = pending.submit.request;
-  request.base = seen_;
-  // Hearing a coordinator does not show that it hears us. A 'latest' does, and so tells a slow disk
-  // from a one-way cut.
-  if (pending.sent && can_be_refused(request)) ask_latest(now, ConnectionId(), 0);
-  if (!pending.sent || can_be_refused(request)) pending.repeater.start(now);
-  if (!can_be_refused(request) && pending_.size() > 1) pending.resting_until = now + kAttachRest;
+bool DeskRequests::is_due(const Pending& pending) const {
+  return pending.sent_in != node_.spell() && pending.read_through >= pending.came_at &&
+         node_.can_submit(pending.submit.request);
+}
+
+void DeskRequests::send(Time now, Pending& pending) {
+  pending.submit.request.base = seen_;
+  node_.submit(now, pending.submit.request);
   pending.sent = true;
-  return true;
+  pending.sent_in = node_.spell();
+  pending.sent_after = outcomes_;
+}
+
+// Hearing a coordinator does not show that it hears us. A 'latest' does, and so tells a slow disk
+// or a long queue from a one-way cut.
+Time DeskRequests::probe_time(const Pending& pending) const {
+  if (!can_be_refused(pending.submit.request)) return kNever;
+  return std::max(pending.since, probed_) + kPatience / kProbesInAPatience;
 }
 
 void DeskRequests::flush_asks(Time now, DeskReplies& replies) {
@@ -171,8 +195,8 @@ Time DeskRequests::refusal_time(Time since) const {
 Time DeskRequests::deadline() const {
   Time earliest = asks_.empty() ? kNever : refusal_time(asks_.front().since);
   for (const auto& [id, pending] : pending_) {
-    const Time repeat_at = std::max(pending.repeater.deadline(), pending.resting_until);
-    earliest = std::min({earliest, repeat_at, refusal_time(pending)});
+    if (is_due(pending)) return {};
+    earliest = std::min({earliest, probe_time(pending), refusal_time(pending)});
   }
   return earliest;
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "node/desk_types.hpp"
 #include "node/node.hpp"
@@ -15,20 +16,19 @@ class DeskRequests {
   // library's own limit, since only the desk knows whether a change has left the node. An attach is
   // never refused.
   static constexpr Duration kPatience = std::chrono::milliseconds(1400);
+  // Changes are refused while so many bytes of requests wait here for their outcome.
+  static constexpr size_t kMostBytes = size_t{4} << 20;
 
   explicit DeskRequests(Node& node) : node_(node) {}
 
-  void submit(Time now, ConnectionId from, const Submit& submit);
-  void withdraw(RequestId request) { pending_.erase(request); }
+  void submit(Time now, ConnectionId from, Submit submit, DeskReplies& replies);
+  void withdraw(RequestId request);
   void ask_latest(Time now, ConnectionId from, uint64_t ask);
   void closed(ConnectionId connection);
 
-  // Takes every applied entry, in order.
-  void absorb(Time now, const Applied& applied);
-  // Of the last of them.
-  [[nodiscard]] Term term() const { return term_; }
+  // Takes every applied entry, in order, and the processes that were here before it.
+  void absorb(const Applied& applied, const std::set<ProcessId>& locals);
   void confirm(Ticket ticket, DeskReplies& replies);
-  void hurry(Time now);
 
   void flush(Time now, DeskReplies& replies);
   [[nodiscard]] Time deadline() const;
@@ -39,8 +39,9 @@ class DeskRequests {
     Submit submit;
     Time since;
     bool sent = false;
-    Repeater repeater;
-    Time resting_until{};  // an attach is not repeated before
+    bool reassured = false;   // the client has been sent an Underway
+    Spell sent_in;            // 0 if it is to be sent again
+    uint64_t sent_after = 0;  // so many outcomes
     // The entries that may hold an earlier attempt's outcome, unknown to the client. Nothing is
     // sent until they have been read.
     Index read_through;
@@ -53,19 +54,25 @@ class DeskRequests {
     Ticket ticket;  // 0 until the next flush
   };
 
+  using Pendings = std::map<RequestId, Pending>;
+
   [[nodiscard]] bool is_settled(Pending& pending);
-  // True if it is to be sent now.
-  [[nodiscard]] bool take_turn(Time now, Pending& pending);
+  Pendings::iterator erase(Pendings::iterator item);
+  [[nodiscard]] bool is_due(const Pending& pending) const;
+  void send(Time now, Pending& pending);
+  [[nodiscard]] Time probe_time(const Pending& pending) const;
   void flush_asks(Time now, DeskReplies& replies);
   [[nodiscard]] Time refusal_time(const Pending& pending) const;
   [[nodiscard]] Time refusal_time(Time since) const;
 
   Node& node_;
-  std::map<RequestId, Pending> pending_;
-  std::deque<Ask> asks_;  // oldest first
-  Term term_;             // of the entry at `seen_`
-  Index seen_;            // no pending request has an outcome up to here
-  Time proven_;           // a quorum answered an ask made at this time
+  Pendings pending_;
+  size_t pending_bytes_ = 0;
+  uint64_t outcomes_ = 0;  // that the log has shown while any request waited
+  std::deque<Ask> asks_;   // oldest first
+  Index seen_;             // no pending request has an outcome up to here
+  Time proven_;            // a quorum answered an ask made at this time
+  Time probed_{};
   Time lost_touch_ = kNever;
 };
 

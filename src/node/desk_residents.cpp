@@ -29,9 +29,11 @@ void Residents::release(ConnectionId from, ProcessId process) {
   if (unclaimed || owns(from, process)) report(process, Cause::kCrashed);
 }
 
-// The process's own library sees this, and so it is the one that repeats it.
+// The process's own library sees this, and says it again for as long as it is true.
 void Residents::hung(Time now, ConnectionId from, ProcessId process) {
-  if (owns(from, process)) node_.report(now, {process, Cause::kFrozen});
+  if (!owns(from, process)) return;
+  if (std::exchange(residents_.at(process).hung_in, node_.spell()) == node_.spell()) return;
+  node_.report(now, {process, Cause::kFrozen});
 }
 
 void Residents::pulse(ConnectionId from) {
@@ -39,7 +41,6 @@ void Residents::pulse(ConnectionId from) {
   std::erase_if(reports_, [&](const auto& item) {
     return item.second.cause == Cause::kFrozen && owns(from, item.first);
   });
-  if (reports_.empty()) repeater_.stop();
 }
 
 void Residents::closed(ConnectionId connection) {
@@ -60,11 +61,14 @@ void Residents::absorb(const Change& change) {
     for (const ProcessId process : departed.among(live_)) forget(process);
   }
   if (change.hold) {
-    // Silence is counted afresh after a release.
+    // Silence is counted afresh after a release, and what the hold excused is said again.
     deserted_for_.reset();
-    for (auto& [process, resident] : residents_) resident.heard = watch_;
+    for (auto& [process, resident] : residents_) {
+      resident.heard = watch_;
+      resident.hung_in = {};
+    }
+    for (auto& [process, report] : reports_) report.sent_in = {};
   }
-  if (reports_.empty()) repeater_.stop();
 }
 
 void Residents::admit(const Attached& attached) {
@@ -98,22 +102,24 @@ void Residents::forget(ProcessId process) {
 void Residents::flush(Time now) {
   if (now >= look_at_) look_for_unclaimed(now);
   advance_watch(now);
-  const bool repeating = repeater_.fire(now);
   for (auto& [process, report] : reports_) {
-    if (!live_.contains(process) || (report.sent && !repeating)) continue;
+    if (!is_due(process, report)) continue;
     node_.report(now, {process, report.cause});
-    if (!std::exchange(report.sent, true)) repeater_.start(now);
+    report.sent_in = node_.spell();
   }
+}
+
+bool Residents::is_due(ProcessId process, const Report& report) const {
+  return report.sent_in != node_.spell() && live_.contains(process);
 }
 
 Time Residents::deadline() const {
   for (const auto& [process, report] : reports_) {
-    if (!report.sent && live_.contains(process)) return {};
+    if (is_due(process, report)) return {};
   }
   const bool counting =
       !live_.empty() || (deserted_for_ && *deserted_for_ < node_.settings().process_timeout);
-  if (!counting || last_flush_ == kNever) return repeater_.deadline();
-  return std::min(repeater_.deadline(), last_flush_ + longest_step());
+  return counting && last_flush_ != kNever ? last_flush_ + longest_step() : kNever;
 }
 
 // One that is frozen may yet be killed before it comes back, so the looking goes on.

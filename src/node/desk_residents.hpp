@@ -49,9 +49,6 @@ class Residents {
 
   // Takes every applied change, in order.
   void absorb(const Change& change);
-  void hurry(Time now) { repeater_.hurry(now); }
-  // Puts off the repeats of deaths that have been reported.
-  void rest_until(Time time) { repeater_.rest_until(time); }
 
   // Silence is judged whenever the daemon is awake. Beats at their usual pace precede the deadline.
   void flush(Time now);
@@ -64,14 +61,16 @@ class Residents {
     ConnectionId owner;  // 0 if nobody has claimed it
     Duration heard{};    // on the watch
     RequestId attach;    // 0 until the directory knows the process
+    Spell hung_in;       // when it was last reported as hung
   };
   struct Report {
     Cause cause = Cause::kCrashed;
-    bool sent = false;
+    Spell sent_in;
   };
 
   void admit(const Attached& attached);
   [[nodiscard]] bool is_of_another_boot(ProcessId process) const;
+  [[nodiscard]] bool is_due(ProcessId process, const Report& report) const;
   void forget(ProcessId process);
   void look_for_unclaimed(Time now);
   [[nodiscard]] Duration longest_step() const;
@@ -88,7 +87,6 @@ class Residents {
   std::map<ConnectionId, Duration> pulses_;     // on the watch
   std::map<RequestId, ConnectionId> expected_;  // 0 once the connection has closed
   std::map<ProcessId, Report> reports_;
-  Repeater repeater_;
   Time look_at_ = kNever;  // for the dead among those whom nobody has claimed
   // The watch runs only while this daemon does, is in touch, and evictions are not held.
   Duration watch_{};

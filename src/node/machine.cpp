@@ -24,8 +24,8 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       tree_(log_, patience_, outbox_),
       relay_(log_, patience_, voter_, tree_, outbox_),
       applier_(log_),
-      upstream_(log_, applier_.directory(), tree_, self_.address, outbox_),
-      tenure_(log_, catch_up_, upstream_, outbox_, self_, recovered.readable),
+      upstream_(log_, patience_, applier_.directory(), tree_, self_.address, outbox_),
+      tenure_(log_, catch_up_, upstream_, self_, recovered.readable),
       lookout_(log_, patience_, applier_.directory(), tree_) {}
 
 Time Node::Machine::enter(Time real) {
@@ -52,7 +52,8 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                    if (!voter_.is_stuck() || !in_touch()) outbox_.send(from, Pong{});
                  },
                  [&](const Pong&) { relay_.receive_pong(now, from); },
-                 [&](const Upward& upward) { upstream_.add(now, from, upward); },
+                 [&](const Upward& upward) { upstream_.receive(now, from, upward); },
+                 [&](const Receipt& receipt) { upstream_.receive(now, receipt); },
                  [&](const AskAnswer& answer) { upstream_.answer(answer); },
                  [&](const Pull& pull) { catch_up_.serve(now, from, pull); },
                  [&](const Pulled& pulled) { catch_up_.receive(now, from, pulled); },
@@ -63,6 +64,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
 
 void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   const Wave& wave = *down.wave;
+  if (down.receipt) upstream_.receive(now, *down.receipt);
   // A relay that gets no entries keeps them from all below it. In silence it is replaced.
   const bool as_relay = down.arc.end - down.arc.begin > 1;
   if (as_relay && voter_.is_stuck() && wave.segment() && wave.segment()->term == log_.term())
@@ -73,20 +75,21 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
     catch_up_.want(now, from, Index(1), Index(1));
   } else if (const Segment* segment = wave.segment(); segment && segment->term == log_.term()) {
     catch_up_.want(now, from, segment->last(), segment->commit);
-    follow_coordinator(now, from, wave, down.route);
+    follow_coordinator(now, from, wave);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
     if (!in_touch()) last_count_ = *shortfall;
   }
   election_.heard(now, wave);  // last, since a Beat may have lengthened the patience
 }
 
-void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave, uint64_t route) {
+void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave) {
   if (wave.id.origin == newest_.origin && wave.id.number < newest_.number) return;
   newest_ = wave.id;
   voter_.heard_coordinator(now, wave.origin);
+  if (!in_touch()) upstream_.begin_spell();
   coordinator_ = wave.origin;
   coordinator_heard_ = clock_.real();
-  upstream_.follow(now, from, route);
+  upstream_.follow(now, from, wave.segment()->term);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     bulletin_at_ = now;
@@ -102,7 +105,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave,
 
 void Node::Machine::link_lost(Time now, Address peer) {
   tree_.lost(now, peer);
-  if (upstream_.lost(peer)) relay_.break_route();
+  upstream_.lost(peer);
 }
 
 Result<> Node::Machine::init(const Genesis& genesis, const Layout& layout, Duration wait) {
@@ -149,10 +152,10 @@ Effects Node::Machine::flush(Time now) {
   if (auto reason = tenure_.reason_to_stop(now, applier_.directory().ended()))
     effects_.stop = std::move(reason);
 
+  upstream_.hand_out_receipts(now);
   effects_.sends = outbox_.take(log_.genesis().job);
   effects_.write = log_.take_write(now);
   effects_.confirmed = upstream_.take_confirmed(applier_.index());
-  effects_.rerouted = upstream_.take_rerouted();
   clock_.expect(unfinished || applier_.busy() ? clock_.real() : next_deadline(now));
   return std::exchange(effects_, {});
 }
@@ -174,14 +177,15 @@ bool Node::Machine::step(Time now) {
     count(now, wave, tally);
   });
   if (auto applied = applier_.advance(effects_.applied); !applied) effects_.stop = applied.error();
-  auto upward = upstream_.flush(now);
-  if (upward && steward_) steward_->receive(now, std::move(*upward));
+  for (Upward& upward : upstream_.flush(now, steward_ ? steward_->room() : 0)) {
+    if (steward_) steward_->receive(now, std::move(upward));
+  }
   run_role(now);
 
   const bool launching = !questions_.empty();
   for (Launch& launch : std::exchange(questions_, {})) {
     const Wave& wave = relay_.launch(now, std::move(launch));
-    if (wave.segment()) follow_coordinator(now, self_.address, wave, log_.term().value);
+    if (wave.segment()) follow_coordinator(now, self_.address, wave);
   }
   return launching;
 }

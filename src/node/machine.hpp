@@ -40,7 +40,7 @@ class Node::Machine {
   friend class Node;  // for the calls that go straight to one part
 
   void receive_wave(Time now, Address from, const Down& down);
-  void follow_coordinator(Time now, Address from, const Wave& wave, uint64_t route);
+  void follow_coordinator(Time now, Address from, const Wave& wave);
   void look_out(Time now);
   void take_office(Time now);
   [[nodiscard]] bool in_touch() const { return in_touch(clock_.real()); }

@@ -29,6 +29,11 @@ std::string text(WaveId id) {
   return fmt::format("{:04x}#{}", id.origin.value & 0xffff, id.number);
 }
 
+std::string text(const Receipt& receipt) {
+  return fmt::format("receipt held {:x} delivered {:x}", fmt::join(receipt.held, ","),
+                     fmt::join(receipt.delivered, ","));
+}
+
 std::string text(const Question& question) {
   return std::visit(Overloaded{
                         [](const Census&) -> std::string { return "census"; },
@@ -54,9 +59,10 @@ std::string describe(const Message& message) {
   return std::visit(
       Overloaded{
           [](const Down& down) {
-            return fmt::format("down {} of {} arc {:x}-{:x} {}", text(down.wave->id),
+            return fmt::format("down {} of {} arc {:x}-{:x} {}{}", text(down.wave->id),
                                down.wave->origin.value, down.arc.begin, down.arc.end,
-                               text(down.wave->question));
+                               text(down.wave->question),
+                               down.receipt ? " " + text(*down.receipt) : "");
           },
           [](const Up& up) {
             const Tally& tally = up.tally;
@@ -68,13 +74,15 @@ std::string describe(const Message& message) {
           [](const Ping&) -> std::string { return "ping"; },
           [](const Pong&) -> std::string { return "pong"; },
           [](const Upward& upward) {
-            return fmt::format("upward requests {} arrivals {} deaths {} roster {} ask {}",
-                               upward.requests.size(), upward.arrivals.size(), upward.deaths.size(),
-                               upward.roster.size(), upward.ask.value_or(Ask{}).ticket.value);
+            return fmt::format("upward {:x} requests {} arrivals {} deaths {} roster {} ask {}",
+                               upward.number, upward.requests.size(), upward.arrivals.size(),
+                               upward.deaths.size(), upward.roster.size(),
+                               upward.ask.value_or(Ask{}).ticket.value);
           },
           [](const AskAnswer& answer) {
             return fmt::format("answer {} index {}", answer.ask.ticket.value, answer.index.value);
           },
+          [](const Receipt& receipt) { return text(receipt); },
           [](const Pull& pull) { return fmt::format("pull after {}", pull.after.value); },
           [](const Pulled& pulled) { return "pulled " + text(pulled.log); },
           [](const Testimonies& testimonies) {

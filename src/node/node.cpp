@@ -31,6 +31,15 @@ std::optional<Write> Node::last_write(Time now) {
   return machine_->log_.take_last_write(machine_->enter(now));
 }
 
+Spell Node::spell() const { return self() ? machine_->upstream_.spell() : Spell(); }
+
+// A request's base must be in this term, or else the coordinator may take it for a repeat.
+bool Node::can_submit(const Request& request) const {
+  const Upstream& upstream = machine_->upstream_;
+  return self() && machine_->in_touch() && upstream.has_room_for(request) &&
+         machine_->log_.position(applied()).term >= upstream.term();
+}
+
 void Node::submit(Time now, Request request) {
   const auto seat = self();
   if (!seat) return;

@@ -45,8 +45,6 @@ struct Effects {
   std::vector<Applied> applied;
   // Asks for 'latest' up to this one are answered: directory() is new enough for them.
   std::optional<Ticket> confirmed;
-  // The way to the coordinator has changed: repeat requests, arrivals and deaths now.
-  bool rerouted = false;
   // The daemon must exit: the job has ended (PSET_ENDED), or this seat is retired or taken
   // (PSET_EVICTED), or the job has lost entries that it holds as committed (PSET_CONFLICT). With
   // PSET_SYSTEM_ERROR the log could not be read.
@@ -93,8 +91,13 @@ class Node {
   // The node goes on without a vote, and writes again twice a second.
   void write_failed(Time now, Index intact);
 
-  // ---- For this node's processes. Each is sent once, if there is a coordinator to send it to; the
-  // caller repeats it when rerouted, and a few times a second, until the log shows its effect. ----
+  // ---- For this node's processes. Each reaches the coordinator unless spell() changes first.
+  // The caller then gives it again, if the log does not show its effect. ----
+  // It changes with the term, and after a time out of touch. Nothing is sent while it is 0.
+  [[nodiscard]] Spell spell() const;
+  // False while the daemon is out of touch, has applied nothing of this term, or has no room for
+  // the request. A flush can change it.
+  [[nodiscard]] bool can_submit(const Request& request) const;
   void submit(Time now, Request request);
   void arrive(Time now, Arrival arrival);
   void report(Time now, const Death& death);
@@ -106,7 +109,7 @@ class Node {
   // majority. status().init tells its fate.
   [[nodiscard]] Result<> init(Time now, const Genesis& genesis, const Layout& layout,
                               Duration patience);
-  // Sent once, like submit(); done when roster() lacks the seats.
+  // Sent like submit(), and done when roster() lacks the seats.
   void retire(Time now, const std::vector<NodeId>& nodes);
   // They are known to be dead. If one is the coordinator, the election need not wait for its
   // silence.

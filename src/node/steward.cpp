@@ -1,20 +1,10 @@
 #include "node/steward.hpp"
 
 #include <algorithm>
-#include <iterator>
+
+#include "base/lists.hpp"
 
 namespace pset {
-namespace {
-
-// Longer than the gaps at which a join or a retirement is asked for again.
-constexpr Duration kResizeLasts = std::chrono::seconds(2);
-
-template <class T>
-void move_all(std::vector<T>& from, std::vector<T>& to) {
-  to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
-}
-
-}  // namespace
 
 Steward::Steward(Log& log, const Applier& applier, Patience& patience, Time now, Duration wall_time)
     : log_(log),
@@ -25,20 +15,10 @@ Steward::Steward(Log& log, const Applier& applier, Patience& patience, Time now,
 
 void Steward::receive(Time now, Upward upward) {
   if (upward.ask) coordinator_.ask(now, upward.ask->ticket, upward.ask->last);
-  // One that asks to be admitted is not ailing: it is the job's rounds that keep it waiting.
-  Tally waiting;
-  const Roster& roster = log_.membership().committed();
-  for (const auto& [admission, replaces] : upward.roster.admit) {
-    if (roster.voters().test(admission.node) && roster.incarnation(admission.node) == replaces)
-      waiting.alive.set(admission.node);
-  }
-  judge_.heard(waiting);
-  roster_requests_.merge(upward.roster);
-  if (!upward.roster.join.empty() || !upward.roster.retire.empty())
-    resizing_until_ = now + kResizeLasts;
-  move_all(upward.requests, inbox_.requests);
-  move_all(upward.arrivals, inbox_.arrivals);
-  move_all(upward.deaths, inbox_.deaths);
+  roster_queue_.add(now, upward.roster);
+  move_onto(inbox_.requests, upward.requests);
+  move_onto(inbox_.arrivals, upward.arrivals);
+  move_onto(inbox_.deaths, upward.deaths);
 }
 
 bool Steward::is_own(const Wave& wave) const {
@@ -72,7 +52,11 @@ void Steward::tick(Time now, Duration wall_time, Questions& questions) {
 }
 
 Bulletin Steward::bulletin(Time now, bool routine) {
-  if (routine) judge_.beat(now, coordinator_.has_quorum(now));
+  if (routine) {
+    // One that waits to be admitted is not ailing: it is the job's rounds that keep it waiting.
+    judge_.heard({.alive = roster_queue_.applicants(log_.membership().committed())});
+    judge_.beat(now, coordinator_.has_quorum(now));
+  }
   Bulletin bulletin = judge_.bulletin();
   if (planner_) bulletin.stuck = planner_->stuck_meetings(now);
   bulletin.turnout = turnout_;
@@ -112,12 +96,11 @@ void Steward::propose(Time now, Duration wall_time) {
 // join or a retirement needs a round without any of them, which rests would make rare.
 std::shared_ptr<const RosterChange> Steward::plan_roster(Time now, const Batch& batch) {
   roster_rest_.end_round(now);
-  if (now < resizing_until_) roster_rest_.cut_short(now);
+  roster_queue_.drop_settled(now, log_.membership().committed());
   if (now < roster_rest_.until() && batch.changes.empty()) return nullptr;
   const Silence& silence = judge_.silence();
-  auto roster =
-      plan_roster_change(log_.membership().committed(), std::exchange(roster_requests_, {}),
-                         {silence.standing(), silence.missing(), silence.gone()});
+  auto roster = roster_queue_.plan(log_.membership().committed(),
+                                   {silence.standing(), silence.missing(), silence.gone()});
   if (!roster) return nullptr;
   roster_rest_.begin_round(now);
   return roster;
@@ -147,8 +130,9 @@ void Steward::evict_retired() {
 Time Steward::deadline(Time now) const {
   const Time routine = coordinator_.deadline();
   if (!planner_ || !can_propose()) return routine;
-  return std::min({routine, judge_.deadline(now), planner_->deadline(),
-                   roster_requests_.size() == 0 ? kNever : roster_rest_.until()});
+  return std::min(
+      {routine, judge_.deadline(now), planner_->deadline(),
+       roster_queue_.empty() || now >= roster_rest_.until() ? kNever : roster_rest_.until()});
 }
 
 }  // namespace pset

@@ -19,6 +19,8 @@ class Steward {
   [[nodiscard]] Term term() const { return coordinator_.term(); }
   [[nodiscard]] Judge& judge() { return judge_; }
 
+  // For bulk, in bytes.
+  [[nodiscard]] size_t room() const { return planner_ ? planner_->room() : 0; }
   void receive(Time now, Upward upward);
   // Takes only the replies that have just come: a straggler must not renew a wave's older ones.
   void heard(const Wave& wave, const Tally& fresh);
@@ -49,9 +51,8 @@ class Steward {
   Judge judge_;
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
-  RosterRequests roster_requests_;
+  RosterQueue roster_queue_;
   Rest roster_rest_;
-  Time resizing_until_{};
   Index retired_seen_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;

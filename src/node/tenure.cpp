@@ -13,12 +13,10 @@ constexpr Duration kFarewell = 1500ms;
 
 }  // namespace
 
-Tenure::Tenure(Log& log, const CatchUp& catch_up, Upstream& upstream, Outbox& outbox, Host self,
-               bool had_past)
+Tenure::Tenure(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self, bool had_past)
     : log_(log),
       catch_up_(catch_up),
       upstream_(upstream),
-      outbox_(outbox),
       self_(std::move(self)),
       had_past_(had_past) {}
 
@@ -31,18 +29,24 @@ void Tenure::ask_for_seat(Time now, bool in_touch) {
   const Membership& membership = log_.membership();
   // An admission would end its absence, and a new seat would only raise the majority.
   if (log_.voteless()) return;
-  if (log_.empty() || now < ask_at_ || stop_at_ != kNever) return;
+  if (log_.empty() || stop_at_ != kNever) return;
   const Roster& roster = membership.latest();
   const Incarnation incarnation = membership.incarnation();
   if (const auto self = membership.self()) {
     if (roster.incarnation(*self) == incarnation || membership.admitted() || !in_touch) return;
-    upstream_.add(now, {.roster = {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}}});
+    ask(now, {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}});
   } else {
     const auto sponsor = catch_up_.caught_up_with(now);
     if (!sponsor || is_retired()) return;
-    outbox_.send(*sponsor, Upward{.roster = {.join = {{{self_, incarnation}, roster.seats()}}}});
+    // No wave comes here, so only the log tells of a new term.
+    upstream_.follow(now, *sponsor, std::max(log_.end().term, upstream_.term()));
+    ask(now, {.join = {{{self_, incarnation}, roster.seats()}}});
   }
-  ask_at_ = now + log_.settings().beat_interval() / 2;
+}
+
+void Tenure::ask(Time now, const RosterRequests& request) {
+  std::pair asking(upstream_.spell(), encode(request));
+  if (std::exchange(asked_, asking) != asking) upstream_.add(now, {.roster = request});
 }
 
 std::optional<Error> Tenure::reason_to_stop(Time now, const std::optional<End>& ended) {

@@ -12,8 +12,7 @@ namespace pset {
 class Tenure {
  public:
   // `had_past`: the disk was readable at the start.
-  Tenure(Log& log, const CatchUp& catch_up, Upstream& upstream, Outbox& outbox, Host self,
-         bool had_past);
+  Tenure(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self, bool had_past);
 
   void ask_for_seat(Time now, bool in_touch);
   // Why the daemon must exit now, if it must.
@@ -22,14 +21,14 @@ class Tenure {
 
  private:
   [[nodiscard]] bool is_retired() const;
+  void ask(Time now, const RosterRequests& request);
 
   Log& log_;
   const CatchUp& catch_up_;
   Upstream& upstream_;
-  Outbox& outbox_;
   Host self_;
   bool had_past_;
-  Time ask_at_{};
+  std::pair<Spell, std::string> asked_;  // the last request, encoded
   Time stop_at_ = kNever;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/hash.hpp"
+
 namespace pset {
 namespace {
 
@@ -10,40 +12,132 @@ constexpr uint32_t kDetourHops = 8;  // by way of observers
 
 }  // namespace
 
-Upstream::Upstream(const Log& log, const Directory& directory, Tree& tree, Address self,
-                   Outbox& outbox)
+// Parcels are numbered on from a random start, so that no receipt for an earlier daemon fits.
+Upstream::Upstream(const Log& log, const Patience& patience, const Directory& directory, Tree& tree,
+                   Address self, Outbox& outbox)
     : log_(log),
+      patience_(patience),
       directory_(directory),
       tree_(tree),
       self_(self),
       outbox_(outbox),
       tickets_(self, log.membership().incarnation(), outbox),
-      uplink_(tickets_) {}
+      uplink_(tickets_),
+      last_parcel_(hash_number(log.membership().incarnation().value) >> 16) {}
 
-void Upstream::follow(Time now, Address parent, uint64_t route) {
-  if (parent_ == parent && route_ == route) return;
-  parent_ = parent;
-  route_ = route;
-  rerouted_ = true;
-  if (asked_ > answered_) ask_at_ = now;
+void Upstream::follow(Time now, Address parent, Term term) {
+  if (term < term_) return;
+  const bool new_term = std::exchange(term_, term) != term;
+  if (new_term) begin_spell();
+  followed_ = true;
+  if (std::exchange(parent_, parent) == parent && !(new_term && parent == self_)) return;
+  // Bulk waits until it is overdue: a late daemon has another parent with nearly every wave.
+  urgent_.rewind();
+  uplink_.repeat_asks(now);
 }
 
-bool Upstream::lost(Address peer) {
-  if (parent_ != peer) return false;
-  parent_.reset();
-  return true;
+// Children miss the receipts for what is dropped here, and send it again if they still mean it.
+void Upstream::begin_spell() {
+  spell_ = spell_.next();
+  uplink_.clear();
+  backlog_ = {};
+  urgent_ = bulk_ = {};
+  receipts_.clear();
 }
 
-std::optional<Upward> Upstream::flush(Time now) {
+void Upstream::lost(Address peer) {
+  if (parent_ == peer) parent_.reset();
+}
+
+bool Upstream::has_room_for(const Request& request) const {
+  return urgency_of(request) == Urgency::kUrgent || backlog_.own_bytes() < Window::kBytes;
+}
+
+void Upstream::add(Time now, Address from, Parcel parcel) {
+  if (parcel.upward.is_bulk()) return backlog_.add(std::move(parcel));
+  uplink_.add(now, from, std::move(parcel));
+}
+
+void Upstream::receive(Time now, Address from, const Upward& upward) {
+  if (upward.number == 0) return add(now, from, {{.ask = upward.ask, .hops = upward.hops}});
+  // From here it would go to a coordinator that its sender knows to be gone.
+  if (upward.term > term_) return;
+  const ParcelId id{from, upward.number};
+  if (receipts_.is_repeat(id) || (upward.is_bulk() && backlog_.full())) return;
+  receipts_.hold(id, upward.pressing);
+  add(now, from, {upward, {id}});
+}
+
+void Upstream::receive(Time now, const Receipt& receipt) {
+  for (Window* window : {&urgent_, &bulk_}) window->acknowledge(now, receipt, receipts_);
+}
+
+std::vector<Upward> Upstream::flush(Time now, size_t room) {
   if (now >= ask_at_) {
     add(now, {.ask = Ask{log_.membership().incarnation(), asked_}});
     ask_at_ = now + 3 * log_.settings().beat_interval();
   }
-  auto upward = uplink_.take(now, parent_ == self_ ? 0 : tree_.working_children(now),
-                             std::bind_front(&Upstream::find_awaited, this, now));
-  if (parent_ == self_) return upward;
-  if (upward && parent_ && upward->hops++ < most_hops()) outbox_.send(*parent_, std::move(*upward));
-  return std::nullopt;
+  std::vector<Upward> delivered;
+  if (parent_ != self_) {
+    if (parent_) send_due(now);
+    return delivered;
+  }
+  const auto deliver = [&](std::optional<Parcel> parcel) {
+    if (!parcel) return;
+    receipts_.deliver(now, parcel->covers);
+    delivered.push_back(std::move(parcel->upward));
+  };
+  deliver(take_urgent(now, 0));
+  deliver(backlog_.take(room));
+  return delivered;
+}
+
+std::optional<Parcel> Upstream::take_urgent(Time now, uint32_t children) {
+  return uplink_.take(now, children, [&](const SetName& set, std::span<const Address> senders) {
+    return find_awaited(now, set, senders);
+  });
+}
+
+void Upstream::send_due(Time now) {
+  if (std::exchange(followed_, false)) {
+    for (Window* window : {&urgent_, &bulk_}) {
+      window->repeat_overdue(now, patience_.for_reply(),
+                             [&](const Upward& upward) { transmit(upward); });
+    }
+  }
+  const uint32_t children = tree_.working_children(now);
+  if (auto parcel = urgent_.room() > 0 ? take_urgent(now, children) : std::nullopt) {
+    send(now, urgent_, std::move(*parcel));
+  }
+  if (auto parcel = backlog_.take(now >= bulk_at_ ? bulk_.room() : 0)) {
+    send(now, bulk_, std::move(*parcel));
+    if (children > 0) bulk_at_ = now + Uplink::kSpacing;
+  }
+}
+
+// An ask needs no receipt. Its answer is one.
+void Upstream::send(Time now, Window& window, Parcel parcel) {
+  if (parcel.upward.weight() == 0 && parcel.covers.empty()) return transmit(parcel.upward);
+  const std::optional<Ask> ask = std::exchange(parcel.upward.ask, std::nullopt);
+  parcel.upward.number = ++last_parcel_;
+  parcel.upward.term = term_;
+  Upward upward = window.add(now, std::move(parcel));
+  upward.ask = ask;
+  transmit(std::move(upward));
+}
+
+void Upstream::transmit(Upward upward) {
+  if (parent_ && upward.hops++ < most_hops()) outbox_.send(*parent_, std::move(upward));
+}
+
+void Upstream::hand_out_receipts(Time now) {
+  receipts_.hand_out(outbox_, now - patience_.for_election());
+}
+
+Time Upstream::deadline() const {
+  if (!parent_ || parent_ == self_) return ask_at_;
+  return std::min({ask_at_, urgent_.room() > 0 ? uplink_.deadline() : kNever,
+                   bulk_.room() > 0 && !backlog_.empty() ? bulk_at_ : kNever});
 }
 
 std::optional<Address> Upstream::find_awaited(Time now, const SetName& name,

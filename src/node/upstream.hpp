@@ -1,4 +1,7 @@
 // This daemon's way to the coordinator, and its own asks for 'latest'.
+//
+// Whatever is given to it reaches the coordinator, unless the spell ends first. Urgent things and
+// bulk have a window each, so that no death waits behind a flood.
 #pragma once
 
 #include <deque>
@@ -6,6 +9,7 @@
 
 #include "agreement/coordinator.hpp"
 #include "directory/directory.hpp"
+#include "overlay/backlog.hpp"
 #include "overlay/tree.hpp"
 #include "overlay/uplink.hpp"
 
@@ -13,18 +17,27 @@ namespace pset {
 
 class Upstream {
  public:
-  Upstream(const Log& log, const Directory& directory, Tree& tree, Address self, Outbox& outbox);
+  Upstream(const Log& log, const Patience& patience, const Directory& directory, Tree& tree,
+           Address self, Outbox& outbox);
 
-  // The way up is the way by which the coordinator's newest wave came down.
-  void follow(Time now, Address parent, uint64_t route);
-  // True if `peer` is the parent.
-  bool lost(Address peer);
-  [[nodiscard]] bool take_rerouted() { return std::exchange(rerouted_, false); }
+  // The way up is the way by which the coordinator's newest wave came down. A wave is also the cue
+  // to repeat what it should have brought a receipt for, so no timer is needed.
+  void follow(Time now, Address parent, Term term);
+  // Forgets all that it holds. After a long time out of touch, its senders may no longer mean it.
+  void begin_spell();
+  void lost(Address peer);
+  [[nodiscard]] Spell spell() const { return spell_; }
+  [[nodiscard]] Term term() const { return term_; }
 
-  void add(Time now, Address from, Upward upward) { uplink_.add(now, from, std::move(upward)); }
-  void add(Time now, Upward upward) { add(now, self_, std::move(upward)); }
-  // Sends what is due. At the coordinator, returns it instead.
-  [[nodiscard]] std::optional<Upward> flush(Time now);
+  // Whether this daemon may add the request. It may add anything else at any time.
+  [[nodiscard]] bool has_room_for(const Request& request) const;
+  void add(Time now, Upward upward) { add(now, self_, {std::move(upward)}); }
+  void receive(Time now, Address from, const Upward& upward);
+  void receive(Time now, const Receipt& receipt);
+  // Sends what is due. At the coordinator, returns it instead, with about `room` bytes of bulk.
+  [[nodiscard]] std::vector<Upward> flush(Time now, size_t room);
+  // Once the outbox has all of its waves.
+  void hand_out_receipts(Time now);
 
   // Sends them on at once. At the coordinator, returns them instead.
   [[nodiscard]] std::vector<Testimony> pass_on(Testimonies testimonies);
@@ -34,23 +47,38 @@ class Upstream {
   // The newest answered ask whose index has been applied, once.
   [[nodiscard]] std::optional<Ticket> take_confirmed(Index applied);
 
-  [[nodiscard]] Time deadline() const { return std::min(uplink_.deadline(), ask_at_); }
+  [[nodiscard]] Time deadline() const;
 
  private:
+  void add(Time now, Address from, Parcel parcel);
+  [[nodiscard]] std::optional<Parcel> take_urgent(Time now, uint32_t children);
+  void send_due(Time now);
+  void send(Time now, Window& window, Parcel parcel);
+  void transmit(Upward upward);
   [[nodiscard]] uint32_t most_hops() const;
   [[nodiscard]] std::optional<Address> find_awaited(Time now, const SetName& name,
                                                     std::span<const Address> senders);
 
   const Log& log_;
+  const Patience& patience_;
   const Directory& directory_;
   Tree& tree_;
   Address self_;
   Outbox& outbox_;
+  std::optional<Address> parent_;
+  Term term_;
+  Spell spell_;
+  bool followed_ = false;  // since the last flush
+
   Tickets tickets_;
   Uplink uplink_;
-  std::optional<Address> parent_;
-  uint64_t route_ = 0;
-  bool rerouted_ = false;
+  Backlog backlog_;
+  Window urgent_;
+  Window bulk_;
+  Receipts receipts_;
+  uint64_t last_parcel_;
+  Time bulk_at_{};  // the next may go
+
   Ticket asked_;
   Ticket answered_;
   Time ask_at_ = kNever;

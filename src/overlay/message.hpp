@@ -1,6 +1,7 @@
 // What daemons send each other.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -24,13 +25,28 @@ struct Arc {
 };
 constexpr Arc kWholeRing{0, uint64_t{1} << 32};
 
+// A stretch of time in touch with one term's coordinator. 0 before the first.
+using Spell = Tagged<struct SpellTag, uint64_t>;
+
+// What has become of the parcels that a child has sent up, by their numbers.
+struct Receipt {
+  std::vector<uint64_t> held;       // they are here, or further up
+  std::vector<uint64_t> delivered;  // the coordinator has taken them
+
+  [[nodiscard]] bool holds(uint64_t number) const { return std::ranges::count(held, number) != 0; }
+  [[nodiscard]] bool has_delivered(uint64_t number) const {
+    return std::ranges::count(delivered, number) != 0;
+  }
+  PSET_FIELDS(held, delivered)
+};
+
 // Answer this wave, and see that it reaches the rest of `arc`. An observer sends an empty arc.
 struct Down {
   WavePointer wave;
   Arc arc;
-  uint64_t route = 0;  // a digest of the way from the origin
+  std::optional<Receipt> receipt;
   [[nodiscard]] bool valid() const { return wave != nullptr; }
-  PSET_FIELDS(wave, arc, route)
+  PSET_FIELDS(wave, arc, receipt)
 };
 
 struct Up {
@@ -59,19 +75,28 @@ struct AskAnswer {
   PSET_FIELDS(ask, index)
 };
 
-// Everything bound for the coordinator, merged on the way.
+// A parcel for the coordinator, merged on the way. It has either bulk, which is attaches and users'
+// changes, or else anything but those.
 struct Upward {
   std::vector<Request> requests;
   std::vector<Arrival> arrivals;
   std::vector<Death> deaths;
   RosterRequests roster;
   std::optional<Ask> ask;
-  uint8_t hops = 0;     // the most links that any part of it has crossed
-  bool urgent = false;  // its arrivals are too few to be worth merging
-  PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops, urgent)
+  uint8_t hops = 0;       // the most links that any part of it has crossed
+  bool urgent = false;    // its arrivals are too few to be worth merging
+  uint64_t number = 0;    // for its receipt; 0 if it has only an ask
+  bool pressing = false;  // a window on its way is over half full
+  Term term;              // that its sender follows
+
+  [[nodiscard]] bool is_bulk() const;
+  // About the bytes that it takes in memory. An ask has none.
+  [[nodiscard]] size_t weight() const;
+  PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops, urgent, number, pressing, term)
 };
 
-using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled, Testimonies>;
+using Body =
+    std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled, Testimonies, Receipt>;
 
 struct Message {
   JobId job;  // 0 from a daemon that has no log yet
@@ -93,6 +118,9 @@ struct Send {
 class Outbox {
  public:
   void send(Address to, Body body) { sends_.push_back({to, {JobId(), std::move(body)}}); }
+
+  // A wave that is about to go there, or null.
+  [[nodiscard]] Down* find_down(Address to);
 
   [[nodiscard]] std::vector<Send> take(JobId job) {
     for (Send& send : sends_) send.message.job = job;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/hash.hpp"
 #include "base/lists.hpp"
 #include "overlay/observers.hpp"
 
@@ -24,15 +23,14 @@ Relay::Passage* Relay::find(WaveId id) {
   return found == passages_.rend() ? nullptr : &*found;
 }
 
-Relay::Passage& Relay::remember(Time now, WavePointer wave, uint64_t route) {
+Relay::Passage& Relay::remember(Time now, WavePointer wave) {
   const auto same_kind = [&](const Passage& passage) {
     return passage.wave->kind() == wave->kind();
   };
   if (static_cast<size_t>(std::ranges::count_if(passages_, same_kind)) == kRememberedOfAKind) {
     passages_.erase(std::ranges::find_if(passages_, same_kind));
   }
-  const uint64_t hop = log_.membership().incarnation().value + route_breaks_;
-  Passage& passage = passages_.emplace_back(Passage{std::move(wave), now, hash_number(hop, route)});
+  Passage& passage = passages_.emplace_back(Passage{std::move(wave), now});
   // First, so that a roster change in the wave already shapes its way down.
   consult_voter(now, passage);
   return passage;
@@ -45,8 +43,7 @@ const Wave& Relay::launch(Time now, Launch launch) {
             membership.self().value_or(NodeId(kMaxNodes - 1)),
             now.time_since_epoch(),
             std::move(launch.question)};
-  Passage& passage =
-      remember(now, std::make_shared<const Wave>(std::move(wave)), log_.term().value);
+  Passage& passage = remember(now, std::make_shared<const Wave>(std::move(wave)));
   spread(now, passage, kWholeRing, launch.reach);
   if (!passage.wave->segment()) {
     // A candidate may need the seats that its log adds, and a relay can't pull what is uncommitted.
@@ -65,7 +62,7 @@ bool Relay::receive(Time now, Address from, const Down& down) {
   Passage* passage = find(wave.id);
   const bool fresh =
       !passage && (wave.id.origin != forgotten_.origin || wave.id.number > forgotten_.number);
-  if (!passage) passage = &remember(now, down.wave, down.route);
+  if (!passage) passage = &remember(now, down.wave);
 
   if (passage->parents.size() < kMaxParents) add_once(passage->parents, from);
   passage->news = true;
@@ -106,7 +103,7 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
 }
 
 void Relay::send_down(Time now, Passage& passage, const Child& child) {
-  outbox_.send(child.address, Down{passage.wave, child.arc, passage.route});
+  outbox_.send(child.address, Down{passage.wave, child.arc});
   if (!passage.wave->wants_reply()) return;
   tree_.await(now, child.arc, std::holds_alternative<Beat>(passage.wave->question));
   std::erase_if(passage.awaited, [&](const Child& other) { return other.arc == child.arc; });
@@ -128,8 +125,7 @@ void Relay::observe(Time now, const Passage& passage) {
   // Entries go only to orphans. One that is merely slow would be slowed further by more copies.
   const bool light = passage.wave->segment()->entries.empty();
   for (const Ward& ward : wards_) {
-    if (light || now < ward.until)
-      outbox_.send(ward.address, Down{passage.wave, {}, passage.route});
+    if (light || now < ward.until) outbox_.send(ward.address, Down{passage.wave});
   }
 }
 

@@ -21,8 +21,6 @@ class Relay {
   bool receive(Time now, Address from, const Down& down);
   void receive(Time now, Address from, const Up& up);
   void receive_pong(Time now, Address from);
-  // Tells the daemons below that what they sent up may have been lost.
-  void break_route() { ++route_breaks_; }
 
   // Lets the voter answer what it could not before, and sends what is due.
   void flush(Time now);
@@ -35,7 +33,6 @@ class Relay {
   struct Passage {
     WavePointer wave;
     Time arrived;
-    uint64_t route = 0;
     std::vector<Address> parents;  // none for this daemon's own wave
     std::vector<Arc> served;
     std::vector<Arc> branches;
@@ -53,7 +50,7 @@ class Relay {
     Time until;
   };
 
-  Passage& remember(Time now, WavePointer wave, uint64_t route);
+  Passage& remember(Time now, WavePointer wave);
   void spread(Time now, Passage& passage, Arc arc, Reach reach);
   void send_down(Time now, Passage& passage, const Child& child);
   void observe(Time now, const Passage& passage);
@@ -72,7 +69,6 @@ class Relay {
   WaveId forgotten_;               // the newest that is no longer among them
   std::vector<Ward> wards_;        // the daemons that this one observes
   uint64_t launched_ = 0;
-  uint64_t route_breaks_ = 0;
   Time in_tree_at_{};  // when a coordinator's wave last came from a parent that is no observer
 };
 

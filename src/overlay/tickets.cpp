@@ -10,15 +10,26 @@ constexpr Duration kLongestHold = std::chrono::seconds(2);
 
 }  // namespace
 
-void Tickets::hold(Time now, Address from, Ask ask) {
+void Tickets::drop_old(Time now) {
   const auto recent = [&](const Held& held) { return now < held.since + kLongestHold; };
   held_.erase(held_.begin(), std::ranges::find_if(held_, recent));
+}
+
+void Tickets::hold(Time now, Address from, Ask ask) {
+  drop_old(now);
   held_.push_back({from, ask, now, Ticket()});
   askers_[from] = ask.last || from == self_;
 }
 
+// They keep their tickets, since a later one serves them too.
+bool Tickets::uncover(Time now) {
+  drop_old(now);
+  return uncovered_ = !held_.empty();
+}
+
 std::optional<Ask> Tickets::cover() {
-  if (held_.empty() || held_.back().covered_by != Ticket()) return std::nullopt;
+  const bool again = std::exchange(uncovered_, false);
+  if (held_.empty() || (held_.back().covered_by != Ticket() && !again)) return std::nullopt;
   last_ = last_.next();
   for (auto held = held_.rbegin(); held != held_.rend() && held->covered_by == Ticket(); ++held) {
     held->covered_by = last_;

@@ -24,6 +24,8 @@ class Tickets {
   [[nodiscard]] bool all_in() const { return !askers_.empty() && askers_ == expected_; }
   // One ask that stands for all that are held and not yet covered.
   [[nodiscard]] std::optional<Ask> cover();
+  // The way up has changed, so the next cover is for all that are held. False if there are none.
+  bool uncover(Time now);
   // Passes the answer on to children. Returns the newest of this daemon's own asks that it serves.
   std::optional<Ticket> answer(const AskAnswer& answer);
 
@@ -36,6 +38,7 @@ class Tickets {
   };
   using Askers = std::map<Address, bool>;  // each with its newest Ask::last
 
+  void drop_old(Time now);
   void expect_the_same();
 
   Address self_;
@@ -43,6 +46,7 @@ class Tickets {
   Outbox& outbox_;
   std::vector<Held> held_;  // oldest first
   Ticket last_;
+  bool uncovered_ = false;
   Askers askers_;  // since the last answer
   Askers expected_;
 };

@@ -9,8 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The least time between two messages that could have been one.
-constexpr Duration kSpacing = 1ms;
 // How long to wait for one more child's arrivals. No meeting can hold without them, so it only lets
 // the coordinator name the missing, and covers a child that has found another way up.
 constexpr Duration kGatheringQuiet = 8ms;
@@ -18,7 +16,9 @@ constexpr size_t kRememberedSets = 8;
 
 }  // namespace
 
-void Uplink::add(Time now, Address from, Upward upward) {
+void Uplink::add(Time now, Address from, Parcel parcel) {
+  Upward& upward = parcel.upward;
+  move_onto(covers_, parcel.covers);
   add_once(senders_, from);
   if (upward.urgent || !upward.deaths.empty()) due_ = now;
   if (!upward.requests.empty() || upward.roster.size() != 0) {
@@ -33,10 +33,19 @@ void Uplink::add(Time now, Address from, Upward upward) {
     merge(std::move(arrival));
   }
   for (Request& request : upward.requests) merge(std::move(request));
-  pending_.deaths.insert(pending_.deaths.end(), upward.deaths.begin(), upward.deaths.end());
+  move_onto(pending_.deaths, upward.deaths);
   pending_.roster.merge(upward.roster);
+  pending_.pressing |= upward.pressing;
   pending_.urgent |= upward.urgent;
   pending_.hops = std::max(pending_.hops, upward.hops);
+}
+
+void Uplink::clear() {
+  pending_ = {};
+  covers_.clear();
+  senders_.clear();
+  gatherings_.clear();
+  gathered_at_ = kNever;
 }
 
 // A meeting needs every arrival, so nothing is lost by waiting for a child that is sure to send
@@ -87,15 +96,15 @@ void Uplink::merge(Request request) {
   }
 }
 
-std::optional<Upward> Uplink::take(Time now, uint32_t children, const FindAwaited& find_awaited) {
-  if (senders_.empty()) return std::nullopt;
+std::optional<Parcel> Uplink::take(Time now, uint32_t children, const FindAwaited& find_awaited) {
+  if (senders_.empty() && due_ == kNever) return std::nullopt;
   if (now < deadline() && senders_.size() <= children && !gathered(find_awaited))
     return std::nullopt;
   senders_.clear();
   due_ = gathered_at_ = kNever;
   sent_at_ = now;
   pending_.ask = tickets_.cover();
-  return std::exchange(pending_, {});
+  return Parcel{std::exchange(pending_, {}), std::exchange(covers_, {})};
 }
 
 }  // namespace pset

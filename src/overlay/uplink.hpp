@@ -1,5 +1,5 @@
-// Merges what this daemon and its children have for the coordinator, and says when to send it. It
-// keeps nothing once sent: whoever needs a thing repeats it.
+// Merges the urgent things that this daemon and its children have for the coordinator, and says
+// when to send them.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "overlay/tickets.hpp"
+#include "overlay/window.hpp"
 
 namespace pset {
 
@@ -17,12 +18,21 @@ using FindAwaited =
 
 class Uplink {
  public:
+  // The least time between two messages that could have been one.
+  static constexpr Duration kSpacing = std::chrono::milliseconds(1);
+
   explicit Uplink(Tickets& tickets) : tickets_(tickets) {}
 
   // `from` is a child, or this daemon itself.
-  void add(Time now, Address from, Upward upward);
+  void add(Time now, Address from, Parcel parcel);
+  // Asks again for all that the tickets hold.
+  void repeat_asks(Time now) {
+    if (tickets_.uncover(now)) due_ = std::min(due_, now + kSpacing);
+  }
+  // Drops all but the asks.
+  void clear();
   // What is due, if anything. `children` is how many daemons may add to it; with none, all is due.
-  [[nodiscard]] std::optional<Upward> take(Time now, uint32_t children,
+  [[nodiscard]] std::optional<Parcel> take(Time now, uint32_t children,
                                            const FindAwaited& find_awaited);
   [[nodiscard]] Time deadline() const { return std::min(due_, gathered_at_); }
 
@@ -42,6 +52,7 @@ class Uplink {
 
   Tickets& tickets_;
   Upward pending_;
+  std::vector<ParcelId> covers_;
   std::vector<Address> senders_;
   std::vector<Gathering> gatherings_;  // of the last few sets
   Time due_ = kNever;

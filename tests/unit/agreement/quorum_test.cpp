@@ -13,8 +13,15 @@ Roster roster_of(uint32_t size) { return Roster().changed(*genesis(size)->roster
 
 Bitmap first_seats(uint32_t count) { return roster_of(count).voters(); }
 
+auto plan_change(const Roster& roster, const RosterRequests& requests, const Hearing& hearing) {
+  RosterQueue queue;
+  queue.add(kStart, requests);
+  queue.drop_settled(kStart, roster);
+  return queue.plan(roster, hearing);
+}
+
 auto plan(const Roster& roster, const RosterRequests& requests, const Bitmap& standing) {
-  return plan_roster_change(roster, requests, {standing, {}, {}});
+  return plan_change(roster, requests, {standing, {}, {}});
 }
 
 RC_GTEST_PROP(Quorum, AgreesWithCountingOneByOne, ()) {
@@ -103,16 +110,16 @@ TEST(RosterChanges, TheFirstToBeGoneTakesAlongAllWhoAreJudged) {
   const Roster roster = roster_of(20);
   const Bitmap living = first_seats(18);
   const Bitmap judged = seats({18, 19});
-  EXPECT_EQ(plan_roster_change(roster, {}, {living, judged, {}}), nullptr);
-  const auto change = plan_roster_change(roster, {}, {living, judged, seats({19})});
+  EXPECT_EQ(plan_change(roster, {}, {living, judged, {}}), nullptr);
+  const auto change = plan_change(roster, {}, {living, judged, seats({19})});
   const Roster next = roster.changed(*change);
   EXPECT_EQ(next.absent(), judged);
-  EXPECT_EQ(plan_roster_change(next, {}, {living, judged, judged}), nullptr);
+  EXPECT_EQ(plan_change(next, {}, {living, judged, judged}), nullptr);
 }
 
 TEST(RosterChanges, NobodyIsMarkedAbsentPastATenth) {
   const Bitmap gone = seats({17, 18, 19});
-  EXPECT_EQ(plan_roster_change(roster_of(20), {}, {first_seats(17), gone, gone}), nullptr);
+  EXPECT_EQ(plan_change(roster_of(20), {}, {first_seats(17), gone, gone}), nullptr);
 }
 
 TEST(RosterChanges, AnAbsenceEndsWithAReturnAnAdmissionOrARetirement) {

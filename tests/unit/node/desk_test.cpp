@@ -194,20 +194,40 @@ class LostAttach : public DeskTest {
   int sent = 0;
 };
 
-TEST_F(LostAttach, IsRepeatedSoonIfItIsAlone) {
-  say(kFirst, attach(2));
-  run(400ms);
-  EXPECT_EQ(sent, 2);
-  EXPECT_TRUE(is_live(3));
-}
-
-TEST_F(LostAttach, RestsForASecondAmongOthers) {
+TEST_F(LostAttach, IsRepeatedOnceItsReceiptIsMissed) {
   say(kFirst, attach(2));
   say(kSecond, attach(3));
-  run(990ms);
-  EXPECT_EQ(sent, 1);
-  run(100ms);
+  run(250ms);
   EXPECT_TRUE(is_live(3) && is_live(4));
+  run(3s);
+  EXPECT_EQ(sent, 2);
+}
+
+TEST_F(DeskTest, RefusesChangesOnceTooManyWaitAndSendsOnlyAWindowOfThem) {
+  cut_off();
+  run(700ms);
+  heal();
+  run(500ms);
+  std::set<RequestId> sent;
+  lost = [&](const SmallJob::Letter& letter) {
+    const auto* upward = std::get_if<Upward>(&letter.send.message.body);
+    if (upward == nullptr || !upward->is_bulk()) return false;
+    for (const Request& request : upward->requests) sent.insert(request.id);
+    return true;
+  };
+  for (uint64_t id = 1000; id < 1100; ++id) {
+    const Edit edit{.set = {"x"}, .members = Runs(5000, {1, 1})};
+    say(kFirst, Submit{{.id = RequestId(id), .action = Publish{{edit}}}});
+  }
+  run(500ms);
+  EXPECT_EQ(sent.size(), 3U);
+  ASSERT_THAT(heard<Refused>().size(), testing::AllOf(testing::Gt(20), testing::Lt(40)));
+  EXPECT_TRUE(heard<Refused>().front().busy);
+  EXPECT_FALSE(heard<Refused>().front().sent);
+
+  desk->closed(kSecond);
+  run(50ms);
+  EXPECT_FALSE(is_live(2));
 }
 
 TEST_F(DeskTest, RepeatsAnArrivalThatWasLost) {
