@@ -108,7 +108,8 @@ void Directory::apply_values(const Change& change) {
   for (const Met& met : change.met) {
     if (met.value != PSET_NO_VALUE) values_[met.set.name].last = met.value;
   }
-  if (change.kept) values_[change.kept->set.name] = {change.kept->value, change.kept->value};
+  if (const auto& kept = change.kept)
+    values_[kept->set.name] = {kept->value, kept->value, kept->set.version};
 }
 
 Result<> Directory::apply_controls(const Change& change) {
@@ -135,6 +136,12 @@ int64_t Directory::kept_value(const std::string& name) const {
 std::optional<int64_t> Directory::committed_value(const std::string& name) const {
   const auto found = values_.find(name);
   return found == values_.end() ? std::nullopt : found->second.committed;
+}
+
+std::optional<int64_t> Directory::committed_value(const SetName& set) const {
+  const auto found = values_.find(set.name);
+  const bool same = found != values_.end() && found->second.committed_in == set.version;
+  return same ? found->second.committed : std::nullopt;
 }
 
 std::optional<ProcessRecord> Directory::process(ProcessId id) const { return processes_.find(id); }

@@ -42,6 +42,8 @@ class Directory {
   [[nodiscard]] int64_t kept_value(const std::string& name) const;
   // The same, but only from a Keep, whatever meetings have agreed on since.
   [[nodiscard]] std::optional<int64_t> committed_value(const std::string& name) const;
+  // The same, if it was kept for that very version.
+  [[nodiscard]] std::optional<int64_t> committed_value(const SetName& set) const;
 
   // Any committed version, rebuilt from a bounded number of entries. PSET_NOT_YET if the version is
   // above the name's last, and PSET_NOT_FOUND if the name has never been used.
@@ -70,6 +72,7 @@ class Directory {
   struct Values {
     int64_t last = PSET_NO_VALUE;
     std::optional<int64_t> committed;
+    Version committed_in;
   };
 
   [[nodiscard]] Result<> apply_layout(const Layout& layout);

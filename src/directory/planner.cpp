@@ -290,6 +290,11 @@ class Planner::Round {
     if (!state_.is_current(set)) {
       return fail(PSET_SUPERSEDED, "{} is no longer current", to_string(set));
     }
+    // It may be one that its sender gave up on, and whose checkpoint is gone.
+    if (const auto committed = directory_.committed_value(set); committed > keep.value) {
+      return fail(PSET_CONFLICT, "{} has already committed {}, which is more than {}",
+                  to_string(set), *committed, keep.value);
+    }
     writer_.add({.author = request.author, .kept = keep});
     return {};
   }

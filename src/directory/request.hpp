@@ -103,7 +103,7 @@ struct Drain {
 
 // Keeps a value, such as the number of a complete checkpoint, for the meetings on this name at
 // which no member has one. Anyone may ask. It fails with PSET_SUPERSEDED unless the version is
-// current.
+// current, and with PSET_CONFLICT if a greater value was kept for that version.
 struct Keep {
   SetName set;
   int64_t value = PSET_NO_VALUE;

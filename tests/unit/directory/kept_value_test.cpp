@@ -44,6 +44,16 @@ TEST_F(KeptValue, CanBeSetOnlyForTheCurrentVersion) {
   EXPECT_EQ(meet("coupled"), 100);
 }
 
+TEST_F(KeptValue, NeverGoesDownWithinAVersion) {
+  EXPECT_THAT(job.ask(Keep{at("ocean", 1), 6}), IsOk());
+  job.elect();
+  EXPECT_THAT(job.ask(Keep{at("ocean", 1), 5}), IsRefused(PSET_CONFLICT, "already committed 6"));
+  EXPECT_THAT(job.ask(Keep{at("ocean", 1), 6}), IsOk());
+  job.kill({1});
+  EXPECT_THAT(job.ask(Keep{at("ocean", 2), 4}), IsOk());
+  EXPECT_EQ(meet("ocean"), 4);
+}
+
 TEST_F(KeptValue, GoesWithItsSet) {
   ASSERT_THAT(job.publish({create("task", {1})}), IsOk());
   EXPECT_EQ(meet("task", 3), 3);
