@@ -7,9 +7,12 @@ from pathlib import Path
 from typing import Callable
 
 import lives
+import loops
 import meetings
 import partitions
+import values
 import versions
+import worlds
 from record import Record, load
 
 PROMISES: dict[str, Callable[[Record], versions.Verdicts]] = {check.__name__: check for check in (
@@ -21,7 +24,10 @@ PROMISES: dict[str, Callable[[Record], versions.Verdicts]] = {check.__name__: ch
     partitions.absence_is_recorded, partitions.torn_tails_are_cut, meetings.no_mixed_versions,
     meetings.everyone_arrived, meetings.all_or_none, meetings.nothing_later_first,
     lives.no_false_eviction, lives.outlives_restart, lives.dead_are_replaced,
-    lives.leaving_uses_no_spare, lives.ends_for_all, versions.no_library_errors)}
+    lives.leaving_uses_no_spare, lives.ends_for_all, versions.no_library_errors,
+    lives.rides_through, lives.declared_dead_go, lives.jobs_stay_apart, values.only_current_commits,
+    values.last_commit_is_told, values.values_are_kept, loops.never_hangs, worlds.one_world,
+    worlds.old_world_is_gone, worlds.whole_nodes)}
 
 
 def report(record: Record) -> bool:
@@ -30,7 +36,7 @@ def report(record: Record) -> bool:
     for op in sorted({op for op, _ in counts}):
         print(f"{op:8}", ", ".join(f"{n} {status}" for (o, status), n in counts.most_common()
                                    if o == op))
-    passed = counts["rebuild", "OK"] > 0
+    passed = counts["rebuild", "OK"] + counts["world", "OK"] > 0
     if not passed:
         print("BROKEN no meeting held, so the record shows too little")
     for name, promise in PROMISES.items():

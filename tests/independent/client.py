@@ -2,13 +2,15 @@
 """A process that loads a job and records every call. It knows nothing of the faults.
 
 member    meets on `coupled`, and meanwhile reads, waits and publishes from four more threads
+looper    runs the README's loop on `coupled`, and nothing else
+scribe    an observer that commits values on `coupled`, some of them on old versions
 listener  only waits: it never polls, and writes only to rejoin
 auditor   an observer that asks for every version and token in the records, and exits
 waiter    blocks in pset_wait and pset_rebuild, and exits when both say that the job has ended
 ender     ends the job, and exits
 
-SIGUSR1 makes a member stop writing and asking for 'latest'; SIGUSR2 makes it go on. SIGHUP makes it
-leave after its next meeting, and rejoin.
+SIGUSR1 makes a member or scribe stop writing and asking for 'latest'; SIGUSR2 makes it go on.
+SIGHUP makes a member leave after its next meeting, and rejoin.
 """
 import argparse
 import os
@@ -23,7 +25,7 @@ from pathlib import Path
 from typing import Any, Callable
 
 import libpset
-from libpset import FOREVER, Library, Result, member_array, parent_arrays
+from libpset import FOREVER, NO_VALUE, Library, Result, member_array, parent_arrays
 from record import CLOCKS, TOKEN_PREFIX, load
 from session import Session
 
@@ -64,6 +66,17 @@ class Member:
     def wait(self) -> None:
         if self.session.call("wait", FOREVER).status != "OK":
             time.sleep(0.2)
+
+    def commit(self) -> None:
+        """Each value is new, so it names its commit."""
+        self.rest(3)
+        if coupled := self.session.view.get("coupled"):
+            version = max(1, coupled.version - (self.random.random() < 0.1))
+            value, timeout = self.random.getrandbits(48), self.random.choice([1, 5, LONG_MS])
+            while self.session.call("commit", b"coupled", version, value, timeout, version=version,
+                                    value=value).status == "UNKNOWN":
+                self.rest(2)
+                timeout = LONG_MS
 
     def publish(self) -> None:
         """Each change creates a set of a unique name, its token, which shows if it took effect."""
@@ -143,6 +156,20 @@ class Member:
                 self.library.result_clear(byref(held))
             self._compute(held)
 
+    def loop_once(self) -> None:
+        """The README's loop. Where that would end, this begins it again. Most bring no value."""
+        met = Result()
+        value = self.random.getrandbits(48) if self.random.random() < 0.15 else NO_VALUE
+        status = self.session.call("rebuild", b"coupled", value, 0, FOREVER, keep=met, value=value,
+                                   version=0).status
+        while status == "OK" and self.session.is_unchanged(met):
+            time.sleep(0.02)
+        self.library.result_clear(byref(met))
+        if status == "EVICTED":
+            self.session.rejoin()
+        elif status != "OK":
+            time.sleep(0.1)
+
     def _leave(self) -> None:
         self.leaving.clear()
         while self.session.leave().status not in ("OK", "EVICTED"):
@@ -213,7 +240,8 @@ def repeat_in_thread(step: Callable[[], None]) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("role", choices=["member", "listener", "auditor", "waiter", "ender"])
+    parser.add_argument("role", choices=["member", "looper", "scribe", "listener", "auditor",
+                                         "waiter", "ender"])
     parser.add_argument("--dir", required=True, help="the node's daemon directory")
     parser.add_argument("--node", type=int, required=True, help="the node's number")
     parser.add_argument("--records", type=Path, required=True, help="the folder to record in")
@@ -247,7 +275,7 @@ def main() -> int:
     options.records.mkdir(parents=True, exist_ok=True)
     session = Session(Library(options.library), options.records / f"{name}.jsonl", options.node,
                       options.role, options.clock)
-    if options.role not in ("member", "listener"):
+    if options.role in ("auditor", "waiter", "ender"):
         run_once(session, options)
         return 0
     member = Member(session, f"{options.seed} {options.rank}", options.pause)
@@ -255,15 +283,18 @@ def main() -> int:
     signal.signal(signal.SIGUSR2, lambda *_: member.loud.set())
     signal.signal(signal.SIGHUP, lambda *_: member.leaving.set())
     launch = OTHER_LAUNCH if options.role == "listener" else 0
-    attached = session.attach(options.dir, launch, options.rank, libpset.ROLE_LAYOUT, FOREVER)
+    role = libpset.ROLE_OBSERVER if options.role == "scribe" else libpset.ROLE_LAYOUT
+    attached = session.attach(options.dir, launch, options.rank, role, FOREVER)
     if attached.status != "OK":
         print(attached, file=sys.stderr)
         return 1
-    steps: list[Callable[[], None]] = [lambda: listen(session)]
-    if options.role == "member":
-        steps = [member.ask_latest, member.look_up, member.wait, member.publish,
-                 member.meet_for_ever]
-    for step in [session.watch_for_stalls, *steps]:
+    steps: dict[str, list[Callable[[], None]]] = {
+        "member": [member.ask_latest, member.look_up, member.wait, member.publish,
+                   member.meet_for_ever],
+        "looper": [member.loop_once],
+        "scribe": [member.ask_latest, member.commit],
+        "listener": [lambda: listen(session)]}
+    for step in [session.watch_for_stalls, *steps[options.role]]:
         repeat_in_thread(step)
     time.sleep(options.seconds)
     os._exit(0)  # the threads are inside the library

@@ -5,6 +5,7 @@ import os
 import random
 import re
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -16,6 +17,8 @@ from record import Writer, events
 
 HERE = Path(__file__).resolve().parent
 PATIENCE = 60
+PORT = 7738
+SLOTS, SPARE_NODES = 2, 2  # under the launcher
 LAYOUT = """
 [[set]]
 name = "ocean"
@@ -58,8 +61,8 @@ def layout(members: int) -> str:
 
 
 class Cluster:
-    def __init__(self, build: Path, folder: Path, nodes: int, seed: int) -> None:
-        self.build, self.folder, self.seed = build, folder, seed
+    def __init__(self, build: Path, folder: Path, nodes: int, seed: int, load: str) -> None:
+        self.build, self.folder, self.seed, self.load = build, folder, seed, load
         self.records = folder / "records"
         self.records.mkdir(parents=True)
         self.writer = Writer(self.records / "faults.jsonl")
@@ -83,11 +86,14 @@ class Cluster:
             f"{address(node)} rack{i}\n" for i, rack in enumerate(self.racks) for node in rack))
         self.start_daemons(self.roster)
         members = min(8, max(4, len(self.roster)))
-        (self.folder / "layout.toml").write_text(layout(members))
+        ranks = SLOTS * (len(self.roster) - SPARE_NODES) if self.load == "launch" else members
+        (self.folder / "layout.toml").write_text(layout(ranks))
         self.operate("init", "--layout", str(self.folder / "layout.toml"), node=0)
         places = self.random.sample(self.roster, len(self.roster))
-        for i in range(members + 2 + min(6, len(places))):
-            self.start_client("member" if i < members + 2 else "listener", places[i % len(places)])
+        roles = ["member"] * (len(places) if self.load == "launch" else members + 2)
+        roles += ["listener"] * min(6, len(places)) + ["scribe"] * 2 * (self.load != "launch")
+        for i, role in enumerate(roles):
+            self.start_client(role, places[i % len(places)])
         self.operate("get", "coupled")
 
     def directory(self, node: int) -> Path:
@@ -102,7 +108,13 @@ class Cluster:
         for flag in flags:
             flag.unlink()
 
-    def start_daemons(self, nodes: Iterable[int]) -> None:
+    def daemon_command(self, node: int) -> list[str | Path]:
+        return [self.build / "bin/psetd", "--dir", self.directory(node), "--listen", address(node),
+                "--port", str(PORT), "--hosts-file", self.folder / "hosts", "--key",
+                self.folder / "key"]
+
+    def start_daemons(self, nodes: list[int]) -> None:
+        """Returns once they listen: until then they are gone, as far as others can tell."""
         for node in nodes:
             disk = {"LD_PRELOAD": str(self.folder / "disk.so"), "DISK_NODE": str(node),
                     "DISK_RECORD": str(self.records / f"disk{node}.jsonl"),
@@ -112,10 +124,10 @@ class Cluster:
             with (self.folder / f"psetd{node}.log").open("a") as log:
                 self._started[node] = time.monotonic()
                 print(f"-- started at {self._started[node]:.3f}", file=log, flush=True)
-                self.daemons[node] = subprocess.Popen(
-                    [self.build / "bin/psetd", "--dir", self.directory(node), "--listen",
-                     address(node), "--hosts-file", self.folder / "hosts", "--key",
-                     self.folder / "key"], stderr=log, env=os.environ | disk)
+                self.daemons[node] = subprocess.Popen(self.daemon_command(node), stderr=log,
+                                                      env=os.environ | disk)
+        until(lambda: {address(node) for node in nodes} <= _listening(),
+              f"daemons {nodes} to listen", every=0.005)
 
     def kill_daemons(self, nodes: Iterable[int]) -> None:
         self._kill({f"daemon {node}": self.daemons.pop(node) for node in nodes})
@@ -129,11 +141,19 @@ class Cluster:
         """Rank 0 and every fifth after it are busy, and the rest mostly idle."""
         rank, self._ranks = self._ranks, self._ranks + 1
         name = f"{role}{rank}"
-        process = subprocess.Popen(
-            [sys.executable, HERE / "client.py", role, "--dir", self.directory(node), "--node",
-             str(node), "--records", self.records, "--name", name, "--rank", str(rank), "--library",
-             self.build / "lib/libpset.so", "--clock", "monotonic", "--seed", str(self.seed),
-             "--pause", "0.2" if rank % 5 else "0.02"])
+        library = self.build / "lib/libpset.so"
+        program = {"loop": "looper", "launch": "launcher"}.get(self.load, role)
+        command: list[str | Path] = [
+            sys.executable, HERE / "client.py", program if role == "member" else role, "--dir",
+            self.directory(node), "--node", str(node), "--records", self.records, "--name", name,
+            "--rank", str(rank), "--library", library, "--clock", "monotonic", "--seed",
+            str(self.seed), "--pause", "0.2" if rank % 5 else "0.02"]
+        if role == "member" and program == "launcher":
+            command = [self.build / "bin/pset", "launch", "--dir", self.directory(node), "--slots",
+                       str(SLOTS), "--", sys.executable, HERE / "rank.py", self.build,
+                       self.records, str(node)]
+        with (self.folder / "clients.log").open("a") as log:
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=log)
         self.clients.append(Client(name, role, node, rank, process))
         return self.clients[-1]
 
@@ -150,10 +170,11 @@ class Cluster:
         for process in processes.values():
             process.wait()
 
-    def cut(self, links: Iterable[tuple[list[int], list[int]]]) -> None:
-        """Drops every packet from the first nodes of each pair to the second."""
+    def cut(self, links: Iterable[tuple[list[int], list[int]]], percent: int = 100) -> None:
+        """Drops that share of the packets from the first nodes of each pair to the second."""
+        chance = f"numgen random mod 100 < {percent} " if percent < 100 else ""
         rules = "".join(f"ip saddr {{ {', '.join(map(address, senders))} }} "
-                        f"ip daddr {{ {', '.join(map(address, receivers))} }} drop\n"
+                        f"ip daddr {{ {', '.join(map(address, receivers))} }} {chance}drop\n"
                         for senders, receivers in links)
         subprocess.run(["nft", "-f", "-"], check=True, text=True, input=(
             "table ip cuts\ndelete table ip cuts\ntable ip cuts {\nchain input {\n"
@@ -178,7 +199,7 @@ class Cluster:
         return dict(json.loads(self.pset(node, "status").stdout))
 
     def await_daemon(self, node: int) -> None:
-        _until(lambda: "error" not in self.status(node), f"an answer from daemon {node}")
+        until(lambda: "error" not in self.status(node), f"an answer from daemon {node}")
 
     def count_absent(self, observer: int) -> int:
         runs = re.findall(r"(\d+)-?(\d*):?(\d*)", self.status(observer)["absent"])
@@ -192,7 +213,7 @@ class Cluster:
             return (status.get("good_standing", False) and status["quorum"]["present"]
                     and not status["stragglers"] and not status["absent"])
         for node in self.roster:
-            _until(lambda: settled(node), f"daemon {node} to settle")
+            until(lambda: settled(node), f"daemon {node} to settle")
         self.operate("ls")
 
     def launch_ranks(self, name: str) -> list[int]:
@@ -227,7 +248,7 @@ class Cluster:
         first, second, *rest = self.random.sample(self.roster, len(self.roster))
         for waiter in [self.start_client("waiter", node) for node in [first, second, *rest[:3]]]:
             record = self.records / f"{waiter.name}.jsonl"
-            _until(lambda: record.exists() and '"op":"wait"' in record.read_text(), "a first view")
+            until(lambda: record.exists() and '"op":"wait"' in record.read_text(), "a first view")
         self.start_client("ender", first)
         self._await_clients()
         with self.writer.span("stopping") as found:
@@ -250,12 +271,18 @@ class Cluster:
         self.kill_daemons(list(self.daemons))
 
 
-def _until(holds: Callable[[], bool], what: str) -> None:
+def _listening() -> set[str]:
+    """Read from the kernel's table, since a cut may be in force."""
+    found = re.findall(rf"(\w{{8}}):{PORT:04X} 0{{8}}:0000 0A", Path("/proc/net/tcp").read_text())
+    return {socket.inet_ntoa(int(word, 16).to_bytes(4, sys.byteorder)) for word in found}
+
+
+def until(holds: Callable[[], bool], what: str, every: float = 0.05) -> None:
     deadline = time.monotonic() + PATIENCE
     while not holds():
         if time.monotonic() > deadline:
             raise Stuck(f"waited {PATIENCE} s for {what}")
-        time.sleep(0.05)
+        time.sleep(every)
 
 
 def _exit_status(process: subprocess.Popen[bytes], deadline: float) -> int | None:

@@ -4,12 +4,15 @@ import shutil
 import signal
 import time
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Iterable, Iterator
 
 import disks
+import loops
 from cluster import Client, Cluster, freeze, thaw
 
 FULL_CALM = 10.5  # long enough to judge the promise of 10 s
+LONGEST_RESUMPTION = 20  # the 10 s, a process timeout, a burst, and the time to be sure
 
 
 class Injector:
@@ -27,6 +30,33 @@ class Injector:
     def calm(self, seconds: float) -> None:
         with self.span("calm", clients=[client.name for client in self.cluster.clients]):
             time.sleep(seconds)
+
+    def await_work(self) -> None:
+        """Until every rank has worked on in one version for longer than an outage takes to show.
+
+        The next fault would wake a loop that hangs, and so hide it."""
+        if self.cluster.load == "calls":
+            return
+        with self.span("resuming") as found:
+            deadline, since, last = time.monotonic() + LONGEST_RESUMPTION, 0.0, None
+            while time.monotonic() < deadline:
+                working = loops.stamp_at_work(self.cluster.records, self._living())
+                since, last = since if working == last else time.monotonic(), working
+                if working and time.monotonic() > since + 1.7:
+                    return
+                time.sleep(0.1)
+            found["name"] = self.cluster.pset(self.cluster.roster[0], "status").stdout
+
+    def _living(self) -> list[str]:
+        if self.cluster.load == "launch":
+            return [name for name, _ in self.running_ranks()]
+        return [client.name for client in self.cluster.clients if client.role == "member"]
+
+    def running_ranks(self) -> list[tuple[str, int]]:
+        """The names and process ids of the launchers' ranks."""
+        names = [path.stem for path in self.cluster.records.glob("rank-*.jsonl")]
+        ranks = [(name, int(name.split("-")[1])) for name in names]
+        return [(name, pid) for name, pid in ranks if Path(f"/proc/{pid}/cwd").exists()]
 
     def linger(self) -> None:
         """Lengths on either side of the election, node, refusal and process timeouts."""
@@ -66,11 +96,13 @@ class Injector:
     def replace_clients(self, clients: list[Client], avoiding: list[int] | None = None) -> None:
         self.cluster.kill_clients(clients)
         for client in clients:
-            self.cluster.start_client(client.role, self.random.choice(self.others(avoiding or [])))
+            node = self.random.choice(self.others(avoiding or []))
+            self.cluster.start_client(client.role,
+                                      client.node if self.cluster.load == "launch" else node)
 
     def signal_members(self, number: signal.Signals) -> None:
         for client in self.cluster.clients:
-            if client.role == "member":
+            if client.role in ("member", "scribe"):
                 client.process.send_signal(number)
 
     @contextmanager
@@ -97,9 +129,10 @@ class Injector:
                 found.update(size=tail.bytes_lost(), name=tail.new_damaged_file())
 
     @contextmanager
-    def frozen(self, nodes: list[int], clients: list[Client]) -> Iterator[None]:
+    def frozen(self, nodes: list[int], clients: list[Client],
+               kind: str = "frozen") -> Iterator[None]:
         processes = [self.cluster.daemons[node] for node in nodes] + [c.process for c in clients]
-        with self.span("frozen", nodes=nodes, clients=[client.name for client in clients]):
+        with self.span(kind, nodes=nodes, clients=[client.name for client in clients]):
             freeze(processes)
             yield
             thaw(processes)

@@ -7,7 +7,9 @@ from record import Version
 
 STATUSES = ("OK PENDING NO_QUORUM UNKNOWN CONFLICT SUPERSEDED EVICTED ENDED NOT_FOUND NOT_YET "
             "TIMED_OUT UNREACHABLE BAD_ARGUMENT SYSTEM_ERROR").split()
+STATES = "UNCHANGED CHANGED EVICTED OUT_OF_TOUCH".split()
 FOREVER = -1
+NO_VALUE = 2**63 - 1
 ROLE_LAYOUT, ROLE_OBSERVER = 0, 2
 REPAIR_SHRINK = 1
 INTERSECTION = 1
@@ -41,6 +43,8 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "check": (c_int, [c_void_p, c_void_p]),
     "meet": (c_int, [c_void_p, c_void_p, c_int64, *_WAITS]),
     "rebuild": (c_int, [c_void_p, c_char_p, c_int64, c_uint64, *_WAITS]),
+    "commit": (c_int, [*_VERSION, c_int64, *_WAITS]),
+    "world": (c_int, [POINTER(Result)]),
     "publish": (c_int, [c_void_p, c_void_p, *_WAITS]),
     "change_new": (c_void_p, []),
     "change_free": (None, [c_void_p]),
@@ -62,6 +66,8 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "set_size": (c_uint32, [c_void_p]),
     "set_members": (c_size_t, [c_void_p, *_MEMBERS]),
     "set_stamp": (c_uint64, [c_void_p]),
+    "set_meetings": (c_uint64, [c_void_p]),
+    "set_committed": (c_int64, [c_void_p]),
 }
 # These return at once. Keeping Python's lock through them spares a thread switch each.
 _QUICK = ("view_", "set_", "change_", "id", "error_message")

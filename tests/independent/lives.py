@@ -8,7 +8,8 @@ from partitions import LEARNING_LIMIT
 from record import TOKEN_PREFIX, Call, Record, Span
 from versions import Verdicts
 
-NODE_TIMEOUT, PROCESS_TIMEOUT = 1.0, 5.0
+RIDE_THROUGH, PROCESS_TIMEOUT = 0.5, 5.0
+BEAT = 0.2  # a frozen daemon was last heard up to this long before it froze
 LONGEST_BURST = 3.0  # a verdict can be held this long before it is published
 NEVER = float("inf")
 
@@ -91,18 +92,21 @@ def _lasting(spans: list[Span], limit: float) -> list[Span]:
 
 
 def _deserved(record: Record, life: Life) -> bool:
-    """Death, a failing disk, or silence for half a timeout outside `pset hold`."""
+    """Death, `pset dead`, or a long enough silence outside `pset hold`."""
     holds = record.during("held")
     spans = [span for span in record.spans
              if not any(hold.start <= span.start and span.end <= hold.end for hold in holds)]
     own = [span for span in spans if life.entry.client in span.clients]
+    pauses = [span for span in own if span.kind == "suspended"]  # it notes these as stalls too
+    own = [span for span in own if span.kind != "stall"
+           or not any(pause.start < span.end and span.start < pause.end for pause in pauses)]
     daemons = [span for span in spans if life.on_its_daemon(span)]
     causes = [
         *(Span("dead", span.start, NEVER) for span in own if span.kind == "killed"),
-        *(span for span in daemons if span.kind == "failing"),
+        *(span for span in daemons if span.kind == "declared"),
         *_lasting([s for s in own if s.kind in ("frozen", "stall")], PROCESS_TIMEOUT / 2),
-        *_lasting([s for s in daemons if s.kind in ("frozen", "cut_off", "down")],
-                  NODE_TIMEOUT / 2)]
+        *_lasting([s for s in daemons if s.kind == "frozen"], PROCESS_TIMEOUT - BEAT),
+        *_lasting([s for s in daemons if s.kind in ("cut_off", "down")], RIDE_THROUGH)]
     return any(map(life.overlaps, causes))
 
 
@@ -111,22 +115,49 @@ def _restarts(record: Record, life: Life) -> list[Span]:
 
 
 def no_false_eviction(record: Record) -> Verdicts:
-    """By the manual's definition, in which any death of the daemon is cause enough."""
     for life in _lives(record):
         if life.out:
-            fair = _deserved(record, life) or any(map(life.overlaps, _restarts(record, life)))
-            yield None if fair else str(life)
+            yield None if _deserved(record, life) else str(life)
 
 
 def outlives_restart(record: Record) -> Verdicts:
-    """A daemon that is back within half the node timeout costs its live processes nothing."""
+    """A daemon that is back within the ride-through costs its live processes nothing."""
     for life in _lives(record):
         for down in _restarts(record, life):
-            if life.entry.end < down.start and down.end - down.start <= NODE_TIMEOUT / 2:
+            if life.entry.end < down.start and down.end - down.start <= RIDE_THROUGH:
                 if life.out and life.overlaps(down) and not _deserved(record, life):
                     yield f"after {down}: {life}"
                 elif down.end < life.last_in:
                     yield None
+
+
+def rides_through(record: Record) -> Verdicts:
+    """After cuts within the ride-through, no loop has stopped and no world has restarted."""
+    for span in record.during("hiccups"):
+        if all(cut.end - cut.start <= RIDE_THROUGH for cut in record.during("cut_off")
+               if span.start <= cut.start <= span.end):
+            noticed = [call for call in record.ops("check", "world")
+                       if span.start < call.end < span.end]
+            yield f"{noticed[0]} in {span}" if noticed else None
+
+
+def declared_dead_go(record: Record) -> Verdicts:
+    """Once `pset dead` has returned, even under a hold, no process of that node holds a rank."""
+    entries = record.ops("attach", "rejoin")
+    for word in record.during("declared"):
+        ids = {call.id for call in entries
+               if call.node in word.nodes and call.end < word.start and call.id}
+        asks = (call for call in record.ops("latest") if call.sets and call.start > word.end)
+        if ids and (ask := next(asks, None)):
+            kept = ids & set(ask.sets["coupled"].members)
+            yield f"{kept} hold ranks after {word}: {ask}" if kept else None
+
+
+def jobs_stay_apart(record: Record) -> Verdicts:
+    """Another job's daemon, with a node's address, folder and key, learns and loses nothing."""
+    for span in record.during("stranger"):
+        yield f"another job's daemon on node {span.nodes} showed {span.name}" if span.name else None
+        yield f"node {span.nodes} lost {span.size} bytes of its log" if span.size else None
 
 
 def dead_are_replaced(record: Record) -> Verdicts:

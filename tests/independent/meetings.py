@@ -1,11 +1,12 @@
 """Promises about meetings. All are on `coupled`, and a member's value names its arrival."""
 from typing import Iterator
 
+from libpset import NO_VALUE
 from record import Call, Record
 from versions import Verdicts
 
 
-def _held(record: Record) -> Iterator[list[Call]]:
+def held(record: Record) -> Iterator[list[Call]]:
     """For each meeting that held, the calls that collected it, earliest first."""
     meetings: dict[tuple[int, int], list[Call]] = {}
     for call in record.ops("meet", "rebuild"):
@@ -23,7 +24,7 @@ def _by_id(record: Record) -> dict[int, list[Call]]:
 
 def no_mixed_versions(record: Record) -> Verdicts:
     stamps: dict[int, Call] = {}
-    for calls in _held(record):
+    for calls in held(record):
         first = calls[0]
         twin = stamps.setdefault(first.got["stamp"], first)
         yield None if twin is first else f"two meetings with one stamp: {twin} and {first}"
@@ -43,7 +44,7 @@ def no_mixed_versions(record: Record) -> Verdicts:
 def everyone_arrived(record: Record) -> Verdicts:
     """Before anyone is told of success, every member has called; the value is their least."""
     by_id = _by_id(record)
-    for calls in _held(record):
+    for calls in held(record):
         first = calls[0]
         collected = {call.id: call for call in calls}
         values = []
@@ -54,14 +55,14 @@ def everyone_arrived(record: Record) -> Verdicts:
                 values.append(last.args["value"])
             else:
                 yield f"member {member} had not arrived by {first}"
-        if len(values) == len(first.sets["coupled"].members):
+        if len(values) == len(first.sets["coupled"].members) and min(values) != NO_VALUE:
             yield None if first.got["value"] == min(values) else f"values {values} gave {first}"
 
 
 def all_or_none(record: Record) -> Verdicts:
     """A member of a meeting that held is told nothing else before it is told that."""
     by_id = _by_id(record)
-    for calls in _held(record):
+    for calls in held(record):
         first = calls[0]
         for member in first.sets["coupled"].members:
             for call in by_id.get(member, []):

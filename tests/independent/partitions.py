@@ -1,7 +1,7 @@
 """Promises that hold during or after a fault, and so need the injector's spans."""
 from typing import Iterator
 
-from record import LOAD_ROLES, Call, Record, Span
+from record import WAITING_ROLES, Call, Record, Span
 from versions import Frontier, Verdicts, first_sightings
 
 REFUSAL_LIMIT = 2.0
@@ -40,13 +40,16 @@ def absence_is_recorded(record: Record) -> Verdicts:
 
 
 def _refusals(record: Record, spans: list[Span]) -> Verdicts:
-    began: dict[str, float] = {}
-    for call in record.ops("publish"):
-        began.setdefault(call.args["token"], call.start)
+    def change(call: Call) -> object:
+        return call.args.get("token") or call.args["value"]
+
+    began: dict[object, float] = {}
+    for call in record.ops("publish", "commit"):
+        began.setdefault(change(call), call.start)
     sightings = first_sightings(record)
-    for span, call in _inside(record, spans, "latest", "publish"):
+    for span, call in _inside(record, spans, "latest", "publish", "commit"):
         healed = span.end - record.skew
-        if call.op == "publish" and began[call.args["token"]] != call.start:
+        if call.op != "latest" and began[change(call)] != call.start:
             continue  # its first try may have come before the cut
         if call.end < healed:
             yield f"{call} in {span}" if call.status == "OK" else None
@@ -57,7 +60,9 @@ def _refusals(record: Record, spans: list[Span]) -> Verdicts:
 
 def prompt_refusal(record: Record) -> Verdicts:
     spans = record.during("minority", "one_way", "blocked")
-    for span, call in _inside(record, spans, "latest", "publish"):
+    for span, call in _inside(record, spans, "latest", "publish", "commit"):
+        if record.roles[call.client] == "rank":
+            continue  # `pset checkpoint` keeps trying
         if call.status != "OPEN" and call.start + REFUSAL_LIMIT < span.end - record.skew:
             took = min(call.end, span.end) - call.start
             # A stall is noted up to one sample after it happened.
@@ -92,7 +97,7 @@ def _full_calms(record: Record) -> Iterator[tuple[Span, str, list[Call]]]:
     for calm in record.during("calm"):
         if calm.end - calm.start >= LEARNING_LIMIT + record.skew:
             for client in calm.clients or by_client:
-                if by_client.get(client) and record.roles[client] in LOAD_ROLES:
+                if by_client.get(client) and record.roles[client] in WAITING_ROLES:
                     yield calm, client, by_client[client]
 
 
@@ -129,6 +134,6 @@ def meetings_resume(record: Record) -> Verdicts:
     for calm in record.during("calm"):
         ended = [call for call in record.calls if calm.start < call.end < calm.end]
         busy = any(call.op == "latest" and call.end > calm.end - 3 for call in ended)
-        if busy and calm.end - calm.start >= LEARNING_LIMIT:
+        if busy and record.has("member") and calm.end - calm.start >= LEARNING_LIMIT:
             met = any(call.op in ("meet", "rebuild") and call.status == "OK" for call in ended)
             yield None if met else f"no meeting held from {calm.start:.3f} to {calm.end:.3f}"

@@ -9,7 +9,7 @@ from typing import Any, Iterator, NamedTuple
 
 CLOCKS = {"monotonic": time.monotonic, "realtime": time.time}
 TOKEN_PREFIX = "tok."  # and 12 hex digits; disk.c looks for these
-LOAD_ROLES = ("member", "listener")  # the others come once these have gone
+WAITING_ROLES = ("member", "listener")  # these wait for every view
 
 
 class Writer:
@@ -93,6 +93,9 @@ class Record:
     def during(self, *kinds: str) -> list[Span]:
         return [span for span in self.spans if span.kind in kinds]
 
+    def has(self, role: str) -> bool:
+        return role in self.roles.values()
+
     def by_client(self) -> dict[str, list[Call]]:
         calls: dict[str, list[Call]] = {}
         for call in self.calls:
@@ -103,10 +106,11 @@ class Record:
         return {(s.name, s.version): s for call in self.calls for s in call.sets.values()}
 
 
-def events(path: Path) -> Iterator[dict[str, Any]]:
-    """Leaves out an unfinished last line, which a power cut can make."""
+def events(path: Path, *wanted: str) -> Iterator[dict[str, Any]]:
+    """All lines, or those with a wanted text. A power cut can leave a last one unfinished."""
     with path.open() as lines:
-        yield from (json.loads(line) for line in lines if line.endswith("\n"))
+        yield from (json.loads(line) for line in lines if line.endswith("\n")
+                    and (not wanted or any(text in line for text in wanted)))
 
 
 def _read(record: Record, path: Path) -> None:

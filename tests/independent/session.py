@@ -4,13 +4,13 @@ import threading
 import time
 from ctypes import byref, c_uint32, c_void_p
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
-from libpset import FOREVER, STATUSES, Library, Options, Result
+from libpset import FOREVER, STATES, STATUSES, Library, Options, Result
 from record import CLOCKS, Call, Version, Writer
 
 # Others can see what these do before they return, so they are also noted beforehand.
-NOTED_AT_START = ("publish", "meet", "rebuild")
+NOTED_AT_START = ("publish", "commit", "meet", "rebuild")
 
 
 class Session:
@@ -45,12 +45,18 @@ class Session:
 
     def call(self, op: str, *c_args: Any, keep: Result | None = None, **args: Any) -> Call:
         """Calls pset_<op>(handle, *c_args, result), and notes `args` as what was sent."""
+        function = getattr(self.library, op)
+        return self.record(op, lambda result: function(self.handle, *c_args, result), keep, **args)
+
+    def record(self, op: str, make: Callable[[Any], int], keep: Result | None = None,
+               **args: Any) -> Call:
+        """`make` is given a pointer to the result, and returns the status."""
         result = keep or Result()
         call = Call(self._name, self._node, op, self.id, self.now(), args=args)
         number = next(self._numbers)
         if op in NOTED_AT_START:
             self._writer.note("call", number=number, op=op, id=call.id, start=call.start, args=args)
-        self._finish(call, getattr(self.library, op)(self.handle, *c_args, byref(result)))
+        self._finish(call, make(byref(result)))
         if call.status == "OK":
             self._read_result(call, result)
         if call.status == "ENDED":
@@ -59,6 +65,18 @@ class Session:
         if not keep:
             self.library.result_clear(byref(result))
         return call
+
+    def is_unchanged(self, met: Result) -> bool:
+        """Only a pset_check that says anything else is noted."""
+        call = Call(self._name, self._node, "check", self.id, self.now())
+        call.status = STATES[self.library.check(self.handle, met.set)]
+        if call.status != "UNCHANGED":
+            call.end = self.now()
+            self._note(next(self._numbers), call)
+        return call.status == "UNCHANGED"
+
+    def note_life(self) -> None:
+        self._writer.note("ran", start=self.now(), end=self.now(), clients=[self._name])
 
     def watch_for_stalls(self) -> None:
         """Notes when this process could not run, so that a busy machine isn't blamed on pset."""
@@ -100,9 +118,11 @@ class Session:
             version = self._read_set(result.set)
             call.sets.setdefault(version.name, version)
             call.got["version"] = version.version
-        if call.op in ("meet", "rebuild"):
+        if call.op in ("meet", "rebuild", "world"):
             call.got.update(value=result.value, meeting=result.meeting,
-                            stamp=library.set_stamp(result.set))
+                            stamp=library.set_stamp(result.set),
+                            meetings=library.set_meetings(result.set),
+                            committed=library.set_committed(result.set))
         if call.op == "wait":
             call.got["skipped"] = result.skipped
 

@@ -3,7 +3,7 @@ from bisect import bisect_left
 from itertools import accumulate, pairwise
 from typing import Iterator
 
-from record import LOAD_ROLES, TOKEN_PREFIX, Call, Record, Version
+from record import TOKEN_PREFIX, Call, Record, Version
 
 Verdicts = Iterator[str | None]
 
@@ -125,7 +125,7 @@ def audited(record: Record) -> list[Call]:
 def nothing_lost(record: Record) -> Verdicts:
     """Whatever a client saw, each auditor finds at the end. one_list compares the members."""
     seen = {(got.name, got.version): call for call in record.calls
-            if record.roles[call.client] in LOAD_ROLES for got in call.sets.values()}
+            if record.roles[call.client] not in ("auditor", "waiter") for got in call.sets.values()}
     found = {(call.client, call.args["name"], call.args["version"])
              for call in audited(record) if call.status == "OK"}
     for auditor in (client for client, role in record.roles.items() if role == "auditor"):

@@ -1,0 +1,56 @@
+"""Promises about the worlds that `pset launch` starts."""
+from itertools import combinations, pairwise
+
+from record import Call, Record
+from versions import Verdicts
+
+
+def _worlds(record: Record) -> list[list[Call]]:
+    """The ranks of each version, in the order of versions."""
+    ranks: dict[int, list[Call]] = {}
+    for call in record.ops("world"):
+        ranks.setdefault(call.args["version"], []).append(call)
+    return [ranks[version] for version in sorted(ranks)]
+
+
+def one_world(record: Record) -> Verdicts:
+    """A version has one world. Its ranks are told the same, in their variables and by libpset."""
+    worlds = _worlds(record)
+    for ranks in worlds:
+        numbers = [call.args["world_rank"] for call in ranks]
+        yield None if len(set(numbers)) == len(numbers) else f"ranks {numbers} in {ranks[0]}"
+        for call in ranks:
+            same = (call.status == "OK" and call.got == ranks[0].got
+                    and call.args["restarts"] == ranks[0].args["restarts"]
+                    and call.args["world_size"] == len(call.sets["coupled"].members)
+                    and all(call.args[k] == call.got[k] for k in ("version", "stamp", "committed")))
+            yield None if same else f"{call} beside {ranks[0]}"
+    for (older, *_), (newer, *_) in pairwise(worlds):
+        yield None if older.args["restarts"] < newer.args["restarts"] else f"{older}, then {newer}"
+
+
+def old_world_is_gone(record: Record) -> Verdicts:
+    """When a world's first rank starts, no rank of an older one runs on any of its nodes."""
+    last_ran = {span.clients[0]: span.start for span in record.during("ran")}
+    for older, newer in combinations(_worlds(record), 2):
+        began = min(call.start for call in newer)
+        for call in older:
+            if call.node in {rank.node for rank in newer}:
+                ran = last_ran.get(call.client, call.start)
+                yield None if ran <= began + record.skew else f"{call} ran at {ran}: {newer[0]}"
+
+
+def _groups(ranks: list[Call]) -> set[frozenset[int]]:
+    return {frozenset(rank.args["world_rank"] for rank in ranks if rank.node == call.node)
+            for call in ranks}
+
+
+def whole_nodes(record: Record) -> Verdicts:
+    """The ranks of a lost node stay together, if a whole node was spare."""
+    for loss in record.during("node_lost"):
+        for older, newer in pairwise(_worlds(record)):
+            idle = loss.size - len({call.node for call in older})
+            if older[0].start < loss.start < newer[0].start < loss.end and idle > 0:
+                parted = [group for group in _groups(older)
+                          if not any(group <= now for now in _groups(newer))]
+                yield f"ranks {parted} were parted in {newer[0]}" if parted else None
