@@ -9,16 +9,19 @@ from pathlib import Path
 from typing import Any, Callable
 
 from check import PROMISES
+from libpset import NO_VALUE
+from meetings import held
 from partitions import LEARNING_LIMIT
 from record import Call, Record, Span, load
 from versions import audited, first_sightings
 
 Forgery = Callable[[Record], None]
-FORGERIES: list[tuple[str, Forgery]] = []
+FORGERIES: list[tuple[str, str, Forgery]] = []
 
 
-def breaks(promise: str) -> Callable[[Forgery], None]:
-    return lambda forgery: FORGERIES.append((promise, forgery))
+def breaks(promise: str, role: str = "member") -> Callable[[Forgery], None]:
+    """The forgery needs a record of the load that has this role."""
+    return lambda forgery: FORGERIES.append((promise, role, forgery))
 
 
 def good(record: Record, *ops: str) -> list[Call]:
@@ -279,6 +282,22 @@ def a_rank_lost_without_a_word(record: Record) -> None:
     record.calls = [call for call in record.calls if call.status != "EVICTED"]
 
 
+@breaks("no_false_eviction")
+def evicted_for_a_paused_daemon(record: Record) -> None:
+    add_eviction(record, ("frozen", -1.5, 2.9))
+    record.spans[-1].clients = []
+
+
+@breaks("no_false_eviction")
+def evicted_for_a_full_disk(record: Record) -> None:
+    add_eviction(record, ("failing", -10, 10))
+
+
+@breaks("no_false_eviction")
+def evicted_when_the_job_was_suspended(record: Record) -> None:
+    add_eviction(record, ("suspended", -5, 2), ("stall", -5, 2))
+
+
 @breaks("outlives_restart")
 def evicted_after_a_quick_restart(record: Record) -> None:
     add_eviction(record, ("down", 1, 1.1))
@@ -334,15 +353,92 @@ def a_view_that_cannot_be_read(record: Record) -> None:
     good(record, "latest")[0].status = "SYSTEM_ERROR"
 
 
+@breaks("declared_dead_go")
+def declared_dead_in_vain(record: Record) -> None:
+    ask = good(record, "latest")[-1]
+    entry = next(call for call in record.ops("attach", "rejoin")
+                 if call.id and call.id in ask.sets["coupled"].members)
+    record.spans.append(Span("declared", ask.start - 2e-6, ask.start - 1e-6, [entry.node]))
+
+
+@breaks("jobs_stay_apart")
+def a_stranger_taken_in(record: Record) -> None:
+    record.spans.append(Span("stranger", 0, 0, [0], name="coupled@1"))
+
+
+@breaks("only_current_commits")
+def an_old_version_commits(record: Record) -> None:
+    like, start = record.ops("commit")[0], after_all_else(record)
+    record.calls.append(replace(like, start=start, end=start, status="OK",
+                                args={"version": 1, "value": -1}))
+
+
+@breaks("last_commit_is_told")
+def a_refused_value_told(record: Record) -> None:
+    told = good(record, "meet", "rebuild")[-1].got["committed"]
+    [c for c in record.ops("commit") if c.args["value"] == told][-1].status = "SUPERSEDED"
+
+
+@breaks("last_commit_is_told")
+def an_overwritten_value_told(record: Record) -> None:
+    first = next(call for call in record.ops("commit") if call.status == "OK")
+    for call in good(record, "meet", "rebuild"):
+        call.got["committed"] = first.args["value"] if call.start > first.end else NO_VALUE
+
+
+@breaks("values_are_kept")
+def a_value_forgotten(record: Record) -> None:
+    for calls in held(record):
+        for call in calls:
+            call.args["value"] = NO_VALUE
+
+
+@breaks("rides_through", "rank")
+def restarted_for_a_hiccup(record: Record) -> None:
+    world = record.ops("world")[0]
+    record.spans.append(Span("hiccups", world.start, world.end + 1e-6))
+
+
+@breaks("never_hangs", "rank")
+def no_work_after_a_fault(record: Record) -> None:
+    record.during("resuming")[-1].name = "waiting"
+
+
+@breaks("one_world", "rank")
+def a_rank_started_twice(record: Record) -> None:
+    record.calls.append(record.ops("world")[0])
+
+
+@breaks("one_world", "rank")
+def a_rank_told_another_checkpoint(record: Record) -> None:
+    record.ops("world")[-1].args["committed"] = -1
+
+
+@breaks("old_world_is_gone", "rank")
+def the_first_world_runs_on(record: Record) -> None:
+    first, end = record.ops("world")[0].got["stamp"], after_all_else(record)
+    record.spans += [Span("ran", end, end, clients=[call.client]) for call in record.ops("world")
+                     if call.got["stamp"] == first]
+
+
+@breaks("whole_nodes", "rank")
+def ranks_scattered(record: Record) -> None:
+    for call in record.ops("world"):
+        if call.start > record.during("node_lost")[0].start:
+            call.node = call.args["world_rank"]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("records", type=Path, help="of a run that passed")
+    parser.add_argument("records", type=Path, help="of a run that passed, with the load calls, or "
+                        "launch and the fault lose_a_node")
     gc.disable()  # a record has no cycles, and searching it for some would take most of the time
     record = load(parser.parse_args().records)
     original = pickle.dumps(record)  # the quickest deep copy
     sound = {name for name, promise in PROMISES.items() if not any(promise(record))}
-    unproven = set(PROMISES) - {promise for promise, _ in FORGERIES}
-    for promise, forge in FORGERIES:
+    unproven = set(PROMISES) - {promise for promise, *_ in FORGERIES}
+    chosen = [(promise, forge) for promise, role, forge in FORGERIES if record.has(role)]
+    for promise, forge in chosen:
         record = pickle.loads(original)
         forge(record)
         caught = promise in sound and any(PROMISES[promise](record))
@@ -351,7 +447,7 @@ def main() -> int:
             unproven.add(promise)
     if unproven:
         print("not shown to fail:", ", ".join(sorted(unproven)))
-    return 1 if unproven else 0
+    return 1 if unproven or not chosen else 0
 
 
 if __name__ == "__main__":

@@ -69,8 +69,9 @@ def last_commit_is_told(record: Record) -> Verdicts:
         elif told.version > call.got["version"] or told.first.start > call.end + record.skew:
             yield f"{call} came before {told.first}"
         else:
-            lost = [commit for commit in earlier if commit.version > told.version
-                    or told.last.status == "OK" and told.last.end + record.skew < commit.first.start]
+            settled = told.last.end + record.skew if told.last.status == "OK" else float("inf")
+            lost = [commit for commit in earlier
+                    if commit.version > told.version or settled < commit.first.start]
             yield f"{call} has the value of {told.last}, not {lost[-1].last}" if lost else None
 
 
