@@ -216,10 +216,10 @@ class Cluster:
             until(lambda: settled(node), f"daemon {node} to settle")
         self.operate("ls")
 
-    def launch_ranks(self, name: str) -> list[int]:
-        """Of the set's members."""
+    def ranks(self, name: str) -> list[dict[str, Any]]:
+        """Those that are not vacant."""
         ranks = json.loads(self.operate("get", name, "--long"))["ranks"]
-        return [int(rank["label"].partition(":")[2]) for rank in ranks if rank["process"]]
+        return [rank for rank in ranks if rank["process"]]
 
     def retire(self, node: int) -> None:
         """Returns once the daemon has stopped, as a retired one must."""

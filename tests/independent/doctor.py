@@ -308,8 +308,8 @@ def a_death_that_nobody_noticed(record: Record) -> None:
     calm = last_calm(record)
     death = [span for span in record.during("killed") if span.end < calm.start][-1]
     dead = next(call.id for call in record.ops("attach") if call.client in death.clients)
-    for call in good(record, "latest"):
-        if call.start > calm.start:
+    for call in record.ops("latest"):
+        if call.sets and call.start > calm.start:
             alter_set(call, "coupled", members=(dead, *call.sets["coupled"].members[1:]))
 
 

@@ -89,7 +89,7 @@ class Injector:
 
     def rank_holders(self) -> list[Client]:
         """The members that are in `coupled`, in a random order."""
-        ranks = self.cluster.launch_ranks("coupled")
+        ranks = [int(rank["label"].partition(":")[2]) for rank in self.cluster.ranks("coupled")]
         holders = [client for client in self.cluster.clients if client.rank in ranks]
         return self.random.sample(holders, len(holders))
 

@@ -119,9 +119,9 @@ def kill_a_rank(job: Injector) -> None:
 
 
 def lose_a_node(job: Injector) -> None:
-    """The world must come back without it."""
+    """A working node. The world must come back without it."""
     job.cluster.settle()
-    nodes = job.pick(1)
+    nodes = [job.random.choice(job.cluster.ranks("coupled"))["node"]]
     launchers = [client for client in job.clients_on(nodes) if client.role == "member"]
     with job.span("node_lost", size=len(job.cluster.roster)), job.down(nodes):
         job.isolate(nodes)
