@@ -278,7 +278,7 @@ bool DurableLog::is_in_place() const { return named_ && leads_to(path_, file_); 
 Result<> DurableLog::put_back() {
   const fs::path dir = path_.parent_path();
   if (!leads_to(path_, file_)) {
-    const Result<> copied = copy_durably(file_, draft_path(dir)).and_then([&](Descriptor copy) {
+    Result<> copied = copy_durably(file_, draft_path(dir)).and_then([&](Descriptor copy) {
       return set_aside(dir).and_then([&] { return rename_draft(dir); }).map([&] {
         // The bytes are the same, so a read on another thread may find either file.
         for (const Descriptor* old : {&std::as_const(file_), &stored_->file().descriptor()}) {
