@@ -45,7 +45,7 @@ program coupled
 
 contains
 
-  ! The first half of the ranks is the ocean, the last rank the coupler, and the rest the atmosphere.
+  ! The first half of the ranks is the ocean, the last one the coupler, and the rest the air.
   subroutine divide_world()
     integer :: leaders(3), own, fluid
     leaders = [0, ranks/2, ranks - 1]
@@ -69,7 +69,8 @@ contains
     if (start > 0) then
       call take(part, read_field(prefix(), start))
     else
-      call take(part, reshape([((real(mod(i*j*component, 37), real64), i=1, nx), j=1, ny)], [nx, ny]))
+      call take(part, reshape([((real(mod(i*j*component, 37), real64), i=1, nx), j=1, ny)], &
+                              [nx, ny]))
     end if
     call say('starting from step', int(start, int64))
   end subroutine

@@ -101,6 +101,9 @@ class Node:
                         found.setdefault(int(setting.partition(b"=")[2]), pid)
         return found
 
+    def describe(self):
+        return f"{self.name}: alive {self.alive}, its first process's status {self._machine.poll()}"
+
     def signal_all(self, number):
         for pid in self.processes():
             with contextlib.suppress(ProcessLookupError):
@@ -181,5 +184,5 @@ class LaunchedJob(Transcript):
 
     def story(self):
         logs = [f"{log.name}:\n{log.read_text()}" for log in sorted(self.folder.glob("node*.log"))]
-        return "\n".join([*self.lines, self.pset("status").stdout,
+        return "\n".join([*self.lines, *map(Node.describe, self.nodes), self.pset("status").stdout,
                           self.pset("log", "--all").stdout, *logs])

@@ -45,7 +45,8 @@ class MpiJob(Transcript):
         cases = "".join(f"{rank}) export FAULT='{fault}' LD_PRELOAD={preload};; "
                         for rank, fault in (faults or {}).items())
         if deaf:
-            cases += f"*) export LD_PRELOAD={shlex.quote(str(BIN.parent / 'lib/libdeaf_mpirun.so'))};;"
+            preload = shlex.quote(str(BIN.parent / "lib/libdeaf_mpirun.so"))
+            cases += f"*) export LD_PRELOAD={preload};;"
         wrapper = (f"r=$OMPI_COMM_WORLD_RANK; case $r in {cases} esac; echo rank $r: pid $$; "
                    'PSET_DIR=$0/node$((r % 3)) exec "$@"')
         files = {"TMPDIR": str(self.folder), "OMPI_MCA_btl_sm_backing_directory": str(self.folder)}
@@ -63,7 +64,8 @@ class MpiJob(Transcript):
                               capture_output=True, text=True)
 
     def story(self):
-        return "\n".join([*self.lines, self.pset("status").stdout, self.pset("log", "--all").stdout])
+        history = self.pset("status").stdout + self.pset("log", "--all").stdout
+        return "\n".join([*self.lines, history])
 
     def stalls(self):
         """How often the library gave up a creation because its time had run out."""

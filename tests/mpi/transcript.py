@@ -1,4 +1,4 @@
-"""What jobs under mpirun and under `pset launch` have in common: a folder, and output to wait for."""
+"""What jobs under mpirun and under `pset launch` share: a folder, and output to wait for."""
 
 import contextlib
 import os

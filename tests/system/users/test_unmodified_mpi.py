@@ -1,4 +1,4 @@
-"""A sample of tests/mpi/launch-trials: every fault but the long sleep, shared among the libraries."""
+"""A sample of tests/mpi/launch-trials: the short faults, shared among the libraries."""
 
 import subprocess
 import sys
