@@ -235,9 +235,12 @@ TEST_F(Transports, ProbesDoNotFillAPausedDaemonsBacklog) {
 }
 
 TEST_F(Transports, AnAnsweredProbeRenewsADialThatHangsAndLosesNothing) {
+  TransportLimits limits = patient();
+  limits.times.connect = 10s;
+  start(a_, limits);
   b_.transport.reset();
   Handle cut = silent_port(frozen_.get(), b_.address);
-  a_.transport->send(current_time() - 2h, b_.address, "held up");  // so this dial is out of time
+  a_.transport->send(current_time() - 10s, b_.address, "held up");  // so this dial is out of time
   cut.reset();
   start(b_);
   a_.transport->path_works(current_time(), b_.address, current_time());
