@@ -1,6 +1,5 @@
 #include "daemon/fence_server.hpp"
 
-#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -23,18 +22,7 @@ class FileStore final : public fence::Store {
       : file_(std::move(file)), spent_(spent) {}
   ~FileStore() override { spent_.push_back(std::move(file_)); }
 
-  Result<> append(std::string_view bytes, uint32_t total) override {
-    static bool huge = getenv("XHUGE");
-    constexpr size_t H = 2 << 20;
-    if (huge && at_ % H == 0 && at_ + H/2 <= total) {
-      (void)!ftruncate(file_.get(), at_ + H);
-      (void)!pwrite(file_.get(), "x", 1, at_);
-      void* p = mmap((void*)0x500000000000, H, 3, MAP_SHARED | MAP_FIXED, file_.get(), at_);
-      madvise(p, H, 25);
-      munmap(p, H);
-    }
-    at_ += bytes.size();
-    if (huge && at_ == total) (void)!ftruncate(file_.get(), total);
+  Result<> append(std::string_view bytes) override {
     if (::write(file_.get(), bytes.data(), bytes.size()) == std::ssize(bytes)) return {};
     return fail_errno("keep a fence's result");
   }
@@ -42,7 +30,6 @@ class FileStore final : public fence::Store {
   [[nodiscard]] const Descriptor& file() const { return file_; }
 
  private:
-  size_t at_ = 0;
   Descriptor file_;
   std::vector<Descriptor>& spent_;
 };

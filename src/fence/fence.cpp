@@ -50,7 +50,7 @@ Result<> Fence::take_result(Time now, const Chunk& chunk, std::string_view bytes
                             const Digest& digest) {
   if (!down_.accept(now, chunk, bytes.size())) return {};
   digests_.push_back(digest);
-  return store_->append(bytes, chunk.total);
+  return store_->append(bytes);
 }
 
 Result<> Fence::flush(Time now, Step& step) {

@@ -16,7 +16,7 @@ namespace pset::fence {
 class Store {
  public:
   virtual ~Store() = default;
-  [[nodiscard]] virtual Result<> append(std::string_view bytes, uint32_t total) = 0;
+  [[nodiscard]] virtual Result<> append(std::string_view bytes) = 0;
 };
 
 // Some of a result, behind the header that it came with.

@@ -1,1 +1,1 @@
-pset_library(wire pset_agreement PkgConfig::uv_static ${SODIUM_ARCHIVE} crypto)
+pset_library(wire pset_agreement PkgConfig::uv_static ${SODIUM_ARCHIVE})
