@@ -70,7 +70,7 @@ void FenceServer::step(Time now, Transport& transport) {
   for (const fence::Delivery& delivery : effects.deliveries) {
     deliver(delivery);
     // The news of a repair is still on its way to other nodes.
-    if (!delivery.result) free_at_ = now + 2 * node_.settings().beat_interval();
+    if (!delivery.result && now >= free_at_) free_at_ = now + 2 * node_.settings().beat_interval();
   }
   if (now >= free_at_) spent_.clear();
 }
