@@ -12,7 +12,7 @@ These were argued, and only the chosen way was built.
 | --- | --- | --- |
 | Which tree | One of the world's own nodes, 4 children each, that never mends | The agreement's tree has 16 children, so a relay would send 16 results; it holds nodes outside the world; and it changes with the coordinator. A lost node ends the world anyway. |
 | Who repeats | The receiver asks again from its offset | A sender's timer can't tell a busy peer from a lost chunk, and would resend whole windows to a starved daemon. An ask is 20 bytes. |
-| A peer that is early | Ignore it, and ask for its bytes when our launcher enters | Keeping them needs limits and expiry for worlds that this node may never hear of. |
+| A peer that is early | Ignore it, and ask for its bytes when our launcher enters ([small ones are now kept](fence-speed.md)) | Keeping them needs limits and expiry for worlds that this node may never hear of. |
 | A daemon's restart | The client gives its last two parts again; streams are a function of the parts, so they go on from any byte | Restarting the world costs a rollback, where a restart within the ride-through should cost nothing. |
 | When to free a result | When the next fence has one | "My subtree has it" must survive restarts of relays, and needs another message. MPI_Init usually ends with a barrier. |
 | To the launcher | One anonymous file, passed by descriptor | A stream socket would copy 12 MB twice more, hold it twice, and need flow control of its own. |
@@ -32,7 +32,7 @@ My guess was that the small window cost most, in wake-ups. It did not. At 50 nod
 
 | Chunk × window | Fence, ms | ÷ bare TCP |
 | --- | --- | --- |
-| 32 KiB × 4 (kept) | 470 | 3.9 |
+| 32 KiB × 4 (kept at first) | 470 | 3.9 |
 | 32 KiB × 8 | 458 | 3.6 |
 | 32,000 × 16 | 529 | 3.5 |
 | 65,000 × 4 | 417 | 3.3 |
@@ -48,7 +48,8 @@ most 0.85. No tuning gets below two floors on such a rig. What might:
 - One digest from the root, in place of a tag on each hop, would save about 10%, but puts
   unauthenticated frames on the links.
 
-Neither was built: a real node has a core for its daemon, and sends through a network.
+Neither was built. [The run at full size](fence-speed.md) then showed that the guess about wake-ups
+was right after all, and led to larger chunks.
 
 **A mistake in the measure.** The floor that keeps its bytes first came out equal to the one that does
 not. The allocator gave it the last round's pages again. It now maps new ones.
