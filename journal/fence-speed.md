@@ -23,6 +23,9 @@ A window bounds what a beat waits behind on a link, but not what it waits behind
 The rest is in proportion to the bytes just sent, so a small fence goes through. With the yield, the
 largest fence took the same time as without (2,237 and 2,239 ms).
 
+A crashed process gives no warning, so its repair still runs beside the fence: 75 to 99 ms against 43
+to 51. Yielding to every round would slow fences for as long as users publish changes.
+
 A superseded result was also freed before the launcher was told. Freeing costs 0.3 ns a byte, which at
 full size comes to a quarter of a second of all cores, just when the repair is spreading. It now waits two
 beats. I did not measure that by itself.
