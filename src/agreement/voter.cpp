@@ -25,8 +25,9 @@ Reply Voter::consider(Time now, const Wave& wave) {
 
   Tally& tally = reply.tally;
   tally.alive.set(*self);
-  if (progress_.stuck || !(membership.good_standing() || log_.voteless()))
-    tally.ailing = tally.alive;
+  // Once its admission is in the log, it is the job's round that keeps it out of good standing.
+  const bool listed = membership.latest().incarnation(*self) == membership.incarnation();
+  if (progress_.stuck || !(listed || log_.voteless())) tally.ailing = tally.alive;
   if (given == Answer::kNo) tally.no = tally.alive;
   if (given != Answer::kYes) return reply;
 

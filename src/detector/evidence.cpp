@@ -36,7 +36,7 @@ Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
     const Time unheard_since = std::max(silence_.unanswered_since(node), file.alive_at);
     if (file.words.empty() || unheard_since == kNever) continue;
     const bool backed = file.words.size() >= std::min(kWitnesses, able_count - able.test(node));
-    const Time since = began(file, unheard_since);
+    const Time since = began(node, file, unheard_since);
     if (since != kNever && backed && now >= std::max(since, unheard_since) + wait) {
       const Time needed = since + patience_.ride_through();
       if (silence_.backed_at() >= needed) {
@@ -52,7 +52,7 @@ Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
 
 // When the silence began, if a witness has counted the whole wait. Of the time before this term
 // only witnesses can tell, and only those who were not cut off from the majority themselves.
-Time Evidence::began(const File& file, Time unheard_since) const {
+Time Evidence::began(NodeId node, const File& file, Time unheard_since) const {
   const Time elected_at = silence_.elected_at();
   Time earliest = kNever;
   for (const auto& [witness, word] : file.words) {
@@ -61,7 +61,7 @@ Time Evidence::began(const File& file, Time unheard_since) const {
     const bool trusted = silence_.first_quorum().test(witness);
     earliest = std::min(earliest, trusted ? word.at - word.silent : elected_at);
   }
-  return earliest;
+  return was_late_.test(node) ? earliest : std::max(earliest, alive_until_);
 }
 
 }  // namespace pset

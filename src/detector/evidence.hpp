@@ -14,6 +14,11 @@ class Evidence {
   // Both must outlive it.
   Evidence(const Silence& silence, Patience& patience) : silence_(silence), patience_(patience) {}
 
+  // The last coordinator's last beat found all but the `late` alive, and the next was due at `due`.
+  void inherit(const Bitmap& late, Time due) {
+    was_late_ = late;
+    alive_until_ = due;
+  }
   void add(Time now, const Testimony& testimony);
 
   struct Findings {
@@ -38,11 +43,13 @@ class Evidence {
   };
 
   void forget_old(Time now);
-  [[nodiscard]] Time began(const File& file, Time unheard_since) const;
+  [[nodiscard]] Time began(NodeId node, const File& file, Time unheard_since) const;
 
   const Silence& silence_;
   Patience& patience_;
   std::map<NodeId, File> files_;
+  Bitmap was_late_;
+  Time alive_until_ = Time::min();
 };
 
 }  // namespace pset

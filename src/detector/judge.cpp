@@ -11,7 +11,10 @@ Judge::Judge(const Log& log, const Directory& directory, Patience& patience, Tim
       evidence_(silence_, patience),
       burst_(log.settings()) {}
 
-void Judge::inherit(const Bulletin& last, Duration age) { silence_.inherit(last.lapses, age); }
+void Judge::inherit(const Bulletin& last, Duration age) {
+  silence_.inherit(last.lapses, age);
+  evidence_.inherit(last.late, silence_.elected_at() - age + log_.settings().beat_interval());
+}
 
 bool Judge::is_spared(Cause cause) const {
   const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;

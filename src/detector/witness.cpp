@@ -26,7 +26,7 @@ void Witness::heard(Address peer) {
   std::erase_if(cases_, [&](const auto& item) {
     const auto& [node, open] = item;
     if (open.address != peer) return false;
-    if (open.silent >= log_.settings().ride_through() / 10) {
+    if (open.silent >= log_.settings().ride_through() / 16) {
       notes_.push_back(fmt::format("{} answered no probe for {} ms",
                                    log_.membership().latest().host(node).name,
                                    open.silent.count() / 1000));
@@ -85,6 +85,16 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
   if (cases_.empty() || now < probe_at_) return;
   if (!std::exchange(control_answered_, false)) choose_control(*self);
   probe(now, probes);
+}
+
+std::vector<Address> Witness::take_pings(Time now, std::optional<NodeId> coordinator) {
+  std::vector<Address> pings;
+  if (now < ping_at_) return pings;
+  for (const auto& [node, open] : cases_) {
+    if (open.silent > Duration() && node != coordinator) pings.push_back(open.address);
+  }
+  if (!pings.empty()) ping_at_ = now + log_.settings().ride_through() / 10;
+  return pings;
 }
 
 // A quarter of the ride-through is enough to back another's count. From then on it is repeated.

@@ -38,6 +38,9 @@ class Witness {
 
   // Adds the probes and the testimony that are due.
   void flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony);
+  // The daemons to ask as well, since a firewall may keep their kernels from answering. The
+  // coordinator's beats speak for it.
+  [[nodiscard]] std::vector<Address> take_pings(Time now, std::optional<NodeId> coordinator);
   [[nodiscard]] Time deadline() const { return cases_.empty() ? kNever : probe_at_; }
 
  private:
@@ -64,6 +67,7 @@ class Witness {
   Bitmap late_;
   Time round_at_{};  // the last
   Time probe_at_{};
+  Time ping_at_{};
   std::vector<Address> controls_;  // the newest is probed; an answer from any of them counts
   bool control_answered_ = false;  // since the last round
   uint32_t control_turn_ = 0;

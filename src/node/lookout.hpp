@@ -23,11 +23,16 @@ class Lookout {
   void beat(Time now, Address from, NodeId coordinator, const Bulletin& bulletin);
   void heard(Address peer) { witness_.heard(peer); }
   void accepted(Address peer) { witness_.accepted(peer); }
+  // After a long stall of this daemon's, what it finds may be another outage.
+  void forget() { witness_.forget(); }
   // From further down the tree.
   void pass_on(const Testimonies& testimonies);
 
   // Adds the probes that are due, and returns what is to go up.
   [[nodiscard]] Testimonies flush(Time now, bool in_touch, std::vector<Address>& probes);
+  [[nodiscard]] std::vector<Address> take_pings(Time now) {
+    return witness_.take_pings(now, coordinator_);
+  }
   [[nodiscard]] std::vector<std::string> take_notes() { return witness_.take_notes(); }
   [[nodiscard]] Time deadline() const { return std::min(witness_.deadline(), overdue_at_); }
 

@@ -32,6 +32,7 @@ Time Node::Machine::enter(Time real) {
   const Duration stall = clock_.advance(real, log_.settings().beat_interval());
   patience_.tick(clock_.now());
   if (stall > Duration()) patience_.note_stall(stall);
+  if (stall > log_.settings().ride_through() / 2) lookout_.forget();
   return clock_.now();
 }
 
@@ -166,6 +167,7 @@ void Node::Machine::look_out(Time now) {
     if (steward_) steward_->judge().add(now, testimony);
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
+  for (const Address peer : lookout_.take_pings(now)) outbox_.send(peer, Ping{});
 }
 
 // One pass over the parts. True if it gave them more to do.

@@ -72,7 +72,8 @@ void Steward::hand_over(Time now) {
     senders.alive.set(request.node);
     planner_->submit(std::move(request));
   }
-  judge_.heard(senders);  // a request can overtake its node's reply to a beat
+  senders.ailing = senders.alive;  // it does not show that entries reach them
+  judge_.heard(senders);           // a request can overtake its node's reply to a beat
   for (const Arrival& arrival : inbox.arrivals) planner_->arrive(arrival, now);
   for (const Death& death : inbox.deaths) judge_.add(now, death);
 }
