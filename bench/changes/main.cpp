@@ -75,7 +75,7 @@ class Job {
   };
 
   void settle() {
-    for (; planner_.deadline() != kNever; now_ += std::chrono::seconds(1)) {
+    for (; planner_.has_bulk() || planner_.deadline() != kNever; now_ += std::chrono::seconds(1)) {
       std::string entry;
       time_step(worst_.plan_ms, [&] {
         entry = encode(planner_.plan({index_.next(), now_, now_.time_since_epoch(), {}}));

@@ -69,9 +69,6 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
   for (const Cohort& cohort : change.attached.cohorts()) {
     if (Result<> done = processes_.attach(cohort); !done) return done;
     if (!first_attach_time_) first_attach_time_ = time;
-    const uint32_t node = cohort.node.value;
-    if (node >= last_attach_times_.size()) last_attach_times_.resize(node + 1);
-    last_attach_times_[node] = time;
   }
   Result<> noted = note_shared(change.boots, change.attached, processes_, boots_).and_then([&] {
     return note_shared(change.families, change.attached, processes_, families_);

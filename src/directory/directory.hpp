@@ -58,10 +58,6 @@ class Directory {
   // Ids up to this one are kept for the layout's ranks.
   [[nodiscard]] uint32_t layout_ranks() const { return layout_ranks_; }
   [[nodiscard]] std::optional<Duration> first_attach_time() const { return first_attach_time_; }
-  // By node. Zero, or beyond the end, for one that has had none.
-  [[nodiscard]] const std::vector<Duration>& last_attach_times() const {
-    return last_attach_times_;
-  }
   // The last in the line of spares that took over from `process`, or else itself. It is known only
   // while some of the layout's sets have yet to be made.
   [[nodiscard]] ProcessId heir(ProcessId process) const;
@@ -97,7 +93,6 @@ class Directory {
   size_t layout_sets_made_ = 0;  // so many of the first all exist, or have existed
   std::unordered_map<ProcessId, ProcessId> successors_;
   std::optional<Duration> first_attach_time_;
-  std::vector<Duration> last_attach_times_;
 
   Index last_outcome_;
   bool held_ = false;

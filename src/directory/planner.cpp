@@ -6,7 +6,6 @@
 #include "directory/batch_writer.hpp"
 #include "directory/drain.hpp"
 #include "directory/inbox.hpp"
-#include "directory/influx.hpp"
 #include "directory/meetings.hpp"
 #include "directory/publish.hpp"
 #include "directory/repair.hpp"
@@ -14,13 +13,12 @@
 namespace pset {
 namespace {
 
-// Ranks that waited out an election get this long to reach the new coordinator, in three tries.
+// Ranks that waited out an election get this long to reach the new coordinator.
 constexpr Duration kStartupGrace = std::chrono::milliseconds(2500);
-// Each may cost a pass over long lists, and a death that comes meanwhile has to wait for them all.
-constexpr size_t kMaxEpochsPerBatch = 64;
-// Every epoch wakes every process, so a flood of attaches gets one at its end, or after this long.
-constexpr Duration kLongestFlood = std::chrono::seconds(3);
-// So many attaches are worth a round, without waiting for more.
+// Every epoch wakes every process, and nobody can meet on a set with a vacancy. So while the job
+// lacks processes, those that come get an epoch only this often.
+constexpr Duration kPartialFillGap = std::chrono::seconds(2);
+// However many processes the job lacks, so many are worth a round.
 constexpr size_t kAmpleCrowd = 4096;
 
 Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
@@ -50,16 +48,23 @@ struct Planner::State {
         began(now),
         review_at(now) {}
 
-  [[nodiscard]] Time work_at() const {
-    const size_t crowd = inbox.comings_and_goings();
-    const bool pressing = inbox.size() > crowd || crowd >= kAmpleCrowd || !deaths.empty() ||
-                          !renewals.empty() || meetings.any_complete();
-    if (pressing) return began;
-    const Time timed = std::min(review_at, ahead.held() ? kNever : meetings.deadline());
-    return crowd == 0 ? timed : std::min(timed, std::max(began, influx.rested_at()));
+  [[nodiscard]] Time urgent_at() {
+    const bool pressing = inbox.size(Urgency::kUrgent) != 0 || !deaths.empty() ||
+                          !renewals.empty() || meetings.any_complete() || has_awaited_crowd();
+    return pressing ? began : std::min(review_at, ahead.held() ? kNever : meetings.deadline());
   }
-  [[nodiscard]] bool is_job_whole() const {
-    return !startup.due() && most_vacancies(ahead.view()) == 0;
+  [[nodiscard]] bool has_bulk() const {
+    return inbox.size(Urgency::kComingOrGoing) + inbox.size(Urgency::kChange) != 0;
+  }
+  [[nodiscard]] size_t unfilled(size_t more_vacancies = 0) const {
+    const size_t vacancies = most_vacancies(ahead.view()) + more_vacancies;
+    return vacancies - std::min<size_t>(vacancies, ahead.spare_count());
+  }
+  [[nodiscard]] bool has_awaited_crowd() {
+    const size_t crowd = inbox.size(Urgency::kComingOrGoing);
+    if (crowd == 0) return false;
+    if (!lacking) lacking = std::max<size_t>(length(startup.missing()), unfilled());
+    return *lacking != 0 && crowd >= std::min(*lacking, kAmpleCrowd);
   }
   [[nodiscard]] bool is_current(const SetName& set) const {
     const SetPointer current = ahead.view().find(set.name);
@@ -76,15 +81,15 @@ struct Planner::State {
   Startup startup;
   std::vector<ProcessId> spares;
   Inbox inbox;
-  Influx influx;
   Meetings meetings;
   std::map<ProcessId, Cause> deaths;
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;
-  bool has_planned = false;
   Time startup_due = kNever;
-  Time flooded_since = kNever;  // attaches have kept coming, and have had no epoch
-  Time review_at;               // when the passing of time alone may change a set
+  std::optional<size_t> lacking;  // processes, for the job to be whole; worked out when needed
+  bool owes_epoch = false;        // to processes that have come
+  Time partial_fill_at{};         // the next, at the earliest
+  Time review_at;                 // when the passing of time alone may change a set
 };
 
 // Plans one batch.
@@ -95,47 +100,45 @@ class Planner::Round {
         directory_(state.ahead),
         moment_(moment),
         writer_(state.ahead, moment.index, moment.wall_time),
-        unsettled_(moment.now >= state.review_at || state.flooded_since != kNever) {}
+        unsettled_(moment.now >= state.review_at || state.owes_epoch) {}
 
   Batch run() && {
-    if (!std::exchange(state_.has_planned, true)) inherit_launches();
-    const uint64_t last_epoch = directory_.view().epoch().value + kMaxEpochsPerBatch;
-    const auto has_room = [&] {
-      return !writer_.full() && spent_ < kFullBatchEffort &&
-             directory_.view().epoch().value < last_epoch;
-    };
+    const bool bulk = moment_.epochs != 0;
+    const bool awaited = state_.has_awaited_crowd();
     take_deaths();
     take_absentees();
-    take_comings_and_goings();
+    // An operator's word may be about the very nodes whose attaches wait.
+    const bool ordered = state_.inbox.size(Urgency::kUrgent) != 0;
+    if (!ordered && (bulk || awaited || lacks_spares())) take_comings_and_goings();
+    settle_or_put_off();
     hold_meetings();
     spent_ = 0;  // or a job whose every repair is dear would never serve a request
-    while (has_room() && !state_.renewals.empty()) renew_one();
-    while (has_room() && state_.inbox.front() != nullptr) {
-      if (!next_is_coming_or_going()) {
-        serve(state_.inbox.pop(moment_.index));
-        settle();
-      }
-      take_comings_and_goings();
-    }
-    if (state_.influx.remembers_launches() && state_.is_job_whole())
-      state_.influx.forget_launches();
+    const uint64_t epoch = directory_.view().epoch().value;
+    while (has_room(epoch + kMaxEpochsPerBatch) && !state_.renewals.empty()) renew_one();
+    serve_all(Urgency::kUrgent, epoch + kMaxEpochsPerBatch);
+    if (bulk) serve_all(Urgency::kChange, epoch + moment_.epochs);
+    state_.lacking.reset();
     return std::move(writer_).finish();
   }
 
  private:
-  // One that another clock has put in the future is left there, or each election would renew it.
-  void inherit_launches() {
-    NodeId node;
-    for (const Duration time : directory_.last_attach_times()) {
-      if (time != Duration()) state_.influx.note_launch(steady_time(time), node);
-      node = node.next();
+  [[nodiscard]] bool has_room(uint64_t last_epoch) const {
+    return !writer_.full() && spent_ < kFullBatchEffort &&
+           directory_.view().epoch().value < last_epoch;
+  }
+
+  // Vacancies are filled first, so that no request takes the spares that they wait for.
+  void serve_all(Urgency kind, uint64_t last_epoch) {
+    while (has_room(last_epoch) && state_.inbox.size(kind) != 0) {
+      settle();
+      serve(state_.inbox.pop(kind, moment_.index));
+      settle();
     }
   }
 
   void take_deaths() {
     for (const auto& [process, cause] : std::exchange(state_.deaths, {})) {
-      const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;
-      if (!directory_.ended() && !(for_silence && directory_.held())) depart(process, cause);
+      if (!directory_.ended()) depart(process, cause);
     }
   }
 
@@ -148,28 +151,35 @@ class Planner::Round {
     for (const SetName& set : overdue.unheard) state_.renewals.try_emplace(set);
   }
 
+  // Whether attaches that wait may save this batch's repair from leaving ranks vacant.
+  [[nodiscard]] bool lacks_spares() const {
+    return departures_ != 0 && state_.inbox.size(Urgency::kComingOrGoing) != 0 &&
+           state_.unfilled(departures_) != 0;
+  }
+
   // They share one change, and so one epoch, with any deaths before them.
   void take_comings_and_goings() {
-    while (!writer_.full() && next_is_coming_or_going()) {
-      state_.influx.count(moment_.now);
-      serve(state_.inbox.pop(moment_.index));
+    while (!writer_.full() && state_.inbox.size(Urgency::kComingOrGoing) != 0) {
+      serve(state_.inbox.pop(Urgency::kComingOrGoing, moment_.index));
     }
-    if (!unsettled_ || !departed_.empty() || !is_flood_going_on()) return settle();
-    state_.flooded_since = std::min(state_.flooded_since, moment_.now);
-    state_.review_at =
-        std::min(state_.influx.expected_until(), state_.flooded_since + kLongestFlood);
-    if (moment_.now >= state_.review_at) return settle();
-    writer_.close();
   }
 
-  // Nobody can meet on a set with a vacancy, so there is no hurry to fill only some.
-  [[nodiscard]] bool is_flood_going_on() const {
-    if (state_.inbox.front() != nullptr) return next_is_coming_or_going();
-    return most_vacancies(directory_.view()) > directory_.spare_count();
-  }
-
-  [[nodiscard]] bool next_is_coming_or_going() const {
-    return state_.inbox.front() != nullptr && is_coming_or_going(*state_.inbox.front());
+  void settle_or_put_off() {
+    const bool crowded = writer_.full() && state_.inbox.size(Urgency::kComingOrGoing) != 0;
+    const bool partial = unsettled_ && departed_.empty() && (crowded || state_.unfilled() != 0);
+    if (partial && crowded && !state_.owes_epoch) {
+      state_.partial_fill_at = moment_.now + kPartialFillGap;
+    }
+    if (partial && moment_.now < state_.partial_fill_at) {
+      state_.owes_epoch = true;
+      state_.review_at = state_.partial_fill_at;
+      return writer_.close();
+    }
+    const Epoch before = directory_.view().epoch();
+    settle();
+    if (partial && directory_.view().epoch() != before) {
+      state_.partial_fill_at = moment_.now + kPartialFillGap;
+    }
   }
 
   void hold_meetings() {
@@ -223,7 +233,6 @@ class Planner::Round {
                    .boots = shared_by(attached.process, attach.boot),
                    .families = shared_by(attached.process, attach.family)});
       if (attached.spare) state_.spares.push_back(attached.process);
-      if (attach.previous == ProcessId()) state_.influx.note_launch(moment_.now, request.node);
       unsettled_ = true;
     });
   }
@@ -310,6 +319,7 @@ class Planner::Round {
     if (!directory_.processes().is_live(process)) return;
     if (!directory_.processes().is_spare(process)) {
       departed_.insert(process);
+      ++departures_;
       unsettled_ = true;
     }
     writer_.add({.departed = {departure_of(process, cause)}});
@@ -318,7 +328,7 @@ class Planner::Round {
 
   // Closes the open change, with the epoch that its comings and goings call for.
   void settle() {
-    state_.flooded_since = kNever;
+    state_.owes_epoch = false;
     if (std::exchange(unsettled_, false) && !directory_.ended()) {
       const Time startup_due = give_up_on_missing_ranks();
       Draft draft(directory_.view(), spent_);
@@ -371,8 +381,9 @@ class Planner::Round {
   const Directory& directory_;
   const Moment& moment_;
   BatchWriter writer_;
-  bool unsettled_;  // the open change may call for an epoch
-  IdSet departed_;  // in the open change
+  bool unsettled_;         // the open change may call for an epoch
+  IdSet departed_;         // in the open change
+  size_t departures_ = 0;  // in the batch
   Effort spent_ = 0;
 };
 
@@ -404,7 +415,6 @@ void Planner::arrive(const Arrival& arrival, Time now) {
 
 void Planner::evict(const Death& death) {
   if (death.cause > kLastCause || !state_->ahead.processes().is_live(death.process)) return;
-  // The newest word stands: a process that was frozen during a hold may since have crashed.
   state_->deaths[death.process] = death.cause;
 }
 
@@ -413,20 +423,16 @@ void Planner::evict_node(NodeId node, Cause cause) {
 }
 
 Batch Planner::plan(const Moment& moment) {
-  state_->influx.note_idle(moment.now, state_->inbox.comings_and_goings() != 0);
-  if (moment.now < state_->work_at()) return {};
+  const bool bulk = moment.epochs != 0 && has_bulk();
+  if (!bulk && moment.now < deadline()) return {};
   return Round(*state_, moment).run();
 }
 
-Time Planner::deadline() const { return state_->work_at(); }
+Time Planner::deadline() const { return state_->urgent_at(); }
 
-bool Planner::is_launching(Time now, NodeId node) const {
-  return state_->influx.is_launching(now, node);
-}
+bool Planner::has_deaths() const { return !state_->deaths.empty(); }
 
-bool Planner::is_job_whole() const { return state_->is_job_whole(); }
-
-bool Planner::is_flooded() const { return state_->inbox.comings_and_goings() >= 2 * kAmpleCrowd; }
+bool Planner::has_bulk() const { return state_->has_bulk(); }
 
 std::vector<StuckMeeting> Planner::stuck_meetings(Time now) const {
   return state_->meetings.stuck(now);

@@ -9,6 +9,9 @@
 
 namespace pset {
 
+// A process keeps only so many views, twice over, and each may cost a pass over long lists.
+constexpr uint32_t kMaxEpochsPerBatch = 64;
+
 // Lives for one term. It is made once the term's first entry has been applied, and only one of its
 // batches is under way at a time: plan() is called only when the last is applied to `directory`.
 // It plans on its own copy of the directory, so each batch must be logged unless the term ends.
@@ -25,8 +28,7 @@ class Planner {
   [[nodiscard]] size_t room() const;
   void submit(Request request);
   void arrive(const Arrival& arrival, Time now);
-  // Deaths given between two plans go out as one epoch, before anything else. Those for silence
-  // (kFrozen, kNodeSilent) are dropped while the job is held.
+  // Deaths given between two plans go out as one epoch, before anything else.
   void evict(const Death& death);
   void evict_node(NodeId node, Cause cause);
 
@@ -35,23 +37,19 @@ class Planner {
     Time now;
     Duration wall_time;  // since the Unix epoch
     Bitmap late;         // nodes whose spares are the last choice
+    // The most that bulk requests may make. With none, the batch has only what is urgent.
+    uint32_t epochs = kMaxEpochsPerBatch;
   };
   // About 64 KiB and 20,480 attaches at most, unless one change is larger; the rest waits for the
   // next call. Empty, and quickly so, if there is nothing to do yet. Call it as soon as the last
   // batch is applied.
   [[nodiscard]] Batch plan(const Moment& moment);
-  // When plan() may have work although nothing more is submitted; kNever if not. It is in the past
-  // while work waits.
+  // When plan() may have urgent work although nothing more is submitted; kNever if not. It is in
+  // the past while some waits. Attaches are urgent if they are all that the job lacks.
   [[nodiscard]] Time deadline() const;
-
-  // Whether the node has lately started processes, and the job still waits for more. A slow verdict
-  // on that node then costs little.
-  [[nodiscard]] bool is_launching(Time now, NodeId node) const;
-
-  // Whether no layout set and no vacant rank waits for a process, once all that is planned is done.
-  [[nodiscard]] bool is_job_whole() const;
-  // Whether the attaches and leaves that wait will take more than the next batch.
-  [[nodiscard]] bool is_flooded() const;
+  [[nodiscard]] bool has_deaths() const;
+  // Whether attaches, leaves or users' changes wait.
+  [[nodiscard]] bool has_bulk() const;
 
   // The few oldest meetings that have been open for over 200 ms.
   [[nodiscard]] std::vector<StuckMeeting> stuck_meetings(Time now) const;

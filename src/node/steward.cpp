@@ -11,7 +11,8 @@ Steward::Steward(Log& log, const Applier& applier, Patience& patience, Time now,
       applier_(applier),
       patience_(patience),
       coordinator_(log, patience, now, wall_time),
-      judge_(log, applier.directory(), patience, now) {}
+      judge_(log, applier.directory(), patience, now),
+      scheduler_(log.settings()) {}
 
 void Steward::receive(Time now, Upward upward) {
   if (upward.ask) coordinator_.ask(now, upward.ask->ticket, upward.ask->last);
@@ -37,7 +38,11 @@ std::optional<Confirmation> Steward::count(Time now, const Wave& wave, const Tal
     turnout_wave_ = wave.id.number;
     turnout_ = log_.membership().shortfall(tally).turnout;
   }
-  if (beat && beat->routine && quorum) judge_.backed(Time(wave.started), tally.alive);
+  if (beat && beat->routine && quorum) {
+    judge_.backed(Time(wave.started), tally.alive);
+    scheduler_.count(now, Time(wave.started), tally.alive.count(),
+                     judge_.silence().standing().count());
+  }
   return quorum ? coordinator_.count(now, wave) : std::nullopt;
 }
 
@@ -56,6 +61,7 @@ Bulletin Steward::bulletin(Time now, bool routine) {
     // One that waits to be admitted is not ailing: it is the job's rounds that keep it waiting.
     judge_.heard({.alive = roster_queue_.applicants(log_.membership().committed())});
     judge_.beat(now, coordinator_.has_quorum(now));
+    scheduler_.beat(now);
   }
   Bulletin bulletin = judge_.bulletin();
   if (planner_) bulletin.stuck = planner_->stuck_meetings(now);
@@ -69,7 +75,8 @@ void Steward::hand_over(Time now) {
   Tally senders;
   for (Request& request : inbox.requests) {
     if (!log_.membership().latest().voters().test(request.node)) continue;
-    senders.alive.set(request.node);
+    // A change may have waited on its way for longer than its node has lived.
+    if (urgency_of(request) != Urgency::kChange) senders.alive.set(request.node);
     planner_->submit(std::move(request));
   }
   senders.ailing = senders.alive;  // it does not show that entries reach them
@@ -79,12 +86,21 @@ void Steward::hand_over(Time now) {
 }
 
 void Steward::propose(Time now, Duration wall_time) {
+  const Membership& membership = log_.membership();
+  const Silence& silence = judge_.silence();
+  roster_queue_.drop_settled(now, membership.committed());
+  scheduler_.end_round(now, has_bulk());
   release_deaths(now);
   evict_retired();
-  const Batch batch = planner_->plan({log_.last().next(), now, wall_time, judge_.silence().late()});
-  auto roster = plan_roster(now, batch);
+
+  const bool turn = is_turn_of_bulk(now);
+  auto roster = turn ? roster_queue_.plan(membership.committed(),
+                                          {silence.standing(), silence.missing(), silence.gone()})
+                     : nullptr;
+  if (roster || (turn && planner_->has_bulk())) scheduler_.begin_round(now);
+  const Batch batch = planner_->plan(
+      {log_.last().next(), now, wall_time, silence.late(), turn ? scheduler_.epochs() : 0});
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
-  const Membership& membership = log_.membership();
   const bool after_retirement =
       log_.recorded_commit(log_.last()) < membership.committed_index() &&
       membership.committed().voters().count() < membership.committed().seats();
@@ -93,18 +109,12 @@ void Steward::propose(Time now, Duration wall_time) {
   }
 }
 
-// Daemons that restart together come back one by one, and would otherwise each take a round. But a
-// join or a retirement needs a round without any of them, which rests would make rare.
-std::shared_ptr<const RosterChange> Steward::plan_roster(Time now, const Batch& batch) {
-  roster_rest_.end_round(now);
-  roster_queue_.drop_settled(now, log_.membership().committed());
-  if (now < roster_rest_.until() && batch.changes.empty()) return nullptr;
-  const Silence& silence = judge_.silence();
-  auto roster = roster_queue_.plan(log_.membership().committed(),
-                                   {silence.standing(), silence.missing(), silence.gone()});
-  if (!roster) return nullptr;
-  roster_rest_.begin_round(now);
-  return roster;
+// Urgent work has its round to itself. But meetings can follow each other without a gap, so bulk
+// that has been passed over once shares the next round, unless that is a repair.
+bool Steward::is_turn_of_bulk(Time now) {
+  if (now < scheduler_.turn() || planner_->has_deaths()) return false;
+  passed_over_ = now >= planner_->deadline() && !passed_over_;
+  return !passed_over_;
 }
 
 void Steward::release_deaths(Time now) {
@@ -112,6 +122,7 @@ void Steward::release_deaths(Time now) {
   coordinator_.beat_after(judge_.beat_after());
   if (!verdicts) return;
   coordinator_.make_way(now);
+  scheduler_.make_way(now);
   for (const Death& death : verdicts->deaths) planner_->evict(death);
   for (const NodeId node : verdicts->nodes) planner_->evict_node(node, Cause::kNodeSilent);
 }
@@ -131,9 +142,10 @@ void Steward::evict_retired() {
 Time Steward::deadline(Time now) const {
   const Time routine = coordinator_.deadline();
   if (!planner_ || !can_propose()) return routine;
+  // A roster request that could not be granted in its turn is looked at again with the next beat.
+  const bool waiting = planner_->has_bulk() || (has_bulk() && now < scheduler_.turn());
   return std::min(
-      {routine, judge_.deadline(now), planner_->deadline(),
-       roster_queue_.empty() || now >= roster_rest_.until() ? kNever : roster_rest_.until()});
+      {routine, judge_.deadline(now), planner_->deadline(), waiting ? scheduler_.turn() : kNever});
 }
 
 }  // namespace pset

@@ -6,8 +6,8 @@
 #include "agreement/coordinator.hpp"
 #include "detector/judge.hpp"
 #include "directory/planner.hpp"
-#include "directory/rest.hpp"
 #include "node/applier.hpp"
+#include "node/scheduler.hpp"
 #include "overlay/message.hpp"
 
 namespace pset {
@@ -36,7 +36,8 @@ class Steward {
   [[nodiscard]] bool is_own(const Wave& wave) const;
   void hand_over(Time now);
   void propose(Time now, Duration wall_time);
-  [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster(Time now, const Batch& batch);
+  [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
+  [[nodiscard]] bool is_turn_of_bulk(Time now);
   void release_deaths(Time now);
   void evict_retired();
   [[nodiscard]] Bulletin bulletin(Time now, bool routine);
@@ -52,7 +53,8 @@ class Steward {
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   RosterQueue roster_queue_;
-  Rest roster_rest_;
+  Scheduler scheduler_;
+  bool passed_over_ = false;  // bulk, by an urgent round in its turn
   Index retired_seen_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;

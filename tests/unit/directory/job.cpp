@@ -41,14 +41,14 @@ void Job::arrive(const SetName& set, uint64_t meeting, const Ids& ids, int64_t v
   planner->arrive({set, meeting, to_runs(ids), value}, now);
 }
 
-bool Job::step() {
-  const Batch planned = planner->plan({applied().next(), now, wall_time(), late});
+bool Job::step(uint32_t epochs) {
+  const Batch planned = planner->plan({applied().next(), now, wall_time(), late, epochs});
   if (!planned.changes.empty()) commit(planned);
   return !planned.changes.empty();
 }
 
 void Job::settle() {
-  while (planner->deadline() <= now) step();
+  while (planner->has_bulk() || planner->deadline() <= now) step();
 }
 
 void Job::pass(Duration time) {

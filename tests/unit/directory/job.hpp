@@ -37,7 +37,7 @@ class Job {
   void arrive(const SetName& set, uint64_t meeting, const Ids& ids, int64_t value = PSET_NO_VALUE);
 
   // Plans and commits one batch. False if it was empty.
-  bool step();
+  bool step(uint32_t epochs = kMaxEpochsPerBatch);
   // Plans for as long as the planner's deadline says to.
   void settle();
   void pass(Duration time);

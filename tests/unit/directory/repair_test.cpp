@@ -137,17 +137,6 @@ TEST(Repair, DrainReplacesMembersAndBarsSpares) {
   EXPECT_THAT(job.ask(Drain{NodeId(kMaxNodes)}), IsRefused(PSET_BAD_ARGUMENT, "no node"));
 }
 
-TEST(Repair, HoldStopsOnlyEvictionsForSilence) {
-  Job job(kCoupled, 9);
-  EXPECT_THAT(job.ask(Hold{}), IsOk());
-  job.kill({1}, Cause::kFrozen);
-  job.kill({2});
-  EXPECT_EQ(job.show("ocean"), "ocean@2: 1 7 3 4");
-  EXPECT_THAT(job.ask(Hold{false}), IsOk());
-  job.kill({1}, Cause::kFrozen);
-  EXPECT_EQ(job.show("ocean"), "ocean@3: 8 7 3 4");
-}
-
 TEST(Repair, AttachesNobodyOnANodeThatIsEvictedMeanwhile) {
   Job job(kCoupled, 6);
   job.send(Attach{.spare = true}, 0, 2);

@@ -78,5 +78,51 @@ TEST_F(WayUp, ANewCoordinatorIsToldWhatTheLastOneWas) {
   EXPECT_EQ(stage_.finish(first).status, PSET_OK);
 }
 
+// Far more changes are offered than rounds of 20 ms can take, and each makes an epoch.
+class WriteFlood : public testing::Test {
+ protected:
+  void SetUp() override {
+    stage_.run_for(1s);
+    for (int number = 0; number < 2000; ++number) {
+      writes_.push_back(stage_.start(*ranks_[number % 4], create(fmt::format("s{}", number))));
+    }
+    stage_.run_for(300ms);
+  }
+
+  Stage stage_{{.nodes = 8, .sync_time = 20ms}, ocean_of(8)};
+  std::vector<Process*> ranks_ = stage_.attach_ranks(9);
+  std::vector<Pending> writes_;
+};
+
+TEST_F(WriteFlood, LeavesARepairARoundOfItsOwn) {
+  const Daemon& coordinator = stage_.daemon(stage_.coordinator());
+  const Epoch before = coordinator.node().directory().view().epoch();
+  ranks_[7]->program().kill();
+  ASSERT_TRUE(stage_.eventually([&] { return stage_.version("ocean") == 2; }, 100ms));
+  stage_.run_for(30ms);
+  const View& view = coordinator.node().directory().view();
+  EXPECT_EQ(view.epoch(), view.find("ocean")->epoch);
+  EXPECT_LE(view.epoch().value, before.value + 65);
+}
+
+TEST_F(WriteFlood, GetsAboutAThirdOfTheTimeAndIsServedInFull) {
+  const Daemon& coordinator = stage_.daemon(stage_.coordinator());
+  int busy_ms = 0;
+  for (int ms = 0; ms < 1000; ++ms) {
+    stage_.run_for(1ms);
+    busy_ms += coordinator.status().last > coordinator.status().commit;
+  }
+  EXPECT_THAT(busy_ms, testing::AllOf(testing::Gt(250), testing::Lt(400)));
+  for (const Pending& write : writes_) ASSERT_EQ(stage_.finish(write).status, PSET_OK);
+}
+
+TEST(Flow, OneWriterAloneNeverWaitsForATurn) {
+  Stage stage({.nodes = 8, .sync_time = 20ms}, ocean_of(1));
+  Process& tool = stage.observer(3);
+  const Time began = stage.cluster.timeline().now();
+  for (int number = 0; number < 20; ++number) stage.call(tool, create(fmt::format("s{}", number)));
+  EXPECT_LT(stage.cluster.timeline().now() - began, 20 * 40ms);
+}
+
 }  // namespace
 }  // namespace pset::sim

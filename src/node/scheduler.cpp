@@ -1,0 +1,48 @@
+#include "node/scheduler.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+namespace {
+
+// The job rests for so many times what it was kept busy, so bulk has a third of the time.
+constexpr int kRests = 2;
+// Whatever else keeps the job busy, bulk goes on.
+constexpr Duration kLongestRest = std::chrono::milliseconds(500);
+constexpr uint32_t kFewestEpochs = 4;
+
+}  // namespace
+
+// One who asks only after being answered is no crowd, and never waits.
+Time Scheduler::turn() const {
+  if (!crowded_) return {};
+  return std::min(unanswered_since_ == kNever ? rested_at_ : kNever, ended_ + kLongestRest);
+}
+
+void Scheduler::end_round(Time now, bool crowded) {
+  const Time began = std::exchange(began_, kNever);
+  if (began == kNever) return;
+  crowded_ = crowded;
+  ended_ = now;
+  rested_at_ = std::max(rested_at_, now + kRests * (now - began));
+}
+
+void Scheduler::make_way(Time now) {
+  rested_at_ = std::max(rested_at_, now + settings_.beat_interval());
+}
+
+// The last eighth is left out, or else one lossy link would set the whole job's pace.
+void Scheduler::count(Time now, Time started, uint32_t answering, uint32_t expected) {
+  if (started <= answered_ || answering < expected * 7 / 8) return;
+  answered_ = started;
+  unanswered_since_ = kNever;
+  const Duration lag = now - started;
+  rested_at_ = std::max(rested_at_, now + std::min(kRests * lag, kLongestRest));
+  // A repair may have to wait until the job has taken in one round, so that must not take long.
+  const bool behind = lag > settings_.beat_interval() / 2;
+  epochs_ = std::clamp(behind ? epochs_ / 2 : epochs_ + kFewestEpochs / 2, kFewestEpochs,
+                       kMaxEpochsPerBatch);
+}
+
+}  // namespace pset
