@@ -10,7 +10,7 @@ namespace {
 constexpr int kRests = 2;
 // Whatever else keeps the job busy, bulk goes on.
 constexpr Duration kLongestRest = std::chrono::milliseconds(500);
-constexpr uint32_t kFewestEpochs = 4;
+constexpr uint32_t kFewestEpochs = 16;
 
 }  // namespace
 
@@ -41,7 +41,7 @@ void Scheduler::count(Time now, Time started, uint32_t answering, uint32_t expec
   rested_at_ = std::max(rested_at_, now + std::min(kRests * lag, kLongestRest));
   // A repair may have to wait until the job has taken in one round, so that must not take long.
   const bool behind = lag > settings_.beat_interval() / 2;
-  epochs_ = std::clamp(behind ? epochs_ / 2 : epochs_ + kFewestEpochs / 2, kFewestEpochs,
+  epochs_ = std::clamp(behind ? epochs_ / 2 : epochs_ + 1, kFewestEpochs,
                        kMaxEpochsPerBatch);
 }
 
