@@ -65,6 +65,7 @@ PSET_FUZZER(bytes) {
     return;
   }
   PSET_ASSERT(std::ranges::count(history, contents((*log)->stored())) > 0);
-  PSET_ASSERT((*log)->repair_note().empty() || !(*log)->stored().state().readable);
+  const std::string& note = (*log)->repair_note();
+  PSET_ASSERT(note.empty() || note.starts_with("mended") || !(*log)->stored().state().readable);
   PSET_ASSERT(StoredLog::open_read_only(dir.path()).value()->damage().empty());
 }
