@@ -66,6 +66,19 @@ Faults::Faults(Cluster& cluster, Population& population, Workload& workload, Ope
   cluster_.on_moment = [this](Moment moment, Machine machine) { spring_traps(moment, machine); };
 }
 
+std::vector<std::string> Faults::names() {
+  std::vector<std::string> names;
+  for (const Kind& kind : kKinds) names.emplace_back(kind.name);
+  return names;
+}
+
+void Faults::draw_only(const std::vector<std::string>& names) {
+  kinds_.clear();
+  for (const Kind& kind : kKinds) {
+    if (std::ranges::count(names, kind.name) != 0) kinds_.push_back(&kind);
+  }
+}
+
 void Faults::begin() {
   active_ = true;
   later(random_.between(0s, longest_gap_ / 2), [this] { next_fault(); });

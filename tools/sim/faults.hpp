@@ -12,6 +12,9 @@ class Faults {
  public:
   Faults(Cluster& cluster, Population& population, Workload& workload, Operator& staff);
 
+  [[nodiscard]] static std::vector<std::string> names();
+  // At least one must be among names().
+  void draw_only(const std::vector<std::string>& names);
   void begin();
   // No new fault starts, and none ends by itself.
   void stop() { active_ = false; }

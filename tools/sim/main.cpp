@@ -74,6 +74,8 @@ int main(int argc, char** argv) {
           ->check(CLI::Range(1, 10000)));
   app.add_option("--fanout", batch.run.fanout, "Fan-out, instead of each seed's own")
       ->check(CLI::Range(2, 64));
+  app.add_option("--faults", batch.run.faults, "Kinds of fault, instead of each seed's own")
+      ->check(CLI::IsMember(fault_names()));
   try {
     app.parse(argc, argv);
     if (seeds.first > seeds.second) throw CLI::ValidationError("--seeds", "FIRST is above LAST");

@@ -39,7 +39,10 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
 
 class Run {
  public:
-  Run(uint64_t seed, const Shape& shape, std::ostream* trace) : cluster_(seed, shape, trace) {}
+  Run(uint64_t seed, const RunOptions& options)
+      : cluster_(seed, draw_shape(seed, options), options.trace) {
+    if (!options.faults.empty()) faults_.draw_only(options.faults);
+  }
 
   RunReport play() {
     RunReport report{.nodes = cluster_.shape().nodes};
@@ -75,7 +78,8 @@ class Run {
   // Some jobs begin without a few of their hosts, which come later.
   void begin_job() {
     const Shape& shape = cluster_.shape();
-    timeline_.trace("phase", "begin: {} nodes, fan-out {}", shape.nodes, shape.settings.fanout);
+    timeline_.trace("phase", "begin: {} nodes, fan-out {}, process timeout {} s", shape.nodes,
+                    shape.settings.fanout, seconds(shape.settings.process_timeout));
     const size_t absent = random_.chance(0.1) ? random_.between(0, (shape.nodes - 1) / 3) : 0;
     const Machines present = random_.sample(cluster_.all_but({}), shape.nodes - absent);
     for (const Machine machine : present) cluster_.daemon(machine).start();
@@ -253,8 +257,8 @@ class Run {
 
 }  // namespace
 
-RunReport run_seed(uint64_t seed, const RunOptions& options) {
-  return Run(seed, draw_shape(seed, options), options.trace).play();
-}
+std::vector<std::string> fault_names() { return Faults::names(); }
+
+RunReport run_seed(uint64_t seed, const RunOptions& options) { return Run(seed, options).play(); }
 
 }  // namespace pset::sim

@@ -4,12 +4,14 @@
 #include <optional>
 #include <ostream>
 #include <string>
+#include <vector>
 
 namespace pset::sim {
 
 struct RunOptions {
   std::optional<uint32_t> nodes;  // instead of the seed's own draws
   std::optional<uint32_t> fanout;
+  std::vector<std::string> faults;  // names of kinds, instead of its own draw
   std::ostream* trace = nullptr;
 };
 
@@ -21,6 +23,7 @@ struct RunReport {
   bool cut_short = false;  // a forced recovery went beyond what is promised
 };
 
+[[nodiscard]] std::vector<std::string> fault_names();
 // The same seed and options always give the same run.
 [[nodiscard]] RunReport run_seed(uint64_t seed, const RunOptions& options = {});
 

@@ -42,6 +42,19 @@ TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
   EXPECT_EQ(stage.call(tool, create("land"), 50ms).status, PSET_OK);
 }
 
+TEST(Overlap, ANodeThatGetsNoEntriesGoesThoughItsRequestsKeepComing) {
+  Stage stage({.nodes = 5}, ocean_of(5));
+  const std::vector<Process*> ranks = stage.attach_ranks(5);
+  const Machine narrow = stage.leaves().front();
+  stage.population.excuse(narrow);
+  stage.cluster.network().set_narrow(narrow, true);
+  for (int round = 0; round < 16; ++round) {
+    stage.start(*ranks[narrow], create(fmt::format("ice{}", round)));
+    stage.run_for(500ms);
+  }
+  EXPECT_EQ(live_processes(stage), 4);
+}
+
 // In a new term no daemon is sure of its last entry, and a restart needs them all.
 TEST(Overlap, ARestartGoesOnThoughALogIsDeletedAtAnyStepOfIt) {
   for (uint32_t step = 0; step < 45; ++step) {
