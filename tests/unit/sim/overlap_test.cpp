@@ -55,6 +55,19 @@ TEST(Overlap, ANodeThatGetsNoEntriesGoesThoughItsRequestsKeepComing) {
   EXPECT_EQ(live_processes(stage), 4);
 }
 
+TEST(Overlap, ARestartedDaemonIsNotBlamedForTheSlowRoundThatAdmitsIt) {
+  Stage stage({.nodes = 3}, ocean_of(3));
+  stage.attach_ranks(3);
+  const Machine restarted = stage.leaves().front();
+  stage.kill_daemon(restarted);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_disk_hung(true);
+  stage.daemon(restarted).start();
+  stage.run_for(8s);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_disk_hung(false);
+  stage.run_for(1s);
+  EXPECT_EQ(live_processes(stage), 3);
+}
+
 // In a new term no daemon is sure of its last entry, and a restart needs them all.
 TEST(Overlap, ARestartGoesOnThoughALogIsDeletedAtAnyStepOfIt) {
   for (uint32_t step = 0; step < 45; ++step) {
