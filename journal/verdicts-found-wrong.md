@@ -58,6 +58,8 @@ Rates are from runs of 3,000 to 16,000 seeds, each on the code of that minute.
 | Two outages counted as one | 2 in 16,000 | A count survived the witness's own blindness, and a beat did not end a case on its sender | Both end it |
 | A narrow relay starved all below it, for ever | 1 in 10,000 | It passed beats on, so it was never replaced, and each commit cost an election | A stuck daemon does not relay |
 | A narrow coordinator won every election | 1 in 14,000 | Entries that reach nobody make its log the best | With uncommitted entries it waits longer |
+| A narrow node stayed for as long as its ranks made calls | 1 in 30,000 | Each request counted as a sign of health | It shows only that the node is alive |
+| False eviction of a restarted daemon, again | 2 in 8,000 of hiccups alone | Once its admission is in the log it stops asking, and that round can be slow too | It is not ailing from then on |
 | A deleted log stopped the job | 9 in 6,000 | Peers served no uncommitted entry for a refill | They do, and such entries stay in memory |
 | Too few readable logs after full disks and a blackout | 3 in 10,000 | A refill marked the disk unreadable although it had lost nothing | Only after a loss |
 | A refill never found a live peer | 1 in 10,000 | Two kinds of pull shared one turn, and so each got every other peer | A turn each |
@@ -65,6 +67,22 @@ Rates are from runs of 3,000 to 16,000 seeds, each on the code of that minute.
 One fix of mine made things far worse: 82 failures in 14,000. To stop elections from hiding a stuck daemon I let
 "stuck" outlast the term. After a narrow coordinator all followers are stuck, so none relayed the next term's first
 entry, and they stayed stuck. It now ends with the term, or as soon as the entries come.
+
+## Hiccups alone
+
+One false eviction in 30,000 mixed seeds was too rare to study, and no seed replays after a change. So `--faults` now
+names the kinds to draw. Nine daemons under nothing but brief cuts, quick restarts, stalls, freezes, lying ports and 20% loss, 17 of
+them in about 6 s, had a false eviction in 34 of 8,000 seeds. Nearly all needed an election, and a witness whose count was older than the outage: behind a firewall,
+on an island, or across its own stall.
+
+My first guess was to cap a count whenever a beat did not name its node late. It left a beat of error, needed an exception for new coordinators, and was dropped unmeasured.
+Two other rules together gave 3 in 8,000; I did not measure them apart. Witnesses ping the daemon as well, and no count
+holds for the time before the last coordinator's last beat, unless that beat named the node. Dropping all counts after a long stall mended one traced case, and made no
+difference that shows at this rate.
+
+What is left needs three or more faults at once. The plainest case: a group is cut off, in it are witnesses of a node, and that node's own cut begins or ends within a few
+milliseconds of theirs. They are each other's controls, so to them it is one outage. Trusting no count from before an election would end most of this,
+but a rack that takes the coordinator with it would then need 0.95 s and not 0.65. That figure is reckoned, not measured.
 
 ## Planted bugs need aimed faults
 

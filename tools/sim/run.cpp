@@ -110,7 +110,7 @@ class Run {
       const Daemon& daemon = cluster_.daemon(machine);
       // One that has not heard that a roster change is committed needs the old roster too.
       return !daemon.awake() || !daemon.status().good_standing || is_absent(machine) ||
-             daemon.node().roster().voters() != roster().voters() ||
+             daemon.disk_lost() || daemon.node().roster().voters() != roster().voters() ||
              daemon.node().roster().absent() != roster().absent();
     });
     if (sound.size() < majority || !faults_.roster_settled()) return;
