@@ -24,8 +24,9 @@ term as the faults before it, so it meets whatever they left behind.
 
 **Which overlaps must evict nobody.** The first version let any group be cut off. But when the group is a
 majority, it is the rest who are out, and two such cuts in a row are one long outage for them. The same holds when the
-coordinator is cut off in company. Both are now booked against those nodes. These were the only two cases in which
-the workload gave way and not the detector.
+coordinator is cut off in company, and for an exact half. These are now booked against the rest too, and are the only cases
+in which the hiccups gave way and not the detector. The limits of the last blow gave way twice: for a narrow path, and for
+the few relays of a narrow tree.
 
 ## What the model found in the first design of recovery
 

@@ -70,8 +70,10 @@ void Faults::blink(const Machines& victims, uint64_t times) {
   side.resize(std::min(side.size(), cluster_.voters().size() / 2));
   std::erase_if(side, [&](Machine machine) { return !book(machine, length); });
   if (!side.empty()) later(length, [this, cut = cluster_.isolate(side)] { cluster_.mend(cut); });
-  // Where the coordinator is cut off in company, the rest have an outage of their own.
-  if (side.size() > 1 && std::ranges::count(side, cluster_.coordinator()) != 0) {
+  // The rest have an outage of their own if they are no majority, or the coordinator goes in
+  // company.
+  const bool half = 2 * side.size() == cluster_.voters().size();
+  if (side.size() > 1 && (half || std::ranges::count(side, cluster_.coordinator()) != 0)) {
     for (const Machine machine : cluster_.all_but(side)) {
       booked_until_[machine] = std::max(booked_until_[machine], booked_until_[side.front()]);
     }

@@ -240,7 +240,7 @@ class Run {
       if (!reason) reason = workload_.unfinished();
       return !reason;
     };
-    const bool converged = run_unheld(cluster_.all_but({}), agreed);
+    const bool converged = run_unheld({faults_.draw_stayer()}, agreed);
     require(converged, "no convergence after the heal: {}", reason.value_or(""));
   }
 
