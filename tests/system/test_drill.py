@@ -155,6 +155,26 @@ def test_a_fault_gets_its_victims_replaced(drill, action, keys):
     assert fault["versions"] >= 1 and "rebuilt_ms" in fault
 
 
+def test_a_publish_that_lacks_spares_is_refused_once(drill):
+    publish, = drill.play(1, event(0.2, "publish", set="coupled", count=12))
+    assert publish["outcome"] == "refused" and len(list(drill.records("proposal"))) == 1
+
+
+def test_a_sleeper_is_drawn_as_no_member(drill):
+    _, kill = drill.play(1, event(0.2, "pause_node", nodes=[2], for_s=0.6),
+                         event(0.4, "kill_node", fraction=1.0, set="ocean"))
+    assert kill["victim_nodes"] == "0-1"
+
+
+def test_a_node_that_is_declared_dead_is_logged_so(drill):
+    drill.run(1, event(0.5, "power_off", nodes=[3], declared=True),
+              "[expect]\nmax_versions = 0\n", code=1)
+    kept, = drill.disks.iterdir()
+    log = subprocess.run([BIN / "pset", "log", "--dir", kept / "node0"], capture_output=True,
+                         text=True, check=True)
+    assert "declared dead" in log.stdout
+
+
 def test_a_cut_lasts_its_time_however_long_it_took_to_make(drill):
     drill.play(1, event(0.5, "partition", racks=[1], for_s=0.5))
     *_, cut = (fault for fault in drill.records("fault") if fault.get("kind") == "cut")
@@ -234,7 +254,7 @@ def test_a_missed_expectation_exits_with_1_and_keeps_the_logs(drill):
 @pytest.mark.parametrize("text,cause", [
     (event(0.2, "restart", count=1), "needs 1 victims"),
     (event(0.5, "kill_node", count=1, during="agreement"), "no round began"),
-    (event(0.2, "publish", set="coupled", count=12), "too few members or spares"),
+    (event(0.2, "publish", set="io.0", count=4), "too few members"),
     (event(0.2, "kill_node", cuont=1), "scenario.toml:36: cuont: unknown key")])
 def test_what_cannot_be_played_exits_with_2(drill, text, cause):
     done = drill.run(1, text, code=2)

@@ -294,6 +294,56 @@ TEST_F(AfterQuickDeaths, AServedJobMustCatchUp) {
   EXPECT_THAT(broken(), ElementsAre("catch_up"));
 }
 
+TEST_F(Checker, AScenarioSaysWhoMayBeEvictedWhateverTheTimeouts) {
+  history.job.expect.evict_only_killed = true;
+  EXPECT_THAT(broken(), IsEmpty());
+  history.faults.clear();
+  fault(FaultKind::kCut, {0}, 0.5);
+  EXPECT_THAT(broken(), ElementsAre("false_eviction"));
+  history.job.expect.may_evict_nodes = {0};
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, ADeathIsTimedFromItselfThoughOtherStrikesFollow) {
+  strike(1, Action::kPauseNode, 2.005).victims = {};
+  history.job.expect.agreed_within = std::chrono::milliseconds(28);
+  const Json event = report().json["events"][0];
+  EXPECT_EQ(event["rebuilt_ms"], 25);
+  EXPECT_EQ(event["repaired_ms"], 30);
+  EXPECT_THAT(broken(), ElementsAre("agreed_within_s"));
+}
+
+TEST_F(Checker, CountsElectionsAndRefusalsOnTheMajoritysSide) {
+  history.job.expect.max_elections = history.job.expect.max_refusals = 0;
+  EXPECT_THAT(broken(), IsEmpty());
+  history.samples.push_back({at(10), 9, 2});
+  latest(1, 0, 12).status = PSET_NO_QUORUM;
+  EXPECT_THAT(broken(), ElementsAre("max_elections", "max_refusals"));
+}
+
+TEST_F(Checker, ASurvivorKeepsItsRank) {
+  rewrite(kIo, 2, {3, 5});
+  EXPECT_THAT(broken(), testing::Contains("ranks_kept"));
+}
+
+TEST_F(Checker, NoRankStaysVacantBesideASpare) {
+  rewrite(kOcean, 2, {PSET_VACANT, 2});
+  rewrite(kIo, 2, {PSET_VACANT, 3});
+  rewrite(kCoupled, 2, {PSET_VACANT, 2, 3, 4});
+  EXPECT_THAT(broken(), testing::Contains("spares_used"));
+}
+
+TEST_F(Checker, AMeetingToWhichNobodyBringsAValueGivesTheLastAgreedOne) {
+  for (Call& one : history.calls) {
+    if (one.op == Op::kArrive && one.end > at(2)) one.given = PSET_NO_VALUE;
+  }
+  EXPECT_THAT(broken(), ElementsAre("meeting_minimum"));
+  for (Call& one : history.calls) {
+    if (one.op == Op::kRebuild) one.value = 10;
+  }
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checker, ACutFromAFewExcusesNoEviction) {
   history.faults.clear();
   fault(FaultKind::kCut, {0}, 0.5).others = {1, 2};

@@ -41,6 +41,8 @@ void check_catch_up(const Evidence& evidence, Findings& findings);
 void check_meetings(const Evidence& evidence, Findings& findings);
 // A change is applied at most once, a success shows, and a conflict is real.
 void check_publishes(const Evidence& evidence, Findings& findings);
+// A survivor keeps its rank, and no rank stays vacant beside a spare.
+void check_ranks(const Evidence& evidence, Findings& findings);
 // Nobody is evicted without an excuse.
 void check_evictions(const Evidence& evidence, Findings& findings);
 

@@ -24,6 +24,10 @@ bool is_excused(const Evidence& evidence, const Life& life, Nanos time) {
   // A dead period that ends with this process's own start is its predecessor's.
   const auto death = slot.dead.last_by(time);
   if (death && death->from >= life.asked - evidence.job.skew) return true;
+  if (evidence.job.expect.evict_only_killed) {
+    return std::ranges::count(evidence.job.expect.may_evict_nodes,
+                              evidence.job.node_of(life.slot)) != 0;
+  }
   // Time in which it could not be told does not count.
   Nanos known = time;
   for (const Periods* periods : {&slot.frozen, &node.away}) {

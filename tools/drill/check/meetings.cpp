@@ -109,7 +109,7 @@ class MeetingCheck {
       collected += visit->outcome != nullptr ? 1 : 0;
     }
     if (!complete) return;
-    if (least != first_.value) {
+    if (least == PSET_NO_VALUE ? !is_last_agreed() : least != first_.value) {
       findings_.add("meeting_minimum", "{} gave {}, but the least value was {}", title_,
                     first_.value, least);
     }
@@ -122,6 +122,22 @@ class MeetingCheck {
   }
 
  private:
+  // If nobody brings a value. The last meeting may have held with nobody left alive to record it.
+  [[nodiscard]] bool is_last_agreed() const {
+    const auto own = evidence_.meetings.find(name_);
+    const bool has_earlier =
+        own != evidence_.meetings.begin() && std::prev(own)->first.set == name_.set;
+    const Call* earlier = has_earlier ? std::prev(own)->second.front() : nullptr;
+    if (first_.value == (earlier != nullptr ? earlier->value : PSET_NO_VALUE)) return true;
+    return first_.value != PSET_NO_VALUE &&
+           std::ranges::any_of(
+               evidence_.calls_ended_from(earlier != nullptr ? earlier->end : Nanos{}),
+               [&](const Call& call) {
+                 return call.op == Op::kArrive && call.set == name_.set &&
+                        call.given == first_.value && call.end <= first_.end;
+               });
+  }
+
   // One of the first to leave may have begun a further visit by `decided`, which is not the one.
   [[nodiscard]] const Visit* find_attendance(const Visits& visits, uint32_t id,
                                              Nanos decided) const {

@@ -28,7 +28,10 @@ class Timeline {
   [[nodiscard]] const Slot& slot(uint32_t slot) const { return slots_[slot]; }
   // Whether the slot's process is live and connected for all of that time.
   [[nodiscard]] bool is_connected(uint32_t slot, Nanos from, Nanos until) const;
-  [[nodiscard]] bool has_majority(Nanos time) const { return majority_.covers(time, time); }
+  [[nodiscard]] bool has_majority(Nanos time) const { return has_majority(time, time); }
+  [[nodiscard]] bool has_majority(Nanos from, Nanos until) const {
+    return majority_.covers(from, until);
+  }
 
  private:
   void add_troubles(const Situation& situation, Period period, const std::vector<bool>& connected,

@@ -161,18 +161,21 @@ std::vector<ProposedEdit> Traffic::swaps_for_spares(const pset_view* view, const
 }
 
 void Traffic::publish(Actor& actor, const Order& order, uint32_t tries) {
-  const auto again = [this, &actor, order, tries] {
+  // A conflict on a view that is still the newest is a refusal, and stands.
+  const auto again = [this, &actor, order, tries](uint64_t refused_at = 0) {
     if (tries == kPublishTries) return;
-    errands_.at(now() + kPublishAgainAfter,
-                [this, &actor, order, tries] { publish(actor, order, tries + 1); });
+    errands_.at(now() + kPublishAgainAfter, [this, &actor, order, tries, refused_at] {
+      if (!actor.held() || actor.held()->epoch != refused_at) publish(actor, order, tries + 1);
+    });
   };
   if (!actor.held()) return again();
   Proposal proposal{.epoch = actor.held()->epoch,
                     .occurrence = order.occurrence,
                     .edits = swaps_for_spares(actor.held()->view.get(), order)};
   if (proposal.edits.size() < order.count) return again();
-  errands_.publish(actor, std::move(proposal), [again](const Call& call) {
-    if (call.status == PSET_CONFLICT) again();
+  const uint64_t epoch = proposal.epoch;
+  errands_.publish(actor, std::move(proposal), [again, epoch](const Call& call) {
+    if (call.status == PSET_CONFLICT) again(epoch);
   });
 }
 

@@ -1,6 +1,7 @@
 #include "report/events.hpp"
 
 #include "report/bursts.hpp"
+#include "report/repairs.hpp"
 
 namespace pset::drill {
 namespace {
@@ -75,12 +76,29 @@ void add_publish(const Evidence& evidence, uint32_t occurrence, Json& entry) {
   if (last != nullptr)
     status = last->last != nullptr ? pset_status(last->last->status) : PSET_UNKNOWN;
   entry["victims"] = status == PSET_OK ? last->proposal->edits.size() : 0;
-  const bool impossible =
+  const bool refused =
       status == PSET_CONFLICT || status == PSET_BAD_ARGUMENT || status == PSET_NOT_FOUND;
   entry["outcome"] = status == PSET_OK          ? "published"
-                     : impossible               ? "impossible"
+                     : last == nullptr          ? "impossible"
+                     : refused                  ? "refused"
                      : status == PSET_NO_QUORUM ? "no_quorum"
                                                 : "unknown";
+}
+
+// From each death itself, whatever else strikes meanwhile.
+void add_repairs(const Evidence& evidence, const Repairs& repairs,
+                 const std::vector<const Strike*>& strikes, Json& entry, Findings& findings) {
+  const std::optional<Nanos>& limit = evidence.job.expect.agreed_within;
+  for (const Strike* strike : strikes) {
+    const std::optional<Nanos> end = repairs.end_of(*strike);
+    if (!end) continue;
+    const Nanos taken = *end - strike->time;
+    entry["repaired_ms"] = std::max(entry.value("repaired_ms", 0.0), to_milliseconds(taken));
+    if (limit && taken > *limit && evidence.timeline.has_majority(strike->time, *end)) {
+      findings.add("agreed_within_s", "the death at {} was repaired after {:.3f} s, over {:g} s",
+                   evidence.when(strike->time), to_seconds(taken), to_seconds(*limit));
+    }
+  }
 }
 
 Json describe(const Evidence& evidence, const std::vector<const Strike*>& strikes) {
@@ -125,7 +143,10 @@ Json report_events(const Evidence& evidence, Findings& findings) {
   for (const Strike& strike : evidence.history.strikes)
     strikes[strike.occurrence].push_back(&strike);
   std::map<uint32_t, Json> entries;
-  for (const auto& [occurrence, own] : strikes) entries[occurrence] = describe(evidence, own);
+  const Repairs repairs(evidence);
+  for (const auto& [occurrence, own] : strikes) {
+    add_repairs(evidence, repairs, own, entries[occurrence] = describe(evidence, own), findings);
+  }
 
   const std::vector<Burst> bursts = find_bursts(evidence);
   std::map<uint32_t, size_t> onsets;

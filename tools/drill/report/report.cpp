@@ -62,6 +62,8 @@ Json report_spread(const Json& events) {
   std::map<std::string, std::map<std::string, std::vector<double>>> values;
   std::set<std::pair<std::string, size_t>> bursts;
   for (const Json& event : events) {
+    if (event.contains("repaired_ms"))
+      values[event["do"]]["repaired_ms"].push_back(event["repaired_ms"]);
     if (event.contains("burst") && !bursts.emplace(event["do"], event["burst"]).second) continue;
     for (const char* key : {"view_ms", "rebuilt_ms", "answered_ms", "max_messages"}) {
       if (event.contains(key)) values[event["do"]][key].push_back(event[key]);
@@ -80,6 +82,31 @@ Json report_spread(const Json& events) {
   return spread;
 }
 
+uint32_t count_elections(const History& history) {
+  std::set<uint64_t> terms;
+  for (const Sample& sample : history.samples) {
+    if (sample.term != 0) terms.insert(sample.term);
+  }
+  return std::max<size_t>(terms.size(), 1) - 1;
+}
+
+// Of 'latest', to processes that were on the majority's side throughout the call.
+uint32_t count_refusals(const Evidence& evidence) {
+  uint32_t count = 0;
+  for (const Call& call : evidence.history.calls) {
+    const bool refused = call.op == Op::kLatest && !call.ok() && call.status != PSET_EVICTED;
+    if (refused && evidence.timeline.is_connected(call.slot, call.begin, call.end))
+      count += call.count;
+  }
+  return count;
+}
+
+uint32_t expect_at_most(const char* key, std::optional<uint32_t> most, uint32_t count,
+                        Findings& findings) {
+  if (most && count > *most) findings.add(key, "there were {}, over {}", count, *most);
+  return count;
+}
+
 Json report_violations(const Findings& findings) {
   Json list = Json::array();
   for (const Violation& violation : findings.kept()) {
@@ -95,6 +122,10 @@ Report judge(const History& history) {
   const Job& job = history.job;
   Findings findings = check_promises(evidence);
   Json events = report_events(evidence, findings);
+  const uint32_t elections =
+      expect_at_most("max_elections", job.expect.max_elections, count_elections(history), findings);
+  const uint32_t refusals =
+      expect_at_most("max_refusals", job.expect.max_refusals, count_refusals(evidence), findings);
   const auto impossible = [](const Json& event) {
     return event.value("outcome", "") == "impossible";
   };
@@ -122,6 +153,8 @@ Report judge(const History& history) {
   }
   json["audit"] = report_audit(evidence);
   json["operations"] = count_operations(history);
+  json["elections"] = elections;
+  json["refusals"] = refusals;
   json["violations"] = report_violations(findings);
   json["violation_counts"] = findings.counts();
   json["false_evictions"] =

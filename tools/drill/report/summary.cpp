@@ -15,6 +15,9 @@ std::string row(std::string_view time, std::string_view action, const Json& entr
     notes += fmt::format("  busiest daemon: {} messages", cell(entry, "max_messages"));
   }
   if (entry.value("refused", 0) > 0) notes += fmt::format("  {} refused", cell(entry, "refused"));
+  if (entry.value("repaired_ms", 0.0) > entry.value("rebuilt_ms", 0.0) + 1) {
+    notes += fmt::format("  {} ms from the death", cell(entry, "repaired_ms"));
+  }
   if (entry.contains("held_ms")) notes += fmt::format("  held {} ms", cell(entry, "held_ms"));
   if (entry.value("outcome", "published") != "published") {
     notes += "  " + entry["outcome"].get<std::string>();
@@ -69,7 +72,7 @@ std::string verdict(const Json& report) {
   if (const Json missed = report.value("missed_events", Json::array()); !missed.empty()) {
     text += fmt::format("MISSED: no machine made the occurrences {} happen\n", missed.dump());
   } else if (count == 0 && !report["passed"].get<bool>()) {
-    return "FAILED: a publish could not be made to happen: it found too few members or spares\n";
+    return "FAILED: a publish could not be made to happen: it found too few members\n";
   }
   return text + fmt::format("{}: {} operations checked, {} violations, {} false evictions\n",
                             report["passed"].get<bool>() ? "PASSED" : "FAILED",

@@ -22,6 +22,7 @@ struct Drop {
   Addresses from;
   Addresses to;
   double probability = 1;
+  uint16_t port = 0;  // only TCP to this one, unless it is 0
 };
 
 // On a network that others use too, drops touch only TCP to `address`, from or to these ports.

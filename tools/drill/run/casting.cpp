@@ -24,6 +24,7 @@ Result<std::optional<std::vector<uint32_t>>> CastingBySight::choose(uint32_t occ
     if (slots.empty()) return fail(PSET_NOT_FOUND, "no process is in the job");
     return std::vector{Random(plan_.scenario.seed).stream("publisher", occurrence).pick(slots)};
   }
+  std::ignore = survey_.connected_nodes();
   return draw_victims(plan_, occurrence, survey_);
 }
 

@@ -50,7 +50,8 @@ Cluster::Cluster(const Plan& plan, const Folders& folders, Board& board, FaultLo
       folders_(folders),
       board_(board),
       faults_(faults),
-      preload_(std::ranges::any_of(plan.scenario.events, touches_disks)) {
+      preload_(std::ranges::any_of(plan.scenario.events, touches_disks)),
+      booted_(plan.scenario.all_nodes(), now()) {
   write_job_files(plan, folders.disks);
   for (uint32_t node = 0; node < plan.scenario.all_nodes(); ++node) {
     daemons_.push_back(std::make_shared<Child>(Child{node}));
@@ -70,15 +71,16 @@ Cluster::Cluster(const Plan& plan, const Folders& folders, Board& board, FaultLo
 }
 
 pid_t Cluster::launch_daemon(uint32_t node) const {
-  std::filesystem::create_directory(folders_.node(node));
   Command command{
       {program_folder() / "psetd", "--dir", folders_.node(node), "--listen",
        to_string(plan_.site.address(node)), "--hosts-file", folders_.disks / "hosts", "--key",
        folders_.key, "--name", fmt::format("node{}", node), "--rack", rack_name(plan_, node)},
-      folders_.daemon_log(node)};
+      folders_.daemon_log(node),
+      {boot_variable(node)}};
   if (preload_) {
     const char* options = std::getenv("ASAN_OPTIONS");
     command.environment = {
+        boot_variable(node),
         fmt::format("LD_PRELOAD={}", (program_folder() / "pset-drill-disk.so").string()),
         fmt::format("{}={}", kControlsVariable, folders_.disk_controls().string()),
         fmt::format("{}={}", kNodeVariable, node),
@@ -129,7 +131,7 @@ void Cluster::start_hosts(const std::vector<uint32_t>& nodes, pset_role role) {
           folders_.journals() / std::to_string(number), folders_.node(host.node),
           role == PSET_ROLE_SPARE ? "spare" : "layout", format_ranges(to_runs(host.slots))},
          folders_.host_log(),
-         {},
+         {boot_variable(host.node)},
          {kDoorbell}});
   });
 }
@@ -137,13 +139,26 @@ void Cluster::start_hosts(const std::vector<uint32_t>& nodes, pset_role role) {
 void Cluster::init_job() const {
   const auto milliseconds = [](Nanos time) { return fmt::format("{}ms", time.count() / 1000000); };
   const ClusterSpec& cluster = plan_.scenario.cluster;
-  // A short node timeout needs an election timeout to match.
-  const Nanos election = std::min<Nanos>(Settings().election_timeout, cluster.node_timeout / 2);
   run_to_end({{program_folder() / "pset", "init", "--dir", folders_.node(0), "--layout",
                folders_.disks / "layout.toml", "--node-timeout", milliseconds(cluster.node_timeout),
-               "--process-timeout", milliseconds(cluster.process_timeout), "--election-timeout",
-               milliseconds(election)},
+               "--process-timeout", milliseconds(cluster.process_timeout)},
               folders_.logs() / "init.log"});
+}
+
+void Cluster::declare_dead(const std::vector<uint32_t>& nodes) const {
+  Command command{
+      {program_folder() / "pset", "dead", "--dir", folders_.node(running_nodes().at(0))},
+      folders_.logs() / "dead.log"};
+  for (const uint32_t node : nodes) command.arguments.push_back(std::to_string(node));
+  run_to_end(command);
+}
+
+void Cluster::reboot(const std::vector<uint32_t>& nodes) {
+  for (const uint32_t node : nodes) booted_[node] = now();
+}
+
+std::string Cluster::boot_variable(uint32_t node) const {
+  return fmt::format("PSET_BOOT_ID={}.{}", node, booted_[node].count());
 }
 
 void Cluster::show(const Child& host) {
@@ -172,7 +187,9 @@ Nanos Cluster::kill(const Children& children, std::optional<Nanos> since) {
   return put_down(children, SIGKILL, since.value_or(now()));
 }
 
-Nanos Cluster::unplug(const Children& children) { return put_down(children, SIGSTOP, now()); }
+Nanos Cluster::unplug(const Children& children, Nanos since) {
+  return put_down(children, SIGSTOP, since);
+}
 
 Nanos Cluster::put_down(const Children& children, int signal, Nanos from) {
   const Nanos last = signal_all(children, signal);

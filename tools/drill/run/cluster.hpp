@@ -39,12 +39,16 @@ class Cluster {
   // Likewise their hosts. Processes take their rank in the layout only at the first start.
   void start_hosts(const std::vector<uint32_t>& nodes, pset_role role);
   void init_job() const;
+  // As an operator, through a daemon that runs.
+  void declare_dead(const std::vector<uint32_t>& nodes) const;
+  // What starts on these nodes from now on has a new boot id.
+  void reboot(const std::vector<uint32_t>& nodes);
 
   // ---- Faults. Each signals the children in their order, and returns when the last was hit. ----
   // `since` is when they fell silent, if that was earlier.
   Nanos kill(const Children& children, std::optional<Nanos> since = {});
   // Stops them for good and records them as dead. Their sockets stay open, so peers get no reset.
-  Nanos unplug(const Children& children);
+  Nanos unplug(const Children& children, Nanos since);
   Nanos freeze(const Children& children);
   Nanos thaw(const Children& children);
   // Stops them without a record, for a kill that follows.
@@ -73,6 +77,7 @@ class Cluster {
  private:
   void start(const Children& before, const std::function<pid_t(const Child&, size_t)>& launch);
   [[nodiscard]] pid_t launch_daemon(uint32_t node) const;
+  [[nodiscard]] std::string boot_variable(uint32_t node) const;
   void record(Child& child, FaultKind of_daemon, FaultKind of_host, Moment moment);
   Nanos put_down(const Children& children, int signal, Nanos from);
   void mark_dead(Child& child, Moment moment);
@@ -87,6 +92,7 @@ class Cluster {
   Children host_by_slot_;
   std::map<pid_t, ChildPointer> by_pid_;
   size_t started_ = 0;
+  std::vector<Nanos> booted_;  // by node
 };
 
 }  // namespace pset::drill

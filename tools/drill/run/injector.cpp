@@ -63,7 +63,7 @@ Injector::Hit Injector::hit(const Event& event, const Nodes& victims, const Node
     case Action::kKillNode:
       return {cluster_.kill(cluster_.everything_on(victims))};
     case Action::kPowerOff:
-      return {power_off(victims)};
+      return {power_off(event, victims)};
     case Action::kPauseNode:
       return pause(cluster_.everything_on(victims));
     case Action::kRestart:
@@ -88,15 +88,17 @@ Injector::Hit Injector::pause(const Children& children) {
 
 // Stopping them first makes the silence begin at a known instant, however long nft takes. The cut
 // then keeps the kernel's goodbyes from getting out.
-Nanos Injector::power_off(const Nodes& nodes) {
+Nanos Injector::power_off(const Event& event, const Nodes& nodes) {
   const Children children = cluster_.everything_on(nodes);
-  // Nodes that share an address can't be cut off one by one.
-  if (plan_.site.is_spread()) return cluster_.unplug(children);
   const Nanos from = now();
   const Nanos last = Cluster::silence(children);
-  unpowered_.insert(nodes.begin(), nodes.end());
+  const Nodes own = cluster_.own(nodes);
+  unpowered_.insert(own.begin(), own.end());
   enforce();
-  cluster_.kill(children, from);
+  // Where nodes share an address only its port is cut off, so the links that it dialled must stay.
+  plan_.site.is_spread() ? cluster_.unplug(children, from) : cluster_.kill(children, from);
+  cluster_.reboot(own);
+  if (event.declared && !own.empty()) cluster_.declare_dead(own);
   return last;
 }
 
@@ -112,7 +114,8 @@ void Injector::copy_disks() const {
 
 void Injector::prepare_disk(uint32_t node, Disk disk) const {
   const std::filesystem::path log = folders_.node(node) / "log";
-  if (disk == Disk::kEmpty || disk == Disk::kOld) std::filesystem::remove(log);
+  if (disk == Disk::kEmpty) std::filesystem::remove_all(folders_.node(node));
+  if (disk == Disk::kOld) std::filesystem::remove(log);
   // A node that joined later had no disk at the start.
   if (disk == Disk::kOld && node < plan_.scenario.cluster.first_nodes()) {
     std::filesystem::copy_file(old_copy(folders_, node), log);
@@ -203,7 +206,9 @@ Injector::Hit Injector::declare(const std::vector<Fault>& faults, Nanos slack) {
 }
 
 void Injector::remove_cuts() {
-  const auto cuts = [](const Event& event) { return event.cuts_network() && !event.outside; };
+  const auto cuts = [](const Event& event) {
+    return (event.cuts_network() || event.action == Action::kPowerOff) && !event.outside;
+  };
   if (std::ranges::any_of(plan_.scenario.events, cuts)) firewall_.clear();
 }
 
@@ -217,7 +222,12 @@ Nanos Injector::lift(const std::vector<uint64_t>& ids) {
 Moment Injector::enforce() {
   const Nanos from = now();
   std::vector<Drop> drops;
-  add_all_traffic(addresses_of(plan_.site, unpowered_), 1, drops);
+  if (plan_.site.is_spread()) {
+    for (const uint32_t node : unpowered_)
+      drops.push_back({.port = port_of(plan_.site.address(node))});
+  } else {
+    add_all_traffic(addresses_of(plan_.site, unpowered_), 1, drops);
+  }
   std::vector<int64_t> delays(plan_.scenario.all_nodes());
   std::vector<bool> full(delays.size());
   bool busy = false;

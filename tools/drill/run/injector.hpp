@@ -36,7 +36,7 @@ class Injector {
   using Nodes = std::vector<uint32_t>;
 
   Hit pause(const Children& children);
-  Nanos power_off(const Nodes& nodes);
+  Nanos power_off(const Event& event, const Nodes& nodes);
   Nanos restart(const Event& event, const Nodes& nodes);
   Nanos start(const Nodes& daemons, const Nodes& hosts);
   void prepare_disk(uint32_t node, Disk disk) const;

@@ -30,7 +30,12 @@ bool Survey::applies(Action action, uint32_t target) const {
   }
 }
 
-bool Survey::is_member(uint32_t slot, uint32_t set) const { return board_.is_member(slot, set); }
+// One that is frozen or cut off can't tell the board that it has been evicted.
+bool Survey::is_member(uint32_t slot, uint32_t set) const {
+  const Child& host = cluster_.host_of(slot);
+  const bool informed = host.running() && std::ranges::binary_search(connected_, host.node);
+  return board_.is_member(slot, set) && (informed || !host.alive);
+}
 
 bool Survey::is_relay(uint32_t node) const { return std::ranges::binary_search(relays_, node); }
 

@@ -21,6 +21,7 @@ class Survey : public Knowledge {
         disks_(disks) {}
 
   [[nodiscard]] bool applies(Action action, uint32_t target) const override;
+  // As of the last connected_nodes().
   [[nodiscard]] bool is_member(uint32_t slot, uint32_t set) const override;
   // As of the last find_relays().
   [[nodiscard]] bool is_relay(uint32_t node) const override;

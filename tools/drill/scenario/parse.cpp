@@ -112,11 +112,17 @@ Load parse_load(const Section& section, const Scenario& scenario) {
   return load;
 }
 
-Expectations parse_expectations(const Section& section) {
-  section.allow({"max_versions", "max_rounds", "agreed_within_s"}, "[expect]");
+Expectations parse_expectations(const Section& section, const Scenario& scenario) {
+  section.allow({"max_versions", "max_rounds", "agreed_within_s", "max_elections", "max_refusals",
+                 "evict_only_killed", "may_evict_nodes"},
+                "[expect]");
   return {section.integer("max_versions", 0, UINT32_MAX),
           section.integer("max_rounds", 0, UINT32_MAX),
-          section.seconds("agreed_within_s", 0, kLongestRunSeconds)};
+          section.seconds("agreed_within_s", 0, kLongestRunSeconds),
+          section.integer("max_elections", 0, UINT32_MAX),
+          section.integer("max_refusals", 0, UINT32_MAX),
+          section.flag("evict_only_killed").value_or(section.has("may_evict_nodes")),
+          section.integers("may_evict_nodes", scenario.all_nodes() - 1)};
 }
 
 Scenario parse_document(const Section& top, const std::string& file) {
@@ -138,7 +144,8 @@ Scenario parse_document(const Section& top, const std::string& file) {
     scenario.loads.push_back(parse_load(section, scenario));
   }
   parse_events(top.tables("event"), scenario);
-  if (const auto expect = top.table("expect")) scenario.expect = parse_expectations(*expect);
+  if (const auto expect = top.table("expect"))
+    scenario.expect = parse_expectations(*expect, scenario);
   return scenario;
 }
 

@@ -16,6 +16,8 @@ Section::Words own_keys(Action action) {
     case Action::kPauseProcess:
     case Action::kPauseNode:
       return {"for_s"};
+    case Action::kPowerOff:
+      return {"declared"};
     case Action::kRestart:
       return {"disk"};
     case Action::kPartition:
@@ -141,6 +143,9 @@ Event parse_event(const Section& section, const Scenario& scenario) {
     case Action::kPauseProcess:
     case Action::kPauseNode:
       section.require({"for_s"});
+      break;
+    case Action::kPowerOff:
+      event.declared = section.flag("declared").value_or(false);
       break;
     case Action::kRestart:
       event.disk = Disk(section.choice("disk", {"intact", "empty", "old", "torn"}).value_or(0));

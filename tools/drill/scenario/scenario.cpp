@@ -38,6 +38,7 @@ Scenario scaled(Scenario scenario, uint32_t nodes) {
                                          std::min(before.spare_nodes, kLeastSpareNodes));
   for (SetSpec& set : scenario.sets) set.sample = std::min(set.sample, after.working_processes());
   for (Load& load : scenario.loads) load.rate_per_s *= factor;
+  wrap(scenario.expect.may_evict_nodes, before.first_nodes(), after.first_nodes());
   for (Event& event : scenario.events) {
     wrap(event.from_nodes, before.first_nodes(), after.first_nodes());
     if (event.victims.kind == Selector::Kind::kRacks) {

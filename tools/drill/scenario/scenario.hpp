@@ -122,6 +122,7 @@ struct Event {
 
   Selector victims;
   Disk disk = Disk::kIntact;               // restart
+  bool declared = false;                   // power_off
   Direction direction = Direction::kBoth;  // partition
   std::vector<uint32_t> from_nodes;        // partition; empty means all the others
   Limp limp;                               // degrade
@@ -137,7 +138,14 @@ struct Expectations {
   std::optional<uint32_t> max_versions;
   std::optional<uint32_t> max_rounds;
   std::optional<Nanos> agreed_within;
-  PSET_FIELDS(max_versions, max_rounds, agreed_within)
+  std::optional<uint32_t> max_elections;
+  std::optional<uint32_t> max_refusals;
+  // Whatever the timeouts, only killed processes may be evicted, and those of `may_evict_nodes`.
+  bool evict_only_killed = false;
+  std::vector<uint32_t> may_evict_nodes;
+
+  PSET_FIELDS(max_versions, max_rounds, agreed_within, max_elections, max_refusals,
+              evict_only_killed, may_evict_nodes)
 };
 
 struct Scenario {

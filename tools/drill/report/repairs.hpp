@@ -1,0 +1,28 @@
+// When each death had been repaired, apart from the bursts that it may be part of.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "check/evidence.hpp"
+
+namespace pset::drill {
+
+class Repairs {
+ public:
+  explicit Repairs(const Evidence& evidence);
+
+  // When the slowest connected member had met on lists without the strike's victims. If a rank then
+  // stayed vacant or no meeting was due, when those lists were first seen. Nothing if the strike
+  // killed no member, or its repair never came.
+  [[nodiscard]] std::optional<Nanos> end_of(const Strike& strike) const;
+
+ private:
+  [[nodiscard]] uint64_t removing_epoch(uint32_t slot, Nanos death) const;
+  [[nodiscard]] Nanos rebuilt(uint32_t set, uint64_t epoch) const;
+
+  const Evidence& evidence_;
+  std::multimap<uint32_t, const Removal*> removals_;  // by slot
+};
+
+}  // namespace pset::drill
