@@ -19,7 +19,8 @@ void Petitions::pursue(const PetitionPointer& petition, ProcessId author) {
   }
   if (petition->exposures == 0) petition->request.author = author;
   ++petition->callers;
-  petition->refused = petition->underway = false;
+  petition->refused = false;
+  petition->underway &= petition->at_desk;  // the desk says it once for each attempt
   if (!petition->outcome) unsent_.push_back(petition);
 }
 
@@ -46,6 +47,7 @@ void Petitions::refuse(const Refused& refused) {
   const PetitionPointer petition = find_unsettled(refused.request);
   if (!petition || petition->attempt != refused.attempt) return;
   petition->refused = std::exchange(petition->at_desk, false);
+  petition->busy = refused.busy;
   if (!refused.sent) --petition->exposures;
 }
 

@@ -22,6 +22,7 @@ struct Petition {
   uint32_t exposures = 0;  // attempts that may have reached a coordinator
   bool at_desk = false;
   bool refused = false;   // the last attempt found no majority
+  bool busy = false;      // or rather, too many changes before it
   bool underway = false;  // a majority has answered since the last call began
 };
 using PetitionPointer = std::shared_ptr<Petition>;

@@ -119,8 +119,10 @@ struct Outlook {
       return Answer{petition.outcome->error().status, petition.outcome->error().message};
     }
     if (!petition.refused) return std::nullopt;
-    if (petition.exposures > 0) return unknown_fate("no majority of the daemons is in reach");
-    return refusal(PSET_NO_QUORUM, "no majority of the daemons is in reach; nothing was sent");
+    const std::string why = petition.busy ? "too many changes wait on this node"
+                                          : "no majority of the daemons is in reach";
+    if (petition.exposures > 0) return unknown_fate(why);
+    return refusal(PSET_NO_QUORUM, "{}; nothing was sent", why);
   }
 
   [[nodiscard]] static Answer met(const Visit& visit) {
