@@ -38,6 +38,13 @@ def pause_daemons(job: Injector) -> None:
         time.sleep(job.random.uniform(3, 4.3))
 
 
+def pause_nodes(job: Injector) -> None:
+    """Their processes too, for less than the process timeout. The pause is no cause of eviction."""
+    nodes = job.minority()
+    with job.frozen(nodes, job.clients_on(nodes), kind="suspended"):
+        time.sleep(3)
+
+
 def suspend_the_job(job: Injector) -> None:
     """For longer than every timeout. One node resumes late. The pause is no cause of eviction."""
     late = job.pick(1)
@@ -131,6 +138,6 @@ def lose_a_node(job: Injector) -> None:
     job.cluster.start_client("member", nodes[0])
 
 
-EPISODES = [hiccups, brief_outages, pause_daemons, suspend_the_job, packet_loss, full_disks,
-            deleted_logs, declare_dead, another_job_on_a_node]
+EPISODES = [hiccups, brief_outages, pause_daemons, pause_nodes, suspend_the_job, packet_loss,
+            full_disks, deleted_logs, declare_dead, another_job_on_a_node]
 UNDER_THE_LAUNCHER = [kill_a_rank, lose_a_node]
