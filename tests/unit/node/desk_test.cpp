@@ -230,6 +230,16 @@ TEST_F(DeskTest, RefusesChangesOnceTooManyWaitAndSendsOnlyAWindowOfThem) {
   EXPECT_FALSE(is_live(2));
 }
 
+TEST_F(DeskTest, SendsAnAttachAgainThatWasDroppedWithItsNode) {
+  Bitmap self;
+  self.set(NodeId(0));
+  say(kFirst, attach(2));
+  say(kFirst, Submit{{.id = RequestId(8), .action = DeclareDead{self}}});
+  run(500ms);
+  EXPECT_FALSE(is_live(1));
+  EXPECT_TRUE(is_live(3));
+}
+
 TEST_F(DeskTest, RepeatsAnArrivalThatWasLost) {
   const SetName set{"a", Version(1)};
   cut_off();
