@@ -9,8 +9,10 @@ namespace {
 // The job rests for so many times what it was kept busy, so bulk has a third of the time.
 constexpr int kRests = 2;
 // Whatever else keeps the job busy, bulk goes on.
-constexpr Duration kLongestRest = std::chrono::milliseconds(500);
-constexpr uint32_t kFewestEpochs = 16;
+constexpr Duration kLongestRest = std::chrono::seconds(1);
+constexpr uint32_t kFewestEpochs = 8;
+// In about so many beats, a delay that never goes away comes to count as usual.
+constexpr int kBeatsToAccustom = 32;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ void Scheduler::end_round(Time now, bool crowded) {
   if (began == kNever) return;
   crowded_ = crowded;
   ended_ = now;
-  rested_at_ = std::max(rested_at_, now + kRests * (now - began));
+  rested_at_ = std::max(rested_at_, now + std::min(kRests * (now - began), kLongestRest / 2));
 }
 
 void Scheduler::make_way(Time now) {
@@ -37,12 +39,13 @@ void Scheduler::count(Time now, Time started, uint32_t answering, uint32_t expec
   if (started <= answered_ || answering < expected * 7 / 8) return;
   answered_ = started;
   unanswered_since_ = kNever;
-  const Duration lag = now - started;
+  const Duration time = now - started;
+  usual_ = time < usual_ ? time : usual_ + (time - usual_) / kBeatsToAccustom;
+  const Duration lag = time - usual_;
   rested_at_ = std::max(rested_at_, now + std::min(kRests * lag, kLongestRest));
   // A repair may have to wait until the job has taken in one round, so that must not take long.
   const bool behind = lag > settings_.beat_interval() / 2;
-  epochs_ = std::clamp(behind ? epochs_ / 2 : epochs_ + 1, kFewestEpochs,
-                       kMaxEpochsPerBatch);
+  epochs_ = std::clamp(behind ? epochs_ / 2 : epochs_ + 1, kFewestEpochs, kMaxEpochsPerBatch);
 }
 
 }  // namespace pset

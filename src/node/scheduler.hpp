@@ -39,7 +39,8 @@ class Scheduler {
   Time rested_at_{};
   bool crowded_ = false;
   Time unanswered_since_ = kNever;
-  Time answered_{};  // the newest beat that has been
+  Time answered_{};                   // the newest beat that has been
+  Duration usual_ = Duration::max();  // for a beat to be answered, when the job is at rest
   uint32_t epochs_ = kMaxEpochsPerBatch;
 };
 
