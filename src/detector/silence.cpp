@@ -87,12 +87,12 @@ void Silence::update(Time now, NodeId node, Duration step, bool backed) {
   };
   if (backed || heard_well_.test(node)) count(watch.unwell, heard_well_);
   // One that was away has had no chance to catch up, or to be admitted.
-  if (heard_.test(node) && watch.silent >= settings_.node_timeout) watch.unwell = {};
+  if (heard_.test(node) && watch.silent >= settings_.ride_through()) watch.unwell = {};
   count(watch.silent, heard_);
   count(watch.out_of_standing, heard_standing_);
   if (heard_.test(node)) watch.asked_at = now;
 
-  if (watch.silent >= settings_.node_timeout) away_.set(node);
+  if (watch.silent >= settings_.ride_through()) away_.set(node);
   if (watch.unwell >= patience_.for_daemon()) broken_.set(node);
   if (watch.silent + settings_.beat_interval() / 2 > patience_.for_reply() || broken_.test(node)) {
     late_.set(node);

@@ -71,7 +71,7 @@ class Silence {
   Bitmap heard_standing_;
   Bitmap first_quorum_;
   Bitmap late_;
-  Bitmap away_;  // silent for a node timeout
+  Bitmap away_;  // silent for the ride-through
   Bitmap broken_;
   Bitmap standing_;
   Bitmap missing_;
