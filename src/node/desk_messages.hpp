@@ -59,7 +59,8 @@ struct Submit {
   Request request;
   uint32_t attempt = 0;
   bool exposed = false;  // an earlier attempt may have reached a coordinator
-  PSET_FIELDS(request, attempt, exposed)
+  Duration timeout{};    // its caller's; 0 if there is none
+  PSET_FIELDS(request, attempt, exposed, timeout)
 };
 
 // Nobody waits for the request any more.
