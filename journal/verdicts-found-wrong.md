@@ -14,7 +14,7 @@ eviction in a seed that had any cut, so it could not judge that promise at all.
 | --- | --- |
 | Recover only when no disk is lost | Any majority is then safe, so no safety rule of recovery is tested |
 | Recover only on a calm network | Leaves out late and partial words, which is what the old bug was |
-| Read the Vouch wave, and end the seed if it breaks the bound (chosen) | About 1.5% of seeds end early. It was 2.8% while a Vouch could list a minority |
+| Read the Vouch wave, and end the seed if it breaks the bound (chosen) | About 2% of seeds end early |
 
 **How to check that the dead go.** The healed phase restarts every daemon, and a restarted daemon reports
 its own dead, so that phase hides a broken detector. A clock for each dead member that runs "while the job works" would
@@ -46,7 +46,7 @@ and five seats.
 
 ## What the random runs found in the new detector and the voteless log
 
-Rates are from runs of 3,000 to 16,000 seeds, each on the code of that minute.
+Rates are from runs of 3,000 to 50,000 seeds, each on the code of that minute.
 
 | Bug | Seeds | Cause | Fix |
 | --- | --- | --- | --- |
@@ -61,6 +61,7 @@ Rates are from runs of 3,000 to 16,000 seeds, each on the code of that minute.
 | A narrow coordinator won every election | 1 in 14,000 | Entries that reach nobody make its log the best | With uncommitted entries it waits longer |
 | A narrow node stayed for as long as its ranks made calls | 1 in 30,000 | Each request counted as a sign of health | It shows only that the node is alive |
 | False eviction of a restarted daemon, again | 2 in 8,000 of hiccups alone | Once its admission is in the log it stops asking, and that round can be slow too | It is not ailing from then on |
+| False eviction of a host that came late | 3 in 50,000 | Its silence and its catching up added to one process timeout. Requests had hidden that, as signs of health | After a silence of a ride-through it starts afresh |
 | A deleted log stopped the job | 9 in 6,000 | Peers served no uncommitted entry for a refill | They do, and such entries stay in memory |
 | Too few readable logs after full disks and a blackout | 3 in 10,000 | A refill marked the disk unreadable although it had lost nothing | Only after a loss |
 | A refill never found a live peer | 1 in 10,000 | Two kinds of pull shared one turn, and so each got every other peer | A turn each |
