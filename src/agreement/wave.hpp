@@ -63,8 +63,9 @@ struct Bulletin {
   uint32_t shift = 0;  // which of its candidates now observe each late daemon
   Delays delays;
   std::vector<Lapse> lapses;  // for its successor
+  Duration backlog{};         // about how long a new change would wait behind others
 
-  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses)
+  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

@@ -112,7 +112,8 @@ void Client::pursue(OpenCall& open, const PetitionPointer& petition) {
     if (open.immediate) return;
   }
   open.petition = petition;
-  petitions_.pursue(petition, attachment.id);
+  petitions_.pursue(petition, attachment.id,
+                    open.deadline == kNever ? Duration() : open.deadline - open.started);
 }
 
 void Client::advance(Time now, OpenCall& open) {

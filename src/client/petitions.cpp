@@ -6,7 +6,7 @@
 
 namespace pset {
 
-void Petitions::pursue(const PetitionPointer& petition, ProcessId author) {
+void Petitions::pursue(const PetitionPointer& petition, ProcessId author, Duration timeout) {
   const bool failed = petition->outcome && !*petition->outcome;
   if (petition->request.id == RequestId() || (failed && petition->callers == 0)) {
     *petition = Petition(std::move(petition->request.action));
@@ -19,6 +19,7 @@ void Petitions::pursue(const PetitionPointer& petition, ProcessId author) {
   }
   if (petition->exposures == 0) petition->request.author = author;
   ++petition->callers;
+  petition->timeout = timeout;
   petition->refused = false;
   petition->underway &= petition->at_desk;  // the desk says it once for each attempt
   if (!petition->outcome) unsent_.push_back(petition);
@@ -70,7 +71,8 @@ void Petitions::flush(Index index, std::vector<ToDesk>& out) {
     const PetitionPointer petition = unsent.lock();
     if (!petition || petition->outcome || std::exchange(petition->at_desk, true)) continue;
     petition->request.base = index;
-    out.emplace_back(Submit{petition->request, ++petition->attempt, petition->exposures++ > 0});
+    out.emplace_back(Submit{petition->request, ++petition->attempt, petition->exposures++ > 0,
+                            petition->timeout});
   }
   unsent_.clear();
 }

@@ -17,6 +17,7 @@ struct Petition {
 
   Request request;
   std::optional<Result<>> outcome;  // as the log shows it
+  Duration timeout{};               // of the last call; 0 if it has none
   uint32_t callers = 0;
   uint32_t attempt = 0;
   uint32_t exposures = 0;  // attempts that may have reached a coordinator
@@ -32,7 +33,7 @@ class Petitions {
   explicit Petitions(uint64_t seed) : seed_(seed) {}
 
   // A call begins to wait for the outcome. A petition that failed for certain starts afresh.
-  void pursue(const PetitionPointer& petition, ProcessId author);
+  void pursue(const PetitionPointer& petition, ProcessId author, Duration timeout = {});
   void abandon(Petition& petition);
 
   void settle(RequestId request, const Result<>& outcome);

@@ -119,7 +119,7 @@ struct Outlook {
       return Answer{petition.outcome->error().status, petition.outcome->error().message};
     }
     if (!petition.refused) return std::nullopt;
-    const std::string why = petition.busy ? "too many changes wait on this node"
+    const std::string why = petition.busy ? "too many other changes are waiting"
                                           : "no majority of the daemons is in reach";
     if (petition.exposures > 0) return unknown_fate(why);
     return refusal(PSET_NO_QUORUM, "{}; nothing was sent", why);
