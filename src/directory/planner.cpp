@@ -434,6 +434,8 @@ bool Planner::has_deaths() const { return !state_->deaths.empty(); }
 
 bool Planner::has_bulk() const { return state_->has_bulk(); }
 
+size_t Planner::waiting_changes() const { return state_->inbox.size(Urgency::kChange); }
+
 std::vector<StuckMeeting> Planner::stuck_meetings(Time now) const {
   return state_->meetings.stuck(now);
 }

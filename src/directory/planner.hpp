@@ -50,6 +50,7 @@ class Planner {
   [[nodiscard]] bool has_deaths() const;
   // Whether attaches, leaves or users' changes wait.
   [[nodiscard]] bool has_bulk() const;
+  [[nodiscard]] size_t waiting_changes() const;
 
   // The few oldest meetings that have been open for over 200 ms.
   [[nodiscard]] std::vector<StuckMeeting> stuck_meetings(Time now) const;

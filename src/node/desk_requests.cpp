@@ -6,6 +6,9 @@ namespace pset {
 namespace {
 
 constexpr int kProbesInAPatience = 5;
+// A publish may spend one part in so many of its timeout behind others. A queue as long as the
+// timeout would leave every caller in doubt, and outlast the overload by as long.
+constexpr int kBacklogsInATimeout = 8;
 
 template <class Visit>
 void for_each_settled(const Batch& batch, Visit visit) {
@@ -40,7 +43,7 @@ Label place_in_order(const Request& request) {
 void DeskRequests::submit(Time now, ConnectionId from, Submit submit, DeskReplies& replies) {
   const RequestId id = submit.request.id;
   withdraw(id);
-  if (urgency_of(submit.request) == Urgency::kChange && pending_bytes_ >= kMostBytes) {
+  if (is_too_much(submit)) {
     return replies.push_back({from, Refused{id, submit.attempt, false, true}});
   }
   pending_bytes_ += sizeof(Pending) + weight_of(submit.request);
@@ -50,6 +53,14 @@ void DeskRequests::submit(Time now, ConnectionId from, Submit submit, DeskReplie
                                .since = now,
                                .read_through = read_through,
                                .came_at = seen_});
+}
+
+bool DeskRequests::is_too_much(const Submit& submit) const {
+  if (urgency_of(submit.request) != Urgency::kChange) return false;
+  const bool hurried =
+      submit.timeout > Duration() && std::holds_alternative<Publish>(submit.request.action);
+  return pending_bytes_ >= kMostBytes ||
+         (hurried && node_.backlog() > submit.timeout / kBacklogsInATimeout);
 }
 
 void DeskRequests::withdraw(RequestId request) {

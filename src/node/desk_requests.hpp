@@ -58,6 +58,7 @@ class DeskRequests {
 
   [[nodiscard]] bool is_settled(Pending& pending);
   Pendings::iterator erase(Pendings::iterator item);
+  [[nodiscard]] bool is_too_much(const Submit& submit) const;
   [[nodiscard]] bool is_due(const Pending& pending) const;
   void send(Time now, Pending& pending);
   [[nodiscard]] Time probe_time(const Pending& pending) const;

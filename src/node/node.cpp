@@ -115,6 +115,10 @@ bool Node::in_touch(Time now) const { return machine_->in_touch(now); }
 
 const std::vector<StuckMeeting>& Node::stuck_meetings() const { return machine_->bulletin_.stuck; }
 
+Duration Node::backlog() const {
+  return machine_->in_touch() ? machine_->bulletin_.backlog : Duration();
+}
+
 NodeStatus Node::status(Time now) const { return machine_->status(now); }
 
 }  // namespace pset

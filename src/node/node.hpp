@@ -144,6 +144,8 @@ class Node {
   // Whether a coordinator that has a quorum was heard lately. Advice only.
   [[nodiscard]] bool in_touch(Time now) const;
   [[nodiscard]] const std::vector<StuckMeeting>& stuck_meetings() const;
+  // About how long a new change would wait behind others, as the coordinator last said.
+  [[nodiscard]] Duration backlog() const;
   [[nodiscard]] NodeStatus status(Time now) const;
 
  private:

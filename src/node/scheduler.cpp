@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "agreement/patience.hpp"
+
 namespace pset {
 namespace {
 
@@ -20,6 +22,20 @@ constexpr int kBeatsToAccustom = 32;
 Time Scheduler::turn() const {
   if (!crowded_) return {};
   return std::min(unanswered_since_ == kNever ? rested_at_ : kNever, ended_ + kLongestRest);
+}
+
+Duration Scheduler::backlog(Time now, size_t changes) const {
+  if (capacity_ == 0 || now >= full_at_ + Delay::kRemembered) return {};
+  return cycle_ * static_cast<int64_t>(changes / capacity_);
+}
+
+void Scheduler::begin_round(Time now, size_t served, size_t left) {
+  began_ = now;
+  const Time last = std::exchange(last_began_, now);
+  if (crowded_) cycle_ = std::min(now - last, 2 * kLongestRest);
+  if (served == 0 || left == 0) return;
+  capacity_ = served;
+  full_at_ = now;
 }
 
 void Scheduler::end_round(Time now, bool crowded) {

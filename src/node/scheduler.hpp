@@ -20,8 +20,11 @@ class Scheduler {
   // The most that its round may make.
   [[nodiscard]] uint32_t epochs() const { return epochs_; }
 
-  // A round with bulk goes out.
-  void begin_round(Time now) { began_ = now; }
+  // About how long a new change would wait behind so many.
+  [[nodiscard]] Duration backlog(Time now, size_t changes) const;
+
+  // A round with bulk goes out, which serves some changes and leaves others.
+  void begin_round(Time now, size_t served, size_t left);
   // No round is under way. `crowded`: more bulk waits.
   void end_round(Time now, bool crowded);
   // Deaths go out, and their meetings are about to follow.
@@ -35,6 +38,10 @@ class Scheduler {
  private:
   const Settings& settings_;
   Time began_ = kNever;
+  Time last_began_{};
+  size_t capacity_ = 0;  // changes in the last round that was full
+  Time full_at_{};
+  Duration cycle_{};  // from one round to the next, in a crowd
   Time ended_{};
   Time rested_at_{};
   bool crowded_ = false;

@@ -64,7 +64,10 @@ Bulletin Steward::bulletin(Time now, bool routine) {
     scheduler_.beat(now);
   }
   Bulletin bulletin = judge_.bulletin();
-  if (planner_) bulletin.stuck = planner_->stuck_meetings(now);
+  if (planner_) {
+    bulletin.stuck = planner_->stuck_meetings(now);
+    bulletin.backlog = scheduler_.backlog(now, planner_->waiting_changes());
+  }
   bulletin.turnout = turnout_;
   bulletin.delays = patience_.seen();
   return bulletin;
@@ -97,9 +100,12 @@ void Steward::propose(Time now, Duration wall_time) {
   auto roster = turn ? roster_queue_.plan(membership.committed(),
                                           {silence.standing(), silence.missing(), silence.gone()})
                      : nullptr;
-  if (roster || (turn && planner_->has_bulk())) scheduler_.begin_round(now);
+  const bool bulk = roster || (turn && planner_->has_bulk());
+  const size_t changes = planner_->waiting_changes();
   const Batch batch = planner_->plan(
       {log_.last().next(), now, wall_time, silence.late(), turn ? scheduler_.epochs() : 0});
+  const size_t left = planner_->waiting_changes();
+  if (bulk) scheduler_.begin_round(now, changes - left, left);
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
   const bool after_retirement =
       log_.recorded_commit(log_.last()) < membership.committed_index() &&

@@ -116,6 +116,16 @@ TEST_F(WriteFlood, GetsAboutAThirdOfTheTimeAndIsServedInFull) {
   for (const Pending& write : writes_) ASSERT_EQ(stage_.finish(write).status, PSET_OK);
 }
 
+TEST_F(WriteFlood, RefusesAtOnceOnlyThoseWhoseTimeoutsAreTooShort) {
+  const Time began = stage_.cluster.timeline().now();
+  const Answer hurried = stage_.call(*ranks_[5], create("hurried"), 2s);
+  EXPECT_EQ(hurried.status, PSET_NO_QUORUM);
+  EXPECT_THAT(hurried.message, testing::HasSubstr("too many other changes"));
+  EXPECT_LT(stage_.cluster.timeline().now() - began, 10ms);
+  EXPECT_EQ(stage_.call(*ranks_[5], create("patient"), 60s).status, PSET_OK);
+  EXPECT_EQ(stage_.call(*ranks_[5], create("hurried"), 2s).status, PSET_OK);
+}
+
 TEST(Flow, OneWriterAloneNeverWaitsForATurn) {
   Stage stage({.nodes = 8, .sync_time = 20ms}, ocean_of(1));
   Process& tool = stage.observer(3);
