@@ -9,6 +9,7 @@
 
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
+#include "launch/proc_files.hpp"
 
 namespace pset::cli {
 namespace {
@@ -35,7 +36,7 @@ std::filesystem::path program_beside_us(const std::string& name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }
 
-Children::Children() : held_(launch::hold_signals({SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2})) {}
+Children::Children() : held_(launch::hold_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP})) {}
 
 Children::~Children() {
   signal_all(SIGTERM);
@@ -80,9 +81,25 @@ void Children::signal_all(int signal) const {
 int Children::pause(Duration limit) const {
   const timespec timeout{limit.count() / 1'000'000, limit.count() % 1'000'000 * 1000};
   const int signal = sigtimedwait(&held_, nullptr, &timeout);
-  if (signal == SIGUSR1 || signal == SIGUSR2) return signal;
-  if (signal > 0 && signal != SIGCHLD) throw Interrupted{signal};
+  if (launch::is_warning(signal)) return signal;
+  if (signal == SIGTSTP) {
+    suspend();
+  } else if (signal > 0 && signal != SIGCHLD) {
+    throw Interrupted{signal};
+  }
   return 0;
+}
+
+// A parent is stopped before its children and woken after them, so that it sees none of this.
+void Children::suspend() const {
+  std::vector<pid_t> stopped;
+  for (const pid_t child : running_) {
+    for (const pid_t pid : launch::family_of(child)) {
+      if (!launch::state_of(pid).stopped && kill(pid, SIGSTOP) == 0) stopped.push_back(pid);
+    }
+  }
+  launch::suspend_self();
+  std::for_each(stopped.rbegin(), stopped.rend(), [](pid_t pid) { kill(pid, SIGCONT); });
 }
 
 }  // namespace pset::cli

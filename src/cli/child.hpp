@@ -31,8 +31,8 @@ using launch::Exit;
 // Our child processes. Each leads a session of its own, so that a terminal's signals reach only us,
 // and whatever it has started ends with it.
 //
-// While this exists, SIGINT, SIGTERM, SIGHUP, SIGUSR1 and SIGUSR2 are held back for pause(). Make
-// it before any thread.
+// While this exists, SIGINT, SIGTERM, SIGHUP, SIGTSTP and launch::kWarnings are held back for
+// pause(). Make it before any thread.
 class Children {
  public:
   Children();
@@ -51,10 +51,12 @@ class Children {
   void release() { running_.clear(); }
 
   // Sleeps until a child exits, or for `limit`. Throws Interrupted if we are asked to stop.
-  // Returns SIGUSR1 or SIGUSR2 if one has come, or else 0.
+  // Returns a warning signal if one has come, or else 0. Ctrl-Z suspends the children with us.
   int pause(Duration limit) const;  // NOLINT(modernize-use-nodiscard): most callers ignore both
 
  private:
+  void suspend() const;
+
   sigset_t held_{};
   std::set<pid_t> running_;
 };

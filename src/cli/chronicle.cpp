@@ -25,6 +25,11 @@ class Chronicler {
   }
 
  private:
+  struct Blame {
+    size_t fault = 0;
+    uint64_t meeting = 0;  // that told of it, of all in the job
+  };
+
   void note(const Event& event) {
     if (event.kind == EventKind::kBegin) story_.begin = event.time;
     story_.last = std::max(story_.last, event.time);
@@ -45,9 +50,31 @@ class Chronicler {
         return recoveries_.advance(event.time, *event.change, replay_.directory().view());
       case EventKind::kValue:
         return;
+      case EventKind::kWorld:
+        if (event.world && event.world->node) return note_rank(event, *event.world);
+        break;
+      case EventKind::kEnd:
+        if (event.by == kLauncher && blamed_ && blamed_->meeting == story_.meetings) {
+          recoveries_.note_fatal(blamed_->fault);
+        }
+        break;
       default:
-        story_.milestones.push_back({event.time, replay_.headline(event)});
+        break;
     }
+    story_.milestones.push_back({event.time, replay_.headline(event)});
+  }
+
+  // The meeting that tells of it comes next, and begins the new world.
+  void note_rank(const Event& event, const WorldEnd& end) {
+    event.nodes.for_each([&](NodeId node) { blame(node, NodeState::kProcessFault); });
+    recoveries_.add_fault(end.time, {{end.world.name}});
+    const SetPointer next = replay_.directory().view().find(end.world.name);
+    story_.faults.push_back({.time = end.time,
+                             .what = event.why,
+                             .processes = 1,
+                             .versions = {to_text(next->id)},
+                             .hosts = replay_.hosts_of(event.nodes)});
+    blamed_ = {story_.faults.size() - 1, story_.meetings + 1};
   }
 
   void note_versions(const Event& event) {
@@ -95,9 +122,14 @@ class Chronicler {
 
   void blame_node(ProcessId process, Cause cause) {
     const std::optional<ProcessRecord> record = replay_.directory().process(process);
-    if (!record || record->node.value >= story_.nodes.size()) return;
-    ++story_.nodes[record->node.value].faults;
-    raise(record->node, is_node_fault(cause) ? NodeState::kSilent : NodeState::kProcessFault);
+    if (!record) return;
+    blame(record->node, is_node_fault(cause) ? NodeState::kSilent : NodeState::kProcessFault);
+  }
+
+  void blame(NodeId node, NodeState state) {
+    if (node.value >= story_.nodes.size()) return;
+    ++story_.nodes[node.value].faults;
+    raise(node, state);
   }
 
   void judge() {
@@ -142,6 +174,7 @@ class Chronicler {
   Chronicle story_;
   Bitmap used_;  // nodes that have had a process
   Recoveries recoveries_;
+  std::optional<Blame> blamed_;  // the last of a rank
 };
 
 }  // namespace

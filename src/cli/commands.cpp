@@ -37,11 +37,27 @@ bool asks_for_json(std::span<char*> arguments) {
 
 constexpr const char* kProgram = "program";
 
-// Taken from the command line itself, since CLI11 splits a word such as "[1,2]".
-std::vector<std::string> program_of(const CLI::App& command, std::span<char*> arguments) {
-  const auto words = arguments.last(
-      std::ranges::count(command.parse_order(), command.get_option_no_throw(kProgram)));
-  return {words.begin(), words.end()};
+std::vector<std::string> program_of(const CLI::App& command) {
+  const CLI::Option* program = command.get_option_no_throw(kProgram);
+  return program != nullptr ? program->results() : std::vector<std::string>();
+}
+
+// CLI11 takes "[1,2]" for two words, "[]" for none, and "++" for the command's end. It leaves them
+// alone with this at their end, which no argument can hold.
+constexpr char kShield = '\0';
+
+// Last first, as CLI11 wants them.
+std::vector<std::string> shielded(std::span<char*> arguments) {
+  std::vector<std::string> words(arguments.rbegin(), arguments.rend());
+  for (std::string& word : words) {
+    if (&word != &words.back() && (word.starts_with('[') || word == "++")) word += kShield;
+  }
+  return words;
+}
+
+std::string unshielded(std::string word) {
+  std::erase(word, kShield);
+  return word;
 }
 
 // CLI11 would read 010 as 8, 0x10 as 16, and -1 as the greatest unsigned number.
@@ -56,12 +72,13 @@ std::string make_decimal(bool is_signed, std::string& text) {
   return "";
 }
 
-void read_numbers_as_decimal(CLI::App& command) {
+void read_words_as_given(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type = option->get_type_name();
     if (option->get_expected() > 0 && (type.starts_with("INT") || type.starts_with("UINT"))) {
       option->transform(CLI::Validator(std::bind_front(make_decimal, type[0] == 'I'), ""));
     }
+    if (option->get_expected() > 0) option->transform(unshielded);  // the last added runs first
   }
 }
 
@@ -102,9 +119,9 @@ int Commands::run(int argc, char** argv) {
 }
 
 int Commands::parse_and_run(int argc, char** argv) {
-  for (CLI::App* command : app_.get_subcommands({})) read_numbers_as_decimal(*command);
+  for (CLI::App* command : app_.get_subcommands({})) read_words_as_given(*command);
   try {
-    app_.parse(argc, argv);
+    app_.parse(shielded({argv + 1, argv + argc}));
   } catch (const CLI::Success& help) {
     return app_.exit(help);
   } catch (const CLI::ParseError& error) {
@@ -116,8 +133,7 @@ int Commands::parse_and_run(int argc, char** argv) {
   }
   const CLI::App& command = *app_.get_subcommands()[0];
   json_ = command.count("--json") > 0;  // not if it was for run's program
-  return chosen_({checked(chosen_directory(dir_)), Output(json_),
-                  program_of(command, {argv, static_cast<size_t>(argc)})});
+  return chosen_({checked(chosen_directory(dir_)), Output(json_), program_of(command)});
 }
 
 Failure Commands::explain(const CLI::ParseError& error) const {
@@ -138,7 +154,7 @@ Failure Commands::explain(const CLI::ParseError& error) const {
 CLI::Option* add_program(CLI::App& app) {
   app.positionals_at_end();  // the program's flags are never ours, with or without "--"
   return app.add_option_function<std::vector<std::string>>(
-      kProgram, [](const auto& /*split*/) {}, "After --, the program and its arguments");
+      kProgram, [](const auto& /*words*/) {}, "After --, the program and its arguments");
 }
 
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,

@@ -1,6 +1,10 @@
 #include "cli/daemons.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include "cli/failure.hpp"
+#include "local/job_note.hpp"
 
 namespace pset::cli {
 namespace {
@@ -30,7 +34,25 @@ std::vector<fs::path> daemon_directories(const fs::path& dir) {
   return found;
 }
 
+// A daemon holds its lock however long it is paused.
+bool has_daemon(const fs::path& dir) {
+  const Descriptor lock(::open((dir / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  return lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+Result<> check_owner(const fs::path& dir) {
+  const fs::path node = daemon_directories(dir)[0];
+  return check_job(node, JobClaim::from_environment(), Intent::kLook).map_error([&](Error error) {
+    if (const fs::path shelves = node / kEarlierName; fs::exists(shelves)) {
+      error.message +=
+          fmt::format("; earlier jobs' logs are in the folders of {}", shelves.string());
+    }
+    return error;
+  });
+}
+
 Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
+  if (const Result<> ours = check_owner(dir); !ours) return tl::unexpected(ours.error());
   const std::vector<fs::path> candidates = daemon_directories(dir);
   std::optional<Daemon> out_of_touch;
   std::optional<fs::path> slow;

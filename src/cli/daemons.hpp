@@ -21,6 +21,11 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 [[nodiscard]] std::vector<std::filesystem::path> daemon_directories(
     const std::filesystem::path& dir);
 
+// Whether one is running in exactly this directory, even one that does not answer.
+[[nodiscard]] bool has_daemon(const std::filesystem::path& dir);
+// Fails with PSET_CONFLICT if the directory is another job's, whether or not a daemon is there.
+[[nodiscard]] Result<> check_owner(const std::filesystem::path& dir);
+
 struct Daemon {
   std::filesystem::path dir;
   admin::Status status;  // when it was found

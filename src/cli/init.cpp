@@ -1,44 +1,60 @@
 // pset init
 #include <thread>
 
+#include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/job_plan.hpp"
 #include "cli/words.hpp"
+#include "local/end_note.hpp"
 #include "local/job_note.hpp"
 
 namespace pset::cli {
 namespace {
 
-// The daemon that is there may be an earlier job's, whose place this job's is about to take.
-Result<Daemon> find_own_daemon(const std::filesystem::path& dir) {
-  return find_daemon(dir).and_then([](Daemon daemon) -> Result<Daemon> {
-    if (daemon.status.ended) {
-      return fail(PSET_CONFLICT, "the job in {} has ended; a new one needs another --dir or --job",
-                  daemon.dir.string());
-    }
-    return check_job(daemon.dir, JobClaim::from_environment(), Intent::kTakePart).map([&] {
-      return daemon;
-    });
-  });
+Error has_ended(const std::filesystem::path& dir) {
+  return {PSET_ENDED, fmt::format("the job in {} has ended; for a new one, remove each daemon's "
+                                  "directory, or start the daemons with another --dir or --job",
+                                  dir.string())};
+}
+
+// A daemon that finds its job ended exits at once, so that it may never be seen.
+bool holds_our_ended_job(const std::filesystem::path& dir, const JobClaim& claim) {
+  const Result<JobNote> note = read_job_note(dir);
+  return note && (claim.name().empty() || claim.name() == note->identity.name) &&
+         read_end_note(dir);
+}
+
+// What is there may be an earlier job's, whose place this job's daemon is about to take.
+Result<Daemon> find_own_daemon(const std::filesystem::path& dir, const JobClaim& claim) {
+  Result<Daemon> daemon = find_daemon(dir);
+  if (daemon ? daemon->status.ended.has_value() : holds_our_ended_job(dir, claim)) {
+    return tl::unexpected(has_ended(dir));
+  }
+  if (!daemon) return daemon;
+  return check_job(daemon->dir, claim, Intent::kTakePart).map([&] { return *daemon; });
 }
 
 // A batch script starts the daemons and this command at the same moment.
 Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
+  const JobClaim claim = JobClaim::from_environment();
   const Time start = current_time();
-  std::optional<Error> conflict;
   bool told = false;
   while (true) {
-    Result<Daemon> daemon = find_own_daemon(dir);
+    Result<Daemon> daemon = find_own_daemon(dir, claim);
     if (daemon) return std::move(*daemon);
     const Duration waited = current_time() - start;
-    const bool taken = daemon.error().status == PSET_CONFLICT;
-    if (taken) conflict = daemon.error();
+    const bool ended = daemon.error().status == PSET_ENDED;
+    const bool taken = ended || (daemon.error().status == PSET_CONFLICT && has_daemon(dir));
     if (waited > patience || (taken && waited > kHandoverTime)) {
-      throw Failure(conflict.value_or(daemon.error()));
+      // Otherwise the rest of the script would take that job's end for its own.
+      if (ended) contest(dir, claim);
+      throw Failure(daemon.error());
     }
-    if (waited > kProgressInterval && !std::exchange(told, true)) {
-      progress(fmt::format("waiting for a daemon to start in {}", dir.string()));
+    if ((ended || waited > kProgressInterval) && !std::exchange(told, true)) {
+      progress(ended ? fmt::format("the job in {} has ended; waiting {} for a new job's daemon",
+                                   dir.string(), format_duration(std::min(patience, kHandoverTime)))
+                     : fmt::format("waiting for a daemon to start in {}", dir.string()));
     }
     std::this_thread::sleep_for(kPollInterval);
   }

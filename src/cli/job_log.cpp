@@ -38,6 +38,7 @@ Index committed_through(StoredLog& log, const admin::Status& status) {
 }  // namespace
 
 JobLog::JobLog(const fs::path& dir) {
+  must(check_owner(dir));
   if (const Result<Daemon> daemon = find_daemon(dir)) {
     log_ = must(StoredLog::open_read_only(daemon->dir));
     last_ = committed_through(*log_, daemon->status);
@@ -69,6 +70,7 @@ std::optional<End> JobLog::end() {
 
 Result<std::optional<End>> find_end(const fs::path& dir) {
   const Result<Daemon> daemon = find_daemon(dir);
+  if (!daemon && daemon.error().status == PSET_CONFLICT) return tl::unexpected(daemon.error());
   if (daemon && (daemon->status.in_touch || daemon->status.ended)) return daemon->status.ended;
   // In a local cluster, the daemon that answers may be one that missed the end.
   if (daemon && daemon->dir == dir) return std::nullopt;

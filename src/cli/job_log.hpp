@@ -13,7 +13,8 @@ namespace pset::cli {
 
 class JobLog {
  public:
-  // Of a local cluster, the log that is known to be committed furthest.
+  // Of a local cluster, the log that is known to be committed furthest. Fails if the
+  // directory is of another job than the caller.
   explicit JobLog(const std::filesystem::path& dir);
 
   // The last entry that is known to be committed.
@@ -30,7 +31,7 @@ class JobLog {
 };
 
 // The job's end if it has come: from a daemon, or else from what the daemons left on disk.
-// PSET_UNREACHABLE if no daemon answers and no log shows an end.
+// PSET_UNREACHABLE if no daemon answers and no log shows an end, and PSET_CONFLICT for another job.
 [[nodiscard]] Result<std::optional<End>> find_end(const std::filesystem::path& dir);
 
 // Prints the end, and returns its status as an exit code that is 0 only for 0.

@@ -12,6 +12,7 @@
 #include "launch/launcher.hpp"
 #include "launch/old_mpich.hpp"
 #include "launch/process.hpp"
+#include "local/job_note.hpp"
 
 namespace pset::cli {
 namespace {
@@ -33,6 +34,7 @@ admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
     }
     if (status) heard = current_time();
     if (current_time() - heard < patience) continue;
+    must(check_job(dir, JobClaim::from_environment(), Intent::kTakePart));
     if (const auto end = find_end(dir).value_or(std::nullopt)) return {.ended = end};
     throw Failure(status.error());
   }
@@ -54,7 +56,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   LaunchFlags flags = options.flags;
   if (flags.slots == 0) flags.slots = std::min(core_count(), launch::kMaxSlots);
   std::ignore = flags.all_programs(context.program);  // to fail before any waiting
-  launch::hold_signals({SIGUSR1, SIGUSR2});
+  launch::hold_signals({});
   const admin::Status status = await_job(context.dir, options.patience);
   if (status.ended) return conclude(context.out, *status.ended);
 

@@ -56,7 +56,7 @@ void check_programs(const launch::Plan& plan, const RanksBySet& sets) {
 
 launch::Program parse_program(const std::string& text) {
   const size_t mark = text.find('=');
-  if (mark == std::string::npos || mark + 1 == text.size()) {
+  if (mark == std::string::npos || text.find_first_not_of(' ', mark + 1) == std::string::npos) {
     throw Failure(PSET_BAD_ARGUMENT, "--program takes SET=COMMAND, not {:?}", text);
   }
   must(check_name(text.substr(0, mark)));
@@ -96,7 +96,13 @@ std::vector<std::string> LaunchFlags::words() const {
 std::vector<launch::Program> LaunchFlags::all_programs(
     const std::vector<std::string>& program) const {
   std::vector<launch::Program> all;
-  std::ranges::transform(programs, std::back_inserter(all), parse_program);
+  for (const std::string& text : programs) {
+    launch::Program next = parse_program(text);
+    if (std::ranges::count(all, next.set, &launch::Program::set) > 0) {
+      throw Failure(PSET_BAD_ARGUMENT, "--program names {} twice", next.set);
+    }
+    all.push_back(std::move(next));
+  }
   if (!program.empty()) {
     must(launch::find_program(program[0]));
     all.push_back({"", program, program[0]});

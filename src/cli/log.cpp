@@ -22,6 +22,7 @@ bool matches(const SetName& wanted, const SetName& set) {
 }
 
 bool concerns(const Event& event, const SetName& wanted) {
+  if (event.world) return matches(wanted, event.world->world);
   if (event.kind == EventKind::kMeeting) {
     return std::ranges::any_of(event.change->met,
                                [&](const Met& met) { return matches(wanted, met.set); });
@@ -76,7 +77,7 @@ std::string render_event(const Json& event) {
   if (!event["hosts"].empty()) text += list_some(event["hosts"]) + ": ";
   text += text_of(event["why"]);
   const std::string by = event["by"];
-  if (by == "operator" || by.starts_with("process")) {
+  if (by == "operator" || by == kLauncher || by.starts_with("process")) {
     const Json& host = event["by_host"];
     text += fmt::format(" (by {}{})", by, host.is_null() ? "" : " on " + text_of(host));
   }

@@ -18,8 +18,8 @@ bool are_whole(const std::vector<std::string>& names, const View& view) {
 }  // namespace
 
 const char* to_text(Recovery::State state) {
-  constexpr std::array kWords{"not needed", "repaired", "recovered", "not met again",
-                              "not repaired"};
+  constexpr std::array kWords{"not needed",    "repaired",     "recovered",
+                              "not met again", "not repaired", "ended the job"};
   return kWords.at(static_cast<size_t>(state));
 }
 

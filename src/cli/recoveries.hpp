@@ -16,8 +16,9 @@ struct Recovery {
     kNotNeeded,  // no set lost a member
     kRepaired,   // its sets are whole, and none of them has ever met
     kRecovered,
-    kUnmet,  // its sets are whole, but have not met again
-    kBroken  // one has a vacancy, or no member
+    kUnmet,   // its sets are whole, but have not met again
+    kBroken,  // one has a vacancy, or no member
+    kFatal    // launchers ended the job for it
   };
   State state = State::kNotNeeded;
   Duration taken{};  // with kRecovered: from the verdict
@@ -31,6 +32,8 @@ class Recoveries {
   // Faults are numbered in the order of these calls. Each element of `losses` has the sets that
   // some of its processes were in.
   void add_fault(Duration time, const std::set<std::vector<std::string>>& losses);
+  // The fault was not recovered from after all.
+  void note_fatal(size_t fault) { recoveries_[fault].state = Recovery::State::kFatal; }
   // Call it for every change, with the view after it.
   void advance(Duration time, const Change& change, const View& view);
   // By fault.

@@ -50,14 +50,26 @@ std::string explain_attachments(const Change& change) {
   return fmt::format("{} attached{}", name_processes(to_runs(ids)), spares ? " as spare" : "");
 }
 
-std::string explain_meeting(const Met& met) {
+// The value of launchers is a code, which has an event of its own.
+std::string explain_meeting(const Met& met, bool of_launchers) {
   const std::string value =
-      met.value == PSET_NO_VALUE ? "" : fmt::format(" on value {}", met.value);
+      met.value == PSET_NO_VALUE || of_launchers ? "" : fmt::format(" on value {}", met.value);
   return fmt::format("meeting {} of {} held{}", met.meeting, to_text(met.set), value);
 }
 
-std::string author_of(const Change& change) {
-  return change.author == ProcessId() ? kOperator : fmt::format("process {}", change.author.value);
+Event event_for(WorldEnd end) {
+  Event event{.kind = EventKind::kWorld,
+              .why = fmt::format("the world of {} ended: {}", to_text(end.world), end.why),
+              .by = "launchers"};
+  if (end.node) event.nodes.set(*end.node);
+  event.world = std::move(end);
+  return event;
+}
+
+bool is_renewal(const Change& change) {
+  return std::ranges::all_of(change.sets, [](const SetChange& set) {
+    return !set.whole && set.splices.empty() && set.set.version != Version(1);
+  });
 }
 
 const char* evictor_in(const Change& change) {
@@ -84,16 +96,14 @@ bool moves_ranks(const Change& change) {
 const char* explain_unasked(const Change& change) {
   const auto is_first = [](const SetChange& set) { return set.set.version == Version(1); };
   if (std::ranges::any_of(change.sets, is_first)) return "formed from the layout";
-  const auto is_same = [](const SetChange& set) { return !set.whole && set.splices.empty(); };
-  if (std::ranges::all_of(change.sets, is_same)) return "renewed on request";
-  return "spares filled vacant ranks";
+  return is_renewal(change) ? "renewed on request" : "spares filled vacant ranks";
 }
 
 }  // namespace
 
 const char* to_text(EventKind kind) {
-  constexpr std::array kWords{"begin",    "version", "departure", "attach", "meeting",
-                              "election", "roster",  "control",   "value",  "end"};
+  constexpr std::array kWords{"begin",  "version", "departure", "attach", "meeting", "election",
+                              "roster", "control", "value",     "end",    "world"};
   return kWords.at(static_cast<size_t>(kind));
 }
 
@@ -126,6 +136,9 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
     for (const Change& change : JobLog::batch_of(*entry).changes) {
       before_ = moves_ranks(change) ? directory_.view() : View();
       must(directory_.apply(index, entry->time, change));
+      for (WorldEnd& end : worlds_.advance(entry->time, change, directory_)) {
+        tell({event_for(std::move(end))}, nullptr);
+      }
       tell(explain(change), &change);
     }
   }
@@ -168,6 +181,19 @@ std::vector<std::string> Replay::hosts_of(const Bitmap& nodes) const {
 std::optional<NodeId> Replay::origin_of(const Change& change) const {
   const std::optional<ProcessRecord> author = directory_.process(change.author);
   return author ? author->node : change.origin;
+}
+
+std::string Replay::author_of(const Change& change) const {
+  if (is_launcher(directory_, change.author)) return kLauncher;
+  if (change.author != ProcessId()) return fmt::format("process {}", change.author.value);
+  if (!change.kept) return kOperator;
+  return worlds_.has(change.kept->set.name) ? "rank" : "observer";
+}
+
+bool Replay::renews_world(const Change& change) const {
+  return is_renewal(change) && std::ranges::any_of(change.sets, [&](const SetChange& set) {
+           return worlds_.has(set.set.name);
+         });
 }
 
 Bitmap Replay::nodes_leaving(const Change& change) const {
@@ -261,10 +287,13 @@ std::vector<Event> Replay::explain(const Change& change) const {
          nodes_leaving(change));
   }
   if (const std::optional<Keep>& kept = change.kept) {
-    note(EventKind::kValue, fmt::format("{} kept the value {}", to_text(kept->set), kept->value),
+    const char* deed = worlds_.has(kept->set.name) ? "committed checkpoint" : "kept the value";
+    note(EventKind::kValue, fmt::format("{} {} {}", to_text(kept->set), deed, kept->value),
          author_of(change));
   }
-  for (const Met& met : change.met) note(EventKind::kMeeting, explain_meeting(met), "members");
+  for (const Met& met : change.met) {
+    note(EventKind::kMeeting, explain_meeting(met, worlds_.has(met.set.name)), "members");
+  }
   if (const std::optional<End>& end = change.end) {
     note(EventKind::kEnd, fmt::format("the job ended with status {}: {}", end->status, end->reason),
          author_of(change));
@@ -284,7 +313,7 @@ Event Replay::explain_versions(const Change& change) const {
     event.why = "published";
     event.by = author_of(change);
   } else {
-    event.why = explain_unasked(change);
+    event.why = renews_world(change) ? "renewed, to end its MPI world" : explain_unasked(change);
     if (change.author != ProcessId()) event.by = author_of(change);
   }
   return event;

@@ -8,6 +8,7 @@
 #include "agreement/roster.hpp"
 #include "cli/job_log.hpp"
 #include "cli/moves.hpp"
+#include "cli/worlds.hpp"
 
 namespace pset::cli {
 
@@ -21,7 +22,8 @@ enum class EventKind {
   kRoster,
   kControl,  // hold, release, drain
   kValue,    // kept for later meetings
-  kEnd
+  kEnd,
+  kWorld  // why one of MPI has ended
 };
 [[nodiscard]] const char* to_text(EventKind kind);
 
@@ -29,15 +31,18 @@ enum class EventKind {
 [[nodiscard]] bool is_fault(Cause cause);
 [[nodiscard]] bool is_node_fault(Cause cause);
 
+constexpr const char* kLauncher = "launcher";
+
 struct Event {
   EventKind kind = EventKind::kBegin;
   Duration time{};  // since the Unix epoch
   Index index;
   const Change* change = nullptr;  // null for an event of the roster or of an election
   std::string why;
-  std::string by;                // "process 7", "operator" or "coordinator"
-  Bitmap nodes;                  // that it is about
-  std::optional<NodeId> origin;  // where it was asked for
+  std::string by;                 // "process 7", "launcher", "operator" or "coordinator"
+  Bitmap nodes;                   // that it is about
+  std::optional<NodeId> origin;   // where it was asked for
+  std::optional<WorldEnd> world;  // with kWorld
 };
 
 class Replay {
@@ -73,6 +78,8 @@ class Replay {
 
  private:
   [[nodiscard]] std::optional<NodeId> origin_of(const Change& change) const;
+  [[nodiscard]] std::string author_of(const Change& change) const;
+  [[nodiscard]] bool renews_world(const Change& change) const;
   [[nodiscard]] Bitmap nodes_leaving(const Change& change) const;
   [[nodiscard]] std::vector<Event> apply_to_roster(const Entry& entry);
   [[nodiscard]] std::vector<Event> explain(const Change& change) const;
@@ -82,6 +89,7 @@ class Replay {
   JobLog log_;
   Directory directory_;
   View before_;
+  Worlds worlds_;
   Roster roster_;
   JobId job_;
   Term term_;

@@ -104,7 +104,7 @@ class Supervisor {
       running_[children_.start(process.launch, process.pid_file)] = process.name;
       children_.pause(Duration::zero());
     }
-    launched_ = unhindered_ = working_ = current_time();
+    launched_ = working_ = current_time();
   }
 
   End await_end() {
@@ -133,15 +133,21 @@ class Supervisor {
   }
 
   // Says once why nothing moves, since the patience is long.
-  void warn_of(const std::string& why) {
+  // Returns how long that has been seen: a suspension that came before does not count.
+  Duration note_obstacle(const std::string& why) {
     if (why.empty()) {
-      unhindered_ = current_time();
+      hindered_.reset();
       warned_ = false;
-    } else if (current_time() - unhindered_ > kProgressInterval && !std::exchange(warned_, true)) {
+      return {};
+    }
+    hindered_ = hindered_.value_or(current_time());
+    const Duration lasted = current_time() - *hindered_;
+    if (lasted > kProgressInterval && !std::exchange(warned_, true)) {
       progress(fmt::format("for {}, {}; the job ends if that lasts {} (--patience)",
                            format_duration(kProgressInterval), why,
                            format_duration(options_.patience)));
     }
+    return lasted;
   }
 
   // How the job ends, if its program will never end it.
@@ -151,8 +157,7 @@ class Supervisor {
     const Result<Daemon> daemon = find_daemon(state_);
     const std::string why =
         obstacle(daemon, current_time() - launched_ < init_.layout.startup_limit);
-    warn_of(why);
-    if (current_time() - unhindered_ > options_.patience) {
+    if (note_obstacle(why) > options_.patience) {
       return End{status, fmt::format("for {}, {}", format_duration(options_.patience), why)};
     }
     if (options_.mpi || !daemon || daemon->status.live > daemon->status.spares ||
@@ -211,8 +216,8 @@ class Supervisor {
   int first_failure_ = 0;
   bool warned_ = false;  // of the present obstacle
   Time launched_;
-  Time unhindered_;  // when the job last had no obstacle
-  Time working_;     // when it last had more than idle spares
+  std::optional<Time> hindered_;  // since when the job has had an obstacle
+  Time working_;                  // when it last had more than idle spares
 };
 
 int run(const Context& context, const RunOptions& options) {

@@ -55,6 +55,7 @@ int down(const Context& context, const NoOptions& /*options*/) {
                   "{} is not a directory of pset up or pset run; pset end ends any job",
                   state.string());
   }
+  must(check_owner(state));
   const size_t running = running_daemons(state).size();
   signal_daemons(state, SIGCONT);
   if (end_job(state)) await_exits(state, kTimeToStop);

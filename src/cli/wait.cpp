@@ -1,6 +1,4 @@
 // pset wait
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sysexits.h>
 
@@ -42,12 +40,6 @@ std::string hindrance_in(const admin::Status& status) {
   if (status.job == JobId()) return "has not begun";
   if (!status.in_touch) return "has had no quorum";
   return status.vacant_ranks > 0 ? "has had a vacant rank" : "";
-}
-
-// A daemon holds its lock however long it is paused.
-bool has_daemon(const fs::path& dir) {
-  const Descriptor lock(::open((dir / "lock").c_str(), O_RDONLY | O_CLOEXEC));
-  return lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 // Every log of a local cluster is at hand.

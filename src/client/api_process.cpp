@@ -28,8 +28,12 @@ pset_state pset_check(pset_process* process, const pset_set* set) {
   if (!process) return PSET_STATE_OUT_OF_TOUCH;
   if (!set || set->provenance.job != process->link->job()) return PSET_STATE_CHANGED;
   return guarded_or(PSET_STATE_OUT_OF_TOUCH, [&] {
-    return process->link->check(*process->member, set->set->id, set->current_at);
+    return process->link->check(*process->member, set->set->id, set->current_at, true);
   });
+}
+
+pset_state pset::check_at_once(pset_process& process, const pset_set& set) {
+  return process.link->check(*process.member, set.set->id, set.current_at, false);
 }
 
 int pset_descriptor(pset_process* process) {

@@ -89,6 +89,9 @@ Value guarded_or(Value fallback, Body body) noexcept {
 // Makes handles of what the answer holds.
 [[nodiscard]] pset_result to_result(JobId job, Answer& answer);
 
+// pset_check for a caller that must not wait: after a suspension it says OUT_OF_TOUCH instead.
+[[nodiscard]] pset_state check_at_once(pset_process& process, const pset_set& set);
+
 // Fails for NULL, and for a handle inherited through a fork.
 [[nodiscard]] Result<> check_process(const pset_process* process);
 [[nodiscard]] Result<std::string> checked_name(const char* name);

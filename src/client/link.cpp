@@ -112,7 +112,7 @@ SetPointer DaemonLink::look_up_current(const Member& member, std::string_view na
 }
 
 pset_state DaemonLink::check_slowly(Member& member, const SetName& set,
-                                    std::atomic<uint64_t>& current_at) {
+                                    std::atomic<uint64_t>& current_at, bool may_wait) {
   if (disowned_) return PSET_STATE_OUT_OF_TOUCH;
   Lock lock(mutex_);
   Time now;
@@ -120,7 +120,7 @@ pset_state DaemonLink::check_slowly(Member& member, const SetName& set,
     now = read_clock();  // first, so that a pause here is not taken for the daemon's
     take_in(now);
     give_out(now);
-    if (!is_waking(now, member, set)) break;
+    if (!may_wait || !is_waking(now, member, set)) break;
     ++member.blocked_calls;
     wakers_.sleep(lock, now + kWakingPoll);
     --member.blocked_calls;

@@ -52,7 +52,7 @@ class DaemonLink {
   // `current_at` remembers an index at which the set was current. While the log has not grown since
   // both that and the member were found in order, this takes no lock.
   [[nodiscard]] pset_state check(Member& member, const SetName& set,
-                                 std::atomic<uint64_t>& current_at) {
+                                 std::atomic<uint64_t>& current_at, bool may_wait) {
     if (serving_.load(std::memory_order_acquire)) {
       const uint64_t index = board_->applied().value;
       if (index == member.clear_at.load() && index == current_at.load() &&
@@ -60,7 +60,7 @@ class DaemonLink {
         return PSET_STATE_UNCHANGED;
       }
     }
-    return check_slowly(member, set, current_at);
+    return check_slowly(member, set, current_at, may_wait);
   }
   [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process);
   [[nodiscard]] int descriptor();
@@ -83,7 +83,7 @@ class DaemonLink {
   [[nodiscard]] CallId begin(Time now, const Member& member, Call call, int64_t timeout_ms);
   [[nodiscard]] Answer await(Lock& lock, Member& member, CallId id);
   [[nodiscard]] pset_state check_slowly(Member& member, const SetName& set,
-                                        std::atomic<uint64_t>& current_at);
+                                        std::atomic<uint64_t>& current_at, bool may_wait);
   [[nodiscard]] bool is_waking(Time now, const Member& member, const SetName& set);
   void reset_alarm(Time now);
   void catch_up();

@@ -76,8 +76,12 @@ Result<ResolvedOptions> resolve_options(const pset_options* options) {
   });
 }
 
+Family family_named(std::string_view name) {
+  return Family(name.empty() ? 0 : hash_bytes(name) % UINT32_MAX + 1);
+}
+
 }  // namespace pset
 
 void pset_use_family(const char* family) {
-  pset::family_in_use = family && *family ? pset::hash_bytes(family) % UINT32_MAX + 1 : 0;
+  pset::family_in_use = pset::family_named(family ? family : "").value;
 }

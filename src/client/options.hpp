@@ -12,6 +12,9 @@ struct ResolvedOptions {
   AttachOptions attach;
 };
 
+// As pset_use_family() makes it.
+[[nodiscard]] Family family_named(std::string_view name);
+
 // NULL options are the defaults.
 [[nodiscard]] Result<ResolvedOptions> resolve_options(const pset_options* options);
 

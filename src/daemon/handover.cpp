@@ -60,9 +60,7 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
   if (lock || lock.error().status != PSET_CONFLICT) return lock;
   const Result<JobNote> holder = read_job_note(options.dir);
   if (!holder || holder->identity == options.job) return lock;
-  if (check_job(options.dir, options.claim, Intent::kTakePart)) {
-    std::ofstream(options.dir / kContestedName, std::ios::app) << options.claim.name() << '\n';
-  }
+  contest(options.dir, options.claim);
   const std::string& name = holder->identity.name;
   return fail(PSET_CONFLICT, "{}, for {}{}; give each job a directory of its own",
               lock.error().message, describe_job(name),
@@ -102,7 +100,7 @@ JobIdentity owner_of(const fs::path& dir, const JobIdentity& job) {
 }
 
 fs::path shelf_for(const fs::path& dir, const JobIdentity& job) {
-  return dir / "earlier" / fmt::format("{:016x}", hash_bytes(job.name, job.hosts));
+  return dir / kEarlierName / fmt::format("{:016x}", hash_bytes(job.name, job.hosts));
 }
 
 // The log goes last. Until it has, the next start finds the same work to do.

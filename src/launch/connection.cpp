@@ -70,14 +70,15 @@ std::optional<std::string> Connection::take_frame() {
   return bytes;
 }
 
-void write_all(int descriptor, std::string_view bytes) {
+bool write_all(int descriptor, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t count = ::write(descriptor, bytes.data(), bytes.size());
-    if (count < 0 && errno != EAGAIN && errno != EINTR) return;
+    if (count < 0 && errno != EAGAIN && errno != EINTR) return false;
     if (count > 0) bytes.remove_prefix(count);
     pollfd room{descriptor, POLLOUT};
     if (!bytes.empty()) poll(&room, 1, -1);
   }
+  return true;
 }
 
 }  // namespace pset::launch

@@ -54,6 +54,7 @@ class Connection {
 };
 
 // Blocks until all is written, or the descriptor fails.
-void write_all(int descriptor, std::string_view bytes);
+// False, with errno set, if it can't.
+bool write_all(int descriptor, std::string_view bytes);
 
 }  // namespace pset::launch

@@ -60,7 +60,7 @@ void Crew::signal(int signal) {
   ranks_.signal(signal);
   if (signal == SIGSTOP || signal == SIGCONT) {
     present_->stopped = signal == SIGSTOP;
-  } else if (signal != SIGUSR1 && signal != SIGUSR2) {
+  } else if (!is_warning(signal)) {
     present_->unstarted = false;
   }
 }

@@ -93,4 +93,13 @@ Ending Ending::unpack(int64_t value) {
   return ending;
 }
 
+std::string name_rank(uint32_t rank, std::span<const Place> places, uint32_t node) {
+  constexpr size_t kAmpleBytes = 200;
+  std::string text;
+  for (const Place& place : places) {
+    if (text.size() <= kAmpleBytes) text += fmt::format("{}/{}, ", place.set, place.rank);
+  }
+  return fmt::format("rank {} ({}on node {})", rank, text, node);
+}
+
 }  // namespace pset::launch

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "base/ids.hpp"
@@ -43,5 +44,14 @@ struct Ending {
   [[nodiscard]] int64_t pack() const;
   [[nodiscard]] static Ending unpack(int64_t value);
 };
+
+// In a set other than the world's.
+struct Place {
+  std::string set;
+  uint32_t rank = 0;
+};
+
+// "rank 5 (atmosphere/1, on node 2)".
+[[nodiscard]] std::string name_rank(uint32_t rank, std::span<const Place> places, uint32_t node);
 
 }  // namespace pset::launch

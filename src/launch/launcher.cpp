@@ -34,6 +34,7 @@ class Launcher {
       events_.emplace_back(Tick{});
       const bool acted = decide();
       if (status_) return *status_;
+      if (std::exchange(suspending_, false)) suspend_self();
       if (!acted) wait();
     }
   }
@@ -79,6 +80,7 @@ class Launcher {
   void take_signals() {
     for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
       const auto signal = static_cast<int>(info.ssi_signo);
+      suspending_ = suspending_ || signal == SIGTSTP;
       if (signal != SIGCHLD) events_.emplace_back(Signalled{signal});
     }
   }
@@ -91,6 +93,7 @@ class Launcher {
   Crew crew_;
   std::unique_ptr<Slots> slots_;
   std::optional<int> status_;
+  bool suspending_ = false;  // once the machine has stopped the ranks
 };
 
 // A fence has one part for each node.
@@ -106,7 +109,7 @@ Result<Descriptor> claim_node(const Plan& plan) {
 }  // namespace
 
 Result<int> run_launcher(const Plan& plan) {
-  const sigset_t held = hold_signals({SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2});
+  const sigset_t held = hold_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
   Descriptor signals(signalfd(-1, &held, SFD_NONBLOCK | SFD_CLOEXEC));
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   rlimit files{};  // each slot takes five

@@ -134,8 +134,11 @@ void Machine::on(const Unfit& unfit) {
 }
 
 void Machine::on(Signalled signalled) {
-  if (signalled.signal == SIGUSR1 || signalled.signal == SIGUSR2) {
+  if (is_warning(signalled.signal)) {
     if (has_ranks()) effects_.emplace_back(SignalRanks{signalled.signal});
+  } else if (signalled.signal == SIGTSTP) {
+    // Nobody would stop them later, when the node has been replaced.
+    if (phase_ == Phase::kRunning) stop_ranks();
   } else if (!exit_status_) {
     leave(status_for(signalled.signal), signalled.signal);
   } else if (signalled.signal == SIGINT && phase_ == Phase::kAsked) {

@@ -53,14 +53,13 @@ uint64_t shape_of(const Plan& plan, const pset_result& meeting) {
 
 std::string name_of(pset_process& reader, const pset_result& meeting, uint32_t rank) {
   const uint32_t member = pset_set_member(meeting.set, rank);
-  std::string places;
+  std::vector<Place> places;
   for (const std::string& name : sets_of(*meeting.view, member)) {
-    constexpr size_t kAmpleBytes = 200;
-    if (name == pset_set_name(meeting.set) || places.size() > kAmpleBytes) continue;
-    places +=
-        fmt::format("{}/{}, ", name, pset_set_rank(set_in(*meeting.view, name).get(), member));
+    if (name == pset_set_name(meeting.set)) continue;
+    places.push_back(
+        {name, static_cast<uint32_t>(pset_set_rank(set_in(*meeting.view, name).get(), member))});
   }
-  return fmt::format("rank {} ({}on node {})", rank, places, node_of(reader, member));
+  return name_rank(rank, places, node_of(reader, member));
 }
 
 Result<uint32_t> program_of(const Plan& plan, const LocalRank& rank) {

@@ -10,6 +10,8 @@
 namespace pset::launch {
 
 constexpr uint32_t kMaxSlots = 1024;
+// Of all slots. Only a slot can take a slot's place, and the job's history knows them by it.
+constexpr const char* kFamily = "pset launch";
 
 struct Program {
   std::string set;  // empty for the ranks that no earlier program has taken

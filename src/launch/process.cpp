@@ -86,6 +86,12 @@ Result<pid_t> spawn(const Command& command) {
   close(ends[1]);
   if (pid > 0 && read(report.get(), &error, sizeof error) <= 0) return pid;
   if (pid > 0) waitpid(pid, nullptr, 0);
+  if (error == ENOENT && find_program(command.arguments[0])) {
+    return fail(PSET_BAD_ARGUMENT,
+                "cannot run {}: its interpreter is missing; see to its #! line, which must not end "
+                "in CRLF",
+                command.arguments[0]);
+  }
   return cannot_run(command.arguments[0], error);
 }
 
@@ -108,6 +114,7 @@ sigset_t hold_signals(std::initializer_list<int> signals) {
   sigset_t held;
   sigemptyset(&held);
   sigaddset(&held, SIGCHLD);
+  for (const int warning : kWarnings) sigaddset(&held, warning);
   for (const int signal : signals) {
     struct sigaction action {};
     sigaction(signal, nullptr, &action);
@@ -116,6 +123,15 @@ sigset_t hold_signals(std::initializer_list<int> signals) {
   }
   sigprocmask(SIG_BLOCK, &held, nullptr);
   return held;
+}
+
+void suspend_self() {
+  sigset_t stop;
+  sigemptyset(&stop);
+  sigaddset(&stop, SIGTSTP);
+  raise(SIGTSTP);
+  pthread_sigmask(SIG_UNBLOCK, &stop, nullptr);
+  pthread_sigmask(SIG_BLOCK, &stop, nullptr);
 }
 
 }  // namespace pset::launch

@@ -3,6 +3,8 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <map>
 #include <optional>
@@ -21,6 +23,12 @@ constexpr int kNotFound = 127;
 // One that exit() can carry, and that is 0 only for 0.
 [[nodiscard]] constexpr int to_exit_status(int status) {
   return status >= 0 && status <= 255 ? status : 1;
+}
+
+// With these, schedulers and users tell a program something and expect it to go on.
+constexpr std::array kWarnings{SIGUSR1, SIGUSR2, SIGXCPU, SIGALRM, SIGURG};
+[[nodiscard]] constexpr bool is_warning(int signal) {
+  return std::ranges::count(kWarnings, signal) > 0;
 }
 
 struct Exit {
@@ -50,8 +58,11 @@ struct Command {
 // The file that spawn() would run, or its error.
 [[nodiscard]] Result<std::string> find_program(const std::string& program);
 
-// Blocks SIGCHLD and `signals`, and returns their set. Under nohup, SIGHUP stays ignored. Call it
-// before any thread is started.
+// Blocks SIGCHLD, kWarnings and `signals`, and returns their set. Under nohup, SIGHUP stays
+// ignored. Call it before any thread is started.
 sigset_t hold_signals(std::initializer_list<int> signals);
+
+// Does what a held SIGTSTP would have done: returns once we are continued.
+void suspend_self();
 
 }  // namespace pset::launch

@@ -7,6 +7,7 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <cstring>
 
 #include "launch/connection.hpp"
 #include "wire/stream.hpp"
@@ -111,14 +112,19 @@ void Relay::pass_on(Channel& channel, size_t count) {
     const int64_t label = channel.in_line ? -1 : channel.label.load();
     const std::string prefix = label < 0 ? "" : fmt::format("{}: ", label);
     if (piece.size() + prefix.size() + line.size() > PIPE_BUF) {
-      write_all(channel.target, std::exchange(piece, {}));
+      deliver(channel.target, std::exchange(piece, {}));
     }
     (piece += prefix) += line;
     channel.in_line = !line.ends_with('\n');
     rest.remove_prefix(line.size());
   }
-  write_all(channel.target, piece);
+  deliver(channel.target, piece);
   channel.held.erase(0, count);
+}
+
+void Relay::deliver(int target, std::string_view bytes) {
+  if (write_all(target, bytes) || errno == EPIPE || std::exchange(complained_, true)) return;
+  write_all(STDERR_FILENO, fmt::format("pset: output is being lost: {}\n", std::strerror(errno)));
 }
 
 }  // namespace pset::launch

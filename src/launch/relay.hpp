@@ -53,9 +53,11 @@ class Relay {
   [[nodiscard]] Result<> add_pipe(int flags);
   void run();
   static bool take_in(Channel& channel);
-  static void pass_on(Channel& channel, size_t count);
+  void pass_on(Channel& channel, size_t count);
+  void deliver(int target, std::string_view bytes);
 
   bool label_ = false;
+  bool complained_ = false;
   std::deque<Channel> channels_;  // two for each slot, and then the launcher's
   std::thread thread_;
 };

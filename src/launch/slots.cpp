@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "base/duration.hpp"
+#include "client/handles.hpp"
 #include "launch/meeting.hpp"
 
 namespace pset::launch {
@@ -31,6 +32,7 @@ Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& 
       pset_attach(&options, plan.patience / std::chrono::milliseconds(1), &process);
   slots->observer_.reset(process);
   options.role = PSET_ROLE_LAYOUT;
+  pset_use_family(kFamily);
   for (uint32_t slot = 0; slot < plan.slots && status == PSET_OK; ++slot) {
     options.rank = int64_t{plan.first_rank} + slot;
     pset_request* request = nullptr;
@@ -45,7 +47,7 @@ Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& 
 void Slots::serve(Time now) {
   pset_acknowledge(observer_.get());
   if (over_) return;
-  // First, since pset_check does not tell the job's end from a new version.
+  // First, since a check does not tell the job's end from a new version.
   serve_observer(now);
   if (running_) check();
   for (Slot& slot : slots_) serve(slot);
@@ -96,6 +98,7 @@ void Slots::serve(Slot& slot) {
     const bool meeting = slot.step == Step::kRebuild || slot.step == Step::kFinish;
     if (status == PSET_OK && meeting) {
       slot.step = Step::kHold;
+      speaker_ = slot.process.get();
       begin_world(result);
     } else if (status == PSET_OK || status == PSET_SUPERSEDED) {
       slot.step = Step::kRebuild;
@@ -160,16 +163,18 @@ void Slots::serve_observer(Time now) {
     }
   }
   if (OwnedResult nothing; end_) {
-    std::ignore = advance(ending_, nothing, [&](pset_request** out) {
-      return pset_end_start(observer, end_->status, end_->reason.c_str(), PSET_FOREVER, out);
+    status = advance(ending_, nothing, [&](pset_request** out) {
+      return pset_end_start(speaker_, end_->status, end_->reason.c_str(), PSET_FOREVER, out);
     });
+    if (status == PSET_EVICTED) speaker_ = observer;
   }
 }
 
+// Never with pset_check, which may wait after a suspension: the ranks would run on meanwhile.
 void Slots::check() {
   for (const Slot& slot : slots_) {
     if (slot.step != Step::kHold) continue;
-    const pset_state state = pset_check(slot.process.get(), set_.get());
+    const pset_state state = check_at_once(*slot.process, *set_);
     if (state == PSET_STATE_UNCHANGED) continue;
     events_.emplace_back(Checked{state});
     return;

@@ -66,8 +66,9 @@ class Slots {
   bool over_ = false;  // no call can succeed any more
   bool confirming_ = false;
   std::optional<End> end_;
-  bool running_ = false;  // from a Met until arrive()
-  SetHandle set_;         // of the last Met
+  pset_process* speaker_ = nullptr;  // asks for the end; a slot, so that the log says who did
+  bool running_ = false;             // from a Met until arrive()
+  SetHandle set_;                    // of the last Met
   Descriptor world_file_;
   std::optional<Time> daemon_gone_;
 };

@@ -68,6 +68,11 @@ Result<> check_job(const fs::path& dir, const JobClaim& caller, Intent intent) {
   return {};
 }
 
+void contest(const fs::path& dir, const JobClaim& caller) {
+  if (!check_job(dir, caller, Intent::kTakePart)) return;
+  std::ofstream(dir / kContestedName, std::ios::app) << caller.name() << '\n';
+}
+
 Result<Descriptor> connect_to_job(const fs::path& dir, std::string_view socket,
                                   const JobClaim& caller, Intent intent) {
   return connect_at(dir, socket).and_then([&](Descriptor connected) {

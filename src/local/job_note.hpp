@@ -14,6 +14,8 @@ namespace pset {
 constexpr std::string_view kJobNoteName = "job";
 // A line for each job whose daemon was refused the directory, with the name that it gave.
 constexpr std::string_view kContestedName = "contested";
+// Has a folder for the log of each job that has been set aside.
+constexpr std::string_view kEarlierName = "earlier";
 
 // How long a daemon waits for its directory and its port. One whose job has ended has them for up
 // to 2.5 s more.
@@ -40,6 +42,9 @@ enum class Intent : uint8_t { kLook, kTakePart };
 // directory, callers that could be that job's may only look.
 [[nodiscard]] Result<> check_job(const std::filesystem::path& dir, const JobClaim& caller,
                                  Intent intent);
+
+// Notes that the caller's job can't have the directory, so that its processes keep out.
+void contest(const std::filesystem::path& dir, const JobClaim& caller);
 
 // connect_at(), and then check_job(). A daemon has written its note before it listens.
 [[nodiscard]] Result<Descriptor> connect_to_job(const std::filesystem::path& dir,

@@ -24,3 +24,25 @@ def test_numbers_are_decimal(make_cluster):
     assert make_cluster().json("up", "--nodes", "010")["nodes"] == 10
     refused = make_cluster().pset("up", "--nodes", "0x3")
     assert refused.returncode == 2 and "not a whole number" in refused.stderr
+
+
+@pytest.mark.parametrize("words, complaint", [
+    (["publish", "create", "[a]", "none"], "[a]"),
+    (["publish", "create", "x", "[1,2]"], "[1"),
+    (["publish", "create", "x", "none", "[]"], '"[]"'),
+    (["publish", "create", "x", "none", "++"], '"++"'),
+    (["watch", "--count=1", "[a,b]"], "[a,b]"),
+    (["drain", "--force", "[1,2]"], "named"),
+    (["dead", "[1]"], "named")])
+def test_brackets_are_not_unpacked(make_cluster, words, complaint):
+    cluster = make_cluster().up(layout=None)
+    command = cluster.start_pset(*words)
+    assert complaint in command.stderr.readline()
+    command.kill()
+    assert {event["kind"] for event in cluster.json_lines("log")} <= {"begin", "election"}
+
+
+def test_a_flag_keeps_its_brackets(make_cluster):
+    cluster = make_cluster().up(1)
+    cluster.json("end", "--reason", "[a,b]")
+    assert cluster.json("wait")["reason"] == "[a,b]"

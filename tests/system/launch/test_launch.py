@@ -216,6 +216,23 @@ def test_signals_reach_the_ranks(start_world, shell_rank):
     assert world.output.read_text().count("saved") == 6
 
 
+def test_a_script_with_crlf_is_not_called_missing(start_world, tmp_path):
+    script = tmp_path / "script"
+    script.write_bytes(b"#!/bin/sh\r\necho hello\r\n")
+    script.chmod(0o755)
+    world = start_world(program=[script])
+    assert world.status() == 127 and "CRLF" in world.errors.read_text()
+
+
+def test_output_that_cannot_be_written_is_not_lost_in_silence(make_cluster):
+    cluster = make_cluster()
+    with open("/dev/full", "w") as full:
+        job = cluster.start([BIN / "pset", "run", "--mpi", "--nodes=1", "--dir", cluster.dir,
+                             "--layout", cluster.layout(), "echo", "result"],
+                            stdout=full, stderr=subprocess.PIPE)
+    assert job.communicate(timeout=PATIENCE_S)[1].count("No space left") == 1
+
+
 def test_a_node_has_one_launcher(start_world):
     world = start_world()
     world.ranks()
@@ -230,6 +247,8 @@ def test_a_node_has_one_launcher(start_world):
     (["--slots", 1], ["true"], "6 ranks, which don't fit on 3 nodes of 1 slot"),
     (["--set", "cupled"], ["true"], "coupled"),
     (["--program", "ocean"], ["true"], "SET=COMMAND"),
+    (["--program", "ocean= "], ["true"], "SET=COMMAND"),
+    (["--program", "ocean=true", "--program", "ocean=false"], ["true"], "names ocean twice"),
     (["--program", "ocen=true"], ["true"], "ocean"),
     (["--program", "ocean=true"], [], "no program for the layout's ranks 4-5")])
 def test_bad_input_starts_nothing(start_world, flags, program, words):

@@ -1,0 +1,46 @@
+"""What pset log and pset report say of a launched job."""
+
+import os
+import signal
+
+import pytest
+
+RANK_4 = "rank 4 (atmosphere/0, on node 2)"
+
+
+def report_of(world):
+    return world.cluster.json("report", "-o", world.cluster.folder / "page")
+
+
+@pytest.mark.parametrize("deed, words, restarts", [
+    ("kill -SEGV $$", "was killed by SIGSEGV", 4), ("exit 3", "exited with status 3", 0)])
+def test_the_history_says_what_the_job_died_of(start_world, deed, words, restarts):
+    world = start_world(script=f"[ $PSET_WORLD_RANK = 4 ] || exec sleep 600; {deed}")
+    world.status()
+    report = report_of(world)
+    assert not report["whole"]
+    assert [(fault["what"], fault["recovery"]) for fault in report["faults"]] == [
+        (f"the world of coupled@{version + 1} ended: {RANK_4} {words}", recovery)
+        for version, recovery in enumerate(restarts * ["recovered"] + ["ended the job"])]
+    host = (world.cluster.dir / "hosts").read_text().split()[2]
+    assert all(fault["hosts"] == [host] for fault in report["faults"])
+    log = world.cluster.pset("log").stdout
+    assert log.count(f"ended: {RANK_4} {words}") == restarts + 1
+    assert "operator" not in log.partition("\n")[2] and "on request" not in log
+    assert words in world.cluster.pset("log", "coupled@1").stdout
+
+
+def test_each_fault_that_was_survived_counts_once(start_world, shell_rank):
+    world = start_world("--spare-nodes", 1, script=(
+        '[ $PSET_WORLD_RANK = 0 ] && "$(readlink /proc/$PPID/exe)" checkpoint 7' + shell_rank))
+    os.kill(world.ranks()[4]["pid"], signal.SIGKILL)
+    world.ranks(restarts=1)
+    world.lose_node(1)
+    world.ranks(restarts=2)
+    world.finish()
+    report = report_of(world)
+    assert report["whole"]
+    assert [fault["recovery"] for fault in report["faults"]] == 2 * ["recovered"]
+    assert f"{RANK_4} was killed by SIGKILL" in report["faults"][0]["what"]
+    assert {(event["kind"], event["by"]) for event in world.cluster.json_lines("log", "--all")
+            if event["kind"] in ("value", "end")} == {("value", "rank"), ("end", "launcher")}

@@ -1,0 +1,98 @@
+"""Launched jobs that are suspended, whole or in part, and warned."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from harness import BIN, eventually, stat_fields
+
+# One process, which never forks.
+QUIET_RANK = r"""
+printf '{"rank": %s, "pid": %s, "restarts": %s}\n' $PSET_WORLD_RANK $$ $PSET_RESTARTS
+exec sleep 600
+"""
+
+
+def is_stopped(pid):
+    return stat_fields(pid)[:1] == ["T"]
+
+
+def send(pids, number):
+    for pid in pids:
+        os.kill(pid, number)
+
+
+def check_it_goes_on(world, ranks):
+    eventually(lambda: world.cluster.pset("get", "coupled").returncode == 0)
+    time.sleep(1)
+    eventually(lambda: not any(map(is_stopped, ranks)))
+    assert world.run.poll() is None and world.cluster.version("coupled") == 1
+    assert [rank["pid"] for rank in world.ranks()] == ranks and all(map(stat_fields, ranks))
+
+
+def test_a_suspension_of_the_whole_job_restarts_no_world(start_world):
+    world = start_world("--process-timeout", "2s", script=QUIET_RANK)
+    ranks = [rank["pid"] for rank in world.ranks()]
+    daemons = [world.cluster.daemon_pid(node) for node in range(3)]
+    others = [world.run.pid, *map(world.launcher_pid, range(3)), *ranks]
+    send(others + daemons, signal.SIGSTOP)
+    time.sleep(3)
+    send(others[::-1], signal.SIGCONT)
+    eventually(lambda: all(map(is_stopped, ranks)))
+    send(daemons, signal.SIGCONT)
+    check_it_goes_on(world, ranks)
+
+
+def test_a_woken_launcher_stops_its_ranks_without_waiting_for_its_daemon(start_world):
+    world = start_world("--node-timeout", "2s", script=QUIET_RANK)
+    rank = world.ranks()[5]["pid"]
+    world.cluster.json("hold")
+    launcher = world.launcher_pid(2)
+    send([launcher, world.cluster.daemon_pid(2)], signal.SIGSTOP)
+    time.sleep(3.5)
+
+    def sleeps():
+        status = Path(f"/proc/{launcher}/status").read_text()
+        return int(status.partition("\nvoluntary_ctxt_switches:")[2].split()[0])
+    before = sleeps()
+    os.kill(launcher, signal.SIGCONT)
+    eventually(lambda: is_stopped(rank))
+    # Its own turns are 100 ms apart. A wait in pset_check is 800 sleeps.
+    assert sleeps() - before < 100
+
+
+def test_ctrl_z_suspends_all_of_pset_run(start_world):
+    world = start_world("--process-timeout", "2s", script=QUIET_RANK, process_group=0)
+    ranks = [rank["pid"] for rank in world.ranks()]
+    world.run.send_signal(signal.SIGTSTP)
+    eventually(lambda: is_stopped(world.run.pid))
+    eventually(lambda: all(map(is_stopped, ranks + [world.cluster.daemon_pid(0)])), 10)
+    time.sleep(2.5)
+    world.run.send_signal(signal.SIGCONT)
+    check_it_goes_on(world, ranks)
+
+
+def test_ctrl_z_stops_a_launchers_ranks_first(make_cluster):
+    cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0"\n')
+    pid_file = cluster.folder / "pid"
+    launcher = cluster.start([BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1", "sh",
+                              "-c", f"echo $$ >{pid_file}; exec sleep 600"], process_group=0)
+    rank = int(eventually(lambda: pid_file.exists() and pid_file.read_text()))
+    cluster.json("hold")
+    launcher.send_signal(signal.SIGTSTP)
+    eventually(lambda: is_stopped(launcher.pid))
+    eventually(lambda: is_stopped(rank), 10)
+    launcher.send_signal(signal.SIGCONT)
+    eventually(lambda: not is_stopped(rank))
+    assert cluster.version("all") == 1
+
+
+@pytest.mark.parametrize("name", ["XCPU", "ALRM", "URG"])
+def test_a_schedulers_warning_reaches_the_ranks(start_world, shell_rank, name):
+    world = start_world(script=f'trap "echo warned" {name}; ulimit -c 0' + shell_rank)
+    world.ranks()
+    world.run.send_signal(signal.Signals["SIG" + name])
+    eventually(lambda: world.output.read_text().count("warned") == 6, 10)
+    world.finish()

@@ -1,0 +1,56 @@
+"""Commands in a directory that another job has, or has had."""
+
+import os
+
+from by_hand import ONE_RANK, Job
+from harness import PATIENCE_S, run_pset
+
+
+def test_another_jobs_history_is_refused(make_cluster):
+    site = make_cluster()
+    first = Job(site, [1], PSET_JOB="A").begin()
+    first.kill(1)
+    second = Job(site, [1], PSET_JOB="B").begin()
+    assert second.pset(1, "publish", "create", "ice", "none").returncode == 0
+
+    def check_refusals():
+        for command in [["log"], ["get", "ice@1"], ["diff", "ice@1", "ice@1"], ["status"],
+                        ["report", "-o", site.folder / "page"],
+                        ["launch", "--patience=0", "true"]]:
+            done = first.pset(1, *command)
+            assert done.returncode == 1 and 'belongs to job "B"' in done.stderr, command
+
+    check_refusals()
+    assert second.pset(1, "end").returncode == 0
+    second.daemons[1].wait(PATIENCE_S)
+    check_refusals()
+    assert "earlier" in first.pset(1, "log").stderr
+    [shelf] = (first.dir(1) / "earlier").iterdir()
+    assert first.id in run_pset("log", "--dir", shelf, env=first.env).stdout
+
+
+def test_another_jobs_cluster_is_not_brought_down(make_cluster):
+    cluster = make_cluster()
+    assert run_pset("up", "--dir", cluster.dir, env=os.environ | {"PSET_JOB": "B"}).returncode == 0
+    done = run_pset("down", "--dir", cluster.dir, env=os.environ | {"PSET_JOB": "A"})
+    assert done.returncode == 1 and cluster.status()["job"]
+
+
+def test_a_script_that_is_run_again_does_not_succeed_on_the_first_runs_end(make_cluster):
+    site = make_cluster()
+    job = Job(site, [1]).begin()
+    assert job.pset(1, "end").returncode == 0
+    job.daemons[1].wait(PATIENCE_S)
+    job.spawn(1).wait(PATIENCE_S)
+    init = job.start_pset(1, "init", "--layout", site.layout(ONE_RANK), "--wait=10m")
+    assert "has ended" in init.stderr.readline()
+    assert init.wait(PATIENCE_S) == 1 and "another --dir or --job" in init.stderr.read()
+    for command in [["wait"], ["launch", "true"]]:
+        done = job.pset(1, command[0], "--patience=0", *command[1:])
+        assert done.returncode == 1 and "a second job" in done.stderr
+    assert "ended with status 0" in job.pset(1, "log").stdout
+
+    first = job.id
+    assert job.begin("--job=second").id != first
+    assert job.pset(1, "end", "--status=3").returncode == 0
+    assert job.pset(1, "wait").returncode == 3
