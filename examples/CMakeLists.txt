@@ -9,6 +9,7 @@ target_link_libraries(one-loop PRIVATE pset::pset)
 file(GLOB tidewater_sources CONFIGURE_DEPENDS tidewater/*.cpp)
 add_executable(tidewater ${tidewater_sources})
 target_link_libraries(tidewater PRIVATE pset::pset CLI11::CLI11 fmt::fmt-header-only)
+target_include_directories(tidewater PRIVATE ${XXHASH_INCLUDE_DIR})
 
 if(PSET_FORTRAN)
   add_executable(one-loop-fortran one_loop.f90)

@@ -1,10 +1,13 @@
 #include "checkpoints.hpp"
 
 #include <fmt/format.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 #include <fstream>
 #include <system_error>
 #include <utility>
+#include <vector>
 
 namespace tidewater {
 
@@ -14,7 +17,11 @@ Checkpoints::Checkpoints(std::filesystem::path directory, std::string writer)
 }
 
 void Checkpoints::save(const Key& key, std::span<const double> field) const {
-  write(path(key), std::as_bytes(field));
+  const uint64_t digest = XXH64(field.data(), field.size_bytes(), 0);
+  std::vector<std::byte> bytes(std::as_bytes(field).begin(), std::as_bytes(field).end());
+  const auto trailer = std::as_bytes(std::span(&digest, 1));
+  bytes.insert(bytes.end(), trailer.begin(), trailer.end());
+  write(path(key), bytes);
 }
 
 void Checkpoints::mark_complete(int64_t step) const {
@@ -45,12 +52,17 @@ void Checkpoints::write(const std::filesystem::path& target,
 }
 
 void Checkpoints::load(const Key& key, std::span<double> field) const {
-  if (std::filesystem::file_size(path(key)) != field.size_bytes()) {
-    throw std::runtime_error(path(key).string() + " was written for another number of ranks");
+  uint64_t digest = 0;
+  if (std::filesystem::file_size(path(key)) != field.size_bytes() + sizeof digest) {
+    throw std::runtime_error(path(key).string() +
+                             " is cut short, or was written for another number of ranks");
   }
   std::ifstream file(path(key), std::ios::binary);
   file.read(reinterpret_cast<char*>(field.data()), std::ssize(std::as_bytes(field)));
+  file.read(reinterpret_cast<char*>(&digest), sizeof digest);
   if (!file) throw std::runtime_error("can't read " + path(key).string());
+  if (digest != XXH64(field.data(), field.size_bytes(), 0))
+    throw std::runtime_error(path(key).string() + " is damaged");
 }
 
 std::filesystem::path Checkpoints::path(const Key& key) const {

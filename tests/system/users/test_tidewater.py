@@ -69,6 +69,13 @@ def test_a_later_job_goes_on_from_the_last_checkpoint(launch, tmp_path, expected
     assert job.finish() == 1
 
 
+def test_a_damaged_checkpoint_is_refused(launch, tmp_path):
+    checksum(launch(LAYOUT, *tidewater(tmp_path, step_ms=0, steps=200)))
+    damaged, = tmp_path.rglob("ocean.1.200")
+    damaged.write_bytes(b"XXXX" + damaged.read_bytes()[4:])
+    launch(LAYOUT, *tidewater(tmp_path, step_ms=0)).await_line("ocean.1.200 is damaged")
+
+
 def test_spares_go_on_from_the_last_checkpoint_when_no_member_survives(launch, tmp_path, expected):
     job = launch(LAYOUT, *tidewater(tmp_path), spares=12)
     job.await_line("checkpoint at step 100")
