@@ -120,7 +120,8 @@ typedef enum pset_state {
   PSET_STATE_EVICTED = 2,
   PSET_STATE_OUT_OF_TOUCH = 3 /* the daemon has been gone, or heard no majority, for a while */
 } pset_state;
-/* For every time step: makes no system call, and waits only after a suspension. It is advice, never a 'latest'. */
+/* For every time step: makes no system call, and waits only after a suspension. It is advice,
+ * never a 'latest'. */
 pset_state pset_check(pset_process* process, const pset_set* set);
 
 /* ---- Meeting ---- */

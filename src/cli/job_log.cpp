@@ -42,6 +42,10 @@ JobLog::JobLog(const fs::path& dir) {
   if (const Result<Daemon> daemon = find_daemon(dir)) {
     log_ = must(StoredLog::open_read_only(daemon->dir));
     last_ = committed_through(*log_, daemon->status);
+    if (!daemon->status.disk_error.empty()) {
+      progress(fmt::format("this node's log is behind the job, so ask on another node: {}",
+                           daemon->status.disk_error));
+    }
   } else {
     for (const fs::path& candidate : newest_logs(dir)) {
       auto log = StoredLog::open_read_only(candidate);

@@ -48,7 +48,8 @@ class CoordinatorTest : public testing::Test {
 
 TEST_F(CoordinatorTest, WaitsLongerForAQuorumOnlyAfterABeatThatWasSlow) {
   EXPECT_TRUE(coordinator_->must_step_down(kStart + 608ms));
-  const Wave slow{{Incarnation(1), 2}, kJob, NodeId(0), kStart.time_since_epoch() + 100ms, beat(100ms)};
+  const Wave slow{
+      {Incarnation(1), 2}, kJob, NodeId(0), kStart.time_since_epoch() + 100ms, beat(100ms)};
   ASSERT_EQ(coordinator_->count(kStart + 300ms, slow), std::nullopt);
   EXPECT_FALSE(coordinator_->must_step_down(kStart + 1499ms));
   EXPECT_TRUE(coordinator_->must_step_down(kStart + 1500ms));
