@@ -100,7 +100,7 @@ It is not fixed. Skipping the destruction might avoid it, at the price of a leak
 I expected `mpirun` to end the job in every case, and looked for a setting to stop it. In the source of its
 runtime, a lost daemon ends everything before the job's "recoverable" flag is read. But a silent node is
 not noticed until TCP gives up, and until then the rebuild works, since it needs only the daemons that
-have members. [docs/mpi.md](../docs/mpi.md#losing-a-node) has the runs. My first launch agent spoiled the
+have members. [docs/mpi.md](../docs/mpi-library.md#losing-a-node) has the runs. My first launch agent spoiled the
 silent case by exiting when the node's processes died, which `ssh` could not know.
 
 ## Not taken
