@@ -75,7 +75,7 @@ Five places had each detected the daemon's own stall in their own way. Now `Mach
   an election has time to show it. With a term of 0.55 s the count then never got there. The cap now applies
   only to the election's own length.
 - The rule that held deaths in a flood went too. By itself that made a total power cut cost 13 versions
-  in place of 4, until the scheduler took its place.
+  in place of 2 to 4. With the scheduler it costs 4 or 5.
 
 ## Stuck daemons
 
@@ -87,4 +87,15 @@ its term. A joiner that is far behind but gaining is never stuck.
 ## Idle cost
 
 A leaf's reply held four bitmaps as long as its seat number, 674 bytes on average at 2,500 seats. A
-bitmap now starts at its first used byte, so the reply's size does not depend on the job's.
+bitmap now starts at its first used byte, so the reply's size does not depend on the job's. I expected that to
+pay for the detector, and did not measure it alone. The next run showed idle CPU *up*, from 0.066% to 0.083%. `strace` found the cause
+elsewhere: the guard against deleted logs looked at the folder every second, on a thread. With that mended it is 0.072% against 0.067%.
+
+## On real machines
+
+Daemons had seemed silent for up to 490 ms there. To probes with a control, in 20 machine-hours, no node seemed silent for more than 86 ms,
+so the default stayed. With 20 nodes on a core a lost node took 0.8 to 1.2 s, but the coordinator 1.1 to 2.8 s. I did not find out why. A likely
+cause is that a slow beat lengthens the election timeout to 1 s, which is past the verdict.
+
+The first try at that run failed to start: copying the programs took longer than planned, so the machines began 9 s into their 20 s.
+The second had 25 s, and needed 10.
