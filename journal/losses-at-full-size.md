@@ -1,0 +1,45 @@
+# Losses at full size, before and after the kernel's evidence
+
+The question was what probing a node's kernel, flow control and one scheduler gain together at 2,500
+nodes, and what they cost. These runs do not separate the three. Each had a 32-core virtual machine to
+itself. Where both columns have three runs, the two commits took turns on one machine. Old figures in
+brackets are from earlier runs on other machines. Times are in ms.
+
+| Case | f5c6c0a | New |
+| --- | --- | --- |
+| A node loses power, medians of ten | 1,046, 1,041, 1,036; worst 1,089 | 676, 668, 680; worst 741 |
+| The coordinator, median of 15 | 1,272 | 677 |
+| A rack, from its last death | (1,037 to 1,177) | 698 to 700 |
+| A cabinet | (1,106) | 1,183, 1,144 |
+| A node under a stalling coordinator | (17,700, another scenario) | 1,032 to 1,434 |
+| A node in a flood of writes | (20,000 or never, another scenario) | 692 to 865 |
+| A cut heals | (1,610 to 1,670) | 1,123 |
+| A process crashes, medians of 20 | 64, 65, 66 | 69, 70, 76 |
+| A storm, medians of ten | 44, 43, 47 | 46, 45, 46 |
+| Two blackouts, from the last start | 1,673, 1,412, 2,409 | 2,309, 1,717, 1,823 |
+| Their versions; their peers | 2, 2, 4; 38 to 45 | 4, 5, 4; 60 to 70 |
+| First meeting | 1,380 to 1,730 | 1,690 to 2,340 |
+| Idle CPU, median daemon, % of a core | 0.073, 0.067, 0.067 | 0.072, 0.076, 0.071 |
+| Idle memory, MiB | 5.8 | 6.2 to 6.3 |
+
+So a node's loss is a third quicker and the coordinator's nearly twice as quick. A crash costs about
+5 ms more, a start about 0.3 s more, and an idle daemon perhaps 7% more, though those ranges overlap.
+
+## Why 600 ms is missed
+
+The verdict comes 556 ms after the first unanswered beat, which follows the death by 50 ms on average.
+Repairing and meeting take 70 ms on this machine. That sums to 676, as measured. The goal is out of
+reach here without a shorter beat, which costs idle CPU, or a shorter ride-through.
+
+## What is not explained
+
+- With a ride-through of 150 ms a few deaths in a hundred take twice the median. The death at 10.196 s
+  of `short-ride` ended in a burst of two versions in both runs, on two machines. A busy host was the first
+  guess; the repeat points to the victims' places in the tree.
+- The cabinet gained nothing. Its runs had two and three elections.
+- `hard/blackout.toml` passes, but on both commits its two cuts count as one burst: the first restart
+  has not settled when the second cut comes, 5 s later. Played with the first cut alone, the new code
+  replaced the dead after 5.8 s and had not settled after 14.7 s, with a second election, 5,953 refusals
+  and 113 peers. `empty-folders`, which has no load, takes 1.8 s.
+
+A death during a launch, a reboot as the word of death, and a joined node's attach were not timed.
