@@ -41,5 +41,8 @@ reach here without a shorter beat, which costs idle CPU, or a shorter ride-throu
   has not settled when the second cut comes, 5 s later. Played with the first cut alone, the new code
   replaced the dead after 5.8 s and had not settled after 14.7 s, with a second election, 5,953 refusals
   and 113 peers. `empty-folders`, which has no load, takes 1.8 s.
+  Then both commits played it in turns: 7.5 and 6.6 s before, 8.3 and 7.0 s now. The first guess was the
+  250 changes a second, but with 5 it took 7.8 s before and 8.9 s now. So the slowness is old, and the reads
+  are the next suspect. Peers are worse now: 101, 39 and 84 before; 164, 117 and 169 now.
 
 A death during a launch, a reboot as the word of death, and a joined node's attach were not timed.
