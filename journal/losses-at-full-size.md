@@ -38,7 +38,7 @@ reach here without a shorter beat, which costs idle CPU, or a shorter ride-throu
   guess; the repeat points to the victims' places in the tree.
 - The cabinet gained nothing. Its runs had two and three elections.
 - `hard/blackout.toml` passes, but on both commits its two cuts count as one burst: the first restart
-  has not settled when the second cut comes, 5 s later. Played with the first cut alone, the new code
+  has not settled when the second cut comes, 5 s later. Played with the first cut alone (`speed/loaded-blackout.toml`), the new code
   replaced the dead after 5.8 s and had not settled after 14.7 s, with a second election, 5,953 refusals
   and 113 peers. `empty-folders`, which has no load, takes 1.8 s.
   Then both commits played it in turns: 7.5 and 6.6 s before, 8.3 and 7.0 s now. The first guess was the
