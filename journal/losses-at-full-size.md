@@ -44,5 +44,10 @@ reach here without a shorter beat, which costs idle CPU, or a shorter ride-throu
   Then both commits played it in turns: 7.5 and 6.6 s before, 8.3 and 7.0 s now. The first guess was the
   250 changes a second, but with 5 it took 7.8 s before and 8.9 s now. So the slowness is old, and the reads
   are the next suspect. Peers are worse now: 101, 39 and 84 before; 164, 117 and 169 now.
+  Then each load was played alone, once, at low priority on a machine that also ran tests, so only the contrast counts.
+  With no load the job settled in 2.9 s. With 'latest' alone it took 10.6 s; with exact lookups alone it had not settled after
+  13.2 s, and with changes alone not after 14.0 s. So it is not the reads in particular. One lead: the checker counted 0.4
+  million operations with no load, and 21, 7 and 42 million with one, where the stated rates offer 80,000 at most. Whether
+  that surplus comes from the drill's own processes, and starves the daemons, was not examined.
 
 A death during a launch, a reboot as the word of death, and a joined node's attach were not timed.

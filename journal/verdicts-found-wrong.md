@@ -92,3 +92,14 @@ A recovery that does without those who answered was not caught in 3,200 seeds. P
 the vote, so only an entry that a bare majority holds and nobody knows to be committed is at risk. It needed a
 fault of its own. So did the hold that overtakes a verdict. That one first seemed caught, but by a seed that failed
 without the patch too: an `Expect:` line must name the failure narrowly.
+
+## The hour of hiccups
+
+`scenarios/long/hiccups.toml` ran once, on 8 cores, before the scheduler and the detector's last fixes. It failed with 64
+false evictions in four bursts, of 180 cycles; it had 208 elections and no refusal. The first guess was the detector. But all
+four fell 14 s into a cycle, where rack 2 is cut for 0.5 s and, 0.3 s later, three random nodes are cut for 0.5 s. The lists
+in the history show that the evicted were nodes 31, 27, 30 and 35: each time the one node that was in both cuts, and so
+away for 0.83 s. The promise allows that eviction, and `evict_only_killed` does not.
+
+So the scenario is wrong. It is left as it is, and failing: the second cut must draw from outside the rack, the drill has no
+selector for that, and the replacement needs a review and an hour's run of its own.
