@@ -46,8 +46,19 @@ reach here without a shorter beat, which costs idle CPU, or a shorter ride-throu
   are the next suspect. Peers are worse now: 101, 39 and 84 before; 164, 117 and 169 now.
   Then each load was played alone, once, at low priority on a machine that also ran tests, so only the contrast counts.
   With no load the job settled in 2.9 s. With 'latest' alone it took 10.6 s; with exact lookups alone it had not settled after
-  13.2 s, and with changes alone not after 14.0 s. So it is not the reads in particular. One lead: the checker counted 0.4
-  million operations with no load, and 21, 7 and 42 million with one, where the stated rates offer 80,000 at most. Whether
-  that surplus comes from the drill's own processes, and starves the daemons, was not examined.
+  13.2 s, and with changes alone not after 14.0 s. So it is not the reads in particular; see the last section.
 
 A death during a launch, a reboot as the word of death, and a joined node's attach were not timed.
+
+## The drill multiplied the load
+
+The checker counted 0.4 million operations in the blackout with no load, and 21 million with 5,000 'latest' a second. That led to
+the drill. A host offers the job's rate times its share of the live processes, and that count rose only when all hosts had been
+launched. After a total power cut it was 0 for seconds, and every host that had started drew calls at the whole job's rate.
+
+The count now rises before the launch, so the load is below the stated rate until the last host runs. A model that did not write
+the change checked it. Three runs then settled in 7.9, 7.6 and 3.6 s, with 71, 67 and 70 peers and no refusal, on a machine that
+also ran tests. They were not alternated with the old drill. This corrects the test and gains nothing in the product.
+
+Two things still stand. Under the accidental flood the job took over 10 s, refused calls on the majority's side, and reached 169
+peers, where the old code reached 101; no scenario offers that flood on purpose yet. And 7.9 s is still far above the 2.9 s with no load.

@@ -105,6 +105,8 @@ void Cluster::start(const Children& before,
       std::construct_at(&board_.slot(slot));
     }
   }
+  // Before the launch: a host takes its share of the load from this count as soon as it runs.
+  for (const ChildPointer& child : fresh) board_.shared().live += child->slots.size();
   const Nanos from = now();
   parallel_for(fresh.size(),
                [&](size_t index) { fresh[index]->pid = launch(*fresh[index], started_ + index); });
@@ -114,7 +116,6 @@ void Cluster::start(const Children& before,
     child->alive = true;
     child->born = from;
     by_pid_[child->pid] = child;
-    board_.shared().live += child->slots.size();
     show(*child);
   }
   for (const uint64_t fault : ended) faults_.end(fault, moment);
