@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "directory/planner.hpp"
+#include "planning/planner.hpp"
 
 namespace pset {
 namespace {

@@ -16,7 +16,8 @@ constexpr uint32_t kUsualPeers = 12;
 
 }  // namespace
 
-CatchUp::CatchUp(Log& log, Address self, Time now) : log_(log), self_(self), pull_at_(now) {}
+CatchUp::CatchUp(Log& log, const Settings& settings, Address self, Time now)
+    : log_(log), settings_(settings), self_(self), pull_at_(now) {}
 
 bool CatchUp::behind() const {
   return more_ || log_.commit() < wanted_commit_ ||
@@ -54,7 +55,7 @@ void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   const bool useful = before != std::pair(log_.matched(), log_.commit());
   if (joined && !pulled.more) {
     caught_up_with_ = from;
-    caught_up_until_ = now + 2 * log_.settings().election_timeout;
+    caught_up_until_ = now + 2 * settings_.election_timeout;
     more_ = false;
   }
   if (!useful) return;
@@ -95,7 +96,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
 
 std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
   if (!log_.wants_refill() || now < refill_at_) return std::nullopt;
-  refill_at_ = now + 2 * log_.settings().beat_interval();
+  refill_at_ = now + 2 * settings_.beat_interval();
   const auto peer = refiller_ ? std::exchange(refiller_, std::nullopt) : next_peer(refill_turn_);
   if (!peer) return std::nullopt;
   return std::pair(*peer, Pull{log_.durable(), log_.durable(), log_.term(), false, true});
@@ -103,13 +104,13 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
 
 std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_touch) {
   if (in_touch && !behind()) {
-    pull_at_ = now + 2 * log_.settings().election_timeout;
+    pull_at_ = now + 2 * settings_.election_timeout;
     attempts_ = 0;
     return std::nullopt;
   }
   if (now < pull_at_) return std::nullopt;
 
-  const Duration interval = 2 * log_.settings().beat_interval();
+  const Duration interval = 2 * settings_.beat_interval();
   const bool seated = !log_.empty() && log_.membership().self();
   if (seated && !behind() && turn_ >= kUsualPeers) turn_ = 0;
   const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer(turn_);
@@ -123,7 +124,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
 void CatchUp::serve(Time now, Address from, const Pull& pull) {
   std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.peer == from; });
   if (waiters_.size() < kMaxWaiters) {
-    waiters_.push_back({from, pull, now + 2 * log_.settings().beat_interval()});
+    waiters_.push_back({from, pull, now + 2 * settings_.beat_interval()});
   }
 }
 

@@ -30,7 +30,7 @@ struct Pulled {
 
 class CatchUp {
  public:
-  CatchUp(Log& log, Address self, Time now);
+  CatchUp(Log& log, const Settings& settings, Address self, Time now);
 
   // `source` has, or will soon have, the log through `last`, committed through `commit`.
   void want(Time now, Address source, Index last, Index commit);
@@ -68,6 +68,7 @@ class CatchUp {
   [[nodiscard]] Segment read(Index after, Index through);
 
   Log& log_;
+  const Settings& settings_;
   Address self_;
   Term wanted_term_;
   Index wanted_last_;

@@ -99,7 +99,7 @@ Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
   // The second term bounds the rate of new candidates: on a machine too busy to spread the first
   // one's wave in time, doubling alone would have every daemon send a wave to every other.
   return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1) +
-         timeout() * (timeout() / log_.settings().election_timeout) * rank / 64;
+         timeout() * (timeout() / patience_.settings().election_timeout) * rank / 64;
 }
 
 Vote Election::vote(Term term) const {

@@ -223,7 +223,7 @@ Write Log::next_write() const {
 // slow goes on at their pace. Entry 1 counts as committed on sight, which shows nothing.
 void Log::watch_write(Time now) {
   if (commit_ > std::max(durable_.index, Index(1))) {
-    overdue_at_ = std::min(overdue_at_, now + settings().process_timeout);
+    overdue_at_ = std::min(overdue_at_, now + genesis_.settings.process_timeout);
   }
   if (now >= overdue_at_) voteless_ = overdue_ = true;
 }

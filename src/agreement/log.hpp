@@ -31,7 +31,6 @@ class Log {
   [[nodiscard]] const Membership& membership() const { return membership_; }
   // Before `pset init`: job 0 and the default settings.
   [[nodiscard]] const Genesis& genesis() const { return genesis_; }
-  [[nodiscard]] const Settings& settings() const { return genesis_.settings; }
   // Fails with PSET_PENDING for an entry that is in the gap, or on its way from the disk.
   [[nodiscard]] Result<EntryPointer> read(Index index);
   // The commit index that the entry at `index` records.

@@ -32,6 +32,7 @@ class Patience {
   // `settings` must outlive it.
   explicit Patience(const Settings& settings) : settings_(settings) {}
 
+  [[nodiscard]] const Settings& settings() const { return settings_; }
   // Call it before the others, whenever time has passed.
   void tick(Time now);
   void note_reply(Duration delay) { note(seen_.reply, {delay, Delay::kRemembered}); }

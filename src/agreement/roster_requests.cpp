@@ -17,8 +17,8 @@ bool is_moot(const Roster& roster, const AdmitRequest& request) {
 }
 
 bool is_moot(const Roster& roster, const JoinRequest& request) {
-  const auto held = roster.seat_at(request.seat.host.address);
-  return held && (roster.voters().test(*held) || held->value >= request.seats_known);
+  const auto seat = roster.seat_at(request.seat.host.address);
+  return seat && (roster.voters().test(*seat) || seat->value >= request.seats_known);
 }
 
 std::vector<Admission> plan_admissions(const Roster& roster, const RosterRequests& requests) {

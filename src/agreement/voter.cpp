@@ -101,7 +101,7 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   if (progress_.term != beat.log.term || log_.matched() >= progress_.goal || lag < progress_.lag) {
     progress_ = {beat.log.term, end, lag, now};
   }
-  progress_.stuck = now >= progress_.at + 3 * log_.settings().election_timeout;
+  progress_.stuck = now >= progress_.at + 3 * settings_.election_timeout;
   return log_.matched() >= beat.roster_index && !progress_.stuck ? Answer::kYes : Answer::kAbstain;
 }
 
@@ -150,7 +150,7 @@ void Voter::heard_coordinator(Time now, NodeId coordinator) {
 bool Voter::loyal(Time now, const Wave& challenge) const {
   const auto* pre_vote = std::get_if<PreVote>(&challenge.question);
   if (pre_vote && pre_vote->deposes == coordinator_) return false;
-  const Time until = coordinator_heard_ + log_.settings().election_timeout * 3 / 4;
+  const Time until = coordinator_heard_ + settings_.election_timeout * 3 / 4;
   return coordinator_ && now < until && *coordinator_ != challenge.origin;
 }
 

@@ -15,7 +15,8 @@ struct Reply {
 
 class Voter {
  public:
-  explicit Voter(Log& log) : log_(log), voted_in_(log.term()) {}
+  Voter(Log& log, const Settings& settings)
+      : log_(log), settings_(settings), voted_in_(log.term()) {}
 
   // Takes in what the wave brings, and answers it. It may be given one wave many times.
   Reply consider(Time now, const Wave& wave);
@@ -53,6 +54,7 @@ class Voter {
   [[nodiscard]] bool counts_in(const Wave& wave, NodeId self) const;
 
   Log& log_;
+  const Settings& settings_;
   // The last vote. It is not stored: a restarted daemon gives none in its stored term.
   Term voted_in_;
   std::optional<Incarnation> voted_for_;

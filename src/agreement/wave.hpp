@@ -133,11 +133,11 @@ using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Sho
 // A wave that needs only a quorum can leave part of the roster asleep.
 enum class Reach { kEveryone, kMajority };
 
-struct Launch {
+struct NewWave {
   Question question;
   Reach reach = Reach::kEveryone;
 };
-using Questions = std::vector<Launch>;
+using Questions = std::vector<NewWave>;
 
 // Never reused: the incarnation is random, and its numbers only rise.
 struct WaveId {

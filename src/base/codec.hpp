@@ -224,7 +224,8 @@ void read_field(protozero::pbf_reader& in, T& value) {
 template <class T>
 void write_body(Writer& out, const T& value) {
   if constexpr (kIs<T, std::variant>) {
-    std::visit([&](const auto& held) { write_field(out, value.index() + 1, held); }, value);
+    std::visit([&](const auto& alternative) { write_field(out, value.index() + 1, alternative); },
+               value);
   } else if constexpr (!std::is_empty_v<T>) {
     uint32_t number = 0;
     std::apply([&](const auto&... member) { (write_field(out, ++number, member), ...); },

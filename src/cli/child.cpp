@@ -36,7 +36,7 @@ std::filesystem::path program_beside_us(const std::string& name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }
 
-Children::Children() : held_(launch::hold_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP})) {}
+Children::Children() : blocked_(launch::block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP})) {}
 
 Children::~Children() {
   signal_all(SIGTERM);
@@ -80,7 +80,7 @@ void Children::signal_all(int signal) const {
 
 int Children::pause(Duration limit) const {
   const timespec timeout{limit.count() / 1'000'000, limit.count() % 1'000'000 * 1000};
-  const int signal = sigtimedwait(&held_, nullptr, &timeout);
+  const int signal = sigtimedwait(&blocked_, nullptr, &timeout);
   if (launch::is_warning(signal)) return signal;
   if (signal == SIGTSTP) {
     suspend();

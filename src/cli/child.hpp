@@ -57,7 +57,7 @@ class Children {
  private:
   void suspend() const;
 
-  sigset_t held_{};
+  sigset_t blocked_{};
   std::set<pid_t> running_;
 };
 

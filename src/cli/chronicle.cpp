@@ -166,8 +166,8 @@ class Chronicler {
   }
 
   void raise(NodeId node, NodeState state) {
-    NodeState& held = story_.nodes[node.value].state;
-    held = std::max(held, state);
+    NodeState& shown = story_.nodes[node.value].state;
+    shown = std::max(shown, state);
   }
 
   Replay replay_;

@@ -4,7 +4,7 @@
 
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "directory/layout_file.hpp"
+#include "layout_file/layout_file.hpp"
 
 namespace pset::cli {
 

@@ -56,7 +56,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   LaunchFlags flags = options.flags;
   if (flags.slots == 0) flags.slots = std::min(core_count(), launch::kMaxSlots);
   std::ignore = flags.all_programs(context.program);  // to fail before any waiting
-  launch::hold_signals({});
+  launch::block_signals({});
   const admin::Status status = await_job(context.dir, options.patience);
   if (status.ended) return conclude(context.out, *status.ended);
 

@@ -55,14 +55,14 @@ Result<Call> publish_call(const pset_process& process, pset_change* change) {
   const std::lock_guard lock(change->mutex);
   if (change->publish.edits.empty()) return fail(PSET_BAD_ARGUMENT, "the change has no edits");
   for (const pset_change::Publication& publication : change->publications) {
-    if (publication.publisher.lock() == process.member) return PublishCall{publication.petition};
+    if (publication.publisher.lock() == process.member) return PublishCall{publication.submission};
   }
   if (const size_t bytes = encode(change->publish).size(); bytes > kMaxPublishBytes) {
     return fail(PSET_BAD_ARGUMENT, "the change takes {} bytes, and the limit is {}; split it",
                 bytes, kMaxPublishBytes);
   }
-  change->publications.push_back({process.member, std::make_shared<Petition>(change->publish)});
-  return PublishCall{change->publications.back().petition};
+  change->publications.push_back({process.member, std::make_shared<Submission>(change->publish)});
+  return PublishCall{change->publications.back().submission};
 }
 
 // ---- From calls to results ----

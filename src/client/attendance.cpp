@@ -5,7 +5,7 @@
 namespace pset {
 namespace {
 
-bool is_held_before(const Visit& visit, Epoch epoch) {
+bool is_met_before(const Visit& visit, Epoch epoch) {
   return visit.view && visit.view->epoch() < epoch;
 }
 
@@ -41,7 +41,7 @@ void Attendance::drop(const std::string& name) {
 }
 
 void Attendance::drop_before(Epoch epoch) {
-  std::erase_if(visits_, [&](const Visit& visit) { return is_held_before(visit, epoch); });
+  std::erase_if(visits_, [&](const Visit& visit) { return is_met_before(visit, epoch); });
 }
 
 void Attendance::lose_touch(Epoch epoch) {
@@ -64,10 +64,10 @@ const Visit* Attendance::find(const std::string& name) const {
   return found == visits_.end() ? nullptr : &*found;
 }
 
-const Visit* Attendance::held_before(Epoch epoch) const {
+const Visit* Attendance::met_before(Epoch epoch) const {
   const Visit* found = nullptr;
   for (const Visit& visit : visits_) {
-    if (is_held_before(visit, epoch) && (!found || is_called(visit.set.name))) found = &visit;
+    if (is_met_before(visit, epoch) && (!found || is_called(visit.set.name))) found = &visit;
   }
   return found;
 }

@@ -49,7 +49,7 @@ class Attendance {
 
   [[nodiscard]] const Visit* find(const std::string& name) const;
   // An uncollected outcome whose view is older than `epoch`; by preference one that a call awaits.
-  [[nodiscard]] const Visit* held_before(Epoch epoch) const;
+  [[nodiscard]] const Visit* met_before(Epoch epoch) const;
   [[nodiscard]] const std::vector<Visit>& visits() const { return visits_; }
 
  private:

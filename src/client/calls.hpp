@@ -6,7 +6,7 @@
 
 #include "client/attendance.hpp"
 #include "client/marks.hpp"
-#include "client/petitions.hpp"
+#include "client/submissions.hpp"
 
 namespace pset {
 
@@ -28,11 +28,11 @@ struct Attachment {
   Cause cause = Cause::kCrashed;  // of its eviction
   Marks marks;
   Attendance attendance;
-  PetitionPointer joining;
-  PetitionPointer leaving;
-  PetitionPointer ending;
-  PetitionPointer committing;  // the last commit, until its outcome has been given
-  Duration unheard{};          // since its last manual heartbeat
+  SubmissionPointer joining;
+  SubmissionPointer leaving;
+  SubmissionPointer ending;
+  SubmissionPointer committing;  // the last commit, until its outcome has been given
+  Duration unheard{};            // since its last manual heartbeat
 };
 using AttachmentPointer = std::shared_ptr<Attachment>;
 
@@ -60,9 +60,9 @@ struct RebuildCall {
 struct CommitCall {
   Keep keep;
 };
-// To try the same change again, pass the same petition from the same attachment.
+// To try the same change again, pass the same submission from the same attachment.
 struct PublishCall {
-  PetitionPointer petition;
+  SubmissionPointer submission;
 };
 using Call = std::variant<JoinCall, LeaveCall, EndCall, LatestCall, LookupCall, WaitCall, MeetCall,
                           RebuildCall, PublishCall, CommitCall>;
@@ -94,7 +94,7 @@ struct OpenCall {
   Time started;
   Time deadline;
   std::optional<Answer> immediate;  // its fate, if that was clear at the start
-  PetitionPointer petition;
+  SubmissionPointer submission;
   uint64_t ask = 0;
   uint64_t recall = 0;
   const std::string* meeting_name = nullptr;  // into `call`, if it waits for a meeting

@@ -26,7 +26,7 @@ void Client::disconnected(Time now, std::string reason) {
   if (std::exchange(session_.stage, Stage::kDisconnected) == Stage::kDisconnected) return;
   session_.heard = now;
   session_.queries.disconnected();
-  petitions_.disconnected();
+  submissions_.disconnected();
   gatherings_.clear();
   renewals_.clear();
   outbox_.clear();
@@ -35,10 +35,10 @@ void Client::disconnected(Time now, std::string reason) {
 
 void Client::receive(Time now, ToClient message) {
   std::visit(Overloaded{
-                 [&](Welcome& held) { welcome(now, std::move(held)); },
-                 [&](const Farewell& held) { farewell(held); },
-                 [&](const Refused& refused) { petitions_.refuse(refused); },
-                 [&](const Underway& underway) { petitions_.reassure(underway.request); },
+                 [&](Welcome& told) { welcome(now, std::move(told)); },
+                 [&](const Farewell& told) { farewell(told); },
+                 [&](const Refused& refused) { submissions_.refuse(refused); },
+                 [&](const Underway& underway) { submissions_.reassure(underway.request); },
                  [&](const LatestAnswer& answer) {
                    session_.queries.answer(answer);
                    observe(answer.index, now);
@@ -135,8 +135,8 @@ void Client::apply(const Change& change) {
   for (const Attached& attached : change.attached.rows()) admit(attached);
   for (const Outcome& outcome : change.outcomes) {
     const bool done = outcome.status == PSET_OK;
-    petitions_.settle(outcome.request,
-                      done ? Result<>() : fail(outcome.status, "{}", outcome.message));
+    submissions_.settle(outcome.request,
+                        done ? Result<>() : fail(outcome.status, "{}", outcome.message));
     joining_.erase(outcome.request);
   }
   if (const auto& end = change.end) {
@@ -148,7 +148,7 @@ void Client::apply(const Change& change) {
 void Client::admit(const Attached& attached) {
   const auto joining = joining_.extract(attached.request);
   if (!joining) return;
-  petitions_.settle(attached.request, {});
+  submissions_.settle(attached.request, {});
   Attachment& attachment = *joining.mapped();
   if (attachment.state == State::kClosed) {
     released_.insert(attached.process);
@@ -244,7 +244,7 @@ std::vector<ToDesk> Client::flush(Time now) {
       send(Fetch{session_.replica.index().next()});
     }
     session_.queries.flush_asks(outbox_);
-    petitions_.flush(session_.replica.index(), outbox_);
+    submissions_.flush(session_.replica.index(), outbox_);
     for (Arrival& arrival : gatherings_.take_ready(now, session_.replica.view(), member_ids_)) {
       send(std::move(arrival));
     }

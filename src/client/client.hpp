@@ -16,7 +16,7 @@ namespace pset {
 class Client {
  public:
   // `seed` must be random: request ids come from it.
-  explicit Client(uint64_t seed) : petitions_(seed) {}
+  explicit Client(uint64_t seed) : submissions_(seed) {}
 
   // ---- From the daemon ----
   void connected(TetherId tether = {}, BootId boot = {});
@@ -80,7 +80,7 @@ class Client {
   void begin(OpenCall& open);
   void begin_join(OpenCall& open);
   void begin_meeting(OpenCall& open, const std::string& name);
-  void pursue(OpenCall& open, const PetitionPointer& petition);
+  void pursue(OpenCall& open, const SubmissionPointer& submission);
   void advance(Time now, OpenCall& open);
   void advance_lookup(OpenCall& open, const SetName& set);
   void advance_rebuild(Time now, OpenCall& open, const RebuildCall& call);
@@ -88,7 +88,7 @@ class Client {
   void give(Attachment& attachment, const Answer& answer);
 
   Session session_;
-  Petitions petitions_;
+  Submissions submissions_;
   Gatherings gatherings_;
   std::map<CallId, OpenCall> calls_;
   CallId last_call_;

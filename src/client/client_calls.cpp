@@ -10,17 +10,17 @@ namespace {
 
 using State = Attachment::State;
 
-// The petition of a call that may be a retry.
-const PetitionPointer& resume(PetitionPointer& slot, decltype(Request::action) action) {
+// The submission of a call that may be a retry.
+const SubmissionPointer& resume(SubmissionPointer& slot, decltype(Request::action) action) {
   const bool in_doubt = slot && !slot->outcome && (slot->callers > 0 || slot->exposures > 0);
-  if (!in_doubt) slot = std::make_shared<Petition>(std::move(action));
+  if (!in_doubt) slot = std::make_shared<Submission>(std::move(action));
   return slot;
 }
 
 // The same commit again learns the fate of the last, if that was in doubt.
-const PetitionPointer& commit(PetitionPointer& last, const CommitCall& call) {
+const SubmissionPointer& commit(SubmissionPointer& last, const CommitCall& call) {
   if (!last || encode(std::get<Keep>(last->request.action)) != encode(call.keep)) {
-    last = std::make_shared<Petition>(call.keep);
+    last = std::make_shared<Submission>(call.keep);
   }
   return last;
 }
@@ -58,7 +58,7 @@ void Client::begin(OpenCall& open) {
                    pursue(open,
                           succeeded ? attachment.ending : resume(attachment.ending, call.end));
                  },
-                 [&](const PublishCall& call) { pursue(open, call.petition); },
+                 [&](const PublishCall& call) { pursue(open, call.submission); },
                  [&](const CommitCall& call) { pursue(open, commit(attachment.committing, call)); },
                  [&](const LatestCall&) { open.ask = session_.queries.ask_latest(); },
                  [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
@@ -82,9 +82,9 @@ void Client::begin_join(OpenCall& open) {
       resume(attachment.joining, Attach{options.label, options.contact, spare, attachment.id,
                                         BootId(), options.family});
     }
-    open.petition = attachment.joining;
-    petitions_.pursue(open.petition, ProcessId());
-    if (!collectable) joining_[open.petition->request.id] = open.attachment;
+    open.submission = attachment.joining;
+    submissions_.pursue(open.submission, ProcessId());
+    if (!collectable) joining_[open.submission->request.id] = open.attachment;
   } else if (attachment.state != State::kOutside) {
     open.immediate = refusal(PSET_BAD_ARGUMENT, "an observer can't rejoin: it was never a member");
   } else if (session_.job == JobId()) {
@@ -104,16 +104,16 @@ void Client::begin_meeting(OpenCall& open, const std::string& name) {
   }
 }
 
-void Client::pursue(OpenCall& open, const PetitionPointer& petition) {
+void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
   const Attachment& attachment = *open.attachment;
   // One who is out can still learn the fate of what it sent while it was in.
-  if (attachment.state != State::kObserving && petition->exposures == 0) {
+  if (attachment.state != State::kObserving && submission->exposures == 0) {
     open.immediate = exclusion(attachment);
     if (open.immediate) return;
   }
-  open.petition = petition;
-  petitions_.pursue(petition, attachment.id,
-                    open.deadline == kNever ? Duration() : open.deadline - open.started);
+  open.submission = submission;
+  submissions_.pursue(submission, attachment.id,
+                      open.deadline == kNever ? Duration() : open.deadline - open.started);
 }
 
 void Client::advance(Time now, OpenCall& open) {
@@ -186,10 +186,10 @@ std::optional<Answer> Client::poll(Time now, CallId id) {
   std::optional<Answer> answer = judge(session_, open, now);
   if (!answer) return answer;
   Attachment& attachment = *open.attachment;
-  if (answer->status == PSET_OK && open.petition && open.petition == attachment.joining) {
+  if (answer->status == PSET_OK && open.submission && open.submission == attachment.joining) {
     attachment.joining = nullptr;
   }
-  if (open.petition && open.petition->outcome && open.petition == attachment.committing) {
+  if (open.submission && open.submission->outcome && open.submission == attachment.committing) {
     attachment.committing = nullptr;
   }
   give(attachment, *answer);
@@ -215,22 +215,22 @@ void Client::cancel(CallId id) {
   const auto extracted = calls_.extract(id);
   const OpenCall& open = extracted.mapped();
   if (open.recall != 0) session_.queries.forget(open.recall);
-  if (open.petition) {
-    petitions_.abandon(*open.petition);
-    const bool forgettable = open.petition->callers == 0 && open.petition->exposures == 0;
-    if (forgettable) joining_.erase(open.petition->request.id);
+  if (open.submission) {
+    submissions_.abandon(*open.submission);
+    const bool forgettable = open.submission->callers == 0 && open.submission->exposures == 0;
+    if (forgettable) joining_.erase(open.submission->request.id);
   }
   if (open.meeting_name) {
     Attendance& attendance = open.attachment->attendance;
     attendance.end_call(*open.meeting_name);
-    stirred_ = stirred_ || attendance.held_before(session_.replica.view().epoch());
+    stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());
   }
 }
 
 SetPointer Client::look_up_current(Attachment& attachment, std::string_view name, Version version) {
   if (attachment.state == State::kOutside) return nullptr;
   SetPointer set = session_.replica.find(name, version);
-  if (!set || attachment.attendance.held_before(set->epoch)) return nullptr;
+  if (!set || attachment.attendance.met_before(set->epoch)) return nullptr;
   attachment.marks.give(*set);
   return set;
 }

@@ -8,7 +8,7 @@
 
 #include "local/greeting.hpp"
 #include "local/mailbox.hpp"
-#include "node/desk_messages.hpp"
+#include "local/messages.hpp"
 
 namespace pset {
 

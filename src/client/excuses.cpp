@@ -76,8 +76,8 @@ Answer describe_delay(const Session& session, const OpenCall& open, Time now) {
 
 Answer excuse(const Session& session, const OpenCall& open, Time now) {
   Answer answer = describe_delay(session, open, now);
-  const bool in_doubt =
-      open.petition && open.petition->exposures > 0 && !std::holds_alternative<JoinCall>(open.call);
+  const bool in_doubt = open.submission && open.submission->exposures > 0 &&
+                        !std::holds_alternative<JoinCall>(open.call);
   return in_doubt ? unknown_fate(answer.message) : answer;
 }
 

@@ -44,7 +44,7 @@ struct pset_set {
 struct pset_change {
   struct Publication {
     std::weak_ptr<pset::Member> publisher;
-    pset::PetitionPointer petition;
+    pset::SubmissionPointer submission;
   };
 
   std::mutex mutex;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "directory/view.hpp"
-#include "node/desk_messages.hpp"
+#include "local/messages.hpp"
 
 namespace pset {
 

@@ -27,16 +27,16 @@ struct Outlook {
   const Replica& replica = session.replica;
 
   Verdict operator()(const JoinCall& /*call*/) const {
-    if (open.petition) return petitioned();
+    if (open.submission) return submissioned();
     if (session.closed || attachment.state != State::kObserving) return std::nullopt;
     return Answer{};
   }
-  Verdict operator()(const LeaveCall& /*call*/) const { return petitioned(); }
-  Verdict operator()(const EndCall& /*call*/) const { return petitioned(); }
-  Verdict operator()(const CommitCall& /*call*/) const { return petitioned(); }
+  Verdict operator()(const LeaveCall& /*call*/) const { return submissioned(); }
+  Verdict operator()(const EndCall& /*call*/) const { return submissioned(); }
+  Verdict operator()(const CommitCall& /*call*/) const { return submissioned(); }
 
   Verdict operator()(const PublishCall& /*call*/) const {
-    Verdict verdict = petitioned();
+    Verdict verdict = submissioned();
     if (verdict && verdict->status == PSET_OK) verdict->view = replica.current();
     return verdict;
   }
@@ -111,17 +111,17 @@ struct Outlook {
   }
 
  private:
-  [[nodiscard]] Verdict petitioned() const {
-    const Petition& petition = *open.petition;
-    if (petition.outcome) {
-      if (*petition.outcome) return Answer{};
-      if (petition.outcome->error().status == PSET_ENDED && session.closed) return session.closed;
-      return Answer{petition.outcome->error().status, petition.outcome->error().message};
+  [[nodiscard]] Verdict submissioned() const {
+    const Submission& submission = *open.submission;
+    if (submission.outcome) {
+      if (*submission.outcome) return Answer{};
+      if (submission.outcome->error().status == PSET_ENDED && session.closed) return session.closed;
+      return Answer{submission.outcome->error().status, submission.outcome->error().message};
     }
-    if (!petition.refused) return std::nullopt;
-    const std::string why = petition.busy ? "too many other changes are waiting"
-                                          : "no majority of the daemons is in reach";
-    if (petition.exposures > 0) return unknown_fate(why);
+    if (!submission.refused) return std::nullopt;
+    const std::string why = submission.busy ? "too many other changes are waiting"
+                                            : "no majority of the daemons is in reach";
+    if (submission.exposures > 0) return unknown_fate(why);
     return refusal(PSET_NO_QUORUM, "{}; nothing was sent", why);
   }
 
@@ -143,17 +143,17 @@ Verdict withhold(const OpenCall& open, Answer answer, Time now) {
   if (answer.history || (!answer.view && !answer.set)) return answer;
   const Attachment& attachment = *open.attachment;
   const Visit* visit =
-      attachment.attendance.held_before(answer.view ? answer.view->epoch() : answer.set->epoch);
+      attachment.attendance.met_before(answer.view ? answer.view->epoch() : answer.set->epoch);
   if (!visit) return answer;
   const bool awaited = attachment.attendance.is_called(visit->set.name);
   if (awaited && now < open.deadline) return std::nullopt;
   const pset_status status = awaited ? PSET_TIMED_OUT : PSET_CONFLICT;
-  return uncollected(open.petition ? PSET_UNKNOWN : status, *visit);
+  return uncollected(open.submission ? PSET_UNKNOWN : status, *visit);
 }
 
 // The call needs a majority, and none has answered since it began.
 bool lacks_majority(const Session& session, const OpenCall& open) {
-  if (open.petition) return !open.petition->underway && !open.petition->outcome;
+  if (open.submission) return !open.submission->underway && !open.submission->outcome;
   return std::holds_alternative<LatestCall>(open.call) &&
          !session.queries.confirmed(open.ask, session.announced);
 }
@@ -169,7 +169,7 @@ std::optional<Answer> judge(const Session& session, const OpenCall& open, Time n
   if (session.closed) {
     const bool changing = std::holds_alternative<PublishCall>(open.call) ||
                           std::holds_alternative<CommitCall>(open.call);
-    const bool in_doubt = changing && open.petition->exposures > 0 &&
+    const bool in_doubt = changing && open.submission->exposures > 0 &&
                           (session.closed->status != PSET_ENDED || session.behind());
     return in_doubt ? unknown_fate(session.closed->message) : session.closed;
   }

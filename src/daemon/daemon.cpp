@@ -101,7 +101,7 @@ void Daemon::stop(std::string_view reason) {
 
 void Daemon::finish() {
   // run() can't return while its thread hangs. stop() has said why the daemon goes.
-  if (life_->disk().holds_main_thread()) std::_Exit(outcome_ ? EXIT_SUCCESS : EXIT_FAILURE);
+  if (life_->disk().occupies_main_thread()) std::_Exit(outcome_ ? EXIT_SUCCESS : EXIT_FAILURE);
   finished_ = true;
   uv_stop(loop_);
 }

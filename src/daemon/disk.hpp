@@ -52,7 +52,9 @@ class Disk {
   // chore stops the loop and is done here, since waking a thread would cost far more.
   void do_quick_chore();
   // For the loop's callbacks: whether its own thread is stuck in such a chore.
-  [[nodiscard]] bool holds_main_thread() const { return stand_in_ && stand_in_->is_running_loop(); }
+  [[nodiscard]] bool occupies_main_thread() const {
+    return stand_in_ && stand_in_->is_running_loop();
+  }
   // From now on it only writes.
   void halt();
 

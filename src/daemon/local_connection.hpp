@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "local/mailbox.hpp"
-#include "node/desk_messages.hpp"
+#include "local/messages.hpp"
 #include "wire/stream.hpp"
 
 namespace pset {

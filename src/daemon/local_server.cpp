@@ -7,11 +7,11 @@
 
 #include "daemon/local_connection.hpp"
 #include "daemon/local_tethers.hpp"
+#include "desk/desk.hpp"
 #include "local/board.hpp"
 #include "local/boot.hpp"
 #include "local/greeting.hpp"
 #include "local/unix_socket.hpp"
-#include "node/desk.hpp"
 
 namespace pset {
 

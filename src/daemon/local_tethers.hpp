@@ -8,7 +8,7 @@
 #include <set>
 
 #include "daemon/worker.hpp"
-#include "node/desk_messages.hpp"
+#include "local/messages.hpp"
 
 namespace pset {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "directory/drain.hpp"
-#include "node/desk_requests.hpp"
+#include "desk/requests.hpp"
+#include "planning/drain.hpp"
 #include "wire/key.hpp"
 
 namespace pset {

@@ -35,7 +35,7 @@ class Burst {
  private:
   Duration quiet_;
   Duration limit_;
-  std::map<ProcessId, Cause> held_;
+  std::map<ProcessId, Cause> delayed_;
   std::map<ProcessId, Cause> taken_;
   bool lone_ = false;
   Time quiet_at_{};

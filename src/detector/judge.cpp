@@ -4,16 +4,17 @@
 
 namespace pset {
 
-Judge::Judge(const Log& log, const Directory& directory, Patience& patience, Time now)
-    : log_(log),
+Judge::Judge(const Membership& membership, const Directory& directory, Patience& patience, Time now)
+    : membership_(membership),
+      settings_(patience.settings()),
       directory_(directory),
-      silence_(log.settings(), patience, now),
+      silence_(patience.settings(), patience, now),
       evidence_(silence_, patience),
-      burst_(log.settings()) {}
+      burst_(patience.settings()) {}
 
 void Judge::inherit(const Bulletin& last, Duration age) {
   silence_.inherit(last.lapses, age);
-  evidence_.inherit(last.late, silence_.elected_at() - age + log_.settings().beat_interval());
+  evidence_.inherit(last.late, silence_.elected_at() - age + settings_.beat_interval());
 }
 
 bool Judge::is_spared(Cause cause) const {
@@ -28,7 +29,7 @@ void Judge::add(Time now, const Death& death) {
 
 // Observers change with every beat while a verdict is open, and slowly otherwise.
 void Judge::beat(Time now, bool has_quorum) {
-  silence_.beat(now, log_.membership().committed().voters(), has_quorum);
+  silence_.beat(now, membership_.committed().voters(), has_quorum);
   lapses_ = silence_.lapses([&](NodeId node) { return matters(node); });
   shift_ += lapses_.empty() ? 1 : 8;
 }
@@ -38,7 +39,7 @@ Bulletin Judge::bulletin() const {
 }
 
 std::optional<Verdicts> Judge::take_verdicts(Time now) {
-  Evidence::Findings findings = evidence_.weigh(now, log_.membership().committed().voters());
+  Evidence::Findings findings = evidence_.weigh(now, membership_.committed().voters());
   beat_after_ = findings.beat_after;
   Verdicts verdicts;
   Burst::Signs signs;
@@ -62,14 +63,14 @@ std::optional<Verdicts> Judge::take_verdicts(Time now) {
 // A rack loses power over seconds, which is further than witnesses see ahead. So from a rack's
 // second death on, more are expected until it is gone or has been quiet.
 bool Judge::is_rack_failing(Time now, const std::vector<NodeId>& dead) {
-  const Settings& settings = log_.settings();
+  const Settings& settings = settings_;
   std::erase_if(found_at_, [&](const auto& found) {
     return now >= found.second + settings.burst_limit && std::ranges::count(dead, found.first) == 0;
   });
   for (const NodeId node : dead) found_at_.try_emplace(node, now);
   if (dead.empty() || found_at_.size() < 2) return false;
 
-  const Roster& roster = log_.membership().committed();
+  const Roster& roster = membership_.committed();
   struct Toll {
     uint32_t deaths = 0;
     bool fresh = false;

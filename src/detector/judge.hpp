@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "agreement/log.hpp"
+#include "agreement/membership.hpp"
 #include "detector/burst.hpp"
 #include "detector/evidence.hpp"
 #include "detector/silence.hpp"
@@ -22,7 +22,7 @@ struct Verdicts {
 class Judge {
  public:
   // All three must outlive it.
-  Judge(const Log& log, const Directory& directory, Patience& patience, Time now);
+  Judge(const Membership& membership, const Directory& directory, Patience& patience, Time now);
 
   // Goes on from the last coordinator's beat, which is `age` old.
   void inherit(const Bulletin& last, Duration age);
@@ -51,7 +51,8 @@ class Judge {
   [[nodiscard]] bool matters(NodeId node) const { return directory_.has_live_processes(node); }
   [[nodiscard]] bool is_rack_failing(Time now, const std::vector<NodeId>& dead);
 
-  const Log& log_;
+  const Membership& membership_;
+  const Settings& settings_;
   const Directory& directory_;
   Silence silence_;
   Evidence evidence_;

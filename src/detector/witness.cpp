@@ -14,7 +14,7 @@ constexpr size_t kRememberedControls = 8;
 }  // namespace
 
 void Witness::doubt(Time now, NodeId node) {
-  const Membership& membership = log_.membership();
+  const Membership& membership = membership_;
   if (node == membership.self() || !membership.audience().test(node)) return;
   if (is_unknown(membership.latest().host(node).address)) return;
   if (cases_.try_emplace(node, Case{membership.latest().host(node).address}).second) {
@@ -26,9 +26,9 @@ void Witness::heard(Address peer) {
   std::erase_if(cases_, [&](const auto& item) {
     const auto& [node, open] = item;
     if (open.address != peer) return false;
-    if (open.silent >= log_.settings().ride_through() / 16) {
+    if (open.silent >= patience_.settings().ride_through() / 16) {
       notes_.push_back(fmt::format("{} answered no probe for {} ms",
-                                   log_.membership().latest().host(node).name,
+                                   membership_.latest().host(node).name,
                                    open.silent.count() / 1000));
     }
     if (open.told > Duration()) ended_.push_back({{}, node, open.silent, true});
@@ -50,7 +50,7 @@ void Witness::accepted(Address peer) {
 void Witness::count_round() {
   for (auto& [node, open] : cases_) {
     if (!open.probed) continue;
-    const Duration longest = std::max(log_.settings().beat_interval(), spacing());
+    const Duration longest = std::max(patience_.settings().beat_interval(), spacing());
     const Duration gap = round_at_ - open.counted_to.value_or(round_at_);
     // After a long gap, this may be another outage.
     open.silent = gap > 3 * longest ? Duration() : open.silent + std::min(gap, longest);
@@ -62,7 +62,8 @@ void Witness::count_round() {
 void Witness::review(const Bitmap& late, const std::function<bool(NodeId)>& matters) {
   late_ = late;
   for (auto& [node, open] : cases_) {
-    open.cleared = late.test(node) ? Duration() : open.cleared + log_.settings().beat_interval();
+    open.cleared =
+        late.test(node) ? Duration() : open.cleared + patience_.settings().beat_interval();
   }
   std::erase_if(cases_, [&](const auto& item) {
     return item.second.cleared > 2 * patience_.for_election() || !matters(item.first);
@@ -71,7 +72,7 @@ void Witness::review(const Bitmap& late, const std::function<bool(NodeId)>& matt
 
 void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony) {
   if (cases_.empty() && ended_.empty()) return;
-  const auto self = log_.membership().self();
+  const auto self = membership_.self();
   if (!self) return forget();
   for (Testimony& ended : std::exchange(ended_, {})) {
     ended.witness = *self;
@@ -93,13 +94,13 @@ std::vector<Address> Witness::take_pings(Time now, std::optional<NodeId> coordin
   for (const auto& [node, open] : cases_) {
     if (open.silent > Duration() && node != coordinator) pings.push_back(open.address);
   }
-  if (!pings.empty()) ping_at_ = now + log_.settings().ride_through() / 10;
+  if (!pings.empty()) ping_at_ = now + patience_.settings().ride_through() / 10;
   return pings;
 }
 
 // A quarter of the ride-through is enough to back another's count. From then on it is repeated.
 bool Witness::is_news(const Case& open) const {
-  const Settings& settings = log_.settings();
+  const Settings& settings = patience_.settings();
   const auto passes = [&](Duration mark) { return open.told < mark && open.silent >= mark; };
   return passes(settings.ride_through() / 4) || passes(patience_.for_kernel()) ||
          (open.told > Duration() && passes(open.told + settings.beat_interval() / 2));
@@ -118,8 +119,8 @@ void Witness::probe(Time now, std::vector<Address>& probes) {
 // Close together at both ends of the count, where lost probes would lengthen an outage, and far
 // apart once a verdict is due.
 Duration Witness::spacing() const {
-  const Duration usual = log_.settings().ride_through() / 25;
-  Duration spacing = std::max(usual, log_.settings().beat_interval() / 2);
+  const Duration usual = patience_.settings().ride_through() / 25;
+  Duration spacing = std::max(usual, patience_.settings().beat_interval() / 2);
   for (const auto& [node, open] : cases_) {
     const Duration left = patience_.for_kernel() - open.silent;
     if (left > Duration())
@@ -130,7 +131,7 @@ Duration Witness::spacing() const {
 
 // Another rack's if there is one: a rack that is cut off still hears itself.
 void Witness::choose_control(NodeId self) {
-  const Roster& roster = log_.membership().latest();
+  const Roster& roster = membership_.latest();
   const uint64_t stride = scattering_stride(roster.seats());
   std::optional<NodeId> choice;
   for (uint32_t tried = 0, neighbours = 0; tried < roster.seats() && neighbours < 24; ++tried) {

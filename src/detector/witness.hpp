@@ -13,7 +13,7 @@
 #include <utility>
 #include <vector>
 
-#include "agreement/log.hpp"
+#include "agreement/membership.hpp"
 #include "agreement/patience.hpp"
 #include "detector/testimony.hpp"
 
@@ -21,7 +21,8 @@ namespace pset {
 
 class Witness {
  public:
-  Witness(const Log& log, const Patience& patience) : log_(log), patience_(patience) {}
+  Witness(const Membership& membership, const Patience& patience)
+      : membership_(membership), patience_(patience) {}
 
   // Probes the node until its kernel answers, unless that is under way.
   void doubt(Time now, NodeId node);
@@ -59,7 +60,7 @@ class Witness {
   [[nodiscard]] bool is_news(const Case& open) const;
   [[nodiscard]] Duration spacing() const;
 
-  const Log& log_;
+  const Membership& membership_;
   const Patience& patience_;
   std::map<NodeId, Case> cases_;
   std::vector<Testimony> ended_;

@@ -109,8 +109,8 @@ Result<Descriptor> claim_node(const Plan& plan) {
 }  // namespace
 
 Result<int> run_launcher(const Plan& plan) {
-  const sigset_t held = hold_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
-  Descriptor signals(signalfd(-1, &held, SFD_NONBLOCK | SFD_CLOEXEC));
+  const sigset_t blocked = block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
+  Descriptor signals(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   rlimit files{};  // each slot takes five
   getrlimit(RLIMIT_NOFILE, &files);

@@ -33,7 +33,7 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   const bool slept = gap > kTickInterval + policy_.ride_through;
   if (slept && phase_ == Phase::kRunning) stop_ranks();
   if (!slept) in_phase_ += gap;
-  std::visit([&](auto& held) { on(held); }, event);
+  std::visit([&](auto& alternative) { on(alternative); }, event);
   return std::exchange(effects_, {});
 }
 

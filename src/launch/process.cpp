@@ -109,20 +109,20 @@ Result<std::string> find_program(const std::string& program) {
   return cannot_run(program, error);
 }
 
-sigset_t hold_signals(std::initializer_list<int> signals) {
+sigset_t block_signals(std::initializer_list<int> signals) {
   std::signal(SIGCHLD, SIG_DFL);
-  sigset_t held;
-  sigemptyset(&held);
-  sigaddset(&held, SIGCHLD);
-  for (const int warning : kWarnings) sigaddset(&held, warning);
+  sigset_t blocked;
+  sigemptyset(&blocked);
+  sigaddset(&blocked, SIGCHLD);
+  for (const int warning : kWarnings) sigaddset(&blocked, warning);
   for (const int signal : signals) {
     struct sigaction action {};
     sigaction(signal, nullptr, &action);
     const bool under_nohup = signal == SIGHUP && action.sa_handler == SIG_IGN;
-    if (!under_nohup) sigaddset(&held, signal);
+    if (!under_nohup) sigaddset(&blocked, signal);
   }
-  sigprocmask(SIG_BLOCK, &held, nullptr);
-  return held;
+  sigprocmask(SIG_BLOCK, &blocked, nullptr);
+  return blocked;
 }
 
 void suspend_self() {

@@ -60,7 +60,7 @@ struct Command {
 
 // Blocks SIGCHLD, kWarnings and `signals`, and returns their set. Under nohup, SIGHUP stays
 // ignored. Call it before any thread is started.
-sigset_t hold_signals(std::initializer_list<int> signals);
+sigset_t block_signals(std::initializer_list<int> signals);
 
 // Does what a held SIGTSTP would have done: returns once we are continued.
 void suspend_self();

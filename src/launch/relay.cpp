@@ -16,7 +16,7 @@ namespace pset::launch {
 namespace {
 
 // The start of a line waits no longer for its end, so that prompts and progress marks show.
-constexpr std::chrono::milliseconds kLongestHold{200};
+constexpr std::chrono::milliseconds kLongestDelay{200};
 constexpr size_t kLongestLineBytes = size_t{1} << 20;
 
 }  // namespace
@@ -76,20 +76,20 @@ void Relay::run() {
   pthread_sigmask(SIG_BLOCK, &all, nullptr);  // SIGPIPE too: output that nobody reads is dropped
   std::vector<pollfd> watched;
   for (const Channel& channel : channels_) watched.push_back({channel.source.get(), POLLIN});
-  bool holding = false;
+  bool buffering = false;
   for (size_t open = watched.size(); open > 0;) {
-    poll(watched.data(), watched.size(), holding ? kLongestHold.count() : -1);
-    holding = false;
+    poll(watched.data(), watched.size(), buffering ? kLongestDelay.count() : -1);
+    buffering = false;
     for (size_t position = 0; position < watched.size(); ++position) {
       Channel& channel = channels_[position];
       const bool readable = watched[position].revents != 0;
       const bool ended = readable && !take_in(channel);
       if (ended) watched[position].fd = -1;
       if (ended) --open;
-      const bool overdue = !readable && current_time() - channel.held_since >= kLongestHold;
-      const bool whole = ended || overdue || channel.held.size() >= kLongestLineBytes;
-      pass_on(channel, whole ? channel.held.size() : channel.held.rfind('\n') + 1);
-      holding = holding || !channel.held.empty();
+      const bool overdue = !readable && current_time() - channel.buffered_since >= kLongestDelay;
+      const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;
+      pass_on(channel, whole ? channel.buffered.size() : channel.buffered.rfind('\n') + 1);
+      buffering = buffering || !channel.buffered.empty();
     }
   }
 }
@@ -99,15 +99,15 @@ bool Relay::take_in(Channel& channel) {
   static std::array<char, 65536> buffer;
   const ssize_t count = read(channel.source.get(), buffer.data(), buffer.size());
   if (count <= 0) return count < 0 && errno == EAGAIN;
-  channel.held.append(buffer.data(), count);
-  channel.held_since = current_time();
+  channel.buffered.append(buffer.data(), count);
+  channel.buffered_since = current_time();
   return true;
 }
 
 // In pieces that a pipe takes whole, since other launchers may write to the same.
 void Relay::pass_on(Channel& channel, size_t count) {
   std::string piece;
-  for (std::string_view rest(channel.held.data(), count); !rest.empty();) {
+  for (std::string_view rest(channel.buffered.data(), count); !rest.empty();) {
     const std::string_view line = rest.substr(0, std::min(rest.find('\n'), rest.size() - 1) + 1);
     const int64_t label = channel.in_line ? -1 : channel.label.load();
     const std::string prefix = label < 0 ? "" : fmt::format("{}: ", label);
@@ -119,7 +119,7 @@ void Relay::pass_on(Channel& channel, size_t count) {
     rest.remove_prefix(line.size());
   }
   deliver(channel.target, piece);
-  channel.held.erase(0, count);
+  channel.buffered.erase(0, count);
 }
 
 void Relay::deliver(int target, std::string_view bytes) {

@@ -43,8 +43,8 @@ class Relay {
     Descriptor inlet;
     int target;
     std::atomic<int64_t> label = -1;
-    std::string held;  // the start of a line
-    Time held_since;
+    std::string buffered;  // the start of a line
+    Time buffered_since;
     bool in_line = false;  // some of that line has been written
   };
 

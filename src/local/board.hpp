@@ -9,8 +9,8 @@
 
 #include "directory/change.hpp"
 #include "local/mapping.hpp"
+#include "local/messages.hpp"
 #include "local/ring.hpp"
-#include "node/desk_messages.hpp"
 
 namespace pset {
 

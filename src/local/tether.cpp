@@ -44,7 +44,7 @@ struct flock lock_on(TetherId tether, int16_t type) {
 }
 
 // Nothing if the kernel won't say.
-std::optional<bool> is_held(const Descriptor& file, TetherId tether) {
+std::optional<bool> is_locked(const Descriptor& file, TetherId tether) {
   struct flock lock = lock_on(tether, F_WRLCK);
   if (::fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return std::nullopt;
   return lock.l_type != F_UNLCK;
@@ -94,7 +94,7 @@ bool TetherBook::load() {
 }
 
 void TetherBook::tie(RequestId attachment, TetherId tether) {
-  if (ties_.contains(attachment) || is_held(file_, tether) != true) return;
+  if (ties_.contains(attachment) || is_locked(file_, tether) != true) return;
   ties_[attachment] = tether;
   // A tie that is lost costs only the wait for a timeout, but half of one would spoil the next.
   const Tie tie{attachment, tether, seal_of(attachment, tether, identity_)};
@@ -111,7 +111,7 @@ bool TetherBook::is_in(const std::filesystem::path& directory) const {
 
 bool TetherBook::is_gone(RequestId attachment) const {
   const auto tie = ties_.find(attachment);
-  return tie != ties_.end() && is_held(file_, tie->second) == false;
+  return tie != ties_.end() && is_locked(file_, tie->second) == false;
 }
 
 }  // namespace pset

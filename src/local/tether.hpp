@@ -10,7 +10,7 @@
 #include <map>
 
 #include "base/descriptor.hpp"
-#include "node/desk_messages.hpp"
+#include "local/messages.hpp"
 
 namespace pset {
 

@@ -1,1 +1,1 @@
-pset_library(node pset_overlay pset_detector)
+pset_library(node pset_overlay pset_detector pset_planning)

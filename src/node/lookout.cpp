@@ -10,8 +10,8 @@ void Lookout::doubt(Time now, NodeId node) {
 }
 
 void Lookout::beat(Time now, Address from, NodeId coordinator, const Bulletin& bulletin) {
-  const Roster& roster = log_.membership().latest();
-  const auto self = log_.membership().self();
+  const Roster& roster = membership_.latest();
+  const auto self = membership_.self();
   if (!self || coordinator.value >= roster.seats()) return;
   witness_.heard(roster.host(coordinator).address);
   witness_.review(bulletin.late, [&](NodeId node) { return directory_.has_live_processes(node); });
@@ -21,7 +21,7 @@ void Lookout::beat(Time now, Address from, NodeId coordinator, const Bulletin& b
     bulletin.late.for_each([&](NodeId node) { doubt(now, node); });
   }
 
-  const Settings& settings = log_.settings();
+  const Settings& settings = patience_.settings();
   const bool is_child = coordinator != *self && from == roster.host(coordinator).address;
   // A small tree gives it too few children for a verdict, so its observers back them in time.
   if (std::exchange(coordinator_, coordinator) != coordinator) {
@@ -42,7 +42,7 @@ Testimonies Lookout::flush(Time now, bool in_touch, std::vector<Address>& probes
   for (const NodeId child : tree_.take_doubts(now)) doubt(now, child);
   if (now >= overdue_at_) {
     doubt(now, *coordinator_);
-    overdue_at_ = now + log_.settings().beat_interval() / 2;
+    overdue_at_ = now + patience_.settings().beat_interval() / 2;
   }
   if (!in_touch) {
     witness_.forget();

@@ -16,8 +16,13 @@ namespace pset {
 class Lookout {
  public:
   // All must outlive it.
-  Lookout(const Log& log, const Patience& patience, const Directory& directory, Tree& tree)
-      : log_(log), directory_(directory), tree_(tree), witness_(log, patience) {}
+  Lookout(const Membership& membership, const Patience& patience, const Directory& directory,
+          Tree& tree)
+      : membership_(membership),
+        patience_(patience),
+        directory_(directory),
+        tree_(tree),
+        witness_(membership, patience) {}
 
   // Takes each new routine beat of the present coordinator.
   void beat(Time now, Address from, NodeId coordinator, const Bulletin& bulletin);
@@ -39,7 +44,8 @@ class Lookout {
  private:
   void doubt(Time now, NodeId node);
 
-  const Log& log_;
+  const Membership& membership_;
+  const Patience& patience_;
   const Directory& directory_;
   Tree& tree_;
   Witness witness_;

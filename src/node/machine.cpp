@@ -17,22 +17,22 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       log_(Membership(self_.address, config.incarnation, config.hosts), recovered, disk,
            config.unwritten_bytes),
       clock_(now),
-      patience_(log_.settings()),
-      voter_(log_),
-      catch_up_(log_, self_.address, now),
+      patience_(log_.genesis().settings),
+      voter_(log_, patience_.settings()),
+      catch_up_(log_, patience_.settings(), self_.address, now),
       election_(log_, patience_, now),
-      tree_(log_, patience_, outbox_),
+      tree_(log_.membership(), patience_, outbox_),
       relay_(log_, patience_, voter_, tree_, outbox_),
       applier_(log_),
-      upstream_(log_, patience_, applier_.directory(), tree_, self_.address, outbox_),
-      tenure_(log_, catch_up_, upstream_, self_, recovered.readable),
-      lookout_(log_, patience_, applier_.directory(), tree_) {}
+      upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
+      enrolment_(log_, catch_up_, upstream_, self_, recovered.readable),
+      lookout_(log_.membership(), patience_, applier_.directory(), tree_) {}
 
 Time Node::Machine::enter(Time real) {
-  const Duration stall = clock_.advance(real, log_.settings().beat_interval());
+  const Duration stall = clock_.advance(real, patience_.settings().beat_interval());
   patience_.tick(clock_.now());
   if (stall > Duration()) patience_.note_stall(stall);
-  if (stall > log_.settings().ride_through() / 2) lookout_.forget();
+  if (stall > patience_.settings().ride_through() / 2) lookout_.forget();
   return clock_.now();
 }
 
@@ -88,7 +88,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
   newest_ = wave.id;
   voter_.heard_coordinator(now, wave.origin);
   if (!in_touch()) upstream_.begin_spell();
-  coordinator_ = wave.origin;
+  known_coordinator_ = wave.origin;
   coordinator_heard_ = clock_.real();
   upstream_.follow(now, from, wave.segment()->term);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
@@ -127,8 +127,10 @@ Result<> Node::Machine::init(const Genesis& genesis, const Layout& layout, Durat
 }
 
 void Node::Machine::told_dead(Time now, const Bitmap& nodes) {
-  if (steward_ || election_.is_standing() || !coordinator_ || !nodes.test(*coordinator_)) return;
-  election_.stand(now, questions_, coordinator_);
+  if (coordinator_ || election_.is_standing() || !known_coordinator_ ||
+      !nodes.test(*known_coordinator_))
+    return;
+  election_.stand(now, questions_, known_coordinator_);
 }
 
 void Node::Machine::force_recovery(Time now) {
@@ -141,7 +143,7 @@ void Node::Machine::force_recovery(Time now) {
 }
 
 Effects Node::Machine::flush(Time now) {
-  tenure_.ask_for_seat(now, in_touch());
+  enrolment_.ask_for_seat(now, in_touch());
   look_out(now);
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
@@ -150,7 +152,7 @@ Effects Node::Machine::flush(Time now) {
   const bool served = in_touch() && log_.membership().self();
   if (auto pull = catch_up_.take_pull(now, served)) outbox_.send(pull->first, pull->second);
   for (auto& [peer, pulled] : catch_up_.take_replies(now)) outbox_.send(peer, std::move(pulled));
-  if (auto reason = tenure_.reason_to_stop(now, applier_.directory().ended()))
+  if (auto reason = enrolment_.reason_to_stop(now, applier_.directory().ended()))
     effects_.stop = std::move(reason);
 
   upstream_.hand_out_receipts(now);
@@ -164,7 +166,7 @@ Effects Node::Machine::flush(Time now) {
 void Node::Machine::look_out(Time now) {
   for (const Testimony& testimony :
        upstream_.pass_on(lookout_.flush(now, in_touch(), effects_.probes))) {
-    if (steward_) steward_->judge().add(now, testimony);
+    if (coordinator_) coordinator_->judge().add(now, testimony);
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
   for (const Address peer : lookout_.take_pings(now)) outbox_.send(peer, Ping{});
@@ -175,21 +177,21 @@ bool Node::Machine::step(Time now) {
   tree_.tick(now);
   relay_.flush(now);
   relay_.collect([&](const Wave& wave, const Tally& tally, const Tally& fresh) {
-    if (steward_) steward_->heard(wave, fresh);
+    if (coordinator_) coordinator_->heard(wave, fresh);
     count(now, wave, tally);
   });
   if (auto applied = applier_.advance(effects_.applied); !applied) effects_.stop = applied.error();
-  for (Upward& upward : upstream_.flush(now, steward_ ? steward_->room() : 0)) {
-    if (steward_) steward_->receive(now, std::move(upward));
+  for (Upward& upward : upstream_.flush(now, coordinator_ ? coordinator_->room() : 0)) {
+    if (coordinator_) coordinator_->receive(now, std::move(upward));
   }
   run_role(now);
 
-  const bool launching = !questions_.empty();
-  for (Launch& launch : std::exchange(questions_, {})) {
-    const Wave& wave = relay_.launch(now, std::move(launch));
+  const bool starting = !questions_.empty();
+  for (NewWave& started : std::exchange(questions_, {})) {
+    const Wave& wave = relay_.start(now, std::move(started));
     if (wave.segment()) follow_coordinator(now, self_.address, wave);
   }
-  return launching;
+  return starting;
 }
 
 void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
@@ -200,9 +202,9 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
   log_.adopt(tally.term);
   if (std::holds_alternative<Vouch>(wave.question)) {
     recovery_.count(now, tally);
-  } else if (steward_) {
+  } else if (coordinator_) {
     const bool quorum = log_.membership().quorum(tally);
-    if (const auto confirmed = steward_->count(now, wave, tally, quorum)) {
+    if (const auto confirmed = coordinator_->count(now, wave, tally, quorum)) {
       upstream_.answer({{wave.id.origin, confirmed->ticket}, confirmed->index});
     }
   } else if (election_.count(now, wave, tally, questions_)) {
@@ -211,18 +213,18 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
 }
 
 void Node::Machine::take_office(Time now) {
-  steward_.emplace(log_, applier_, patience_, now, wall_time());
+  coordinator_.emplace(log_, applier_, patience_, now, wall_time());
   // Counts from before a longer gap may be of another silence.
-  if (in_touch()) steward_->judge().inherit(bulletin_, now - bulletin_at_);
+  if (in_touch()) coordinator_->judge().inherit(bulletin_, now - bulletin_at_);
   ++elections_won_;
   effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
 }
 
 void Node::Machine::run_role(Time now) {
   if (founding_ && founding_->tick(clock_.real(), questions_)) election_.stand(now, questions_);
-  if (steward_ && steward_->must_step_down(now)) {
-    const bool deposed = steward_->term() != log_.term() && steward_->was_working(now);
-    steward_.reset();
+  if (coordinator_ && coordinator_->must_step_down(now)) {
+    const bool deposed = coordinator_->term() != log_.term() && coordinator_->was_working(now);
+    coordinator_.reset();
     effects_.notes.emplace_back("no longer the coordinator");
     // If only a failed candidate's term deposed it, the others will have it back at once.
     if (deposed) {
@@ -231,32 +233,32 @@ void Node::Machine::run_role(Time now) {
       election_.give_way(now);
     }
   }
-  if (steward_) {
-    steward_->tick(now, wall_time(), questions_);
+  if (coordinator_) {
+    coordinator_->tick(now, wall_time(), questions_);
     return;
   }
   election_.tick(now, bulletin_.late, questions_);
-  for (const Launch& launch : questions_) {
-    if (const auto* shortfall = std::get_if<Shortfall>(&launch.question)) last_count_ = *shortfall;
+  for (const NewWave& started : questions_) {
+    if (const auto* shortfall = std::get_if<Shortfall>(&started.question)) last_count_ = *shortfall;
   }
 }
 
 // In real time. A founding goes by that too, since the others' reservations run out while it
 // stalls.
 Time Node::Machine::next_deadline(Time now) const {
-  const Time due =
-      std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
-                upstream_.deadline(), steward_ ? steward_->deadline(now) : election_.deadline(),
-                tenure_.deadline(), lookout_.deadline()});
+  const Time due = std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(),
+                             relay_.deadline(), upstream_.deadline(),
+                             coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
+                             enrolment_.deadline(), lookout_.deadline()});
   return std::min(clock_.to_real(due), founding_ ? founding_->deadline() : kNever);
 }
 
 // Longer than an outage within the ride-through, with the time to mend the links after it.
 bool Node::Machine::in_touch(Time real) const {
-  const Settings& settings = log_.settings();
+  const Settings& settings = patience_.settings();
   const Duration span =
       settings.ride_through() + settings.beat_interval() + patience_.for_election();
-  return coordinator_ && real < coordinator_heard_ + span;
+  return known_coordinator_ && real < coordinator_heard_ + span;
 }
 
 NodeStatus Node::Machine::status(Time real) const {
@@ -266,8 +268,8 @@ NodeStatus Node::Machine::status(Time real) const {
           .self = log_.membership().self(),
           .good_standing = log_.membership().good_standing(),
           .in_touch = in_touch(real),
-          .coordinator = real < coordinator_heard_ + log_.settings().election_timeout
-                             ? coordinator_
+          .coordinator = real < coordinator_heard_ + patience_.settings().election_timeout
+                             ? known_coordinator_
                              : std::nullopt,
           .term = log_.term(),
           .last = log_.last(),

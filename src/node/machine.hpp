@@ -9,11 +9,11 @@
 #include "agreement/recovery.hpp"
 #include "agreement/voter.hpp"
 #include "node/applier.hpp"
+#include "node/coordinator.hpp"
+#include "node/enrolment.hpp"
 #include "node/lookout.hpp"
 #include "node/node.hpp"
 #include "node/running_clock.hpp"
-#include "node/steward.hpp"
-#include "node/tenure.hpp"
 #include "node/upstream.hpp"
 #include "overlay/relay.hpp"
 
@@ -65,19 +65,19 @@ class Node::Machine {
   Relay relay_;
   Applier applier_;
   Upstream upstream_;
-  Tenure tenure_;
+  Enrolment enrolment_;
   Lookout lookout_;
-  std::optional<Steward> steward_;
+  std::optional<Coordinator> coordinator_;
   std::optional<Founding> founding_;
 
-  Questions questions_;  // to launch in this flush
+  Questions questions_;  // to start in this flush
   Effects effects_;
   Bulletin bulletin_;
   Time bulletin_at_{};
   Shortfall last_count_;  // of the last beat, or of a later failed election
   WaveId newest_;         // of the coordinator's waves
   Recovery recovery_;
-  std::optional<NodeId> coordinator_;
+  std::optional<NodeId> known_coordinator_;
   Time coordinator_heard_{};  // in real time
   uint64_t elections_won_ = 0;
 };

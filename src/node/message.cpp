@@ -30,7 +30,7 @@ std::string text(WaveId id) {
 }
 
 std::string text(const Receipt& receipt) {
-  return fmt::format("receipt held {:x} delivered {:x}", fmt::join(receipt.held, ","),
+  return fmt::format("receipt kept {:x} delivered {:x}", fmt::join(receipt.kept, ","),
                      fmt::join(receipt.delivered, ","));
 }
 

@@ -98,7 +98,7 @@ Result<SetPointer> Node::history(const SetName& set) { return machine_->applier_
 
 const Roster& Node::roster() const { return machine_->log_.membership().committed(); }
 
-const Settings& Node::settings() const { return machine_->log_.settings(); }
+const Settings& Node::settings() const { return machine_->patience_.settings(); }
 
 JobId Node::job() const { return machine_->log_.genesis().job; }
 

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "agreement/entry.hpp"
-#include "directory/planner.hpp"
+#include "planning/planner.hpp"
 
 namespace pset {
 

@@ -13,17 +13,17 @@ constexpr uint32_t kDetourHops = 8;  // by way of observers
 }  // namespace
 
 // Parcels are numbered on from a random start, so that no receipt for an earlier daemon fits.
-Upstream::Upstream(const Log& log, const Patience& patience, const Directory& directory, Tree& tree,
-                   Address self, Outbox& outbox)
-    : log_(log),
+Upstream::Upstream(const Membership& membership, const Patience& patience,
+                   const Directory& directory, Tree& tree, Address self, Outbox& outbox)
+    : membership_(membership),
       patience_(patience),
       directory_(directory),
       tree_(tree),
       self_(self),
       outbox_(outbox),
-      tickets_(self, log.membership().incarnation(), outbox),
+      tickets_(self, membership.incarnation(), outbox),
       uplink_(tickets_),
-      last_parcel_(hash_number(log.membership().incarnation().value) >> 16) {}
+      last_parcel_(hash_number(membership.incarnation().value) >> 16) {}
 
 void Upstream::follow(Time now, Address parent, Term term) {
   if (term < term_) return;
@@ -64,7 +64,7 @@ void Upstream::receive(Time now, Address from, const Upward& upward) {
   if (upward.term > term_) return;
   const ParcelId id{from, upward.number};
   if (receipts_.is_repeat(id) || (upward.is_bulk() && backlog_.full())) return;
-  receipts_.hold(id, upward.pressing);
+  receipts_.keep(id, upward.pressing);
   add(now, from, {upward, {id}});
 }
 
@@ -74,8 +74,8 @@ void Upstream::receive(Time now, const Receipt& receipt) {
 
 std::vector<Upward> Upstream::flush(Time now, size_t room) {
   if (now >= ask_at_) {
-    add(now, {.ask = Ask{log_.membership().incarnation(), asked_}});
-    ask_at_ = now + 3 * log_.settings().beat_interval();
+    add(now, {.ask = Ask{membership_.incarnation(), asked_}});
+    ask_at_ = now + 3 * patience_.settings().beat_interval();
   }
   std::vector<Upward> delivered;
   if (parent_ != self_) {
@@ -150,7 +150,7 @@ std::optional<Address> Upstream::find_awaited(Time now, const SetName& name,
     });
   };
   if (const auto child = tree_.find_child(now, senders, has_members)) return child;
-  const auto seat = log_.membership().self();
+  const auto seat = membership_.self();
   const bool own = seat && std::ranges::count(senders, self_) == 0 && has_members(*seat);
   return own ? std::optional(self_) : std::nullopt;
 }
@@ -166,7 +166,7 @@ std::vector<Testimony> Upstream::pass_on(Testimonies testimonies) {
 // A daemon that restarts can be given a wave by its own child, and the two then follow each other
 // until the next one. What has gone further than any tree is deep is going round in a circle.
 uint32_t Upstream::most_hops() const {
-  return kDetourHops + std::bit_width(log_.membership().latest().seats());
+  return kDetourHops + std::bit_width(membership_.latest().seats());
 }
 
 Ticket Upstream::ask(Time now) {

@@ -7,7 +7,7 @@
 #include <deque>
 #include <optional>
 
-#include "agreement/coordinator.hpp"
+#include "agreement/replicator.hpp"
 #include "directory/directory.hpp"
 #include "overlay/backlog.hpp"
 #include "overlay/tree.hpp"
@@ -17,8 +17,8 @@ namespace pset {
 
 class Upstream {
  public:
-  Upstream(const Log& log, const Patience& patience, const Directory& directory, Tree& tree,
-           Address self, Outbox& outbox);
+  Upstream(const Membership& membership, const Patience& patience, const Directory& directory,
+           Tree& tree, Address self, Outbox& outbox);
 
   // The way up is the way by which the coordinator's newest wave came down. A wave is also the cue
   // to repeat what it should have brought a receipt for, so no timer is needed.
@@ -59,7 +59,7 @@ class Upstream {
   [[nodiscard]] std::optional<Address> find_awaited(Time now, const SetName& name,
                                                     std::span<const Address> senders);
 
-  const Log& log_;
+  const Membership& membership_;
   const Patience& patience_;
   const Directory& directory_;
   Tree& tree_;

@@ -30,14 +30,14 @@ using Spell = Tagged<struct SpellTag, uint64_t>;
 
 // What has become of the parcels that a child has sent up, by their numbers.
 struct Receipt {
-  std::vector<uint64_t> held;       // they are here, or further up
+  std::vector<uint64_t> kept;       // they are here, or further up
   std::vector<uint64_t> delivered;  // the coordinator has taken them
 
-  [[nodiscard]] bool holds(uint64_t number) const { return std::ranges::count(held, number) != 0; }
+  [[nodiscard]] bool keeps(uint64_t number) const { return std::ranges::count(kept, number) != 0; }
   [[nodiscard]] bool has_delivered(uint64_t number) const {
     return std::ranges::count(delivered, number) != 0;
   }
-  PSET_FIELDS(held, delivered)
+  PSET_FIELDS(kept, delivered)
 };
 
 // Answer this wave, and see that it reaches the rest of `arc`. An observer sends an empty arc.

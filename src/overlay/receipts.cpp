@@ -7,22 +7,22 @@ namespace pset {
 bool Receipts::is_repeat(ParcelId parcel) {
   const auto account = accounts_.find(parcel.from);
   if (account == accounts_.end()) return false;
-  const bool known = account->second.receipt.holds(parcel.number) ||
+  const bool known = account->second.receipt.keeps(parcel.number) ||
                      account->second.receipt.has_delivered(parcel.number);
   account->second.due |= known;
   return known;
 }
 
-void Receipts::hold(ParcelId parcel, bool pressing) {
+void Receipts::keep(ParcelId parcel, bool pressing) {
   Account& account = accounts_[parcel.from];
-  account.receipt.held.push_back(parcel.number);
+  account.receipt.kept.push_back(parcel.number);
   account.pressing |= pressing;
 }
 
 void Receipts::deliver(Time now, std::span<const ParcelId> parcels) {
   for (const ParcelId parcel : parcels) {
     Account& account = accounts_[parcel.from];
-    std::erase(account.receipt.held, parcel.number);
+    std::erase(account.receipt.kept, parcel.number);
     account.receipt.delivered.push_back(parcel.number);
     account.due |= account.pressing;
     account.delivered_at = now;
@@ -32,8 +32,8 @@ void Receipts::deliver(Time now, std::span<const ParcelId> parcels) {
 // A delivery is told once. If that is lost, the parcel comes and goes up again, which does no harm.
 Receipt Receipts::Account::take() {
   due = false;
-  pressing = pressing && !receipt.held.empty();
-  return {receipt.held, std::exchange(receipt.delivered, {})};
+  pressing = pressing && !receipt.kept.empty();
+  return {receipt.kept, std::exchange(receipt.delivered, {})};
 }
 
 void Receipts::hand_out(Outbox& outbox, Time stale) {
@@ -42,7 +42,7 @@ void Receipts::hand_out(Outbox& outbox, Time stale) {
     if (Down* down = outbox.find_down(child)) down->receipt = account.take();
     if (account.due) outbox.send(child, account.take());
     if (account.delivered_at < stale) account.receipt.delivered.clear();
-    const bool settled = account.receipt.held.empty() && account.receipt.delivered.empty();
+    const bool settled = account.receipt.kept.empty() && account.receipt.delivered.empty();
     item = settled ? accounts_.erase(item) : std::next(item);
   }
 }

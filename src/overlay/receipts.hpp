@@ -19,7 +19,7 @@ class Receipts {
   // Whether the parcel has come before. Its sender lacks a receipt then, and is sent one at once.
   [[nodiscard]] bool is_repeat(ParcelId parcel);
   // `pressing`: its sender should not have to wait for a wave to learn of the delivery.
-  void hold(ParcelId parcel, bool pressing);
+  void keep(ParcelId parcel, bool pressing);
   void deliver(Time now, std::span<const ParcelId> parcels);
   void clear() { accounts_.clear(); }
 

@@ -36,15 +36,15 @@ Relay::Passage& Relay::remember(Time now, WavePointer wave) {
   return passage;
 }
 
-const Wave& Relay::launch(Time now, Launch launch) {
+const Wave& Relay::start(Time now, NewWave started) {
   const Membership& membership = log_.membership();
   Wave wave{{membership.incarnation(), ++launched_},
             log_.genesis().job,
             membership.self().value_or(NodeId(kMaxNodes - 1)),
             now.time_since_epoch(),
-            std::move(launch.question)};
+            std::move(started.question)};
   Passage& passage = remember(now, std::make_shared<const Wave>(std::move(wave)));
-  spread(now, passage, kWholeRing, launch.reach);
+  spread(now, passage, kWholeRing, started.reach);
   if (!passage.wave->segment()) {
     // A candidate may need the seats that its log adds, and a relay can't pull what is uncommitted.
     const Roster& roster = membership.latest();

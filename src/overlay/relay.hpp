@@ -16,7 +16,7 @@ class Relay {
       : log_(log), patience_(patience), voter_(voter), tree_(tree), outbox_(outbox) {}
 
   // Sends a question down the tree, and to this daemon's own voter.
-  const Wave& launch(Time now, Launch launch);
+  const Wave& start(Time now, NewWave started);
   // True if the wave had not come before.
   bool receive(Time now, Address from, const Down& down);
   void receive(Time now, Address from, const Up& up);

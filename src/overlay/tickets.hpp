@@ -18,19 +18,19 @@ class Tickets {
       : self_(self), incarnation_(incarnation), outbox_(outbox) {}
 
   // `from` is a child, or this daemon itself.
-  void hold(Time now, Address from, Ask ask);
+  void add(Time now, Address from, Ask ask);
   // Whether just those have asked who did before the last answer, and each has said that it expects
   // no more. A job tends to repeat itself, be it with one reader or with a storm.
   [[nodiscard]] bool all_in() const { return !askers_.empty() && askers_ == expected_; }
-  // One ask that stands for all that are held and not yet covered.
+  // One ask that stands for all that wait and not yet covered.
   [[nodiscard]] std::optional<Ask> cover();
-  // The way up has changed, so the next cover is for all that are held. False if there are none.
+  // The way up has changed, so the next cover is for all that wait. False if there are none.
   bool uncover(Time now);
   // Passes the answer on to children. Returns the newest of this daemon's own asks that it serves.
   std::optional<Ticket> answer(const AskAnswer& answer);
 
  private:
-  struct Held {
+  struct Waiting {
     Address from;
     Ask ask;
     Time since;
@@ -44,7 +44,7 @@ class Tickets {
   Address self_;
   Incarnation incarnation_;
   Outbox& outbox_;
-  std::vector<Held> held_;  // oldest first
+  std::vector<Waiting> asks_;  // oldest first
   Ticket last_;
   bool uncovered_ = false;
   Askers askers_;  // since the last answer

@@ -28,8 +28,8 @@ constexpr uint32_t ring_key(NodeId node) {
 }  // namespace
 
 std::span<const NodeId> Tree::members(Arc arc) {
-  if (audience_ != log_.membership().audience()) {
-    audience_ = log_.membership().audience();
+  if (audience_ != membership_.audience()) {
+    audience_ = membership_.audience();
     ring_.clear();
     audience_.for_each([&](NodeId node) { ring_.push_back(node); });
     std::ranges::sort(ring_, {}, ring_key);
@@ -39,7 +39,7 @@ std::span<const NodeId> Tree::members(Arc arc) {
 }
 
 Address Tree::address_of(NodeId node) const {
-  const Membership& membership = log_.membership();
+  const Membership& membership = membership_;
   return membership.audience().test(node) ? membership.latest().host(node).address : Address();
 }
 
@@ -50,8 +50,8 @@ std::vector<Child> Tree::children(Time now, Arc arc, NodeId origin) {
 }
 
 void Tree::split(Time now, Arc arc, NodeId origin, std::vector<Child>& children) {
-  const auto self = log_.membership().self();
-  const uint32_t fanout = log_.settings().fanout;
+  const auto self = membership_.self();
+  const uint32_t fanout = patience_.settings().fanout;
   const auto seats = members(arc);
   if (seats.size() <= fanout + fanout / 2) {
     for (const NodeId leaf : seats) {
@@ -99,7 +99,7 @@ void Tree::await(Time now, Arc arc, bool beat) {
   const auto branch = std::ranges::find(branches_, arc, &Branch::arc);
   if (branch == branches_.end()) return;
   if (!branch->late) branch->due = std::min(branch->due, now + patience());
-  if (beat) branch->doubt_at = std::min(branch->doubt_at, now + log_.settings().doubt_delay());
+  if (beat) branch->doubt_at = std::min(branch->doubt_at, now + patience_.settings().doubt_delay());
 }
 
 std::vector<NodeId> Tree::take_doubts(Time now) {

@@ -11,7 +11,7 @@
 #include <span>
 #include <vector>
 
-#include "agreement/log.hpp"
+#include "agreement/membership.hpp"
 #include "overlay/message.hpp"
 
 namespace pset {
@@ -23,8 +23,8 @@ struct Child {
 
 class Tree {
  public:
-  Tree(const Log& log, const Patience& patience, Outbox& outbox)
-      : log_(log), patience_(patience), outbox_(outbox) {}
+  Tree(const Membership& membership, const Patience& patience, Outbox& outbox)
+      : membership_(membership), patience_(patience), outbox_(outbox) {}
 
   // Whom to send a wave that this daemon must spread over `arc`. The origin is left out.
   [[nodiscard]] std::vector<Child> children(Time now, Arc arc, NodeId origin);
@@ -72,7 +72,7 @@ class Tree {
   }
   [[nodiscard]] Duration patience() const { return patience_.for_reply(); }
 
-  const Log& log_;
+  const Membership& membership_;
   const Patience& patience_;
   Outbox& outbox_;
   Bitmap audience_;

@@ -25,7 +25,7 @@ void Uplink::add(Time now, Address from, Parcel parcel) {
     due_ = std::min(due_, sent_at_ + kSpacing);
   }
   if (upward.ask) {
-    tickets_.hold(now, from, *upward.ask);
+    tickets_.add(now, from, *upward.ask);
     due_ = std::min(due_, tickets_.all_in() ? now : now + kSpacing);
   }
   for (Arrival& arrival : upward.arrivals) {

@@ -22,7 +22,7 @@ const Upward& Window::add(Time now, Parcel parcel) {
 void Window::acknowledge(Time now, const Receipt& receipt, Receipts& below) {
   sent_.remove_if([&](Sent& sent) {
     const uint64_t number = sent.parcel.upward.number;
-    if (receipt.holds(number)) sent.heard_at = now;
+    if (receipt.keeps(number)) sent.heard_at = now;
     if (!receipt.has_delivered(number)) return false;
     below.deliver(now, sent.parcel.covers);
     bytes_ -= sent.bytes;

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <thread>
 
-#include "directory/layout_file.hpp"
+#include "layout_file/layout_file.hpp"
 #include "local/admin.hpp"
 #include "support/results.hpp"
 #include "support/scratch.hpp"

@@ -1,5 +1,5 @@
 // Nothing that a local process or an operator sends can crash its daemon, or stop the job's log.
-#include "node/desk.hpp"
+#include "desk/desk.hpp"
 
 #include "fuzz/dice.hpp"
 #include "local/admin.hpp"

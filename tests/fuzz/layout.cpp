@@ -1,7 +1,7 @@
 // A layout file that parses can begin a job.
 #include "directory/directory.hpp"
-#include "directory/layout_file.hpp"
 #include "fuzz/dice.hpp"
+#include "layout_file/layout_file.hpp"
 
 using namespace pset;
 

@@ -1,5 +1,5 @@
 // Whatever a planner is asked, every batch that it makes decodes and applies.
-#include "directory/planner.hpp"
+#include "planning/planner.hpp"
 
 #include "fuzz/dice.hpp"
 #include "support/small_job.hpp"

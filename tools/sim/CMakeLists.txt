@@ -1,4 +1,4 @@
-pset_library(sim pset_node pset_client Threads::Threads)
+pset_library(sim pset_desk pset_client Threads::Threads)
 target_include_directories(pset_sim PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 
 add_executable(pset-sim main.cpp)

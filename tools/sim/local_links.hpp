@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "node/desk.hpp"
+#include "desk/desk.hpp"
 
 namespace pset::sim {
 

@@ -8,7 +8,7 @@ Population::Population(Cluster& cluster) : cluster_(cluster) {
   cluster_.on_change = [this](const Change& change) { check(change); };
 }
 
-Program& Population::launch(Machine machine) {
+Program& Population::start_program(Machine machine) {
   Program& program = programs_.emplace_back(cluster_, machine, programs_.size());
   by_machine_.emplace(machine, &program);
   return program;

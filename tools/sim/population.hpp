@@ -9,7 +9,7 @@ class Population {
  public:
   explicit Population(Cluster& cluster);
 
-  Program& launch(Machine machine);
+  Program& start_program(Machine machine);
   // The live ones.
   [[nodiscard]] std::vector<Program*> on(Machine machine) const;
   [[nodiscard]] Program* any_on(Machine machine) const;

@@ -7,7 +7,7 @@ namespace pset::sim {
 
 Question Witness::ask(ProcessId self, const Call& call) {
   const auto* publish = std::get_if<PublishCall>(&call);
-  if (publish) failed_.erase(publish->petition->request.id);
+  if (publish) failed_.erase(publish->submission->request.id);
   if (const auto* rebuild = std::get_if<RebuildCall>(&call)) {
     waived_.insert({rebuild->name, rebuild->newer_than});
   }
@@ -16,7 +16,7 @@ Question Witness::ask(ProcessId self, const Call& call) {
           .asked = cluster_.timeline().now(),
           .asked_local = cluster_.daemon(machine_).now(),
           .committed = truth_.epoch(),
-          .retry = publish && publish->petition->attempt > 0};
+          .retry = publish && publish->submission->attempt > 0};
 }
 
 void Witness::check(ProcessId self, const Question& question, const Answer& answer) {
@@ -33,7 +33,7 @@ void Witness::check(ProcessId self, const Question& question, const Answer& answ
                  },
                  [&](const PublishCall& call) {
                    if (!question.retry) check_minority(question, answer);
-                   check_publish(*call.petition, answer);
+                   check_publish(*call.submission, answer);
                  },
                  [&](const LookupCall& call) { check_lookup(call.set, answer); },
                  [&](const WaitCall&) {
@@ -54,9 +54,10 @@ void Witness::check(ProcessId self, const Question& question, const Answer& answ
   // A publish or a commit that is answered or tried again after a rejoin is still the earlier
   // process's.
   const auto* publish = std::get_if<PublishCall>(&question.call);
-  const ProcessId author = publish ? publish->petition->request.author : ProcessId();
-  const bool petition = publish || std::holds_alternative<CommitCall>(question.call);
-  const bool author_out = petition && !truth_.live(author != ProcessId() ? author : question.asker);
+  const ProcessId author = publish ? publish->submission->request.author : ProcessId();
+  const bool submission = publish || std::holds_alternative<CommitCall>(question.call);
+  const bool author_out =
+      submission && !truth_.live(author != ProcessId() ? author : question.asker);
   require(answer.status != PSET_EVICTED || !truth_.live(self) || author_out ||
               cluster_.was_retired(machine_),
           "process {} is told that it is out, but it is not", self.value);
@@ -96,14 +97,14 @@ void Witness::check_minority(const Question& question, const Answer& answer) con
           machine_, slow ? "took over 2 s to say so" : "did not refuse");
 }
 
-void Witness::check_publish(const Petition& petition, const Answer& answer) {
-  const SetModel::Fate* fate = truth_.fate(petition.request.id);
+void Witness::check_publish(const Submission& submission, const Answer& answer) {
+  const SetModel::Fate* fate = truth_.fate(submission.request.id);
   if (answer.status == PSET_OK) {
     require(fate && fate->status == PSET_OK && answer.view->epoch() >= fate->epoch,
             "a publish succeeded, but its view does not show it");
   } else if (answer.status != PSET_UNKNOWN) {
-    check_failed(petition.request.id, answer.status);
-    if (!fate) failed_[petition.request.id] = answer.status;
+    check_failed(submission.request.id, answer.status);
+    if (!fate) failed_[submission.request.id] = answer.status;
   }
 }
 

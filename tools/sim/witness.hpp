@@ -29,7 +29,7 @@ class Witness {
  private:
   void check_marks(const Answer& answer);
   void check_minority(const Question& question, const Answer& answer) const;
-  void check_publish(const Petition& petition, const Answer& answer);
+  void check_publish(const Submission& submission, const Answer& answer);
   void check_failed(RequestId request, pset_status said) const;
   void check_lookup(const SetName& set, const Answer& answer) const;
   void check_met(ProcessId self, const Answer& answer);

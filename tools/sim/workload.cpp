@@ -22,8 +22,8 @@ Layout draw_layout(Random& random, uint32_t ranks) {
           .meeting_limit = random.chance(0.15) ? 1500ms : 0ms};
 }
 
-PetitionPointer petition_for(std::vector<Edit> edits) {
-  return std::make_shared<Petition>(Publish{std::move(edits)});
+SubmissionPointer submission_for(std::vector<Edit> edits) {
+  return std::make_shared<Submission>(Publish{std::move(edits)});
 }
 
 }  // namespace
@@ -41,7 +41,7 @@ Workload::Workload(Cluster& cluster, Population& population)
 void Workload::begin() {
   for (uint32_t round = 0; round < programs_per_machine_; ++round) {
     for (const Machine machine : random_.sample(cluster_.all_but({}), cluster_.size())) {
-      launch(machine);
+      start_program(machine);
     }
   }
   active_ = true;
@@ -49,11 +49,11 @@ void Workload::begin() {
 }
 
 void Workload::refill(Machine machine) {
-  while (population_.on(machine).size() < programs_per_machine_) launch(machine);
+  while (population_.on(machine).size() < programs_per_machine_) start_program(machine);
 }
 
-void Workload::launch(Machine machine) {
-  Program& program = population_.launch(machine);
+void Workload::start_program(Machine machine) {
+  Program& program = population_.start_program(machine);
   for (uint32_t count = 0; count < ranks_per_program_; ++count) {
     actors_.emplace_back(cluster_, program.open(next_rank_++), random_.chance(0.5));
   }
@@ -92,17 +92,17 @@ void Workload::act_alone(Actor& actor) {
   } else if (percent < 98) {
     std::vector<Edit> edits{draw_edit()};
     if (random_.chance(0.2)) edits.push_back(draw_edit());
-    publish(actor, petition_for(std::move(edits)));
+    publish(actor, submission_for(std::move(edits)));
   } else {
     actor.leave();
   }
 }
 
-void Workload::publish(Actor& actor, const PetitionPointer& petition) {
-  actor.call(PublishCall{petition}, draw_timeout(), [=, this, &actor](const Answer& answer) {
+void Workload::publish(Actor& actor, const SubmissionPointer& submission) {
+  actor.call(PublishCall{submission}, draw_timeout(), [=, this, &actor](const Answer& answer) {
     if (answer.status != PSET_UNKNOWN || !active_) return;
     cluster_.timeline().after(random_.spread(1ms, 1s),
-                              [=, this, &actor] { publish(actor, petition); });
+                              [=, this, &actor] { publish(actor, submission); });
   });
 }
 
@@ -148,13 +148,13 @@ void Workload::insist(Process& process, const Call& call, const Timeline::Action
 }
 
 void Workload::observe(Machine machine, const std::function<void(Process&)>& then) {
-  Process& observer = population_.launch(machine).open(0, PSET_ROLE_OBSERVER);
+  Process& observer = population_.start_program(machine).open(0, PSET_ROLE_OBSERVER);
   insist(observer, JoinCall{}, [then, &observer] { then(observer); });
 }
 
 std::function<bool()> Workload::probe(Machine machine) {
   const auto done = std::make_shared<bool>(false);
-  const PublishCall publish{petition_for({{.set = {fmt::format("probe{}", ++probes_)}}})};
+  const PublishCall publish{submission_for({{.set = {fmt::format("probe{}", ++probes_)}}})};
   observe(machine, [=, this](Process& observer) {
     insist(observer, publish,
            [=, this, &observer] { insist(observer, LatestCall{}, [done] { *done = true; }); });

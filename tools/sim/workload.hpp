@@ -25,10 +25,10 @@ class Workload {
   [[nodiscard]] std::optional<std::string> unfinished() const;
 
  private:
-  void launch(Machine machine);
+  void start_program(Machine machine);
   void act();
   void act_alone(Actor& actor);
-  void publish(Actor& actor, const PetitionPointer& petition);
+  void publish(Actor& actor, const SubmissionPointer& submission);
   void insist(Process& process, const Call& call, const Timeline::Action& then);
   void observe(Machine machine, const std::function<void(Process&)>& then);
   [[nodiscard]] Edit draw_edit();

@@ -16,7 +16,7 @@ Duration time_to_reach_the_living(uint32_t joiner, uint32_t dead) {
   for (uint32_t seat = 0; seat < kSeats; ++seat) hosts.push_back(new_seat(seat).host);
   MemoryDisk disk;
   Log log(Membership(address_of(joiner), first_incarnation_of(joiner), hosts), {}, disk);
-  CatchUp catch_up(log, address_of(joiner), kStart);
+  CatchUp catch_up(log, log.genesis().settings, address_of(joiner), kStart);
   while (true) {
     const Time now = catch_up.deadline();
     const auto pull = catch_up.take_pull(now, false);

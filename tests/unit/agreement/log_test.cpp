@@ -52,8 +52,8 @@ class FailingDisk : public testing::Test, private LogReader {
 
   // Until the vote is back. A disk that has lost entries must not pass for readable.
   void heal(bool lost = false) {
-    CatchUp asker(log_, address_of(0), now_);
-    CatchUp server(peer_, address_of(1), now_);
+    CatchUp asker(log_, log_.genesis().settings, address_of(0), now_);
+    CatchUp server(peer_, peer_.genesis().settings, address_of(1), now_);
     for (int steps = 0; log_.voteless(); ++steps) {
       ASSERT_LT(steps, 100);
       if (const auto pull = asker.take_pull(now_, true)) server.serve(now_, {}, pull->second);
@@ -141,7 +141,7 @@ TEST_F(FailingDisk, ASlowWriteCostsTheVoteOnlyOnceTheJobHasGoneOnWithoutIt) {
   log_.commit_through(Index(2));
   EXPECT_FALSE(log_.take_write(now_));
   now_ = log_.deadline();
-  EXPECT_EQ(now_, kStart + 1h + log_.settings().process_timeout);
+  EXPECT_EQ(now_, kStart + 1h + log_.genesis().settings.process_timeout);
   EXPECT_FALSE(log_.take_write(now_));
   EXPECT_TRUE(log_.voteless());
 

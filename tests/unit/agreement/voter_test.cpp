@@ -22,7 +22,7 @@ class VoterTest : public testing::Test {
  protected:
   // The answer once the disk has caught up.
   Tally answer(Log& log, const Wave& asked) {
-    Voter voter(log);
+    Voter voter(log, log.genesis().settings);
     voter.consider(kStart, asked);
     disk_.sync(log);
     return voter.consider(kStart, asked).tally;
@@ -33,7 +33,7 @@ class VoterTest : public testing::Test {
 };
 
 TEST_F(VoterTest, AcknowledgesAnEntryOnlyAfterItsSync) {
-  Voter voter(log_);
+  Voter voter(log_, log_.genesis().settings);
   const Wave append = wave(Append{{Term(5), kGenesis, {entry(5)}}});
   const Reply early = voter.consider(kStart, append);
   EXPECT_FALSE(early.settled);
@@ -50,13 +50,13 @@ TEST_F(VoterTest, ARestartedDaemonGivesNoVoteInItsStoredTerm) {
 }
 
 TEST_F(VoterTest, RefusesAnotherIncarnationOfTheCandidateInTheSameTerm) {
-  Voter voter(log_);
+  Voter voter(log_, log_.genesis().settings);
   voter.consider(kStart, wave(vote_in(5, log_), 1));
   EXPECT_EQ(voter.consider(kStart, wave(vote_in(5, log_), 2)).tally.no, seats({1}));
 }
 
 TEST_F(VoterTest, VotesOnceInATermThatItHasHeardOfFromAThirdParty) {
-  Voter voter(log_);
+  Voter voter(log_, log_.genesis().settings);
   log_.adopt(Term(5));
   disk_.sync(log_);
   EXPECT_EQ(voter.consider(kStart, wave(vote_in(4, log_), 1)).tally.no, seats({1}));
@@ -117,7 +117,8 @@ TEST_F(VoterTest, ASeatThatWasOverwrittenDoesNotVoteForItsNextHolder) {
   Vote asked = vote_in(7, joiner);
   asked.last.term = Term(6);
   asked.incarnations[3] = Incarnation(9);
-  EXPECT_TRUE(Voter(joiner).consider(kStart, wave(asked)).tally.alive.empty());
+  EXPECT_TRUE(
+      Voter(joiner, joiner.genesis().settings).consider(kStart, wave(asked)).tally.alive.empty());
 }
 
 }  // namespace

@@ -126,7 +126,7 @@ TEST_F(ClientTest, AnEvictedProcessStillCollectsAMeetingWhoseCallHadTimedOut) {
 }
 
 TEST_F(ClientTest, AnAttemptThatMayHaveBeenSentKeepsLaterRefusalsUnknown) {
-  const PublishCall publish{std::make_shared<Petition>(Publish{})};
+  const PublishCall publish{std::make_shared<Submission>(Publish{})};
   CallId call = start(publish);
   const Submit first = sent<Submit>().at(0);
   client.receive(now, Refused{first.request.id, first.attempt, false});

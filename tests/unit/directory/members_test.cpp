@@ -7,7 +7,7 @@
 #include <random>
 #include <thread>
 
-#include "directory/diff.hpp"
+#include "planning/diff.hpp"
 
 namespace pset {
 namespace {

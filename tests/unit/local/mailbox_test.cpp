@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "node/desk_messages.hpp"
+#include "local/messages.hpp"
 #include "support/results.hpp"
 
 namespace pset {

@@ -16,16 +16,16 @@ struct Relaying {
   MemoryDisk disk;
   Log log;
   Outbox outbox;
-  Voter voter{log};
-  Patience patience{log.settings()};
-  Tree tree{log, patience, outbox};
+  Voter voter{log, log.genesis().settings};
+  Patience patience{log.genesis().settings};
+  Tree tree{log.membership(), patience, outbox};
   Relay relay{log, patience, voter, tree, outbox};
 };
 
 TEST(Relay, ACandidateAsksItsUncommittedJoinersDirectly) {
   Relaying node(0, genesis(9, 2));
   node.log.append(entry(0, RosterChange{.added = {new_seat(9), new_seat(10), new_seat(11)}}));
-  node.relay.launch(kStart, {PreVote{node.log.end()}});
+  node.relay.start(kStart, {PreVote{node.log.end()}});
 
   std::set<Address> asked;
   for (const Send& send : node.outbox.take(kJob)) asked.insert(send.to);
@@ -34,9 +34,9 @@ TEST(Relay, ACandidateAsksItsUncommittedJoinersDirectly) {
 
 TEST(Relay, AReplyToAForgottenWaveShowsThatItsSenderIsAlive) {
   Relaying node(0, genesis(5));
-  const Launch beat{Beat{{Term(), node.log.end()}}};
-  const WaveId first = node.relay.launch(kStart, beat).id;
-  for (int later = 0; later < 10; ++later) node.relay.launch(kStart, beat);
+  const NewWave beat{Beat{{Term(), node.log.end()}}};
+  const WaveId first = node.relay.start(kStart, beat).id;
+  for (int later = 0; later < 10; ++later) node.relay.start(kStart, beat);
 
   node.relay.receive(kStart, address_of(3),
                      Up{first, {.alive = seats({3, 4}), .yes = seats({3, 4})}});

@@ -14,9 +14,9 @@ class TicketsTest : public testing::Test {
 };
 
 TEST_F(TicketsTest, AnAnswerServesOnlyAsksFromBeforeItsTicket) {
-  tickets_.hold(kStart, address_of(5), {Incarnation(5), Ticket(1)});
+  tickets_.add(kStart, address_of(5), {Incarnation(5), Ticket(1)});
   const Ask first = tickets_.cover().value();
-  tickets_.hold(kStart, address_of(0), {Incarnation(1), Ticket(1)});
+  tickets_.add(kStart, address_of(0), {Incarnation(1), Ticket(1)});
   const Ask second = tickets_.cover().value();
 
   EXPECT_EQ(tickets_.answer({first, Index(7)}), std::nullopt);
@@ -26,7 +26,7 @@ TEST_F(TicketsTest, AnAnswerServesOnlyAsksFromBeforeItsTicket) {
 }
 
 TEST_F(TicketsTest, AnAnswerForAnEarlierIncarnationServesNothing) {
-  tickets_.hold(kStart, address_of(0), {Incarnation(1), Ticket(1)});
+  tickets_.add(kStart, address_of(0), {Incarnation(1), Ticket(1)});
   EXPECT_EQ(tickets_.answer({{Incarnation(2), tickets_.cover().value().ticket}, Index(7)}),
             std::nullopt);
 }
@@ -34,7 +34,7 @@ TEST_F(TicketsTest, AnAnswerForAnEarlierIncarnationServesNothing) {
 class RepeatedAsksTest : public TicketsTest {
  protected:
   void ask(uint32_t seat, bool last = true) {
-    tickets_.hold(kStart, address_of(seat), {Incarnation(seat), Ticket(1), last});
+    tickets_.add(kStart, address_of(seat), {Incarnation(seat), Ticket(1), last});
   }
   void SetUp() override {
     for (const uint32_t seat : {0, 5, 6}) ask(seat, false);

@@ -25,9 +25,9 @@ void walk(const EntryPointer& first, uint32_t seat, Arc arc, NodeId origin, int 
   if (arc.end - arc.begin == 1) return;
   MemoryDisk disk;
   const Log log = disk.found(seat, first);
-  const Patience patience(log.settings());
+  const Patience patience(log.genesis().settings);
   Outbox outbox;
-  const auto children = Tree(log, patience, outbox).children(kStart, arc, origin);
+  const auto children = Tree(log.membership(), patience, outbox).children(kStart, arc, origin);
   shape.widest = std::max(shape.widest, children.size());
   for (const Child& child : children) {
     const uint32_t below = child.address.value - address_of(0).value;
@@ -69,9 +69,9 @@ TEST(Tree, KeepsMostLinksAmongNeighboursAndSpreadsTheTopRelays) {
 TEST(Tree, HandsALateRelaysArcToTheMemberThatAnswers) {
   MemoryDisk disk;
   const Log log = disk.found(0, genesis(100));
-  const Patience patience(log.settings());
+  const Patience patience(log.genesis().settings);
   Outbox outbox;
-  Tree tree(log, patience, outbox);
+  Tree tree(log.membership(), patience, outbox);
   const Child first = tree.children(kStart, kWholeRing, NodeId(0)).at(3);
   tree.await(kStart, first.arc, false);
   tree.tick(tree.deadline());

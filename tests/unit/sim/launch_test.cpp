@@ -124,7 +124,7 @@ class Flood : public testing::Test {
 
   void attach_spares(const Machines& machines, int each) {
     for (const Machine machine : machines) {
-      Program& program = stage_.population.launch(machine);
+      Program& program = stage_.population.start_program(machine);
       for (int count = 0; count < each; ++count) {
         stage_.start(program.open(0, PSET_ROLE_SPARE), JoinCall{});
       }
@@ -167,7 +167,7 @@ TEST(Launch, RanksThatWaitedOutAnOutageSurviveALostAttach) {
   }
   stage.run_for(1s);
   for (const uint32_t rank : {1, 2}) {
-    stage.start(stage.population.launch(late).open(rank, PSET_ROLE_LAYOUT), JoinCall{});
+    stage.start(stage.population.start_program(late).open(rank, PSET_ROLE_LAYOUT), JoinCall{});
   }
   stage.run_for(4s);
   stage.cluster.mend_all();

@@ -107,7 +107,7 @@ TEST(Regression, ADaemonThatIsBehindAnswersAFetchOnceItCan) {
 TEST(Regression, AnAttachInANodesEarlierSeatIsNotMadeAgain) {
   Stage stage(3);
   const Machine machine = stage.leaves().back();
-  Process& process = stage.population.launch(machine).open(0);
+  Process& process = stage.population.start_program(machine).open(0);
   const Pending attach = stage.start(process, JoinCall{});
   stage.at_step(0, [&] { stage.kill_daemon(machine); });
   ASSERT_TRUE(stage.eventually([&] { return stage.version("ocean") == 1; }));

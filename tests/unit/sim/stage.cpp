@@ -15,7 +15,7 @@ Stage::Stage(const Shape& shape, const Layout& layout)
 }
 
 Process& Stage::attach(Machine machine, uint32_t rank, pset_role role) {
-  Process& process = population.launch(machine).open(rank, role);
+  Process& process = population.start_program(machine).open(rank, role);
   const Answer answer = call(process, JoinCall{});
   require(answer.status == PSET_OK, "an attach failed: {}", answer.message);
   return process;
@@ -101,7 +101,7 @@ std::vector<uint32_t> Stage::members(const std::string& name) const {
   return cluster.sets().committed({name, Version(version(name))}).members;
 }
 
-PublishCall change(Edit edit) { return {std::make_shared<Petition>(Publish{{std::move(edit)}})}; }
+PublishCall change(Edit edit) { return {std::make_shared<Submission>(Publish{{std::move(edit)}})}; }
 
 PublishCall create(const std::string& name, const std::vector<uint32_t>& members) {
   return change({.set = {name}, .members = to_runs(members)});

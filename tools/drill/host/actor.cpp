@@ -42,7 +42,7 @@ bool Actor::collect_attach() {
   if (outcome->call.ok()) {
     has_attached_ = true;
     outcome->call.value = stage_.board.slot(slot_).id = id_ = pset_id(process());
-    if (held_before_) hold(std::move(held_before_), outcome->call.end);
+    if (met_before_) hold(std::move(met_before_), outcome->call.end);
   } else {
     rest();
   }
@@ -54,7 +54,7 @@ void Actor::drop_out() {
   id_ = 0;
   wait_ = {};
   for (Meeting& meeting : meetings_) meeting = {};
-  held_before_ = std::move(held_);
+  met_before_ = std::move(held_);
   homes_.reset();
   SlotState& state = stage_.board.slot(slot_);
   state.id = 0;

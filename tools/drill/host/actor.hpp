@@ -82,7 +82,7 @@ class Actor {
   Pending wait_;
   std::vector<Meeting> meetings_;  // one for each group, and a last for a sleeper that is in none
   SnapshotPointer held_;
-  SnapshotPointer held_before_;  // it went out; a rejoin does not give this view again
+  SnapshotPointer met_before_;  // it went out; a rejoin does not give this view again
   Nanos resting_until_ = kForever;
   std::optional<std::set<uint32_t>> homes_;  // the share and sample sets that it is in
 };

@@ -1,0 +1,138 @@
+#include "agreement/replicator.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A beat wakes every daemon, so under steady asks the beats take at most one part of the time in
+// this many. A few may come back to back.
+constexpr int kRestFactor = 5;
+constexpr Duration kRestCredit = 100ms;
+// A gathering of asks ends early after a lull of one part in this many of its longest time.
+constexpr int kQuietsInAGathering = 12;
+
+}  // namespace
+
+Replicator::Replicator(Log& log, Patience& patience, Time now, Duration wall_time)
+    : log_(log),
+      patience_(patience),
+      term_(log.term()),
+      first_(log.last().next()),
+      quorum_at_(now) {
+  propose(wall_time, nullptr, {});
+}
+
+void Replicator::propose(Duration wall_time, std::shared_ptr<const RosterChange> roster,
+                         std::string batch) {
+  PSET_ASSERT(log_.term() == term_ && !unsent_);
+  unsent_ = std::make_shared<const Entry>(
+      Entry{term_, log_.commit(), wall_time, std::nullopt, std::move(roster), std::move(batch)});
+  log_.append(unsent_);
+}
+
+// While asks keep coming, as in a storm, one beat can serve them all.
+void Replicator::ask(Time now, Ticket ticket, bool last) {
+  if (asked_ == in_beat_) first_ask_at_ = now;
+  const Duration longest = longest_gathering();
+  gathered_at_ =
+      last ? now : std::min(now + longest / kQuietsInAGathering, first_ask_at_ + longest);
+  asked_ = std::max(asked_, ticket);
+}
+
+// Also about how long a storm lasts after its beat has begun.
+Duration Replicator::longest_gathering() const {
+  return 3 * std::min(beat_time_, patience_.settings().beat_interval() / 10);
+}
+
+void Replicator::make_way(Time now) {
+  const Duration interval = patience_.settings().beat_interval();
+  const Time until = now + std::min(interval, 10 * beat_time_);
+  if (now >= way_until_ + 2 * interval && until > routine_beat_due()) way_until_ = until;
+}
+
+// Beats that came faster than they are answered would only queue.
+Time Replicator::routine_beat_due() const {
+  const Duration interval = patience_.settings().beat_interval();
+  return std::max(routine_beat_at_ + std::clamp(beat_time_, interval, 2 * interval), way_until_);
+}
+
+std::optional<Confirmation> Replicator::count(Time now, const Wave& wave) {
+  const Segment* sent = wave.segment();
+  if (!sent || sent->term != term_ || log_.term() != term_) return std::nullopt;
+  const auto* beat = std::get_if<Beat>(&wave.question);
+  if (!beat) {
+    // Every append ends in an entry of this term.
+    if (sent->last() > log_.commit()) quorum_at_ = now;
+    log_.commit_through(sent->last());
+    return std::nullopt;
+  }
+  if (wave.id.number > last_timed_beat_) {
+    last_timed_beat_ = wave.id.number;
+    beat_time_ = now - Time(wave.started);
+    patience_.note_reply(beat_time_);
+    quorum_at_ = now;
+  }
+  if (beat->ticket <= confirmed_) return std::nullopt;
+  confirmed_ = beat->ticket;
+  const Duration cost = kRestFactor * std::min(beat_time_, kRestCredit);
+  rested_at_ = std::max(rested_at_, now - kRestCredit) + cost;
+  return Confirmation{beat->ticket, sent->commit};
+}
+
+// A routine beat in mid-storm would compete with the storm and serve only part of it. So one that
+// is due meanwhile comes a little late or early, and is the storm's own beat.
+Time Replicator::beat_due() const {
+  const Time routine = routine_beat_due();
+  if (asked_ == in_beat_ || in_beat_ > confirmed_ || log_.commit() < first_) return routine;
+  return std::max(gathered_at_, std::min(routine, rested_at_));
+}
+
+void Replicator::tick(Time now, uint32_t standing, const std::function<Bulletin(bool)>& bulletin,
+                      Questions& questions) {
+  tick_round(now, questions);
+  if (now < beat_due()) return;
+
+  const bool routine = now + longest_gathering() >= routine_beat_due();
+  if (routine) routine_beat_at_ = now;
+  if (log_.commit() >= first_) in_beat_ = asked_;
+  // With nearly all of a large roster in good standing, a part of it is enough for a quorum.
+  const uint32_t voters = log_.membership().audience().count();
+  const bool ample = voters > 4 * patience_.settings().fanout && 8 * standing >= 7 * voters;
+  questions.push_back(
+      {Beat{segment(), log_.membership().index(), in_beat_, bulletin(routine), routine},
+       ample && !routine ? Reach::kMajority : Reach::kEveryone});
+}
+
+void Replicator::tick_round(Time now, Questions& questions) {
+  if (!idle() && (unsent_ || now >= repeat_round_at_)) {
+    // A repeat has no entry: whoever lacks it pulls it.
+    Segment round = segment();
+    if (unsent_) {
+      round.after = log_.position(log_.last().previous());
+      round.entries.push_back(std::exchange(unsent_, nullptr));
+    }
+    questions.push_back({Append{std::move(round)}});
+    repeat_round_at_ = now + 2 * patience_.for_reply();
+  } else if (log_.commit() > announced_) {
+    questions.push_back({Decision{segment()}});
+  }
+  announced_ = log_.commit();
+}
+
+Time Replicator::step_down_due() const { return quorum_at_ + 3 * patience_.for_election() / 2; }
+
+// One that has retired itself first tells the others so.
+bool Replicator::must_step_down(Time now) const {
+  return log_.term() != term_ || log_.voteless() || now >= step_down_due() ||
+         (!log_.membership().self() && announced_ == log_.commit());
+}
+
+Time Replicator::deadline() const {
+  return std::min({beat_due(), step_down_due(), idle() ? kNever : repeat_round_at_});
+}
+
+}  // namespace pset

@@ -1,0 +1,80 @@
+// One term's rounds, beats and answers to 'latest'.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "agreement/log.hpp"
+#include "agreement/quorum.hpp"
+
+namespace pset {
+
+// No change above `index` was committed when the ask with this ticket, or an earlier one, was made.
+struct Confirmation {
+  Ticket ticket;
+  Index index;
+};
+
+class Replicator {
+ public:
+  // Proposes the term's first, empty entry.
+  Replicator(Log& log, Patience& patience, Time now, Duration wall_time);
+
+  [[nodiscard]] Term term() const { return term_; }
+  // No round is under way, so the whole log is committed, an entry of this term included.
+  [[nodiscard]] bool idle() const { return log_.commit() == log_.last(); }
+  [[nodiscard]] bool has_quorum(Time now) const {
+    return now < quorum_at_ + patience_.for_election();
+  }
+  [[nodiscard]] bool was_working(Time now) const {
+    return now < quorum_at_ + 2 * patience_.for_reply();
+  }
+  [[nodiscard]] bool must_step_down(Time now) const;
+
+  // Only when idle.
+  void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
+  // `last` says that no more asks are expected, so that the beat need not wait for any.
+  void ask(Time now, Ticket ticket, bool last);
+  // Makes a routine beat due now, unless one has gone out since `time`.
+  void beat_after(Time time) {
+    if (routine_beat_at_ < time) routine_beat_at_ = Time::min();
+  }
+  // Puts the next routine beat off by up to one interval, so that it won't compete with a repair.
+  void make_way(Time now);
+  // Takes the tally so far of one of this daemon's waves, which has a quorum.
+  [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave);
+  // `standing` daemons have been heard lately in good standing.
+  void tick(Time now, uint32_t standing, const std::function<Bulletin(bool routine)>& bulletin,
+            Questions& questions);
+  [[nodiscard]] Time deadline() const;
+
+ private:
+  [[nodiscard]] Segment segment() const { return {term_, log_.end(), {}, log_.commit()}; }
+  void tick_round(Time now, Questions& questions);
+  [[nodiscard]] Time routine_beat_due() const;
+  [[nodiscard]] Time beat_due() const;
+  [[nodiscard]] Duration longest_gathering() const;
+  [[nodiscard]] Time step_down_due() const;
+
+  Log& log_;
+  Patience& patience_;
+  Term term_;
+  Index first_;          // this term's first entry
+  EntryPointer unsent_;  // proposed, and not yet in a wave
+  Time repeat_round_at_{};
+  Index announced_;  // the commit index that the roster has been told
+  Time quorum_at_;
+  Time routine_beat_at_ = Time::min();  // the last
+  Time way_until_{};
+  Duration beat_time_{};  // how long the last beat took to find its quorum
+  uint64_t last_timed_beat_ = 0;
+
+  Ticket asked_;
+  Ticket in_beat_;  // the newest ticket that a beat carries
+  Ticket confirmed_;
+  Time first_ask_at_{};  // of those that no beat carries yet
+  Time gathered_at_{};   // when to stop waiting for more of them
+  Time rested_at_{};     // when the roster has had its rest from earlier beats for 'latest'
+};
+
+}  // namespace pset

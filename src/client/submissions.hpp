@@ -1,0 +1,57 @@
+// Requests that a client has made of the coordinator, and what it knows of their fates.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "local/messages.hpp"
+
+namespace pset {
+
+// One request, across all attempts. Whoever holds it can try again without doing the thing twice.
+// Only Submissions changes it.
+struct Submission {
+  explicit Submission(decltype(Request::action) action) : request{.action = std::move(action)} {}
+
+  Request request;
+  std::optional<Result<>> outcome;  // as the log shows it
+  Duration timeout{};               // of the last call; 0 if it has none
+  uint32_t callers = 0;
+  uint32_t attempt = 0;
+  uint32_t exposures = 0;  // attempts that may have reached a coordinator
+  bool at_desk = false;
+  bool refused = false;   // the last attempt found no majority
+  bool busy = false;      // or rather, too many changes before it
+  bool underway = false;  // a majority has answered since the last call began
+};
+using SubmissionPointer = std::shared_ptr<Submission>;
+
+class Submissions {
+ public:
+  explicit Submissions(uint64_t seed) : seed_(seed) {}
+
+  // A call begins to wait for the outcome. A submission that failed for certain starts afresh.
+  void pursue(const SubmissionPointer& submission, ProcessId author, Duration timeout = {});
+  void abandon(Submission& submission);
+
+  void settle(RequestId request, const Result<>& outcome);
+  void refuse(const Refused& refused);
+  void reassure(RequestId request);
+  void disconnected();
+
+  // The client has applied the log through `index`, and has a desk to talk to.
+  void flush(Index index, std::vector<ToDesk>& out);
+
+ private:
+  [[nodiscard]] SubmissionPointer find_unsettled(RequestId request) const;
+
+  uint64_t seed_;
+  uint64_t minted_ = 0;
+  std::map<RequestId, std::weak_ptr<Submission>> unsettled_;
+  std::vector<std::weak_ptr<Submission>> unsent_;
+  std::vector<RequestId> withdrawn_;
+};
+
+}  // namespace pset

@@ -1,0 +1,1 @@
+pset_library(desk pset_node pset_local)

@@ -1,0 +1,231 @@
+#include "desk/desk.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.hpp"
+#include "desk/news.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kMissedBytes = size_t{256} << 10;  // in one reply, unless one entry is larger
+constexpr size_t kMissedEntries = 1024;
+
+constexpr std::string_view kLostCommits =
+    "the job has lost commits that this process has seen: too many disks were lost, or a recovery "
+    "was forced";
+
+Recalled to_recalled(uint64_t query, const Result<SetPointer>& found) {
+  if (!found) return {query, found.error().status, found.error().message};
+  return {query, PSET_OK, "", encode_set(**found)};
+}
+
+}  // namespace
+
+Desk::Desk(Node& node, Kernel kernel)
+    : node_(node), residents_(node, std::move(kernel)), requests_(node), meetings_(node) {}
+
+void Desk::receive(Time now, ConnectionId from, ToDesk message) {
+  if (const auto* hello = std::get_if<Hello>(&message)) {
+    if (hello->job != JobId()) residents_.note_return();
+    if (connections_.try_emplace(from, Connection{*hello}).second) unattended_.insert(from);
+    return;
+  }
+  const auto found = connections_.find(from);
+  if (found == connections_.end() || found->second.dismissed) return;
+  Connection& connection = found->second;
+  if (auto* recall = std::get_if<Recall>(&message)) {
+    connection.recalls.push_back(std::move(*recall));
+    unattended_.insert(from);
+  } else if (connection.welcomed) {
+    serve(now, from, std::move(message));
+  } else if (const auto* claim = std::get_if<Claim>(&message)) {
+    connection.claims.push_back(claim->process);
+  }
+}
+
+void Desk::serve(Time now, ConnectionId from, ToDesk message) {
+  std::visit(Overloaded{
+                 [&](const Claim& claim) { residents_.claim(from, claim.process); },
+                 [&](const Release& release) { residents_.release(from, release.process); },
+                 [&](const Hung& hung) { residents_.hung(now, from, hung.process); },
+                 [&](Submit& submit) {
+                   if (auto* attach = std::get_if<Attach>(&submit.request.action)) {
+                     attach->boot = residents_.vouch_for(connections_.at(from).hello.boot);
+                     residents_.expect(from, submit.request.id);
+                   }
+                   requests_.submit(now, from, std::move(submit), replies_);
+                 },
+                 [&](const Withdraw& withdraw) { requests_.withdraw(withdraw.request); },
+                 [&](const Arrival& arrival) { meetings_.arrive(now, arrival, residents_.live()); },
+                 [&](const Renew& renew) { meetings_.renew(now, renew.set); },
+                 [&](const AskLatest& ask) { requests_.ask_latest(now, from, ask.ask); },
+                 [&](const Fetch& fetch) {
+                   connections_.at(from).fetch = fetch.first;
+                   connections_.at(from).doubt = {};
+                   unattended_.insert(from);
+                 },
+                 [](const Hello&) {},
+                 [](const Recall&) {},
+             },
+             message);
+}
+
+void Desk::closed(ConnectionId connection) {
+  connections_.erase(connection);
+  unattended_.erase(connection);
+  requests_.closed(connection);
+  residents_.closed(connection);
+}
+
+void Desk::before_flush(Time now) {
+  residents_.flush(now);
+  requests_.flush(now, replies_);
+  meetings_.flush(now, residents_.live());
+  if (!node_.in_touch(now) || node_.is_replaying()) return;
+  for (const ConnectionId id : unattended_) {
+    Connection& connection = connections_.at(id);
+    if (connection.doubt == Ticket() && connection.needed() > node_.applied()) {
+      connection.doubt = node_.ask_latest(now);
+    }
+  }
+}
+
+DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
+  DeskEffects out;
+  for (const Applied& applied : effects.applied) {
+    absorb(applied);
+    if (has_audience_)
+      out.news.push_back(to_news(node_, applied.index, *applied.entry, applied.batch));
+  }
+  if (!effects.applied.empty()) meetings_.prune();
+  replayed_ = replayed_ || (node_.applied() != Index() && !node_.is_replaying());
+  if (effects.confirmed) requests_.confirm(*effects.confirmed, replies_);
+  confirmed_ = effects.confirmed.value_or(confirmed_);
+
+  std::erase_if(unattended_, [&](ConnectionId id) {
+    Connection& connection = connections_.at(id);
+    attend(id, connection);
+    return connection.dismissed ||
+           (connection.welcomed && connection.recalls.empty() && !connection.fetch);
+  });
+  tell_stuck();
+  if (effects.stop) dismiss_all(*effects.stop);
+  out.replies = std::exchange(replies_, {});
+  return out;
+}
+
+Time Desk::deadline() const {
+  return std::min({residents_.deadline(), requests_.deadline(), meetings_.deadline()});
+}
+
+void Desk::absorb(const Applied& applied) {
+  mark_ = mark_of(*applied.entry);
+  requests_.absorb(applied, residents_.live());
+  for (const Change& change : applied.batch.changes) {
+    residents_.absorb(change);
+    if (!change.layout) continue;
+    for (const LayoutSet& set : change.layout->sets) layout_names_.push_back(set.name);
+  }
+}
+
+void Desk::attend(ConnectionId id, Connection& connection) {
+  if (node_.applied() == Index()) return;
+  const JobId job = node_.job();
+  const bool newcomer = connection.hello.job == JobId();
+  if (!newcomer && connection.hello.job != job) {
+    return dismiss(id, {PSET_UNREACHABLE, "this node's daemon serves another job"});
+  }
+  const std::optional<bool> lost = has_lost_commits(connection);
+  if (lost == true) return dismiss(id, {PSET_SYSTEM_ERROR, std::string(kLostCommits)});
+  for (const ProcessId process : std::exchange(connection.claims, {})) {
+    residents_.claim(id, process);
+  }
+  // A newcomer that was given a view from the midst of a replay would have to follow the rest.
+  const bool ready = newcomer ? replayed_ : lost.has_value();
+  if (!connection.welcomed && ready) {
+    has_audience_ = connection.welcomed = true;
+    told_stuck_.clear();
+    replies_.push_back(
+        {id, Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
+                     layout_names_, node_.settings().process_timeout, node_.settings().node_timeout,
+                     mark_}});
+  }
+  answer_recalls(id, connection.recalls);
+  // The client may have heard of the entry from an earlier daemon, before this one has it.
+  if (connection.fetch && send_missed(id, *connection.fetch)) connection.fetch.reset();
+}
+
+std::optional<bool> Desk::has_lost_commits(const Connection& connection) {
+  if (connection.needed() > node_.applied()) {
+    const bool up_to_date = connection.doubt != Ticket() && connection.doubt <= confirmed_;
+    return up_to_date ? std::optional(true) : std::nullopt;
+  }
+  const Hello& hello = connection.hello;
+  if (connection.welcomed || hello.mark == EntryMark() || hello.index == Index()) return false;
+  if (hello.index == node_.applied()) return hello.mark != mark_;
+  const Result<EntryPointer> entry = node_.entry(hello.index);
+  return entry ? std::optional(hello.mark != mark_of(**entry)) : std::nullopt;
+}
+
+// A daemon that is behind its client answers what it can, and the rest once it has caught up.
+void Desk::answer_recalls(ConnectionId to, std::vector<Recall>& recalls) {
+  const bool caught_up = connections_.at(to).welcomed;
+  std::erase_if(recalls, [&](const Recall& recall) {
+    const Version known = node_.directory().view().last_version(recall.set.name);
+    if (!caught_up && known < recall.set.version) return false;
+    const Result<SetPointer> found = node_.history(recall.set);
+    if (!found && found.error().status == PSET_PENDING) return false;
+    replies_.push_back({to, to_recalled(recall.query, found)});
+    return true;
+  });
+}
+
+bool Desk::send_missed(ConnectionId to, Index first) {
+  Missed missed;
+  size_t bytes = 0;
+  for (Index index = std::max(first, Index(1));
+       index <= node_.applied() && bytes < kMissedBytes && missed.entries.size() < kMissedEntries;
+       index = index.next()) {
+    const Result<EntryPointer> entry = node_.entry(index);
+    if (!entry) break;
+    const Result<Batch> batch = decode<Batch>((*entry)->batch);
+    if (!batch) break;
+    bytes += (*entry)->batch.size();
+    missed.entries.push_back(to_news(node_, index, **entry, *batch));
+  }
+  if (missed.entries.empty()) return false;
+  replies_.push_back({to, std::move(missed)});
+  return true;
+}
+
+void Desk::dismiss(ConnectionId id, Farewell farewell) {
+  if (!std::exchange(connections_.at(id).dismissed, true))
+    replies_.push_back({id, std::move(farewell)});
+}
+
+// After any other reason to stop, another daemon may serve the same processes.
+void Desk::dismiss_all(const Error& reason) {
+  const std::optional<End>& end = node_.directory().ended();
+  Farewell farewell{reason.status, reason.message, end ? end->status : 0};
+  if (reason.status == PSET_CONFLICT) {
+    farewell = {PSET_SYSTEM_ERROR, std::string(kLostCommits)};
+  } else if (reason.status != PSET_ENDED && reason.status != PSET_EVICTED) {
+    return;
+  }
+  for (const auto& [id, connection] : connections_) dismiss(id, farewell);
+}
+
+void Desk::tell_stuck() {
+  if (meetings_.empty() || node_.stuck_meetings().empty()) return;
+  const Stuck stuck{node_.stuck_meetings()};
+  std::string bytes = encode(stuck);
+  if (bytes == told_stuck_) return;
+  told_stuck_ = std::move(bytes);
+  for (const auto& [id, connection] : connections_) {
+    if (connection.welcomed) replies_.push_back({id, stuck});
+  }
+}
+
+}  // namespace pset

@@ -1,0 +1,61 @@
+#include "desk/news.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+
+namespace pset {
+namespace {
+
+// Fewer than this cost processes less to read than the daemon to take out.
+constexpr size_t kManyEnlisted = 64;
+
+// The first fields of a Change. Those that processes get whole stay encoded.
+struct Abridged {
+  Unread<std::optional<Layout>> layout;
+  Unread<Attachments> attached;
+  std::vector<std::string> departed;
+  std::vector<std::string> sets;
+  std::vector<std::string> met;
+  std::vector<std::string> outcomes;
+  std::optional<std::string> end;
+  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end)
+
+  [[nodiscard]] bool empty() const {
+    return attached.value.empty() && departed.empty() && sets.empty() && met.empty() &&
+           outcomes.empty() && !end;
+  }
+};
+
+struct AbridgedBatch {
+  std::vector<Abridged> changes;
+  PSET_FIELDS(changes)
+};
+
+bool is_bulky(const Change& change) {
+  return change.layout || !change.attached.empty() || change.enlisted.size() >= kManyEnlisted;
+}
+
+}  // namespace
+
+// A job that has lost commits may use a term again, but not in the same microsecond.
+EntryMark mark_of(const Entry& entry) {
+  return EntryMark(hash_number(entry.term.value, entry.time.count()));
+}
+
+// At start-up nearly all of the log is other nodes' attachments, which no process needs to read.
+News to_news(const Node& node, Index index, const Entry& entry, const Batch& batch) {
+  if (std::ranges::none_of(batch.changes, is_bulky)) return {index, entry.batch, mark_of(entry)};
+  Result<AbridgedBatch> abridged = decode<AbridgedBatch>(entry.batch);
+  PSET_ASSERT(abridged && abridged->changes.size() == batch.changes.size());
+  const auto is_own = [&](NodeId seat) { return node.is_own(seat); };
+  for (size_t position = 0; position < batch.changes.size(); ++position) {
+    for (const Attached& row : batch.changes[position].attached.rows_on(is_own)) {
+      abridged->changes[position].attached.value.push_back(row);
+    }
+  }
+  std::erase_if(abridged->changes, [](const Abridged& change) { return change.empty(); });
+  return {index, encode(*abridged), mark_of(entry)};
+}
+
+}  // namespace pset

@@ -1,0 +1,215 @@
+#include "desk/requests.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+constexpr int kProbesInAPatience = 5;
+// A publish may spend one part in so many of its timeout behind others. A queue as long as the
+// timeout would leave every caller in doubt, and outlast the overload by as long.
+constexpr int kBacklogsInATimeout = 8;
+
+template <class Visit>
+void for_each_settled(const Batch& batch, Visit visit) {
+  for (const Change& change : batch.changes) {
+    for (const RequestId request : change.attached.requests()) visit(request);
+    for (const Outcome& outcome : change.outcomes) visit(outcome.request);
+  }
+}
+
+bool can_be_refused(const Request& request) {
+  return !std::holds_alternative<Attach>(request.action);
+}
+
+// The coordinator drops a node's waiting attaches when it takes the node for dead.
+bool takes_for_dead(const Batch& batch, const std::set<ProcessId>& locals) {
+  return std::ranges::any_of(batch.changes, [&](const Change& change) {
+    return std::ranges::any_of(change.departed, [&](const Departed& departed) {
+      return (departed.cause == Cause::kNodeSilent || departed.cause == Cause::kNodeDead) &&
+             !departed.among(locals).empty();
+    });
+  });
+}
+
+// Other requests come first.
+Label place_in_order(const Request& request) {
+  const auto* attach = std::get_if<Attach>(&request.action);
+  return attach ? attach->label : Label();
+}
+
+}  // namespace
+
+void DeskRequests::submit(Time now, ConnectionId from, Submit submit, DeskReplies& replies) {
+  const RequestId id = submit.request.id;
+  withdraw(id);
+  if (is_too_much(submit)) {
+    return replies.push_back({from, Refused{id, submit.attempt, false, true}});
+  }
+  pending_bytes_ += sizeof(Pending) + weight_of(submit.request);
+  const Index read_through = submit.exposed ? submit.request.base : seen_;
+  pending_.emplace(id, Pending{.from = from,
+                               .submit = std::move(submit),
+                               .since = now,
+                               .read_through = read_through,
+                               .came_at = seen_});
+}
+
+bool DeskRequests::is_too_much(const Submit& submit) const {
+  if (urgency_of(submit.request) != Urgency::kChange) return false;
+  const bool hurried =
+      submit.timeout > Duration() && std::holds_alternative<Publish>(submit.request.action);
+  return pending_bytes_ >= kMostBytes ||
+         (hurried && node_.backlog() > submit.timeout / kBacklogsInATimeout);
+}
+
+void DeskRequests::withdraw(RequestId request) {
+  if (const auto item = pending_.find(request); item != pending_.end()) erase(item);
+}
+
+DeskRequests::Pendings::iterator DeskRequests::erase(Pendings::iterator item) {
+  pending_bytes_ -= sizeof(Pending) + weight_of(item->second.submit.request);
+  return pending_.erase(item);
+}
+
+// Reads on, as far as entries are at hand.
+bool DeskRequests::is_settled(Pending& pending) {
+  bool found = false;
+  while (pending.read_through < pending.came_at && !found) {
+    const Result<Batch> batch =
+        node_.entry(pending.read_through.next()).and_then([](const EntryPointer& entry) {
+          return decode<Batch>(entry->batch);
+        });
+    if (!batch) break;
+    pending.read_through = pending.read_through.next();
+    for_each_settled(*batch,
+                     [&](RequestId id) { found = found || id == pending.submit.request.id; });
+  }
+  return found;
+}
+
+void DeskRequests::ask_latest(Time now, ConnectionId from, uint64_t ask) {
+  if (!asks_.empty() && asks_.back().from == from && asks_.back().ticket == Ticket()) {
+    asks_.back().number = ask;
+  } else {
+    asks_.push_back({from, ask, now});
+  }
+}
+
+void DeskRequests::closed(ConnectionId connection) {
+  for (auto item = pending_.begin(); item != pending_.end();) {
+    item = item->second.from == connection ? erase(item) : std::next(item);
+  }
+  std::erase_if(asks_, [&](const Ask& ask) { return ask.from == connection; });
+}
+
+void DeskRequests::absorb(const Applied& applied, const std::set<ProcessId>& locals) {
+  seen_ = applied.index;
+  if (pending_.empty()) return;
+  for_each_settled(applied.batch, [&](RequestId id) {
+    withdraw(id);
+    ++outcomes_;
+  });
+  const bool dropped = takes_for_dead(applied.batch, locals);
+  for (auto& [id, pending] : pending_) {
+    // After so many outcomes, the coordinator can't tell it from a repeat of an earlier one.
+    if (dropped || outcomes_ >= pending.sent_after + kRememberedOutcomes) pending.sent_in = {};
+  }
+}
+
+void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
+  lost_touch_ = kNever;
+  while (!asks_.empty() && asks_.front().ticket != Ticket() && asks_.front().ticket <= ticket) {
+    const Ask& ask = asks_.front();
+    proven_ = ask.since;
+    if (ask.from != ConnectionId()) {
+      replies.push_back({ask.from, LatestAnswer{ask.number, node_.applied()}});
+    }
+    asks_.pop_front();
+  }
+  for (auto& [id, pending] : pending_) {
+    if (!can_be_refused(pending.submit.request) || pending.since >= proven_) continue;
+    if (!std::exchange(pending.reassured, true)) replies.push_back({pending.from, Underway{id}});
+  }
+}
+
+void DeskRequests::flush(Time now, DeskReplies& replies) {
+  lost_touch_ = node_.in_touch(now) ? kNever : std::min(lost_touch_, now);
+  std::vector<Pending*> due;
+  for (auto item = pending_.begin(); item != pending_.end();) {
+    Pending& pending = item->second;
+    if (is_settled(pending)) {
+      item = erase(item);
+    } else if (now >= refusal_time(pending)) {
+      replies.push_back({pending.from, Refused{item->first, pending.submit.attempt, pending.sent}});
+      item = erase(item);
+    } else {
+      if (lost_touch_ == kNever && is_due(pending)) due.push_back(&pending);
+      if (now >= probe_time(pending)) ask_latest(probed_ = now, ConnectionId(), 0);
+      ++item;
+    }
+  }
+  // Attaches in the order of their ranks make cohorts, which cost every daemon less.
+  std::ranges::stable_sort(due, {}, [](const Pending* pending) {
+    return std::pair(place_in_order(pending->submit.request), pending->since);
+  });
+  for (Pending* pending : due) {
+    if (is_due(*pending)) send(now, *pending);
+  }
+  flush_asks(now, replies);
+}
+
+bool DeskRequests::is_due(const Pending& pending) const {
+  return pending.sent_in != node_.spell() && pending.read_through >= pending.came_at &&
+         node_.can_submit(pending.submit.request);
+}
+
+void DeskRequests::send(Time now, Pending& pending) {
+  pending.submit.request.base = seen_;
+  node_.submit(now, pending.submit.request);
+  pending.sent = true;
+  pending.sent_in = node_.spell();
+  pending.sent_after = outcomes_;
+}
+
+// Hearing a coordinator does not show that it hears us. A 'latest' does, and so tells a slow disk
+// or a long queue from a one-way cut.
+Time DeskRequests::probe_time(const Pending& pending) const {
+  if (!can_be_refused(pending.submit.request)) return kNever;
+  return std::max(pending.since, probed_) + kPatience / kProbesInAPatience;
+}
+
+void DeskRequests::flush_asks(Time now, DeskReplies& replies) {
+  // One ticket serves all who have asked since the last, and nobody who asks later.
+  if (!asks_.empty() && asks_.back().ticket == Ticket()) {
+    const Ticket ticket = node_.ask_latest(now);
+    for (auto ask = asks_.rbegin(); ask != asks_.rend() && ask->ticket == Ticket(); ++ask) {
+      ask->ticket = ticket;
+    }
+  }
+  while (!asks_.empty() && now >= refusal_time(asks_.front().since)) {
+    const Ask& ask = asks_.front();
+    if (ask.from != ConnectionId()) replies.push_back({ask.from, LatestAnswer{ask.number}});
+    asks_.pop_front();
+  }
+}
+
+Time DeskRequests::refusal_time(const Pending& pending) const {
+  if (!can_be_refused(pending.submit.request)) return kNever;
+  return refusal_time(std::max(pending.since, proven_));
+}
+
+Time DeskRequests::refusal_time(Time since) const {
+  return std::min(since, lost_touch_) + kPatience;
+}
+
+Time DeskRequests::deadline() const {
+  Time earliest = asks_.empty() ? kNever : refusal_time(asks_.front().since);
+  for (const auto& [id, pending] : pending_) {
+    if (is_due(pending)) return {};
+    earliest = std::min({earliest, probe_time(pending), refusal_time(pending)});
+  }
+  return earliest;
+}
+
+}  // namespace pset

@@ -1,0 +1,192 @@
+#include "desk/residents.hpp"
+
+#include <utility>
+
+namespace pset {
+namespace {
+
+// A daemon that is starved of CPU runs seldom. It has waited long enough for its processes to come
+// back if it has looked this often in their timeout, since each look gave them a turn too.
+constexpr int kLooksForAReturn = 5;
+
+}  // namespace
+
+void Residents::expect(ConnectionId from, RequestId request) {
+  expected_[request] = from;
+  kernel_.tie(request, from);
+}
+
+void Residents::claim(ConnectionId from, ProcessId process) {
+  if (!live_.contains(process) && node_.directory().process(process)) return;
+  Resident& resident = residents_[process];
+  resident.owner = from;
+  resident.heard = watch_;
+  if (live_.contains(process)) kernel_.tie(resident.attach, from);
+}
+
+void Residents::release(ConnectionId from, ProcessId process) {
+  const bool unclaimed = owns(ConnectionId(), process);
+  if (unclaimed || owns(from, process)) report(process, Cause::kCrashed);
+}
+
+// The process's own library sees this, and says it again for as long as it is true.
+void Residents::hung(Time now, ConnectionId from, ProcessId process) {
+  if (!owns(from, process)) return;
+  if (std::exchange(residents_.at(process).hung_in, node_.spell()) == node_.spell()) return;
+  node_.report(now, {process, Cause::kFrozen});
+}
+
+void Residents::pulse(ConnectionId from) {
+  pulses_[from] = watch_;
+  std::erase_if(reports_, [&](const auto& item) {
+    return item.second.cause == Cause::kFrozen && owns(from, item.first);
+  });
+}
+
+void Residents::closed(ConnectionId connection) {
+  pulses_.erase(connection);
+  for (const auto& [process, resident] : residents_) {
+    if (resident.owner == connection) report(process, Cause::kCrashed);
+  }
+  for (auto& [request, owner] : expected_) {
+    if (owner == connection) owner = ConnectionId();
+  }
+}
+
+void Residents::absorb(const Change& change) {
+  const auto is_self = [self = node_.self()](NodeId node) { return node == self; };
+  for (const Attached& attached : change.attached.rows_on(is_self)) admit(attached);
+  for (const Outcome& outcome : change.outcomes) expected_.erase(outcome.request);
+  for (const Departed& departed : change.departed) {
+    for (const ProcessId process : departed.among(live_)) forget(process);
+  }
+  if (change.hold) {
+    // Silence is counted afresh after a release, and what the hold excused is said again.
+    deserted_for_.reset();
+    for (auto& [process, resident] : residents_) {
+      resident.heard = watch_;
+      resident.hung_in = {};
+    }
+    for (auto& [process, report] : reports_) report.sent_in = {};
+  }
+}
+
+void Residents::admit(const Attached& attached) {
+  live_.insert(attached.process);
+  Resident& resident = residents_[attached.process];
+  resident.heard = watch_;
+  resident.attach = attached.request;
+  if (const auto expected = expected_.extract(attached.request)) {
+    resident.owner = expected.mapped();
+    if (resident.owner == ConnectionId()) report(attached.process, Cause::kCrashed);
+  } else if (resident.owner != ConnectionId()) {
+    kernel_.tie(resident.attach, resident.owner);
+  } else if (is_of_another_boot(attached.process)) {
+    report(attached.process, Cause::kNodeRebooted);
+  } else {
+    look_at_ = Time();
+  }
+}
+
+bool Residents::is_of_another_boot(ProcessId process) const {
+  const BootId boot = node_.directory().boot_of(process);
+  return boot != BootId() && kernel_.boot != BootId() && boot != kernel_.boot;
+}
+
+void Residents::forget(ProcessId process) {
+  live_.erase(process);
+  residents_.erase(process);
+  reports_.erase(process);
+}
+
+void Residents::flush(Time now) {
+  if (now >= look_at_) look_for_unclaimed(now);
+  advance_watch(now);
+  for (auto& [process, report] : reports_) {
+    if (!is_due(process, report)) continue;
+    node_.report(now, {process, report.cause});
+    report.sent_in = node_.spell();
+  }
+}
+
+bool Residents::is_due(ProcessId process, const Report& report) const {
+  return report.sent_in != node_.spell() && live_.contains(process);
+}
+
+Time Residents::deadline() const {
+  for (const auto& [process, report] : reports_) {
+    if (is_due(process, report)) return {};
+  }
+  const bool counting =
+      !live_.empty() || (deserted_for_ && *deserted_for_ < node_.settings().process_timeout);
+  return counting && last_flush_ != kNever ? last_flush_ + longest_step() : kNever;
+}
+
+// One that is frozen may yet be killed before it comes back, so the looking goes on.
+void Residents::look_for_unclaimed(Time now) {
+  look_at_ = kNever;
+  for (const auto& [process, resident] : residents_) {
+    if (resident.owner != ConnectionId() || reports_.contains(process)) continue;
+    if (kernel_.is_gone(resident.attach)) {
+      report(process, Cause::kCrashed);
+    } else {
+      look_at_ = now + node_.settings().beat_interval();
+    }
+  }
+}
+
+// Beats or a deadline wake the daemon. A longer gap means that it was stopped, and its processes
+// may have been too.
+Duration Residents::longest_step() const { return 2 * node_.settings().beat_interval(); }
+
+void Residents::advance_watch(Time now) {
+  const Time last = std::exchange(last_flush_, now);
+  if (last > now || node_.directory().held()) return;
+  if (deserted_for_) {
+    *deserted_for_ += std::min(now - last, node_.settings().process_timeout / kLooksForAReturn);
+  }
+  if (live_.empty() || !node_.in_touch(now)) return;
+  watch_ += std::min(now - last, longest_step());
+  if (watch_ - judged_ < node_.settings().process_timeout / 32) return;
+  judged_ = watch_;
+  judge_silence(now);
+}
+
+// Until it has applied its own admission, the daemon may have yet to learn of a hold.
+bool Residents::is_deserted(Time now) const {
+  return deserted_for_ >= node_.settings().process_timeout && !node_.is_replaying() &&
+         node_.status(now).good_standing;
+}
+
+void Residents::judge_silence(Time now) {
+  const Duration timeout = node_.settings().process_timeout;
+  const bool deserted = is_deserted(now);
+  for (auto& [process, resident] : residents_) {
+    if (resident.owner == ConnectionId()) {
+      if (deserted || watch_ - resident.heard >= timeout) report(process, Cause::kCrashed);
+      continue;
+    }
+    if (watch_ - resident.heard < timeout) continue;
+    const auto pulse = pulses_.find(resident.owner);
+    if (pulse != pulses_.end()) resident.heard = std::max(resident.heard, pulse->second);
+    if (watch_ - resident.heard < timeout || reports_.contains(process)) continue;
+    if (kernel_.is_debugged(resident.owner)) {
+      resident.heard = watch_;
+    } else {
+      report(process, Cause::kFrozen);
+    }
+  }
+}
+
+// A death outranks a freeze, which may pass.
+void Residents::report(ProcessId process, Cause cause) {
+  Report& last = reports_.try_emplace(process, Report{cause}).first->second;
+  if (last.cause == Cause::kFrozen && cause != Cause::kFrozen) last = {cause};
+}
+
+bool Residents::owns(ConnectionId connection, ProcessId process) const {
+  const auto found = residents_.find(process);
+  return found != residents_.end() && found->second.owner == connection;
+}
+
+}  // namespace pset

@@ -1,0 +1,2 @@
+pset_library(layout_file pset_directory)
+target_link_libraries(pset_layout_file PRIVATE tomlplusplus::tomlplusplus)

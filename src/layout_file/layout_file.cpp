@@ -1,0 +1,169 @@
+#include "layout_file/layout_file.hpp"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <initializer_list>
+
+#include "base/duration.hpp"
+#include "directory/limits.hpp"
+
+namespace pset {
+namespace {
+
+// Thrown by the readers below, and caught by parse_layout.
+struct Mistake {
+  uint32_t line = 0;
+  std::string key;
+  std::string message;
+};
+
+// One TOML table. Each reader gives nothing if the key is absent, and throws if its value is wrong.
+class Table {
+ public:
+  explicit Table(const toml::table& table) : table_(table) {}
+
+  [[noreturn]] void refuse(std::string_view key, std::string message) const {
+    const toml::node* place = has(key) ? table_.get(key) : &table_;
+    throw Mistake{place->source().begin.line, std::string(key), std::move(message)};
+  }
+
+  void allow_only(std::initializer_list<std::string_view> keys) const {
+    for (const auto& [key, value] : table_) {
+      if (std::ranges::find(keys, key.str()) != keys.end()) continue;
+      refuse(key.str(), fmt::format("unknown key; the keys here are {}", fmt::join(keys, ", ")));
+    }
+  }
+
+  void forbid_beside(std::string_view present, std::initializer_list<std::string_view> keys) const {
+    for (const std::string_view key : keys) {
+      if (has(present) && has(key)) refuse(key, fmt::format("it can't go with {}", present));
+    }
+  }
+
+  [[nodiscard]] bool has(std::string_view key) const { return table_.contains(key); }
+
+  template <class T>
+  [[nodiscard]] std::optional<T> get(std::string_view key, std::string_view expected) const {
+    std::optional<T> value = table_[key].value_exact<T>();
+    if (has(key) && !value) refuse(key, fmt::format("expected {}", expected));
+    return value;
+  }
+
+  template <class T>
+  [[nodiscard]] std::optional<T> parsed(std::string_view key, Result<T> (*parse)(std::string_view),
+                                        std::string_view expected) const {
+    const std::optional<std::string> text = get<std::string>(key, expected);
+    if (!text) return std::nullopt;
+    Result<T> value = parse(*text);
+    if (!value) refuse(key, value.error().message);
+    return *std::move(value);
+  }
+
+  [[nodiscard]] Runs ranges(std::string_view key) const {
+    return parsed(key, parse_ranges, "ranges in quotes, such as \"0-15,32\"").value_or(Runs());
+  }
+
+  [[nodiscard]] std::optional<int64_t> integer(std::string_view key, int64_t least) const {
+    const std::string expected = fmt::format("an integer from {} to {}", least, kMaxLayoutRanks);
+    const std::optional<int64_t> number = get<int64_t>(key, expected);
+    if (number && (*number < least || *number > kMaxLayoutRanks)) {
+      refuse(key, fmt::format("expected {}", expected));
+    }
+    return number;
+  }
+
+  // The elements of an array, which must all be of type T.
+  template <class T>
+  [[nodiscard]] std::vector<T> list(std::string_view key, std::string_view expected) const {
+    if (!has(key)) return {};
+    const toml::array* array = table_[key].as_array();
+    if (array == nullptr || !array->is_homogeneous<Element<T>>()) {
+      refuse(key, fmt::format("expected {}", expected));
+    }
+    std::vector<T> elements;
+    for (const toml::node& element : *array) elements.emplace_back(element.ref<Element<T>>());
+    return elements;
+  }
+
+ private:
+  template <class T>
+  using Element = std::conditional_t<std::is_same_v<T, Table>, toml::table, T>;
+
+  const toml::table& table_;
+};
+
+Runs read_ranks(const Table& set) {
+  set.forbid_beside("ranks", {"first", "count", "stride"});
+  if (!set.has("first") && !set.has("count") && !set.has("stride")) return set.ranges("ranks");
+  const std::optional<int64_t> first = set.integer("first", 0);
+  const std::optional<int64_t> count = set.integer("count", 1);
+  const int64_t stride = set.integer("stride", 1).value_or(1);
+  if (!first) set.refuse("first", "it is missing; give first and count, or ranks");
+  if (!count) set.refuse("count", "it is missing; give first and count, or ranks");
+  if (const int64_t last = *first + (*count - 1) * stride; last >= kMaxLayoutRanks) {
+    set.refuse("count", fmt::format("the last rank would be {}, and a layout's end at {}", last,
+                                    kMaxLayoutRanks - 1));
+  }
+  return {
+      {static_cast<uint32_t>(*first), static_cast<uint32_t>(*count), static_cast<int32_t>(stride)}};
+}
+
+pset_repair read_repair(const Table& set) {
+  constexpr std::string_view kChoices = R"("replace" or "shrink")";
+  const std::string repair = set.get<std::string>("on_failure", kChoices).value_or("replace");
+  const bool same_launch = set.get<bool>("same_launch", "true or false").value_or(false);
+  if (repair == "replace") return same_launch ? PSET_REPAIR_REPLACE_LAUNCH : PSET_REPAIR_REPLACE;
+  if (repair != "shrink") {
+    set.refuse("on_failure", fmt::format("expected {}, not {:?}", kChoices, repair));
+  }
+  if (same_launch) set.refuse("same_launch", "a set that shrinks uses no spares");
+  return PSET_REPAIR_SHRINK;
+}
+
+LayoutSet read_set(const Table& set) {
+  set.allow_only(
+      {"name", "ranks", "first", "count", "stride", "on_failure", "same_launch", "union"});
+  set.forbid_beside("union", {"ranks", "first", "count", "stride", "on_failure", "same_launch"});
+  const std::optional<std::string> name = set.get<std::string>("name", "a name in quotes");
+  if (!name) set.refuse("name", "every set needs one");
+  return {*name, read_ranks(set),
+          set.list<std::string>("union", R"(a list of names, such as ["ocean", "ice"])"),
+          read_repair(set)};
+}
+
+Layout read_layout(const Table& file) {
+  file.allow_only({"startup_limit", "meeting_limit", "spares", "set"});
+  Layout layout;
+  const auto read_limit = [&](std::string_view key, Duration& limit) {
+    limit =
+        file.parsed(key, parse_duration, "a duration in quotes, such as \"60s\"").value_or(limit);
+  };
+  read_limit("startup_limit", layout.startup_limit);
+  read_limit("meeting_limit", layout.meeting_limit);
+  layout.spares = file.ranges("spares");
+  const std::vector<Table> sets = file.list<Table>("set", "tables, each headed [[set]]");
+  for (const Table& set : sets) layout.sets.push_back(read_set(set));
+  if (const std::optional<LayoutFault> fault = find_fault(layout)) {
+    (fault->set ? sets[*fault->set] : file).refuse(fault->key, fault->message);
+  }
+  return layout;
+}
+
+}  // namespace
+
+Result<Layout> parse_layout(std::string_view text, std::string_view file_name) {
+  try {
+    const toml::table file = toml::parse(text);
+    if (file.empty()) return fail(PSET_BAD_ARGUMENT, "{} is empty: it has no [[set]]", file_name);
+    return read_layout(Table(file));
+  } catch (const toml::parse_error& error) {
+    return fail(PSET_BAD_ARGUMENT, "{}:{}: {}", file_name, error.source().begin.line,
+                error.description());
+  } catch (const Mistake& mistake) {
+    return fail(PSET_BAD_ARGUMENT, "{}:{}: {}: {}", file_name, mistake.line, mistake.key,
+                mistake.message);
+  }
+}
+
+}  // namespace pset

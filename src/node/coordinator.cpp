@@ -1,0 +1,158 @@
+#include "node/coordinator.hpp"
+
+#include <algorithm>
+
+#include "base/lists.hpp"
+
+namespace pset {
+
+Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, Time now,
+                         Duration wall_time)
+    : log_(log),
+      applier_(applier),
+      patience_(patience),
+      replicator_(log, patience, now, wall_time),
+      judge_(log.membership(), applier.directory(), patience, now),
+      scheduler_(patience.settings()) {}
+
+void Coordinator::receive(Time now, Upward upward) {
+  if (upward.ask) replicator_.ask(now, upward.ask->ticket, upward.ask->last);
+  roster_queue_.add(now, upward.roster);
+  move_onto(inbox_.requests, upward.requests);
+  move_onto(inbox_.arrivals, upward.arrivals);
+  move_onto(inbox_.deaths, upward.deaths);
+}
+
+bool Coordinator::is_own(const Wave& wave) const {
+  return wave.segment() && wave.segment()->term == replicator_.term();
+}
+
+void Coordinator::heard(const Wave& wave, const Tally& fresh) {
+  if (is_own(wave)) judge_.heard(fresh);
+}
+
+std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const Tally& tally,
+                                               bool quorum) {
+  if (!is_own(wave)) return std::nullopt;
+  const auto* beat = std::get_if<Beat>(&wave.question);
+  if (beat && beat->routine && wave.id.number >= turnout_wave_) {
+    turnout_wave_ = wave.id.number;
+    turnout_ = log_.membership().shortfall(tally).turnout;
+  }
+  if (beat && beat->routine && quorum) {
+    judge_.backed(Time(wave.started), tally.alive);
+    scheduler_.count(now, Time(wave.started), tally.alive.count(),
+                     judge_.silence().standing().count());
+  }
+  return quorum ? replicator_.count(now, wave) : std::nullopt;
+}
+
+void Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
+  if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
+  if (can_propose()) judge_.begin_turn();
+  if (planner_) hand_over(now);
+  if (can_propose()) propose(now, wall_time);
+  replicator_.tick(
+      now, judge_.silence().standing().count(),
+      [&](bool routine) { return bulletin(now, routine); }, questions);
+}
+
+Bulletin Coordinator::bulletin(Time now, bool routine) {
+  if (routine) {
+    // One that waits to be admitted is not ailing: it is the job's rounds that keep it waiting.
+    judge_.heard({.alive = roster_queue_.applicants(log_.membership().committed())});
+    judge_.beat(now, replicator_.has_quorum(now));
+    scheduler_.beat(now);
+  }
+  Bulletin bulletin = judge_.bulletin();
+  if (planner_) {
+    bulletin.stuck = planner_->stuck_meetings(now);
+    bulletin.backlog = scheduler_.backlog(now, planner_->waiting_changes());
+  }
+  bulletin.turnout = turnout_;
+  bulletin.delays = patience_.seen();
+  return bulletin;
+}
+
+void Coordinator::hand_over(Time now) {
+  Upward inbox = std::exchange(inbox_, {});
+  Tally senders;
+  for (Request& request : inbox.requests) {
+    if (!log_.membership().latest().voters().test(request.node)) continue;
+    // A change may have waited on its way for longer than its node has lived.
+    if (urgency_of(request) != Urgency::kChange) senders.alive.set(request.node);
+    planner_->submit(std::move(request));
+  }
+  senders.ailing = senders.alive;  // it does not show that entries reach them
+  judge_.heard(senders);           // a request can overtake its node's reply to a beat
+  for (const Arrival& arrival : inbox.arrivals) planner_->arrive(arrival, now);
+  for (const Death& death : inbox.deaths) judge_.add(now, death);
+}
+
+void Coordinator::propose(Time now, Duration wall_time) {
+  const Membership& membership = log_.membership();
+  const Silence& silence = judge_.silence();
+  roster_queue_.drop_settled(now, membership.committed());
+  scheduler_.end_round(now, has_bulk());
+  release_deaths(now);
+  evict_retired();
+
+  const bool turn = is_turn_of_bulk(now);
+  auto roster = turn ? roster_queue_.plan(membership.committed(),
+                                          {silence.standing(), silence.missing(), silence.gone()})
+                     : nullptr;
+  const bool bulk = roster || (turn && planner_->has_bulk());
+  const size_t changes = planner_->waiting_changes();
+  const Batch batch = planner_->plan(
+      {log_.last().next(), now, wall_time, silence.late(), turn ? scheduler_.epochs() : 0});
+  const size_t left = planner_->waiting_changes();
+  if (bulk) scheduler_.begin_round(now, changes - left, left);
+  // Until a later entry records that a retirement is committed, a restart needs the old roster.
+  const bool after_retirement =
+      log_.recorded_commit(log_.last()) < membership.committed_index() &&
+      membership.committed().voters().count() < membership.committed().seats();
+  if (roster || after_retirement || !batch.changes.empty()) {
+    replicator_.propose(wall_time, std::move(roster), encode(batch));
+  }
+}
+
+// Urgent work has its round to itself. But meetings can follow each other without a gap, so bulk
+// that has been passed over once shares the next round, unless that is a repair.
+bool Coordinator::is_turn_of_bulk(Time now) {
+  if (now < scheduler_.turn() || planner_->has_deaths()) return false;
+  passed_over_ = now >= planner_->deadline() && !passed_over_;
+  return !passed_over_;
+}
+
+void Coordinator::release_deaths(Time now) {
+  const std::optional<Verdicts> verdicts = judge_.take_verdicts(now);
+  replicator_.beat_after(judge_.beat_after());
+  if (!verdicts) return;
+  replicator_.make_way(now);
+  scheduler_.make_way(now);
+  for (const Death& death : verdicts->deaths) planner_->evict(death);
+  for (const NodeId node : verdicts->nodes) planner_->evict_node(node, Cause::kNodeSilent);
+}
+
+// Looked at after every round, since an attach may have been waiting when its node was retired.
+void Coordinator::evict_retired() {
+  if (std::exchange(retired_seen_at_, applier_.index()) == applier_.index()) return;
+  const Roster& roster = log_.membership().committed();
+  if (roster.voters().count() == roster.seats()) return;
+  for (NodeId node; node.value < roster.seats(); node = node.next()) {
+    if (!roster.voters().test(node) && applier_.directory().has_live_processes(node)) {
+      planner_->evict_node(node, Cause::kNodeRetired);
+    }
+  }
+}
+
+Time Coordinator::deadline(Time now) const {
+  const Time routine = replicator_.deadline();
+  if (!planner_ || !can_propose()) return routine;
+  // A roster request that could not be granted in its turn is looked at again with the next beat.
+  const bool waiting = planner_->has_bulk() || (has_bulk() && now < scheduler_.turn());
+  return std::min(
+      {routine, judge_.deadline(now), planner_->deadline(), waiting ? scheduler_.turn() : kNever});
+}
+
+}  // namespace pset

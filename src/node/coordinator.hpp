@@ -1,0 +1,63 @@
+// What a daemon does while it is the coordinator: joins the rounds, the detector and the planner.
+#pragma once
+
+#include <optional>
+
+#include "agreement/replicator.hpp"
+#include "detector/judge.hpp"
+#include "node/applier.hpp"
+#include "node/scheduler.hpp"
+#include "overlay/message.hpp"
+#include "planning/planner.hpp"
+
+namespace pset {
+
+class Coordinator {
+ public:
+  // `wall_time` is the time since the Unix epoch.
+  Coordinator(Log& log, const Applier& applier, Patience& patience, Time now, Duration wall_time);
+  [[nodiscard]] Term term() const { return replicator_.term(); }
+  [[nodiscard]] Judge& judge() { return judge_; }
+
+  // For bulk, in bytes.
+  [[nodiscard]] size_t room() const { return planner_ ? planner_->room() : 0; }
+  void receive(Time now, Upward upward);
+  // Takes only the replies that have just come: a straggler must not renew a wave's older ones.
+  void heard(const Wave& wave, const Tally& fresh);
+  // Takes the tally so far of one of this daemon's waves.
+  [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave, const Tally& tally,
+                                                  bool quorum);
+  void tick(Time now, Duration wall_time, Questions& questions);
+  [[nodiscard]] Time deadline(Time now) const;
+  [[nodiscard]] bool was_working(Time now) const { return replicator_.was_working(now); }
+  [[nodiscard]] bool must_step_down(Time now) const { return replicator_.must_step_down(now); }
+
+ private:
+  [[nodiscard]] bool is_own(const Wave& wave) const;
+  void hand_over(Time now);
+  void propose(Time now, Duration wall_time);
+  [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
+  [[nodiscard]] bool is_turn_of_bulk(Time now);
+  void release_deaths(Time now);
+  void evict_retired();
+  [[nodiscard]] Bulletin bulletin(Time now, bool routine);
+  [[nodiscard]] bool can_propose() const {
+    return replicator_.idle() && !applier_.behind() && log_.membership().self();
+  }
+
+  Log& log_;
+  const Applier& applier_;
+  const Patience& patience_;
+  Replicator replicator_;
+  Judge judge_;
+  std::optional<Planner> planner_;  // once the term's first entry is applied
+  Upward inbox_;                    // waits for the planner
+  RosterQueue roster_queue_;
+  Scheduler scheduler_;
+  bool passed_over_ = false;  // bulk, by an urgent round in its turn
+  Index retired_seen_at_;
+  Turnout turnout_;
+  uint64_t turnout_wave_ = 0;
+};
+
+}  // namespace pset

@@ -1,0 +1,69 @@
+#include "node/enrolment.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Before it exits, a daemon goes on relaying, so that the last decision reaches every process and
+// every disk.
+constexpr Duration kFarewell = 1500ms;
+
+}  // namespace
+
+Enrolment::Enrolment(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self,
+                     bool had_past)
+    : log_(log),
+      catch_up_(catch_up),
+      upstream_(upstream),
+      self_(std::move(self)),
+      had_past_(had_past) {}
+
+// An empty daemon at a retired address is not: it is a repaired node, and joins anew.
+bool Enrolment::is_retired() const {
+  return log_.membership().retired() && (had_past_ || log_.membership().admitted());
+}
+
+void Enrolment::ask_for_seat(Time now, bool in_touch) {
+  const Membership& membership = log_.membership();
+  // An admission would end its absence, and a new seat would only raise the majority.
+  if (log_.voteless()) return;
+  if (log_.empty() || stop_at_ != kNever) return;
+  const Roster& roster = membership.latest();
+  const Incarnation incarnation = membership.incarnation();
+  if (const auto self = membership.self()) {
+    if (roster.incarnation(*self) == incarnation || membership.admitted() || !in_touch) return;
+    ask(now, {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}});
+  } else {
+    const auto sponsor = catch_up_.caught_up_with(now);
+    if (!sponsor || is_retired()) return;
+    // No wave comes here, so only the log tells of a new term.
+    upstream_.follow(now, *sponsor, std::max(log_.end().term, upstream_.term()));
+    ask(now, {.join = {{{self_, incarnation}, roster.seats()}}});
+  }
+}
+
+void Enrolment::ask(Time now, const RosterRequests& request) {
+  std::pair asking(upstream_.spell(), encode(request));
+  if (std::exchange(asked_, asking) != asking) upstream_.add(now, {.roster = request});
+}
+
+std::optional<Error> Enrolment::reason_to_stop(Time now, const std::optional<End>& ended) {
+  const Membership& membership = log_.membership();
+  // It stays until the others no longer need it to tell them that it is retired.
+  const bool retired =
+      is_retired() && log_.recorded_commit(log_.commit()) >= membership.retired_at();
+  stop_at_ = retired || ended ? std::min(stop_at_, now + kFarewell) : kNever;
+  if (now >= stop_at_) {
+    return ended ? Error{PSET_ENDED, fmt::format("the job has ended with status {}", ended->status)}
+                 : Error{PSET_EVICTED, "this node has been retired"};
+  }
+  if (membership.replaced()) {
+    return Error{PSET_EVICTED, "a daemon that started later has taken this seat"};
+  }
+  return log_.failure();
+}
+
+}  // namespace pset

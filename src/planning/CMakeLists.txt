@@ -1,0 +1,1 @@
+pset_library(planning pset_directory)

@@ -1,0 +1,60 @@
+#include "planning/batch_writer.hpp"
+
+#include <algorithm>
+
+#include "base/lists.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kFullBytes = 60 << 10;
+// Each round costs every daemon a sync, and two hold 40,000 attaches without contacts.
+constexpr size_t kFullAttachBytes = 240 << 10;
+
+void merge_departed(std::vector<Departed>& groups, const Departed& departed) {
+  auto group = std::ranges::find(groups, departed.cause, &Departed::cause);
+  if (group == groups.end()) group = groups.insert(group, {{}, departed.cause});
+  for_each_number(departed.processes, [&](uint32_t id) { append(group->processes, id); });
+}
+
+template <class Value>
+void merge_shared(std::vector<Shared<Value>>& groups, const std::vector<Shared<Value>>& more) {
+  for (const auto& [value, processes] : more) {
+    if (groups.empty() || groups.back().value != value) groups.push_back({value});
+    for_each_number(processes, [&](uint32_t id) { append(groups.back().processes, id); });
+  }
+}
+
+void merge(Change& change, Change& part) {
+  for (const Attached& attached : part.attached.rows()) change.attached.push_back(attached);
+  for (const Departed& departed : part.departed) merge_departed(change.departed, departed);
+  merge_shared(change.boots, part.boots);
+  merge_shared(change.families, part.families);
+  move_onto(change.enlisted, part.enlisted);
+  move_onto(change.sets, part.sets);
+  move_onto(change.met, part.met);
+  move_onto(change.outcomes, part.outcomes);
+  if (part.end) change.end = std::move(part.end);
+  if (part.hold) change.hold = part.hold;
+  if (part.drain) change.drain = part.drain;
+  if (part.kept) change.kept = std::move(part.kept);
+  if (part.origin) change.origin = part.origin;
+  if (part.author != ProcessId()) change.author = part.author;
+}
+
+}  // namespace
+
+bool BatchWriter::full() const { return bytes_ >= kFullBytes || attach_bytes_ >= kFullAttachBytes; }
+
+void BatchWriter::add(Change part) {
+  const Result<> applied = ahead_.apply(index_, wall_time_, part);
+  PSET_ASSERT(applied.has_value());
+  attach_bytes_ += part.attached.bytes();
+  // Departures merge into runs, and must not crowd out the attaches that fill their ranks.
+  if (part.attached.empty() && part.departed.empty()) bytes_ += encode(part).size();
+  if (!open_) batch_.changes.emplace_back();
+  open_ = true;
+  merge(batch_.changes.back(), part);
+}
+
+}  // namespace pset

@@ -1,0 +1,188 @@
+#include "planning/draft.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "directory/history.hpp"
+#include "directory/id_set.hpp"
+#include "planning/diff.hpp"
+
+namespace pset {
+
+const Draft::Working* Draft::find(std::string_view name) const {
+  const auto found = working_.find(name);
+  return found == working_.end() ? nullptr : &found->second;
+}
+
+bool Draft::exists(std::string_view name) const {
+  const Working* set = find(name);
+  return set ? !set->deleted : view_.find(name) != nullptr;
+}
+
+bool Draft::was_created(std::string_view name) const {
+  const Working* set = find(name);
+  return set != nullptr && set->created;
+}
+
+const std::vector<std::string>& Draft::parents(std::string_view name) const {
+  const Working* set = find(name);
+  return set ? set->parents : view_.find(name)->parents;
+}
+
+Draft::Lineage& Draft::lineage() {
+  if (lineage_) return *lineage_;
+  Lineage& made = lineage_.emplace();
+  spend(view_.name_count() * kVisitEffort);
+  view_.for_each([&](const SetPointer& set) { link(made, set->id.name, set->parents); });
+  return made;
+}
+
+void Draft::link(Lineage& lineage, std::string_view name, const std::vector<std::string>& parents) {
+  if (!parents.empty()) lineage.unions.insert(name);
+  for (const std::string& parent : parents) lineage.followers[parent].push_back(name);
+  spend(parents.size() * kNameEffort);
+}
+
+std::optional<std::string_view> Draft::follower(const std::string& parent) {
+  const std::vector<std::string_view>& followers = lineage().followers[parent];
+  return followers.empty() ? std::nullopt : std::optional(followers.front());
+}
+
+UnionLoad Draft::union_load() {
+  UnionLoad load;
+  for (const auto& [parent, followers] : lineage().followers) {
+    if (followers.empty()) continue;
+    const Working* set = find(parent);
+    load.parents += followers.size();
+    load.ranks += followers.size() * (set ? set->slots.size() : view_.find(parent)->members.size());
+  }
+  return load;
+}
+
+Slots Draft::read(std::string_view name) {
+  const Working* set = find(name);
+  Slots slots = set ? set->slots : view_.find(name)->members.slots();
+  spend(slots.size());
+  return slots;
+}
+
+void Draft::create(const std::string& name, Slots slots, pset_repair repair,
+                   std::vector<std::string> parents) {
+  spend(slots.size() + kNameEffort);
+  const auto& [key, set] =
+      *working_.insert_or_assign(name, Working{std::move(slots), repair, std::move(parents), true})
+           .first;
+  changed_.insert(key);
+  if (!set.parents.empty()) link(lineage(), key, set.parents);
+}
+
+Draft::Working& Draft::edit(std::string_view name) {
+  auto found = working_.find(name);
+  if (found == working_.end()) {
+    const SetPointer set = view_.find(name);
+    spend(set->members.size() * kEditEffort);
+    found = working_.emplace(name, Working{set->members.slots(), set->repair, set->parents}).first;
+  }
+  spend(kNameEffort);
+  changed_.insert(found->first);
+  return found->second;
+}
+
+void Draft::erase(std::string_view name) {
+  Lineage& known = lineage();
+  known.unions.erase(name);
+  for (const std::string& parent : parents(name)) {
+    std::vector<std::string_view>& followers = known.followers[parent];
+    spend(followers.size() + kNameEffort);
+    std::erase(followers, name);
+  }
+  changed_.erase(name);
+  working_[std::string(name)] = {.deleted = true};
+}
+
+void Draft::follow_unions() {
+  Names stale;
+  for (const std::string_view name : std::exchange(changed_, {})) {
+    if (was_created(name) && !parents(name).empty()) stale.insert(name);
+    mark_followers(name, stale);
+  }
+  while (!stale.empty()) follow(*stale.begin(), stale);
+}
+
+// These two recurse no deeper than kMaxUnions: a parent is older than its union, and outlives it.
+void Draft::mark_followers(std::string_view name, Names& stale) {
+  const auto& followers = lineage().followers;
+  const auto found = followers.find(std::string(name));
+  if (found == followers.end()) return;
+  for (const std::string_view follower : found->second) {
+    if (stale.insert(follower).second) mark_followers(follower, stale);
+  }
+}
+
+void Draft::follow(std::string_view name, Names& stale) {
+  if (stale.erase(name) == 0) return;
+  const std::vector<std::string>& sources = parents(name);
+  spend(sources.size() * kNameEffort);
+  for (const std::string& parent : sources) follow(parent, stale);
+  if (exhausted()) return;
+  const SetPointer before = view_.find(name);
+  Slots merged = merge(sources, before ? before->members.size() : 0);
+  spend(merged.size() * (kEditEffort - 1));
+  Working& set = working_[std::string(name)];
+  set.slots = std::move(merged);
+  if (set.parents.empty()) set.parents = sources;
+}
+
+Slots Draft::merge(const std::vector<std::string>& parents, size_t expected_size) {
+  Slots merged;
+  merged.reserve(expected_size);
+  IdSet seen;
+  const auto add = [&](Slot slot) {
+    if (seen.insert(owner(slot))) merged.push_back(slot);
+  };
+  for (const std::string& parent : parents) {
+    if (exhausted()) break;
+    if (const Working* set = find(parent)) {
+      std::ranges::for_each(set->slots, add);
+      spend(set->slots.size());
+    } else {
+      const RunTree& tree = view_.find(parent)->members.tree();
+      tree.for_each_slot([&](uint32_t /*rank*/, Slot slot) { add(slot); });
+      spend(tree.size());
+    }
+  }
+  return merged;
+}
+
+SetChange Draft::describe(const std::string& name, Working set) const {
+  SetChange change{.set = {name, view_.last_version(name)},
+                   .deleted = set.deleted,
+                   .previous = view_.last_index(name),
+                   .repair = set.repair,
+                   .epoch = view_.epoch().next()};
+  if (set.deleted) return change;
+  change.set.version = change.set.version.next();
+  const SetPointer before = view_.find(name);
+  change.whole =
+      set.created || is_due_whole(change.set.version, before->members.tree().run_count());
+  change.splices = diff(change.whole ? Slots() : before->members.slots(), set.slots);
+  if (!change.whole) change.excerpt = excerpt_for(change, before->members, set.slots);
+  if (change.whole || (change.excerpt && change.excerpt->rank == 0)) {
+    change.parents = std::move(set.parents);
+  }
+  change.digest = digest_of(std::move(set.slots));
+  return change;
+}
+
+std::vector<SetChange> Draft::finish() {
+  std::vector<SetChange> changes;
+  for (auto& [name, set] : working_) {
+    if (exhausted()) break;
+    if (set.deleted && !view_.find(name)) continue;
+    changes.push_back(describe(name, std::move(set)));
+    spend(changes.back().splices.size() * kSpliceEffort);
+  }
+  return changes;
+}
+
+}  // namespace pset

@@ -1,0 +1,86 @@
+// One epoch in the making: the sets that it changes, as plain lists over an unchanged view.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "directory/view.hpp"
+#include "planning/effort.hpp"
+
+namespace pset {
+
+class Draft {
+ public:
+  struct Working {
+    Slots slots;
+    pset_repair repair = PSET_REPAIR_REPLACE;
+    std::vector<std::string> parents;
+    bool created = false;  // in this draft
+    bool deleted = false;
+  };
+  using WorkingSets = std::map<std::string, Working, std::less<>>;
+
+  // It adds its work to `spent`. Once it has added over `limit`, follow_unions() and finish() give
+  // up.
+  Draft(const View& view, Effort& spent, std::optional<Effort> limit = std::nullopt)
+      : view_(view), spent_(spent), most_spent_(limit ? spent + *limit : SIZE_MAX) {}
+
+  [[nodiscard]] const View& view() const { return view_; }
+  [[nodiscard]] const WorkingSets& working() const { return working_; }
+  [[nodiscard]] bool exists(std::string_view name) const;
+  [[nodiscard]] bool was_created(std::string_view name) const;
+  // The parents of a set that exists; none unless it is a union.
+  [[nodiscard]] const std::vector<std::string>& parents(std::string_view name) const;
+  // The unions that exist.
+  [[nodiscard]] const std::set<std::string_view>& unions() { return lineage().unions; }
+  // One of the unions that have this parent, if there is any.
+  [[nodiscard]] std::optional<std::string_view> follower(const std::string& parent);
+  [[nodiscard]] UnionLoad union_load();
+  // A copy of the list of a set that exists.
+  [[nodiscard]] Slots read(std::string_view name);
+
+  // A union's list is left to follow_unions().
+  void create(const std::string& name, Slots slots, pset_repair repair,
+              std::vector<std::string> parents = {});
+  // Gives a set that exists a new version, whether or not its list is then changed.
+  Working& edit(std::string_view name);
+  void erase(std::string_view name);
+  // Brings up to date each union that descends from a changed set.
+  void follow_unions();
+
+  void spend(Effort effort) { spent_ += effort; }
+  [[nodiscard]] bool exhausted() const { return spent_ > most_spent_; }
+
+  // One new version for each set that was created or edited. It uses up their lists.
+  [[nodiscard]] std::vector<SetChange> finish();
+
+ private:
+  // Names point into the view, or at the keys of working_.
+  using Names = std::unordered_set<std::string_view>;
+  struct Lineage {
+    std::set<std::string_view> unions;
+    std::unordered_map<std::string, std::vector<std::string_view>> followers;  // by parent
+  };
+
+  [[nodiscard]] Lineage& lineage();
+  void link(Lineage& lineage, std::string_view name, const std::vector<std::string>& parents);
+  void mark_followers(std::string_view name, Names& stale);
+  [[nodiscard]] const Working* find(std::string_view name) const;
+  void follow(std::string_view name, Names& stale);
+  [[nodiscard]] Slots merge(const std::vector<std::string>& parents, size_t expected_size);
+  [[nodiscard]] SetChange describe(const std::string& name, Working set) const;
+
+  const View& view_;
+  WorkingSets working_;
+  std::optional<Lineage> lineage_;  // made when first needed, and kept up to date from then on
+  Names changed_;                   // since unions last followed
+  Effort& spent_;
+  Effort most_spent_;
+};
+
+}  // namespace pset

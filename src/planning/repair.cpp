@@ -1,0 +1,120 @@
+#include "planning/repair.hpp"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+namespace pset {
+
+Repair::Repair(const Directory& directory, Draft& draft, const IdSet& departed)
+    : directory_(directory), draft_(draft), departed_(departed) {
+  draft.spend(draft.view().name_count() * kVisitEffort);
+  draft.view().for_each([&](const SetPointer& set) { inspect(*set); });
+  for (const auto& [name, created] : draft.working()) inspect(name, created);
+}
+
+void Repair::inspect(const Set& set) {
+  if (!set.parents.empty() || (departed_.empty() && set.members.vacancies() == 0)) return;
+  Damage damage{set.id.name, set.repair};
+  draft_.spend(set.members.size());
+  set.members.tree().for_each_slot([&](uint32_t rank, Slot slot) {
+    const bool hole =
+        is_vacant(slot) ? !has_left(owner(slot)) : departed_.contains(ProcessId(slot));
+    if (hole) damage.holes.emplace_back(rank, slot);
+  });
+  note(std::move(damage));
+}
+
+void Repair::inspect(std::string_view name, const Draft::Working& created) {
+  Damage damage{name, created.repair};
+  for (uint32_t rank = 0; rank < created.slots.size(); ++rank) {
+    const Slot slot = created.slots[rank];
+    if (!directory_.processes().is_live(holder(slot))) damage.holes.emplace_back(rank, slot);
+  }
+  note(std::move(damage));
+}
+
+bool Repair::has_left(ProcessId process) const {
+  return directory_.processes().departure(process) == Cause::kLeft;
+}
+
+void Repair::note(Damage damage) {
+  if (damage.holes.empty()) return;
+  if (damage.repair != PSET_REPAIR_SHRINK) {
+    for (const auto& [rank, slot] : damage.holes) {
+      Place& place = places_[owner(slot)];
+      if (place.filling == 0) formers_.push_back(owner(slot));
+      place.filling = vacancy_of(owner(slot));
+      place.same_launch = place.same_launch || damage.repair == PSET_REPAIR_REPLACE_LAUNCH;
+    }
+  }
+  damage_.push_back(std::move(damage));
+}
+
+// Places that only some spares can take choose first, and then the largest groups, before single
+// places break up the nodes that they need.
+std::vector<Repair::Group> Repair::group_places(const IdSet& bound, Duration wall_time) {
+  std::vector<Group> groups;
+  std::map<std::pair<Need, std::optional<NodeId>>, size_t> positions;
+  const bool by_node = formers_.size() <= kMaxPlacedByNode;
+  std::ranges::sort(formers_);
+  for (const ProcessId former : formers_) {
+    if (has_left(former)) continue;
+    Order order{need_of(directory_, former, places_[former].same_launch || bound.contains(former)),
+                0, std::nullopt, directory_.faults().bar(former, wall_time)};
+    if (const auto record = directory_.process(former); record && by_node)
+      order.home = record->node;
+    size_t position = groups.size();
+    if (!order.bar)
+      position = positions.try_emplace({order.need, order.home}, position).first->second;
+    if (position == groups.size()) groups.push_back({std::move(order)});
+    ++groups[position].order.count;
+    groups[position].formers.push_back(former);
+  }
+  std::ranges::stable_sort(groups, std::greater(), [](const Group& group) {
+    const Order& order = group.order;
+    return std::tuple(order.need.launch.has_value(), order.need.family.has_value(), order.count);
+  });
+  return groups;
+}
+
+void Repair::fill(const Group& group, SparePicker& spares) {
+  const std::vector<ProcessId> taken = spares.take(group.order);
+  for (size_t position = 0; position < group.formers.size(); ++position) {
+    const ProcessId former = group.formers[position];
+    if (position < taken.size()) {
+      places_[former].filling = taken[position].value;
+      append(verdict_.enlisted, taken[position], former);
+    } else if (departed_.contains(former)) {
+      ++verdict_.unfilled;
+    }
+  }
+  if (const std::optional<CrashBar>& bar = group.order.bar; bar && taken.empty()) {
+    verdict_.next_chance = std::min(bar->until, verdict_.next_chance.value_or(bar->until));
+  }
+}
+
+void Repair::mend(const Damage& damage) {
+  if (damage.repair == PSET_REPAIR_SHRINK) {
+    Slots& slots = draft_.edit(damage.name).slots;
+    for (const auto& [rank, slot] : damage.holes) slots[rank] = 0;
+    std::erase(slots, 0);
+    return;
+  }
+  Slots* slots = nullptr;  // a set that is not edited gets no new version
+  for (const auto& [rank, slot] : damage.holes) {
+    const Slot filling = places_.get(owner(slot)).filling;
+    if (filling == slot) continue;
+    if (slots == nullptr) slots = &draft_.edit(damage.name).slots;
+    (*slots)[rank] = filling;
+  }
+}
+
+Repair::Verdict Repair::run(SparePicker& spares, const Startup& startup, Duration wall_time) && {
+  const IdSet bound = formers_.empty() ? IdSet() : startup.bound_to_launch();
+  for (const Group& group : group_places(bound, wall_time)) fill(group, spares);
+  for (const Damage& damage : damage_) mend(damage);
+  return std::move(verdict_);
+}
+
+}  // namespace pset

@@ -1,0 +1,66 @@
+// Takes the dead out of every set, and gives their ranks, and vacant ones, to spares.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "directory/id_table.hpp"
+#include "planning/draft.hpp"
+#include "planning/spares.hpp"
+#include "planning/startup.hpp"
+
+namespace pset {
+
+// Plans one epoch's repairs. Unions are left to follow their parents.
+class Repair {
+ public:
+  struct Verdict {
+    std::vector<Enlisted> enlisted;
+    size_t unfilled = 0;  // of those who have just departed, and need a spare
+    // The wall time at which a rank that has crashed too often may be filled again.
+    std::optional<Duration> next_chance;
+  };
+
+  // `departed` are those who have left since the view's sets were last repaired. The draft may have
+  // created sets, with any of the dead in them, but has edited none. All must outlive this.
+  Repair(const Directory& directory, Draft& draft, const IdSet& departed);
+
+  [[nodiscard]] Verdict run(SparePicker& spares, const Startup& startup, Duration wall_time) &&;
+
+ private:
+  // A set's ranks that are vacant or held by the dead.
+  struct Damage {
+    std::string_view name;
+    pset_repair repair;
+    std::vector<std::pair<uint32_t, Slot>> holes;
+  };
+  // All the ranks that one process held in sets that replace.
+  struct Place {
+    bool same_launch = false;
+    Slot filling = 0;  // 0 if there is no such place
+  };
+
+  struct Group {
+    Order order;
+    std::vector<ProcessId> formers;  // rising
+  };
+
+  void inspect(const Set& set);
+  void inspect(std::string_view name, const Draft::Working& created);
+  // Its ranks are given up for good, and use no spare.
+  [[nodiscard]] bool has_left(ProcessId process) const;
+  void note(Damage damage);
+  [[nodiscard]] std::vector<Group> group_places(const IdSet& bound, Duration wall_time);
+  void fill(const Group& group, SparePicker& spares);
+  void mend(const Damage& damage);
+
+  const Directory& directory_;
+  Draft& draft_;
+  const IdSet& departed_;
+  std::vector<Damage> damage_;
+  std::vector<ProcessId> formers_;  // who held the places
+  IdTable<Place> places_;
+  Verdict verdict_;
+};
+
+}  // namespace pset

@@ -1,0 +1,100 @@
+#include "planning/spares.hpp"
+
+#include <algorithm>
+#include <functional>
+
+namespace pset {
+
+NodeId SparePicker::node_of(ProcessId spare) const {
+  return directory_.process(spare).value_or(ProcessRecord()).node;
+}
+
+bool SparePicker::is_idle(NodeId node) const {
+  const uint32_t spares = node.value < spares_on_.size() ? spares_on_[node.value] : 0;
+  return barred_.test(node) || directory_.processes().live_count_on(node) == spares;
+}
+
+void SparePicker::take_stock() {
+  std::erase_if(pool_, [&](ProcessId id) { return !directory_.processes().is_spare(id); });
+  for (const ProcessId id : pool_) {
+    const NodeId node = node_of(id);
+    if (barred_.test(node)) continue;
+    if (node.value >= spares_on_.size()) spares_on_.resize(node.value + 1);
+    ++spares_on_[node.value];
+    kinds_[kind_of(directory_, id)].push_back(id);
+  }
+}
+
+SparePicker::Market& SparePicker::market_for(const Need& need) {
+  if (markets_.empty()) take_stock();
+  const auto [place, fresh] = markets_.try_emplace(need);
+  Market& market = place->second;
+  if (!fresh) return market;
+  need.for_each_match(kinds_, [&](const std::vector<ProcessId>& spares) {
+    for (const ProcessId id : spares) {
+      if (!taken_.contains(id)) market.lots[node_of(id)].spares.push_back(id);
+    }
+  });
+  for (auto& [node, lot] : market.lots) {
+    std::ranges::sort(lot.spares, std::greater());
+    const Doubt doubt = std::max(directory_.faults().doubt(node, wall_time_),
+                                 late_.test(node) ? Doubt{Doubt::Reason::kSilence} : Doubt());
+    lot.offer = {doubt, is_idle(node), lot.spares.size(), lot.spares.back(), node};
+    market.offers.insert(lot.offer);
+  }
+  return market;
+}
+
+std::optional<NodeId> SparePicker::choose(const Market& market, const Order& order,
+                                          size_t count) const {
+  const std::set<Offer>& offers = market.offers;
+  const auto allowed = [&](const Offer& one) { return !order.bar || order.bar->allows(one.node); };
+  if (order.bar && order.bar->tried.size() == kMaxCrashes) return std::nullopt;
+  const auto first = std::ranges::find_if(offers, allowed);
+  if (first == offers.end()) return std::nullopt;
+  if (order.bar) return first->node;
+
+  const Doubt doubt = first->doubt;
+  const bool lost = !order.home || is_idle(*order.home);
+  if (const auto home = lost ? market.lots.end() : market.lots.find(*order.home);
+      home != market.lots.end()) {
+    const Offer& offer = home->second.offer;
+    if (offer.doubt == doubt && offer.count >= count) return offer.node;
+  }
+  const bool rather_idle = lost && count > 1;
+  const Offer* largest = &*first;
+  for (const bool idle : {rather_idle, !rather_idle}) {
+    const auto is_alike = [&](const Offer& one) { return one.doubt == doubt && one.idle == idle; };
+    const auto fit = offers.lower_bound({doubt, idle, count});
+    if (fit != offers.end() && is_alike(*fit)) return fit->node;
+    if (fit == offers.begin()) continue;
+    const Offer& most = *std::prev(fit);
+    if (is_alike(most) && most.count > largest->count) {
+      largest = &*offers.lower_bound({doubt, idle, most.count});
+    }
+  }
+  return largest->node;
+}
+
+std::vector<ProcessId> SparePicker::take(const Order& order) {
+  Market& market = market_for(order.need);
+  std::vector<ProcessId> taken;
+  while (taken.size() < order.count) {
+    const std::optional<NodeId> node = choose(market, order, order.count - taken.size());
+    if (!node) break;
+    auto& [offer, spares] = market.lots.at(*node);
+    market.offers.erase(offer);
+    // Some may have gone to meet another need.
+    for (; !spares.empty() && taken.size() < order.count; spares.pop_back()) {
+      if (reserve(spares.back())) taken.push_back(spares.back());
+    }
+    offer.count = spares.size();
+    if (spares.empty()) continue;
+    offer.idle = false;
+    offer.lowest = spares.back();
+    market.offers.insert(offer);
+  }
+  return taken;
+}
+
+}  // namespace pset

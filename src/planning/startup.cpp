@@ -1,0 +1,118 @@
+#include "planning/startup.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+ProcessId id_of_rank(uint32_t rank) { return ProcessId(rank + 1); }
+
+}  // namespace
+
+Startup::Startup(const Directory& directory) : directory_(directory) {
+  const Layout& layout = directory.layout();
+  for_each_number(layout.spares, [&](uint32_t rank) { spares_.insert(id_of_rank(rank)); });
+  for (const LayoutSet& set : layout.sets) {
+    if (directory.view().last_version(set.name) == Version()) waiting_.push_back({set});
+  }
+  index_waiting();
+}
+
+void Startup::index_waiting() {
+  awaited_.clear();
+  awaiting_unions_.clear();
+  for (size_t position = 0; position < waiting_.size(); ++position) {
+    const LayoutSet& set = waiting_[position].set;
+    awaited_.insert(set.name);
+    for (const std::string& parent : set.parents) awaiting_unions_.try_emplace(parent, position);
+  }
+}
+
+Result<Attached> Startup::admit(const Request& request, const Attach& attach) const {
+  if (request.node.value >= kMaxNodes) {
+    return fail(PSET_BAD_ARGUMENT, "there is no node {}", request.node.value);
+  }
+  if (attach.contact.size() > PSET_MAX_CONTACT) {
+    return fail(PSET_BAD_ARGUMENT, "a contact has {} bytes at most, not {}", PSET_MAX_CONTACT,
+                attach.contact.size());
+  }
+  const ProcessTable& processes = directory_.processes();
+  const ProcessId kept = id_of_rank(attach.label.rank);
+  const bool in_layout = attach.label.launch == 0 && attach.label.rank < directory_.layout_ranks();
+  if (in_layout && !attach.spare && attach.previous == ProcessId() && processes.is_unused(kept)) {
+    return Attached{request.id,   kept,           request.node,
+                    attach.label, attach.contact, spares_.contains(kept)};
+  }
+  const ProcessId fresh =
+      std::max(processes.highest(), ProcessId(directory_.layout_ranks())).next();
+  if (fresh.value > kMaxProcesses) {
+    return fail(PSET_SYSTEM_ERROR, "the job has used all of its {} process ids", kMaxProcesses);
+  }
+  return Attached{request.id, fresh, request.node, attach.label, attach.contact, true};
+}
+
+std::optional<Duration> Startup::due() const {
+  const std::optional<Duration> began = directory_.first_attach_time();
+  if (waiting_.empty() || !began) return std::nullopt;
+  return *began + directory_.layout().startup_limit;
+}
+
+Runs Startup::missing() const {
+  std::vector<uint32_t> ids;
+  IdSet seen;
+  for (const Waiting& waiting : waiting_) {
+    for_each_number(waiting.set.ranks, [&](uint32_t rank) {
+      const ProcessId id = id_of_rank(rank);
+      if (directory_.processes().is_unused(id) && seen.insert(id)) ids.push_back(id.value);
+    });
+  }
+  std::ranges::sort(ids);
+  return to_runs(ids);
+}
+
+bool Startup::is_ready(Waiting& waiting, const Draft& draft) const {
+  auto& [set, runs, ranks] = waiting;
+  for (; runs < set.ranks.size(); ++runs, ranks = 0) {
+    for (; ranks < set.ranks[runs].count; ++ranks) {
+      if (directory_.processes().is_unused(id_of_rank(set.ranks[runs].at(ranks)))) return false;
+    }
+  }
+  return std::ranges::all_of(set.parents, [&](const auto& parent) { return draft.exists(parent); });
+}
+
+// A rank that died and was replaced in an earlier set goes to the same spare here.
+Slots Startup::first_list(const LayoutSet& set) const {
+  Slots slots = expand(set.ranks);
+  for (Slot& slot : slots) {
+    const ProcessId first = id_of_rank(slot);
+    slot = (set.repair == PSET_REPAIR_SHRINK ? first : directory_.heir(first)).value;
+  }
+  return slots;
+}
+
+void Startup::make_ready_sets(Draft& draft) {
+  for (Waiting& waiting : waiting_) {
+    const LayoutSet& set = waiting.set;
+    if (!is_ready(waiting, draft)) continue;
+    draft.create(set.name, first_list(set), set.repair, set.parents);
+  }
+  if (draft.working().empty()) return;
+  std::erase_if(waiting_, [&](const Waiting& made) { return draft.was_created(made.set.name); });
+  index_waiting();
+}
+
+const std::string* Startup::union_awaiting(const std::string& parent) const {
+  const auto found = awaiting_unions_.find(parent);
+  return found == awaiting_unions_.end() ? nullptr : &waiting_[found->second].set.name;
+}
+
+IdSet Startup::bound_to_launch() const {
+  IdSet bound;
+  for (const Waiting& waiting : waiting_) {
+    if (waiting.set.repair != PSET_REPAIR_REPLACE_LAUNCH) continue;
+    for (const Slot slot : first_list(waiting.set)) bound.insert(owner(slot));
+  }
+  return bound;
+}
+
+}  // namespace pset

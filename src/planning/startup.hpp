@@ -1,0 +1,55 @@
+// The layout's part in planning: who gets which id, and when each of its sets is made.
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "directory/directory.hpp"
+#include "directory/id_set.hpp"
+#include "planning/draft.hpp"
+
+namespace pset {
+
+class Startup {
+ public:
+  // `directory` must outlive it.
+  explicit Startup(const Directory& directory);
+
+  // Gives a new process its id and its role.
+  [[nodiscard]] Result<Attached> admit(const Request& request, const Attach& attach) const;
+
+  // The wall time at which missing ranks are given up on, while any set waits for one.
+  [[nodiscard]] std::optional<Duration> due() const;
+  // The ids of the ranks that the waiting sets lack, in rising order.
+  [[nodiscard]] Runs missing() const;
+  // Creates the sets that lack no rank, with their dead still in them, and the unions of those.
+  void make_ready_sets(Draft& draft);
+
+  // Whether a set of this name has yet to be made.
+  [[nodiscard]] bool awaits(const std::string& name) const { return awaited_.contains(name); }
+  // A union that has yet to be made from `parent`; null if there is none.
+  [[nodiscard]] const std::string* union_awaiting(const std::string& parent) const;
+  // The processes that will be in a set that takes only spares of its own launch.
+  [[nodiscard]] IdSet bound_to_launch() const;
+
+ private:
+  struct Waiting {
+    LayoutSet set;
+    size_t runs_complete = 0;  // so many of its runs, and ranks of the next, have been seen to come
+    uint32_t ranks_complete = 0;
+  };
+
+  void index_waiting();
+  [[nodiscard]] bool is_ready(Waiting& waiting, const Draft& draft) const;
+  [[nodiscard]] Slots first_list(const LayoutSet& set) const;
+
+  const Directory& directory_;
+  IdSet spares_;
+  std::vector<Waiting> waiting_;
+  std::unordered_set<std::string> awaited_;
+  std::unordered_map<std::string, size_t> awaiting_unions_;  // by parent; positions in waiting_
+};
+
+}  // namespace pset

@@ -1,0 +1,75 @@
+#include "layout_file/layout_file.hpp"
+
+#include <gmock/gmock.h>
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(LayoutFile, IsReadAsWindowsSavesIt) {
+  const Layout layout =
+      parse_layout(
+          "\xEF\xBB\xBFstartup_limit = \"1.5m\"\r\nspares = \"20-21\"\r\n\r\n"
+          "[[set]]\r\nname = \"ocean\"\r\nranks = \"3-0\"\r\nsame_launch = true\r\n"
+          "[[set]]\r\nname = \"io\"\r\nfirst = 2\r\ncount = 3\r\nstride = 4\r\n"
+          "on_failure = \"shrink\"\r\n"
+          "[[set]]\r\nname = \"all\"\r\nunion = [\"io\", \"ocean\"]\r\n",
+          "f")
+          .value();
+  EXPECT_EQ(layout.startup_limit, 90s);
+  EXPECT_EQ(format_ranges(layout.spares), "20-21");
+  ASSERT_EQ(layout.sets.size(), 3);
+  EXPECT_EQ(format_ranges(layout.sets[0].ranks), "3-0");
+  EXPECT_EQ(layout.sets[0].repair, PSET_REPAIR_REPLACE_LAUNCH);
+  EXPECT_EQ(format_ranges(layout.sets[1].ranks), "2-10:4");
+  EXPECT_EQ(layout.sets[1].repair, PSET_REPAIR_SHRINK);
+  EXPECT_THAT(layout.sets[2].parents, testing::ElementsAre("io", "ocean"));
+  EXPECT_EQ(named_ranks(layout), 22);
+}
+
+TEST(LayoutFile, NamesTheLineAndKeyOfAMistake) {
+  const std::string set = "[[set]]\nname = 'a'\n";
+  const std::string then = set + "ranks = '0'\n[[set]]\n";
+  const std::pair<std::string, const char*> cases[] = {
+      {"# nothing yet\n", "f is empty"},
+      {"\nspares = ", "f:2: "},
+      {"\nsets = 1", "f:2: sets: unknown key"},
+      {"startup_limit = 60", "f:1: startup_limit: expected a duration"},
+      {"startup_limit = '0s'", "f:1: startup_limit: it must be above 0"},
+      {"spares = '1,1'", "f:1: spares: rank 1 is listed twice"},
+      {"[set]\nname = 'a'", "f:1: set: expected tables, each headed [[set]]"},
+      {"[[set]]\nranks = '0'", "f:1: name: every set needs one"},
+      {set, "f:1: ranks: a set needs ranks or a union"},
+      {set + "rank = '0'", "f:3: rank: unknown key"},
+      {set + "ranks = 5", "f:3: ranks: expected ranges in quotes"},
+      {set + "ranks = '0..5'", "f:3: ranks: \"0..5\" is not a list of ranges"},
+      {set + "ranks = '0-3,2'", "f:3: ranks: rank 2 is listed twice"},
+      {set + "ranks = '2000000'", "f:3: ranks: rank 2000000 is above"},
+      {set + "ranks = '0'\ncount = 1", "f:4: count: it can't go with ranks"},
+      {set + "first = 0", "f:1: count: it is missing"},
+      {set + "first = -1\ncount = 1", "f:3: first: expected an integer from 0"},
+      {set + "first = 0\ncount = 9999\nstride = 9999", "f:4: count: the last rank would be"},
+      {set + "ranks = '0'\non_failure = 'retry'", "f:4: on_failure: expected \"replace\" or"},
+      {"spares = '0'\n" + set + "ranks = '0'", "f:4: ranks: rank 0 is also listed as a spare"},
+      {then + "name = 'a'\nranks = '1'", "f:5: name: an earlier set has the same name"},
+      {then + "name = 'a/b'\nranks = '1'", "f:5: name: the name \"a/b\" may hold only"},
+      {then + "name = 'u'\nunion = ['a', 'u']", "f:6: union: no set before this one is named"},
+      {then + "name = 'u'\nunion = []", "f:6: union: expected a list of names"},
+      {then + "name = 'u'\nunion = ['a']\nranks = '1'", "f:7: ranks: it can't go with union"}};
+  for (const auto& [text, message] : cases) {
+    const Result<Layout> layout = parse_layout(text, "f");
+    ASSERT_FALSE(layout.has_value()) << text;
+    EXPECT_THAT(layout.error().message, testing::StartsWith(message));
+  }
+}
+
+TEST(LayoutFile, BoundsTheMeetingLimit) {
+  const Result<Layout> layout = parse_layout("meeting_limit = '25h'", "layout");
+  ASSERT_FALSE(layout);
+  EXPECT_EQ(layout.error().message,
+            "layout:1: meeting_limit: it must be at most 24h, or 0s for none");
+}
+
+}  // namespace
+}  // namespace pset

@@ -1,0 +1,258 @@
+// Which spares take which ranks.
+#include "directory/reserves.hpp"
+#include "job.hpp"
+#include "planning/drain.hpp"
+
+namespace pset::test {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Twelve ranks, four on each of the nodes 0 to 2.
+class Placement : public testing::Test {
+ protected:
+  explicit Placement(Family family = {}) {
+    for (uint32_t rank = 0; rank < 12; ++rank) {
+      job.send(Attach{.label = {0, rank}, .family = family}, 0, rank / 4);
+    }
+    job.settle();
+  }
+
+  // In turns, as they attach when they start together.
+  void add_spares(const Ids& nodes, uint32_t each, Family family = {}) {
+    for (uint32_t turn = 0; turn < each; ++turn) {
+      for (const uint32_t node : nodes) job.send(Attach{.spare = true, .family = family}, 0, node);
+    }
+    rest();
+  }
+  // Until the attaches that wait have had their round.
+  void rest() {
+    job.settle();
+    job.pass(5s);
+  }
+  uint32_t holder_of(uint32_t rank) { return ids_of(*job.view().find("world")).at(rank); }
+  Ids nodes_of(const Ids& ranks) {
+    Ids nodes;
+    for (const uint32_t rank : ranks) {
+      const auto record = job.directory.process(ProcessId(holder_of(rank)));
+      nodes.push_back(record ? record->node.value : kVacant);
+    }
+    return nodes;
+  }
+  void crash(uint32_t rank, Cause cause = Cause::kCrashed) {
+    job.pass(1s);
+    job.kill({holder_of(rank)}, cause);
+  }
+  void lose(const Ids& nodes) {
+    for (const uint32_t node : nodes) job.planner->evict_node(NodeId(node), Cause::kNodeSilent);
+    job.settle();
+  }
+
+  static constexpr uint32_t kVacant = 999;
+  Job job{R"(set = [{name = "world", ranks = "0-11"}])"};
+};
+
+TEST_F(Placement, WholeNodesReplaceWholeNodes) {
+  add_spares({3, 4, 5, 6}, 4);
+  lose({0, 2});
+  EXPECT_THAT(nodes_of({0, 1, 2, 3}), Each(3));
+  EXPECT_THAT(nodes_of({8, 9, 10, 11}), Each(4));
+}
+
+TEST_F(Placement, SingleDeathsShareOneSpareNode) {
+  add_spares({3, 4}, 4);
+  for (const uint32_t rank : {0, 5, 6}) crash(rank);
+  EXPECT_THAT(nodes_of({0, 5, 6}), Each(3));
+  lose({2});
+  EXPECT_THAT(nodes_of({8, 9, 10, 11}), Each(4));
+}
+
+TEST_F(Placement, ALostNodeChoosesBeforeADeathInTheSameEpoch) {
+  add_spares({3}, 4);
+  add_spares({4}, 1);
+  job.late.set(NodeId(4));
+  job.planner->evict({ProcessId(1)});
+  lose({2});
+  EXPECT_THAT(nodes_of({0, 8, 9, 10, 11}), ElementsAre(4, 3, 3, 3, 3));
+}
+
+TEST_F(Placement, ARankStaysOnItsNodeIfThatHasASpare) {
+  add_spares({3, 0, 1}, 1);
+  crash(5);
+  EXPECT_THAT(nodes_of({5}), Each(1));
+}
+
+TEST_F(Placement, ALostNodeIsSplitOverFewNodesIfNoneHasRoom) {
+  add_spares({3, 4}, 1);
+  add_spares({5}, 3);
+  lose({1});
+  EXPECT_THAT(nodes_of({4, 5, 6, 7}), ElementsAre(5, 5, 5, 3));
+}
+
+TEST_F(Placement, ADrainedNodeMovesWhole) {
+  add_spares({0, 3}, 4);
+  EXPECT_THAT(job.ask(Drain{NodeId(1)}), IsOk());
+  EXPECT_THAT(nodes_of({4, 5, 6, 7}), Each(3));
+}
+
+TEST_F(Placement, ABrokenSpareNodeIsTriedOnce) {
+  add_spares({3, 4, 5}, 8);
+  crash(1);
+  crash(1);
+  job.elect();
+  crash(1, Cause::kFrozen);
+  crash(6);
+  EXPECT_THAT(nodes_of({1, 6}), Each(5));
+}
+
+TEST_F(Placement, NodesWhoseSparesHaveAllFailedTakeTurns) {
+  add_spares({3, 4}, 8);
+  Ids tried;
+  for (int crashes = 0; crashes < 4; ++crashes) {
+    crash(1);
+    tried.push_back(nodes_of({1})[0]);
+  }
+  EXPECT_THAT(tried, ElementsAre(3, 4, 3, 4));
+}
+
+TEST_F(Placement, ARankThatKeepsCrashingTriesOnlyNewNodesAndOnlyAFew) {
+  add_spares({3}, 8);
+  for (int crashes = 0; crashes < 5; ++crashes) crash(1);
+  EXPECT_THAT(nodes_of({1}), Each(kVacant));
+  add_spares({4, 5, 6, 7}, 8);
+  for (const uint32_t node : {4, 5, 6}) {
+    EXPECT_THAT(nodes_of({1}), Each(node));
+    crash(1);
+  }
+  EXPECT_THAT(nodes_of({1}), Each(kVacant));
+  job.pass(kCrashWindow);
+  EXPECT_NE(holder_of(1), 0);
+}
+
+TEST_F(Placement, ADrainThatWouldLeaveRanksVacantChangesNothing) {
+  add_spares({1, 3}, 3);
+  Drain both{NodeId(1)};
+  both.others.set(NodeId(2));
+  EXPECT_FALSE(check_drain(both.nodes(), job.directory, job.wall_time()));
+  EXPECT_THAT(job.ask(both), IsRefused(PSET_CONFLICT, "leave 5 ranks vacant"));
+  EXPECT_EQ(job.view().epoch(), Epoch(1));
+  EXPECT_TRUE(job.directory.drained().empty());
+  add_spares({4}, 5);
+  EXPECT_THAT(job.ask(both), IsOk());
+  EXPECT_EQ(job.view().epoch(), Epoch(2));
+  EXPECT_EQ(job.view().find("world")->members.vacancies(), 0);
+  EXPECT_EQ(job.directory.drained(), both.nodes());
+}
+
+TEST(Drain, IsRefusedIfASetWouldShrinkToNothing) {
+  Job job(R"(set = [{name = "pool", ranks = "0-1", on_failure = "shrink"}])", 2);
+  EXPECT_THAT(job.ask(Drain{NodeId(0)}), IsOk());
+  EXPECT_THAT(job.ask(Drain{NodeId(1)}), IsRefused(PSET_CONFLICT, "pool empty"));
+}
+
+TEST_F(Placement, NodesDeclaredDeadGoInOneEpochUnderAHoldAndAheadOfOtherRequests) {
+  add_spares({1, 3, 4}, 4);
+  ASSERT_THAT(job.ask(Hold{}), IsOk());
+  const RequestId earlier = job.send(Keep{at("world", 1), 7}).id;
+  job.send(Attach{.spare = true}, 0, 1);
+  Bitmap nodes;
+  for (const uint32_t node : {1, 2}) nodes.set(NodeId(node));
+  EXPECT_THAT(job.ask(DeclareDead{nodes}, 0, 4), IsOk());
+  EXPECT_EQ(job.batch(job.applied()).changes.at(0).origin, NodeId(4));
+  EXPECT_EQ(job.view().epoch(), Epoch(2));
+  EXPECT_THAT(nodes_of({4, 7, 8, 11}), ElementsAre(3, 3, 4, 4));
+  EXPECT_FALSE(job.directory.has_live_processes(NodeId(1)));
+  EXPECT_EQ(job.directory.processes().departure(ProcessId(5)), Cause::kNodeDead);
+  EXPECT_EQ(job.outcomes.find(earlier)->second.status, PSET_SUPERSEDED);
+}
+
+TEST_F(Placement, EachProcessKeepsTheBootThatItAttachedUnder) {
+  for (const uint32_t boot : {7, 7, 9, 7}) job.send(Attach{.spare = true, .boot = BootId(boot)});
+  rest();
+  Ids boots;
+  for (uint32_t id = 12; id <= 16; ++id)
+    boots.push_back(job.directory.boot_of(ProcessId(id)).value);
+  EXPECT_THAT(boots, ElementsAre(0, 7, 7, 9, 7));
+}
+
+class Families : public Placement {
+ protected:
+  static constexpr Family kOwn{11};
+  Families() : Placement(kOwn) {}
+};
+
+TEST_F(Families, AForeignSpareTakesNoRank) {
+  add_spares({3}, 1);
+  add_spares({4}, 1, Family(22));
+  add_spares({5}, 1, kOwn);
+  crash(1);
+  crash(2);
+  EXPECT_THAT(nodes_of({1, 2}), ElementsAre(5, kVacant));
+  EXPECT_THAT(job.publish({edit(EditKind::kReplace, job.current("world"), {PSET_ANY_SPARE}, 2)}),
+              IsRefused(PSET_CONFLICT, "of another launch"));
+  const Reserves reserves = survey_reserves(job.directory, job.wall_time());
+  EXPECT_EQ(reserves.usable, 0);
+  EXPECT_EQ(reserves.vacant.at(0).why, Unfilled::kOtherLaunch);
+}
+
+TEST_F(Families, TheNextFamilyTakesOverOnceTheLastHasDiedOut) {
+  add_spares({3}, 1);
+  add_spares({4}, 12, Family(22));
+  job.kill(expand({{1, 11}}));
+  EXPECT_THAT(nodes_of({0, 10}), Each(kVacant));
+  job.kill({12});
+  EXPECT_THAT(nodes_of(expand({{0, 12}})), Each(4));
+}
+
+std::vector<std::string> describe(const Reserves& reserves) {
+  std::vector<std::string> lines{fmt::format("{} usable", reserves.usable)};
+  for (const UnusableSpares& spares : reserves.unusable) {
+    lines.push_back(fmt::format("{} {}", spares.count, to_string(spares.why)));
+  }
+  for (const VacantRanks& vacant : reserves.vacant) {
+    lines.push_back(fmt::format("{} {}: {}", vacant.set.name, format_ranges(vacant.ranks),
+                                to_string(vacant.why)));
+  }
+  return lines;
+}
+
+TEST(Reserves, CountOnlySparesThatCanBeUsedAndExplainVacancies) {
+  Job job(R"(set = [{name = "mpi", ranks = "0-3", same_launch = true},
+                    {name = "all", union = ["mpi"]}])",
+          6);
+  Bitmap silent;
+  const auto survey = [&] {
+    return describe(survey_reserves(job.directory, job.wall_time(), silent));
+  };
+  silent.set(NodeId(5));
+  EXPECT_THAT(survey(), ElementsAre("1 usable", "1 on silent nodes"));
+  job.kill({6});
+  ASSERT_THAT(job.ask(Drain{NodeId(4)}), IsOk());
+  ASSERT_THAT(job.ask(Leave{}, 4), IsOk());
+  job.kill({1});
+  const std::string left = "mpi 3: its process left, so only a publish fills it";
+  EXPECT_THAT(survey(),
+              ElementsAre("0 usable", "1 on drained nodes",
+                          "mpi 0: the spares that are left are on drained or silent nodes", left));
+  job.attach({.label = {1, 0}}, 9);
+  EXPECT_THAT(survey(), ElementsAre("0 usable", "1 on drained nodes",
+                                    "1 of another launch than the ranks need",
+                                    "mpi 0: no usable spare is of the same launch", left));
+  job.kill({5, 7});
+  EXPECT_THAT(survey(), ElementsAre("0 usable", "mpi 0: no spare is left", left));
+}
+
+TEST(Reserves, SayWhenARankThatKeepsCrashingIsFilledAgain) {
+  Job job(kCoupled, 20);
+  for (const uint32_t victim : {1, 7, 8, 9, 10}) job.kill({victim});
+  const Reserves reserves = survey_reserves(job.directory, job.wall_time());
+  EXPECT_THAT(describe(reserves), ElementsAre("10 usable", "ocean 0: it has crashed too often"));
+  EXPECT_EQ(reserves.vacant.at(0).until, job.wall_time() + kCrashWindow);
+  job.pass(kCrashWindow);
+  EXPECT_THAT(survey_reserves(job.directory, job.wall_time()).vacant, IsEmpty());
+}
+
+}  // namespace
+}  // namespace pset::test
