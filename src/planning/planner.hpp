@@ -12,6 +12,8 @@ namespace pset {
 // A process keeps only so many views, twice over, and each may cost a pass over long lists.
 constexpr uint32_t kMaxEpochsPerBatch = 64;
 
+struct PlannerState;
+
 // Lives for one term. It is made once the term's first entry has been applied, and only one of its
 // batches is under way at a time: plan() is called only when the last is applied to `directory`.
 // It plans on its own copy of the directory, so each batch must be logged unless the term ends.
@@ -56,9 +58,7 @@ class Planner {
   [[nodiscard]] std::vector<StuckMeeting> stuck_meetings(Time now) const;
 
  private:
-  struct State;
-  class Round;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<PlannerState> state_;
 };
 
 }  // namespace pset

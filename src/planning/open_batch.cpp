@@ -1,0 +1,106 @@
+#include "planning/open_batch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "planning/repair.hpp"
+
+namespace pset {
+namespace {
+
+// Ranks that waited out an election get this long to reach the new coordinator.
+constexpr Duration kStartupGrace = std::chrono::milliseconds(2500);
+// Every epoch wakes every process, and nobody can meet on a set with a vacancy. So while the job
+// lacks processes, those that come get an epoch only this often.
+constexpr Duration kPartialFillGap = std::chrono::seconds(2);
+
+Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
+
+}  // namespace
+
+OpenBatch::OpenBatch(PlannerState& state, const Planner::Moment& moment)
+    : state_(state),
+      directory_(state.ahead),
+      moment_(moment),
+      writer_(state.ahead, moment.index, moment.wall_time),
+      unsettled_(moment.now >= state.review_at || state.owes_epoch) {}
+
+void OpenBatch::depart(ProcessId process, Cause cause) {
+  if (!directory_.processes().is_live(process)) return;
+  if (!directory_.processes().is_spare(process)) {
+    departed_.insert(process);
+    ++departures_;
+    unsettled_ = true;
+  }
+  writer_.add({.departed = {departure_of(process, cause)}});
+  if (directory_.has_died_out(directory_.family_of(process))) unsettled_ = true;
+}
+
+void OpenBatch::settle() {
+  state_.owes_epoch = false;
+  if (std::exchange(unsettled_, false) && !directory_.ended()) {
+    const Time startup_due = give_up_on_missing_ranks();
+    Draft draft(directory_.view(), spent_);
+    state_.startup.make_ready_sets(draft);
+    SparePicker spares = spare_picker();
+    const IdSet departed = std::exchange(departed_, {});
+    Repair::Verdict verdict =
+        Repair(directory_, draft, departed).run(spares, state_.startup, moment_.wall_time);
+    draft.follow_unions();
+    if (!draft.working().empty()) {
+      add_epoch({.sets = draft.finish(), .enlisted = std::move(verdict.enlisted)});
+    }
+    state_.review_at =
+        std::min(state_.startup.due() ? startup_due : kNever, steady_time(verdict.next_chance));
+  }
+  if (directory_.ended()) state_.review_at = kNever;
+  writer_.close();
+}
+
+void OpenBatch::settle_or_put_off() {
+  const bool crowded = writer_.full() && state_.inbox.size(Urgency::kComingOrGoing) != 0;
+  const bool partial = unsettled_ && departed_.empty() && (crowded || state_.unfilled() != 0);
+  if (partial && crowded && !state_.owes_epoch) {
+    state_.partial_fill_at = moment_.now + kPartialFillGap;
+  }
+  if (partial && moment_.now < state_.partial_fill_at) {
+    state_.owes_epoch = true;
+    state_.review_at = state_.partial_fill_at;
+    return writer_.close();
+  }
+  const Epoch before = directory_.view().epoch();
+  settle();
+  if (partial && directory_.view().epoch() != before) {
+    state_.partial_fill_at = moment_.now + kPartialFillGap;
+  }
+}
+
+Time OpenBatch::give_up_on_missing_ranks() {
+  const Duration grace = std::min(kStartupGrace, directory_.layout().startup_limit);
+  // The first attach was timed by a clock that may be far ahead of this one.
+  if (const std::optional<Duration> wall_due = state_.startup.due()) {
+    state_.startup_due = std::min({state_.startup_due, steady_time(wall_due),
+                                   moment_.now + directory_.layout().startup_limit});
+  }
+  const Time due = std::max(state_.startup_due, state_.began + grace);
+  if (moment_.now < due) return due;
+  if (Runs missing = state_.startup.missing(); !missing.empty()) {
+    writer_.add({.departed = {{std::move(missing), Cause::kNeverCame}}});
+  }
+  return kNever;
+}
+
+void OpenBatch::add_epoch(Change change) {
+  for (const SetChange& changed : change.sets) state_.meetings.cancel(changed.set.name);
+  writer_.add(std::move(change));
+}
+
+SparePicker OpenBatch::spare_picker() {
+  return {state_.spares, directory_, moment_.late, moment_.wall_time};
+}
+
+Time OpenBatch::steady_time(std::optional<Duration> wall_time) const {
+  return wall_time ? moment_.now + (*wall_time - moment_.wall_time) : kNever;
+}
+
+}  // namespace pset

@@ -1,0 +1,149 @@
+#include "planning/serve.hpp"
+
+#include <utility>
+
+#include "planning/drain.hpp"
+#include "planning/publish.hpp"
+
+namespace pset {
+namespace {
+
+template <class Value>
+std::vector<Shared<Value>> shared_by(ProcessId process, Value value) {
+  if (value == Value()) return {};
+  return {{value, {{process.value, 1, 1}}}};
+}
+
+class Server {
+ public:
+  Server(PlannerState& state, const Planner::Moment& moment, OpenBatch& batch)
+      : state_(state), directory_(state.ahead), moment_(moment), batch_(batch) {}
+
+  void serve(const Request& request) {
+    const Result<> done = check_author(request).and_then([&] {
+      return std::visit([&](const auto& action) { return carry_out(request, action); },
+                        request.action);
+    });
+    if (done && std::holds_alternative<Attach>(request.action)) return;
+    Outcome outcome{request.id};
+    if (!done) outcome = {request.id, done.error().status, done.error().message};
+    Change answer{.outcomes = {std::move(outcome)}};
+    if (done && request.author == ProcessId()) answer.origin = request.node;
+    batch_.writer().add(std::move(answer));
+  }
+
+ private:
+  [[nodiscard]] Result<> check_author(const Request& request) const {
+    if (directory_.ended()) return fail(PSET_ENDED, "the job has ended");
+    const ProcessId author = request.author;
+    if (author == ProcessId() || directory_.processes().is_live(author) ||
+        std::holds_alternative<Attach>(request.action)) {
+      return {};
+    }
+    return fail(PSET_EVICTED, "process {} is no longer in the job", author.value);
+  }
+
+  Result<> carry_out(const Request& request, const Attach& attach) {
+    return state_.startup.admit(request, attach).map([&](const Attached& attached) {
+      batch_.depart(attach.previous, Cause::kRejoined);
+      batch_.writer().add({.attached = {attached},
+                           .boots = shared_by(attached.process, attach.boot),
+                           .families = shared_by(attached.process, attach.family)});
+      if (attached.spare) state_.spares.push_back(attached.process);
+      batch_.unsettle();
+    });
+  }
+
+  Result<> carry_out(const Request& request, const Leave& /*leave*/) {
+    if (request.author == ProcessId()) return fail(PSET_BAD_ARGUMENT, "only a process can leave");
+    batch_.depart(request.author, Cause::kLeft);
+    return {};
+  }
+
+  Result<> carry_out(const Request& request, const Publish& publish) {
+    SparePicker spares = batch_.spare_picker();
+    return plan_publish(publish, directory_, state_.startup, spares, batch_.spent())
+        .map([&](Change change) {
+          change.author = request.author;
+          batch_.add_epoch(std::move(change));
+        });
+  }
+
+  static Result<> carry_out(const Request& /*request*/, const Renew& /*renew*/) {
+    broken_invariant("renewals bypass the inbox", __FILE__, __LINE__);
+  }
+
+  Result<> carry_out(const Request& request, const End& end) {
+    if (end.reason.size() > kMaxReasonBytes) {
+      return fail(PSET_BAD_ARGUMENT, "a reason has {} bytes at most, not {}", kMaxReasonBytes,
+                  end.reason.size());
+    }
+    batch_.writer().add({.end = end, .author = request.author});
+    return {};
+  }
+
+  Result<> carry_out(const Request& /*request*/, const Hold& hold) {
+    if (directory_.held()) state_.meetings.extend(moment_.now);
+    batch_.writer().add({.hold = hold});
+    return {};
+  }
+
+  Result<> carry_out(const Request& /*request*/, const Drain& drain) {
+    if (drain.node.value >= kMaxNodes) {
+      return fail(PSET_BAD_ARGUMENT, "there is no node {}", drain.node.value);
+    }
+    if (drain.drained && !drain.forced) {
+      Result<> harmless = check_drain(drain.nodes(), directory_, state_.startup,
+                                      batch_.spare_picker(), moment_.wall_time, batch_.spent());
+      if (!harmless) return harmless;
+    }
+    batch_.writer().add({.drain = drain});
+    batch_.unsettle();
+    if (!drain.drained) return {};
+    for (const ProcessId member : members_on(drain.nodes(), directory_)) {
+      batch_.depart(member, Cause::kDrained);
+    }
+    return {};
+  }
+
+  Result<> carry_out(const Request& request, const Keep& keep) {
+    const SetName& set = keep.set;
+    if (Result<> name = check_name(set.name); !name) return name;
+    if (keep.value == PSET_NO_VALUE) return fail(PSET_BAD_ARGUMENT, "there is no value to keep");
+    if (set.version == Version() || set.version > directory_.view().last_version(set.name)) {
+      return fail(PSET_NOT_FOUND, "there is no {}", to_string(set));
+    }
+    if (!state_.is_current(set)) {
+      return fail(PSET_SUPERSEDED, "{} is no longer current", to_string(set));
+    }
+    // It may be one that its sender gave up on, and whose checkpoint is gone.
+    if (const auto committed = directory_.committed_value(set); committed > keep.value) {
+      return fail(PSET_CONFLICT, "{} has already committed {}, which is more than {}",
+                  to_string(set), *committed, keep.value);
+    }
+    batch_.writer().add({.author = request.author, .kept = keep});
+    return {};
+  }
+
+  Result<> carry_out(const Request& /*request*/, const DeclareDead& dead) {
+    dead.nodes.for_each([&](NodeId node) {
+      for (const ProcessId process : state_.give_up_on(node))
+        batch_.depart(process, Cause::kNodeDead);
+    });
+    return {};
+  }
+
+  PlannerState& state_;
+  const Directory& directory_;
+  const Planner::Moment& moment_;
+  OpenBatch& batch_;
+};
+
+}  // namespace
+
+void serve(const Request& request, PlannerState& state, const Planner::Moment& moment,
+           OpenBatch& batch) {
+  Server(state, moment, batch).serve(request);
+}
+
+}  // namespace pset
