@@ -97,7 +97,8 @@ void Coordinator::propose(Time now, Duration wall_time) {
   release_deaths(now);
   evict_retired();
 
-  const bool turn = is_turn_of_bulk(now);
+  const bool turn =
+      !planner_->has_deaths() && scheduler_.take_turn(now, now >= planner_->deadline());
   auto roster = turn ? roster_queue_.plan(membership.committed(),
                                           {silence.standing(), silence.missing(), silence.gone()})
                      : nullptr;
@@ -114,14 +115,6 @@ void Coordinator::propose(Time now, Duration wall_time) {
   if (roster || after_retirement || !batch.changes.empty()) {
     replicator_.propose(wall_time, std::move(roster), encode(batch));
   }
-}
-
-// Urgent work has its round to itself. But meetings can follow each other without a gap, so bulk
-// that has been passed over once shares the next round, unless that is a repair.
-bool Coordinator::is_turn_of_bulk(Time now) {
-  if (now < scheduler_.turn() || planner_->has_deaths()) return false;
-  passed_over_ = now >= planner_->deadline() && !passed_over_;
-  return !passed_over_;
 }
 
 void Coordinator::release_deaths(Time now) {

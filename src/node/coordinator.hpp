@@ -37,7 +37,6 @@ class Coordinator {
   void hand_over(Time now);
   void propose(Time now, Duration wall_time);
   [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
-  [[nodiscard]] bool is_turn_of_bulk(Time now);
   void release_deaths(Time now);
   void evict_retired();
   [[nodiscard]] Bulletin bulletin(Time now, bool routine);
@@ -54,7 +53,6 @@ class Coordinator {
   Upward inbox_;                    // waits for the planner
   RosterQueue roster_queue_;
   Scheduler scheduler_;
-  bool passed_over_ = false;  // bulk, by an urgent round in its turn
   Index retired_seen_at_;
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;

@@ -24,6 +24,14 @@ Time Scheduler::turn() const {
   return std::min(unanswered_since_ == kNever ? rested_at_ : kNever, ended_ + kLongestRest);
 }
 
+// Urgent work has its round to itself. But meetings can follow each other without a gap, so bulk
+// that has been passed over once shares the next round.
+bool Scheduler::take_turn(Time now, bool contested) {
+  if (now < turn()) return false;
+  passed_over_ = contested && !passed_over_;
+  return !passed_over_;
+}
+
 Duration Scheduler::backlog(Time now, size_t changes) const {
   if (capacity_ == 0 || now >= full_at_ + Delay::kRemembered) return {};
   return cycle_ * static_cast<int64_t>(changes / capacity_);

@@ -17,6 +17,8 @@ class Scheduler {
 
   // Bulk may go from then on.
   [[nodiscard]] Time turn() const;
+  // Whether bulk goes in the round that is about to be planned. `contested`: urgent work waits too.
+  [[nodiscard]] bool take_turn(Time now, bool contested);
   // The most that its round may make.
   [[nodiscard]] uint32_t epochs() const { return epochs_; }
 
@@ -45,6 +47,7 @@ class Scheduler {
   Time ended_{};
   Time rested_at_{};
   bool crowded_ = false;
+  bool passed_over_ = false;  // by an urgent round, in bulk's turn
   Time unanswered_since_ = kNever;
   Time answered_{};                   // the newest beat that has been
   Duration usual_ = Duration::max();  // for a beat to be answered, when the job is at rest

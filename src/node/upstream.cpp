@@ -25,6 +25,14 @@ Upstream::Upstream(const Membership& membership, const Patience& patience,
       uplink_(tickets_),
       last_parcel_(hash_number(membership.incarnation().value) >> 16) {}
 
+// A daemon that restarts can be given a wave by its own child, and the two then follow each other
+// until the next one. What has gone further than any tree is deep is going round in a circle.
+template <class Climber>
+void Upstream::transmit(Climber climber) {
+  const uint32_t most_hops = kDetourHops + std::bit_width(membership_.latest().seats());
+  if (parent_ && climber.hops++ < most_hops) outbox_.send(*parent_, std::move(climber));
+}
+
 void Upstream::follow(Time now, Address parent, Term term) {
   if (term < term_) return;
   const bool new_term = std::exchange(term_, term) != term;
@@ -126,10 +134,6 @@ void Upstream::send(Time now, Window& window, Parcel parcel) {
   transmit(std::move(upward));
 }
 
-void Upstream::transmit(Upward upward) {
-  if (parent_ && upward.hops++ < most_hops()) outbox_.send(*parent_, std::move(upward));
-}
-
 void Upstream::hand_out_receipts(Time now) {
   receipts_.hand_out(outbox_, now - patience_.for_election());
 }
@@ -157,16 +161,8 @@ std::optional<Address> Upstream::find_awaited(Time now, const SetName& name,
 
 std::vector<Testimony> Upstream::pass_on(Testimonies testimonies) {
   if (parent_ == self_) return std::move(testimonies.given);
-  if (!testimonies.given.empty() && parent_ && testimonies.hops++ < most_hops()) {
-    outbox_.send(*parent_, std::move(testimonies));
-  }
+  if (!testimonies.given.empty()) transmit(std::move(testimonies));
   return {};
-}
-
-// A daemon that restarts can be given a wave by its own child, and the two then follow each other
-// until the next one. What has gone further than any tree is deep is going round in a circle.
-uint32_t Upstream::most_hops() const {
-  return kDetourHops + std::bit_width(membership_.latest().seats());
 }
 
 Ticket Upstream::ask(Time now) {

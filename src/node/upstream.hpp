@@ -54,8 +54,8 @@ class Upstream {
   [[nodiscard]] std::optional<Parcel> take_urgent(Time now, uint32_t children);
   void send_due(Time now);
   void send(Time now, Window& window, Parcel parcel);
-  void transmit(Upward upward);
-  [[nodiscard]] uint32_t most_hops() const;
+  template <class Climber>
+  void transmit(Climber climber);
   [[nodiscard]] std::optional<Address> find_awaited(Time now, const SetName& name,
                                                     std::span<const Address> senders);
 
