@@ -81,7 +81,7 @@ def test_it_describes_itself(flag, text):
     ({"hosts": None}, "--hosts or --hosts-file is required"),
     ({"hosts_file": "hosts"}, "excludes"),
     ({"hosts": None, "hosts_file": "/no/such/file"}, "/no/such/file"),
-    ({"hosts": f"{FIRST},{SECOND},{FIRST}"}, f"{FIRST} is listed twice"),
+    pytest.param({"hosts": f"{FIRST},{SECOND},{FIRST}"}, f"{FIRST} is listed twice", id="twice"),
     ({"hosts": "127.0.0.[1-3"}, "brackets do not match"),
     # The empty label makes it fail without a question to any name server.
     ({"hosts": "no..host"}, 'cannot resolve "no..host"'),
