@@ -39,7 +39,23 @@ an end note is theirs. A log without that file is from before names, and is know
 A process has no host list, so two unnamed jobs in one directory look the same to it. The refused
 daemon is the only witness, and leaves a mark that keeps new members and changes out. That also stops
 the first job's late spares until the mark is removed, which we took over a stranger becoming a rank.
-A process that attaches before the second daemon has tried still gets in.
+
+That left the process that attaches before the second daemon has tried. Nothing that it carries differs
+from a late spare of the first job, so only time can tell.
+
+| Option | Why not, or why |
+| --- | --- |
+| Compare sessions or ancestors | Under `ssh` or `mpirun` a job's own daemon and processes share neither |
+| Refuse a second process with a live rank | It is a spare in the released docs, and the stranger may have a higher rank |
+| Hold every late, unnamed attach for 5 s | Every slow spare of every unnamed job would pay for it |
+| **`pset init` waits 5 s before it refuses** | Chosen. In the documented order no process starts before `init` returns |
+| **A process looks for the mark during its first 5 s** | Chosen, for scripts in another order. It is a spare meanwhile, and can fill a rank that is vacant just then |
+
+A process that is over 5 s ahead of its daemon still gets in.
+
+A script that is run again has the first run's identity. `pset init` marked its own node's ended
+directory, but `pset wait` on any other returned the old status. Now each daemon that starts on an ended
+log leaves the mark. The end note moves with a log that is set aside, or the mark would be missed on its return.
 
 ## Ports
 

@@ -35,6 +35,14 @@ Result<Daemon> find_own_daemon(const std::filesystem::path& dir, const JobClaim&
   return check_job(daemon->dir, claim, Intent::kTakePart).map([&] { return *daemon; });
 }
 
+// A running job that can't be told from the caller's. If it is another, the caller's daemons are
+// about to mark its directories, and the rest of the script must not start processes before that.
+bool may_be_another_job(const Daemon& daemon, const JobClaim& claim) {
+  const Result<JobNote> note = read_job_note(daemon.dir);
+  return daemon.status.job != JobId() && note &&
+         (claim.name().empty() || note->identity.name.empty());
+}
+
 // A batch script starts the daemons and this command at the same moment.
 Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
@@ -42,8 +50,16 @@ Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
   bool told = false;
   while (true) {
     Result<Daemon> daemon = find_own_daemon(dir, claim);
-    if (daemon) return std::move(*daemon);
     const Duration waited = current_time() - start;
+    if (daemon) {
+      if (waited > kHandoverTime || !may_be_another_job(*daemon, claim)) return std::move(*daemon);
+      if (!std::exchange(told, true)) {
+        progress(fmt::format("the job in {} has begun; waiting {} for a new job's daemon",
+                             dir.string(), format_duration(kHandoverTime)));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+      continue;
+    }
     const bool ended = daemon.error().status == PSET_ENDED;
     const bool taken = ended || (daemon.error().status == PSET_CONFLICT && has_daemon(dir));
     if (waited > patience || (taken && waited > kHandoverTime)) {

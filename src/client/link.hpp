@@ -97,6 +97,7 @@ class DaemonLink {
   void connect(Time now, Poller& poller);
   void greet(Time now, Poller& poller);
   void disconnect(Time now, Poller& poller, const Error& error);
+  void watch_for_second_job(Time now);
   void show_life(Time now);
   void notice_sleep(Time now);
   [[nodiscard]] Duration beat_interval() const;
@@ -120,6 +121,7 @@ class DaemonLink {
   Time beaten_;
   Time woke_at_;  // from the last suspension of this OS process
   Time connect_at_;
+  Time doubted_until_ = kNever;  // see watch_for_second_job()
   Duration connect_gap_{};
 };
 

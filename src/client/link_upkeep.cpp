@@ -24,6 +24,7 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
   // Once the daemon is known to be gone, shared memory holds the last that it had to say.
   const bool lost = signalled && endpoint_ && endpoint_->greeted() && endpoint_->hung_up();
   take_in(now);
+  watch_for_second_job(now);
   if (lost) disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   if (client_.session().closed) {
     if (endpoint_) disconnect(now, poller, {});
@@ -54,9 +55,22 @@ void DaemonLink::connect(Time now, Poller& poller) {
   disconnect(now, poller, connected.error());
   // The note does not say which job ended, so it is only for a process that has been in none.
   if (!newcomer || !check_job(directory_, claim_, Intent::kLook)) return;
-  if (const auto status = read_end_note(directory_)) {
-    client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", *status});
-    wakers_.nudge();
+  const std::optional<int32_t> status = read_end_note(directory_);
+  if (!status) return;
+  if (const Result<> ours = check_job(directory_, claim_, intent_); !ours) {
+    return fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
+  }
+  client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", *status});
+  wakers_.nudge();
+}
+
+// A process can start before its daemon, and find another job's in the directory. If nothing tells
+// the two jobs apart, that shows only when its own daemon is refused.
+void DaemonLink::watch_for_second_job(Time now) {
+  if (intent_ != Intent::kTakePart || !endpoint_ || doubted_until_ == Time()) return;
+  doubted_until_ = now < doubted_until_ ? std::min(doubted_until_, now + kHandoverTime) : Time();
+  if (const Result<> ours = check_uncontested(directory_, claim_); !ours) {
+    fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
   }
 }
 

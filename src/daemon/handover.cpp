@@ -10,6 +10,7 @@
 #include "base/hash.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
+#include "local/tether.hpp"
 #include "storage/data_directory.hpp"
 #include "storage/stored_log.hpp"
 #include "wire/stream.hpp"
@@ -107,7 +108,8 @@ fs::path shelf_for(const fs::path& dir, const JobIdentity& job) {
 Result<> move_job(const fs::path& from, const fs::path& to) {
   std::error_code error;
   fs::create_directories(to, error);
-  for (const char* name : {"tethers", log_format::kFileName}) {
+  for (const std::string_view name :
+       std::initializer_list<std::string_view>{kTetherFile, kEndNoteName, log_format::kFileName}) {
     if (!error && fs::exists(from / name, error)) fs::rename(from / name, to / name, error);
   }
   if (error) {
@@ -118,7 +120,6 @@ Result<> move_job(const fs::path& from, const fs::path& to) {
 }
 
 Result<> set_aside(const fs::path& dir, const JobIdentity& owner, Logger& logger) {
-  remove_end_note(dir);
   if (!fs::exists(dir / log_format::kFileName)) return {};
   const fs::path shelf = shelf_for(dir, owner);
   return move_job(dir, shelf).map([&] {
@@ -134,6 +135,7 @@ Result<> bring_back(const fs::path& dir, const JobIdentity& job, Logger& logger)
   if (fs::exists(dir / log_format::kFileName) || !fs::exists(shelf / log_format::kFileName)) {
     return {};
   }
+  remove_end_note(dir);  // one that has lost its log says nothing of this one
   return move_job(shelf, dir).map([&] {
     ::rmdir(shelf.c_str());
     logger.say(fmt::format("took this job's log back from {}", shelf.string()));
@@ -150,7 +152,10 @@ Result<> settle_in(const DaemonOptions& options, Logger& logger) {
     logger.say(noted.error().message);
     std::ofstream(options.dir / kJobNoteName, std::ios::app).flush();
   }
-  return bring_back(options.dir, options.job, logger);
+  return bring_back(options.dir, options.job, logger).map([&] {
+    // A script that is run again must not take the first run's end for its own.
+    if (read_end_note(options.dir)) contest(options.dir, options.claim);
+  });
 }
 
 }  // namespace

@@ -5,8 +5,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string_view>
 
 namespace pset {
+
+constexpr std::string_view kEndNoteName = "ended";
 
 // A failure is ignored: late processes then wait until their deadlines.
 void leave_end_note(const std::filesystem::path& dir, int32_t job_status);

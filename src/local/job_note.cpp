@@ -59,13 +59,15 @@ Result<> check_job(const fs::path& dir, const JobClaim& caller, Intent intent) {
                 dir.string(), describe_job(name), describe_job(caller.name()),
                 name.empty() ? "unset PSET_JOB" : fmt::format("set PSET_JOB={:?}", name));
   }
-  if (intent == Intent::kTakePart && is_contested_by(dir, caller.name())) {
-    return fail(PSET_CONFLICT,
-                "a second job has tried to use {}, and this may be part of either; give that job "
-                "a directory of its own, and then remove {}",
-                dir.string(), (dir / kContestedName).string());
-  }
-  return {};
+  return intent == Intent::kTakePart ? check_uncontested(dir, caller) : Result<>();
+}
+
+Result<> check_uncontested(const fs::path& dir, const JobClaim& caller) {
+  if (!is_contested_by(dir, caller.name())) return {};
+  return fail(PSET_CONFLICT,
+              "a second job has tried to use {}, and this may be part of either; give that job "
+              "a directory of its own, and then remove {}",
+              dir.string(), (dir / kContestedName).string());
 }
 
 void contest(const fs::path& dir, const JobClaim& caller) {

@@ -18,7 +18,7 @@ constexpr std::string_view kContestedName = "contested";
 constexpr std::string_view kEarlierName = "earlier";
 
 // How long a daemon waits for its directory and its port. One whose job has ended has them for up
-// to 2.5 s more.
+// to 2.5 s more. Others wait as long for a new job's daemon to try the directory.
 constexpr Duration kHandoverTime = std::chrono::seconds(5);
 
 struct JobNote {
@@ -42,6 +42,9 @@ enum class Intent : uint8_t { kLook, kTakePart };
 // directory, callers that could be that job's may only look.
 [[nodiscard]] Result<> check_job(const std::filesystem::path& dir, const JobClaim& caller,
                                  Intent intent);
+
+// The second part of that alone.
+[[nodiscard]] Result<> check_uncontested(const std::filesystem::path& dir, const JobClaim& caller);
 
 // Notes that the caller's job can't have the directory, so that its processes keep out.
 void contest(const std::filesystem::path& dir, const JobClaim& caller);

@@ -44,7 +44,28 @@ Result<> check_private(const std::filesystem::path& dir, const Descriptor& direc
   return {};
 }
 
+// Anyone can rename what is in such a folder, and put their own in its place.
+Result<> check_folders_above(const std::filesystem::path& dir) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;  // make_directories() reports a path that can't be followed
+  const fs::path named = fs::absolute(dir.has_filename() ? dir : dir.parent_path(), ignored);
+  for (fs::path above : {named, fs::weakly_canonical(named, ignored)}) {
+    while (above.has_relative_path()) {
+      above = above.parent_path();
+      struct stat facts {};
+      if (::stat(above.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode)) continue;
+      if ((facts.st_mode & (S_IWOTH | S_ISVTX)) != S_IWOTH) continue;
+      return fail(PSET_BAD_ARGUMENT,
+                  "{0} has mode {1:04o}, so any user can replace {2}; choose a directory "
+                  "elsewhere, or run: chmod +t {0}",
+                  above.string(), facts.st_mode & ALLPERMS, dir.string());
+    }
+  }
+  return {};
+}
+
 Result<Descriptor> open_directory(const std::filesystem::path& dir) {
+  if (Result<> safe = check_folders_above(dir); !safe) return tl::unexpected(safe.error());
   return make_directories(dir).and_then([&]() -> Result<Descriptor> {
     Descriptor directory(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!directory) return fail_errno("open " + dir.string(), PSET_BAD_ARGUMENT);

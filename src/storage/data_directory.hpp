@@ -28,7 +28,8 @@ class DirectoryLock {
 
   // Makes and locks whatever the path does not lead to yet, or any more: the directory (mode 0700)
   // and the file `lock` in it. Fails with PSET_CONFLICT if another process holds either, and with
-  // PSET_BAD_ARGUMENT if another user owns the directory or can write to it.
+  // PSET_BAD_ARGUMENT if another user owns the directory or can write to it, or any user can
+  // replace it.
   [[nodiscard]] Result<> renew();
 
  private:

@@ -1,7 +1,9 @@
 """Commands in a directory that another job has, or has had."""
 
 import os
+import subprocess
 
+import pytest
 from by_hand import ONE_RANK, Job
 from harness import PATIENCE_S, run_pset
 
@@ -54,3 +56,19 @@ def test_a_script_that_is_run_again_does_not_succeed_on_the_first_runs_end(make_
     assert job.begin("--job=second").id != first
     assert job.pset(1, "end", "--status=3").returncode == 0
     assert job.pset(1, "wait").returncode == 3
+
+
+@pytest.mark.parametrize("set_aside", [False, True])
+def test_nor_does_it_on_a_node_where_init_does_not_run(make_cluster, set_aside):
+    job = Job(make_cluster(), [1, 2]).begin()
+    assert job.pset(1, "end").returncode == 0
+    job.daemons[2].wait(PATIENCE_S)
+    assert job.pset(2, "wait").returncode == 0
+    if set_aside:
+        job.start(2, "--job=between")
+        job.kill(2)
+    job.spawn(2).wait(PATIENCE_S)
+    done = job.pset(2, "wait", "--patience=0")
+    assert done.returncode == 1 and "a second job" in done.stderr
+    rank = job.start_rank(2, stderr=subprocess.PIPE)
+    assert "a second job" in rank.communicate(timeout=PATIENCE_S)[1]

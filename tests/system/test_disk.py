@@ -90,6 +90,17 @@ def test_a_bad_disk_costs_a_node_its_vote_and_not_its_rank(job, kind):
     job.assert_ranks_untouched()
 
 
+def test_the_history_of_a_node_with_a_full_disk_says_that_it_is_behind(job):
+    job.begin()
+    with job.fault("full", 2):
+        job.create("ice")
+        eventually(lambda: job.status(2)["disk_error"])
+        behind, whole = job.pset("log", node=2), job.pset("log", node=0)
+        assert "coupled@1" in behind.stdout and "ice@1" not in behind.stdout
+        assert "log is behind the job" in behind.stderr and "No space left" in behind.stderr
+        assert "ice@1" in whole.stdout and not whole.stderr
+
+
 @pytest.mark.parametrize("job", ["/dev/shm", "/var/tmp"], indirect=True)
 def test_a_daemon_whose_sync_hangs_serves_and_can_be_stopped(job):
     job.begin()

@@ -135,6 +135,28 @@ def test_a_directory_that_two_unnamed_jobs_want_takes_nobody_new(site):
     eventually(lambda: first.status(1)["processes"] == 1)
 
 
+def test_a_process_that_came_before_its_daemon_leaves_the_other_job(site):
+    first = Job(site, [1]).begin()
+    second = Job(site, [1, 2])
+    rebuild = "import pset; me = pset.attach(); print(flush=True); me.rebuild('coupled')"
+    stranger = second.start_rank(1, rank=5, command=[sys.executable, "-c", rebuild],
+                                 stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    stranger.stdout.readline()
+    second.spawn(1)
+    assert "a second job has tried" in stranger.communicate(timeout=PATIENCE_S)[1]
+    eventually(lambda: first.status(1)["processes"] == 0)
+
+
+def test_init_gives_a_second_jobs_daemon_time_to_mark_the_directory(site):
+    Job(site, [1]).begin()
+    second = Job(site, [1, 2])
+    init = second.start_pset(1, "init")
+    assert "waiting" in init.stderr.readline()
+    second.spawn(1)
+    assert init.wait(PATIENCE_S) == 1
+    assert "a second job has tried" in refusal_of_attach(second, 1)
+
+
 @pytest.mark.parametrize("prefix", ["n", "other"])
 def test_a_job_starts_on_the_port_and_directory_of_one_that_has_just_ended(site, prefix):
     first = Job(site, [1]).begin()

@@ -57,6 +57,24 @@ TEST_F(DataDirectory, IsRefusedAndLeftEmptyIfOthersCanWriteToIt) {
   must(lock_directory(dir_));
 }
 
+TEST_F(DataDirectory, IsRefusedIfAnyUserCanReplaceItOrAFolderAboveIt) {
+  const fs::path open = scratch_.path() / "open";
+  fs::create_directories(open / "mine");
+  fs::create_directory_symlink(open / "mine", scratch_.path() / "way_in");
+  fs::create_directory_symlink(scratch_.path(), open / "way_out");
+  const std::array dirs{open / "job", open / "mine/job/", scratch_.path() / "way_in/job",
+                        open / "way_out/job"};
+  fs::permissions(open, fs::perms(0777));
+  for (const fs::path& dir : dirs) {
+    EXPECT_ERROR(lock_directory(dir), "open has mode 0777, so any user");
+    EXPECT_FALSE(fs::exists(dir));
+  }
+  for (const int mode : {01777, 02775}) {
+    fs::permissions(open, fs::perms(mode));
+    for (const fs::path& dir : dirs) must(lock_directory(dir));
+  }
+}
+
 TEST_F(DataDirectory, IsRefusedIfAnotherUserOwnsItOrTheLinkToIt) {
   must(lock_directory(dir_));
   const fs::path link = scratch_.path() / "link";
