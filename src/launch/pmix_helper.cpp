@@ -1,6 +1,6 @@
 #include "launch/pmix_helper.hpp"
 
-#include <sys/syscall.h>
+#include <fcntl.h>
 
 #include "launch/process.hpp"
 
@@ -22,15 +22,18 @@ Result<std::unique_ptr<PmixHelper>> PmixHelper::start(const std::filesystem::pat
       })
       .map([&](pid_t pid) {
         helper->pid_ = pid;
-        helper->handle_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+        helper->handle_ =
+            Descriptor(open(fmt::format("/proc/{}", pid).c_str(), O_RDONLY | O_CLOEXEC));
         return std::move(helper);
       });
 }
 
 PmixHelper::~PmixHelper() { signal(SIGKILL); }
 
+// A pidfd would need Linux 5.3. Only this thread reaps, so the number can't pass to another process
+// between the look and the signal.
 bool PmixHelper::signal(int number) const {
-  return syscall(SYS_pidfd_send_signal, handle_.get(), number, nullptr, 0) == 0;
+  return faccessat(handle_.get(), "stat", F_OK, 0) == 0 && kill(pid_, number) == 0;
 }
 
 }  // namespace pset::launch

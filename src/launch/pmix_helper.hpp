@@ -34,7 +34,7 @@ class PmixHelper {
   bool signal(int number) const;  // NOLINT(modernize-use-nodiscard)
 
   pid_t pid_ = 0;
-  Descriptor handle_;  // names the process even after it has been reaped
+  Descriptor handle_;  // its folder in /proc, which is empty for good once it has been reaped
   Connection connection_;
 };
 

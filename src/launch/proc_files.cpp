@@ -76,6 +76,8 @@ std::vector<pid_t> family_of(pid_t pid) {
 
 std::vector<pid_t> all_processes() { return numbers_in("/proc"); }
 
+std::vector<int> open_descriptors() { return numbers_in("/proc/self/fd"); }
+
 MpiLibrary mpi_library_of(pid_t pid) {
   const std::string maps = contents_of(fmt::format("/proc/{}/maps", pid));
   const auto has = [&](const char* name) { return maps.find(name) != std::string::npos; };

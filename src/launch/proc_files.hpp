@@ -20,6 +20,8 @@ struct ProcessState {
 // The process, and then all its descendants.
 [[nodiscard]] std::vector<pid_t> family_of(pid_t pid);
 [[nodiscard]] std::vector<pid_t> all_processes();
+// This process's, but for standard input.
+[[nodiscard]] std::vector<int> open_descriptors();
 
 enum class MpiLibrary : uint8_t {
   kNone,

@@ -46,6 +46,19 @@ void become(bool outlives_us, pid_t parent, std::map<int, int>& descriptors, cha
   if (renumber(descriptors)) execvpe(arguments[0], arguments, environment);
 }
 
+// Those that end a process. sigabbrev_np would need glibc 2.32.
+const char* name_of_signal(int signal) {
+  static const std::map<int, const char*> kNames{
+      {SIGHUP, "HUP"},   {SIGINT, "INT"},   {SIGQUIT, "QUIT"},     {SIGILL, "ILL"},
+      {SIGTRAP, "TRAP"}, {SIGABRT, "ABRT"}, {SIGBUS, "BUS"},       {SIGFPE, "FPE"},
+      {SIGKILL, "KILL"}, {SIGUSR1, "USR1"}, {SIGSEGV, "SEGV"},     {SIGUSR2, "USR2"},
+      {SIGPIPE, "PIPE"}, {SIGALRM, "ALRM"}, {SIGTERM, "TERM"},     {SIGSTKFLT, "STKFLT"},
+      {SIGXCPU, "XCPU"}, {SIGXFSZ, "XFSZ"}, {SIGVTALRM, "VTALRM"}, {SIGPROF, "PROF"},
+      {SIGPOLL, "POLL"}, {SIGPWR, "PWR"},   {SIGSYS, "SYS"}};
+  const auto found = kNames.find(signal);
+  return found == kNames.end() ? nullptr : found->second;
+}
+
 tl::unexpected<Error> cannot_run(const std::string& program, int error) {
   return fail(error == ENOENT || error == EACCES ? PSET_BAD_ARGUMENT : PSET_SYSTEM_ERROR,
               "cannot run {}: {}", program, std::strerror(error));
@@ -59,7 +72,7 @@ Exit Exit::from(const siginfo_t& info) {
 }
 
 std::string Exit::describe() const {
-  const char* signal = killed ? sigabbrev_np(status - status_for(0)) : nullptr;
+  const char* signal = killed ? name_of_signal(status - status_for(0)) : nullptr;
   return signal ? fmt::format("was killed by SIG{}", signal)
                 : fmt::format("exited with status {}", status);
 }

@@ -122,7 +122,7 @@ void Scratch::be_janitor(const Descriptor& lifeline) const {
   setsid();
   prctl(PR_SET_NAME, "pset-janitor");
   dup2(lifeline.get(), STDIN_FILENO);
-  close_range(STDOUT_FILENO, ~0U, 0);
+  for (const int descriptor : open_descriptors()) close(descriptor);  // close_range is too new
   char nothing = 0;
   while (read(STDIN_FILENO, &nothing, 1) != 0) continue;
   for (int round = 0; round < kMaxRounds && kill_sessions(sessions_); ++round) {
