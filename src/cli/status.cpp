@@ -14,7 +14,8 @@ namespace {
 
 const char* state_of(const admin::Status& status) {
   if (status.job == JobId()) {
-    return status.disk_error.empty() ? "waiting for pset init" : "disk failed";
+    if (!status.disk_error.empty()) return "disk failed";
+    return status.listed ? "waiting for pset init" : "waiting to join a job on the listed hosts";
   }
   if (status.ended) return "ended";
   return status.in_touch ? "running" : "no quorum";
@@ -269,7 +270,7 @@ std::string render_job(const Json& job) {
       job["disk_error"].is_null() ? "" : line("disk failed", text_of(job["disk_error"]));
   if (job["job"].is_null()) {
     if (!disk.empty()) return disk;
-    return line("job", "none: waiting for pset init") + line("daemon", text_of(job["host"])) +
+    return line("job", "none: " + text_of(job["state"])) + line("daemon", text_of(job["host"])) +
            line("hosts", text_of(job["quorum"]["voters"]));
   }
   std::string text = line("job", fmt::format("{}: {}, at epoch {}", text_of(job["job"]),

@@ -88,6 +88,7 @@ void Daemon::step(Time now) {
     if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
     stop(verdict->message);
   }
+  waiting_.step(now, life_->node().in_touch(now));
   admin_.tick(now);
   metrics_.tick(now);
 }
@@ -107,7 +108,8 @@ void Daemon::finish() {
 }
 
 Time Daemon::deadline() const {
-  return std::min({life_->deadline(), admin_.deadline(), metrics_.deadline(), exit_by_});
+  return std::min(
+      {life_->deadline(), admin_.deadline(), metrics_.deadline(), waiting_.deadline(), exit_by_});
 }
 
 // libuv turns the timer into the poll's timeout, so it costs no system call.
@@ -159,7 +161,8 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
 }
 
 admin::Status Daemon::status(bool with_roster) const {
-  admin::Status status{::getpid(), options_->self, counters_, life_->disk_error()};
+  admin::Status status{::getpid(), options_->self, counters_, life_->disk_error(),
+                       options_->is_listed()};
   add_node_status(status, life_->node(), current_time(), with_roster);
   return status;
 }

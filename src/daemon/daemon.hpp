@@ -3,6 +3,7 @@
 
 #include "daemon/exchange_server.hpp"
 #include "daemon/life.hpp"
+#include "daemon/waiting.hpp"
 
 namespace pset {
 
@@ -40,6 +41,7 @@ class Daemon {
   ExchangeServer admin_;
   ExchangeServer metrics_;
   std::unique_ptr<Life> life_;
+  WaitNotice waiting_{logger_, [this] { return status(false); }};
 
   Time wake_at_ = kNever;
   bool polled_again_ = false;

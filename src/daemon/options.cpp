@@ -132,11 +132,10 @@ Result<Host> describe_self(const Flags& flags, uint16_t port, const HostList& li
 }
 
 std::vector<std::string> remarks_on(const DaemonOptions& options, const ResolvedHosts& resolved) {
-  const bool listed = std::ranges::count(options.hosts, options.self.address, &Host::address) > 0;
-  std::vector<std::string> remarks{
-      fmt::format("serving {}, with a host list of {} that begins with {}{}",
-                  describe_job(options.job.name), options.hosts.size(), options.hosts[0].name,
-                  listed ? "" : "; this node is not listed, so it joins when it finds that job")};
+  std::vector<std::string> remarks{fmt::format(
+      "serving {}, with a host list of {} that begins with {}{}", describe_job(options.job.name),
+      options.hosts.size(), options.hosts[0].name,
+      options.is_listed() ? "" : "; this node is not listed, so it joins when it finds that job")};
   if (!resolved.failures.empty()) {
     remarks.push_back(fmt::format("going on without {} of the hosts' addresses: {}",
                                   resolved.failures.size(), resolved.failures[0]));
@@ -188,6 +187,10 @@ Result<DaemonOptions> interpret(const Flags& flags) {
 }
 
 }  // namespace
+
+bool DaemonOptions::is_listed() const {
+  return std::ranges::count(hosts, self.address, &Host::address) > 0;
+}
 
 Result<std::variant<DaemonOptions, Printout>> parse_daemon_options(
     std::span<const char* const> arguments) {

@@ -25,6 +25,8 @@ struct DaemonOptions {
   std::vector<std::string> remarks;  // for the daemon's messages
 
   [[nodiscard]] Identity identity() const { return {self.address, key, job.digests()}; }
+  // Whether `self` is one of `hosts`.
+  [[nodiscard]] bool is_listed() const;
 };
 
 // The answer to --help or --version.

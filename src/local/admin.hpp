@@ -77,6 +77,7 @@ struct Status {
   Host host;
   Counters counters;
   std::string disk_error;  // while the log can't be written
+  bool listed = true;      // in the first host list; otherwise it joins
 
   // ---- As in NodeStatus ----
   JobId job;  // 0 before `pset init`
@@ -115,7 +116,7 @@ struct Status {
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
-              ended, awaited, absent, reserves, vacant_ranks, emptied)
+              ended, awaited, absent, reserves, vacant_ranks, emptied, listed)
 };
 
 [[nodiscard]] inline bool is_emptied(const Set& set) {
