@@ -47,9 +47,10 @@ class Chronicler {
         return;
       case EventKind::kMeeting:
         ++story_.meetings;
+        work_.advance(event.time, *event.change);
         return recoveries_.advance(event.time, *event.change, replay_.directory().view());
       case EventKind::kValue:
-        return;
+        return work_.advance(event.time, *event.change);
       case EventKind::kWorld:
         if (event.world && event.world->node) return note_rank(event, *event.world);
         break;
@@ -61,7 +62,8 @@ class Chronicler {
       default:
         break;
     }
-    story_.milestones.push_back({event.time, replay_.headline(event)});
+    const std::string host = event.origin ? replay_.host_of(*event.origin) : "";
+    story_.milestones.push_back({event.time, replay_.headline(event) + name_asker(event.by, host)});
   }
 
   // The meeting that tells of it comes next, and begins the new world.
@@ -73,7 +75,8 @@ class Chronicler {
                              .what = event.why,
                              .processes = 1,
                              .versions = {to_text(next->id)},
-                             .hosts = replay_.hosts_of(event.nodes)});
+                             .hosts = replay_.hosts_of(event.nodes),
+                             .lost = work_.interrupt(end.time, end.world.name)});
     blamed_ = {story_.faults.size() - 1, story_.meetings + 1};
   }
 
@@ -100,7 +103,11 @@ class Chronicler {
       losses.insert(sets_of(process, cause, *event.change));
     });
     if (fault.processes == 0) return;
-    for (const SetChange& change : event.change->sets) fault.versions.push_back(to_text(change));
+    for (const SetChange& change : event.change->sets) {
+      fault.versions.push_back(to_text(change));
+      const std::optional<LostWork> lost = work_.interrupt(event.time, change.set.name);
+      if (lost && (!fault.lost || lost->time > fault.lost->time)) fault.lost = lost;
+    }
     fault.hosts = replay_.hosts_of(event.nodes);
     fault.effects = replay_.effects(event);
     recoveries_.add_fault(event.time, losses);
@@ -174,6 +181,7 @@ class Chronicler {
   Chronicle story_;
   Bitmap used_;  // nodes that have had a process
   Recoveries recoveries_;
+  WorkLedger work_;
   std::optional<Blame> blamed_;  // the last of a rank
 };
 
@@ -190,6 +198,14 @@ std::vector<Duration> Chronicle::recoveries() const {
 
 size_t Chronicle::unrecovered() const {
   return std::ranges::count_if(faults, &Recovery::pending, &Fault::recovery);
+}
+
+std::optional<Duration> Chronicle::lost_work() const {
+  std::optional<Duration> total;
+  for (const Fault& fault : faults) {
+    if (fault.lost) total = total.value_or(Duration()) + fault.lost->time;
+  }
+  return total;
 }
 
 Chronicle read_chronicle(const std::filesystem::path& dir) { return Chronicler(dir).read(); }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agreement/entry.hpp"
+#include "cli/lost_work.hpp"
 #include "cli/recoveries.hpp"
 
 namespace pset::cli {
@@ -21,6 +22,7 @@ struct Fault {
   std::vector<std::string> hosts;
   std::vector<std::string> effects;  // on ranks
   Recovery recovery;
+  std::optional<LostWork> lost;
 };
 
 // An election, a change of the roster, an operator's action, the beginning or the end.
@@ -66,6 +68,8 @@ struct Chronicle {
   // Of the faults that were recovered from, in rising order.
   [[nodiscard]] std::vector<Duration> recoveries() const;
   [[nodiscard]] size_t unrecovered() const;
+  // Of the faults for which it is known, if there are any.
+  [[nodiscard]] std::optional<Duration> lost_work() const;
 };
 
 [[nodiscard]] Chronicle read_chronicle(const std::filesystem::path& dir);

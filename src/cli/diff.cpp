@@ -75,9 +75,9 @@ std::string render_diff(const Json& diff) {
   for (const char* key : {"removed", "added"}) {
     const Json& only = diff[key];
     if (only["count"] == 0) continue;
-    text += fmt::format("{:8}{} at ranks {}: processes {} on nodes {} ({})\n", key,
+    text += fmt::format("{:8}{} at ranks {}: processes {} on {} ({})\n", key,
                         text_of(only["count"]), text_of(only["ranks"]), text_of(only["processes"]),
-                        text_of(only["nodes"]), printable(list_some(only["hosts"])));
+                        named("node", only["nodes"]), printable(list_some(only["hosts"])));
   }
   if (const Json& moved = diff["moved"]; moved["count"] != 0) {
     text += fmt::format("{:8}{} from ranks {} to {}\n", "moved", text_of(moved["count"]),

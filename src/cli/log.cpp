@@ -76,11 +76,7 @@ std::string render_event(const Json& event) {
   std::string text = text_of(event["time"]) + "  ";
   if (!event["hosts"].empty()) text += list_some(event["hosts"]) + ": ";
   text += text_of(event["why"]);
-  const std::string by = event["by"];
-  if (by == "operator" || by == kLauncher || by.starts_with("process")) {
-    const Json& host = event["by_host"];
-    text += fmt::format(" (by {}{})", by, host.is_null() ? "" : " on " + text_of(host));
-  }
+  text += name_asker(event["by"], event["by_host"].is_null() ? "" : text_of(event["by_host"]));
   if (!event["effects"].empty()) text += "; " + list_some(event["effects"], "; ");
   if (!event["versions"].empty()) {
     text += fmt::format("; epoch {}: {}", text_of(event["epoch"]), list_some(event["versions"]));

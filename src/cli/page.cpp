@@ -99,13 +99,14 @@ std::string render_figures(const Chronicle& story) {
   };
   figure(story.nodes.size(), "nodes");
   figure(story.attached, "processes attached");
-  figure(story.faults.size(), "faults");
+  figure(story.faults.size(), story.faults.size() == 1 ? "fault" : "faults");
   if (story.unrecovered() > 0) {
     figure(story.unrecovered(), "not recovered");
   } else if (const std::vector<Duration> times = story.recoveries(); !times.empty()) {
     figure(rough_duration(times[times.size() / 2]), "median recovery");
     figure(rough_duration(times.back()), "worst recovery");
   }
+  if (const auto lost = story.lost_work()) figure(rough_duration(*lost), "work lost");
   figure(story.versions, "versions");
   figure(story.meetings, "meetings");
   figure(story.spares_left, "spares left");
@@ -165,6 +166,11 @@ std::string render_rack_map(const Chronicle& story) {
   return html + "</div>\n";
 }
 
+std::string describe_loss(const std::optional<LostWork>& lost) {
+  if (!lost) return "not known";
+  return fmt::format("{}, after checkpoint {}", rough_duration(lost->time), lost->checkpoint);
+}
+
 std::string render_tables(const Chronicle& story) {
   std::vector<Row> faults;
   for (const Fault& fault : story.faults) {
@@ -172,7 +178,8 @@ std::string render_tables(const Chronicle& story) {
                       list_some(fault.effects, "; "), list_some(fault.versions),
                       fault.recovery.state == Recovery::State::kRecovered
                           ? rough_duration(fault.recovery.taken)
-                          : to_text(fault.recovery.state)});
+                          : to_text(fault.recovery.state),
+                      describe_loss(fault.lost)});
   }
   std::vector<Row> milestones;
   for (const auto& [time, what] : story.milestones) milestones.push_back({format_time(time), what});
@@ -181,8 +188,10 @@ std::string render_tables(const Chronicle& story) {
     sets.push_back({name + (set.deleted ? " (deleted)" : ""), std::to_string(set.times.size()),
                     std::to_string(set.size), std::to_string(set.vacancies)});
   }
-  return render_table("Faults", {"Logged at", "Hosts", "What", "Ranks", "New versions", "Recovery"},
-                      faults) +
+  return render_table(
+             "Faults",
+             {"Logged at", "Hosts", "What", "Ranks", "New versions", "Recovery", "Work lost"},
+             faults) +
          render_table("Elections and operators", {"Logged at", "What"}, milestones) +
          render_table("Sets", {"Name", "Versions", "Last size", "Vacant"}, sets);
 }
@@ -192,10 +201,9 @@ std::string render_tables(const Chronicle& story) {
 std::string render_page(const Chronicle& story) {
   return kHead + render_heading(story) + render_verdict(story) + render_figures(story) +
          "<h2>Timeline</h2>\n<p>Recovery runs from the logged verdict until the sets that lost a "
-         "member are whole "
-         "and have met again. A silent node's verdict comes one timeout after its fault. Point at "
-         "a "
-         "mark or a node for details.</p>\n" +
+         "member are whole and have met again. A verdict of silence comes a timeout after its "
+         "fault. Lost work counts from the last committed checkpoint. Point at a mark or a node "
+         "for details.</p>\n" +
          render_timeline(story) + render_rack_map(story) + render_tables(story) + "</html>\n";
 }
 

@@ -8,14 +8,23 @@
 namespace pset::cli {
 namespace {
 
-Json milliseconds(const Recovery& recovery) {
-  if (recovery.state != Recovery::State::kRecovered) return nullptr;
-  return std::chrono::duration<double, std::milli>(recovery.taken).count();
+Json milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+std::string describe_cost(const Chronicle& story) {
+  std::string text;
+  if (const auto times = story.recoveries(); !times.empty() && story.unrecovered() == 0) {
+    text += "; worst recovery " + rough_duration(times.back());
+  }
+  if (const auto lost = story.lost_work()) text += "; work lost " + rough_duration(*lost);
+  return text;
 }
 
 Json summarize(const Chronicle& story, const std::string& file) {
   Json faults = Json::array();
   for (const Fault& fault : story.faults) {
+    const bool recovered = fault.recovery.state == Recovery::State::kRecovered;
     faults.push_back({{"time", format_time(fault.time)},
                       {"what", fault.what},
                       {"processes", fault.processes},
@@ -23,7 +32,9 @@ Json summarize(const Chronicle& story, const std::string& file) {
                       {"hosts", fault.hosts},
                       {"effects", fault.effects},
                       {"recovery", to_text(fault.recovery.state)},
-                      {"recovery_ms", milliseconds(fault.recovery)}});
+                      {"recovery_ms", recovered ? milliseconds(fault.recovery.taken) : Json()},
+                      {"checkpoint", fault.lost ? Json(fault.lost->checkpoint) : Json()},
+                      {"lost_ms", fault.lost ? milliseconds(fault.lost->time) : Json()}});
   }
   return {{"file", file},
           {"job", to_text(story.job)},
@@ -42,13 +53,13 @@ int report(const Context& context, const std::string& file) {
   std::ofstream page(file);
   if (!page) throw system_failure("write " + file, PSET_BAD_ARGUMENT);
   if (!(page << html).flush()) throw system_failure("write " + file);
-  context.out.say(
-      summarize(story, file),
-      fmt::format("wrote {}: {}, {}, {}{}", file, counted(story.nodes.size(), "node"),
-                  counted(story.faults.size(), "fault"), counted(story.versions, "version"),
-                  story.problems.empty()
-                      ? ""
-                      : "; the job is NOT whole: " + list_some(story.problems, "; ")));
+  context.out.say(summarize(story, file),
+                  fmt::format("wrote {}: {}, {}, {}{}{}", file, counted(story.nodes.size(), "node"),
+                              counted(story.faults.size(), "fault"),
+                              counted(story.versions, "version"), describe_cost(story),
+                              story.problems.empty()
+                                  ? ""
+                                  : "; the job is NOT whole: " + list_some(story.problems, "; ")));
   return kExitOk;
 }
 

@@ -145,6 +145,11 @@ std::string name_ranks(const std::string& set, const Runs& ranks) {
   return fmt::format("{} {}", set, named("rank", plain_ranges(ranks)));
 }
 
+std::string name_asker(const std::string& by, const std::string& host) {
+  if (by != "operator" && by != "launcher" && !by.starts_with("process")) return "";
+  return fmt::format(" (by {}{}{})", by, host.empty() ? "" : " on ", host);
+}
+
 std::string why_vacant(const VacantRanks& vacant) {
   const bool waits = vacant.why == Unfilled::kCrashes;
   return fmt::format("{}{}", to_string(vacant.why),

@@ -44,6 +44,8 @@ namespace pset::cli {
 [[nodiscard]] std::string name_processes(const Runs& ids);
 // "ocean ranks 3,5,7".
 [[nodiscard]] std::string name_ranks(const std::string& set, const Runs& ranks);
+// " (by operator on nid003)", if a person or a program asked for it. The host may be empty.
+[[nodiscard]] std::string name_asker(const std::string& by, const std::string& host);
 // A clause, such as "no spare is left".
 [[nodiscard]] std::string why_vacant(const VacantRanks& vacant);
 // "ocean rank 2 is vacant: no spare is left".

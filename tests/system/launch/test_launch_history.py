@@ -2,6 +2,7 @@
 
 import os
 import signal
+from datetime import datetime
 
 import pytest
 
@@ -44,3 +45,29 @@ def test_each_fault_that_was_survived_counts_once(start_world, shell_rank):
     assert f"{RANK_4} was killed by SIGKILL" in report["faults"][0]["what"]
     assert {(event["kind"], event["by"]) for event in world.cluster.json_lines("log", "--all")
             if event["kind"] in ("value", "end")} == {("value", "rank"), ("end", "launcher")}
+
+
+def test_the_report_counts_lost_work_from_the_checkpoint_or_the_restart(start_world, shell_rank):
+    world = start_world("--spare-nodes", 2, script=(
+        '[ $PSET_WORLD_RANK.$PSET_RESTARTS = 0.1 ] && "$(readlink /proc/$PPID/exe)" checkpoint 7'
+        + shell_rank))
+    world.ranks()
+    for restarts, node in enumerate([1, 2], start=1):
+        world.lose_node(node)
+        pid = world.ranks(restarts=restarts)[4]["pid"]
+    os.kill(pid, signal.SIGKILL)
+    world.ranks(restarts=3)
+    world.finish()
+    events = world.cluster.json_lines("log", "--all")
+
+    def since(words, fault):
+        [event] = [event for event in events if words in event["why"]]
+        taken = datetime.fromisoformat(fault["time"]) - datetime.fromisoformat(event["time"])
+        return pytest.approx(1000 * taken.total_seconds(), abs=1)
+
+    _, second, third = faults = report_of(world)["faults"]
+    assert [(fault["checkpoint"], fault["lost_ms"]) for fault in faults] == [
+        (None, None), (7, since("committed checkpoint 7", second)),
+        (7, since("meeting 1 of coupled@3", third))]
+    page = (world.cluster.folder / "page").read_text()
+    assert page.count("after checkpoint 7") == 2 and "(by launcher on " in page

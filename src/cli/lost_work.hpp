@@ -1,0 +1,33 @@
+// How much work a fault undid. The log can tell only for sets on which checkpoints are committed.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "directory/change.hpp"
+
+namespace pset::cli {
+
+struct LostWork {
+  int64_t checkpoint = 0;  // the last that was committed
+  Duration time{};         // from then, or from the last restart if that is later, to the verdict
+};
+
+class WorkLedger {
+ public:
+  // Call it for every change that commits a value or holds a meeting.
+  void advance(Duration time, const Change& change);
+  // The set has lost a member. It does no more work until it has met again.
+  [[nodiscard]] std::optional<LostWork> interrupt(Duration time, const std::string& set);
+
+ private:
+  struct Progress {
+    int64_t checkpoint = 0;
+    std::optional<Duration> working_since;
+  };
+
+  std::map<std::string, Progress> sets_;
+};
+
+}  // namespace pset::cli
