@@ -52,7 +52,9 @@ foreach(page IN LISTS pages)
   install(FILES ${page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man${section})
 endforeach()
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(CODE "set(source_dir \"${PROJECT_SOURCE_DIR}\")
+              set(manual_dir \"${CMAKE_INSTALL_DOCDIR}\")"
+        SCRIPT install_manual.cmake)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC USE_SOURCE_PERMISSIONS
         PATTERN __pycache__ EXCLUDE PATTERN CMakeLists.txt EXCLUDE)
 

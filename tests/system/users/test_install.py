@@ -119,5 +119,5 @@ def test_the_debian_package(tmp_path):
     contents = output("dpkg-deb", "--contents", package)
     for name in ["bin/psetd", "bin/pset", "include/pset.hpp", "libpset.so.0", "libpset.a",
                  "pset.mod", "dist-packages/pset/py.typed", "man1/pset.1", "pset/copyright",
-                 "bin/pset-pmix"]:
+                 "bin/pset-pmix", "doc/pset/README.md", "doc/pset/docs/concepts.md"]:
         assert name in contents
