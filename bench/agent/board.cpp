@@ -1,45 +1,41 @@
 #include "agent/board.hpp"
 
-#include <linux/futex.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <climits>
-#include <memory>
 
 #include "agent/require.hpp"
 
 namespace pset::bench {
 namespace {
 
+// Only the pages that are used take memory.
+constexpr size_t kMostAgents = 1 << 21;
+
+// All zeros.
 template <class T>
 T* map_shared(size_t count) {
   void* memory =
       ::mmap(nullptr, count * sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   require(memory != MAP_FAILED, "cannot map memory for {} agents", count);
-  std::uninitialized_value_construct_n(static_cast<T*>(memory), count);
   return static_cast<T*>(memory);
 }
 
-// std::atomic's own waits don't reach across processes.
-void wait_while(std::atomic<uint32_t>& word, uint32_t value, const timespec* patience = nullptr) {
-  ::syscall(SYS_futex, &word, FUTEX_WAIT, value, patience);
-}
-
-void wake_all(std::atomic<uint32_t>& word) { ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX); }
-
 }  // namespace
 
-Board::Board(size_t agents)
-    : shared_(map_shared<Shared>(1)), outcomes_(map_shared<Outcome>(agents), agents) {}
+Board::Board() : shared_(map_shared<Shared>(1)), outcomes_(map_shared<Outcome>(kMostAgents), 0) {}
+
+size_t Board::add_agent() {
+  require(outcomes_.size() < kMostAgents, "too many agents");
+  outcomes_ = {outcomes_.data(), outcomes_.size() + 1};
+  return outcomes_.size() - 1;
+}
 
 void Board::open(const Step& step, uint32_t players) {
   std::ranges::fill(outcomes_, Outcome{});
   shared_->step = step;
   shared_->unfinished = players;
-  ++shared_->steps;
+  steps_seen_ = ++shared_->steps;  // an agent that is forked later begins with the next
   wake_all(shared_->steps);
 }
 
@@ -52,8 +48,7 @@ bool Board::await_finish(std::chrono::milliseconds patience) {
 std::string_view Board::failure() const { return {shared_->reason.data(), shared_->reason_length}; }
 
 Step Board::await_step() {
-  while (shared_->steps == steps_seen_) wait_while(shared_->steps, steps_seen_);
-  ++steps_seen_;
+  wait_until(shared_->steps, ++steps_seen_);
   return shared_->step;
 }
 

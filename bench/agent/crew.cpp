@@ -6,9 +6,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <random>
 #include <thread>
 
-#include "agent/agent.hpp"
 #include "agent/require.hpp"
 
 namespace pset::bench {
@@ -30,22 +30,30 @@ int64_t sleep_until(int64_t time) {
 }
 
 bool is_killed(const Part& part, const Step& step) {
-  return part.role == Role::kVictim && step.action == Action::kRebuild && part.number == step.crash;
+  return step.action == Action::kRebuild &&
+         (part.node == step.lost || (part.role == Role::kVictim && part.number == step.crash));
 }
 
-bool takes_part(const Part& part, const Step& step) {
+bool takes_part(const Setup& setup, const Part& part, const Step& step) {
   const bool prepare = step.action == Action::kPrepare;
   switch (part.role) {
     case Role::kNode:
-      return part.number != step.absent;
+      return part.node != step.absent &&
+             (prepare || step.action == Action::kRebuild || speaks_for_node(setup, part));
     case Role::kAuthor:
       return prepare || (part.number == step.author && step.action != Action::kLatest);
+    case Role::kReader:
+      return false;
     case Role::kVictim:
-      return prepare || step.action == Action::kRebuild;
     case Role::kSpare:
-      return part.number <= step.crash && (prepare || step.action == Action::kRebuild);
+      return prepare || step.action == Action::kRebuild;
   }
   return false;
+}
+
+std::unique_ptr<Agent> make_agent(const Setup& setup, const Part& part) {
+  if (setup.system == "pset") return make_pset_agent(part);
+  return (setup.system == "floor" ? make_floor_agent : make_peer_agent)(setup, part);
 }
 
 Outcome write(Agent& agent, const Step& step) {
@@ -81,47 +89,66 @@ void merge(Outcome& all, const Outcome& one) {
 
 }  // namespace
 
-Crew::Crew(Setup setup) : setup_(std::move(setup)), board_(setup_.parts.size()) {
+void Crew::recruit(const Part& part) {
   const pid_t crew = ::getpid();
-  for (size_t agent = 0; agent < setup_.parts.size(); ++agent) {
-    pids_.push_back(checked(::fork(), "fork"));
-    if (pids_.back() != 0) continue;
-    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (::getppid() != crew) ::_exit(1);
-    serve(agent);
-  }
+  const size_t index = board_.add_agent();
+  members_.push_back({part, checked(::fork(), "fork")});
+  if (members_.back().pid != 0) return;
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != crew) ::_exit(1);
+  serve(part, index);
 }
 
-void Crew::serve(size_t index) {
-  const Part& part = setup_.parts[index];
+void Crew::serve(const Part& part, size_t index) {
   try {
-    const auto agent = (setup_.system == "pset" ? make_pset_agent : make_peer_agent)(setup_, part);
+    const auto agent = make_agent(setup_, part);
+    if (part.role == Role::kReader) {
+      agent->prepare(board_.await_step());
+      read_for_ever(*agent, part);
+    }
     for (;;) {
       const Step step = board_.await_step();
       while (is_killed(part, step)) ::pause();
-      board_.finish(index, takes_part(part, step) ? perform(*agent, part, step) : Outcome{});
+      board_.finish(index,
+                    takes_part(setup_, part, step) ? perform(*agent, part, step) : Outcome{});
     }
   } catch (const std::exception& error) {
-    board_.fail(fmt::format("agent {}: {}", part.number, error.what()));
+    board_.fail(fmt::format("an agent of node {}: {}", part.node, error.what()));
   }
   ::_exit(1);
 }
 
-Outcome Crew::play(const Step& step) {
-  pid_t victim = 0;
-  for (size_t agent = 0; agent < pids_.size(); ++agent) {
-    if (is_killed(setup_.parts[agent], step)) victim = std::exchange(pids_[agent], 0);
+// A read that is due while the last is still under way is left out, so the report gives the rate
+// that was served.
+void Crew::read_for_ever(Agent& agent, const Part& part) {
+  std::mt19937 random(part.node);
+  std::exponential_distribution gap_ns(1e-9 * setup_.reads_per_s / setup_.nodes);
+  for (;;) {
+    sleep_until(now() + static_cast<int64_t>(gap_ns(random)));
+    if (agent.read_once()) board_.count_read();
   }
-  board_.open(step, pids_.size() - std::ranges::count(pids_, 0));
+}
+
+Outcome Crew::play(const Step& step) {
+  std::vector<pid_t> victims;
+  uint32_t players = 0;
+  for (Member& member : members_) {
+    if (member.pid == 0) continue;
+    if (is_killed(member.part, step)) victims.push_back(std::exchange(member.pid, 0));
+    players += member.pid != 0 && member.part.role != Role::kReader;
+  }
+  board_.open(step, players);
 
   Outcome all;
-  if (const pid_t target = victim != 0 ? victim : step.leader_pid) {
-    all.began = sleep_until(step.start);
-    checked(::kill(target, victim != 0 ? SIGKILL : SIGSTOP), "kill");
-  }
+  if (step.server_pid != 0 || !victims.empty()) all.began = sleep_until(step.start);
+  // A lost node's daemon goes first, or it would report the others.
+  if (step.server_pid != 0)
+    checked(::kill(step.server_pid, step.lost == kNobody ? SIGSTOP : SIGKILL), "kill");
+  for (const pid_t victim : victims) checked(::kill(victim, SIGKILL), "kill");
   await_agents();
-  if (victim != 0) checked(::waitpid(victim, nullptr, 0), "waitpid");
+  for (const pid_t victim : victims) checked(::waitpid(victim, nullptr, 0), "waitpid");
   for (const Outcome& outcome : board_.outcomes()) merge(all, outcome);
+  all.reads = board_.reads();
   return all;
 }
 
@@ -132,6 +159,7 @@ void Crew::await_agents() {
     require(Clock::now() < limit, "{} agents had no answer within {} s", board_.unfinished(),
             kStepLimit.count());
   }
+  require(board_.failure().empty(), "{}", board_.failure());  // a reader's
 }
 
 }  // namespace pset::bench

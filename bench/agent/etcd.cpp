@@ -1,5 +1,6 @@
 // The store on etcd: one watched key for the notice, and a key for each node's arrival.
 #include <deque>
+#include <thread>
 
 #include "agent/grpc.hpp"
 #include "agent/require.hpp"
@@ -13,6 +14,10 @@ constexpr const char* kNoticeKey = "notice";
 constexpr std::string_view kPut = "/etcdserverpb.KV/Put";
 constexpr std::string_view kRange = "/etcdserverpb.KV/Range";
 constexpr std::string_view kWatch = "/etcdserverpb.Watch/Watch";
+constexpr std::string_view kGrant = "/etcdserverpb.Lease/LeaseGrant";
+constexpr std::string_view kKeepAlive = "/etcdserverpb.Lease/LeaseKeepAlive";
+constexpr std::chrono::seconds kLease(1);  // the shortest
+constexpr uint32_t kDeleted = 1;           // an event's type
 // A put that was forwarded to a silent leader is lost without a word.
 constexpr std::chrono::milliseconds kRetryGap(20);
 
@@ -29,7 +34,21 @@ struct KeyValue {
 };
 struct PutRequest {
   std::string key, value;
-  PSET_FIELDS(key, value)
+  uint64_t lease = 0;
+  PSET_FIELDS(key, value, lease)
+};
+struct GrantRequest {
+  uint64_t seconds = 0;
+  PSET_FIELDS(seconds)
+};
+struct KeepAliveRequest {
+  uint64_t lease = 0;
+  PSET_FIELDS(lease)
+};
+struct LeaseResponse {
+  Header header;
+  uint64_t lease = 0, seconds = 0;
+  PSET_FIELDS(header, lease, seconds)
 };
 struct PutResponse {
   Header header;
@@ -82,16 +101,26 @@ class Etcd final : public Store {
     require(reply<WatchResponse>(watch_).created, "etcd made no watch");
   }
 
-  std::string next_notice() override {
-    while (heard_.empty()) {
-      WatchResponse response = reply<WatchResponse>(watch_);
-      require(!response.canceled, "etcd ended a watch: {}", response.cancel_reason);
-      for (Event& event : response.events) heard_.push_back(std::move(event.kv));
-    }
-    KeyValue notice = std::move(heard_.front());
-    heard_.pop_front();
-    notice_revision_ = notice.mod_revision;
-    return std::move(notice.value);
+  std::string next_notice() override { return next_event().kv.value; }
+
+  // The notice's key goes with the lease.
+  void take_lease() override {
+    const auto granted =
+        reply<LeaseResponse>(channel_.start(kGrant, encode(GrantRequest{kLease.count()})));
+    require(granted.seconds == kLease.count(),
+            "etcd's shortest lease is {} s at this election timeout", granted.seconds);
+    lease_ = granted.lease;
+    reply<PutResponse>(channel_.start(kPut, encode(PutRequest{kNoticeKey, "alive", lease_})));
+  }
+
+  void renew_lease() override {
+    const auto call = channel_.start(kKeepAlive, encode(KeepAliveRequest{lease_}));
+    require(reply<LeaseResponse>(call).seconds > 0, "a live client's lease has ended");
+    std::this_thread::sleep_for(kLease - kRideThrough);
+  }
+
+  void await_expiry() override {
+    while (next_event().type != kDeleted) continue;
   }
 
   bool arrive(uint32_t node, uint32_t nodes) override {
@@ -114,6 +143,18 @@ class Etcd final : public Store {
   }
 
  private:
+  Event next_event() {
+    while (heard_.empty()) {
+      WatchResponse response = reply<WatchResponse>(watch_);
+      require(!response.canceled, "etcd ended a watch: {}", response.cancel_reason);
+      std::ranges::move(response.events, std::back_inserter(heard_));
+    }
+    Event event = std::move(heard_.front());
+    heard_.pop_front();
+    notice_revision_ = event.kv.mod_revision;
+    return event;
+  }
+
   template <class Response>
   Response reply(GrpcChannel::CallId call) {
     Result<Response> response = decode<Response>(channel_.reply(call));
@@ -124,7 +165,8 @@ class Etcd final : public Store {
   GrpcChannel channel_;
   GrpcChannel::CallId watch_ = 0;
   GrpcChannel::CallId read_ = 0;
-  std::deque<KeyValue> heard_;
+  std::deque<Event> heard_;
+  uint64_t lease_ = 0;
   uint64_t notice_revision_ = 0;
 };
 

@@ -1,5 +1,5 @@
-// pset-bench-agent, which bench/run starts on its own machine. It reads a Setup and then Steps as
-// lines of JSON, and answers each Step with its Outcome, or with an error.
+// pset-bench-agent, which bench/run starts on its own machine. It reads lines of JSON: a Setup, and
+// then Steps, each with the Parts to add first. It answers each with its Outcome, or with an error.
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -9,18 +9,19 @@ namespace pset::bench {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::kNode, "node"},
                                     {Role::kAuthor, "author"},
+                                    {Role::kReader, "reader"},
                                     {Role::kVictim, "victim"},
                                     {Role::kSpare, "spare"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Action, {{Action::kPrepare, "prepare"},
                                       {Action::kPublish, "publish"},
                                       {Action::kRebuild, "rebuild"},
                                       {Action::kLatest, "latest"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Part, role, number, directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Part, role, number, node, directory, first_rank, ranks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, ip, port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, system, nodes, ranks, servers, parts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Step, action, start, news, crash, readers, author, leader,
-                                   silence, leader_pid, absent)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, began, finished, digest, late)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, system, nodes, ranks, reads_per_s, servers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Step, action, start, news, crash, dead_rank, readers, author,
+                                   leader, silence, awaits_view, leased, server_pid, absent, lost)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, began, finished, digest, late, reads)
 
 }  // namespace pset::bench
 
@@ -32,7 +33,9 @@ int main() {
     std::getline(std::cin, line);
     Crew crew(json::parse(line).get<Setup>());
     while (std::getline(std::cin, line)) {
-      std::cout << json(crew.play(json::parse(line).get<Step>())) << std::endl;
+      const json order = json::parse(line);
+      for (const json& part : order.at("recruits")) crew.recruit(part.get<Part>());
+      std::cout << json(crew.play(order.get<Step>())) << std::endl;
     }
     return 0;
   } catch (const std::exception& error) {

@@ -1,5 +1,10 @@
 // The work on etcd or ZooKeeper.
+#include <optional>
+#include <thread>
+
 #include "agent/agent.hpp"
+#include "agent/grpc.hpp"
+#include "agent/huddle.hpp"
 #include "agent/require.hpp"
 #include "agent/store.hpp"
 #include "base/hash.hpp"
@@ -14,9 +19,13 @@ std::string notice(std::string_view topic, uint32_t number) {
 
 class PeerAgent final : public Agent {
  public:
-  PeerAgent(const Setup& setup, const Part& part) : setup_(setup), part_(part) {}
+  PeerAgent(const Setup& setup, const Part& part) : setup_(setup), part_(part) {
+    if (part.role == Role::kNode && part.ranks < setup.ranks) huddle_.emplace(part.directory);
+  }
 
   void prepare(const Step& step) override {
+    if (part_.role == Role::kNode && !speaks_for_node(setup_, part_)) return;
+    if (part_.role == Role::kVictim) return hold_lease(step);
     const uint32_t server = choose_server(step);
     const bool first = stores_.empty();
     // After an election ZooKeeper has closed them all.
@@ -26,7 +35,7 @@ class PeerAgent final : public Agent {
       if (part_.role == Role::kNode) stores_[0]->subscribe();
     }
     if (first && part_.role == Role::kAuthor) stores_[0]->furnish();
-    if (part_.role == Role::kAuthor) return;
+    if (part_.role != Role::kNode) return;
     // Each reader stands for a process, and so has its own connection.
     while (stores_.size() < step.readers) connect();
     stores_.resize(step.readers);
@@ -37,7 +46,21 @@ class PeerAgent final : public Agent {
   }
 
   void report_crash(const Step& step) override {
-    stores_[0]->post(notice("crash", step.crash), false);
+    if (!step.leased) stores_[0]->post(notice("crash", step.crash), false);
+  }
+
+  bool read_once() override {
+    try {
+      if (stores_.empty()) connect();
+      stores_[0]->ask_latest();
+      std::ignore = stores_[0]->take_latest();
+      return true;
+    } catch (const Disconnected&) {
+      stores_.clear();
+    } catch (const Refused&) {
+      stores_.clear();
+    }
+    return false;
   }
 
   uint64_t await_news(const Step& step) override {
@@ -51,12 +74,24 @@ class PeerAgent final : public Agent {
     return expect(heard, wanted);
   }
 
+  // With an OS process for each rank, one speaks to the store for the whole node.
   uint64_t rebuild(const Step& step) override {
+    if (!speaks_for_node(setup_, part_)) return follow(step.crash);
     Store& store = *stores_[0];
-    expect(store.next_notice(), notice("crash", step.crash));
+    if (step.leased) {
+      store.await_expiry();
+    } else {
+      expect(store.next_notice(), notice("crash", step.crash));
+    }
+    if (huddle_) {
+      huddle_->call(step.crash);
+      huddle_->await_arrivals(step.crash);
+    }
     const std::string release = notice("release", step.crash);
-    if (store.arrive(part_.number, setup_.nodes)) store.post(release, false);
-    return expect(store.next_notice(), release);
+    if (store.arrive(part_.node, setup_.nodes)) store.post(release, false);
+    const uint64_t digest = expect(store.next_notice(), release);
+    if (huddle_) huddle_->release(step.crash);
+    return digest;
   }
 
   uint64_t read_latest(const Step& step) override {
@@ -68,12 +103,29 @@ class PeerAgent final : public Agent {
   }
 
  private:
+  uint64_t follow(uint32_t meeting) {
+    if (huddle_->arrive(meeting, setup_.ranks - 1)) huddle_->report_arrivals(meeting);
+    huddle_->await_release(meeting);
+    return 0;
+  }
+
+  // Until this process is killed. A failed renewal ends it too, and the round then ends too early.
+  void hold_lease(const Step& step) {
+    if (!stores_.empty()) return;
+    server_ = choose_server(step);
+    connect();
+    stores_[0]->take_lease();
+    std::thread([&store = *stores_[0]] {
+      for (;;) store.renew_lease();
+    }).detach();
+  }
+
   // An author saves a hop at the leader. Nobody is left on a leader that is about to go silent, so
   // no client has to find that out.
   [[nodiscard]] uint32_t choose_server(const Step& step) const {
     const uint32_t servers = setup_.servers.size();
-    if (step.silence) return (step.leader + 1 + part_.number % (servers - 1)) % servers;
-    return part_.role == Role::kAuthor ? step.leader : part_.number % servers;
+    if (step.silence) return (step.leader + 1 + part_.node % (servers - 1)) % servers;
+    return part_.role == Role::kAuthor ? step.leader : part_.node % servers;
   }
 
   void connect() {
@@ -90,6 +142,7 @@ class PeerAgent final : public Agent {
   const Part& part_;
   uint32_t server_ = 0;
   std::vector<std::unique_ptr<Store>> stores_;
+  std::optional<Huddle> huddle_;
 };
 
 }  // namespace

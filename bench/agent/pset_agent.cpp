@@ -1,4 +1,6 @@
 // The work on pset, through its public API. The harness's layout makes the two sets.
+#include <poll.h>
+
 #include <pset.hpp>
 
 #include "agent/agent.hpp"
@@ -12,9 +14,13 @@ constexpr const char* kNews = "news";  // one rank, which processes 1 and 2 hold
 
 uint32_t holder_of(uint32_t news) { return 1 + news % 2; }
 
+bool is_electing(const Error& error) {
+  return error.status() == PSET_NO_QUORUM || error.status() == PSET_UNKNOWN;
+}
+
 class PsetAgent final : public Agent {
  public:
-  PsetAgent(const Setup& setup, const Part& part) : setup_(setup), part_(part) {}
+  explicit PsetAgent(const Part& part) : part_(part) {}
 
   void prepare(const Step& /*step*/) override {
     if (!processes_.empty()) return;
@@ -30,14 +36,21 @@ class PsetAgent final : public Agent {
         processes_[0].publish(change);
         return;
       } catch (const Error& error) {
-        const bool electing = error.status() == PSET_NO_QUORUM || error.status() == PSET_UNKNOWN;
-        if (!step.silence || !electing) throw;
+        if (!step.silence || !is_electing(error)) throw;
       }
     }
   }
 
-  // The victim's daemon notices by itself.
-  void report_crash(const Step& /*step*/) override {}
+  bool read_once() override {
+    try {
+      const uint64_t version = processes_[0].latest().view.version(kEveryone);
+      require(version >= std::exchange(version_read_, version), "a read went back in time");
+      return true;
+    } catch (const Error& error) {
+      if (!is_electing(error)) throw;
+      return false;
+    }
+  }
 
   uint64_t await_news(const Step& step) override {
     for (;;) {
@@ -47,10 +60,10 @@ class PsetAgent final : public Agent {
   }
 
   uint64_t rebuild(const Step& step) override {
-    while (everyone_ && processes_[0].check(everyone_) != PSET_STATE_CHANGED) processes_[0].wait();
+    while (everyone_ && processes_[0].check(everyone_) != PSET_STATE_CHANGED) doze(step);
     const uint64_t stamp = meet(step.crash);
-    const uint32_t rank = victim_rank(step.crash);
-    require(!everyone_.rank(rank + 1), "the process with rank {} is dead but a member", rank);
+    require(!everyone_.rank(step.dead_rank + 1), "the process with rank {} is dead but a member",
+            step.dead_rank);
     return stamp;
   }
 
@@ -63,20 +76,27 @@ class PsetAgent final : public Agent {
   }
 
  private:
-  [[nodiscard]] uint32_t victim_rank(uint32_t crash) const {
-    return setup_.nodes * setup_.ranks + crash - 1;
+  void doze(const Step& step) {
+    Process& process = processes_[0];
+    if (step.awaits_view) {
+      process.wait();
+      return;
+    }
+    pollfd news{.fd = process.descriptor(), .events = POLLIN};
+    checked(::poll(&news, 1, -1), "poll");
+    process.acknowledge();
   }
 
   void attach() {
-    const bool node = part_.role == Role::kNode;
     pset_options options = PSET_OPTIONS_INIT;
     options.directory = part_.directory.c_str();
     options.launch = part_.role == Role::kSpare ? 1 : 0;
-    options.rank = node ? part_.number * setup_.ranks : victim_rank(part_.number);
-    if (part_.role == Role::kAuthor) options.role = PSET_ROLE_OBSERVER;
+    options.rank = part_.first_rank;
+    if (part_.role == Role::kAuthor || part_.role == Role::kReader)
+      options.role = PSET_ROLE_OBSERVER;
     if (part_.role == Role::kSpare) options.role = PSET_ROLE_SPARE;
 
-    std::vector<Request> requests(node ? setup_.ranks : 1);
+    std::vector<Request> requests(part_.ranks);
     for (Request& request : requests) {
       std::tie(processes_.emplace_back(), request) = Process::attach_start(options);
       ++options.rank;
@@ -84,17 +104,21 @@ class PsetAgent final : public Agent {
     for (Request& request : requests) request.finish();
   }
 
-  // Each crash makes exactly one version, so a false eviction is caught here too.
+  // Each fault makes exactly one version, so a false eviction is caught here too. One process, the
+  // newest, offers the least value.
   uint64_t meet(uint32_t crash) {
+    const bool newest =
+        crash == 0 ? part_.first_rank == 0 : part_.role == Role::kSpare && part_.number == crash;
+    const uint64_t value = crash + (newest ? 0 : 1 + part_.node);
     std::vector<Request> requests(processes_.size());
     for (size_t i = 0; i < requests.size(); ++i) {
-      requests[i] = processes_[i].rebuild_start(kEveryone, crash + part_.number + i);
+      requests[i] = processes_[i].rebuild_start(kEveryone, value + i);
     }
     uint64_t stamp = 0;
     for (Request& request : requests) {
       Result met = request.finish();
       require(met.set.version() == crash + 1 && met.set.vacancies() == 0 && met.value == crash,
-              "after {} crashes: version {} with {} vacancies, and the value {}", crash,
+              "after {} faults: version {} with {} vacancies, and the value {}", crash,
               met.set.version(), met.set.vacancies(), met.value);
       require(stamp == 0 || stamp == met.set.stamp(), "one node's ranks hold different sets");
       stamp = met.set.stamp();
@@ -111,16 +135,16 @@ class PsetAgent final : public Agent {
     return news.stamp();
   }
 
-  const Setup& setup_;
   const Part& part_;
   std::vector<Process> processes_;
   Set everyone_;  // none for a spare that has not met yet
+  uint64_t version_read_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Agent> make_pset_agent(const Setup& setup, const Part& part) {
-  return std::make_unique<PsetAgent>(setup, part);
+std::unique_ptr<Agent> make_pset_agent(const Part& part) {
+  return std::make_unique<PsetAgent>(part);
 }
 
 }  // namespace pset::bench

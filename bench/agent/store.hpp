@@ -1,6 +1,7 @@
 // One connection to one server of a peer. The store holds a single notice, a short text.
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <string>
 
@@ -22,6 +23,13 @@ class Store {
   virtual void subscribe() = 0;
   [[nodiscard]] virtual std::string next_notice() = 0;
 
+  // Takes a lease that rides out an outage of half a second, as a pset node does, and no longer.
+  virtual void take_lease() = 0;
+  // Renews it, and waits until that is due again.
+  virtual void renew_lease() = 0;
+  // For a subscriber. The lease's end calls a meeting, as a notice does.
+  virtual void await_expiry() = 0;
+
   // Commits a node's arrival at the meeting that the last notice called. True for the one that
   // commits last, which the store's own counters show: so no convener has to hear each arrival.
   [[nodiscard]] virtual bool arrive(uint32_t node, uint32_t nodes) = 0;
@@ -30,6 +38,8 @@ class Store {
   virtual void ask_latest() = 0;
   [[nodiscard]] virtual std::string take_latest() = 0;
 };
+
+constexpr std::chrono::milliseconds kRideThrough(500);
 
 // Both return once the server has answered.
 std::unique_ptr<Store> connect_to_etcd(const Endpoint& server);

@@ -15,13 +15,19 @@ using jute::record;
 constexpr std::string_view kNotices = "/notices";
 constexpr std::string_view kLatest = "/latest";
 constexpr std::string_view kArrivals = "/arrivals";
+constexpr std::string_view kLease = "lease";  // under kNotices
 
-constexpr int32_t kCreate = 1, kGetData = 4, kSetData = 5, kSync = 9, kMulti = 14, kAddWatch = 106;
+constexpr int32_t kCreate = 1, kExists = 3, kGetData = 4, kSetData = 5, kSync = 9, kPing = 11,
+                  kMulti = 14, kAddWatch = 106;
+constexpr int32_t kEphemeral = 1;
+constexpr int32_t kNodeDeleted = 2;
+constexpr int32_t kNoNode = -101;
 constexpr int32_t kEventId = -1;
 constexpr int32_t kAnyVersion = -1;
 constexpr int32_t kRecursiveWatch = 1;
 constexpr int32_t kAllPermissions = 31;
-constexpr int32_t kSessionMs = 3'600'000;  // so long that nobody has to ping
+constexpr std::chrono::hours kLongSession(1);       // so long that nobody has to ping
+constexpr std::chrono::milliseconds kPingGap(100);  // that of pset's beats
 constexpr std::chrono::milliseconds kReconnectGap(50);
 
 class ZooKeeper final : public Store {
@@ -64,6 +70,34 @@ class ZooKeeper final : public Store {
     return notice;
   }
 
+  void take_lease() override {
+    session_ = kRideThrough + kPingGap;
+    connect();
+    call(kCreate, creation(lease_path(), kEphemeral));
+  }
+
+  void renew_lease() override {
+    call(kPing, "");
+    std::this_thread::sleep_for(kPingGap);
+  }
+
+  void await_expiry() override {
+    for (bool connected = true; !expired_;) {
+      try {
+        if (!std::exchange(connected, true)) {
+          connect();
+          subscribe();
+          call(kExists, record(lease_path(), false));
+        } else {
+          require(!receive(), "ZooKeeper sent a reply to nothing");
+        }
+      } catch (const Disconnected&) {
+        connected = false;
+      }
+    }
+    expired_ = false;
+  }
+
   bool arrive(uint32_t node, uint32_t nodes) override {
     Reader status = call(kSetData, record(kArrivals, std::to_string(node), kAnyVersion));
     status.skip(4 * sizeof(int64_t));
@@ -82,8 +116,10 @@ class ZooKeeper final : public Store {
   }
 
  private:
-  static std::string creation(std::string_view path) {
-    return record(path, "", 1, kAllPermissions, "world", "anyone", 0);
+  static std::string lease_path() { return fmt::format("{}/{}", kNotices, kLease); }
+
+  static std::string creation(std::string_view path, int32_t flags = 0) {
+    return record(path, "", 1, kAllPermissions, "world", "anyone", flags);
   }
 
   // A server without a leader closes every connection, and accepts none.
@@ -92,7 +128,8 @@ class ZooKeeper final : public Store {
       try {
         socket_ = std::make_unique<Socket>(server_);
         received_.clear();
-        socket_->send(make_frame(record(0, int64_t{0}, kSessionMs, int64_t{0}, "", false)));
+        socket_->send(make_frame(
+            record(0, int64_t{0}, static_cast<int32_t>(session_.count()), int64_t{0}, "", false)));
         next_frame();
         return;
       } catch (const Disconnected&) {
@@ -136,11 +173,14 @@ class ZooKeeper final : public Store {
     const auto id = message.number<int32_t>();
     message.skip(sizeof(int64_t));
     const auto error = message.number<int32_t>();
-    require(error == 0, "ZooKeeper answered with error {}", error);
+    require(error == 0 || error == kNoNode, "ZooKeeper answered with error {}", error);
+    expired_ |= error == kNoNode;  // only the lease's node can be missing
     if (id != kEventId) return message;
-    message.skip(2 * sizeof(int32_t));
+    expired_ |= message.number<int32_t>() == kNodeDeleted;
+    message.skip(sizeof(int32_t));
     const std::string path = message.text();
-    if (path != kNotices) heard_.push_back(path.substr(kNotices.size() + 1));
+    if (path != kNotices && path != lease_path())
+      heard_.push_back(path.substr(kNotices.size() + 1));
     return std::nullopt;
   }
 
@@ -154,6 +194,8 @@ class ZooKeeper final : public Store {
   std::unique_ptr<Socket> socket_;
   std::string received_;
   std::deque<std::string> heard_;
+  std::chrono::milliseconds session_ = kLongSession;
+  bool expired_ = false;
   int32_t requests_ = 0;
 };
 

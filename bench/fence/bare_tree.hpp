@@ -2,10 +2,9 @@
 // open, with no daemon, framing, authentication or window.
 #pragma once
 
-#include <vector>
+#include <memory>
 
-#include "base/descriptor.hpp"
-#include "fence/place.hpp"
+#include "floor/links.hpp"
 
 namespace pset::bench {
 
@@ -21,8 +20,7 @@ class BareTree {
 
  private:
   uint32_t nodes_;
-  Descriptor parent_;
-  std::vector<Descriptor> children_;
+  Links links_;
   std::shared_ptr<char> kept_;
   std::string block_;
 };

@@ -26,6 +26,7 @@ class Servers:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._running: dict[int, subprocess.Popen[bytes]] = {}
+        self._doomed: set[int] = set()
 
     def start(self, number: int, command: Command, **environment: str) -> None:
         with self._log(number).open("wb") as log:
@@ -37,9 +38,14 @@ class Servers:
         """0 if it is not on this machine."""
         return self._running[number].pid if number in self._running else 0
 
+    def give_up(self, number: int) -> int:
+        """As pid(), for one that is about to be killed."""
+        self._doomed.add(number)
+        return self.pid(number)
+
     def check(self) -> None:
         for number, process in self._running.items():
-            if process.poll() is not None:
+            if process.poll() is not None and number not in self._doomed:
                 last_words = self._log(number).read_text(errors="replace")[-600:].strip()
                 raise Failure(f"server {number} exited with {process.returncode}: {last_words}")
 

@@ -3,6 +3,7 @@ import json
 import subprocess
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Callable
 
 from .children import mortal
 from .errors import Failure
@@ -13,8 +14,10 @@ NOBODY = -1
 @dataclass
 class Part:
     role: str
-    number: int
-    directory: str = ""
+    node: int
+    number: int = 0
+    first_rank: int = 0
+    ranks: int = 1
 
 
 @dataclass(frozen=True)
@@ -23,12 +26,16 @@ class Step:
     start: int = 0
     news: int = 0
     crash: int = 0
+    dead_rank: int = 0
     readers: int = 1
     author: int = 1
     leader: int = 0
     silence: bool = False
-    leader_pid: int = 0
+    awaits_view: bool = False
+    leased: bool = False
+    server_pid: int = 0
     absent: int = NOBODY
+    lost: int = NOBODY
 
 
 @dataclass
@@ -37,17 +44,21 @@ class Outcome:
     finished: int
     digest: int
     late: int
+    reads: int
 
 
 class Crew:
-    def __init__(self, program: Path, parts: list[Part], **setup: object) -> None:
+    def __init__(self, program: Path, home: Callable[[int], Path], **setup: object) -> None:
+        """`home` gives a node's directory."""
+        self._home = home
         self._process = subprocess.Popen(
             mortal([program]), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        self._send(setup | {"parts": [asdict(part) for part in parts]})
+        self._send(setup)
 
-    def play(self, step: Step) -> Outcome:
+    def play(self, step: Step, recruits: list[Part]) -> Outcome:
         assert self._process.stdout
-        self._send(asdict(step))
+        self._send(asdict(step) | {"recruits": [
+            asdict(part) | {"directory": str(self._home(part.node))} for part in recruits]})
         answer = json.loads(self._process.stdout.readline() or '{"error": "the agents are gone"}')
         if "error" in answer:
             raise Failure(answer["error"])

@@ -16,17 +16,19 @@ from .children import output_of
 from .clock import Clock
 from .crew import Crew
 from .errors import BadInput, Failure
+from .floor import Floor
 from .options import SERVERS, Options, parse_options
 from .peers import Etcd, ZooKeeper
 from .placement import Placement
 from .programs import find_programs
-from .pset_job import PsetJob
+from .pset_job import Baseline, PsetJob
 from .results import Report, Share, merge, read_share
 from .system import System
 from .table import render
 from .team import PeerFailure, Team
 
-KINDS: dict[str, type[System]] = {"pset": PsetJob, "etcd": Etcd, "zookeeper": ZooKeeper}
+KINDS: dict[str, type[System]] = {
+    "pset": PsetJob, "baseline": Baseline, "floor": Floor, "etcd": Etcd, "zookeeper": ZooKeeper}
 
 
 def say(text: str) -> None:
@@ -42,7 +44,8 @@ class Run:
         self._team = Team(self._placement.hub(), options.index, machines)
 
         setup = {key: getattr(options, key) for key in (
-            "nodes", "ranks", "systems", "cases", "rounds", "passes", "election_timeout")}
+            "nodes", "ranks", "systems", "cases", "rounds", "passes", "os_process_each",
+            "reads_per_s", "election_timeout")}
         self._team.require_same(zlib.crc32(repr((setup, options.machines)).encode()),
                                 "the machines were given different options")
         disk = output_of(["findmnt", "-no", "FSTYPE", "--target", options.dir]).split()[-1]
@@ -58,9 +61,12 @@ class Run:
                 self._team.greatest()
 
     def _take_turn(self, name: str, cleanup: ExitStack) -> None:
+        cases = [case for case in self._options.cases if case in KINDS[name].cases]
+        if not cases:
+            return
         try:
             player = self._start(name, cleanup)
-            for case in self._options.cases:
+            for case in cases:
                 say(f"{name}: {case}")
                 samples = player.play(case)
                 self.share.samples.setdefault(case, {}).setdefault(name, []).extend(samples)
@@ -77,8 +83,8 @@ class Run:
         system = KINDS[name](options, self._placement, self._team, Path(disks))
         cleanup.callback(system.servers.stop)
         system.start()
-        crew = Crew(options.bin / "pset-bench-agent", system.parts(), system=name,
-                    nodes=options.nodes, ranks=options.ranks,
+        crew = Crew(system.bin / "pset-bench-agent", system.home, system=system.kind,
+                    nodes=options.nodes, ranks=options.ranks, reads_per_s=options.reads_per_s,
                     servers=[self._placement.server(n)._asdict() for n in range(SERVERS)])
         cleanup.callback(crew.stop)
         return Player(system, crew, self._clock)

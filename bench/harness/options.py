@@ -7,9 +7,11 @@ from typing import Callable, Iterable
 
 from .errors import BadInput
 
-SYSTEMS = ("pset", "etcd", "zookeeper")
-# In the order in which they run: the last one leaves elections' debris behind.
-CASES = ("publish", "latest", "latest-all", "crash", "silence")
+SYSTEMS = ("pset", "baseline", "floor", "etcd", "zookeeper")
+CRASHES = ("crash", "crash-wait")
+LOSSES = ("node", "coordinator")
+# In the order in which they run: the later ones leave debris behind.
+CASES = ("publish", "latest", "latest-all", *CRASHES, "silence", *LOSSES)
 SERVERS = 5
 PORT_LIMIT = 16384  # outgoing connections take no port below it
 DAEMON_PORTS = 32  # from --port on; the harness and the peers have those before
@@ -23,10 +25,13 @@ class Options:
     cases: list[str]
     rounds: int
     passes: int
+    os_process_each: bool
+    reads_per_s: int
     election_timeout: int | None
     dir: Path
     json: Path | None
     bin: Path
+    baseline: Path | None
     etcd: str | None
     zookeeper_classpath: str | None
     port: int
@@ -34,6 +39,9 @@ class Options:
     index: int
     start: float
     merge: list[Path]
+
+    def rounds_of(self, case: str) -> int:
+        return -(-self.rounds // (10 if case == "silence" else 4 if case in LOSSES else 1))
 
 
 def number(least: int, most: int) -> Callable[[str], int]:
@@ -75,18 +83,25 @@ def make_parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     add("--nodes", type=number(SERVERS, 10000), default=2500, help="[%(default)s]")
     add("--ranks", type=number(1, 128), default=16, help="processes on a node [%(default)s]")
-    add("--systems", type=some_of(SYSTEMS), default=",".join(SYSTEMS), help="[%(default)s]")
-    add("--cases", type=some_of(CASES), default=",".join(CASES), help="[%(default)s]")
+    add("--systems", type=some_of(SYSTEMS), default=[],
+        help=f"some of {','.join(SYSTEMS)} [all, but the baseline only if there is one]")
+    add("--cases", type=some_of(CASES), default=",".join(CASES[:-len(LOSSES)]),
+        help=f"[%(default)s]; there are also {','.join(LOSSES)}")
     add("--rounds", type=number(1, 1000), default=25,
-        help="timed rounds of a case in each pass; silence gets a tenth of them [%(default)s]")
+        help="timed rounds of a case in each pass; silence gets a tenth of them, and each kind of "
+        "loss a quarter [%(default)s]")
     add("--passes", type=number(1, 100), default=2,
         help="how often the systems take turns, each from a fresh start [%(default)s]")
+    add("--os-process-each", action="store_true", help="give every rank an OS process")
+    add("--reads-per-s", type=number(0, 1_000_000), default=0, metavar="N",
+        help="linearizable reads meanwhile, in the whole job [%(default)s]")
     add("--election-timeout", type=number(100, 20000), metavar="MS",
-        help="the same for all [each one's default: 400, 1000 and 10000]")
+        help="the same for all [each one's default; with losses 500 for the peers]")
     add("--dir", type=Path, default="/dev/shm", help="where the disks go [%(default)s]")
     add("--json", type=Path, metavar="FILE", help="write the figures and every sample there")
     add("--bin", type=Path, default=Path(__file__).resolve().parents[2] / "build/bin",
-        metavar="DIR", help="psetd, pset and pset-bench-agent [build/bin]")
+        metavar="DIR", help="psetd, pset, bench-floor and pset-bench-agent [build/bin]")
+    add("--baseline", type=Path, metavar="DIR", help="the same of another build, to compare with")
     add("--etcd", metavar="PATH", help="[Debian's, installed if missing]")
     add("--zookeeper-classpath", metavar="CLASSPATH", help="[likewise]")
     add("--port", type=number(1024, PORT_LIMIT), default=9000, help="the first [%(default)s]")
@@ -105,6 +120,14 @@ def make_parser() -> argparse.ArgumentParser:
 def parse_options() -> Options:
     options = Options(**vars(make_parser().parse_args()))
     machines = max(1, len(options.machines))
+    options.systems = options.systems or [s for s in SYSTEMS if options.baseline or s != "baseline"]
+    if ("baseline" in options.systems) != bool(options.baseline):
+        raise BadInput("the system baseline and --baseline need each other")
+    if options.os_process_each and "latest-all" in options.cases:
+        raise BadInput("latest-all does not work with --os-process-each; name other --cases")
+    losses = sum(options.rounds_of(case) for case in LOSSES if case in options.cases)
+    if 2 * losses >= options.nodes:
+        raise BadInput(f"{losses} lost nodes would leave no majority of {options.nodes}")
     if options.index >= machines:
         raise BadInput(f"--index {options.index} is not among {machines} --machines")
     if options.machines and not options.json:

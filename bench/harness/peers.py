@@ -2,11 +2,13 @@
 import os
 import socket
 from abc import abstractmethod
+from dataclasses import replace
 
-from .crew import NOBODY, Part
-from .options import SERVERS
+from .crew import NOBODY, Part, Step
+from .options import CASES, LOSSES, SERVERS
 from .system import System
 
+RIDE_THROUGH_MS = 500
 # No snapshot may fall into a timed round.
 SNAPSHOT_COUNT = 100_000_000
 # A real server has cores to itself, and does not queue for them behind its own clients.
@@ -20,10 +22,23 @@ JAVA_FLAGS = [
 
 
 class Peer(System):
+    cases = [case for case in CASES if case != "crash-wait"]
+
     def parts(self) -> list[Part]:
-        nodes = self.placement.own_nodes()
-        authors = [Part("author", 1)] if self.author_node(1) in nodes else []
-        return [Part("node", node) for node in nodes] + authors
+        return super().parts() + [Part("author", self.author_node(1), 1)]
+
+    def plan_fault(self, case: str, step: Step) -> tuple[Step, list[Part]]:
+        if case == "crash":
+            return step, []
+        silence = case == "coordinator"
+        step = replace(step, leased=True, silence=silence,
+                       server_pid=self.servers.pid(step.leader) if silence else 0)
+        return step, [Part("victim", step.crash % self.options.nodes, step.crash)]
+
+    def election_timeout(self, default: int) -> int:
+        """In ms. etcd's default would allow no lease of under 2 s."""
+        losses = set(self.options.cases) & set(LOSSES)
+        return self.options.election_timeout or (RIDE_THROUGH_MS if losses else default)
 
     def sees_leader(self) -> int | None:
         leads = {number: self.leads(number) for number in self.placement.own_servers()}
@@ -46,10 +61,12 @@ class Peer(System):
 
 
 class Etcd(Peer):
+    kind = "etcd"
+
     def start(self) -> None:
         assert self.options.etcd
         server = self.placement.server
-        timeout = self.options.election_timeout or 1000
+        timeout = self.election_timeout(1000)
         cluster = ",".join(f"s{n}=http://{server(n, 1)}" for n in range(SERVERS))
         for n in self.placement.own_servers():
             self.servers.start(n, [
@@ -72,6 +89,7 @@ class Etcd(Peer):
 
 
 class ZooKeeper(Peer):
+    kind = "zookeeper"
     warm_up_s = 4.0  # for its compiler
 
     def start(self) -> None:
@@ -91,8 +109,8 @@ class ZooKeeper(Peer):
 
     def _settings(self, number: int) -> dict[str, object]:
         server = self.placement.server
-        sync_limit = 5
-        tick_ms = (self.options.election_timeout or 10000) // sync_limit
+        sync_limit = 10
+        tick_ms = self.election_timeout(10000) // sync_limit
         return {
             "tickTime": tick_ms,
             "syncLimit": sync_limit,
@@ -103,6 +121,7 @@ class ZooKeeper(Peer):
             "maxClientCnxns": 0,
             "maxSessionTimeout": 3_600_000,
             "localSessionsEnabled": "true",
+            "localSessionsUpgradingEnabled": "true",
             "serverCnxnFactory": "org.apache.zookeeper.server.NettyServerCnxnFactory",
             "commitProcessor.numWorkerThreads": 0,
             "globalOutstandingLimit": 200_000,

@@ -48,6 +48,10 @@ def find_programs(options: Options) -> None:
     needed = [str(options.bin / "pset-bench-agent")]
     if "pset" in options.systems:
         needed += [str(options.bin / "psetd"), str(options.bin / "pset")]
+    if options.baseline:
+        needed += [str(options.baseline / name) for name in ("psetd", "pset", "pset-bench-agent")]
+    if "floor" in options.systems:
+        needed.append(str(options.bin / "bench-floor"))
     if "etcd" in options.systems:
         options.etcd = options.etcd or debian_etcd()
         needed.append(options.etcd)

@@ -1,16 +1,18 @@
 """pset with its defaults: a daemon on every node."""
+import itertools
 import json
 import secrets
 from dataclasses import replace
 from pathlib import Path
 
 from .children import output_of
-from .crew import Part, Step
-from .system import System
+from .crew import NOBODY, Part, Step
+from .daemons import Daemons
+from .options import CRASHES
 
 NO_QUORUM = 3  # the pset command's exit status
+STRIDE = 7919  # a prime, which scatters the lost nodes
 
-# A rank that crashes often is left vacant, so each crash has a victim with a rank of its own.
 LAYOUT = """\
 startup_limit = "10m"
 [[set]]
@@ -29,21 +31,23 @@ ranks = "0"
 """
 
 
-class PsetJob(System):
-    warm_up_crashes = 3
-    # A death that follows another within 300 ms is held back, as part of a burst.
-    crash_gap_s = 0.35
+def numbers_in(ranges: str) -> set[int]:
+    ends = (piece.split("-") for piece in ranges.split(",") if piece)
+    return {number for end in ends for number in range(int(end[0]), int(end[-1]) + 1)}
+
+
+class PsetJob(Daemons):
+    kind = "pset"
 
     def start(self) -> None:
-        hosts, key = self._write_hosts(), self._write_key()
-        nodes = self.placement.own_nodes()
-        for node in nodes:
+        self._lost: set[int] = set()
+        self._spares: list[Part] = []
+        hosts, key = self.write_hosts(), self._write_key()
+        for node in self.placement.own_nodes():
             self.servers.start(node, [
-                self.options.bin / "psetd", "--dir", self._home(node), "--hosts-file", hosts,
+                self.bin / "psetd", "--dir", self.home(node), "--hosts-file", hosts,
                 "--listen", self.placement.daemon(node), "--key", key])
-        sockets = [self._home(node) / "admin.sock" for node in nodes]
-        self.await_condition(lambda: all(map(Path.exists, sockets)), "the daemons")
-        self.team.greatest()
+        self.await_sockets("admin.sock")
         if self.team.index == 0:
             timeout = self.options.election_timeout
             flags = ["--election-timeout", f"{timeout}ms",
@@ -52,23 +56,37 @@ class PsetJob(System):
         self.team.greatest()
 
     def parts(self) -> list[Part]:
-        nodes = self.options.nodes
-        cast = [("node", node, node) for node in range(nodes)]
-        cast += [("author", author, self.author_node(author)) for author in (1, 2)]
-        for crash in range(1, self._crashes() + 1):
-            node = crash * nodes // (self._crashes() + 1)
-            cast += [("victim", crash, node), ("spare", crash, (node + nodes // 2) % nodes)]
-        return [Part(role, number, str(self._home(node)))
-                for role, number, node in cast if node in self.placement.own_nodes()]
+        return super().parts() + [Part("author", self.author_node(n), n) for n in (1, 2)]
+
+    def plan_fault(self, case: str, step: Step) -> tuple[Step, list[Part]]:
+        if case in CRASHES:
+            victim = self.victim(step.crash)
+            node, ranks = victim.node, 1
+            step = replace(step, dead_rank=victim.first_rank)
+        else:
+            node = step.leader if case == "coordinator" else self._living_node(
+                step.crash * STRIDE, but=step.leader)
+            ranks = self.options.ranks + sum(s.ranks for s in self._spares if s.node == node)
+            self._lost.add(node)
+            step = replace(step, dead_rank=node * self.options.ranks, lost=node,
+                           server_pid=self.servers.give_up(node))
+        self._spares.append(Part("spare", self._living_node(node + self.options.nodes // 2),
+                                 step.crash, ranks=ranks))
+        return step, self._spares[-1:]
+
+    def _living_node(self, first: int, but: int = NOBODY) -> int:
+        return next(node for number in itertools.count(first)
+                    if (node := number % self.options.nodes) not in self._lost | {but})
 
     def sees_leader(self) -> int | None:
         # Two are asked, since one may be a woken leader that has not yet heard of the next.
-        first, last = self._leader_seen_by(0), self._leader_seen_by(-1)
-        return first if first == last else None
+        nodes = [node for node in self.placement.own_nodes() if node not in self._lost]
+        seen = {self._leader_seen_by(node) for node in {*nodes[:1], *nodes[-1:]}} or {NOBODY}
+        return seen.pop() if len(seen) == 1 else None
 
-    def _leader_seen_by(self, place: int) -> int | None:
-        status = json.loads(output_of(self._command("status", "--json", place=place), [NO_QUORUM]))
-        if not status["quorum"]["present"] or status["stragglers"]:
+    def _leader_seen_by(self, node: int) -> int | None:
+        status = json.loads(output_of(self._command("status", "--json", node=node), [NO_QUORUM]))
+        if not status["quorum"]["present"] or numbers_in(status["stragglers"]) - self._lost:
             return None
         leader: int | None = status["coordinator"]
         return leader
@@ -80,21 +98,12 @@ class PsetJob(System):
         author = 2 if step.leader == self.author_node(1) else 1
         return replace(step, author=author, absent=step.leader)
 
-    def _crashes(self) -> int:
-        return self.warm_up_crashes + self.options.rounds if "crash" in self.options.cases else 0
+    def before_losses(self) -> None:
+        if self.team.index == 0 and "silence" in self.options.cases and not self._lost:
+            output_of(self._command("release"))
 
-    def _home(self, node: int) -> Path:
-        return self.directory / str(node)
-
-    def _command(self, verb: str, *arguments: object, place: int = 0) -> list[object]:
-        home = self._home(self.placement.own_nodes()[place])
-        return [self.options.bin / "pset", verb, "--dir", home, *arguments]
-
-    def _write_hosts(self) -> Path:
-        path = self.directory / "hosts"
-        path.write_text("".join(f"{self.placement.daemon(node)} rack{self.placement.rack(node)}\n"
-                                for node in range(self.options.nodes)))
-        return path
+    def _command(self, verb: str, *arguments: object, node: int = 0) -> list[object]:
+        return [self.bin / "pset", verb, "--dir", self.home(node), *arguments]
 
     def _write_key(self) -> Path:
         path = self.directory / "key"
@@ -106,5 +115,14 @@ class PsetJob(System):
     def _write_layout(self) -> Path:
         ranks = self.options.nodes * self.options.ranks
         path = self.directory / "layout.toml"
-        path.write_text(LAYOUT.format(half=ranks // 2, last_victim=ranks + self._crashes() - 1))
+        path.write_text(LAYOUT.format(half=ranks // 2, last_victim=ranks + self.crashes() - 1))
         return path
+
+
+class Baseline(PsetJob):
+    """Another build."""
+
+    def start(self) -> None:
+        assert self.options.baseline
+        self.bin = self.options.baseline
+        super().start()

@@ -10,6 +10,7 @@ from .cases import Sample
 from .errors import BadInput
 
 NS_PER_MS = 1e6
+EARLY_NS = 20_000_000  # more than the clocks can differ by
 
 
 @dataclass
@@ -30,6 +31,7 @@ class Figures:
     worst_ms: float
     late_rounds: int  # in which some agent was not yet waiting at the start
     clock_error_ms: float
+    reads_per_s: float  # that were served meanwhile
     samples_ms: list[float]
 
 
@@ -58,7 +60,8 @@ def summarise(case: str, system: str, rounds: list[tuple[Sample, ...]]) -> Figur
     error = max(sum(sorted(s.clock_error for s in seen)[-2:]) for seen in rounds)
     return Figures(
         case, system, statistics.median(times), sorted(times)[math.ceil(0.99 * len(times)) - 1],
-        max(times), sum(any(s.late for s in seen) for seen in rounds), error / NS_PER_MS, times)
+        max(times), sum(any(s.late for s in seen) for seen in rounds), error / NS_PER_MS,
+        statistics.median(sum(1e9 * s.reads / s.span for s in seen) for seen in rounds), times)
 
 
 def merge(shares: list[Share]) -> Report:
@@ -78,6 +81,9 @@ def merge(shares: list[Share]) -> Report:
             rounds = list(zip(*(share.samples.get(case, {}).get(system, []) for share in shares)))
             if any(len({s.digest for s in seen if s.finished}) > 1 for seen in rounds):
                 failures.append(f"{system}: machines got different answers in the case {case}")
+            elif any(max(s.finished for s in seen) < max(s.began for s in seen) - EARLY_NS
+                     for seen in rounds):
+                failures.append(f"{system}: a round of the case {case} ended before it began")
             elif rounds:
                 report.figures.append(summarise(case, system, rounds))
     return report

@@ -2,21 +2,25 @@
 import time
 from abc import ABC, abstractmethod
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Sequence
 
 from .children import Servers
 from .crew import NOBODY, Part, Step
 from .errors import Failure
-from .options import Options
+from .options import CASES, Options
 from .placement import Placement
 from .team import Team
 
 READY_S = 60
+FEWEST_WARM_UPS = 3
 
 
 class System(ABC):
     """One machine's share. Every machine makes the same calls in the same order."""
 
+    kind: str  # the agents' name for it
+    cases: Sequence[str] = CASES
+    takes_reads = True
     warm_up_s = 1.0  # for each case
     warm_up_crashes = 100  # at most
     crash_gap_s = 0.0
@@ -27,14 +31,25 @@ class System(ABC):
         self.team = team
         self.directory = directory
         self.servers = Servers(directory)
+        self.bin = options.bin
+        for node in placement.own_nodes():
+            self.home(node).mkdir(0o700)
 
     @abstractmethod
     def start(self) -> None:
         ...
 
-    @abstractmethod
     def parts(self) -> list[Part]:
-        """This machine's agents."""
+        """The agents that this machine begins with. Those of other machines may be among them."""
+        ranks = self.options.ranks
+        each = 1 if self.options.os_process_each else ranks
+        return [Part("node", node, first_rank=rank, ranks=each)
+                for node in self.placement.own_nodes()
+                for rank in range(node * ranks, (node + 1) * ranks, each)]
+
+    @abstractmethod
+    def plan_fault(self, case: str, step: Step) -> tuple[Step, list[Part]]:
+        """Returns the step to play for the fault with this step's number, and the agents to add."""
 
     @abstractmethod
     def sees_leader(self) -> int | None:
@@ -43,6 +58,9 @@ class System(ABC):
     def around_silence(self, step: Step) -> Step:
         """Gets ready for the step's leader to go silent, and returns the step to play."""
         return step
+
+    def before_losses(self) -> None:
+        """Undoes around_silence."""
 
     def await_leader(self) -> int:
         """Waits until all servers agree. One that has just woken may still claim to lead."""
@@ -65,6 +83,9 @@ class System(ABC):
             if time.monotonic() > deadline:
                 raise Failure(f"waited {READY_S} s for {what}")
             time.sleep(0.1)
+
+    def home(self, node: int) -> Path:
+        return self.directory / f"node{node}"
 
     def author_node(self, author: int) -> int:
         return self.options.nodes // 2 + author

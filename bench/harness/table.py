@@ -3,12 +3,15 @@ from .results import Figures, Report
 
 TITLES = {
     "crash": "crash to rebuilt",
+    "crash-wait": "the same, by pset_wait",
+    "node": "lost node",
+    "coordinator": "lost coordinator",
     "publish": "publish to all",
     "latest": "latest, {nodes} readers",
     "latest-all": "latest, {processes} readers",
     "silence": "silent leader",
 }
-ROW = "{:24}{:11}{:>7}{:>11}{:>11}{:>11}{:>10}"
+ROW = "{:24}{:11}{:>7}{:>11}{:>11}{:>11}{:>10}{:>10}"
 
 
 def rows_of(title: str, case: list[Figures]) -> list[str]:
@@ -16,7 +19,8 @@ def rows_of(title: str, case: list[Figures]) -> list[str]:
     return [ROW.format(
         "" if position else title, figures.system, len(figures.samples_ms),
         *(f"{ms:.1f}" for ms in (figures.median_ms, figures.p99_ms, figures.worst_ms)),
-        f"{figures.median_ms / ours:.2f}" if ours else "").rstrip()
+        f"{figures.median_ms / ours:.2f}" if ours else "",
+        f"{figures.reads_per_s:.0f}" if figures.reads_per_s else "").rstrip()
         for position, figures in enumerate(case)]
 
 
@@ -24,9 +28,11 @@ def render(report: Report) -> str:
     setup = report.setup
     nodes, machines = setup["nodes"], setup["machines"]
     place = f"{machines} machines" if machines > 1 else "one machine"
-    lines = [f"{nodes} nodes of {setup['ranks']} processes on {place}; disks on {setup['disk']}",
+    each = ", an OS process each," if setup["os_process_each"] else ""
+    lines = [f"{nodes} nodes of {setup['ranks']} ranks{each} on {place}; disks on {setup['disk']}",
              "",
-             ROW.format("case", "system", "rounds", "median ms", "p99 ms", "worst ms", "/ pset")]
+             ROW.format("case", "system", "rounds", "median ms", "p99 ms", "worst ms", "/ pset",
+                        "reads/s" if setup["reads_per_s"] else "").rstrip()]
     for case, title in TITLES.items():
         lines += rows_of(title.format(nodes=nodes, processes=nodes * setup["ranks"]),
                          [figures for figures in report.figures if figures.case == case])

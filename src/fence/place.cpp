@@ -7,10 +7,10 @@ namespace {
 
 using Subtree = std::span<const NodeId>;
 
-std::vector<Subtree> branches_of(Subtree tree) {
+std::vector<Subtree> branches_of(Subtree tree, size_t fanout) {
   std::vector<Subtree> branches;
   Subtree rest = tree.subspan(1);
-  for (size_t left = kFanout; !rest.empty(); --left) {
+  for (size_t left = fanout; !rest.empty(); --left) {
     const size_t size = (rest.size() + left - 1) / left;
     branches.push_back(rest.first(size));
     rest = rest.subspan(size);
@@ -20,14 +20,14 @@ std::vector<Subtree> branches_of(Subtree tree) {
 
 }  // namespace
 
-Place place_among(std::span<const NodeId> nodes, NodeId self, const Roster& roster) {
+Place place_among(std::span<const NodeId> nodes, NodeId self, const Roster& roster, size_t fanout) {
   Place place{.self = self};
   while (nodes.front() != self) {
     place.parent = roster.host(nodes.front()).address;
-    const std::vector<Subtree> branches = branches_of(nodes);
+    const std::vector<Subtree> branches = branches_of(nodes, fanout);
     nodes = *std::ranges::find_if(branches, [&](Subtree branch) { return self <= branch.back(); });
   }
-  for (const Subtree branch : branches_of(nodes)) {
+  for (const Subtree branch : branches_of(nodes, fanout)) {
     place.children.push_back(roster.host(branch.front()).address);
   }
   return place;

@@ -21,7 +21,8 @@ struct Place {
 
 // Each subtree is a stretch of `nodes` with its root first, so a result is in their order.
 // `nodes` must be sorted, and hold `self`.
-[[nodiscard]] Place place_among(std::span<const NodeId> nodes, NodeId self, const Roster& roster);
+[[nodiscard]] Place place_among(std::span<const NodeId> nodes, NodeId self, const Roster& roster,
+                                size_t fanout = kFanout);
 // The nodes of a set's members, sorted.
 [[nodiscard]] std::vector<NodeId> nodes_of(const Set& set, const Directory& directory);
 

@@ -42,8 +42,23 @@ def test_a_failed_system_is_reported_and_the_rest_is_measured(tmp_path, tmp_path
                                 "--systems", "pset,etcd", "--etcd", etcd))
     assert status == 1 and "FAILED: etcd: server 2 exited with 1: no room" in text, text
     assert rounds_by_case(report) == {
-        "publish": 2, "latest": 2, "latest-all": 2, "crash": 2, "silence": 1}, text
+        "publish": 2, "latest": 2, "latest-all": 2, "crash": 2, "crash-wait": 2,
+        "silence": 1}, text
     assert list(tmp_path.iterdir()) == [report]
+
+
+def test_losses_under_reads_are_timed_beside_a_baseline_and_the_floor(tmp_path):
+    report = tmp_path / "report.json"
+    status, text = finish(start(
+        *SMALL, "--dir", tmp_path, "--json", report, "--systems", "pset,baseline,floor",
+        "--baseline", BIN, "--cases", "crash,node,coordinator", "--os-process-each",
+        "--reads-per-s", "200"))
+    assert status == 0, text
+    read = {(row["case"], row["system"]): row["reads_per_s"] > 0
+            for row in json.loads(report.read_text())["figures"]}
+    assert read == {("crash", "floor"): False} | {
+        (case, system): True
+        for case in ("crash", "node", "coordinator") for system in ("pset", "baseline")}
 
 
 def test_machines_results_merge_only_if_whole_and_alike(tmp_path):
@@ -73,6 +88,8 @@ def test_machines_with_different_options_refuse_to_run(tmp_path):
 @pytest.mark.parametrize("arguments, cause", [
     (["--nodes", "4"], "from 5 to"),
     (["--systems", "consul"], "not one of pset"),
+    (["--systems", "baseline"], "need each other"),
+    (["--nodes", "10", "--cases", "node"], "no majority"),
     (["--index", "1"], "not among 1"),
     (["--dir", "/nonexistent"], "not a directory"),
     (["--systems", "etcd", "--etcd", "/nonexistent"], "no program /nonexistent"),
