@@ -19,6 +19,22 @@ bool Tally::merge(const Tally& other) {
   return news;
 }
 
+Tally::Encoded Tally::encoded() const {
+  Encoded encoded{*this};
+  encoded.yes ^= alive;
+  encoded.standing ^= yes;
+  encoded.readable ^= yes;
+  return encoded;
+}
+
+Tally Tally::decoded(Encoded encoded) {
+  Tally& tally = encoded;
+  tally.yes ^= tally.alive;
+  tally.standing ^= tally.yes;
+  tally.readable ^= tally.yes;
+  return std::move(tally);
+}
+
 bool is_majority(const Bitmap& some, const Bitmap& voters) {
   return (some & voters).count() >= majority_of(voters.count());
 }

@@ -22,6 +22,11 @@ struct Tally {
   Bitmap named;                         // by those words, as having answered the operator
   Bitmap ailing;  // answer, but are stuck behind the log, or wait to be admitted
 
+  // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
+  struct Encoded;
+  [[nodiscard]] Encoded encoded() const;
+  [[nodiscard]] static Tally decoded(Encoded encoded);
+
   // Whether `other` held any news.
   bool merge(const Tally& other);
   [[nodiscard]] Turnout turnout() const {
@@ -30,6 +35,7 @@ struct Tally {
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing)
 };
+struct Tally::Encoded : Tally {};
 
 [[nodiscard]] constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }
 [[nodiscard]] bool is_majority(const Bitmap& some, const Bitmap& voters);

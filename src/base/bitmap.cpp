@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 namespace pset {
@@ -88,12 +89,70 @@ Bitmap Bitmap::operator-(const Bitmap& other) const {
   return rest;
 }
 
-// Logs of formats 1 and 2 hold bitmaps that begin with zero bytes.
-bool Bitmap::operator==(const Bitmap& other) const {
-  if (empty() || other.empty()) return empty() == other.empty();
-  const size_t own = bytes_.find_first_not_of('\0');
-  const size_t others = other.bytes_.find_first_not_of('\0');
-  return end() == other.end() && bytes_.compare(own, std::string::npos, other.bytes_, others) == 0;
+Bitmap& Bitmap::operator^=(const Bitmap& other) {
+  if (other.empty()) return *this;
+  cover(other.first_, other.end());
+  combine(other, [](auto left, auto right) { return left ^ right; });
+  trim();
+  return *this;
+}
+
+bool Bitmap::Encoded::valid() const {
+  if (!runs.empty()) {
+    return !bytes && runs.size() % 2 == 0 &&
+           std::accumulate(runs.begin(), runs.end(), uint64_t{0}) <= kMaxNodes;
+  }
+  return !bytes || bytes->empty() ||
+         (first.value_or(0) + bytes->size() <= kMaxNodes / 8 && bytes->back() != 0);
+}
+
+// A run's two numbers take about three bytes.
+Bitmap::Encoded Bitmap::encoded() const {
+  if (empty()) return {};
+  auto few = bytes_.size() > sizeof(uint64_t) ? runs(bytes_.size() / 2) : std::nullopt;
+  return few ? Encoded{.runs = std::move(*few)} : Encoded{bytes_, first_};
+}
+
+Bitmap Bitmap::decoded(Encoded encoded) {
+  Bitmap bitmap;
+  if (encoded.bytes) {
+    bitmap.bytes_ = std::move(*encoded.bytes);
+    bitmap.first_ = encoded.first.value_or(0);
+  } else if (const std::vector<uint32_t>& runs = encoded.runs; !runs.empty()) {
+    bitmap.cover(runs.front() / 8, (std::accumulate(runs.begin(), runs.end(), 0U) + 7) / 8);
+    for (uint32_t run = 0, seat = 0; run < runs.size(); run += 2) {
+      const uint32_t from = seat + runs[run];
+      seat = from + runs[run + 1];
+      bitmap.set_range(from, seat);
+    }
+  }
+  bitmap.trim();  // logs of formats 1 and 2 hold bitmaps that begin with zero bytes
+  return bitmap;
+}
+
+std::optional<std::vector<uint32_t>> Bitmap::runs(size_t most) const {
+  static_assert(std::endian::native == std::endian::little);
+  std::vector<uint32_t> lengths;
+  uint32_t last_edge = 0;
+  uint64_t carry = 0;
+  for (size_t position = 0; position <= bytes_.size(); position += 8) {
+    uint64_t word = 0;
+    std::memcpy(&word, bytes_.data() + position, std::min<size_t>(8, bytes_.size() - position));
+    for (uint64_t edges = word ^ (word << 1 | carry); edges != 0; edges &= edges - 1) {
+      if (lengths.size() == most) return std::nullopt;
+      const uint32_t edge = (first_ + position) * 8 + std::countr_zero(edges);
+      lengths.push_back(edge - std::exchange(last_edge, edge));
+    }
+    carry = word >> 63;
+  }
+  return lengths;
+}
+
+// The bytes must cover it.
+void Bitmap::set_range(uint32_t from, uint32_t to) {
+  for (; from < to && from % 8 != 0; ++from) bytes_[from / 8 - first_] |= bit_of(NodeId(from));
+  for (; from < to && to % 8 != 0; --to) bytes_[to / 8 - first_] |= bit_of(NodeId(to - 1));
+  if (from < to) std::fill_n(&bytes_[from / 8 - first_], (to - from) / 8, static_cast<char>(0xff));
 }
 
 void Bitmap::cover(uint32_t from, uint32_t to) {

@@ -1,10 +1,12 @@
 // A set of seats, one bit each. Merging two is an OR, so hearing a reply twice does no harm.
 // Only the bytes from the first seat to the last are kept, so a daemon's own bit, or a rack's,
-// costs the same in a job of any size.
+// costs the same in a job of any size. Seats that lie far apart are written as runs.
 #pragma once
 
 #include <bit>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/codec.hpp"
 #include "base/ids.hpp"
@@ -13,6 +15,16 @@ namespace pset {
 
 class Bitmap {
  public:
+  // Either the bytes, or the runs.
+  struct Encoded {
+    std::optional<std::string> bytes;  // never end in a zero byte
+    std::optional<uint32_t> first;     // so many zero bytes come before them
+    std::vector<uint32_t> runs;        // so many seats are out, so many in, and so on
+
+    [[nodiscard]] bool valid() const;
+    PSET_FIELDS(bytes, first, runs)
+  };
+
   void set(NodeId node);
   void clear(NodeId node);
   [[nodiscard]] bool test(NodeId node) const {
@@ -26,7 +38,8 @@ class Bitmap {
   bool merge(const Bitmap& other);
   [[nodiscard]] Bitmap operator&(const Bitmap& other) const;
   [[nodiscard]] Bitmap operator-(const Bitmap& other) const;
-  bool operator==(const Bitmap& other) const;
+  Bitmap& operator^=(const Bitmap& other);
+  bool operator==(const Bitmap& other) const = default;
 
   // Calls `visit(NodeId)` in rising order.
   template <class Visit>
@@ -38,19 +51,20 @@ class Bitmap {
     }
   }
 
-  [[nodiscard]] bool valid() const {
-    return first_ + bytes_.size() <= kMaxNodes / 8 && (bytes_.empty() || bytes_.back() != 0);
-  }
-  PSET_FIELDS(bytes_, first_)
+  [[nodiscard]] Encoded encoded() const;
+  [[nodiscard]] static Bitmap decoded(Encoded encoded);
 
  private:
   template <class Combine>
   void combine(const Bitmap& other, Combine combine);
   [[nodiscard]] uint32_t end() const { return first_ + bytes_.size(); }
+  // Nothing if there would be more than `most` numbers.
+  [[nodiscard]] std::optional<std::vector<uint32_t>> runs(size_t most) const;
+  void set_range(uint32_t from, uint32_t to);
   void cover(uint32_t from, uint32_t to);
   void trim();
 
-  std::string bytes_;   // never ends in a zero byte
+  std::string bytes_;   // never begins or ends with a zero byte
   uint32_t first_ = 0;  // so many zero bytes come before them
 };
 

@@ -10,11 +10,18 @@
 // A list that may have thousands of rows can be a class that declares a `Row` and a `Table`. A
 // short one is written as a vector of rows, and a long one as one element that has the table as
 // field 15.
+//
+// A deque is a repeated field, and a map one of keys with their values, in the map's own order.
+//
+// A class that is held in one form and written in another declares that as `Encoded`, with
+// `Encoded encoded() const` and `static T decoded(Encoded)`.
 #pragma once
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
@@ -23,6 +30,7 @@
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <unordered_map>
 #include <variant>
 #include <vector>
 
@@ -60,6 +68,20 @@ concept Tabular = requires {
   typename T::Row;
   typename T::Table;
 };
+
+template <class T>
+concept Mapping = kIs<T, std::map> || kIs<T, std::unordered_map>;
+
+// One element of a map.
+template <class Key, class Value>
+struct Pair {
+  Key key;
+  Value value;
+  PSET_FIELDS(key, value)
+};
+
+template <class T>
+concept Recoded = !std::is_same_v<T, typename T::Encoded>;
 
 constexpr uint32_t kTableField = 15;
 
@@ -151,6 +173,13 @@ void write_field(Writer& out, uint32_t number, const T& value) {
     } else {
       for (const auto& element : value) write_field(out, number, element);
     }
+  } else if constexpr (kIs<T, std::deque>) {
+    for (const auto& element : value) write_field(out, number, element);
+  } else if constexpr (Mapping<T>) {
+    for (const auto& [key, mapped] : value) {
+      write_field(out, number,
+                  Pair<const typename T::key_type&, const typename T::mapped_type&>{key, mapped});
+    }
   } else if constexpr (Tabular<T>) {
     if (value.size() < T::Table::kFewestRows) return write_field(out, number, value.rows());
     Writer nested{out.bytes, protozero::pbf_writer(out.fields, number)};
@@ -200,6 +229,12 @@ void read_field(protozero::pbf_reader& in, T& value) {
     in.skip();
   } else if constexpr (kIs<T, std::optional>) {
     read_field(in, value.emplace());
+  } else if constexpr (kIs<T, std::deque>) {
+    read_field(in, value.emplace_back());
+  } else if constexpr (Mapping<T>) {
+    Pair<typename T::key_type, typename T::mapped_type> pair{};
+    read_field(in, pair);
+    value.insert_or_assign(std::move(pair.key), std::move(pair.value));
   } else if constexpr (kIs<T, std::shared_ptr>) {
     auto fresh = std::make_shared<std::remove_const_t<typename T::element_type>>();
     read_field(in, *fresh);
@@ -226,6 +261,8 @@ void write_body(Writer& out, const T& value) {
   if constexpr (kIs<T, std::variant>) {
     std::visit([&](const auto& alternative) { write_field(out, value.index() + 1, alternative); },
                value);
+  } else if constexpr (Recoded<T>) {
+    write_body(out, value.encoded());
   } else if constexpr (!std::is_empty_v<T>) {
     uint32_t number = 0;
     std::apply([&](const auto&... member) { (write_field(out, ++number, member), ...); },
@@ -246,6 +283,10 @@ void read_body(protozero::pbf_reader in, T& value) {
   if constexpr (kIs<T, std::variant>) {
     require(in.next() &&
             read_alternative(in, value, std::make_index_sequence<std::variant_size_v<T>>()));
+  } else if constexpr (Recoded<T>) {
+    typename T::Encoded encoded{};
+    read_body(in, encoded);
+    value = T::decoded(std::move(encoded));
   } else if constexpr (!std::is_empty_v<T>) {
     while (in.next()) {
       const uint32_t wanted = in.tag();

@@ -14,7 +14,13 @@ using Seats = std::set<uint32_t>;
 Seats draw_seats() {
   const uint32_t limit = *rc::gen::element(8U, 70U, 300U, kMaxNodes);
   const auto seats = *rc::gen::container<std::vector<uint32_t>>(rc::gen::inRange(0U, limit));
-  return {seats.begin(), seats.end()};
+  // Racks, and not only lone seats.
+  const uint32_t length = *rc::gen::element(1U, 1U, 13U, 200U);
+  Seats drawn;
+  for (const uint32_t first : seats) {
+    for (uint32_t seat = first; seat < std::min(first + length, limit); ++seat) drawn.insert(seat);
+  }
+  return drawn;
 }
 
 Bitmap bitmap_of(const Seats& seats) {
@@ -48,10 +54,24 @@ RC_GTEST_PROP(Bitmap, CombinesLikeASet, ()) {
   check(merged, either);
   check(bitmap_of(left) & bitmap_of(right), both);
   check(bitmap_of(left) - bitmap_of(right), only_left);
+  Bitmap differing = bitmap_of(left);
+  differing ^= bitmap_of(right);
+  RC_ASSERT(differing == merged - bitmap_of(both));
 }
 
 TEST(Bitmap, OfOneSeatIsSmallInAJobOfAnySize) {
-  EXPECT_LE(encode(bitmap_of({kMaxNodes - 1})).size(), 6U);
+  EXPECT_LE(encode(bitmap_of({kMaxNodes - 1})).size(), 7U);
+}
+
+TEST(Bitmap, OfSeatsFarApartIsSmallToo) {
+  EXPECT_LE(encode(bitmap_of({0, 5000, kMaxNodes - 1})).size(), 12U);
+}
+
+TEST(Bitmap, IsRefusedIfItsRunsPassTheLastSeat) {
+  EXPECT_TRUE(decode<Bitmap>(encode(Bitmap::Encoded{.runs = {kMaxNodes - 1, 1}})));
+  EXPECT_FALSE(decode<Bitmap>(encode(Bitmap::Encoded{.runs = {kMaxNodes - 1, 2}})));
+  EXPECT_FALSE(decode<Bitmap>(encode(Bitmap::Encoded{.runs = {UINT32_MAX, 2}})));
+  EXPECT_FALSE(decode<Bitmap>(encode(Bitmap::Encoded{.runs = {1}})));
 }
 
 TEST(Bitmap, IsReadAsReleasedLogsHoldIt) {

@@ -32,6 +32,20 @@ Sample sample() {
           {{5, 2, -1}}, Bitmap{}, Nothing{}};
 }
 
+struct Tables {
+  std::map<std::string, Runs> ordered;
+  std::unordered_map<NodeId, uint32_t> unordered;
+  std::deque<pset::Run> queue;
+  bool operator==(const Tables&) const = default;
+  PSET_FIELDS(ordered, unordered, queue)
+};
+
+TEST(Codec, KeepsMapsAndDeques) {
+  const Tables tables{
+      {{"", {}}, {"a", {{1, 2, 3}}}}, {{NodeId(0), 0}, {NodeId(4), 9}}, {{5, 1, 1}}};
+  EXPECT_EQ(decode<Tables>(encode(tables)).value(), tables);
+}
+
 TEST(Codec, KeepsEveryKindOfMember) {
   const auto copy = decode<Sample>(encode(sample()));
   ASSERT_TRUE(copy);
