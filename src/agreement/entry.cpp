@@ -17,6 +17,10 @@ Result<> Settings::check() const {
   if (!within(burst_quiet, 0s) || !within(burst_limit, burst_quiet)) {
     return fail(PSET_BAD_ARGUMENT, "a burst's quiet time must be from 0 to its limit, at most 24h");
   }
+  if (retire_after < 1s || retire_after > 24h * 365) {
+    return fail(PSET_BAD_ARGUMENT,
+                "the time before a dead node is retired must be from 1s to 8760h");
+  }
   if (fanout < 2 || fanout > 64) return fail(PSET_BAD_ARGUMENT, "the fan-out must be from 2 to 64");
   return {};
 }

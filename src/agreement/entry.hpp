@@ -20,6 +20,7 @@ struct Settings {
   Duration burst_quiet = std::chrono::milliseconds(300);  // 0 publishes each death at once
   Duration burst_limit = std::chrono::seconds(3);
   uint32_t fanout = 16;
+  Duration retire_after = std::chrono::minutes(10);  // a silent node's seat may then expire
 
   // Names the first setting that is out of range.
   [[nodiscard]] Result<> check() const;
@@ -29,7 +30,8 @@ struct Settings {
   [[nodiscard]] Duration ride_through() const { return node_timeout / 2; }
   // A beat or its reply that is this late is reason to probe.
   [[nodiscard]] Duration doubt_delay() const { return beat_interval() / 4; }
-  PSET_FIELDS(node_timeout, process_timeout, election_timeout, burst_quiet, burst_limit, fanout)
+  PSET_FIELDS(node_timeout, process_timeout, election_timeout, burst_quiet, burst_limit, fanout,
+              retire_after)
 };
 
 struct Host {
@@ -60,7 +62,8 @@ struct RosterChange {
   std::vector<Admission> admitted;
   Bitmap absent;    // become absent
   Bitmap returned;  // are no longer absent, and have not restarted
-  PSET_FIELDS(added, retired, admitted, absent, returned)
+  Bitmap expired;   // are retired by the job itself
+  PSET_FIELDS(added, retired, admitted, absent, returned, expired)
 };
 
 struct Genesis {

@@ -22,15 +22,15 @@ void Membership::appended(Index index, const RosterChange& change) {
 
 void Membership::committed_through(Index index) {
   if (!pending_ || index < pending_index_) return;
-  if (self() && !pending_->voters().test(*seat_)) retired_at_ = pending_index_;
+  if (seat_ && !retired() && pending_->is_retired(*seat_)) retired_at_ = pending_index_;
   committed_ = std::move(*pending_);
   committed_index_ = pending_index_;
   pending_.reset();
   refresh();
   if (!seat_) return;
   const bool mine = committed_.incarnation(*seat_) == incarnation_;
-  replaced_ = admitted_ && !mine;
-  admitted_ = admitted_ || mine;
+  replaced_ = admitted() && !mine;
+  if (mine) admitted_to_ = seat_;
 }
 
 void Membership::cut_from(Index index) {

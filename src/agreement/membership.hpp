@@ -29,14 +29,16 @@ class Membership {
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   // This daemon's seat in the audience.
   [[nodiscard]] std::optional<NodeId> self() const;
-  [[nodiscard]] bool retired() const { return seat_ && !self(); }
+  [[nodiscard]] bool retired() const { return seat_ && !self() && !expired(); }
+  // The job has given up its seat, so it may join again.
+  [[nodiscard]] bool expired() const { return seat_ && committed_.expired().test(*seat_); }
   // Of the committed entry that retired it.
   [[nodiscard]] Index retired_at() const { return retired_at_; }
   // The entry that makes this daemon's seat is not yet known to be committed.
   [[nodiscard]] bool seat_is_new() const { return seat_ && seat_->value >= committed_.seats(); }
   [[nodiscard]] bool good_standing() const;
-  // This incarnation is, or was, in the committed roster.
-  [[nodiscard]] bool admitted() const { return admitted_; }
+  // This incarnation is, or was, in the committed roster, in the newest seat at its address.
+  [[nodiscard]] bool admitted() const { return seat_ && admitted_to_ == seat_; }
   // A later incarnation of this seat has been admitted.
   [[nodiscard]] bool replaced() const { return replaced_; }
 
@@ -57,7 +59,7 @@ class Membership {
   Bitmap audience_;
   std::optional<NodeId> seat_;
   Index retired_at_;
-  bool admitted_ = false;
+  std::optional<NodeId> admitted_to_;
   bool replaced_ = false;
 };
 

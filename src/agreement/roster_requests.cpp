@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agreement/quorum.hpp"
+#include "base/lists.hpp"
 
 namespace pset {
 namespace {
@@ -18,7 +19,8 @@ bool is_moot(const Roster& roster, const AdmitRequest& request) {
 
 bool is_moot(const Roster& roster, const JoinRequest& request) {
   const auto seat = roster.seat_at(request.seat.host.address);
-  return seat && (roster.voters().test(*seat) || seat->value >= request.seats_known);
+  return seat && (roster.voters().test(*seat) || seat->value >= request.seats_known ||
+                  (request.expired && !roster.expired().test(*seat)));
 }
 
 std::vector<Admission> plan_admissions(const Roster& roster, const RosterRequests& requests) {
@@ -47,9 +49,11 @@ std::vector<NodeId> plan_retirements(const Roster& roster, const RosterRequests&
   std::vector<NodeId> retired;
   Bitmap voters = roster.voters();
   for (const NodeId node : requests.retire) {
-    if (!voters.test(node)) continue;
-    voters.clear(node);
-    retired.push_back(node);
+    const NodeId newest = roster.seat_at(roster.host(node).address).value_or(node);
+    for (const NodeId seat : {node, newest}) {
+      voters.clear(seat);
+      add_once(retired, seat);
+    }
   }
   if (!is_majority(standing, voters)) retired.clear();
   return retired;
@@ -71,6 +75,18 @@ std::vector<NewSeat> plan_joins(const Roster& roster, const RosterRequests& requ
   return added;
 }
 
+// Operators come first. Expiries come before joins, for which they make room.
+std::optional<RosterChange> plan_resize(const Roster& roster, const RosterRequests& requests,
+                                        const Hearing& hearing) {
+  RosterChange change{.retired = plan_retirements(roster, requests, hearing.standing)};
+  if (!change.retired.empty()) return change;
+  if (is_majority(hearing.standing, roster.voters())) change.expired = hearing.expiring;
+  if (!change.expired.empty()) return change;
+  change.added = plan_joins(roster, requests, hearing.standing);
+  if (!change.added.empty()) return change;
+  return std::nullopt;
+}
+
 }  // namespace
 
 void RosterRequests::merge(const RosterRequests& other) {
@@ -88,9 +104,8 @@ void RosterQueue::drop_settled(Time now, const Roster& roster) {
   const auto moot = [&](const auto& request) { return is_moot(roster, request); };
   std::erase_if(waiting_.admit, moot);
   std::erase_if(waiting_.join, moot);
-  std::erase_if(waiting_.retire, [&](NodeId node) {
-    return now >= retirements_lapse_ || !roster.voters().test(node);
-  });
+  std::erase_if(waiting_.retire,
+                [&](NodeId node) { return now >= retirements_lapse_ || roster.is_retired(node); });
 }
 
 Bitmap RosterQueue::applicants(const Roster& roster) const {
@@ -110,13 +125,12 @@ std::shared_ptr<const RosterChange> RosterQueue::plan(const Roster& roster,
                       .returned = roster.absent() & hearing.standing};
   const bool mending =
       !change.admitted.empty() || !change.absent.empty() || !change.returned.empty();
-  const bool asked = !waiting_.retire.empty() || !waiting_.join.empty();
+  const bool asked =
+      !waiting_.retire.empty() || !hearing.expiring.empty() || !waiting_.join.empty();
   if (asked && (!mending || resizing_is_next_)) {
-    RosterChange resize{.retired = plan_retirements(roster, waiting_, hearing.standing)};
-    if (resize.retired.empty()) resize.added = plan_joins(roster, waiting_, hearing.standing);
-    if (!resize.retired.empty() || !resize.added.empty()) {
+    if (auto resize = plan_resize(roster, waiting_, hearing)) {
       resizing_is_next_ = false;
-      return std::make_shared<const RosterChange>(std::move(resize));
+      return std::make_shared<const RosterChange>(std::move(*resize));
     }
   }
   resizing_is_next_ = mending && asked;

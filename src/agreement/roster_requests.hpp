@@ -17,7 +17,8 @@ struct AdmitRequest {
 struct JoinRequest {
   NewSeat seat;
   uint32_t seats_known = 0;  // so that a delayed request can't bring back a retired daemon
-  PSET_FIELDS(seat, seats_known)
+  bool expired = false;      // it takes its last seat to have expired, and not to be retired
+  PSET_FIELDS(seat, seats_known, expired)
 };
 
 struct RosterRequests {
@@ -35,6 +36,7 @@ struct Hearing {
   const Bitmap& standing;  // heard in good standing
   const Bitmap& missing;   // have given no vote for the node timeout
   const Bitmap& gone;      // for much longer
+  Bitmap expiring = {};    // see Expiry::due()
 };
 
 // The coordinator's side. Each request is sent once, so it waits here until it is done or moot.
@@ -48,7 +50,8 @@ class RosterQueue {
   [[nodiscard]] Bitmap applicants(const Roster& roster) const;
 
   // Null if nothing is to change. Joins and retirements that would leave those in good standing
-  // short of a majority go on waiting.
+  // short of a majority go on waiting. To retire an expired seat is to retire the one in which its
+  // daemon has joined again, too.
   [[nodiscard]] std::shared_ptr<const RosterChange> plan(const Roster& roster,
                                                          const Hearing& hearing);
 

@@ -146,7 +146,10 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
 
 std::optional<NodeId> Replay::coordinator() const {
   if (term_ == Term()) return std::nullopt;
-  return NodeId(term_.value % kMaxNodes);
+  // Logs of formats 1 to 3 had room in a term for only so many seats.
+  constexpr uint32_t kFormerMaxNodes = 1U << 16;
+  const NodeId seat(term_.value % kMaxNodes);
+  return seat.value < roster_.seats() ? seat : NodeId(seat.value % kFormerMaxNodes);
 }
 
 void Replay::require_name(const std::string& name) const {
@@ -251,13 +254,18 @@ std::vector<Event> Replay::apply_to_roster(const Entry& entry) {
   if (!entry.roster) return events;
   Bitmap restarted;
   for (const Admission& admission : entry.roster->admitted) restarted.set(admission.node);
+  Bitmap retired;
+  for (const NodeId node : entry.roster->retired) {
+    if (!before.is_retired(node)) retired.set(node);
+  }
   const auto note = [&](const Bitmap& nodes, const char* what, const char* by) {
     if (nodes.empty()) return;
     events.push_back(
         {.kind = EventKind::kRoster, .why = name_nodes(nodes) + what, .by = by, .nodes = nodes});
   };
   note(roster_.voters() - before.voters(), " joined", kCoordinator);
-  note(before.voters() - roster_.voters(), " retired", kOperator);
+  note(retired, " retired", kOperator);
+  note(entry.roster->expired, " retired after a long silence, and may join again", kCoordinator);
   note(restarted, " admitted after a new start", kCoordinator);
   note(entry.roster->absent, " marked absent", kCoordinator);
   note(entry.roster->returned, " no longer absent", kCoordinator);

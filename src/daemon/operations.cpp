@@ -158,8 +158,8 @@ Result<> Operations::check(const Action& action) const {
 std::optional<Result<>> Operations::outcome(const Action& action, const Effects& effects) const {
   if (const auto* request = std::get_if<Request>(&action))
     return find_outcome(request->id, effects);
-  const auto seated = [&](NodeId node) { return node_.roster().voters().test(node); };
-  if (std::ranges::any_of(std::get<admin::Retire>(action).nodes, seated)) return std::nullopt;
+  const auto retired = [&](NodeId node) { return node_.roster().is_retired(node); };
+  if (!std::ranges::all_of(std::get<admin::Retire>(action).nodes, retired)) return std::nullopt;
   return Result<>();
 }
 

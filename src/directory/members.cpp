@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/hash.hpp"
+#include "directory/id_table.hpp"
 
 namespace pset {
 namespace {
@@ -44,12 +45,11 @@ uint32_t scan(const RunTree& tree, Slot slot) {
   return found;
 }
 
-std::vector<uint32_t> ranks_by_id(const RunTree& tree) {
-  std::vector<uint32_t> ranks(tree.size() + 1, kNoRank);
+// Each rank plus one, so that an id that is not there gives kNoRank.
+IdTable<uint32_t> ranks_by_id(const RunTree& tree) {
+  IdTable<uint32_t> ranks;
   tree.for_each_slot([&](uint32_t rank, Slot slot) {
-    if (slot > kMaxProcesses) return;
-    if (slot >= ranks.size()) ranks.resize(slot + slot / 4 + 1, kNoRank);
-    ranks[slot] = rank;
+    if (slot <= kMaxProcessId) ranks[ProcessId(slot)] = rank + 1;
   });
   return ranks;
 }
@@ -67,14 +67,14 @@ class RankIndex {
 
   [[nodiscard]] uint32_t look_up(Slot slot) const {
     std::call_once(built_, [this] { ranks_ = ranks_by_id(list_); });
-    return slot < ranks_.size() ? ranks_[slot] : kNoRank;
+    return ranks_.get(ProcessId(slot)) - 1;
   }
 
  private:
   RunTree list_;
   mutable std::atomic<uint32_t> scans_ = 0;
   mutable std::once_flag built_;
-  mutable std::vector<uint32_t> ranks_;
+  mutable IdTable<uint32_t> ranks_;
 };
 
 bool keeps_ranks(std::span<const Splice> splices, size_t most_replaced) {
@@ -135,7 +135,7 @@ ProcessId Members::at(uint32_t rank) const {
 
 std::optional<uint32_t> Members::rank_of(ProcessId process) const {
   if (!storage_ || is_vacant(process.value)) return std::nullopt;
-  const bool indexed = process.value <= kMaxProcesses && storage_->index && storage_->index->pays();
+  const bool indexed = process.value <= kMaxProcessId && storage_->index && storage_->index->pays();
   const uint32_t rank = indexed ? storage_->look_up(process.value) : scan(tree(), process.value);
   return rank == kNoRank ? std::nullopt : std::optional(rank);
 }

@@ -1,12 +1,13 @@
-// Every process that the job has had, in 4 bytes each and 20 for each group of neighbours.
+// Every process that the job has had. A cohort is stored and applied as one, so the table takes
+// about two bytes for each process if a node's ranks are neighbours, and up to 25 if not.
 #pragma once
 
-#include <deque>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "directory/change.hpp"
-#include "directory/id_table.hpp"
+#include "directory/run_table.hpp"
 
 namespace pset {
 
@@ -27,15 +28,13 @@ class ProcessTable {
 
   // Nothing if the id has not attached.
   [[nodiscard]] std::optional<ProcessRecord> find(ProcessId id) const;
-  [[nodiscard]] bool is_live(ProcessId id) const { return row(id).live(); }
-  [[nodiscard]] bool is_spare(ProcessId id) const { return row(id).state == State::kSpare; }
+  [[nodiscard]] bool is_live(ProcessId id) const { return has(states(id).live(), id); }
+  [[nodiscard]] bool is_spare(ProcessId id) const { return has(states(id).spare, id); }
   // It has neither attached nor been given up on.
-  [[nodiscard]] bool is_unused(ProcessId id) const { return row(id).state == State::kUnused; }
+  [[nodiscard]] bool is_unused(ProcessId id) const { return !has(states(id).used(), id); }
   // Why it is out of the job, if it is.
   [[nodiscard]] std::optional<Cause> departure(ProcessId id) const {
-    const Row found = row(id);
-    return found.state == State::kUnused || found.live() ? std::nullopt
-                                                         : std::optional(found.cause);
+    return has(states(id).gone, id) ? std::optional(records_.causes.get(id)) : std::nullopt;
   }
   // No id above this one has been used.
   [[nodiscard]] ProcessId highest() const { return highest_; }
@@ -43,50 +42,72 @@ class ProcessTable {
   // In rising order.
   [[nodiscard]] std::vector<ProcessId> live_on(NodeId node) const;
   [[nodiscard]] std::vector<ProcessId> spares() const;
-  [[nodiscard]] uint32_t live_count_on(NodeId node) const;
+  // All that have ever attached. A cohort's `spare` means nothing here.
+  void for_each_cohort(const std::function<void(const Cohort&)>& visit) const;
+  [[nodiscard]] uint32_t live_count_on(NodeId node) const { return tenants_.get(node).live; }
   [[nodiscard]] uint32_t live_count() const { return live_count_; }
   [[nodiscard]] uint32_t spare_count() const { return spare_count_; }
 
  private:
-  static constexpr uint32_t kNoGroup = UINT32_MAX;
+  // A bit for each id of a word.
+  struct States {
+    uint64_t attached = 0;
+    uint64_t gone = 0;  // or given up on, without ever attaching
+    uint64_t spare = 0;
 
-  enum class State : uint8_t { kUnused, kSpare, kWorker, kDeparted, kNeverCame };
-  struct Row {
-    State state : 3 = State::kUnused;
-    uint32_t group : 22 = 0;  // none if it never came
-    Cause cause : 7 = Cause::kCrashed;
-    [[nodiscard]] bool live() const { return state == State::kSpare || state == State::kWorker; }
+    [[nodiscard]] uint64_t live() const { return attached & ~gone; }
+    [[nodiscard]] uint64_t used() const { return attached | gone; }
+    bool operator==(const States&) const = default;
+    [[nodiscard]] bool valid() const { return (spare & ~live()) == 0; }
+    PSET_FIELDS(attached, gone, spare)
   };
-  // Processes of one node and one launch, whose ids are close together and all at the same distance
-  // from their ranks. They may attach in any order, and other ids may lie between them.
-  struct Group {
-    ProcessId first;
+  // What a cohort has in common.
+  struct Origin {
+    NodeId node;
     uint32_t launch = 0;
     uint32_t rank_less_id = 0;  // may wrap
-    uint32_t next = kNoGroup;   // in its node's chain
-    uint16_t node = 0;
-    uint8_t span = 0;  // of its ids
-    uint8_t live = 0;
-    // Widens it to cover `other`, if the two can be one.
-    [[nodiscard]] bool join(const Group& other);
+
+    bool operator==(const Origin&) const = default;
+    static constexpr bool kPacked = true;
+    [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
+    PSET_FIELDS(node, launch, rank_less_id)
   };
-  // A node's groups. Those with nobody left are unlinked once they outnumber its live processes.
-  struct Chain {
-    uint32_t first = kNoGroup;
+  // A node's live processes, and the words in which they are.
+  struct Tenants {
+    std::vector<WordNumber> words;  // rising
     uint32_t live = 0;
-    uint32_t dead_groups = 0;
   };
 
-  static_assert(sizeof(Row) == 4 && sizeof(Group) == 20);
+ public:
+  // All else follows from it.
+  struct Encoded {
+    IdTable<States, WordNumber> states;
+    RunTable<Origin> origins;
+    RunTable<Cause> causes;
 
-  [[nodiscard]] Row row(ProcessId id) const { return rows_.get(id); }
-  [[nodiscard]] Result<> check_free(ProcessId id) const;
-  void unlink_dead(Chain& chain);
+    [[nodiscard]] bool valid() const;
+    PSET_FIELDS(states, origins, causes)
+  };
+  [[nodiscard]] const Encoded& encoded() const { return records_; }
+  [[nodiscard]] static ProcessTable decoded(Encoded encoded);
 
-  IdTable<Row> rows_;
-  std::deque<Group> groups_;
+ private:
+  [[nodiscard]] static bool has(uint64_t bits, ProcessId id) {
+    return (bits >> place_in_word(id) & 1) != 0;
+  }
+  [[nodiscard]] const States& states(ProcessId id) const {
+    return records_.states.get(word_of(id));
+  }
+  [[nodiscard]] Result<> check_free(ProcessId first, uint32_t count) const;
+  // Calls `visit(const Origin&, uint64_t bits)` with each run of one origin among `bits`.
+  template <class Visit>
+  void for_each_origin(WordNumber word, uint64_t bits, Visit visit) const;
+  [[nodiscard]] uint64_t live_bits_on(NodeId node, WordNumber word) const;
+  void count_in(NodeId node, WordNumber word, uint32_t count);
+
+  Encoded records_;
+  IdTable<Tenants, NodeId> tenants_;
   ProcessId highest_;
-  std::vector<Chain> chains_;
   uint32_t live_count_ = 0;
   uint32_t spare_count_ = 0;
 };

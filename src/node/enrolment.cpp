@@ -28,6 +28,10 @@ bool Enrolment::is_retired() const {
 
 void Enrolment::ask_for_seat(Time now, bool in_touch) {
   const Membership& membership = log_.membership();
+  // The coordinator has dropped whatever came from the last seat.
+  if (const auto self = membership.self(); self && !membership.seat_is_new()) {
+    if (std::exchange(seat_, self).value_or(*self) != *self) upstream_.begin_spell();
+  }
   // An admission would end its absence, and a new seat would only raise the majority.
   if (log_.voteless()) return;
   if (log_.empty() || stop_at_ != kNever) return;
@@ -41,7 +45,7 @@ void Enrolment::ask_for_seat(Time now, bool in_touch) {
     if (!sponsor || is_retired()) return;
     // No wave comes here, so only the log tells of a new term.
     upstream_.follow(now, *sponsor, std::max(log_.end().term, upstream_.term()));
-    ask(now, {.join = {{{self_, incarnation}, roster.seats()}}});
+    ask(now, {.join = {{{self_, incarnation}, roster.seats(), membership.expired()}}});
   }
 }
 

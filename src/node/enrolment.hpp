@@ -29,6 +29,7 @@ class Enrolment {
   Host self_;
   bool had_past_;
   std::pair<Spell, std::string> asked_;  // the last request, encoded
+  std::optional<NodeId> seat_;           // the last that it has had
   Time stop_at_ = kNever;
 };
 

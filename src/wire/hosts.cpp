@@ -17,7 +17,7 @@ namespace {
 using Names = std::vector<std::string>;
 constexpr auto kNowhere = std::string_view::npos;
 
-auto too_many() { return fail(PSET_BAD_ARGUMENT, "there are more than {} hosts", kMaxNodes); }
+auto too_many() { return fail(PSET_BAD_ARGUMENT, "there are more than {} hosts", kMaxHosts); }
 
 std::optional<uint32_t> parse_number(std::string_view text) {
   uint32_t number = 0;
@@ -58,7 +58,7 @@ Result<Names> expand_bracket(std::string_view ranges) {
       return fail(PSET_BAD_ARGUMENT, "{:?} is not a number or a rising range such as 001-128",
                   range);
     }
-    if (numbers.size() + (*last - *first) >= kMaxNodes) return too_many();
+    if (numbers.size() + (*last - *first) >= kMaxHosts) return too_many();
     for (uint64_t number = *first; number <= *last; ++number) {
       numbers.push_back(fmt::format("{:0{}}", number, from.size()));
     }
@@ -68,7 +68,7 @@ Result<Names> expand_bracket(std::string_view ranges) {
 
 // Every head followed by every tail.
 Result<Names> combine(const Names& heads, std::string_view between, const Names& tails) {
-  if (heads.size() * tails.size() > kMaxNodes) return too_many();
+  if (heads.size() * tails.size() > kMaxHosts) return too_many();
   if (heads.back().size() + between.size() + tails.back().size() > kMaxNameBytes) {
     return fail(PSET_BAD_ARGUMENT, "a name is longer than {} bytes", kMaxNameBytes);
   }
@@ -171,7 +171,7 @@ class HostCollector {
   Result<> add(ListedHost host) {
     const auto [known, fresh] = positions_.emplace(place_of(host), hosts_.size());
     if (fresh) {
-      if (hosts_.size() == kMaxNodes) return too_many();
+      if (hosts_.size() == kMaxHosts) return too_many();
       hosts_.push_back(std::move(host));
       return {};
     }
@@ -195,7 +195,7 @@ Result<Names> expand_hosts(std::string_view list) {
   for (const std::string_view pattern : split_words(list, ", \t\r\n")) {
     Result<Names> names = expand_pattern(pattern);
     if (!names) return fail(PSET_BAD_ARGUMENT, "in {:?}: {}", pattern, names.error().message);
-    if (all.size() + names->size() > kMaxNodes) return too_many();
+    if (all.size() + names->size() > kMaxHosts) return too_many();
     std::ranges::move(*names, std::back_inserter(all));
   }
   return all;

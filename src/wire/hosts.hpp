@@ -24,7 +24,7 @@ struct ListedHost {
 using HostList = std::vector<ListedHost>;
 
 // Splits at commas and expands Slurm's brackets, keeping the order and leading zeros:
-// "a,r[1-2]n[08-09,11]". At most kMaxNodes names.
+// "a,r[1-2]n[08-09,11]". At most kMaxHosts names.
 [[nodiscard]] Result<std::vector<std::string>> expand_hosts(std::string_view list);
 
 // HOST[:PORT]. A number below 1024 is no port but MPICH's count of processes, and is dropped.

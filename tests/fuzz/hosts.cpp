@@ -7,7 +7,7 @@ using namespace pset;
 
 PSET_FUZZER(text) {
   if (const auto names = expand_hosts(text)) {
-    PSET_ASSERT(names->size() <= kMaxNodes);
+    PSET_ASSERT(names->size() <= kMaxHosts);
     for (const std::string& name : *names) PSET_ASSERT(name.size() <= kMaxNameBytes);
   }
   for (const ListedHost& host : parse_hosts_file(text, "hosts").value_or(HostList())) {

@@ -24,6 +24,34 @@ auto plan(const Roster& roster, const RosterRequests& requests, const Bitmap& st
   return plan_change(roster, requests, {standing, {}, {}});
 }
 
+TEST(Tally, IsSentWithoutRepeatingItself) {
+  Tally tally{seats({1, 2, 900}), seats({1, 2}), seats({2, 5}), seats({1}), seats({900})};
+  const Tally copy = decode<Tally>(encode(tally)).value();
+  EXPECT_EQ(std::tie(copy.alive, copy.yes, copy.standing, copy.readable, copy.no),
+            std::tie(tally.alive, tally.yes, tally.standing, tally.readable, tally.no));
+
+  Bitmap scattered;
+  for (NodeId seat; seat.value < 10000; seat.value += 3) scattered.set(seat);
+  EXPECT_LT(encode(Tally{scattered, scattered, scattered, scattered}).size(), 1300U);
+}
+
+TEST(Roster, IsTheSameOnceDecoded) {
+  const Roster roster = roster_of(30)
+                            .changed({.added = {new_seat(30), new_seat(31), new_seat(32)}})
+                            .changed({.admitted = {{NodeId(1), Incarnation(9)}}})
+                            .changed({.retired = {NodeId(2)}, .absent = seats({3})})
+                            .changed({.expired = seats({4})});
+  const Roster copy = decode<Roster>(encode(roster)).value();
+  EXPECT_EQ(copy.voters(), first_seats(33) - seats({2, 4}));
+  EXPECT_EQ(copy.absent(), seats({3}));
+  EXPECT_EQ(copy.expired(), seats({4}));
+  EXPECT_EQ(copy.surplus(), 1U);
+  EXPECT_EQ(copy.seat_at(address_of(31)), NodeId(31));
+  EXPECT_EQ(copy.digest(), roster.digest());
+  EXPECT_NE(copy.digest(), roster.changed({.admitted = {{NodeId(5), Incarnation(9)}}}).digest());
+  EXPECT_FALSE(decode<Roster>(encode(Roster::Encoded{.voters = seats({0})})));
+}
+
 RC_GTEST_PROP(Quorum, AgreesWithCountingOneByOne, ()) {
   const auto size = *rc::gen::inRange(1U, 200U);
   const auto silent_percent = *rc::gen::element(0, 10, 50);

@@ -70,6 +70,15 @@ void compare(const ProcessTable& table, const Twin& twin) {
     RC_ASSERT(table.live_count_on(node) == live[node.value].size());
     all += live[node.value].size();
   }
+  size_t attached = 0;
+  table.for_each_cohort([&](const Cohort& cohort) {
+    for (uint32_t member = 0; member < cohort.count; ++member, ++attached) {
+      const ProcessRecord& record = twin.records.at(cohort.process(member));
+      RC_ASSERT(record.node == cohort.node);
+      RC_ASSERT(record.label == cohort.label_of(cohort.process(member)));
+    }
+  });
+  RC_ASSERT(attached == twin.records.size());
   RC_ASSERT(table.live_count() == all);
   RC_ASSERT(table.spare_count() == spares);
 }
@@ -102,6 +111,28 @@ RC_GTEST_PROP(ProcessTable, AgreesWithARecordForEachProcess, ()) {
     }
     compare(table, twin);
   }
+  const ProcessTable copy = decode<ProcessTable>(encode(table)).value();
+  compare(copy, twin);
+  RC_ASSERT(copy.highest() == table.highest());
+}
+
+TEST(ProcessTable, TakesTheHighestIdAndNoneBeyond) {
+  ProcessTable table;
+  EXPECT_FALSE(table.attach({.first = ProcessId(kMaxProcessId), .count = 2}));
+  EXPECT_TRUE(table.attach({.first = ProcessId(kMaxProcessId), .node = NodeId(kMaxNodes - 1)}));
+  EXPECT_EQ(table.live_on(NodeId(kMaxNodes - 1)), std::vector{ProcessId(kMaxProcessId)});
+}
+
+TEST(ProcessTable, IsAsSmallWhateverTheOrderInWhichANodesRanksCame) {
+  ProcessTable whole;
+  ProcessTable shuffled;
+  ASSERT_TRUE(whole.attach({ProcessId(1), {0, 0}, NodeId(7), 128}));
+  for (uint32_t step = 0; step < 128; ++step) {
+    const uint32_t rank = step * 37 % 128;
+    ASSERT_TRUE(shuffled.attach({ProcessId(rank + 1), {0, rank}, NodeId(7)}));
+  }
+  EXPECT_EQ(encode(shuffled), encode(whole));
+  EXPECT_LT(encode(whole).size(), 200U);
 }
 
 }  // namespace

@@ -25,9 +25,9 @@ struct DiskControls {
   // every sync waits here, and the round can't end. One that comes sooner waits for the
   // announcement.
   Gate syncs;
-  std::atomic<uint32_t> coordinator;  // as the drill last found; kMaxNodes for none
+  std::atomic<uint32_t> coordinator;  // as the drill last found; kMaxHosts for none
   std::atomic<bool> any_announces;    // for a machine that may not have the coordinator
-  Node nodes[kMaxNodes];
+  Node nodes[kMaxHosts];
 };
 
 }  // namespace pset::drill

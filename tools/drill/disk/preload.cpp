@@ -33,7 +33,7 @@ thread_local int unsynced_entries =
   if (bytes == MAP_FAILED) std::abort();
   close(descriptor);
   controls = static_cast<DiskControls*>(bytes);
-  disk = &controls->nodes[std::strtoul(node, nullptr, 10) % pset::kMaxNodes];
+  disk = &controls->nodes[std::strtoul(node, nullptr, 10) % pset::kMaxHosts];
 }
 
 // Standard error is not on the node's disk, nor is shared memory, which has no name.

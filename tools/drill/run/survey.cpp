@@ -90,7 +90,7 @@ bool Survey::find_coordinator() {
   // in this round has stopped it since.
   const bool stopped = coordinator_ && !cluster_.daemon(*coordinator_).running();
   if (!disks_.syncs.is_reached() || stopped) coordinator_ = found;
-  disks_.coordinator = coordinator_.value_or(kMaxNodes);
+  disks_.coordinator = coordinator_.value_or(kMaxHosts);
   return coordinator_.has_value();
 }
 
