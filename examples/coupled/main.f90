@@ -1,5 +1,5 @@
 ! An ordinary coupled model, which knows nothing of pset and checks no MPI error. It runs under any
-! mpiexec, on 3 to 64 ranks, and always goes on from its last restart files.
+! mpiexec, on 3 to 192 ranks, and always goes on from its last restart files.
 !
 !   mpif90 -O2 grid.f90 restarts.f90 main.f90 -o coupled
 !   coupled FOLDER STEPS STEP_MS
@@ -132,7 +132,7 @@ contains
     read (numbers, *, iostat=ierr) steps, step_ms
     if (ierr /= 0 .or. command_argument_count() /= 3) call give_up('give FOLDER STEPS STEP_MS')
     if (step_ms < 0 .or. step_ms > 60000) call give_up('STEP_MS must be from 0 to 60000')
-    if (ranks < 3 .or. ranks > 64) call give_up('it needs 3 to 64 ranks')
+    if (ranks < 3 .or. ranks > 2*nx) call give_up('it needs 3 to 192 ranks')
   end subroutine
 
   subroutine give_up(reason)
