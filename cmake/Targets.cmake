@@ -5,6 +5,7 @@ function(pset_library name)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(pset_${name} STATIC ${sources})
   target_link_libraries(pset_${name} PUBLIC ${ARGN})
+  target_compile_options(pset_${name} PRIVATE -ffunction-sections)  # so that the linker can order them
 endfunction()
 
 # pset_link_lean(PROGRAM): for a program that sleeps, wakes cache-cold and does little. One image at
