@@ -1,4 +1,4 @@
-pset_library(launch pset::static pset_fence pset_wire Threads::Threads)
+pset_library(launch pset::static pset_fence pset_wire Threads::Threads util)
 
 add_subdirectory(mpich)
 if(PSET_PMIX)
