@@ -129,8 +129,11 @@ std::vector<Rack> racks_of(const Chronicle& story) {
     // No rack's name has a space.
     const std::string key = rack.empty() ? fmt::format("block {}", node / kBlock) : rack;
     const auto [place, is_new] = places.try_emplace(key, racks.size());
-    if (is_new) racks.push_back({rack.empty() ? fmt::format("from node {}", node) : rack});
+    if (is_new) racks.push_back({rack});
     racks[place->second].nodes.push_back(node);
+  }
+  for (Rack& rack : racks) {
+    if (rack.name.empty()) rack.name = named("node", abridged(ranges_of(rack.nodes)));
   }
   return racks;
 }

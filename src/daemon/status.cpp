@@ -56,6 +56,8 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   add_directory(status, node.directory());
   status.settings = node.settings();
   status.roster_size = node.roster().voters().count();
+  // The last count may be from before a retirement.
+  status.late = status.late & node.roster().voters();
   status.absent = node.roster().absent();
   if (!with_roster) return;
   status.roster = list_seats(node.roster(), node.directory());
