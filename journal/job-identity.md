@@ -56,6 +56,8 @@ A process that is over 5 s ahead of its daemon still gets in.
 A script that is run again has the first run's identity. `pset init` marked its own node's ended
 directory, but `pset wait` on any other returned the old status. Now each daemon that starts on an ended
 log leaves the mark. The end note moves with a log that is set aside, or the mark would be missed on its return.
+`psetd & pset wait` can still ask before the mark is there. So a `pset wait` or `pset launch` that finds the job
+already over gives a new daemon 5 s. That delays a true answer once, at a job's end, which we took over a false success.
 
 ## Ports
 

@@ -3,7 +3,12 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <thread>
+
+#include "base/duration.hpp"
 #include "cli/failure.hpp"
+#include "cli/output.hpp"
+#include "local/end_note.hpp"
 #include "local/job_note.hpp"
 
 namespace pset::cli {
@@ -49,6 +54,19 @@ Result<> check_owner(const fs::path& dir) {
     }
     return error;
   });
+}
+
+void await_successor(const fs::path& dir, Duration patience) {
+  const JobClaim claim = JobClaim::from_environment();
+  const auto in_doubt = [&] {
+    return read_end_note(dir) && check_job(dir, claim, Intent::kTakePart);
+  };
+  patience = std::min(patience, kHandoverTime);
+  if (patience == Duration::zero() || !in_doubt()) return;
+  progress(fmt::format("the job in {} has ended; waiting {} for a new job's daemon", dir.string(),
+                       format_duration(patience)));
+  const Time until = current_time() + patience;
+  while (current_time() < until && in_doubt()) std::this_thread::sleep_for(kPollInterval);
 }
 
 Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {

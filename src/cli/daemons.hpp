@@ -26,6 +26,10 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 // Fails with PSET_CONFLICT if the directory is another job's, whether or not a daemon is there.
 [[nodiscard]] Result<> check_owner(const std::filesystem::path& dir);
 
+// If the directory's job has already ended, the caller may be of a new one whose daemon is just
+// starting. Gives that daemon up to kHandoverTime, or `patience`, to take or mark the directory.
+void await_successor(const std::filesystem::path& dir, Duration patience);
+
 struct Daemon {
   std::filesystem::path dir;
   admin::Status status;  // when it was found

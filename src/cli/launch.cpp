@@ -27,14 +27,17 @@ struct LaunchOptions {
 
 // The daemon's status once it has a seat in a job, or the job has ended.
 admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
+  const JobClaim claim = JobClaim::from_environment();
+  await_successor(dir, patience);
   for (Time heard = current_time();; std::this_thread::sleep_for(kPollInterval)) {
     const Result<admin::Status> status = admin::call(dir, admin::GetStatus{});
+    if (status && status->ended) must(check_job(dir, claim, Intent::kTakePart));
     if (status && status->self && status->applied != Index() && JobLog(dir).last() != Index()) {
       return *status;
     }
     if (status) heard = current_time();
     if (current_time() - heard < patience) continue;
-    must(check_job(dir, JobClaim::from_environment(), Intent::kTakePart));
+    must(check_job(dir, claim, Intent::kTakePart));
     if (const auto end = find_end(dir).value_or(std::nullopt)) return {.ended = end};
     throw Failure(status.error());
   }

@@ -163,6 +163,7 @@ int wait(const Context& context, const WaitOptions& options) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", context.dir.string());
   }
   const bool cluster = daemon_directories(context.dir)[0] != context.dir;
+  if (!cluster) await_successor(context.dir, options.patience);
   NodeWatch node(context.dir);
   const Time start = current_time();
   Duration lost_for{};

@@ -72,3 +72,14 @@ def test_nor_does_it_on_a_node_where_init_does_not_run(make_cluster, set_aside):
     assert done.returncode == 1 and "a second job" in done.stderr
     rank = job.start_rank(2, stderr=subprocess.PIPE)
     assert "a second job" in rank.communicate(timeout=PATIENCE_S)[1]
+
+
+@pytest.mark.parametrize("command", [["wait"], ["launch", "true"]])
+def test_nor_if_the_command_starts_before_its_daemon(make_cluster, command):
+    job = Job(make_cluster(), [1]).begin()
+    assert job.pset(1, "end").returncode == 0
+    job.daemons[1].wait(PATIENCE_S)
+    early = job.start_pset(1, command[0], "--patience=3s", *command[1:])
+    assert "waiting" in early.stderr.readline()
+    job.spawn(1)
+    assert early.wait(PATIENCE_S) == 1 and "a second job" in early.stderr.read()
