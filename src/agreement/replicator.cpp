@@ -117,8 +117,8 @@ void Replicator::tick_round(Time now, Questions& questions) {
     }
     questions.push_back({Append{std::move(round)}});
     repeat_round_at_ = now + 2 * patience_.for_reply();
-  } else if (log_.commit() > announced_) {
-    questions.push_back({Decision{segment()}});
+  } else if (log_.commit() > announced_ || unsounded_) {
+    questions.push_back({Decision{segment(), std::exchange(unsounded_, nullptr)}});
   }
   announced_ = log_.commit();
 }

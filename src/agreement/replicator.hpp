@@ -29,10 +29,13 @@ class Replicator {
   [[nodiscard]] bool was_working(Time now) const {
     return now < quorum_at_ + 2 * patience_.for_reply();
   }
+  [[nodiscard]] Duration beat_time() const { return beat_time_; }
   [[nodiscard]] bool must_step_down(Time now) const;
 
   // Only when idle.
   void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
+  // Only when idle. It goes to everyone with the next tick.
+  void sound(Alarm alarm) { unsounded_ = std::make_shared<const Alarm>(std::move(alarm)); }
   // `last` says that no more asks are expected, so that the beat need not wait for any.
   void ask(Time now, Ticket ticket, bool last);
   // Makes a routine beat due now, unless one has gone out since `time`.
@@ -61,6 +64,7 @@ class Replicator {
   Term term_;
   Index first_;          // this term's first entry
   EntryPointer unsent_;  // proposed, and not yet in a wave
+  std::shared_ptr<const Alarm> unsounded_;
   Time repeat_round_at_{};
   Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;

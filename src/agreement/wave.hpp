@@ -8,7 +8,7 @@
 #include "agreement/entry.hpp"
 #include "agreement/patience.hpp"
 #include "base/bitmap.hpp"
-#include "directory/request.hpp"
+#include "directory/alarm.hpp"
 
 namespace pset {
 
@@ -110,7 +110,8 @@ struct Beat {
 
 struct Decision {
   Segment log;
-  PSET_FIELDS(log)
+  std::shared_ptr<const Alarm> alarm;  // of the entry after `log`; mostly null
+  PSET_FIELDS(log, alarm)
 };
 
 // A candidate's report that it found no quorum, for `pset status`.

@@ -9,6 +9,11 @@ bool is_met_before(const Visit& visit, Epoch epoch) {
   return visit.view && visit.view->epoch() < epoch;
 }
 
+bool is_superseded(const Visit& visit, const Replica& replica) {
+  return !visit.view && visit.foretold == Index() &&
+         !replica.find(visit.set.name, visit.set.version);
+}
+
 }  // namespace
 
 bool Attendance::begin_call(const std::string& name) {
@@ -31,9 +36,13 @@ void Attendance::absorb(const Change& change, const Replica& replica) {
                     met.committed.value_or(PSET_NO_VALUE)};
     }
   }
-  std::erase_if(visits_, [&](const Visit& visit) {
-    return !visit.view && !replica.find(visit.set.name, visit.set.version);
-  });
+  std::erase_if(visits_, [&](const Visit& visit) { return is_superseded(visit, replica); });
+}
+
+// An alarm is void only if its entry is a term's first, and that makes no version.
+void Attendance::settle_alarm(const Replica& replica) {
+  for (Visit& visit : visits_) visit.foretold = Index();
+  std::erase_if(visits_, [&](const Visit& visit) { return is_superseded(visit, replica); });
 }
 
 void Attendance::drop(const std::string& name) {

@@ -22,6 +22,10 @@ struct Visit {
   int64_t value = PSET_NO_VALUE;  // its own, and the meeting's once that has held
   ViewPointer view;               // null until the meeting has held
   Past past;                      // once it has held
+  Index foretold;                 // as in an Arrival, until that entry has come
+  bool informed = false;          // as in an Arrival
+
+  [[nodiscard]] Arrival arrival() const { return {set, meeting, {}, value, foretold, informed}; }
 };
 
 // At most one visit, and one waiting call, for each name.
@@ -35,6 +39,8 @@ class Attendance {
   void arrive(Visit visit) { visits_.push_back(std::move(visit)); }
   // Records the meetings that the change completes, and drops the visits that it supersedes.
   void absorb(const Change& change, const Replica& replica);
+  // The entry of an alarm has come. Keeps the visits that it foretold only if it was not void.
+  void settle_alarm(const Replica& replica);
   void drop(const std::string& name);
   // Drops the outcomes whose views are older than `epoch`.
   void drop_before(Epoch epoch);

@@ -32,6 +32,8 @@ struct Attachment {
   SubmissionPointer leaving;
   SubmissionPointer ending;
   SubmissionPointer committing;  // the last commit, until its outcome has been given
+  bool checks = false;           // it has called pset_check
+  uint64_t promise = 0;          // the last that a check has made it: see Forewarning
   Duration unheard{};            // since its last manual heartbeat
 };
 using AttachmentPointer = std::shared_ptr<Attachment>;

@@ -1,4 +1,5 @@
-// The client's dealings with its daemon. Its calls are in client_calls.cpp.
+// The client's dealings with its daemon. Its calls are in client_calls.cpp, and its part
+// in a repair that is foretold is in client_alarms.cpp.
 #include "client/client.hpp"
 
 #include "base/overloaded.hpp"
@@ -76,7 +77,7 @@ void Client::welcome(Time now, Welcome welcome) {
   for (const ProcessId process : released_) send(Release{process});
   for (const auto& [id, member] : members_) {
     for (const Visit& visit : member->attendance.visits()) {
-      if (!visit.view) gatherings_.add(now, visit.set, visit.meeting, id, visit.value);
+      if (!visit.view) gatherings_.add(now, visit.arrival(), id);
     }
   }
 }
@@ -98,6 +99,7 @@ void Client::shut(Answer reason) {
 void Client::learn(const News& news) {
   if (session_.stage != Stage::kWelcomed) return;
   session_.announced = std::max(session_.announced, news.index);
+  if (news.alarm) return hear(news);
   if (news.index != session_.replica.index().next()) return;
   const Result<Batch> batch = decode<Batch>(news.batch);
   if (!batch) return shut({PSET_SYSTEM_ERROR, batch.error().message});
@@ -108,6 +110,7 @@ void Client::learn(const News& news) {
   }
   session_.replica.finish_entry();
   session_.mark = news.mark;
+  settle_alarm();
   if (!session_.behind() && std::exchange(deferred_, false)) moved_ = true;
 }
 
@@ -126,7 +129,7 @@ void Client::apply(const Change& change) {
   moved_ = moved_ || !change.sets.empty();
   if (!change.sets.empty() || !change.met.empty()) {
     for (const auto& [id, member] : members_) member->attendance.absorb(change, session_.replica);
-    gatherings_.prune(session_.replica.view());
+    gatherings_.prune(session_.replica.view(), session_.replica.index());
     std::erase_if(renewals_, [&](const SetName& set) {
       return !session_.replica.find(set.name, set.version);
     });
@@ -215,12 +218,20 @@ pset_state Client::check(const Attachment& attachment, const SetName& set) const
       replica.view().last_version(set.name) >= set.version) {
     return PSET_STATE_CHANGED;
   }
+  const Alarm* alarm = session_.forewarning.alarm();
+  if (session_.forewarning.dooms(set) && !(alarm && alarm->evicts(attachment.id))) {
+    return PSET_STATE_CHANGED;
+  }
   const bool informed = session_.stage == Stage::kWelcomed && !session_.behind();
   return informed && !session_.closed ? PSET_STATE_UNCHANGED : PSET_STATE_OUT_OF_TOUCH;
 }
 
 pset_state Client::advise(Time now, Attachment& attachment, const SetName& set) {
   const pset_state state = check(attachment, set);
+  attachment.checks = true;
+  if (state == PSET_STATE_CHANGED && !session_.closed && session_.forewarning.dooms(set)) {
+    attachment.promise = session_.forewarning.promise(set);
+  }
   if (state == PSET_STATE_CHANGED || state == PSET_STATE_EVICTED) return state;
   if (!session_.closed && now < session_.in_touch_until) return PSET_STATE_UNCHANGED;
   attachment.attendance.lose_touch(attachment.marks.floor());
@@ -243,9 +254,11 @@ std::vector<ToDesk> Client::flush(Time now) {
     if (session_.behind() && !std::exchange(fetching_, true)) {
       send(Fetch{session_.replica.index().next()});
     }
+    keep_promises();
     session_.queries.flush_asks(outbox_);
     submissions_.flush(session_.replica.index(), outbox_);
-    for (Arrival& arrival : gatherings_.take_ready(now, session_.replica.view(), member_ids_)) {
+    for (Arrival& arrival : gatherings_.take_ready(now, session_.replica.view(),
+                                                   session_.forewarning.alarm(), member_ids_)) {
       send(std::move(arrival));
     }
   }

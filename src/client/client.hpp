@@ -47,7 +47,8 @@ class Client {
   // A lookup of a current version in one step; null if it needs a LookupCall.
   [[nodiscard]] SetPointer look_up_current(Attachment& attachment, std::string_view name,
                                            Version version);
-  // What the replica says of the set; PSET_STATE_OUT_OF_TOUCH whenever it may lack entries.
+  // What the replica and any alarm say of the set; PSET_STATE_OUT_OF_TOUCH whenever it may lack
+  // entries.
   [[nodiscard]] pset_state check(const Attachment& attachment, const SetName& set) const;
   // As pset_check. An attachment that is told it is out of touch may stop work where its peers go
   // on, so its next rebuild asks for a new version, which stops them too.
@@ -76,6 +77,14 @@ class Client {
   void depart(const Departed& departed);
   void send(ToDesk message);
 
+  // client_alarms.cpp
+  void hear(const News& alarm);
+  void settle_alarm();
+  void hurry();
+  [[nodiscard]] bool needs_foretold(const OpenCall& open) const;
+  void arrive_early(Time now, Attachment& attachment, const Set& doomed, const RebuildCall& call);
+  void keep_promises();
+
   // client_calls.cpp
   void begin(OpenCall& open);
   void begin_join(OpenCall& open);
@@ -85,6 +94,8 @@ class Client {
   void advance_lookup(OpenCall& open, const SetName& set);
   void advance_rebuild(Time now, OpenCall& open, const RebuildCall& call);
   void arrive(Time now, Attachment& attachment, const Set& set, int64_t value);
+  void visit(Time now, Attachment& attachment, Visit visit);
+  void renew(const SetName& set);
   void give(Attachment& attachment, const Answer& answer);
 
   Session session_;
@@ -99,6 +110,8 @@ class Client {
   std::set<ProcessId> released_;                    // closed, though the log has them live
   std::set<SetName> renewals_;                      // asked of this daemon
   std::vector<ToDesk> outbox_;
+  std::optional<News> untimely_alarm_;
+  Index hurried_;  // the last entry that it has asked for
   bool fetching_ = false;
   bool moved_ = false;     // open calls may have a next step to take
   bool deferred_ = false;  // one of them waits for the client to catch up

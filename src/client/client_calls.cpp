@@ -118,6 +118,7 @@ void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
 
 void Client::advance(Time now, OpenCall& open) {
   if (open.immediate) return;
+  if (session_.forewarning.alarm() && needs_foretold(open)) hurry();
   if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {
     return advance_lookup(open, lookup->set);
   }
@@ -130,7 +131,8 @@ void Client::advance(Time now, OpenCall& open) {
     advance_rebuild(now, open, *rebuild);
   } else if (const auto* meet = std::get_if<MeetCall>(&open.call)) {
     const SetPointer set = session_.replica.find(meet->set.name, meet->set.version);
-    if (set) arrive(now, *open.attachment, *set, meet->value);
+    if (set && !session_.forewarning.dooms(set->id))
+      arrive(now, *open.attachment, *set, meet->value);
   }
 }
 
@@ -162,23 +164,33 @@ void Client::advance_rebuild(Time now, OpenCall& open, const RebuildCall& call) 
     }
     return;
   }
+  if (session_.forewarning.dooms(set->id)) return arrive_early(now, *open.attachment, *set, call);
   if (set->id.version < call.newer_than) return;
   const bool astray = attendance.is_out_of_step(*set) && set->members.rank_of(open.attachment->id);
   if (set->id.version > call.newer_than && !astray) {
     arrive(now, *open.attachment, *set, call.value);
-  } else if (session_.stage == Session::Stage::kWelcomed && renewals_.insert(set->id).second) {
-    send(Renew{set->id});
+  } else {
+    renew(set->id);
   }
+}
+
+void Client::renew(const SetName& set) {
+  if (session_.stage == Session::Stage::kWelcomed && renewals_.insert(set).second) send(Renew{set});
 }
 
 void Client::arrive(Time now, Attachment& attachment, const Set& set, int64_t value) {
   if (attachment.attendance.find(set.id.name) || !set.members.rank_of(attachment.id)) return;
   // Every meeting on this version needed this attachment, so the view's count is also its own.
   const uint64_t meeting = session_.replica.view().meetings(set.id.name) + 1;
-  attachment.attendance.arrive({set.id, meeting, value});
+  const bool informed = attachment.marks.newest(set.id.name) >= set.id.version;
+  visit(now, attachment, {.set = set.id, .meeting = meeting, .value = value, .informed = informed});
+}
+
+void Client::visit(Time now, Attachment& attachment, Visit visit) {
   if (session_.stage == Session::Stage::kWelcomed) {
-    gatherings_.add(now, set.id, meeting, attachment.id, value);
+    gatherings_.add(now, visit.arrival(), attachment.id);
   }
+  attachment.attendance.arrive(std::move(visit));
 }
 
 std::optional<Answer> Client::poll(Time now, CallId id) {

@@ -46,10 +46,9 @@ std::string describe_meeting(const Session& session, const OpenCall& open) {
   const std::string& name = *open.meeting_name;
   const SetPointer set = session.replica.view().find(name);
   if (!set) return fmt::format("{} has no version yet", name);
-  if (const Visit* visit = open.attachment->attendance.find(name)) {
-    return describe_open_meeting(session, *set, *visit);
-  }
-  if (set->members.rank_of(open.attachment->id)) {
+  const Visit* visit = open.attachment->attendance.find(name);
+  if (visit && visit->foretold == Index()) return describe_open_meeting(session, *set, *visit);
+  if (visit || set->members.rank_of(open.attachment->id)) {
     return fmt::format("no version above {}@{} has come", name, set->id.version.value);
   }
   return fmt::format("process {} is not a member of {}@{}", open.attachment->id.value, name,

@@ -50,12 +50,13 @@ class DaemonLink {
   [[nodiscard]] SetPointer look_up_current(const Member& member, std::string_view name,
                                            Version version);
   // `current_at` remembers an index at which the set was current. While the log has not grown since
-  // both that and the member were found in order, this takes no lock.
+  // both that and the member were found in order, and no alarm stands, this takes no lock.
   [[nodiscard]] pset_state check(Member& member, const SetName& set,
                                  std::atomic<uint64_t>& current_at, bool may_wait) {
     if (serving_.load(std::memory_order_acquire)) {
       const uint64_t index = board_->applied().value;
       if (index == member.clear_at.load() && index == current_at.load() &&
+          index != board_->alarmed().value &&
           read_clock(CLOCK_MONOTONIC_COARSE) < board_->in_touch_until()) {
         return PSET_STATE_UNCHANGED;
       }

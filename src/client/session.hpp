@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/calls.hpp"
+#include "client/forewarning.hpp"
 #include "client/queries.hpp"
 
 namespace pset {
@@ -28,10 +29,15 @@ struct Session {
   Replica replica;
   EntryMark mark;   // of the replica's last entry
   Index announced;  // the newest entry known to exist
+  Forewarning forewarning;
   Queries queries;
   std::vector<StuckMeeting> stuck;
 
   [[nodiscard]] bool behind() const { return replica.index() < announced; }
+  // Whether a check has told the attachment of a version that the replica lacks.
+  [[nodiscard]] bool owes(const Attachment& attachment) const {
+    return forewarning.owes(attachment.promise);
+  }
 };
 
 }  // namespace pset

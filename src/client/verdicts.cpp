@@ -43,7 +43,7 @@ struct Outlook {
 
   Verdict operator()(const LatestCall& /*call*/) const {
     if (session.queries.confirmed(open.ask, replica.index())) {
-      return Answer{.view = replica.current()};
+      return session.owes(attachment) ? Verdict() : Answer{.view = replica.current()};
     }
     if (!session.queries.refused(open.ask)) return std::nullopt;
     return refusal(PSET_NO_QUORUM, "no majority of the daemons is in reach");
@@ -65,7 +65,7 @@ struct Outlook {
       return Answer{.set = std::move(set), .history = call.history};
     }
     const Version last = replica.view().last_version(name);
-    if (session.behind() || version <= last) return std::nullopt;
+    if (session.behind() || session.owes(attachment) || version <= last) return std::nullopt;
     if (last == Version()) return unknown_name(name);
     return refusal(PSET_NOT_YET, "{0}@{1} is not known here yet: the newest is {0}@{2}", name,
                    version.value, last.value);
@@ -154,8 +154,12 @@ Verdict withhold(const OpenCall& open, Answer answer, Time now) {
 // The call needs a majority, and none has answered since it began.
 bool lacks_majority(const Session& session, const OpenCall& open) {
   if (open.submission) return !open.submission->underway && !open.submission->outcome;
+  const bool owed = session.owes(*open.attachment);
+  if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {
+    return owed && lookup->set.version > session.replica.view().last_version(lookup->set.name);
+  }
   return std::holds_alternative<LatestCall>(open.call) &&
-         !session.queries.confirmed(open.ask, session.announced);
+         (owed || !session.queries.confirmed(open.ask, session.announced));
 }
 
 }  // namespace

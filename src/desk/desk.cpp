@@ -16,6 +16,10 @@ constexpr std::string_view kLostCommits =
     "the job has lost commits that this process has seen: too many disks were lost, or a recovery "
     "was forced";
 
+News to_news(const Alarm& alarm) {
+  return {.index = alarm.entry.previous(), .batch = encode(alarm), .alarm = true};
+}
+
 Recalled to_recalled(uint64_t query, const Result<SetPointer>& found) {
   if (!found) return {query, found.error().status, found.error().message};
   return {query, PSET_OK, "", encode_set(**found)};
@@ -60,6 +64,9 @@ void Desk::serve(Time now, ConnectionId from, ToDesk message) {
                  [&](const Withdraw& withdraw) { requests_.withdraw(withdraw.request); },
                  [&](const Arrival& arrival) { meetings_.arrive(now, arrival, residents_.live()); },
                  [&](const Renew& renew) { meetings_.renew(now, renew.set); },
+                 [&](const Hurry& hurry) {
+                   if (hurry.entry == node_.applied().next()) node_.hurry(now, hurry.entry);
+                 },
                  [&](const AskLatest& ask) { requests_.ask_latest(now, from, ask.ask); },
                  [&](const Fetch& fetch) {
                    connections_.at(from).fetch = fetch.first;
@@ -98,6 +105,10 @@ DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
     absorb(applied);
     if (has_audience_)
       out.news.push_back(to_news(node_, applied.index, *applied.entry, applied.batch));
+  }
+  const Alarm* alarm = has_audience_ ? node_.alarm() : nullptr;
+  if (alarm && std::exchange(alarmed_, alarm->entry) != alarm->entry) {
+    out.news.push_back(to_news(*alarm));
   }
   if (!effects.applied.empty()) meetings_.prune();
   replayed_ = replayed_ || (node_.applied() != Index() && !node_.is_replaying());
@@ -196,6 +207,7 @@ bool Desk::send_missed(ConnectionId to, Index first) {
     missed.entries.push_back(to_news(node_, index, **entry, *batch));
   }
   if (missed.entries.empty()) return false;
+  if (const Alarm* alarm = node_.alarm()) missed.entries.push_back(to_news(*alarm));
   replies_.push_back({to, std::move(missed)});
   return true;
 }

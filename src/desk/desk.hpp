@@ -76,6 +76,7 @@ class Desk {
   std::vector<std::string> layout_names_;
   std::string told_stuck_;
   EntryMark mark_;             // of the last applied entry
+  Index alarmed_;              // the entry of the last alarm that was passed on
   Ticket confirmed_;           // the last ask for 'latest' that has been answered
   bool replayed_ = false;      // the node has once applied all that it held
   bool has_audience_ = false;  // some client has been welcomed

@@ -5,12 +5,9 @@
 namespace pset {
 
 void DeskMeetings::arrive(Time now, const Arrival& arrival, const std::set<ProcessId>& locals) {
-  const uint64_t completed = node_.directory().view().meetings(arrival.set.name);
-  if (!is_current(arrival.set) || arrival.meeting != completed + 1) return;
-  if (length(arrival.processes) > locals.size()) return;
+  if (!is_open(arrival) || length(arrival.processes) > locals.size()) return;
   for (const uint32_t id : expand(arrival.processes)) {
-    if (!locals.contains(ProcessId(id))) continue;
-    gatherings_.add(now, arrival.set, arrival.meeting, ProcessId(id), arrival.value);
+    if (locals.contains(ProcessId(id))) gatherings_.add(now, arrival, ProcessId(id));
   }
 }
 
@@ -19,7 +16,7 @@ void DeskMeetings::renew(Time now, const SetName& set) {
 }
 
 void DeskMeetings::prune() {
-  gatherings_.prune(node_.directory().view());
+  gatherings_.prune(node_.directory().view(), node_.applied());
   std::erase_if(renewals_, [&](const SetName& set) { return !is_current(set); });
 }
 
@@ -29,7 +26,8 @@ void DeskMeetings::flush(Time now, const std::set<ProcessId>& locals) {
     for (const SetName& set : renewals_) send_renewal(now, set);
   }
   if (gatherings_.empty()) return;
-  for (Arrival& arrival : gatherings_.take_ready(now, node_.directory().view(), locals)) {
+  for (Arrival& arrival :
+       gatherings_.take_ready(now, node_.directory().view(), node_.alarm(), locals)) {
     node_.arrive(now, std::move(arrival));
   }
 }
@@ -42,6 +40,18 @@ Time DeskMeetings::deadline() const {
 void DeskMeetings::send_renewal(Time now, const SetName& set) {
   const RequestId id(hash_bytes(set.name, set.version.value));
   node_.submit(now, {.id = id, .base = node_.applied(), .action = Renew{set}});
+}
+
+// It needs no alarm at hand, which the process may have had from this daemon's predecessor.
+bool DeskMeetings::is_open(const Arrival& arrival) const {
+  const View& view = node_.directory().view();
+  const SetPointer current = view.find(arrival.set.name);
+  if (!current) return false;
+  if (arrival.foretold == node_.applied().next()) {
+    return arrival.set.version == current->id.version.next() && arrival.meeting == 1;
+  }
+  return current->id == arrival.set && arrival.meeting == view.meetings(arrival.set.name) + 1 &&
+         (arrival.foretold == Index() || arrival.foretold == current->index);
 }
 
 bool DeskMeetings::is_current(const SetName& set) const {

@@ -24,6 +24,7 @@ class DeskMeetings {
 
  private:
   void send_renewal(Time now, const SetName& set);
+  [[nodiscard]] bool is_open(const Arrival& arrival) const;
   [[nodiscard]] bool is_current(const SetName& set) const;
 
   Node& node_;

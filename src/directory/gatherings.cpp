@@ -4,33 +4,38 @@
 
 namespace pset {
 
-void Gatherings::add(Time now, const SetName& set, uint64_t meeting, ProcessId process,
-                     int64_t value) {
-  Gathering& gathering = open_[{set, meeting}];
+void Gatherings::add(Time now, const Arrival& arrival, ProcessId process) {
+  Gathering& gathering = open_[{arrival.set, arrival.meeting}];
   const auto place = std::ranges::lower_bound(gathering.arrived, process.value);
   if (place != gathering.arrived.end() && *place == process.value) return;
   gathering.arrived.insert(place, process.value);
-  gathering.value = std::min(gathering.value, value);
+  gathering.value = std::min(gathering.value, arrival.value);
+  gathering.foretold = arrival.foretold;
+  gathering.informed |= arrival.informed;
   gathering.send_at = std::min(gathering.send_at, now + kLinger);
 }
 
-void Gatherings::prune(const View& view) {
+void Gatherings::prune(const View& view, Index applied) {
   std::erase_if(open_, [&](const auto& item) {
     const auto& [set, meeting] = item.first;
+    const Index foretold = item.second.foretold;
+    if (foretold > applied) return false;
     const SetPointer current = view.find(set.name);
+    if (current && foretold != Index() && foretold != current->index) return true;
     return !current || current->id.version != set.version || view.meetings(set.name) >= meeting;
   });
 }
 
-std::vector<Arrival> Gatherings::take_ready(Time now, const View& view,
+std::vector<Arrival> Gatherings::take_ready(Time now, const View& view, const Alarm* alarm,
                                             const std::set<ProcessId>& locals) {
   std::vector<Arrival> ready;
   for (auto& [key, gathering] : open_) {
     if (gathering.send_at == kNever) continue;
-    const SetPointer set = view.find(key.first.name);
-    if (set && now < gathering.send_at && !gathering.complete(set->members, locals)) continue;
+    const std::optional<Guests> guests = Guests::of(key.first, view, alarm);
+    if (guests && now < gathering.send_at && !gathering.complete(*guests, locals)) continue;
     gathering.send_at = kNever;
-    ready.push_back({key.first, key.second, to_runs(gathering.arrived), gathering.value});
+    ready.push_back({key.first, key.second, to_runs(gathering.arrived), gathering.value,
+                     gathering.foretold, gathering.informed});
   }
   return ready;
 }
@@ -45,10 +50,10 @@ Time Gatherings::deadline() const {
   return earliest;
 }
 
-bool Gatherings::Gathering::complete(const Members& members, const std::set<ProcessId>& locals) {
+bool Gatherings::Gathering::complete(const Guests& guests, const std::set<ProcessId>& locals) {
   for (auto local = locals.lower_bound(awaited); local != locals.end(); ++local) {
     if (std::ranges::binary_search(arrived, local->value)) continue;
-    if (*local == awaited || members.rank_of(*local)) {
+    if (*local == awaited || guests.has(*local)) {
       awaited = *local;
       return false;
     }

@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "directory/view.hpp"
+#include "directory/alarm.hpp"
 
 namespace pset {
 
@@ -15,14 +15,17 @@ class Gatherings {
  public:
   static constexpr Duration kLinger = std::chrono::milliseconds(50);
 
-  void add(Time now, const SetName& set, uint64_t meeting, ProcessId process, int64_t value);
-  // Forgets the meetings that have held, or whose version is not the current one.
-  void prune(const View& view);
+  // Adds `process`, whatever the arrival's own list is.
+  void add(Time now, const Arrival& arrival, ProcessId process);
+  // Forgets the meetings that have held, or whose version is neither the current one nor foretold
+  // for an entry after `applied`.
+  void prune(const View& view, Index applied);
   void clear() { open_.clear(); }
   [[nodiscard]] bool empty() const { return open_.empty(); }
 
   // The arrivals that have grown and should go out now. `locals` are those who might yet be added.
-  [[nodiscard]] std::vector<Arrival> take_ready(Time now, const View& view,
+  // `alarm` may be null.
+  [[nodiscard]] std::vector<Arrival> take_ready(Time now, const View& view, const Alarm* alarm,
                                                 const std::set<ProcessId>& locals);
   // Makes every arrival ready, to be sent again.
   void repeat(Time now);
@@ -32,10 +35,12 @@ class Gatherings {
   struct Gathering {
     std::vector<uint32_t> arrived;  // ids, sorted
     int64_t value = PSET_NO_VALUE;
+    Index foretold;
+    bool informed = false;
     ProcessId awaited;  // a local member; every one below it has arrived
     Time send_at = kNever;
 
-    [[nodiscard]] bool complete(const Members& members, const std::set<ProcessId>& locals);
+    [[nodiscard]] bool complete(const Guests& guests, const std::set<ProcessId>& locals);
   };
 
   std::map<std::pair<SetName, uint64_t>, Gathering> open_;

@@ -143,7 +143,10 @@ struct Arrival {
   uint64_t meeting = 0;           // from 1
   Runs processes;                 // ids, in any order, maybe repeated
   int64_t value = PSET_NO_VALUE;  // the least of theirs
-  PSET_FIELDS(set, meeting, processes, value)
+  // If they came on an Alarm: its entry. They count only for the version that this entry makes.
+  Index foretold;
+  bool informed = false;  // some of them had been given the version before they came
+  PSET_FIELDS(set, meeting, processes, value, foretold, informed)
 };
 
 enum class Cause : uint8_t {

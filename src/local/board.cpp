@@ -46,6 +46,7 @@ void BoardWriter::post(const News& news) {
     board().news.write(start, frame);
     board().written.store(start + frame.size());
   }
+  if (news.alarm) board().alarmed.store(news.index.value);
   announce(news.index);
 }
 

@@ -24,6 +24,7 @@ struct BoardLayout {
   };
 
   std::atomic<uint64_t> applied;
+  std::atomic<uint64_t> alarmed;     // `applied`, as it was when the last alarm was posted
   std::atomic<Time> alive;           // when the daemon last ran, by its own clock
   std::atomic<Time> in_touch_until;  // zero until it has heard a majority
   std::atomic<uint64_t> reserved;    // bytes of `news` up to here may be half written
@@ -64,8 +65,9 @@ class BoardWriter {
   uint32_t contact_bytes_ = 0;
 };
 
-// applied(), alive() and in_touch_until() may be called by any thread at any time. Times are by the
-// reader's clock, which differs from the daemon's if the two are in different time namespaces.
+// applied(), alarmed(), alive() and in_touch_until() may be called by any thread at any time. Times
+// are by the reader's clock, which differs from the daemon's if the two are in different time
+// namespaces.
 class BoardReader {
  public:
   // Reads the news from now on.
@@ -74,6 +76,7 @@ class BoardReader {
   [[nodiscard]] Result<> reopen(int file);
 
   [[nodiscard]] Index applied() const { return Index(board().applied.load()); }
+  [[nodiscard]] Index alarmed() const { return Index(board().alarmed.load()); }
   [[nodiscard]] Time alive() const { return translate(board().alive.load()); }
   // Until when the daemon can be taken to hear a majority; zero if it has yet to hear one.
   [[nodiscard]] Time in_touch_until() const { return translate(board().in_touch_until.load()); }

@@ -18,7 +18,8 @@ struct News {
   Index index;
   std::string batch;
   EntryMark mark;
-  PSET_FIELDS(index, batch, mark)
+  bool alarm = false;  // it is no entry: `batch` is an Alarm of the one after `index`
+  PSET_FIELDS(index, batch, mark, alarm)
 };
 
 // ---- To the desk ----
@@ -88,8 +89,14 @@ struct Recall {
   PSET_FIELDS(query, set)
 };
 
+// A call waits to see this entry, of which there has been an Alarm.
+struct Hurry {
+  Index entry;
+  PSET_FIELDS(entry)
+};
+
 using ToDesk = std::variant<Hello, Claim, Release, Hung, Submit, Withdraw, Arrival, Renew,
-                            AskLatest, Fetch, Recall>;
+                            AskLatest, Fetch, Recall, Hurry>;
 
 // ---- To the client ----
 
@@ -134,7 +141,7 @@ struct LatestAnswer {
   PSET_FIELDS(ask, index)
 };
 
-// Consecutive entries, though maybe not all that were asked for.
+// Consecutive entries, though maybe not all that were asked for, and then any alarm that stands.
 struct Missed {
   std::vector<News> entries;
   PSET_FIELDS(entries)

@@ -13,10 +13,13 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, T
       patience_(patience),
       replicator_(log, patience, now, wall_time),
       judge_(log.membership(), applier.directory(), patience, now),
+      next_entry_(applier.directory()),
       scheduler_(patience.settings()) {}
 
 void Coordinator::receive(Time now, Upward upward) {
   if (upward.ask) replicator_.ask(now, upward.ask->ticket, upward.ask->last);
+  // The meeting that a repair waits for may need the dead.
+  if (upward.hurry > log_.last() || !upward.deaths.empty()) next_entry_.hurry();
   roster_queue_.add(now, upward.roster);
   move_onto(inbox_.requests, upward.requests);
   move_onto(inbox_.arrivals, upward.arrivals);
@@ -49,7 +52,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
 
 void Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
-  if (can_propose()) judge_.begin_turn();
+  if (can_propose() && next_entry_.empty()) judge_.begin_turn();
   if (planner_) hand_over(now);
   if (can_propose()) propose(now, wall_time);
   replicator_.tick(
@@ -85,7 +88,10 @@ void Coordinator::hand_over(Time now) {
   }
   senders.ailing = senders.alive;  // it does not show that entries reach them
   judge_.heard(senders);           // a request can overtake its node's reply to a beat
-  for (const Arrival& arrival : inbox.arrivals) planner_->arrive(arrival, now);
+  for (const Arrival& arrival : inbox.arrivals) {
+    planner_->arrive(arrival, now);
+    next_entry_.note(arrival);
+  }
   for (const Death& death : inbox.deaths) judge_.add(now, death);
 }
 
@@ -94,7 +100,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
   const Silence& silence = judge_.silence();
   roster_queue_.drop_settled(now, membership.committed());
   scheduler_.end_round(now, has_bulk());
-  release_deaths(now);
+  if (next_entry_.empty()) release_deaths(now);
   evict_retired();
 
   const bool turn =
@@ -104,17 +110,29 @@ void Coordinator::propose(Time now, Duration wall_time) {
                      : nullptr;
   const bool bulk = roster || (turn && planner_->has_bulk());
   const size_t changes = planner_->waiting_changes();
-  const Batch batch = planner_->plan(
-      {log_.last().next(), now, wall_time, silence.late(), turn ? scheduler_.epochs() : 0});
+  const Index index = log_.last().next();
+  const Duration time = next_entry_.time(wall_time);
+  std::optional<Alarm> alarm = next_entry_.add(
+      now + longest_wait_for_arrivals(), index, time,
+      planner_->plan({index, now, time, silence.late(), turn ? scheduler_.epochs() : 0}));
   const size_t left = planner_->waiting_changes();
   if (bulk) scheduler_.begin_round(now, changes - left, left);
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
   const bool after_retirement =
       log_.recorded_commit(log_.last()) < membership.committed_index() &&
       membership.committed().voters().count() < membership.committed().seats();
-  if (roster || after_retirement || !batch.changes.empty()) {
-    replicator_.propose(wall_time, std::move(roster), encode(batch));
+  if (roster || after_retirement || now >= next_entry_.deadline()) {
+    replicator_.propose(time, std::move(roster), encode(next_entry_.take()));
+  } else if (alarm) {
+    replicator_.sound(std::move(*alarm));
   }
+}
+
+// As long as prompt members can take: their processes must wake, and it is two trips to all of the
+// tree where a beat is one to half of it. For slower ones the version's round runs while they stop.
+Duration Coordinator::longest_wait_for_arrivals() const {
+  return std::min(patience_.settings().doubt_delay() + 4 * replicator_.beat_time(),
+                  patience_.for_reply());
 }
 
 void Coordinator::release_deaths(Time now) {
@@ -144,8 +162,8 @@ Time Coordinator::deadline(Time now) const {
   if (!planner_ || !can_propose()) return routine;
   // A roster request that could not be granted in its turn is looked at again with the next beat.
   const bool waiting = planner_->has_bulk() || (has_bulk() && now < scheduler_.turn());
-  return std::min(
-      {routine, judge_.deadline(now), planner_->deadline(), waiting ? scheduler_.turn() : kNever});
+  return std::min({routine, next_entry_.empty() ? judge_.deadline(now) : next_entry_.deadline(),
+                   planner_->deadline(), waiting ? scheduler_.turn() : kNever});
 }
 
 }  // namespace pset

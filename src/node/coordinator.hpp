@@ -6,6 +6,7 @@
 #include "agreement/replicator.hpp"
 #include "detector/judge.hpp"
 #include "node/applier.hpp"
+#include "node/next_entry.hpp"
 #include "node/scheduler.hpp"
 #include "overlay/message.hpp"
 #include "planning/planner.hpp"
@@ -37,6 +38,7 @@ class Coordinator {
   void hand_over(Time now);
   void propose(Time now, Duration wall_time);
   [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
+  [[nodiscard]] Duration longest_wait_for_arrivals() const;
   void release_deaths(Time now);
   void evict_retired();
   [[nodiscard]] Bulletin bulletin(Time now, bool routine);
@@ -51,6 +53,7 @@ class Coordinator {
   Judge judge_;
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
+  NextEntry next_entry_;
   RosterQueue roster_queue_;
   Scheduler scheduler_;
   Index retired_seen_at_;

@@ -84,6 +84,9 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
 }
 
 void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave) {
+  if (const auto* decision = std::get_if<Decision>(&wave.question); decision && decision->alarm) {
+    upstream_.hear(decision->alarm);
+  }
   if (wave.id.origin == newest_.origin && wave.id.number < newest_.number) return;
   newest_ = wave.id;
   voter_.heard_coordinator(now, wave.origin);

@@ -46,7 +46,9 @@ std::string text(const Question& question) {
                           return fmt::format("beat {} ticket {} late {}", text(asked.log),
                                              asked.ticket.value, text(asked.bulletin.late));
                         },
-                        [](const Decision& asked) { return "decision " + text(asked.log); },
+                        [](const Decision& asked) {
+                          return (asked.alarm ? "alarm " : "decision ") + text(asked.log);
+                        },
                         [](const Shortfall&) -> std::string { return "shortfall"; },
                         [](const Vouch& asked) { return "vouch " + text(asked.seats); },
                     },

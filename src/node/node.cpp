@@ -61,6 +61,10 @@ void Node::report(Time now, const Death& death) {
   machine_->upstream_.add(machine_->enter(now), {.deaths = {death}});
 }
 
+void Node::hurry(Time now, Index entry) {
+  machine_->upstream_.add(machine_->enter(now), {.hurry = entry});
+}
+
 Ticket Node::ask_latest(Time now) { return machine_->upstream_.ask(machine_->enter(now)); }
 
 Result<> Node::init(Time now, const Genesis& genesis, const Layout& layout, Duration patience) {
@@ -85,6 +89,11 @@ Time Node::deadline() const { return machine_->clock_.due(); }
 const Directory& Node::directory() const { return machine_->applier_.directory(); }
 
 Index Node::applied() const { return machine_->applier_.index(); }
+
+const Alarm* Node::alarm() const {
+  const Alarm* alarm = machine_->upstream_.alarm();
+  return alarm && alarm->entry == applied().next() ? alarm : nullptr;
+}
 
 bool Node::voteless() const { return machine_->log_.voteless(); }
 bool Node::is_replaying() const { return machine_->applier_.behind(); }

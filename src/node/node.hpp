@@ -101,6 +101,8 @@ class Node {
   void submit(Time now, Request request);
   void arrive(Time now, Arrival arrival);
   void report(Time now, const Death& death);
+  // A process waits to see this entry, of which there has been an alarm. It is only a hint.
+  void hurry(Time now, Index entry);
   // The node repeats this one itself, until Effects::confirmed reaches the ticket.
   [[nodiscard]] Ticket ask_latest(Time now);
 
@@ -126,6 +128,8 @@ class Node {
 
   [[nodiscard]] const Directory& directory() const;
   [[nodiscard]] Index applied() const;
+  // Null unless there is one of the entry after applied().
+  [[nodiscard]] const Alarm* alarm() const;
   // Whether it holds committed entries that it has yet to apply.
   [[nodiscard]] bool is_replaying() const;
   [[nodiscard]] bool voteless() const;

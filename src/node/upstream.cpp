@@ -53,6 +53,10 @@ void Upstream::begin_spell() {
   receipts_.clear();
 }
 
+void Upstream::hear(std::shared_ptr<const Alarm> alarm) {
+  if (!alarm_ || alarm->entry > alarm_->entry) alarm_ = std::move(alarm);
+}
+
 void Upstream::lost(Address peer) {
   if (parent_ == peer) parent_.reset();
 }
@@ -67,7 +71,8 @@ void Upstream::add(Time now, Address from, Parcel parcel) {
 }
 
 void Upstream::receive(Time now, Address from, const Upward& upward) {
-  if (upward.number == 0) return add(now, from, {{.ask = upward.ask, .hops = upward.hops}});
+  if (upward.number == 0)
+    return add(now, from, {{.ask = upward.ask, .hops = upward.hops, .hurry = upward.hurry}});
   // From here it would go to a coordinator that its sender knows to be gone.
   if (upward.term > term_) return;
   const ParcelId id{from, upward.number};
@@ -146,11 +151,12 @@ Time Upstream::deadline() const {
 
 std::optional<Address> Upstream::find_awaited(Time now, const SetName& name,
                                               std::span<const Address> senders) {
-  const SetPointer set = directory_.view().find(name.name);
-  if (!set || set->id != name) return std::nullopt;
+  const std::optional<Guests> guests = Guests::of(name, directory_.view(), alarm());
+  if (!guests) return std::nullopt;
   const auto has_members = [&](NodeId node) {
     return std::ranges::any_of(directory_.live_processes_on(node), [&](ProcessId process) {
-      return !directory_.processes().is_spare(process) && set->members.rank_of(process);
+      return directory_.processes().is_spare(process) ? guests->has_spare(process)
+                                                      : guests->has(process);
     });
   };
   if (const auto child = tree_.find_child(now, senders, has_members)) return child;

@@ -26,6 +26,10 @@ class Upstream {
   // Forgets all that it holds. After a long time out of touch, its senders may no longer mean it.
   void begin_spell();
   void lost(Address peer);
+  // An alarm tells whose arrivals to expect at the meetings on versions that are yet to come.
+  void hear(std::shared_ptr<const Alarm> alarm);
+  // The newest; null if there has been none.
+  [[nodiscard]] const Alarm* alarm() const { return alarm_.get(); }
   [[nodiscard]] Spell spell() const { return spell_; }
   [[nodiscard]] Term term() const { return term_; }
 
@@ -65,6 +69,7 @@ class Upstream {
   Tree& tree_;
   Address self_;
   Outbox& outbox_;
+  std::shared_ptr<const Alarm> alarm_;
   std::optional<Address> parent_;
   Term term_;
   Spell spell_;

@@ -88,11 +88,12 @@ struct Upward {
   uint64_t number = 0;    // for its receipt; 0 if it has only an ask
   bool pressing = false;  // a window on its way is over half full
   Term term;              // that its sender follows
+  Index hurry;            // an Alarm's entry, which a process waits to see. It needs no receipt
 
   [[nodiscard]] bool is_bulk() const;
   // About the bytes that it takes in memory. An ask has none.
   [[nodiscard]] size_t weight() const;
-  PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops, urgent, number, pressing, term)
+  PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops, urgent, number, pressing, term, hurry)
 };
 
 using Body =

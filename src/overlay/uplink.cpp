@@ -21,6 +21,10 @@ void Uplink::add(Time now, Address from, Parcel parcel) {
   move_onto(covers_, parcel.covers);
   add_once(senders_, from);
   if (upward.urgent || !upward.deaths.empty()) due_ = now;
+  if (upward.hurry > hurried_) {
+    pending_.hurry = hurried_ = upward.hurry;
+    due_ = now;
+  }
   if (!upward.requests.empty() || upward.roster.size() != 0) {
     due_ = std::min(due_, sent_at_ + kSpacing);
   }
@@ -78,10 +82,12 @@ bool Uplink::gathered(const FindAwaited& find_awaited) {
 
 void Uplink::merge(Arrival arrival) {
   const auto same = std::ranges::find_if(pending_.arrivals, [&](const Arrival& other) {
-    return other.meeting == arrival.meeting && other.set == arrival.set;
+    return other.meeting == arrival.meeting && other.set == arrival.set &&
+           other.foretold == arrival.foretold;
   });
   if (same == pending_.arrivals.end()) return pending_.arrivals.push_back(std::move(arrival));
   same->value = std::min(same->value, arrival.value);
+  same->informed |= arrival.informed;
   same->processes.insert(same->processes.end(), arrival.processes.begin(), arrival.processes.end());
 }
 

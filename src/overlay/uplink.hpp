@@ -58,6 +58,7 @@ class Uplink {
   Time due_ = kNever;
   Time gathered_at_ = kNever;  // when to stop waiting for more arrivals
   Time sent_at_{};
+  Index hurried_;  // the newest entry that has been asked for
 };
 
 }  // namespace pset

@@ -37,6 +37,7 @@ void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
   const std::string& name = arrival.set.name;
   const SetPointer set = view.find(name);
   if (!set || set->id != arrival.set || arrival.meeting != view.meetings(name) + 1) return;
+  if (arrival.foretold != Index() && arrival.foretold != set->index) return;
   if (length(arrival.processes) > kMaxProcesses) return;
 
   Open& open = open_.try_emplace(name, set, arrival.meeting).first->second;

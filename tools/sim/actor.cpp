@@ -7,11 +7,9 @@ constexpr Duration kRetryPause = 100ms;
 
 }  // namespace
 
-Actor::Actor(Cluster& cluster, Process& process, bool restless)
-    : timeline_(cluster.timeline()),
-      random_(cluster.random()),
-      process_(process),
-      restless_(restless) {
+Actor::Actor(Cluster& cluster, Process& process, Manner manner)
+    : timeline_(cluster.timeline()), random_(cluster.random()), process_(process), manner_(manner) {
+  if (!manner.watchful) process.on_waking([this] { look_for_change(); });
   soon([this] { join(); });
 }
 
@@ -20,6 +18,11 @@ void Actor::call(Call call, Duration timeout, Process::Then then) {
     if (then) then(answer);
     look_for_change();
   });
+}
+
+Epoch Actor::epoch() const {
+  return manner_.watchful ? process_.given()
+                          : process_.program().client().session().replica.view().epoch();
 }
 
 void Actor::meet_again() {
@@ -39,7 +42,7 @@ void Actor::check() {
   if (!computing_ || !process_.program().awake()) return;
   if (process_.check(held_) != PSET_STATE_OUT_OF_TOUCH) return look_for_change();
   computing_ = false;
-  astray_ = true;
+  stopped_ = true;
   soon([this] { rebuild(Version()); });
 }
 
@@ -47,7 +50,7 @@ void Actor::join() {
   if (shut()) return;
   call(JoinCall{}, kForever, [this](const Answer& answer) {
     if (answer.status != PSET_OK) return timeline_.after(kRetryPause, [this] { join(); });
-    if (!std::exchange(watching_, true)) watch();
+    if (manner_.watchful && !std::exchange(watching_, true)) watch();
     rebuild(Version());
   });
 }
@@ -65,8 +68,10 @@ void Actor::look_for_change() {
   const pset_state state = process_.program().client().check(process_.attachment(), held_);
   if (state != PSET_STATE_CHANGED && state != PSET_STATE_EVICTED) return;
   computing_ = false;
+  stopped_ = process_.check(held_) == PSET_STATE_CHANGED;
   soon([this] {
-    if (restless_ && random_.chance(0.2)) return attend(MeetCall{held_, draw_value()});
+    if (manner_.restless && random_.chance(0.2)) return attend(MeetCall{held_, draw_value()});
+    if (manner_.restless && random_.chance(0.2)) call(LatestCall{}, kForever);
     rebuild(Version());
   });
 }
@@ -75,7 +80,8 @@ void Actor::rebuild(Version newer_than) { attend(RebuildCall{kCoupled, draw_valu
 
 void Actor::attend(const Call& meeting) {
   if (shut()) return;
-  const Duration timeout = restless_ && random_.chance(0.3) ? random_.spread(1ms, 2s) : kForever;
+  const Duration timeout =
+      manner_.restless && random_.chance(0.3) ? random_.spread(1ms, 2s) : kForever;
   call(meeting, timeout, [this, meeting](const Answer& answer) { attended(meeting, answer); });
 }
 
@@ -84,7 +90,7 @@ void Actor::attended(const Call& meeting, const Answer& answer) {
     case PSET_OK:
       held_ = answer.set->id;
       computing_ = true;
-      astray_ = false;
+      stopped_ = false;
       return;
     case PSET_EVICTED:
       return soon([this] { join(); });
@@ -97,7 +103,7 @@ void Actor::attended(const Call& meeting, const Answer& answer) {
 }
 
 void Actor::soon(Timeline::Action action) {
-  timeline_.after(restless_ ? random_.spread(10us, 100ms) : 0s, std::move(action));
+  timeline_.after(manner_.restless ? random_.spread(10us, 100ms) : 0s, std::move(action));
 }
 
 int64_t Actor::draw_value() {

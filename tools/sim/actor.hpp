@@ -1,5 +1,5 @@
-// What a well-behaved rank does: attach, rebuild, compute until the set changes, and again. A
-// second thread waits for each new view. It comes back as a spare when it is out.
+// What a well-behaved rank does: attach, rebuild, compute until the set changes, and again. It
+// comes back as a spare when it is out.
 #pragma once
 
 #include "sim/program.hpp"
@@ -11,8 +11,13 @@ inline const std::string kCoupled = "coupled";
 
 class Actor {
  public:
-  // A restless actor dawdles, and makes calls with short timeouts.
-  Actor(Cluster& cluster, Process& process, bool restless);
+  struct Manner {
+    bool restless = false;  // it dawdles, and makes calls with short timeouts
+    // A second thread waits for each new view. Otherwise it checks whenever its program wakes.
+    bool watchful = false;
+  };
+
+  Actor(Cluster& cluster, Process& process, Manner manner);
   Actor(const Actor&) = delete;
 
   // Any call, beside those of the main loop.
@@ -28,8 +33,10 @@ class Actor {
   [[nodiscard]] bool attached() const { return process_.id() != ProcessId(); }
   // The version on which it last met, while it computes.
   [[nodiscard]] const SetName* computing_on() const { return computing_ ? &held_ : nullptr; }
-  // It stopped because it was out of touch, and has not met since.
-  [[nodiscard]] bool astray() const { return astray_; }
+  // A check has stopped it, and it has not met since.
+  [[nodiscard]] bool stopped() const { return stopped_; }
+  // The newest that it has been given, or could have for the asking.
+  [[nodiscard]] Epoch epoch() const;
 
  private:
   void join();
@@ -47,10 +54,10 @@ class Actor {
   Timeline& timeline_;
   Random& random_;
   Process& process_;
-  bool restless_;
+  Manner manner_;
   bool watching_ = false;
   bool computing_ = false;
-  bool astray_ = false;
+  bool stopped_ = false;
   SetName held_;
 };
 

@@ -29,7 +29,8 @@ Growth measure_growth(uint32_t nodes, uint32_t fanout) {
   cluster.init(0, {.sets = {{.name = kCoupled, .ranks = {{0, nodes, 1}}}}});
   std::deque<Actor> actors;
   for (uint32_t rank = 0; rank <= nodes; ++rank) {
-    actors.emplace_back(cluster, population.start_program(rank % nodes).open(rank), false);
+    actors.emplace_back(cluster, population.start_program(rank % nodes).open(rank),
+                        Actor::Manner());
   }
   const auto rebuilt_on = [&](Version version) {
     return nodes == std::ranges::count_if(actors, [&](const Actor& actor) {

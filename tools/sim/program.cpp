@@ -31,7 +31,9 @@ void Process::call(Call call, Duration timeout, Then then) {
 pset_state Process::check(const SetName& set) {
   Client& client = program_.client_;
   if (program_.in_touch_until_) client.observe_touch(*program_.in_touch_until_);
-  return client.advise(program_.daemon_.now(), *attachment_, set);
+  const pset_state state = client.advise(program_.daemon_.now(), *attachment_, set);
+  if (state == PSET_STATE_CHANGED) witness_.told_changed(set);
+  return state;
 }
 
 Program::Program(Cluster& cluster, Machine machine, size_t number)
@@ -78,7 +80,8 @@ void Program::hear(std::vector<News> news, std::vector<ToClient> replies) {
                   [this, news = std::move(news), replies = std::move(replies)]() mutable {
                     post([this, news = std::move(news), replies = std::move(replies)]() mutable {
                       for (const News& entry : news) {
-                        if (!cluster_.random().chance(kShareOverrun)) client_.learn(entry);
+                        if (entry.alarm || !cluster_.random().chance(kShareOverrun))
+                          client_.learn(entry);
                         announced_ = entry.index;
                       }
                       for (ToClient& reply : replies)
@@ -118,6 +121,9 @@ void Program::step() {
   client_.observe(announced_, daemon_.awake() ? now : Time());
   if (in_touch_until_) client_.observe_touch(*in_touch_until_);
   collect_answers();
+  for (const Process& process : processes_) {
+    if (process.on_waking_) process.on_waking_();
+  }
   if (std::vector<ToDesk> messages = client_.flush(now); !messages.empty()) {
     tell_daemon([this, messages = std::move(messages)](LocalLinks& local, ConnectionId from) {
       for (const ToDesk& message : messages) local.desk().receive(daemon_.now(), from, message);

@@ -26,6 +26,9 @@ class Process {
   // As pset_check, in a program that is awake.
   [[nodiscard]] pset_state check(const SetName& set);
 
+  // As a thread that sleeps on pset_descriptor: runs whenever the program has heard something.
+  void on_waking(Timeline::Action action) { on_waking_ = std::move(action); }
+
   [[nodiscard]] ProcessId id() const { return attachment_->id; }
   [[nodiscard]] bool in() const { return attachment_->state == Attachment::State::kIn; }
   [[nodiscard]] Epoch given() const { return witness_.epoch(); }
@@ -38,6 +41,7 @@ class Process {
   Program& program_;
   AttachmentPointer attachment_;
   Witness witness_;
+  Timeline::Action on_waking_;
 };
 
 class Program : public LocalPeer {

@@ -16,6 +16,7 @@ Question Witness::ask(ProcessId self, const Call& call) {
           .asked = cluster_.timeline().now(),
           .asked_local = cluster_.daemon(machine_).now(),
           .committed = truth_.epoch(),
+          .changed = changed_,
           .retry = publish && publish->submission->attempt > 0};
 }
 
@@ -50,6 +51,7 @@ void Witness::check(ProcessId self, const Question& question, const Answer& answ
              },
              question.call);
   check_marks(answer);
+  check_successor(question, answer);
 
   // A publish or a commit that is answered or tried again after a rejoin is still the earlier
   // process's.
@@ -70,6 +72,19 @@ Version Witness::mark(const std::string& name) const {
   const auto found = looked_up_.find(name);
   return std::max(found == looked_up_.end() ? Version() : found->second,
                   view_ ? view_->last_version(name) : Version());
+}
+
+// Though a check may go by an alarm, no later call may show that it did.
+void Witness::check_successor(const Question& question, const Answer& answer) const {
+  const auto& [name, version] = question.changed;
+  if (version == Version() || truth_.ended()) return;
+  const auto* lookup = std::get_if<LookupCall>(&question.call);
+  const bool not_found =
+      lookup && lookup->set == SetName{name, version.next()} && answer.status == PSET_NOT_YET;
+  const bool still_current = std::holds_alternative<LatestCall>(question.call) && answer.view &&
+                             answer.view->last_version(name) == version;
+  require(!not_found && !still_current, "a check said that {}@{} has a successor, but it has none",
+          name, version.value);
 }
 
 void Witness::check_marks(const Answer& answer) {

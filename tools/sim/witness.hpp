@@ -13,6 +13,7 @@ struct Question {
   Time asked;        // true time
   Time asked_local;  // by the machine's clock
   Epoch committed;
+  SetName changed;           // the last that a check had said to have a successor
   bool retry = false;        // of a publish whose fate was unknown
   bool interrupted = false;  // the process was frozen meanwhile
 };
@@ -23,10 +24,12 @@ class Witness {
 
   [[nodiscard]] Question ask(ProcessId self, const Call& call);
   void check(ProcessId self, const Question& question, const Answer& answer);
+  void told_changed(const SetName& set) { changed_ = set; }
   // The epoch of the newest view given.
   [[nodiscard]] Epoch epoch() const { return view_ ? view_->epoch() : Epoch(); }
 
  private:
+  void check_successor(const Question& question, const Answer& answer) const;
   void check_marks(const Answer& answer);
   void check_minority(const Question& question, const Answer& answer) const;
   void check_publish(const Submission& submission, const Answer& answer);
@@ -40,6 +43,7 @@ class Witness {
   const SetModel& truth_ = cluster_.sets();
   Machine machine_;
   ViewPointer view_;
+  SetName changed_;
   std::map<std::string, Version> looked_up_;
   std::map<SetName, uint64_t> collected_;    // the last meeting of each version
   std::set<SetName> waived_;                 // it asked for a newer version instead

@@ -36,6 +36,7 @@ Workload::Workload(Cluster& cluster, Population& population)
       ranks_per_program_(cluster.size() < 10 ? random_.between(1, 2) : 1),
       longest_gap_(random_.pick<Duration>({100ms, 500ms, 500ms, 2s})),
       checking_(random_.chance(0.5)),
+      share_watchful_(random_.pick({0.0, 0.0, 0.2, 1.0})),
       layout_(draw_layout(random_, cluster.size() * programs_per_machine_ * ranks_per_program_)) {}
 
 void Workload::begin() {
@@ -55,7 +56,8 @@ void Workload::refill(Machine machine) {
 void Workload::start_program(Machine machine) {
   Program& program = population_.start_program(machine);
   for (uint32_t count = 0; count < ranks_per_program_; ++count) {
-    actors_.emplace_back(cluster_, program.open(next_rank_++), random_.chance(0.5));
+    const Actor::Manner manner{random_.chance(0.5), random_.chance(share_watchful_)};
+    actors_.emplace_back(cluster_, program.open(next_rank_++), manner);
   }
 }
 
@@ -178,13 +180,13 @@ std::optional<std::string> Workload::unfinished() const {
     const Process& process = actor.process();
     if (!process.program().alive() || !truth.live(process.id())) continue;
     const bool must_meet = whole && std::ranges::count(coupled->members, process.id().value) != 0 &&
-                           (actor.astray() || layout_.meeting_limit > 0s);
+                           (actor.stopped() || layout_.meeting_limit > 0s);
     if (must_meet && !actor.computing_on() &&
         cluster_.daemon(process.program().machine()).running()) {
       return fmt::format("p{} waits at a meeting to which the others never come",
                          process.id().value);
     }
-    if (process.given() != truth.epoch()) {
+    if (actor.epoch() != truth.epoch()) {
       return fmt::format("p{} has not been given the current view", process.id().value);
     }
   }

@@ -41,7 +41,8 @@ class Workload {
   uint32_t programs_per_machine_;
   uint32_t ranks_per_program_;
   Duration longest_gap_;
-  bool checking_;  // ranks stop when they are out of touch
+  bool checking_;          // ranks stop when they are out of touch
+  double share_watchful_;  // of the actors
   Layout layout_;
   std::deque<Actor> actors_;
   uint32_t next_rank_ = 0;

@@ -1,0 +1,76 @@
+// The client's part in a repair that is foretold: arriving before the new version is committed, and
+// asking for that version when some call can't go on without it.
+#include "base/overloaded.hpp"
+#include "client/client.hpp"
+
+namespace pset {
+
+// Only a replica that holds all before the alarm's entry is sure to know the outcomes of earlier
+// meetings. So one that is behind puts the alarm aside.
+void Client::hear(const News& alarm) {
+  if (alarm.index > session_.replica.index()) untimely_alarm_ = alarm;
+  if (alarm.index != session_.replica.index()) return;
+  Result<Alarm> heard = decode<Alarm>(alarm.batch);
+  if (!heard) return shut({PSET_SYSTEM_ERROR, heard.error().message});
+  session_.forewarning.hear(std::move(*heard));
+  moved_ = true;
+  // An arrival stands until its version is superseded, so such a member can't come early.
+  for (const auto& [id, member] : members_) {
+    for (const Visit& visit : member->attendance.visits()) {
+      if (!visit.view && session_.forewarning.dooms(visit.set)) hurry();
+    }
+  }
+}
+
+void Client::settle_alarm() {
+  const Replica& replica = session_.replica;
+  if (session_.forewarning.alarm()) {
+    for (const auto& [id, member] : members_) member->attendance.settle_alarm(replica);
+    gatherings_.prune(replica.view(), replica.index());
+    moved_ = true;
+  }
+  session_.forewarning.settle(replica);
+  if (untimely_alarm_ && untimely_alarm_->index == replica.index()) {
+    hear(*std::exchange(untimely_alarm_, std::nullopt));
+  }
+}
+
+void Client::hurry() {
+  const Index entry = session_.forewarning.alarm()->entry;
+  if (std::exchange(hurried_, entry) != entry) send(Hurry{entry});
+}
+
+// A program that checks will hear of the repair from that, whatever else it reads meanwhile. One
+// that never does may be polling for the new version.
+bool Client::needs_foretold(const OpenCall& open) const {
+  const Attachment& attachment = *open.attachment;
+  const bool curious = !attachment.checks || session_.owes(attachment);
+  return std::visit(Overloaded{
+                        [](const WaitCall&) { return true; },
+                        [&](const LatestCall&) { return curious; },
+                        [&](const LookupCall&) { return curious; },
+                        [&](const MeetCall& call) { return session_.forewarning.dooms(call.set); },
+                        [](const auto&) { return false; },
+                    },
+                    open.call);
+}
+
+void Client::arrive_early(Time now, Attachment& attachment, const Set& doomed,
+                          const RebuildCall& call) {
+  const Alarm* alarm = session_.forewarning.alarm();
+  SetName next{call.name, doomed.id.version.next()};
+  const std::optional<Guests> guests = Guests::of(next, session_.replica.view(), alarm);
+  if (!guests) return;
+  if (next.version <= call.newer_than) return hurry();
+  if (attachment.attendance.find(call.name) || !guests->has(attachment.id)) return;
+  visit(now, attachment,
+        {.set = std::move(next), .meeting = 1, .value = call.value, .foretold = alarm->entry});
+}
+
+// Those who were told have stopped, and their peers may have heard nothing.
+void Client::keep_promises() {
+  if (session_.forewarning.alarm() || session_.behind()) return;
+  for (const SetName& set : session_.forewarning.promised()) renew(set);
+}
+
+}  // namespace pset

@@ -1,0 +1,72 @@
+#include "node/next_entry.hpp"
+
+#include "base/lists.hpp"
+#include "directory/slot.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kMaxAlarmBytes = 32 << 10;  // processes can't fetch one, so it must fit their ring
+
+// A repair or a renewal, and nothing that a caller waits for. In such a change a set loses only
+// those who depart and gains only spares, which is all that an Alarm can say.
+bool is_bare_epoch(const Change& change) {
+  return !change.sets.empty() && change.attached.empty() && change.met.empty() &&
+         change.outcomes.empty();
+}
+
+}  // namespace
+
+void NextEntry::note(const Arrival& arrival) {
+  if (directory_.view().last_version(arrival.set.name) == Version()) return;
+  Habit& habit = habits_[arrival.set.name];
+  if (arrival.set.version < habit.version) return;
+  if (arrival.set.version > habit.version) habit = {arrival.set.version};
+  habit.meeting = std::max(habit.meeting, arrival.meeting);
+  habit.informed |= arrival.informed && arrival.meeting == 1;
+}
+
+std::optional<Alarm> NextEntry::add(Time limit, Index index, Duration wall_time, Batch batch) {
+  if (batch.changes.empty()) return std::nullopt;
+  std::optional<Alarm> alarm = empty() ? foretell(index, batch) : std::nullopt;
+  due_ = alarm ? limit : Time();
+  time_ = wall_time;
+  move_onto(batch_.changes, batch.changes);
+  return alarm;
+}
+
+// An alarm that is cut short is a wave for nothing. So there is none for members that ask for a
+// version before they meet on it, or that are at a meeting already.
+bool NextEntry::would_be_hurried(const SetName& set) const {
+  const auto found = habits_.find(set.name);
+  if (found == habits_.end() || found->second.version != set.version) return false;
+  return found->second.informed || found->second.meeting > directory_.view().meetings(set.name);
+}
+
+std::optional<Alarm> NextEntry::foretell(Index index, const Batch& batch) const {
+  if (batch.changes.size() != 1 || !is_bare_epoch(batch.changes[0])) return std::nullopt;
+  const Change& change = batch.changes[0];
+  Alarm alarm{index};
+  bool meeting_follows = false;
+  for (const SetChange& next : change.sets) {
+    const SetPointer current = directory_.view().find(next.set.name);
+    if (!current || would_be_hurried(current->id)) return std::nullopt;
+    Alarm::Doomed& doomed = alarm.sets.emplace_back(Alarm::Doomed{current->id});
+    bool vacant = false;
+    for (const Splice& splice : next.splices) {
+      for_each_number(splice.inserted, [&](Slot slot) {
+        vacant |= is_vacant(slot);
+        if (directory_.processes().is_spare(holder(slot))) append(doomed.joining, slot);
+      });
+    }
+    meeting_follows |= !vacant && directory_.view().meetings(next.set.name) != 0;
+  }
+  if (!meeting_follows) return std::nullopt;
+  for (const Departed& departed : change.departed) {
+    alarm.leaving.insert(alarm.leaving.end(), departed.processes.begin(), departed.processes.end());
+  }
+  if (encode(alarm).size() > kMaxAlarmBytes) return std::nullopt;
+  return alarm;
+}
+
+}  // namespace pset

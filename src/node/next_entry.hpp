@@ -1,0 +1,57 @@
+// The coordinator's next entry, while it is put together.
+//
+// Most batches are logged at once. A repair is not, if its members are likely to stop on an Alarm:
+// it waits for their arrivals, so that the version and the meeting's outcome share one round and
+// one sync. It waits only while that delays nobody. Any other batch takes it along, and it goes at
+// once when a process asks to see it. journal/shorter-repair.md has the protocols that lost.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "directory/alarm.hpp"
+#include "directory/directory.hpp"
+
+namespace pset {
+
+class NextEntry {
+ public:
+  // `directory` must outlive it.
+  explicit NextEntry(const Directory& directory) : directory_(directory) {}
+
+  // Learns from it how the set's members meet.
+  void note(const Arrival& arrival);
+
+  // Adds a batch that was planned for entry `index` at `wall_time`. Returns the alarm to sound, if
+  // the entry is to wait, which it does until `limit` at most.
+  [[nodiscard]] std::optional<Alarm> add(Time limit, Index index, Duration wall_time, Batch batch);
+  // Ends the wait, if there is one.
+  void hurry() { due_ = Time(); }
+
+  [[nodiscard]] bool empty() const { return batch_.changes.empty(); }
+  [[nodiscard]] Time deadline() const { return empty() ? kNever : due_; }
+  // The entry has one time, so all of its batches must be planned for that of the first.
+  [[nodiscard]] Duration time(Duration wall_time) const { return empty() ? wall_time : time_; }
+  [[nodiscard]] Batch take() { return std::exchange(batch_, {}); }
+
+ private:
+  // Of the newest version of a name at which anyone has arrived.
+  struct Habit {
+    Version version;
+    uint64_t meeting = 0;   // the newest
+    bool informed = false;  // some member had asked for the version before it first met on it
+  };
+
+  [[nodiscard]] std::optional<Alarm> foretell(Index index, const Batch& batch) const;
+  [[nodiscard]] bool would_be_hurried(const SetName& set) const;
+
+  const Directory& directory_;
+  std::map<std::string, Habit, std::less<>> habits_;
+  Batch batch_;
+  Duration time_{};
+  Time due_{};
+};
+
+}  // namespace pset

@@ -1,0 +1,149 @@
+// A repair that is foretold by an alarm, and each way in which that can turn out.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+const SetName kFirst{"ocean", Version(1)};
+// Well under the time for which a repair waits for arrivals.
+constexpr Duration kAtOnce = 15ms;
+
+// Three ranks have met on ocean@1, and a spare waits. None runs beside the coordinator.
+class Alarms : public ::testing::Test {
+ protected:
+  Alarms() {
+    const Machines followers = stage_.cluster.all_but({stage_.coordinator()});
+    for (uint32_t rank = 0; rank < 4; ++rank)
+      ranks_.push_back(&stage_.attach(followers[rank], rank));
+    spare_ = rebuild(3, PSET_NO_VALUE);
+    for (const Pending& met : {rebuild(0, 0), rebuild(1, 0), rebuild(2, 0)}) stage_.finish(met);
+    stage_.settle();
+    stage_.cluster.on_send = [this](const Message& message) {
+      const auto* down = std::get_if<Down>(&message.body);
+      const auto* decision = down ? std::get_if<Decision>(&down->wave->question) : nullptr;
+      if (decision && decision->alarm) alarms_.insert(decision->alarm->entry);
+    };
+  }
+
+  Pending rebuild(uint32_t rank, int64_t value) {
+    return stage_.start(*ranks_[rank], RebuildCall{"ocean", value});
+  }
+  // Until rank 0's check has told it, ahead of the version.
+  void kill_rank_2() {
+    ranks_[2]->program().kill();
+    ASSERT_TRUE(stage_.eventually([&] { return ranks_[0]->check(kFirst) == PSET_STATE_CHANGED; }));
+    stage_.run_for(1ms);
+    ASSERT_EQ(stage_.version("ocean"), 1);
+  }
+  [[nodiscard]] bool answered_at_once(const Pending& pending) {
+    return stage_.eventually([&] { return pending->has_value(); }, kAtOnce);
+  }
+  [[nodiscard]] uint64_t entries() { return stage_.cluster.ledger().last().value; }
+
+  Stage stage_{{.nodes = 5}, ocean_of(3)};
+  std::vector<Process*> ranks_;
+  Pending spare_;
+  std::set<Index> alarms_;
+};
+
+TEST_F(Alarms, OneEntryHoldsTheVersionAndTheOutcome) {
+  const uint64_t before = entries();
+  kill_rank_2();
+  for (const Pending& pending : {rebuild(0, 7), rebuild(1, 5), spare_}) {
+    ASSERT_TRUE(answered_at_once(pending));
+    const Answer met = stage_.finish(pending);
+    EXPECT_EQ(met.set->id.version, Version(2));
+    EXPECT_EQ(met.value, 5);
+  }
+  EXPECT_EQ(entries(), before + 1);
+}
+
+TEST_F(Alarms, ASlowMemberHoldsBackNeitherTheVersionNorTheOthersValues) {
+  kill_rank_2();
+  const Pending early = rebuild(0, 3);
+  EXPECT_TRUE(stage_.eventually([&] { return stage_.version("ocean") == 2; }, 25ms + kAtOnce));
+  stage_.run_for(1s);
+  EXPECT_FALSE(early->has_value());
+  EXPECT_EQ(stage_.finish(rebuild(1, 9)).value, 3);
+}
+
+TEST_F(Alarms, AnObserverThatWaitsHasTheVersionAtOnce) {
+  Process& observer = stage_.observer(0);
+  stage_.call(observer, WaitCall{});
+  const Pending next = stage_.start(observer, WaitCall{});
+  ranks_[2]->program().kill();
+  EXPECT_TRUE(answered_at_once(next));
+}
+
+TEST_F(Alarms, WhoeverWasToldFindsTheVersionInALatest) {
+  kill_rank_2();
+  const Pending latest = stage_.start(*ranks_[0], LatestCall{});
+  ASSERT_TRUE(answered_at_once(latest));
+  EXPECT_EQ(stage_.finish(latest).view->last_version("ocean"), Version(2));
+}
+
+TEST_F(Alarms, WhoeverWasToldCanLookTheVersionUp) {
+  kill_rank_2();
+  const Pending lookup = stage_.start(*ranks_[0], LookupCall{{"ocean", Version(2)}});
+  ASSERT_TRUE(answered_at_once(lookup));
+  EXPECT_EQ(stage_.finish(lookup).status, PSET_OK);
+}
+
+TEST_F(Alarms, AMeetingOnTheOldVersionIsSupersededAtOnce) {
+  kill_rank_2();
+  const Pending meeting = stage_.start(*ranks_[1], MeetCall{kFirst});
+  ASSERT_TRUE(answered_at_once(meeting));
+  EXPECT_EQ(stage_.finish(meeting).status, PSET_SUPERSEDED);
+}
+
+TEST_F(Alarms, AnotherChangeTakesTheRepairAlong) {
+  kill_rank_2();
+  EXPECT_TRUE(answered_at_once(stage_.start(*ranks_[1], create("other"))));
+  EXPECT_EQ(stage_.version("ocean"), 2);
+}
+
+TEST_F(Alarms, MembersThatWaitForVersionsGetNoSecondAlarm) {
+  stage_.start(stage_.attach(0, 4), RebuildCall{"ocean"});
+  ranks_[2]->program().kill();
+  ASSERT_EQ(stage_.call(*ranks_[0], WaitCall{}).view->last_version("ocean"), Version(2));
+  const Pending met = rebuild(0, 1);
+  rebuild(1, 1);
+  stage_.run_for(1s);
+  ranks_[1]->program().kill();
+  EXPECT_TRUE(stage_.eventually([&] { return stage_.version("ocean") == 3; }, kAtOnce));
+  EXPECT_EQ(alarms_.size(), 1);
+}
+
+// The renewal's only asker dies with it, so no later coordinator has a reason of its own for one.
+TEST_F(Alarms, AVoidAlarmStillGetsItsVersion) {
+  stage_.start(*ranks_[1], RebuildCall{"ocean", 4, Version(1)}, 5ms);
+  ASSERT_TRUE(stage_.eventually([&] { return ranks_[0]->check(kFirst) == PSET_STATE_CHANGED; }));
+  stage_.kill_daemon(stage_.coordinator());
+  stage_.run_for(10ms);
+  const Machine asker = ranks_[1]->program().machine();
+  stage_.kill_daemon(asker);
+  stage_.run_for(10ms);
+  for (Daemon& daemon : stage_.cluster.daemons()) daemon.start();
+  ASSERT_EQ(stage_.version("ocean"), 1);
+
+  EXPECT_TRUE(stage_.eventually([&] { return stage_.version("ocean") == 2; }));
+  stage_.settle();
+  for (const Pending& met : {rebuild(0, 8), rebuild(1, 6), rebuild(2, 9)}) {
+    EXPECT_EQ(stage_.finish(met).value, 6);
+  }
+}
+
+TEST_F(Alarms, AMinorityThatWasToldRefusesWithinTwoSeconds) {
+  kill_rank_2();
+  stage_.population.excuse_all();
+  stage_.cluster.isolate({ranks_[0]->program().machine()});
+  const Pending latest = stage_.start(*ranks_[0], LatestCall{});
+  const Pending lookup = stage_.start(*ranks_[0], LookupCall{{"ocean", Version(2)}});
+  ASSERT_TRUE(stage_.eventually([&] { return latest->has_value() && lookup->has_value(); }, 2s));
+  EXPECT_EQ(stage_.finish(latest).status, PSET_NO_QUORUM);
+  EXPECT_EQ(stage_.finish(lookup).status, PSET_NO_QUORUM);
+  EXPECT_EQ(stage_.call(*ranks_[0], LookupCall{kFirst}).status, PSET_OK);
+}
+
+}  // namespace
+}  // namespace pset::sim
