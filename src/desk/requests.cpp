@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "directory/batch_parts.hpp"
+
 namespace pset {
 namespace {
 
@@ -9,14 +11,6 @@ constexpr int kProbesInAPatience = 5;
 // A publish may spend one part in so many of its timeout behind others. A queue as long as the
 // timeout would leave every caller in doubt, and outlast the overload by as long.
 constexpr int kBacklogsInATimeout = 8;
-
-template <class Visit>
-void for_each_settled(const Batch& batch, Visit visit) {
-  for (const Change& change : batch.changes) {
-    for (const RequestId request : change.attached.requests()) visit(request);
-    for (const Outcome& outcome : change.outcomes) visit(outcome.request);
-  }
-}
 
 bool can_be_refused(const Request& request) {
   return !std::holds_alternative<Attach>(request.action);
@@ -76,14 +70,13 @@ DeskRequests::Pendings::iterator DeskRequests::erase(Pendings::iterator item) {
 bool DeskRequests::is_settled(Pending& pending) {
   bool found = false;
   while (pending.read_through < pending.came_at && !found) {
-    const Result<Batch> batch =
-        node_.entry(pending.read_through.next()).and_then([](const EntryPointer& entry) {
-          return decode<Batch>(entry->batch);
+    const Result<bool> settled =
+        node_.entry(pending.read_through.next()).and_then([&](const EntryPointer& entry) {
+          return settles(entry->batch, pending.submit.request);
         });
-    if (!batch) break;
+    if (!settled) break;
     pending.read_through = pending.read_through.next();
-    for_each_settled(*batch,
-                     [&](RequestId id) { found = found || id == pending.submit.request.id; });
+    found = *settled;
   }
   return found;
 }
@@ -106,10 +99,11 @@ void DeskRequests::closed(ConnectionId connection) {
 void DeskRequests::absorb(const Applied& applied, const std::set<ProcessId>& locals) {
   seen_ = applied.index;
   if (pending_.empty()) return;
-  for_each_settled(applied.batch, [&](RequestId id) {
-    withdraw(id);
-    ++outcomes_;
-  });
+  for (const Change& change : applied.batch.changes) {
+    for (const RequestId request : change.attached.requests()) withdraw(request);
+    for (const Outcome& outcome : change.outcomes) withdraw(outcome.request);
+    outcomes_ += change.attached.size() + change.outcomes.size();
+  }
   const bool dropped = takes_for_dead(applied.batch, locals);
   for (auto& [id, pending] : pending_) {
     // After so many outcomes, the coordinator can't tell it from a repeat of an earlier one.

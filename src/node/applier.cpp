@@ -1,5 +1,7 @@
 #include "node/applier.hpp"
 
+#include "directory/batch_parts.hpp"
+
 namespace pset {
 namespace {
 
@@ -36,7 +38,7 @@ Result<> Applier::advance(std::vector<Applied>& applied) {
 Result<SetPointer> Applier::history(const SetName& set) {
   return directory_.history(set, [&](Index index) {
     return log_.read(index).and_then(
-        [](const EntryPointer& entry) { return decode<Batch>(entry->batch); });
+        [&](const EntryPointer& entry) { return decode_versions_of(set.name, entry->batch); });
   });
 }
 

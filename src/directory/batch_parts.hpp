@@ -1,0 +1,16 @@
+// Reads one part of an encoded batch, and skips the rest. An entry may have 20,000 attaches or
+// thousands of sets, and every call that looks back through the log would pay for all of them.
+#pragma once
+
+#include <string_view>
+
+#include "directory/change.hpp"
+
+namespace pset {
+
+// A batch with a change for each thing that the whole one did to this name, and nothing else.
+[[nodiscard]] Result<Batch> decode_versions_of(std::string_view name, std::string_view batch);
+// Whether it has the request's outcome.
+[[nodiscard]] Result<bool> settles(std::string_view batch, const Request& request);
+
+}  // namespace pset
