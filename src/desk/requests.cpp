@@ -100,7 +100,10 @@ void DeskRequests::absorb(const Applied& applied, const std::set<ProcessId>& loc
   seen_ = applied.index;
   if (pending_.empty()) return;
   for (const Change& change : applied.batch.changes) {
-    for (const RequestId request : change.attached.requests()) withdraw(request);
+    change.attached.for_each_on([&](NodeId seat) { return node_.is_own(seat); },
+                                [&](const Cohort& /*cohort*/, ProcessId /*process*/, size_t row) {
+                                  withdraw(change.attached.requests()[row]);
+                                });
     for (const Outcome& outcome : change.outcomes) withdraw(outcome.request);
     outcomes_ += change.attached.size() + change.outcomes.size();
   }
