@@ -6,6 +6,7 @@
 
 #include "base/hash.hpp"
 #include "directory/id_table.hpp"
+#include "directory/splices.hpp"
 
 namespace pset {
 namespace {
@@ -148,37 +149,29 @@ Runs Members::runs() const {
   return shown;
 }
 
-Runs Members::slot_runs() const {
-  Runs all;
-  all.reserve(tree().run_count());
-  tree().for_each_leaf([&](std::span<const Run> runs, uint32_t /*first_rank*/) {
-    all.insert(all.end(), runs.begin(), runs.end());
-  });
-  return all;
-}
+Runs Members::slot_runs() const { return runs_of(tree()); }
 
 Slots Members::slots() const {
   Slots all(size());
-  tree().for_each_slot([&](uint32_t rank, Slot slot) { all[rank] = slot; });
+  tree().for_each_leaf([&](std::span<const Run> runs, uint32_t rank) {
+    Slot* next = &all[rank];
+    for (const Run run : runs) {
+      // Irregular lists are all ones and pairs, and a loop's end would be mispredicted for each.
+      next[0] = run.first;
+      next[run.count > 1] = run.at(run.count > 1);
+      for (uint32_t position = 2; position < run.count; ++position)
+        next[position] = run.at(position);
+      next += run.count;
+    }
+  });
   return all;
 }
 
 Result<Members> Members::spliced(std::span<const Splice> splices) const {
   if (splices.empty()) return *this;
-  RunTree list = tree();
-  for (const auto& [rank, removed, inserted] : splices) {
-    if (uint64_t{rank} + removed > list.size()) {
-      return fail(PSET_BAD_ARGUMENT, "can't take {} members from rank {} of a list of {}", removed,
-                  rank, list.size());
-    }
-    if (!std::ranges::all_of(inserted, &Run::valid) ||
-        list.size() - removed + length(inserted) > kMaxProcesses) {
-      return fail(PSET_BAD_ARGUMENT, "a list holds valid runs of {} members at most",
-                  kMaxProcesses);
-    }
-    list.splice(rank, removed, inserted);
-  }
-  auto next = std::make_shared<Storage>(Storage{std::move(list)});
+  Result<RunTree> list = apply_splices(tree(), splices);
+  if (!list) return tl::unexpected(list.error());
+  auto next = std::make_shared<Storage>(Storage{*std::move(list)});
   if (storage_ && storage_->index &&
       keeps_ranks(splices, kMaxNewcomers - storage_->newcomers.size())) {
     next->inherit_index(*storage_, splices);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/lengthen.hpp"
 #include "directory/unshare.hpp"
 
 namespace pset {
@@ -37,13 +38,7 @@ size_t cut(Runs& runs, uint32_t rank) {
 // Undoes a cut before `position`, if one run can hold both sides.
 void join(Runs& runs, size_t position) {
   if (position == 0 || position >= runs.size()) return;
-  Run& head = runs[position - 1];
-  const Run& tail = runs[position];
-  const int64_t step = int64_t{tail.first} - head.at(head.count - 1);
-  const auto fits = [&](const Run& run) { return run.count == 1 || run.stride == step; };
-  if (step != static_cast<int32_t>(step) || !fits(head) || !fits(tail)) return;
-  head = {head.first, head.count + tail.count, static_cast<int32_t>(step)};
-  runs.erase(runs.begin() + position);
+  if (lengthen(runs[position - 1], runs[position])) runs.erase(runs.begin() + position);
 }
 
 void splice_runs(Runs& runs, uint32_t rank, uint32_t removed, std::span<const Run> inserted) {

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kFullBytes = 60 << 10;
 // Each round costs every daemon a sync, and two hold 40,000 attaches without contacts.
 constexpr size_t kFullAttachBytes = 240 << 10;
+constexpr size_t kLeastSpliceBytes = 6;
 
 void merge_departed(std::vector<Departed>& groups, const Departed& departed) {
   auto group = std::ranges::find(groups, departed.cause, &Departed::cause);
@@ -23,6 +24,13 @@ void merge_shared(std::vector<Shared<Value>>& groups, const std::vector<Shared<V
     if (groups.empty() || groups.back().value != value) groups.push_back({value});
     for_each_number(processes, [&](uint32_t id) { append(groups.back().processes, id); });
   }
+}
+
+// Encoded, or else enough to fill a batch: a huge repair would take long to measure.
+size_t size_of(const Change& part) {
+  size_t splices = 0;
+  for (const SetChange& set : part.sets) splices += set.splices.size();
+  return splices * kLeastSpliceBytes >= kFullBytes ? kFullBytes : encode(part).size();
 }
 
 void merge(Change& change, Change& part) {
@@ -51,7 +59,7 @@ void BatchWriter::add(Change part) {
   PSET_ASSERT(applied.has_value());
   attach_bytes_ += part.attached.bytes();
   // Departures merge into runs, and must not crowd out the attaches that fill their ranks.
-  if (part.attached.empty() && part.departed.empty()) bytes_ += encode(part).size();
+  if (part.attached.empty() && part.departed.empty()) bytes_ += size_of(part);
   if (!open_) batch_.changes.emplace_back();
   open_ = true;
   merge(batch_.changes.back(), part);

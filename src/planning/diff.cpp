@@ -45,6 +45,8 @@ class Rest {
 Gap find_gap(Rest& before, Rest& after) {
   const Gap all{before.slots().size(), after.slots().size()};
   if (all.removed == 0 || all.inserted == 0) return all;
+  // By far the commonest: one member takes another's rank.
+  if (all.removed > 1 && all.inserted > 1 && before.slots()[1] == after.slots()[1]) return {1, 1};
   for (size_t depth = 0; depth < std::max(all.removed, all.inserted); ++depth) {
     if (depth < all.removed) {
       if (const auto shared = after.depth_of(before.slots()[depth], depth)) return {depth, *shared};

@@ -76,6 +76,27 @@ RC_GTEST_PROP(Members, SpliceLikeAVectorAndLeaveOldCopiesAlone, (uint64_t seed))
   for (const auto& [members, slots] : versions) check(members, slots, source);
 }
 
+RC_GTEST_PROP(Members, TakeManyRisingSplicesAsTheyWouldOneByOne, (uint64_t seed)) {
+  SlotSource source(seed);
+  Slots twin = source.fresh(source.up_to(3000));
+  const Members before(to_runs(twin));
+  Members one_by_one = before;
+  std::vector<Splice> splices;
+  for (uint32_t rank = source.up_to(1); rank <= twin.size(); rank += source.amount(40)) {
+    const Slots inserted = source.fresh(source.up_to(3));
+    const uint32_t removed = source.up_to(std::min<size_t>(twin.size() - rank, 4));
+    twin.insert(twin.erase(twin.begin() + rank, twin.begin() + rank + removed), inserted.begin(),
+                inserted.end());
+    one_by_one =
+        one_by_one.spliced({&splices.emplace_back(Splice{rank, removed, to_runs(inserted)}), 1})
+            .value();
+    rank += inserted.size();
+  }
+  const Members at_once = before.spliced(splices).value();
+  check(at_once, twin, source);
+  RC_ASSERT(at_once.tree().run_count() <= one_by_one.tree().run_count() * 9 / 8 + 2);
+}
+
 RC_GTEST_PROP(Members, KnowRanksThroughRepairsAndExchanges, (uint64_t seed)) {
   SlotSource source(seed);
   Slots twin = source.fresh(3000);
