@@ -32,10 +32,10 @@ using RequestId = Tagged<struct RequestTag, uint64_t>;        // random
 using Ticket = Tagged<struct TicketTag, uint64_t>;            // one ask for 'latest', from 1
 using Address = Tagged<struct AddressTag, uint64_t>;          // IPv4 address << 16 | port
 
-constexpr uint32_t kMaxHosts = 1U << 16;           // in a list
-constexpr uint32_t kMaxNodes = 1U << 20;           // seats ever given out in one job
-constexpr uint32_t kMaxProcesses = 1U << 22;       // in a list, and in a job at one time
-constexpr uint32_t kMaxProcessId = kMaxProcesses;  // no id is given twice in one job
+constexpr uint32_t kMaxHosts = 1U << 16;            // in a list
+constexpr uint32_t kMaxNodes = 1U << 20;            // seats ever given out in one job
+constexpr uint32_t kMaxProcesses = 1U << 22;        // in a list, and in a job at one time
+constexpr uint32_t kMaxProcessId = (1U << 30) - 1;  // no id is given twice in one job
 
 // The state machines never read a clock: they are told the time.
 using Duration = std::chrono::microseconds;

@@ -118,7 +118,8 @@ class LocalServer::Server {
   // True if any entry may matter to a process.
   bool show(const Effects& effects, const std::vector<News>& entries) {
     for (const Applied& applied : effects.applied) {
-      for (const Change& change : applied.batch.changes) board_.record(change.attached);
+      for (const Change& change : applied.batch.changes)
+        board_.record(change.attached, node_.directory().processes());
     }
     for (const News& news : entries) board_.post(news);
     if (!effects.applied.empty()) board_.announce(effects.applied.back().index);

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <cstring>
-
 namespace pset {
 namespace {
 
@@ -23,18 +21,20 @@ Result<BoardWriter> BoardWriter::create() {
   return BoardWriter(std::move(read_only), std::move(*memory));
 }
 
-void BoardWriter::record(const Attachments& attached) {
-  attached.for_each_on(
-      Attachments::any_node, [&](const Cohort& cohort, ProcessId id, size_t number) {
-        PSET_ASSERT(id.value <= kMaxProcesses);
-        BoardLayout::Row& row = board().rows[id.value];
-        row = {cohort.node.value, cohort.label.launch, cohort.label_of(id).rank, 0};
-        char* contact = board().contacts + contact_bytes_;
-        const size_t size = attached.contact(number).copy(contact + 1, PSET_MAX_CONTACT);
-        contact[0] = static_cast<char>(size);
-        std::atomic_ref(row.contact).store(contact_bytes_ + 1, std::memory_order_release);
-        contact_bytes_ += size + 1;
-      });
+void BoardWriter::record(const Attachments& attached, const ProcessTable& processes) {
+  size_t row = 0;
+  for (const Cohort& cohort : attached.cohorts()) {
+    board().members.add(
+        cohort, [&](uint32_t member) { return attached.contact(row + member); }, processes);
+    row += cohort.count;
+  }
+}
+
+void BoardWriter::record(const ProcessTable& processes) {
+  processes.for_each_cohort([&](const Cohort& cohort) {
+    board().members.add(
+        cohort, [](uint32_t /*member*/) { return std::string_view(); }, processes);
+  });
 }
 
 void BoardWriter::post(const News& news) {
@@ -88,14 +88,7 @@ std::vector<News> BoardReader::read_news() {
 }
 
 std::optional<pset_member_info> BoardReader::describe(ProcessId process) const {
-  if (process.value > kMaxProcesses) return std::nullopt;
-  BoardLayout::Row& row = memory_.as<BoardLayout>().rows[process.value];
-  const uint32_t contact = std::atomic_ref(row.contact).load(std::memory_order_acquire);
-  if (contact == 0) return std::nullopt;
-  pset_member_info info{row.node, row.launch, row.rank};
-  const size_t size = static_cast<uint8_t>(board().contacts[contact - 1]);
-  std::memcpy(info.contact, board().contacts + contact, std::min<size_t>(size, PSET_MAX_CONTACT));
-  return info;
+  return board().members.describe(process);
 }
 
 }  // namespace pset

@@ -9,6 +9,7 @@
 
 #include "directory/change.hpp"
 #include "local/mapping.hpp"
+#include "local/member_table.hpp"
 #include "local/messages.hpp"
 #include "local/ring.hpp"
 
@@ -16,13 +17,6 @@ namespace pset {
 
 // Hundreds of MiB of addresses, of which only the pages in use take memory.
 struct BoardLayout {
-  struct Row {
-    uint32_t node;
-    uint32_t launch;
-    uint32_t rank;
-    uint32_t contact;  // one past the position of its length byte in `contacts`; 0 if no such id
-  };
-
   std::atomic<uint64_t> applied;
   std::atomic<uint64_t> alarmed;     // `applied`, as it was when the last alarm was posted
   std::atomic<Time> alive;           // when the daemon last ran, by its own clock
@@ -30,8 +24,8 @@ struct BoardLayout {
   std::atomic<uint64_t> reserved;    // bytes of `news` up to here may be half written
   std::atomic<uint64_t> written;
   Ring<size_t{256} << 10> news;
-  Row rows[kMaxProcesses + 1];
-  char contacts[(kMaxProcesses + size_t{1}) * (PSET_MAX_CONTACT + 1)];
+  MemberTable<size_t{512} << 20> members;
+  static_assert(decltype(members)::kMostLive >= kMaxProcesses);
 };
 
 class BoardWriter {
@@ -45,8 +39,10 @@ class BoardWriter {
   // No other mapping of it can write.
   [[nodiscard]] int file() const { return file_.get(); }
 
-  // Only what a Directory has taken, so each id comes once and is in range.
-  void record(const Attachments& attached);
+  // Only what `processes` has taken. Both skip the ids that the board has already.
+  void record(const Attachments& attached, const ProcessTable& processes);
+  // All that have ever attached, without their contacts.
+  void record(const ProcessTable& processes);
   // A very large entry is only announced; readers fetch it.
   void post(const News& news);
   void announce(Index applied) { board().applied.store(applied.value); }
@@ -62,7 +58,6 @@ class BoardWriter {
 
   Descriptor file_;
   Mapping memory_;
-  uint32_t contact_bytes_ = 0;
 };
 
 // applied(), alarmed(), alive() and in_touch_until() may be called by any thread at any time. Times

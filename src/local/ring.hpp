@@ -24,6 +24,12 @@ struct Ring {
     data.copy(bytes, Capacity, head);
   }
 
+  void read(uint64_t position, void* out, size_t size) const {
+    const size_t start = position % Capacity;
+    const size_t head = std::min(size, Capacity - start);
+    std::copy_n(bytes, size - head, std::copy_n(bytes + start, head, static_cast<char*>(out)));
+  }
+
   void append_to(std::string& out, uint64_t position, size_t size) const {
     const size_t start = position % Capacity;
     const size_t head = std::min(size, Capacity - start);

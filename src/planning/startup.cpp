@@ -37,6 +37,9 @@ Result<Attached> Startup::admit(const Request& request, const Attach& attach) co
                 attach.contact.size());
   }
   const ProcessTable& processes = directory_.processes();
+  if (processes.live_count() >= kMaxProcesses) {
+    return fail(PSET_SYSTEM_ERROR, "a job has at most {} processes at one time", kMaxProcesses);
+  }
   const ProcessId kept = id_of_rank(attach.label.rank);
   const bool in_layout = attach.label.launch == 0 && attach.label.rank < directory_.layout_ranks();
   if (in_layout && !attach.spare && attach.previous == ProcessId() && processes.is_unused(kept)) {
@@ -45,8 +48,8 @@ Result<Attached> Startup::admit(const Request& request, const Attach& attach) co
   }
   const ProcessId fresh =
       std::max(processes.highest(), ProcessId(directory_.layout_ranks())).next();
-  if (fresh.value > kMaxProcesses) {
-    return fail(PSET_SYSTEM_ERROR, "the job has used all of its {} process ids", kMaxProcesses);
+  if (fresh.value > kMaxProcessId) {
+    return fail(PSET_SYSTEM_ERROR, "the job has used all of its {} process ids", kMaxProcessId);
   }
   return Attached{request.id, fresh, request.node, attach.label, attach.contact, true};
 }

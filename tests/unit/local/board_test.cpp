@@ -47,10 +47,11 @@ TEST_F(Board, AVeryLargeEntryIsOnlyAnnounced) {
 
 TEST_F(Board, DescribesOnlyProcessesThatHaveAttached) {
   const std::string longest(PSET_MAX_CONTACT, 'c');
-  writer.record({{{}, ProcessId(kMaxProcesses), NodeId(7), {1, 2}, longest},
-                 {{}, ProcessId(5), NodeId(0), {0, 4}, ""}});
+  writer.record({{{}, ProcessId(kMaxProcessId), NodeId(7), {1, 2}, longest},
+                 {{}, ProcessId(5), NodeId(0), {0, 4}, ""}},
+                {});
   const pset_member_info info =
-      reader.describe(ProcessId(kMaxProcesses)).value_or(pset_member_info{});
+      reader.describe(ProcessId(kMaxProcessId)).value_or(pset_member_info{});
   EXPECT_EQ(std::tuple(info.node, info.launch, info.rank), std::tuple(7U, 1U, 2U));
   EXPECT_EQ(info.contact, longest);
   EXPECT_TRUE(reader.describe(ProcessId(5)));
@@ -60,7 +61,8 @@ TEST_F(Board, DescribesOnlyProcessesThatHaveAttached) {
 TEST_F(Board, DescribesEachMemberOfACohort) {
   writer.record({{{}, ProcessId(5), NodeId(3), {1, 20}, ""},
                  {{}, ProcessId(6), NodeId(3), {1, 21}, "second"},
-                 {{}, ProcessId(7), NodeId(3), {1, 22}, ""}});
+                 {{}, ProcessId(7), NodeId(3), {1, 22}, ""}},
+                {});
   for (const uint32_t id : {5, 6, 7}) {
     const pset_member_info info = reader.describe(ProcessId(id)).value_or(pset_member_info{});
     EXPECT_EQ(std::tuple(info.node, info.launch, info.rank), std::tuple(3U, 1U, id + 15));
