@@ -1,5 +1,7 @@
 #include "directory/attached.hpp"
 
+#include <algorithm>
+
 #include "base/fixed.hpp"
 
 namespace pset {
@@ -12,13 +14,17 @@ class Cursor {
  public:
   explicit Cursor(const Runs& column) : run_(column.data()) {}
 
-  uint32_t next() {
-    const uint32_t number = run_->at(position_);
-    if (++position_ == run_->count) {
-      ++run_;
-      position_ = 0;
-    }
-    return number;
+  [[nodiscard]] uint32_t number() const { return run_->at(position_); }
+  // How many numbers from here on are sure to go up by `stride`.
+  [[nodiscard]] uint32_t steady(int32_t stride) const {
+    return run_->stride == stride ? run_->count - position_ : 1;
+  }
+  // No more than steady().
+  void skip(uint32_t count) {
+    position_ += count;
+    if (position_ < run_->count) return;
+    ++run_;
+    position_ = 0;
   }
 
  private:
@@ -29,7 +35,7 @@ class Cursor {
 bool carries_on(const Cohort& cohort, const Cohort& one) {
   return one.first == cohort.process(cohort.count) && one.node == cohort.node &&
          one.spare == cohort.spare && one.label == cohort.label_of(one.first) &&
-         cohort.count < Cohort::kMostProcesses;
+         cohort.count + one.count <= Cohort::kMostProcesses;
 }
 
 }  // namespace
@@ -53,7 +59,9 @@ bool Attachments::Table::valid() const {
     if (length(*column) * kRequestBytes != requests.size()) return false;
   }
   uint64_t contact_bytes = 0;
-  for_each_number(contact_sizes, [&](uint32_t size) { contact_bytes += size; });
+  for (const Run& run : contact_sizes) {
+    contact_bytes += (uint64_t{run.first} + run.at(run.count - 1)) * run.count / 2;
+  }
   return contact_bytes == contacts.size();
 }
 
@@ -73,24 +81,32 @@ void Attachments::push_back(const Table& table) {
   Cursor nodes(table.nodes);
   Cursor launches(table.launches);
   Cursor ranks(table.ranks);
-  Cursor contact_sizes(table.contact_sizes);
   Cursor spares(table.spares);
   const size_t first = size();
   requests_.resize(first + table.requests.size() / kRequestBytes);
   for (size_t row = first; row < size(); ++row) {
     requests_[row] = RequestId(load_fixed<uint64_t>(table.requests, (row - first) * kRequestBytes));
-    add_to_cohorts({.first = ProcessId(processes.next()),
-                    .label = {launches.next(), ranks.next()},
-                    .node = NodeId(nodes.next()),
-                    .spare = spares.next() != 0});
-    note_contact(row, contact_sizes.next());
   }
+  for (size_t row = first; row < size();) {
+    const uint32_t count = std::min({processes.steady(1), nodes.steady(0), launches.steady(0),
+                                     ranks.steady(1), spares.steady(0), Cohort::kMostProcesses});
+    add_to_cohorts({.first = ProcessId(processes.number()),
+                    .label = {launches.number(), ranks.number()},
+                    .node = NodeId(nodes.number()),
+                    .count = static_cast<uint8_t>(count),
+                    .spare = spares.number() != 0});
+    for (Cursor* column : {&processes, &nodes, &launches, &ranks, &spares}) column->skip(count);
+    row += count;
+  }
+  if (table.contacts.empty()) return;
+  size_t row = first;
+  for_each_number(table.contact_sizes, [&](uint32_t size) { note_contact(row++, size); });
   contacts_ += table.contacts;
 }
 
 inline void Attachments::add_to_cohorts(const Cohort& one) {
   if (cohorts_.empty() || !carries_on(cohorts_.back(), one)) return cohorts_.push_back(one);
-  ++cohorts_.back().count;
+  cohorts_.back().count += one.count;
 }
 
 inline void Attachments::note_contact(size_t row, size_t size) {

@@ -26,17 +26,15 @@ Result<IdSet> check_ranks(const Runs& ranks, const IdSet& spares) {
   IdSet seen;
   for (const Run& run : ranks) {
     if (!run.valid()) return fail(PSET_BAD_ARGUMENT, "a run of ranks is empty or out of range");
-    for (uint32_t position = 0; position < run.count; ++position) {
-      const uint32_t rank = run.at(position);
-      if (rank >= kMaxLayoutRanks) {
-        return fail(PSET_BAD_ARGUMENT, "rank {} is above {}, the highest that a layout can name",
-                    rank, kMaxLayoutRanks - 1);
-      }
-      if (!seen.insert(ProcessId(rank))) {
-        return fail(PSET_BAD_ARGUMENT, "rank {} is listed twice", rank);
-      }
-      if (spares.contains(ProcessId(rank))) {
-        return fail(PSET_BAD_ARGUMENT, "rank {} is also listed as a spare", rank);
+    if (const uint32_t last = std::max(run.first, run.at(run.count - 1)); last >= kMaxLayoutRanks) {
+      return fail(PSET_BAD_ARGUMENT, "rank {} is above {}, the highest that a layout can name",
+                  last, kMaxLayoutRanks - 1);
+    }
+    const uint32_t together = run.stride == 1 ? run.count : 1;
+    for (uint32_t position = 0; position < run.count; position += together) {
+      if (const auto rank = seen.insert_apart(ProcessId(run.at(position)), together, spares)) {
+        return fail(PSET_BAD_ARGUMENT, "rank {} is {}", rank->value,
+                    spares.contains(*rank) ? "also listed as a spare" : "listed twice");
       }
     }
   }

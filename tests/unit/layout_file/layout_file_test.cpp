@@ -45,7 +45,7 @@ TEST(LayoutFile, NamesTheLineAndKeyOfAMistake) {
       {set + "ranks = 5", "f:3: ranks: expected ranges in quotes"},
       {set + "ranks = '0..5'", "f:3: ranks: \"0..5\" is not a list of ranges"},
       {set + "ranks = '0-3,2'", "f:3: ranks: rank 2 is listed twice"},
-      {set + "ranks = '2000000'", "f:3: ranks: rank 2000000 is above"},
+      {set + "ranks = '3000000'", "f:3: ranks: rank 3000000 is above"},
       {set + "ranks = '0'\ncount = 1", "f:4: count: it can't go with ranks"},
       {set + "first = 0", "f:1: count: it is missing"},
       {set + "first = -1\ncount = 1", "f:3: first: expected an integer from 0"},
