@@ -16,8 +16,9 @@ constexpr uint32_t kUsualPeers = 12;
 
 }  // namespace
 
-CatchUp::CatchUp(Log& log, const Settings& settings, Address self, Time now)
-    : log_(log), settings_(settings), self_(self), pull_at_(now) {}
+CatchUp::CatchUp(Log& log, const Settings& settings, Address self, Time now,
+                 std::vector<Address> contacts)
+    : log_(log), settings_(settings), self_(self), contacts_(std::move(contacts)), pull_at_(now) {}
 
 bool CatchUp::behind() const {
   return more_ || log_.commit() < wanted_commit_ ||
@@ -40,8 +41,9 @@ void CatchUp::want(Time now, Address source, Index last, Index commit) {
 }
 
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
-  if (pulled.refill) {
-    if (!log_.refill(pulled.log)) return;
+  if (pulled.part) return receive_part(now, from, pulled.log.term, *pulled.part);
+  if (pulled.refill || pulled.archive) {
+    if (!(pulled.archive ? log_.add_to_archive(*pulled.archive) : log_.refill(pulled.log))) return;
     refiller_ = from;
     refill_at_ = now;
     return;
@@ -65,17 +67,32 @@ void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   if (behind()) pull_at_ = now;
 }
 
+void CatchUp::receive_part(Time now, Address from, Term term, const SnapshotPart& part) {
+  if (!log_.needs_snapshot(part.index)) return;
+  std::optional<SnapshotParts> parts = snapshot_.receive(now, from, part);
+  if (!parts) return;
+  const auto before = std::pair(log_.commit(), log_.rebase().target());
+  log_.install(term, *std::move(parts));
+  if (before == std::pair(log_.commit(), log_.rebase().target())) return;
+  source_ = refiller_ = from;
+  pull_at_ = refill_at_ = now;
+  more_ = true;
+  attempts_ = 0;
+}
+
 std::optional<Address> CatchUp::caught_up_with(Time now) const {
   return now < caught_up_until_ ? std::optional(caught_up_with_) : std::nullopt;
 }
 
 std::optional<Address> CatchUp::next_peer(uint32_t& turn) const {
+  if (!contacts_.empty() && turn % 2 == 0) return contacts_[turn++ / 2 % contacts_.size()];
   const Membership& membership = log_.membership();
   const Roster& roster = membership.latest();
   // Neighbours in the list share a rack, and fail together.
   const uint64_t stride = scattering_stride(roster.seats());
+  const uint32_t kinds = contacts_.empty() ? 1 : 2;
   for (uint32_t tried = 0; tried < roster.seats(); ++tried) {
-    const NodeId peer((hash_number(self_.value) % roster.seats() + stride * turn++) %
+    const NodeId peer((hash_number(self_.value) % roster.seats() + stride * (turn++ / kinds)) %
                       roster.seats());
     const Address address = roster.host(peer).address;
     if (address != self_ && membership.audience().test(peer)) return address;
@@ -90,15 +107,30 @@ uint32_t CatchUp::longest_pause() const {
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
+  if (const auto ask = snapshot_.take_ask(now, 2 * settings_.beat_interval())) {
+    return std::pair(ask->first, Pull{.part = ask->second});
+  }
+  if (snapshot_.is_under_way()) return std::nullopt;
   const auto news = pull_news(now, in_touch);
   return news ? news : pull_refill(now);
 }
 
+Time CatchUp::deadline() const {
+  if (snapshot_.is_under_way()) return snapshot_.deadline();
+  return std::min(pull_at_, disk_waits() ? refill_at_ : kNever);
+}
+
+bool CatchUp::disk_waits() const { return log_.wants_refill() || log_.rebase().wanted_after(); }
+
 std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
-  if (!log_.wants_refill() || now < refill_at_) return std::nullopt;
+  if (!disk_waits() || now < refill_at_) return std::nullopt;
   refill_at_ = now + 2 * settings_.beat_interval();
   const auto peer = refiller_ ? std::exchange(refiller_, std::nullopt) : next_peer(refill_turn_);
   if (!peer) return std::nullopt;
+  if (const std::optional<Index> after = log_.rebase().wanted_after()) {
+    return std::pair(*peer,
+                     Pull{.after = *after, .archive = log_.position(log_.rebase().target())});
+  }
   return std::pair(*peer, Pull{log_.durable(), log_.durable(), log_.term(), false, true});
 }
 
@@ -142,13 +174,17 @@ std::vector<std::pair<Address, Pulled>> CatchUp::take_replies(Time now) {
 
 // A reply without entries waits in any case if the first may be on its way from the disk.
 std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
+  if (pull.part) return answer_with_part(*pull.part);
+  if (pull.archive) return answer_with_archive(pull.after, *pull.archive);
   if (pull.refill) {
+    if (is_compacted(pull.after)) return answer_with_part({});
     Segment wanted = read(std::min(pull.after, log_.last()), log_.last());
     if (wanted.entries.empty()) return std::nullopt;
     return Pulled{.log = std::move(wanted), .refill = true};
   }
   // Across terms, only the committed part of two logs is sure to be the same.
   const Index after = pull.term == log_.term() ? pull.after : pull.commit;
+  if (is_compacted(after)) return answer_with_part({});
   const Index usable = pull.term > log_.term() ? log_.commit() : log_.matched();
   const bool news = usable > after || log_.commit() > pull.commit;
   if (!news && !pull.seatless && !overdue) return std::nullopt;
@@ -159,6 +195,37 @@ std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
     pulled.unmatched = read(log_.matched(), log_.last());
   }
   return pulled;
+}
+
+bool CatchUp::is_compacted(Index after) {
+  return after < log_.rebase().base() && !log_.read(after.next());
+}
+
+// If the disk has another snapshot by now, that one begins.
+std::optional<Pulled> CatchUp::answer_with_part(PartWanted wanted) {
+  Result<SnapshotPart> part = log_.read_snapshot(wanted.number);
+  const bool other = part ? part->digest != wanted.digest : part.error().status != PSET_PENDING;
+  if (other && wanted.number != 0) part = log_.read_snapshot(0);
+  if (!part) return std::nullopt;
+  return Pulled{.log = {log_.term()}, .part = *std::move(part)};
+}
+
+// A log that has the last entry has the same ones before it, whether or not it knows that they are
+// committed. It may be the only one left that has them.
+std::optional<Pulled> CatchUp::answer_with_archive(Index after, LogPosition through) {
+  if (through.index > log_.last() || log_.position(through.index) != through) return std::nullopt;
+  Stretch stretch{after, after};
+  for (size_t bytes = 0; stretch.through < through.index && bytes < kReplyBytes &&
+                         stretch.entries.size() < kReplyEntries;) {
+    Result<IndexedEntry> next = log_.recall(stretch.through);
+    if (!next && next.error().status != PSET_NOT_FOUND) break;
+    stretch.through = next ? std::min(next->index, through.index) : through.index;
+    if (!next || next->index > through.index) break;
+    bytes += next->entry->batch.size();
+    stretch.entries.push_back(*std::move(next));
+  }
+  if (stretch.through == after) return std::nullopt;
+  return Pulled{.log = {log_.term()}, .archive = std::move(stretch)};
 }
 
 Segment CatchUp::read(Index after, Index through) {

@@ -1,5 +1,6 @@
 // Fetches from any peer what the log lacks, and what its disk lacks and memory has dropped. Serves
-// peers that do the same.
+// peers that do the same. Entries that a peer has compacted come as its snapshot, and later as
+// stretches of its archive.
 #pragma once
 
 #include <optional>
@@ -7,6 +8,7 @@
 #include <vector>
 
 #include "agreement/log.hpp"
+#include "agreement/snapshot_fetch.hpp"
 
 namespace pset {
 
@@ -16,8 +18,10 @@ struct Pull {
   Term term;
   bool seatless = false;
   bool refill = false;  // for entries that its sender knows by their terms, committed or not
+  std::optional<PartWanted> part;      // in place of entries
+  std::optional<LogPosition> archive;  // for the archive from `after` to this committed entry
   [[nodiscard]] bool valid() const { return commit <= after && term.value < kMaxCounter; }
-  PSET_FIELDS(after, commit, term, seatless, refill)
+  PSET_FIELDS(after, commit, term, seatless, refill, part, archive)
 };
 
 struct Pulled {
@@ -25,12 +29,17 @@ struct Pulled {
   bool more = false;
   std::optional<Segment> unmatched;  // the rest of the sender's log, for a daemon without a seat
   bool refill = false;               // `log` answers such a pull, and need not be matched
-  PSET_FIELDS(log, more, unmatched, refill)
+  // With either of these, `log` has only the sender's term.
+  std::optional<SnapshotPart> part;
+  std::optional<Stretch> archive;
+  PSET_FIELDS(log, more, unmatched, refill, part, archive)
 };
 
 class CatchUp {
  public:
-  CatchUp(Log& log, const Settings& settings, Address self, Time now);
+  // `contacts` are asked in turn with the roster's daemons.
+  CatchUp(Log& log, const Settings& settings, Address self, Time now,
+          std::vector<Address> contacts = {});
 
   // `source` has, or will soon have, the log through `last`, committed through `commit`.
   void want(Time now, Address source, Index last, Index commit);
@@ -47,9 +56,7 @@ class CatchUp {
   void serve(Time now, Address from, const Pull& pull);
   [[nodiscard]] std::vector<std::pair<Address, Pulled>> take_replies(Time now);
 
-  [[nodiscard]] Time deadline() const {
-    return std::min(pull_at_, log_.wants_refill() ? refill_at_ : kNever);
-  }
+  [[nodiscard]] Time deadline() const;
 
  private:
   struct Waiter {
@@ -59,17 +66,23 @@ class CatchUp {
   };
 
   [[nodiscard]] bool behind() const;
+  [[nodiscard]] bool disk_waits() const;
+  void receive_part(Time now, Address from, Term term, const SnapshotPart& part);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_news(Time now, bool in_touch);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_refill(Time now);
   [[nodiscard]] std::optional<Address> next_peer(uint32_t& turn) const;
   [[nodiscard]] uint32_t longest_pause() const;  // between pulls, in intervals
   // Nothing while the pull should wait.
   [[nodiscard]] std::optional<Pulled> answer(const Pull& pull, bool overdue);
+  [[nodiscard]] bool is_compacted(Index after);
+  [[nodiscard]] std::optional<Pulled> answer_with_part(PartWanted wanted);
+  [[nodiscard]] std::optional<Pulled> answer_with_archive(Index after, LogPosition through);
   [[nodiscard]] Segment read(Index after, Index through);
 
   Log& log_;
   const Settings& settings_;
   Address self_;
+  std::vector<Address> contacts_;
   Term wanted_term_;
   Index wanted_last_;
   Index wanted_commit_;
@@ -83,6 +96,7 @@ class CatchUp {
   std::optional<Address> refiller_;  // it served the last refill
   uint32_t refill_turn_ = 0;  // its own, or each kind of pull could get every other peer for ever
   Time refill_at_{};
+  SnapshotFetch snapshot_;
   std::vector<Waiter> waiters_;
 };
 

@@ -1,4 +1,4 @@
-// What the replicated log holds, and what a daemon asks of its disk.
+// What the replicated log holds.
 #pragma once
 
 #include <memory>
@@ -82,31 +82,5 @@ struct Entry {
   PSET_FIELDS(term, committed, time, genesis, roster, batch)
 };
 using EntryPointer = std::shared_ptr<const Entry>;
-
-// One record of the durable log: all of it or none must survive a crash.
-struct Write {
-  Term term;              // the highest that this daemon has seen or voted in
-  bool readable = false;  // false from an emptied or damaged disk until the daemon is admitted
-  Index commit;
-  Index first;  // the log is cut before this index, then `entries` are appended
-  std::vector<EntryPointer> entries;
-  PSET_FIELDS(term, readable, commit, first, entries)
-};
-
-// What a disk held at start-up: the last record's state. After damage, `readable` is false.
-struct Recovered {
-  Term term;
-  bool readable = false;
-  Index commit;
-  Index last;
-};
-
-// Reads entries whose write has finished. It is never asked for one that a write under way cuts.
-// It can fail with PSET_PENDING: ask again at a later flush.
-class LogReader {
- public:
-  virtual ~LogReader() = default;
-  [[nodiscard]] virtual Result<EntryPointer> read(Index index) = 0;
-};
 
 }  // namespace pset

@@ -25,11 +25,21 @@ Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, siz
       term_(recovered.term),
       readable_(recovered.readable),
       unwritten_bytes_(unwritten_bytes),
+      rebase_(recovered.base),
       durable_{recovered.term, recovered.last},
       handed_(durable_),
       handed_commit_(recovered.commit),
       handed_readable_(recovered.readable),
       durable_readable_(recovered.readable) {
+  if (recovered.base != Index()) {
+    const Result<SnapshotPointer> snapshot = disk_.read_whole_snapshot();
+    if (!snapshot) {
+      failure_ = snapshot.error();
+      return;
+    }
+    unapplied_ = *snapshot;
+    jump_to(*unapplied_);
+  }
   while (last_ < recovered.last) {
     const auto entry = disk_.read(last_.next());
     if (!entry) {
@@ -50,19 +60,30 @@ Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, siz
 
 LogPosition Log::position(Index index) const {
   PSET_ASSERT(index <= last_);
-  const auto next = std::ranges::upper_bound(term_starts_, index, {}, &LogPosition::index);
-  return {next == term_starts_.begin() ? Term() : std::prev(next)->term, index};
+  return position_in(term_starts_, index);
 }
 
 Result<EntryPointer> Log::read(Index index) {
   if (index == Index(0) || index > last_) return fail(PSET_NOT_FOUND, "no entry {}", index.value);
   if (index >= tail_first()) return tail_[index.value - tail_first().value];
+  if (index <= rebase_.base()) return fail(PSET_NOT_FOUND, "entry {} is archived", index.value);
   if (index > durable_.index) {
     return fail(PSET_PENDING, "entry {} is not on this node's disk yet", index.value);
   }
   auto entry = disk_.read(index);
   if (!entry && entry.error().status != PSET_PENDING) failure_ = entry.error();
   return entry;
+}
+
+Result<IndexedEntry> Log::recall(Index after) {
+  if (after < rebase_.base() && after.next() < tail_first()) {
+    Result<IndexedEntry> archived = disk_.read_archive(after);
+    if (archived || archived.error().status != PSET_NOT_FOUND) return archived;
+    after = rebase_.base();
+  }
+  return read(after.next()).map([&](EntryPointer entry) {
+    return IndexedEntry{after.next(), std::move(entry)};
+  });
 }
 
 Index Log::recorded_commit(Index index) {
@@ -104,17 +125,21 @@ bool Log::accept(const Segment& segment) {
   const Index through =
       segment.term == term_ ? segment.last() : std::min(segment.last(), segment.commit);
   if (segment.term == term_ && contradicts(segment)) {
-    failure_ = Error{PSET_CONFLICT,
-                     fmt::format("the job has lost entries that this daemon holds as committed (up "
-                                 "to {}): too many disks were lost, or a recovery was forced. Its "
-                                 "log keeps them; start it on an empty directory to go on",
-                                 commit_.value)};
+    note_contradiction();
     return false;
   }
   if (!splice(segment, through)) return false;
   matched_ = std::max(matched_, through);
   commit_through(std::min(segment.commit, through));
   return true;
+}
+
+void Log::note_contradiction() {
+  failure_ = Error{PSET_CONFLICT,
+                   fmt::format("the job has lost entries that this daemon holds as committed (up "
+                               "to {}): too many disks were lost, or a recovery was forced. Its "
+                               "log keeps them; start it on an empty directory to go on",
+                               commit_.value)};
 }
 
 bool Log::contradicts(const Segment& segment) const {
@@ -183,6 +208,58 @@ void Log::trim_tail() {
   voteless_ = voteless_ || has_gap();
 }
 
+// ---- Snapshots ----
+
+bool Log::needs_snapshot(Index index) const {
+  return index > commit_ || (has_gap() && index > std::max(handed_.index, rebase_.target()));
+}
+
+void Log::install(Term term, SnapshotParts parts) {
+  const Result<SnapshotPointer> joined = join(parts);
+  if (!joined || !needs_snapshot((*joined)->index)) return;
+  const Snapshot& snapshot = **joined;
+  if (!empty() && snapshot.genesis.job != genesis_.job) return;
+  if (snapshot.term_starts.back().term > term) return;
+  adopt(term);
+
+  const auto agrees = [&](Index index) {
+    return position(index) == position_in(snapshot.term_starts, index);
+  };
+  Index shared = std::min(commit_, snapshot.index);
+  if (!agrees(shared)) {
+    if (term == term_) note_contradiction();
+    return;
+  }
+  while (shared < std::min(last_, snapshot.index) && agrees(shared.next())) shared = shared.next();
+  if (shared < snapshot.index) {
+    cut_from(shared.next());
+    jump_to(snapshot);
+  }
+  matched_ = std::max(matched_, snapshot.index);
+  commit_through(snapshot.index);
+  if (!has_gap() || snapshot.index <= handed_.index) return;
+  if (!std::exchange(voteless_, true)) lacks_history_ = true;
+  unapplied_ = *joined;
+  rebase_.aim_at(std::move(parts));
+}
+
+// The log must be a beginning of the snapshot's.
+void Log::jump_to(const Snapshot& snapshot) {
+  tail_.clear();
+  tail_bytes_ = 0;
+  term_starts_ = snapshot.term_starts;
+  genesis_ = snapshot.genesis;
+  commit_ = matched_ = last_ = snapshot.index;
+  membership_.restore(snapshot.roster_index, snapshot.roster);
+}
+
+void Log::compact(Stretch stretch, SnapshotParts snapshot) {
+  const bool fits = stretch.after == rebase_.base() && rebase_.target() == Index();
+  if (!fits || voteless_ || stretch.through > std::min(applied_, durable_.index)) return;
+  rebase_.aim_at(std::move(snapshot));
+  PSET_ASSERT(rebase_.add(std::move(stretch)));
+}
+
 // ---- The disk ----
 
 std::optional<Write> Log::take_write(Time now) {
@@ -192,11 +269,13 @@ std::optional<Write> Log::take_write(Time now) {
   }
   // A seat that is still being made has no past, whichever incarnation asked for it.
   readable_ = readable_ || membership_.good_standing() || membership_.seat_is_new();
-  const bool changed = handed_ != LogPosition{term_, last_} || handed_readable_ != readable_;
+  const bool changed =
+      handed_ != LogPosition{term_, last_} || handed_readable_ != readable_ || rebase_.has_write();
   if ((voteless_ || !changed) && now < deadline()) return std::nullopt;
 
   Write write = next_write();
-  handed_ = {term_, Index(handed_.index.value + write.entries.size())};
+  rebase_.write_begun(write);
+  handed_ = {term_, Index(write.first.previous().value + write.entries.size())};
   handed_commit_ = write.commit;
   handed_readable_ = write.readable;
   handed_at_ = now;
@@ -210,13 +289,17 @@ std::optional<Write> Log::take_write(Time now) {
 
 // The flag `readable` goes out with every entry that earned it, or after them.
 Write Log::next_write() const {
-  const Index first = handed_.index.next();
-  if (has_gap()) {
-    const Index last(handed_.index.value + refill_.size());
-    return {term_, durable_readable_ && readable_, std::min(commit_, last), first, refill_};
+  Write write{term_, readable_, commit_, handed_.index.next()};
+  rebase_.fill(write);
+  if (write.snapshot) write.first = std::max(write.first, rebase_.target().next());
+  if (!has_gap()) {
+    write.entries.assign(tail_.begin() + (write.first.value - tail_first().value), tail_.end());
+    return write;
   }
-  const auto unwritten = static_cast<ptrdiff_t>(last_.value - handed_.index.value);
-  return {term_, readable_, commit_, first, {tail_.end() - unwritten, tail_.end()}};
+  if (write.first == handed_.index.next()) write.entries = refill_;
+  write.readable = durable_readable_ && readable_;
+  write.commit = std::min(commit_, Index(write.first.previous().value + write.entries.size()));
+  return write;
 }
 
 // A slow write costs the vote only if a majority has done without it. So a job whose disks are all
@@ -225,7 +308,9 @@ void Log::watch_write(Time now) {
   if (commit_ > std::max(durable_.index, Index(1))) {
     overdue_at_ = std::min(overdue_at_, now + genesis_.settings.process_timeout);
   }
-  if (now >= overdue_at_) voteless_ = overdue_ = true;
+  if (now < overdue_at_) return;
+  voteless_ = overdue_ = true;
+  lacks_history_ = false;
 }
 
 std::optional<Write> Log::take_last_write(Time now) {
@@ -236,16 +321,18 @@ std::optional<Write> Log::take_last_write(Time now) {
 void Log::write_finished() {
   PSET_ASSERT(writing_);
   writing_ = false;
+  rebase_.write_finished();
   durable_ = handed_;
   durable_readable_ = handed_readable_;
   refill_.clear();
-  if (handed_all_ && !overdue_) voteless_ = false;
+  if (handed_all_ && !overdue_) voteless_ = lacks_history_ = false;
   trim_tail();
 }
 
 void Log::write_failed(Time now, Index intact) {
   writing_ = false;
   voteless_ = true;
+  lacks_history_ = false;
   retry_at_ = now + kRetryInterval;
   if (intact < durable_.index) {
     durable_.index = intact;
@@ -253,6 +340,7 @@ void Log::write_failed(Time now, Index intact) {
     refill_.clear();
   }
   handed_ = durable_;
+  rebase_.write_failed(durable_.index);
 }
 
 // Two entries of one index and term are the same entry.
@@ -269,7 +357,8 @@ bool Log::refill(const Segment& segment) {
 
 Time Log::deadline() const {
   if (writing_) return overdue_ ? kNever : overdue_at_;
-  if (voteless_) return wants_refill() ? kNever : retry_at_;
+  const bool waits_for_peers = has_gap() && refill_.empty() && !rebase_.has_write();
+  if (voteless_) return waits_for_peers ? kNever : retry_at_;
   if (commit_ <= handed_commit_) return kNever;
   return membership_.committed_index() > handed_commit_ ? handed_at_
                                                         : handed_at_ + kCommitRecordDelay;

@@ -1,6 +1,7 @@
 // One daemon's copy of the replicated log, and how much of it is on disk. Only a short tail is kept
 // in memory. While the disk takes no writes the tail grows, up to a limit, and then slides. That
-// leaves a *gap* of entries that are in neither place, until peers refill it.
+// leaves a *gap* of entries that are in neither place, until peers refill it. A peer's snapshot
+// leaves one too.
 #pragma once
 
 #include <deque>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "agreement/membership.hpp"
+#include "agreement/rebase.hpp"
 #include "agreement/wave.hpp"
 
 namespace pset {
@@ -31,8 +33,16 @@ class Log {
   [[nodiscard]] const Membership& membership() const { return membership_; }
   // Before `pset init`: job 0 and the default settings.
   [[nodiscard]] const Genesis& genesis() const { return genesis_; }
-  // Fails with PSET_PENDING for an entry that is in the gap, or on its way from the disk.
+  // Fails with PSET_PENDING for an entry that is in the gap, or on its way from the disk, and with
+  // PSET_NOT_FOUND for one that a snapshot has replaced.
   [[nodiscard]] Result<EntryPointer> read(Index index);
+  // The next entry after `after` that is still kept, here or in the archive, where it may lack
+  // meetings. It can fail with PSET_PENDING, and with PSET_NOT_FOUND at the log's end.
+  [[nodiscard]] Result<IndexedEntry> recall(Index after);
+  // Of the snapshot on the disk.
+  [[nodiscard]] Result<SnapshotPart> read_snapshot(uint32_t part) {
+    return disk_.read_snapshot(part);
+  }
   // The commit index that the entry at `index` records.
   [[nodiscard]] Index recorded_commit(Index index);
   // Set once the disk has failed a read, or a coordinator has contradicted a committed entry.
@@ -47,6 +57,12 @@ class Log {
   // For a daemon without a seat: takes entries that a peer holds but can't vouch for. A candidate
   // whose log adds this daemon may need its vote, and until then it has nothing to lose.
   void speculate(const Segment& segment);
+  // Whether a peer's snapshot at this index has what the log or its disk lacks.
+  [[nodiscard]] bool needs_snapshot(Index index) const;
+  // Takes one from a peer that is in `term`, and adopts that term.
+  void install(Term term, SnapshotParts parts);
+  // The snapshot that the log has begun with or installed since the last call, if any.
+  [[nodiscard]] SnapshotPointer take_snapshot() { return std::exchange(unapplied_, nullptr); }
   // Stops at matched().
   void commit_through(Index index);
   // Entries through this one may be dropped from memory, even if they are not on disk.
@@ -60,6 +76,8 @@ class Log {
   // the job has gone on without a write for the process timeout. It ends once the disk has caught
   // up.
   [[nodiscard]] bool voteless() const { return voteless_; }
+  // It is voteless only because it has taken a peer's snapshot, and the disk has yet to catch up.
+  [[nodiscard]] bool lacks_history() const { return lacks_history_; }
   // The next record for the disk, unless one is under way. A new commit index alone makes a record
   // only after a quiet second, since no promise rests on it; but at once if it ends a roster
   // change, so that a total restart won't need the old roster.
@@ -70,13 +88,22 @@ class Log {
   // Ends any write under way. The disk still holds its first `intact` entries as they were written.
   void write_failed(Time now, Index intact);
   // Whether the next write waits for the entries after durable(), which refill() takes from a peer.
-  [[nodiscard]] bool wants_refill() const { return has_gap() && !writing_ && refill_.empty(); }
+  [[nodiscard]] bool wants_refill() const {
+    return has_gap() && !writing_ && refill_.empty() && rebase_.target() == Index();
+  }
   // True if the segment had some.
   bool refill(const Segment& segment);
+  [[nodiscard]] const Rebase& rebase() const { return rebase_; }
+  // From a peer. True if it is what rebase() wanted.
+  bool add_to_archive(Stretch stretch) { return rebase_.add(std::move(stretch)); }
+  // Replaces the entries of `stretch` on the disk, unless the base has moved or is about to.
+  void compact(Stretch stretch, SnapshotParts snapshot);
   [[nodiscard]] Time deadline() const;
 
  private:
   void index_entry(const Entry& entry);
+  void jump_to(const Snapshot& snapshot);
+  void note_contradiction();
   [[nodiscard]] bool contradicts(const Segment& segment) const;
   [[nodiscard]] bool splice(const Segment& segment, Index through);
   void cut_from(Index index);
@@ -95,14 +122,17 @@ class Log {
   Index matched_;
   bool readable_;
   bool voteless_ = false;
+  bool lacks_history_ = false;
   std::vector<LogPosition> term_starts_;
   std::deque<EntryPointer> tail_;  // ends at last_, and holds all that is not handed, bar the gap
   size_t tail_bytes_ = 0;
   size_t unwritten_bytes_;
   Index applied_;
   std::vector<EntryPointer> refill_;  // follows durable_
+  SnapshotPointer unapplied_;
   std::optional<Error> failure_;
 
+  Rebase rebase_;
   LogPosition durable_;  // the term and the last index that are on disk
   LogPosition handed_;   // the same, counting the write under way
   Index handed_commit_;

@@ -33,6 +33,15 @@ void Membership::committed_through(Index index) {
   if (mine) admitted_to_ = seat_;
 }
 
+void Membership::restore(Index index, const Roster& roster) {
+  if (this->index() == Index(0)) committed_ = Roster();
+  committed_through(pending_index_);
+  pending_ = roster;
+  pending_index_ = index;
+  refresh();
+  committed_through(index);
+}
+
 void Membership::cut_from(Index index) {
   if (!pending_ || pending_index_ < index) return;
   pending_.reset();

@@ -17,6 +17,8 @@ class Membership {
   void appended(Index index, const RosterChange& change);
   void committed_through(Index index);
   void cut_from(Index index);
+  // In place of all the entries up to a snapshot. `index` made its roster.
+  void restore(Index index, const Roster& roster);
 
   [[nodiscard]] const Roster& committed() const { return committed_; }
   [[nodiscard]] const Roster& latest() const { return pending_ ? *pending_ : committed_; }

@@ -41,6 +41,16 @@
   auto fields() { return std::tie(__VA_ARGS__); } \
   auto fields() const { return std::tie(__VA_ARGS__); }
 
+// The same, for a class whose members must all be stored. It goes after the last of them, and lists
+// them in their order. It does not compile if one is left out.
+#define PSET_ALL_FIELDS(...)                     \
+  static auto all_fields_of(auto& whole) {       \
+    auto& [__VA_ARGS__] = whole;                 \
+    return std::tie(__VA_ARGS__);                \
+  }                                              \
+  auto fields() { return all_fields_of(*this); } \
+  auto fields() const { return all_fields_of(*this); }
+
 namespace pset {
 
 // A field that decoding skips, whatever it holds.

@@ -59,15 +59,24 @@ JobLog::JobLog(const fs::path& dir) {
   if (!log_->damage().empty()) progress("showing the log up to its damage: " + log_->damage());
 }
 
+std::optional<IndexedEntry> JobLog::after(Index index) {
+  Result<IndexedEntry> next = log_->recall(index);
+  if (next ? next->index > last_ : next.error().status == PSET_NOT_FOUND) return std::nullopt;
+  return must(std::move(next));
+}
+
+EntryPointer JobLog::entry(Index index) {
+  return must(only_at(index, log_->recall(index.previous())));
+}
+
 std::optional<End> JobLog::end() {
   // Only a late election or a daemon's admission can follow the end.
-  constexpr int kMostAfterEnd = 64;
-  Index index = last_;
-  for (int looked = 0; looked < kMostAfterEnd && index != Index(); ++looked) {
-    for (const Change& change : batch_of(*entry(index)).changes) {
+  constexpr uint64_t kMostAfterEnd = 64;
+  const Index start(last_.value - std::min(last_.value, kMostAfterEnd));
+  for (auto next = after(start); next; next = after(next->index)) {
+    for (const Change& change : batch_of(*next->entry).changes) {
       if (change.end) return change.end;
     }
-    index = index.previous();
   }
   return std::nullopt;
 }

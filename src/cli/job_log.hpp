@@ -19,7 +19,10 @@ class JobLog {
 
   // The last entry that is known to be committed.
   [[nodiscard]] Index last() const { return last_; }
-  [[nodiscard]] EntryPointer entry(Index index) { return must(log_->read(index)); }
+  // The next one that is kept. Compaction drops entries that have only meetings, or nothing.
+  [[nodiscard]] std::optional<IndexedEntry> after(Index index);
+  // One that is kept.
+  [[nodiscard]] EntryPointer entry(Index index);
   [[nodiscard]] static Batch batch_of(const Entry& entry) {
     return must(decode<Batch>(entry.batch));
   }

@@ -7,6 +7,7 @@
 #include "base/stride.hpp"
 #include "cli/failure.hpp"
 #include "cli/job_log.hpp"
+#include "directory/applied_state.hpp"
 #include "overlay/message.hpp"
 
 namespace pset::cli {
@@ -82,6 +83,7 @@ void RemoteLog::on_message(Time now, Address from, std::string_view body) {
   if (pulled == nullptr || message->job != job_) return;
   unanswered_.erase(from);
   answered_ = true;
+  if (pulled->part) return learn(now, from, *pulled->part);
   const Index before = known_;
   Index index = pulled->log.after.index;
   for (const EntryPointer& entry : pulled->log.entries) {
@@ -89,6 +91,23 @@ void RemoteLog::on_message(Time now, Address from, std::string_view body) {
     if (index == known_.next() && index <= pulled->log.commit) learn(*entry);
   }
   if (pulled->more && known_ != before) ask(now, from);
+}
+
+// Each peer's first part comes again with every watch(), which is what ends a fetch that has
+// stalled.
+void RemoteLog::learn(Time now, Address from, const SnapshotPart& part) {
+  if (part.index <= known_) return;
+  const std::optional<SnapshotParts> parts = snapshot_.receive(now, from, part);
+  if (const auto wanted = snapshot_.take_ask(now, LinkTimes().connect)) {
+    transport_->send(now, wanted->first, encode(Message{job_, Pull{.part = wanted->second}}));
+  }
+  if (!parts) return;
+  const SnapshotPointer snapshot = must(join(*parts));
+  const Roster& roster = snapshot->roster;
+  roster.voters().for_each([&](NodeId seat) { add_once(peers_, roster.host(seat).address); });
+  end_ = must(decode<AppliedState>(snapshot->state)).directory.ended();
+  known_ = snapshot->index;
+  ask(now, from);
 }
 
 void RemoteLog::on_link_lost(Time /*now*/, Address peer) { unanswered_.erase(peer); }

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "agreement/roster.hpp"
+#include "agreement/snapshot_fetch.hpp"
 #include "directory/request.hpp"
 #include "local/job_note.hpp"
 #include "wire/transport.hpp"
@@ -31,6 +31,7 @@ class RemoteLog final : private Transport::Receiver {
 
   void ask(Time now, Address peer);
   void learn(const Entry& entry);
+  void learn(Time now, Address from, const SnapshotPart& part);
 
   uv_loop_t loop_{};
   Handle timer_;
@@ -42,6 +43,7 @@ class RemoteLog final : private Transport::Receiver {
   std::map<Address, Time> unanswered_;  // since when
   bool answered_ = false;
   Index known_;
+  SnapshotFetch snapshot_;
   std::optional<End> end_;
 };
 

@@ -121,8 +121,9 @@ bool is_node_fault(Cause cause) {
 }
 
 void Replay::run(const std::function<void(const Event&)>& visit) {
-  for (Index index(1); index <= log_.last(); index = index.next()) {
-    const EntryPointer entry = log_.entry(index);
+  for (auto next = log_.after(Index()); next; next = log_.after(next->index)) {
+    const Index index = next->index;
+    const EntryPointer& entry = next->entry;
     const auto tell = [&](std::vector<Event> events, const Change* change) {
       for (Event& event : events) {
         event.time = entry->time;

@@ -124,8 +124,8 @@ class NodeWatch {
     JobLog log(dir_);
     if (peers_.empty()) {
       Roster roster;
-      for (Index index(1); index <= log.last(); index = index.next()) {
-        const EntryPointer entry = log.entry(index);
+      for (auto next = log.after(Index()); next; next = log.after(next->index)) {
+        const EntryPointer& entry = next->entry;
         if (entry->genesis) job_ = entry->genesis->job;
         if (entry->roster) roster = roster.changed(*entry->roster);
       }

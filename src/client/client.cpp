@@ -100,7 +100,9 @@ void Client::learn(const News& news) {
   if (session_.stage != Stage::kWelcomed) return;
   session_.announced = std::max(session_.announced, news.index);
   if (news.alarm) return hear(news);
-  if (news.index != session_.replica.index().next()) return;
+  const Index next = session_.replica.index().next();
+  if (next > news.index || next.value + news.dropped < news.index.value) return;
+  session_.replica.skip_through(news.index.previous());
   const Result<Batch> batch = decode<Batch>(news.batch);
   if (!batch) return shut({PSET_SYSTEM_ERROR, batch.error().message});
   for (const Change& change : batch->changes) {

@@ -32,6 +32,8 @@ class Replica {
   // Applies one change of the entry after index().
   [[nodiscard]] Result<> apply(const Change& change);
   void finish_entry() { index_ = index_.next(); }
+  // The entries up to this one hold nothing that a process needs.
+  void skip_through(Index index) { index_ = std::max(index_, index); }
 
   [[nodiscard]] Index index() const { return index_; }
   // Unlike current(), it also counts the meetings since its epoch began.

@@ -26,7 +26,12 @@ Result<std::unique_ptr<Disk>> Disk::open(uv_loop_t* loop,
 }
 
 Disk::Disk(uv_loop_t* loop, std::shared_ptr<Shared> shared, Logger& logger, Owner& owner)
-    : loop_(loop), shared_(std::move(shared)), logger_(logger), owner_(owner), worker_(loop) {
+    : loop_(loop),
+      shared_(std::move(shared)),
+      logger_(logger),
+      owner_(owner),
+      worker_(loop),
+      compactor_(loop) {
   if (is_in_memory(shared_->folder.path())) stand_in_.emplace(loop, kQuickChoreTime);
 }
 
@@ -59,6 +64,22 @@ void Disk::start(Write write) {
   if (!busy_) run_chore();
 }
 
+void Disk::compact(const CompactionOrder& order) {
+  struct Outcome {
+    Result<Compaction> done;
+    std::string damage;
+  };
+  const auto work = [order, stored = std::shared_ptr(log().clone())] {
+    PSET_ASSERT(stored);
+    Result<Compaction> done = pset::compact(*stored, order);
+    return std::make_shared<Outcome>(Outcome{std::move(done), stored->damage()});
+  };
+  compactor_.ask(work, [this](const std::shared_ptr<Outcome>& outcome) {
+    if (!outcome->damage.empty()) log().spoil(outcome->damage);
+    owner_.on_compacted(std::move(outcome->done));
+  });
+}
+
 void Disk::tick(Time now) {
   if (busy_ || inspect_at_ == kNever) return;
   if (now >= inspect_at_ || (log().wants_inspection() && !failed_)) run_chore();
@@ -88,7 +109,9 @@ void Disk::run_chore() {
     shared->write ? shared->log->write(*shared->write) : shared->log->inspect();
     return looks_around ? shared->folder.restore(shared->sockets) : Result<>();
   };
-  if (!stand_in_) return worker_.ask(chore, std::bind_front(&Disk::end_chore, this));
+  // A write that moves the base copies the log, and is never quick.
+  if (!stand_in_ || (shared_->write && shared_->write->snapshot))
+    return worker_.ask(chore, std::bind_front(&Disk::end_chore, this));
   quick_chore_ = chore;
   uv_stop(loop_);
 }

@@ -10,6 +10,7 @@
 #include "daemon/logger.hpp"
 #include "daemon/stand_in.hpp"
 #include "daemon/worker.hpp"
+#include "node/compaction.hpp"
 #include "storage/log_keeper.hpp"
 
 namespace pset {
@@ -23,6 +24,7 @@ class Disk {
     virtual void on_written() = 0;
     // It ends any write that was started. If `lost`, the log has no entries any more.
     virtual void on_disk_failed(const Error& error, bool lost) = 0;
+    virtual void on_compacted(Result<Compaction> done) = 0;
   };
   using OnSocket = std::function<void(Descriptor listener)>;
 
@@ -44,6 +46,8 @@ class Disk {
 
   // One at a time.
   void start(Write write);
+  // One at a time, beside the chores. It only reads.
+  void compact(const CompactionOrder& order);
   // Call it before each poll, and no later than deadline().
   void tick(Time now);
   [[nodiscard]] Time deadline() const;
@@ -78,6 +82,7 @@ class Disk {
   Logger& logger_;
   Owner& owner_;
   Worker worker_;
+  Worker compactor_;
   std::optional<StandIn> stand_in_;  // on a memory file system
   std::function<Result<>()> quick_chore_;
   std::map<std::string, OnSocket> on_sockets_;

@@ -34,7 +34,7 @@ void Folder::mark_as_used() {
   const std::array<timespec, 2> accessed{
       {{.tv_sec = mark_at_ + kMarkIntervalSeconds}, {.tv_nsec = UTIME_OMIT}}};
   for (const std::string_view name : std::initializer_list<std::string_view>{
-           log_format::kFileName, kLockName, kJobNoteName, kTetherFile}) {
+           log_format::kFileName, log_format::kArchiveName, kLockName, kJobNoteName, kTetherFile}) {
     ::utimensat(AT_FDCWD, (path() / name).c_str(), accessed.data(), 0);
   }
 }

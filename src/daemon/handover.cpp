@@ -71,7 +71,7 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
 std::optional<std::vector<Host>> first_roster(const fs::path& dir) {
   const auto log = StoredLog::open_read_only(dir);
   if (!log || (*log)->state().last == Index()) return std::nullopt;
-  const Result<EntryPointer> first = (*log)->read(Index(1));
+  const Result<EntryPointer> first = only_at(Index(1), (*log)->recall(Index()));
   if (!first || !(*first)->roster) return std::nullopt;
   std::vector<Host> hosts;
   for (const NewSeat& seat : (*first)->roster->added) hosts.push_back(seat.host);
@@ -104,10 +104,17 @@ fs::path shelf_for(const fs::path& dir, const JobIdentity& job) {
   return dir / kEarlierName / fmt::format("{:016x}", hash_bytes(job.name, job.hosts));
 }
 
-// The log goes last. Until it has, the next start finds the same work to do.
+// The log goes last. Until it has, the next start finds the same work to do. Its archive is in both
+// places meanwhile.
 Result<> move_job(const fs::path& from, const fs::path& to) {
   std::error_code error;
   fs::create_directories(to, error);
+  const fs::path archive = log_format::kArchiveName;
+  if (!error && fs::exists(from / archive, error)) {
+    fs::remove(to / archive, error);
+    fs::create_hard_link(from / archive, to / archive, error);
+    if (Result<> named = sync_directory(to); !named) return named;
+  }
   for (const std::string_view name :
        std::initializer_list<std::string_view>{kTetherFile, kEndNoteName, log_format::kFileName}) {
     if (!error && fs::exists(from / name, error)) fs::rename(from / name, to / name, error);
@@ -116,7 +123,9 @@ Result<> move_job(const fs::path& from, const fs::path& to) {
     return fail(PSET_SYSTEM_ERROR, "cannot move a job's files from {} to {}: {}", from.string(),
                 to.string(), error.message());
   }
-  return sync_directory(to).and_then([&] { return sync_directory(from); });
+  return sync_directory(to).and_then([&] { return sync_directory(from); }).map([&] {
+    fs::remove(from / archive, error);
+  });
 }
 
 Result<> set_aside(const fs::path& dir, const JobIdentity& owner, Logger& logger) {

@@ -91,6 +91,7 @@ void Life::flush_node(Time now) {
 
   send(now, effects.sends);
   if (effects.write) disk_->start(*effects.write);
+  if (effects.compact) disk_->compact(*effects.compact);
   local_->after_flush(now, effects);
   prober_.tick(now);
   for (const Address target : effects.probes) prober_.probe(now, target);
@@ -177,9 +178,17 @@ void Life::on_disk_failed(const Error& error, bool lost) {
   note_disk_error(now, error.message);
 }
 
+void Life::on_compacted(Result<Compaction> done) {
+  if (halted_) return;
+  if (!done)
+    around_.logger.complain(current_time(), "cannot compact the log", done.error().message);
+  node_->compacted(std::move(done));
+}
+
 void Life::watch_vote(Time now) {
-  if (node_->voteless() == !disk_error_.empty()) return;
-  if (node_->voteless()) return note_disk_error(now, "the disk hangs, or is too slow to keep up");
+  const bool ailing = node_->voteless() && !node_->lacks_history();
+  if (ailing == !disk_error_.empty()) return;
+  if (ailing) return note_disk_error(now, "the disk hangs, or is too slow to keep up");
   disk_error_.clear();
   around_.logger.say("the log is written again, and this daemon has its vote back");
 }

@@ -54,6 +54,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   void on_probed(const Prober::Answer& answer);
   void on_written() override;
   void on_disk_failed(const Error& error, bool lost) override;
+  void on_compacted(Result<Compaction> done) override;
 
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);

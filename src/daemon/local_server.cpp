@@ -117,13 +117,19 @@ class LocalServer::Server {
 
   // True if any entry may matter to a process.
   bool show(const Effects& effects, const std::vector<News>& entries) {
+    if (effects.restored) {
+      board_.record(effects.restored->live, node_.directory().processes());
+      board_.record(node_.directory().processes());
+      board_.announce(effects.restored->index);
+    }
     for (const Applied& applied : effects.applied) {
       for (const Change& change : applied.batch.changes)
         board_.record(change.attached, node_.directory().processes());
     }
     for (const News& news : entries) board_.post(news);
     if (!effects.applied.empty()) board_.announce(effects.applied.back().index);
-    return std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
+    return effects.restored ||
+           std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
   }
 
   void send_and_wake(const std::vector<ConnectionId>& active, bool news) {

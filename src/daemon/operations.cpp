@@ -132,6 +132,8 @@ void Operations::after_flush(Time now, const Effects& effects) {
 std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Effects& effects) {
   if (pending.sent_in != Spell()) {
     if (auto fate = outcome(pending.action, effects)) return fate;
+    // The snapshot may have passed over its outcome, so a repeat could apply it twice.
+    if (effects.restored) return unanswered(pending);
   } else if (effects.confirmed && *effects.confirmed >= pending.ticket) {
     if (Result<> checked = check(pending.action); !checked) return checked;
     pending.approved = true;

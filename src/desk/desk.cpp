@@ -101,6 +101,7 @@ void Desk::before_flush(Time now) {
 
 DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
   DeskEffects out;
+  if (effects.restored) restore(*effects.restored);
   for (const Applied& applied : effects.applied) {
     absorb(applied);
     if (has_audience_)
@@ -110,7 +111,7 @@ DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
   if (alarm && std::exchange(alarmed_, alarm->entry) != alarm->entry) {
     out.news.push_back(to_news(*alarm));
   }
-  if (!effects.applied.empty()) meetings_.prune();
+  if (effects.restored || !effects.applied.empty()) meetings_.prune();
   replayed_ = replayed_ || (node_.applied() != Index() && !node_.is_replaying());
   if (effects.confirmed) requests_.confirm(*effects.confirmed, replies_);
   confirmed_ = effects.confirmed.value_or(confirmed_);
@@ -134,11 +135,14 @@ Time Desk::deadline() const {
 void Desk::absorb(const Applied& applied) {
   mark_ = mark_of(*applied.entry);
   requests_.absorb(applied, residents_.live());
-  for (const Change& change : applied.batch.changes) {
-    residents_.absorb(change);
-    if (!change.layout) continue;
-    for (const LayoutSet& set : change.layout->sets) layout_names_.push_back(set.name);
-  }
+  for (const Change& change : applied.batch.changes) residents_.absorb(change);
+}
+
+// Clients fetch what they have missed from the archive.
+void Desk::restore(const Restored& restored) {
+  mark_ = mark_of(restored.last);
+  residents_.restore(requests_.seen(), restored.live);
+  requests_.skip_through(restored.index);
 }
 
 void Desk::attend(ConnectionId id, Connection& connection) {
@@ -160,8 +164,8 @@ void Desk::attend(ConnectionId id, Connection& connection) {
     told_stuck_.clear();
     replies_.push_back(
         {id, Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
-                     layout_names_, node_.settings().process_timeout, node_.settings().node_timeout,
-                     mark_}});
+                     node_.directory().layout_names(), node_.settings().process_timeout,
+                     node_.settings().node_timeout, mark_}});
   }
   answer_recalls(id, connection.recalls);
   // The client may have heard of the entry from an earlier daemon, before this one has it.
@@ -177,6 +181,8 @@ std::optional<bool> Desk::has_lost_commits(const Connection& connection) {
   if (connection.welcomed || hello.mark == EntryMark() || hello.index == Index()) return false;
   if (hello.index == node_.applied()) return hello.mark != mark_;
   const Result<EntryPointer> entry = node_.entry(hello.index);
+  // Compaction has dropped it, and left nothing to compare.
+  if (!entry && entry.error().status == PSET_NOT_FOUND) return false;
   return entry ? std::optional(hello.mark != mark_of(**entry)) : std::nullopt;
 }
 
@@ -196,15 +202,16 @@ void Desk::answer_recalls(ConnectionId to, std::vector<Recall>& recalls) {
 bool Desk::send_missed(ConnectionId to, Index first) {
   Missed missed;
   size_t bytes = 0;
-  for (Index index = std::max(first, Index(1));
-       index <= node_.applied() && bytes < kMissedBytes && missed.entries.size() < kMissedEntries;
-       index = index.next()) {
-    const Result<EntryPointer> entry = node_.entry(index);
-    if (!entry) break;
-    const Result<Batch> batch = decode<Batch>((*entry)->batch);
+  for (Index after = std::max(first, Index(1)).previous();
+       bytes < kMissedBytes && missed.entries.size() < kMissedEntries;) {
+    const Result<IndexedEntry> next = node_.entry_after(after);
+    if (!next) break;
+    const auto& [index, entry] = *next;
+    const Result<Batch> batch = decode<Batch>(entry->batch);
     if (!batch) break;
-    bytes += (*entry)->batch.size();
-    missed.entries.push_back(to_news(node_, index, **entry, *batch));
+    bytes += entry->batch.size();
+    missed.entries.push_back(to_news(node_, index, *entry, *batch));
+    missed.entries.back().dropped = index.previous().value - std::exchange(after, index).value;
   }
   if (missed.entries.empty()) return false;
   if (const Alarm* alarm = node_.alarm()) missed.entries.push_back(to_news(*alarm));

@@ -57,6 +57,7 @@ class Desk {
   // False if the entry is not at hand yet.
   [[nodiscard]] bool send_missed(ConnectionId to, Index first);
   void absorb(const Applied& applied);
+  void restore(const Restored& restored);
   void attend(ConnectionId id, Connection& connection);
   // Whether the job has gone on without an entry that the client knows; nothing if it is too soon
   // to say.
@@ -73,7 +74,6 @@ class Desk {
   std::map<ConnectionId, Connection> connections_;
   std::set<ConnectionId> unattended_;  // those that wait for a Welcome, a recall or a fetch
   DeskReplies replies_;
-  std::vector<std::string> layout_names_;
   std::string told_stuck_;
   EntryMark mark_;             // of the last applied entry
   Index alarmed_;              // the entry of the last alarm that was passed on

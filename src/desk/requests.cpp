@@ -8,6 +8,7 @@ namespace pset {
 namespace {
 
 constexpr int kProbesInAPatience = 5;
+constexpr size_t kReadsInAFlush = 2048;
 // A publish may spend one part in so many of its timeout behind others. A queue as long as the
 // timeout would leave every caller in doubt, and outlast the overload by as long.
 constexpr int kBacklogsInATimeout = 8;
@@ -68,17 +69,17 @@ DeskRequests::Pendings::iterator DeskRequests::erase(Pendings::iterator item) {
 
 // Reads on, as far as entries are at hand.
 bool DeskRequests::is_settled(Pending& pending) {
-  bool found = false;
-  while (pending.read_through < pending.came_at && !found) {
-    const Result<bool> settled =
-        node_.entry(pending.read_through.next()).and_then([&](const EntryPointer& entry) {
-          return settles(entry->batch, pending.submit.request);
-        });
+  for (; pending.read_through < pending.came_at && reads_left_ > 0; --reads_left_) {
+    const Result<IndexedEntry> next = node_.entry_after(pending.read_through);
+    if (!next && next.error().status == PSET_NOT_FOUND) pending.read_through = pending.came_at;
+    const Result<bool> settled = next.and_then([&](const IndexedEntry& found) {
+      return settles(found.entry->batch, pending.submit.request);
+    });
     if (!settled) break;
-    pending.read_through = pending.read_through.next();
-    found = *settled;
+    if (*settled) return true;
+    pending.read_through = next->index;
   }
-  return found;
+  return false;
 }
 
 void DeskRequests::ask_latest(Time now, ConnectionId from, uint64_t ask) {
@@ -114,6 +115,19 @@ void DeskRequests::absorb(const Applied& applied, const std::set<ProcessId>& loc
   }
 }
 
+// Those entries may hold the outcome of any request that has ever left a node.
+void DeskRequests::skip_through(Index index) {
+  for (auto& [id, pending] : pending_) {
+    if (!pending.sent && !pending.submit.exposed) continue;
+    if (pending.read_through >= pending.came_at) {
+      pending.read_through = std::max(pending.read_through, seen_);
+    }
+    pending.came_at = index;
+    pending.sent_in = {};
+  }
+  seen_ = index;
+}
+
 void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
   lost_touch_ = kNever;
   while (!asks_.empty() && asks_.front().ticket != Ticket() && asks_.front().ticket <= ticket) {
@@ -132,6 +146,7 @@ void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
 
 void DeskRequests::flush(Time now, DeskReplies& replies) {
   lost_touch_ = node_.in_touch(now) ? kNever : std::min(lost_touch_, now);
+  reads_left_ = kReadsInAFlush;
   std::vector<Pending*> due;
   for (auto item = pending_.begin(); item != pending_.end();) {
     Pending& pending = item->second;
@@ -201,6 +216,7 @@ Time DeskRequests::refusal_time(Time since) const {
 }
 
 Time DeskRequests::deadline() const {
+  if (reads_left_ == 0) return {};
   Time earliest = asks_.empty() ? kNever : refusal_time(asks_.front().since);
   for (const auto& [id, pending] : pending_) {
     if (is_due(pending)) return {};

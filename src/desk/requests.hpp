@@ -28,6 +28,9 @@ class DeskRequests {
 
   // Takes every applied entry, in order, and the processes that were here before it.
   void absorb(const Applied& applied, const std::set<ProcessId>& locals);
+  // In place of the entries up to a snapshot.
+  void skip_through(Index index);
+  [[nodiscard]] Index seen() const { return seen_; }
   void confirm(Ticket ticket, DeskReplies& replies);
 
   void flush(Time now, DeskReplies& replies);
@@ -74,6 +77,7 @@ class DeskRequests {
   Index seen_;             // no pending request has an outcome up to here
   Time proven_;            // a quorum answered an ask made at this time
   Time probed_{};
+  size_t reads_left_ = 1;  // in this flush
   Time lost_touch_ = kNever;
 };
 

@@ -60,15 +60,27 @@ void Residents::absorb(const Change& change) {
   for (const Departed& departed : change.departed) {
     for (const ProcessId process : departed.among(live_)) forget(process);
   }
-  if (change.hold) {
-    // Silence is counted afresh after a release, and what the hold excused is said again.
-    deserted_for_.reset();
-    for (auto& [process, resident] : residents_) {
-      resident.heard = watch_;
-      resident.hung_in = {};
-    }
-    for (auto& [process, report] : reports_) report.sent_in = {};
+  if (change.hold) note_hold();
+}
+
+void Residents::restore(Index after, const Attachments& live) {
+  std::set<ProcessId> gone = live_;
+  const auto is_self = [self = node_.self()](NodeId node) { return node == self; };
+  for (const Attached& attached : live.rows_on(is_self)) {
+    if (gone.erase(attached.process) == 0) admit(attached);
   }
+  for (const ProcessId process : gone) forget(process);
+  if (node_.directory().last_hold() > after) note_hold();
+}
+
+// Silence is counted afresh after a release, and what the hold excused is said again.
+void Residents::note_hold() {
+  deserted_for_.reset();
+  for (auto& [process, resident] : residents_) {
+    resident.heard = watch_;
+    resident.hung_in = {};
+  }
+  for (auto& [process, report] : reports_) report.sent_in = {};
 }
 
 void Residents::admit(const Attached& attached) {

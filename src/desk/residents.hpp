@@ -49,6 +49,8 @@ class Residents {
 
   // Takes every applied change, in order.
   void absorb(const Change& change);
+  // In place of the changes after entry `after`: the job's live processes at a snapshot.
+  void restore(Index after, const Attachments& live);
 
   // Silence is judged whenever the daemon is awake. Beats at their usual pace precede the deadline.
   void flush(Time now);
@@ -69,6 +71,7 @@ class Residents {
   };
 
   void admit(const Attached& attached);
+  void note_hold();
   [[nodiscard]] bool is_of_another_boot(ProcessId process) const;
   [[nodiscard]] bool is_due(ProcessId process, const Report& report) const;
   void forget(ProcessId process);

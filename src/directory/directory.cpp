@@ -1,18 +1,24 @@
 #include "directory/directory.hpp"
 
+#include <algorithm>
+
 namespace pset {
 namespace {
 
 template <class Value>
 Result<> note_shared(const std::vector<Shared<Value>>& groups, const Attachments& attached,
-                     const ProcessTable& processes, IdTable<Value>& table) {
+                     const ProcessTable& processes, RunTable<Value>& table) {
+  const auto is_live = [&](uint32_t id) { return processes.is_live(ProcessId(id)); };
   for (const auto& [value, ids] : groups) {
-    bool known = length(ids) <= attached.size();
-    for (const uint32_t id : known ? expand(ids) : std::vector<uint32_t>()) {
-      known = known && processes.is_live(ProcessId(id));
-      if (known) table[ProcessId(id)] = value;
+    if (length(ids) > attached.size() || !std::ranges::all_of(expand(ids), is_live)) {
+      return fail(PSET_BAD_ARGUMENT, "an entry describes processes that did not attach");
     }
-    if (!known) return fail(PSET_BAD_ARGUMENT, "an entry describes processes that did not attach");
+    for (const Run& run : ids) {
+      const uint32_t neighbours = run.stride == 1 ? run.count : 1;
+      for (uint32_t position = 0; position < run.count; position += neighbours) {
+        table.assign(ProcessId(run.at(position)), neighbours, value);
+      }
+    }
   }
   return {};
 }
@@ -21,6 +27,7 @@ Result<> note_shared(const std::vector<Shared<Value>>& groups, const Attachments
 
 Result<> Directory::apply(Index index, Duration time, const Change& change) {
   if (!change.attached.empty() || !change.outcomes.empty()) last_outcome_ = index;
+  if (change.hold) last_hold_ = index;
   return (change.layout ? apply_layout(*change.layout) : Result<>())
       .and_then([&] { return apply_processes(change, time); })
       .and_then([&] { return apply_sets(change, index); })
@@ -33,6 +40,7 @@ Result<> Directory::apply_layout(const Layout& layout) {
   layout_ = layout;
   layout_ranks_ = named_ranks(layout);
   layout_sets_made_ = 0;
+  for (const LayoutSet& set : layout.sets) layout_names_.push_back(set.name);
   return {};
 }
 

@@ -1,8 +1,8 @@
 // Everything that the committed log says about sets and processes. Every daemon keeps one.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <unordered_map>
 
 #include "base/bitmap.hpp"
 #include "directory/fault_memory.hpp"
@@ -34,6 +34,8 @@ class Directory {
   [[nodiscard]] uint32_t live_count() const { return processes_.live_count(); }
   // Usable or not: see reserves.hpp.
   [[nodiscard]] uint32_t spare_count() const { return processes_.spare_count(); }
+  // Of the sets that the layout has named.
+  [[nodiscard]] const std::vector<std::string>& layout_names() const { return layout_names_; }
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
@@ -63,12 +65,15 @@ class Directory {
   [[nodiscard]] ProcessId heir(ProcessId process) const;
   // The last entry that holds the outcome of any request.
   [[nodiscard]] Index last_outcome() const { return last_outcome_; }
+  // The last that holds or resumes evictions.
+  [[nodiscard]] Index last_hold() const { return last_hold_; }
 
  private:
   struct Values {
     int64_t last = PSET_NO_VALUE;
     std::optional<int64_t> committed;
     Version committed_in;
+    PSET_ALL_FIELDS(last, committed, committed_in)
   };
 
   [[nodiscard]] Result<> apply_layout(const Layout& layout);
@@ -82,22 +87,30 @@ class Directory {
   View view_;
   History history_;
   ProcessTable processes_;
-  IdTable<BootId> boots_;
-  IdTable<Family> families_;
-  std::unordered_map<Family, uint32_t> family_sizes_;  // in live processes
+  RunTable<BootId> boots_;
+  RunTable<Family> families_;
+  std::map<Family, uint32_t> family_sizes_;  // in live processes
   FaultMemory faults_;
-  std::unordered_map<std::string, Values> values_;
+  std::map<std::string, Values> values_;
 
   Layout layout_;
   uint32_t layout_ranks_ = 0;
   size_t layout_sets_made_ = 0;  // so many of the first all exist, or have existed
-  std::unordered_map<ProcessId, ProcessId> successors_;
+  std::map<ProcessId, ProcessId> successors_;
   std::optional<Duration> first_attach_time_;
 
   Index last_outcome_;
+  Index last_hold_;
   bool held_ = false;
   Bitmap drained_;
   std::optional<End> ended_;
+  std::vector<std::string> layout_names_;
+
+ public:
+  // Snapshots store it in this form, so add members only at the end.
+  PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
+                  layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
+                  last_outcome_, last_hold_, held_, drained_, ended_, layout_names_)
 };
 
 }  // namespace pset

@@ -47,6 +47,14 @@ std::optional<CrashBar> FaultMemory::bar(ProcessId former, Duration now) const {
   return count < kMaxCrashes ? std::nullopt : std::optional(std::move(bar));
 }
 
+bool FaultMemory::valid() const {
+  uint32_t before = 0;
+  bool sound =
+      std::ranges::all_of(crashes_, [&](Crash crash) { return crash.earlier <= before++; });
+  last_crash_.for_each([&](ProcessId, uint32_t last) { sound = sound && last <= crashes_.size(); });
+  return sound;
+}
+
 Doubt FaultMemory::doubt(NodeId node, Duration now) const {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return {};

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "directory/id_table.hpp"
@@ -42,6 +42,8 @@ class FaultMemory {
   [[nodiscard]] std::optional<CrashBar> bar(ProcessId former, Duration now) const;
   [[nodiscard]] Doubt doubt(NodeId node, Duration now) const;
 
+  [[nodiscard]] bool valid() const;
+
  private:
   // A node's ranks with the same past share these.
   struct Crash {
@@ -49,19 +51,24 @@ class FaultMemory {
     NodeId node;
     uint32_t earlier = 0;  // the rank's crash before
     bool operator==(const Crash&) const = default;
+    PSET_ALL_FIELDS(time, node, earlier)
   };
   // When each last happened.
   struct NodePast {
     Duration lost = Duration::min();
     Duration enlisted = Duration::min();
     Duration failed_spare = Duration::min();  // a process failed there soon after an enlistment
+    PSET_ALL_FIELDS(lost, enlisted, failed_spare)
   };
 
   void crashed(ProcessId process, NodeId node, Duration time);
 
   std::deque<Crash> crashes_;     // numbered from 1
   IdTable<uint32_t> last_crash_;  // of the rank that the process holds, or held
-  std::unordered_map<NodeId, NodePast> nodes_;
+  std::map<NodeId, NodePast> nodes_;
+
+ public:
+  PSET_ALL_FIELDS(crashes_, last_crash_, nodes_)
 };
 
 }  // namespace pset

@@ -123,9 +123,10 @@ Result<SetPointer> History::find(const SetName& set, const View& view,
   if (SetPointer current = view.find(set.name); current && current->id == set) return current;
 
   const size_t mark = (set.version.value - 1) / kMarkEvery;
-  const bool marked = mark < last.value / kMarkEvery;
+  const auto marks = marks_.find(set.name);
+  const bool marked = marks != marks_.end() && mark < marks->second.size();
   Result<std::vector<Step>> steps =
-      trace_back(set, marked ? marks_.at(set.name)[mark] : view.last_index(set.name), read);
+      trace_back(set, marked ? marks->second[mark] : view.last_index(set.name), read);
   if (!steps) return tl::unexpected(steps.error());
 
   Result<SetPointer> version;

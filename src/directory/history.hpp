@@ -33,6 +33,9 @@ class History {
  private:
   // The entries that made versions 32, 64, ... of each name.
   std::map<std::string, std::vector<Index>> marks_;
+
+ public:
+  PSET_ALL_FIELDS(marks_)
 };
 
 }  // namespace pset

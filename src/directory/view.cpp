@@ -152,4 +152,10 @@ Result<View> View::from_snapshot(std::string_view bytes) {
   return view;
 }
 
+View View::decoded(const Encoded& encoded) {
+  Result<View> view = from_snapshot(encoded.snapshot);
+  codec::require(view.has_value());
+  return *std::move(view);
+}
+
 }  // namespace pset

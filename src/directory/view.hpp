@@ -43,6 +43,13 @@ class View {
   [[nodiscard]] std::string snapshot() const;
   [[nodiscard]] static Result<View> from_snapshot(std::string_view bytes);
 
+  struct Encoded {
+    std::string snapshot;
+    PSET_FIELDS(snapshot)
+  };
+  [[nodiscard]] Encoded encoded() const { return {snapshot()}; }
+  [[nodiscard]] static View decoded(const Encoded& encoded);
+
  private:
   struct Name {
     uint64_t hash = 0;

@@ -18,8 +18,9 @@ struct News {
   Index index;
   std::string batch;
   EntryMark mark;
-  bool alarm = false;  // it is no entry: `batch` is an Alarm of the one after `index`
-  PSET_FIELDS(index, batch, mark, alarm)
+  bool alarm = false;    // it is no entry: `batch` is an Alarm of the one after `index`
+  uint64_t dropped = 0;  // so many entries just before it have been compacted away
+  PSET_FIELDS(index, batch, mark, alarm, dropped)
 };
 
 // ---- To the desk ----
@@ -141,7 +142,8 @@ struct LatestAnswer {
   PSET_FIELDS(ask, index)
 };
 
-// Consecutive entries, though maybe not all that were asked for, and then any alarm that stands.
+// Consecutive entries, less those that compaction has dropped, though maybe not all that were asked
+// for, and then any alarm that stands.
 struct Missed {
   std::vector<News> entries;
   PSET_FIELDS(entries)

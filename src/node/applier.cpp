@@ -1,5 +1,6 @@
 #include "node/applier.hpp"
 
+#include "directory/applied_state.hpp"
 #include "directory/batch_parts.hpp"
 
 namespace pset {
@@ -10,7 +11,28 @@ constexpr size_t kSliceBytes = size_t{32} * 1024;
 
 }  // namespace
 
-Result<> Applier::advance(std::vector<Applied>& applied) {
+Result<Restored> Applier::restore(const Snapshot& snapshot) {
+  Result<AppliedState> state = decode<AppliedState>(snapshot.state);
+  if (!state) {
+    return fail(PSET_SYSTEM_ERROR, "can't use the snapshot at entry {}: {}", snapshot.index.value,
+                state.error().message);
+  }
+  directory_ = std::move(state->directory);
+  index_ = snapshot.index;
+  snapshot_bytes_ = snapshot.state.size();
+  return Restored{index_,
+                  {.term = snapshot.term_starts.back().term, .time = snapshot.time},
+                  std::move(state->live)};
+}
+
+// A snapshot comes between flushes, and so before any of this flush's entries.
+Result<> Applier::advance(Effects& effects) {
+  if (const SnapshotPointer snapshot = log_.take_snapshot(); snapshot && snapshot->index > index_) {
+    Result<Restored> restored = restore(*snapshot);
+    if (!restored) return tl::unexpected(restored.error());
+    effects.restored = *std::move(restored);
+  }
+  std::vector<Applied>& applied = effects.applied;
   waiting_ = false;
   for (size_t bytes = 0; behind() && applied.size() < kSliceEntries && bytes < kSliceBytes;) {
     const Index index = index_.next();
@@ -21,12 +43,8 @@ Result<> Applier::advance(std::vector<Applied>& applied) {
     waiting_ = !entry && entry.error().status == PSET_PENDING;
     if (waiting_) break;
     if (!entry) return unusable(entry.error());
-    auto batch = decode<Batch>((*entry)->batch);
+    Result<Batch> batch = apply_entry(directory_, index, (*entry)->time, (*entry)->batch);
     if (!batch) return unusable(batch.error());
-    for (const Change& change : batch->changes) {
-      const auto done = directory_.apply(index, (*entry)->time, change);
-      if (!done) return unusable(done.error());
-    }
     bytes += (*entry)->batch.size();
     index_ = index;
     applied.push_back({index, std::move(*entry), std::move(*batch)});
@@ -37,8 +55,9 @@ Result<> Applier::advance(std::vector<Applied>& applied) {
 
 Result<SetPointer> Applier::history(const SetName& set) {
   return directory_.history(set, [&](Index index) {
-    return log_.read(index).and_then(
-        [&](const EntryPointer& entry) { return decode_versions_of(set.name, entry->batch); });
+    return only_at(index, log_.recall(index.previous())).and_then([&](const EntryPointer& entry) {
+      return decode_versions_of(set.name, entry->batch);
+    });
   });
 }
 

@@ -13,7 +13,7 @@ class Applier {
   explicit Applier(Log& log) : log_(log) {}
 
   // Applies a slice of what is committed, so that a long replay doesn't hold up beats.
-  [[nodiscard]] Result<> advance(std::vector<Applied>& applied);
+  [[nodiscard]] Result<> advance(Effects& effects);
 
   [[nodiscard]] Index index() const { return index_; }
   // The log trusts entry 1 on sight, but only the next commit shows that a majority has it.
@@ -22,11 +22,16 @@ class Applier {
   [[nodiscard]] bool busy() const { return behind() && !waiting_; }
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] Result<SetPointer> history(const SetName& set);
+  // Of the state in the last snapshot that it has taken.
+  [[nodiscard]] size_t snapshot_bytes() const { return snapshot_bytes_; }
 
  private:
+  [[nodiscard]] Result<Restored> restore(const Snapshot& snapshot);
+
   Log& log_;
   Directory directory_;
   Index index_;
+  size_t snapshot_bytes_ = 0;
   bool waiting_ = false;  // for the next entry to come from the disk, or a peer
 };
 

@@ -24,6 +24,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       tree_(log_.membership(), patience_, outbox_),
       relay_(log_, patience_, voter_, tree_, outbox_),
       applier_(log_),
+      compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
       enrolment_(log_, catch_up_, upstream_, self_, recovered.readable),
       lookout_(log_.membership(), patience_, applier_.directory(), tree_) {}
@@ -161,6 +162,10 @@ Effects Node::Machine::flush(Time now) {
   upstream_.hand_out_receipts(now);
   effects_.sends = outbox_.take(log_.genesis().job);
   effects_.write = log_.take_write(now);
+  if (effects_.restored) compactor_.note_snapshot(applier_.snapshot_bytes());
+  for (const auto& [index, entry, batch] : effects_.applied)
+    compactor_.note(now, index, *entry, batch);
+  effects_.compact = compactor_.take_order(now);
   effects_.confirmed = upstream_.take_confirmed(applier_.index());
   clock_.expect(unfinished || applier_.busy() ? clock_.real() : next_deadline(now));
   return std::exchange(effects_, {});
@@ -183,7 +188,7 @@ bool Node::Machine::step(Time now) {
     if (coordinator_) coordinator_->heard(wave, fresh);
     count(now, wave, tally);
   });
-  if (auto applied = applier_.advance(effects_.applied); !applied) effects_.stop = applied.error();
+  if (auto applied = applier_.advance(effects_); !applied) effects_.stop = applied.error();
   for (Upward& upward : upstream_.flush(now, coordinator_ ? coordinator_->room() : 0)) {
     if (coordinator_) coordinator_->receive(now, std::move(upward));
   }
@@ -252,7 +257,7 @@ Time Node::Machine::next_deadline(Time now) const {
   const Time due = std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(),
                              relay_.deadline(), upstream_.deadline(),
                              coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
-                             enrolment_.deadline(), lookout_.deadline()});
+                             enrolment_.deadline(), compactor_.deadline(), lookout_.deadline()});
   return std::min(clock_.to_real(due), founding_ ? founding_->deadline() : kNever);
 }
 

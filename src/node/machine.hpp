@@ -64,6 +64,7 @@ class Node::Machine {
   Tree tree_;
   Relay relay_;
   Applier applier_;
+  Compactor compactor_;
   Upstream upstream_;
   Enrolment enrolment_;
   Lookout lookout_;

@@ -25,6 +25,15 @@ std::string text(const Segment& log) {
                      log.entries.size(), log.commit.value);
 }
 
+std::string text(const Pulled& pulled) {
+  if (const auto& part = pulled.part) {
+    return fmt::format("snapshot {} part {} of {}", part->index.value, part->number, part->count);
+  }
+  if (!pulled.archive) return text(pulled.log);
+  return fmt::format("archive {} to {}", pulled.archive->after.value,
+                     pulled.archive->through.value);
+}
+
 std::string text(WaveId id) {
   return fmt::format("{:04x}#{}", id.origin.value & 0xffff, id.number);
 }
@@ -85,8 +94,11 @@ std::string describe(const Message& message) {
             return fmt::format("answer {} index {}", answer.ask.ticket.value, answer.index.value);
           },
           [](const Receipt& receipt) { return text(receipt); },
-          [](const Pull& pull) { return fmt::format("pull after {}", pull.after.value); },
-          [](const Pulled& pulled) { return "pulled " + text(pulled.log); },
+          [](const Pull& pull) {
+            if (pull.part) return fmt::format("pull snapshot part {}", pull.part->number);
+            return fmt::format("pull {}after {}", pull.archive ? "archive " : "", pull.after.value);
+          },
+          [](const Pulled& pulled) { return "pulled " + text(pulled); },
           [](const Testimonies& testimonies) {
             std::string line = "testimony";
             for (const Testimony& word : testimonies.given) {

@@ -27,6 +27,8 @@ void Node::write_failed(Time now, Index intact) {
   machine_->log_.write_failed(machine_->enter(now), intact);
 }
 
+void Node::compacted(Result<Compaction> done) { machine_->compactor_.finish(std::move(done)); }
+
 std::optional<Write> Node::last_write(Time now) {
   return machine_->log_.take_last_write(machine_->enter(now));
 }
@@ -96,11 +98,18 @@ const Alarm* Node::alarm() const {
 }
 
 bool Node::voteless() const { return machine_->log_.voteless(); }
+bool Node::lacks_history() const { return machine_->log_.lacks_history(); }
 bool Node::is_replaying() const { return machine_->applier_.behind(); }
 
 Result<EntryPointer> Node::entry(Index index) {
   if (index > applied()) return fail(PSET_NOT_YET, "entry {} is not applied yet", index.value);
-  return machine_->log_.read(index);
+  return only_at(index, entry_after(index.previous()));
+}
+
+Result<IndexedEntry> Node::entry_after(Index after) {
+  Result<IndexedEntry> next = machine_->log_.recall(after);
+  if (after < applied() && (!next || next->index <= applied())) return next;
+  return fail(PSET_NOT_FOUND, "no entry after {} is applied yet", after.value);
 }
 
 Result<SetPointer> Node::history(const SetName& set) { return machine_->applier_.history(set); }

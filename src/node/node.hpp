@@ -13,6 +13,7 @@
 #include "agreement/log.hpp"
 #include "agreement/roster.hpp"
 #include "directory/directory.hpp"
+#include "node/compactor.hpp"
 #include "node/message.hpp"
 
 namespace pset {
@@ -25,12 +26,20 @@ struct NodeConfig {
   Incarnation incarnation;  // random, new at every start; also seeds the node's draws
   Duration wall_offset{};   // time since the Unix epoch, less Time's own count
   size_t unwritten_bytes = kUnwrittenBytes;  // the most that it keeps for a disk that lags
+  CompactionPolicy compaction;
 };
 
 struct Applied {
   Index index;
   EntryPointer entry;
   Batch batch;  // entry->batch, decoded
+};
+
+// A snapshot, in place of the entries up to `index` that have not been applied.
+struct Restored {
+  Index index;
+  Entry last;        // only its term and its time
+  Attachments live;  // the job's processes
 };
 
 // What a daemon's kernel said to a probe of its port.
@@ -40,8 +49,10 @@ struct Effects {
   std::vector<Send> sends;      // carry these out first: relays forward before they sync
   std::optional<Write> write;   // make it durable, then call write_finished(); one at a time
   std::vector<Address> probes;  // begin a TCP connection to each, and tell probed() what answers
-  // Committed entries, in order and each once from index 1, all now in directory(). After a restart
-  // the stored ones come again, some hundreds a flush.
+  std::optional<CompactionOrder> compact;  // carry it out elsewhere, then call compacted()
+  std::optional<Restored> restored;        // it comes before `applied`
+  // Committed entries, in order and each once from index 1 or a snapshot, all now in directory().
+  // After a restart the stored ones come again, some hundreds a flush.
   std::vector<Applied> applied;
   // Asks for 'latest' up to this one are answered: directory() is new enough for them.
   std::optional<Ticket> confirmed;
@@ -90,6 +101,7 @@ class Node {
   // In its place, or whenever the disk is found wanting. It still holds its first `intact` entries.
   // The node goes on without a vote, and writes again twice a second.
   void write_failed(Time now, Index intact);
+  void compacted(Result<Compaction> done);
 
   // ---- For this node's processes. Each reaches the coordinator unless spell() changes first.
   // The caller then gives it again, if the log does not show its effect. ----
@@ -133,9 +145,13 @@ class Node {
   // Whether it holds committed entries that it has yet to apply.
   [[nodiscard]] bool is_replaying() const;
   [[nodiscard]] bool voteless() const;
-  // An applied entry, from memory or the disk. These two can fail with PSET_PENDING: ask again
-  // after a later flush.
+  // It is voteless only because it has yet to fetch the history before a peer's snapshot.
+  [[nodiscard]] bool lacks_history() const;
+  // An applied entry, from memory or the disk; PSET_NOT_FOUND if compaction has dropped it. An old
+  // one may lack meetings. These three can fail with PSET_PENDING: ask again after a later flush.
   [[nodiscard]] Result<EntryPointer> entry(Index index);
+  // The next such entry that is kept; PSET_NOT_FOUND if there is none.
+  [[nodiscard]] Result<IndexedEntry> entry_after(Index after);
   [[nodiscard]] Result<SetPointer> history(const SetName& set);
   // As committed. Before `pset init`, the host list.
   [[nodiscard]] const Roster& roster() const;

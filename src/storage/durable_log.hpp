@@ -1,9 +1,10 @@
-// Writing DIR/log. The caller must hold the directory's lock.
+// Writing DIR/log and its archive. The caller must hold the directory's lock.
 #pragma once
 
 #include <filesystem>
 #include <memory>
 
+#include "storage/archive_writer.hpp"
 #include "storage/stored_log.hpp"
 
 namespace pset {
@@ -25,7 +26,7 @@ class DurableLog {
   [[nodiscard]] static Result<std::unique_ptr<DurableLog>> open(const Options& options);
   // What open() would begin with, or why it would refuse the file. It changes nothing.
   [[nodiscard]] static Result<std::unique_ptr<StoredLog>> find(const Options& options);
-  // Gives whatever is in the log's place a name of its own, as open() does with a damaged file.
+  // Gives whatever is in the files' places a name of its own, as open() does with a damaged log.
   [[nodiscard]] static Result<> set_aside(const std::filesystem::path& dir);
 
   [[nodiscard]] StoredLog& stored() { return *stored_; }
@@ -42,28 +43,31 @@ class DurableLog {
   [[nodiscard]] Result<> append(const Write& write);
 
   // ---- These too may run on that thread, also between sync() and finish() ----
-  // Whether the open file still ends as this log left it, and was not cut short or overwritten.
+  // As a Write's `archive`, which comes before the rest of it.
+  [[nodiscard]] Result<> add_to_archive(const Stretch& stretch);
+  // In place of an append, for a write with a snapshot: a new file takes the log's place. open()
+  // makes that durable, and put_back() undoes it. Fails with PSET_CONFLICT if this file is damaged.
+  [[nodiscard]] Result<> rebase(Write write) const;
+  // As HeldFile's, for both files.
   [[nodiscard]] Result<bool> is_intact() const;
-  // Whether a daemon that started now would find the open file.
   [[nodiscard]] bool is_in_place() const;
-  // Copies the open file to the log's path, and goes on in the copy. The directory must exist.
   [[nodiscard]] Result<> put_back();
 
  private:
-  DurableLog(std::filesystem::path path, Descriptor file, std::unique_ptr<StoredLog> stored)
-      : path_(std::move(path)), file_(std::move(file)), stored_(std::move(stored)) {}
+  DurableLog(HeldFile file, std::unique_ptr<StoredLog> stored)
+      : file_(std::move(file)), stored_(std::move(stored)) {}
 
+  [[nodiscard]] std::filesystem::path dir() const { return file_.path().parent_path(); }
+  [[nodiscard]] Result<> open_archive();
   [[nodiscard]] Result<> make_room();
   [[nodiscard]] Result<> undo();
 
-  std::filesystem::path path_;
-  Descriptor file_;
+  HeldFile file_;
+  std::optional<ArchiveWriter> archive_;
   std::unique_ptr<StoredLog> stored_;
   std::string repair_note_;
   log_format::EncodedRecord prepared_;
   bool unfinished_ = false;
-  bool named_ = true;   // durably
-  std::string ending_;  // the last bytes before synced_bytes()
   bool makes_room_ = false;
   uint64_t room_end_ = 0;  // long records may have gone past it
 };

@@ -1,6 +1,7 @@
 #include "storage/file_window.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -13,6 +14,20 @@ constexpr uint64_t kFetchAheadBytes = 256 << 10;
 }  // namespace
 
 void spare_access_time(const Descriptor& file) { ::fcntl(file.get(), F_SETFL, O_NOATIME); }
+
+Result<FileWindow> FileWindow::open(const std::filesystem::path& path) {
+  // O_NONBLOCK, or a FIFO in the file's place would hang the call.
+  Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  struct stat facts {};
+  if (!file || ::fstat(file.get(), &facts) != 0) {
+    const pset_status status = errno == ENOENT ? PSET_NOT_FOUND : PSET_SYSTEM_ERROR;
+    return fail_errno("open " + path.string(), status);
+  }
+  if (!S_ISREG(facts.st_mode)) {
+    return fail(PSET_BAD_ARGUMENT, "{} is not a regular file", path.string());
+  }
+  return FileWindow(std::move(file), facts.st_size);
+}
 
 void FileWindow::stop_waiting() {
   waits_ = false;

@@ -3,6 +3,7 @@
 
 #include <sys/uio.h>
 
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,9 @@ void spare_access_time(const Descriptor& file);
 class FileWindow {
  public:
   FileWindow(Descriptor file, uint64_t size) : file_(std::move(file)), size_(size) {}
+
+  // Fails with PSET_NOT_FOUND if there is no such file.
+  [[nodiscard]] static Result<FileWindow> open(const std::filesystem::path& path);
 
   // Only the first size() bytes are ever read, and they must not change.
   [[nodiscard]] uint64_t size() const { return size_; }

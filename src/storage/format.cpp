@@ -38,6 +38,21 @@ std::optional<std::string_view> take_piece(std::string_view& bytes) {
   return piece.substr(kPieceHeaderBytes);
 }
 
+// Fills in the header of a record whose body follows it.
+std::string sealed(Place place, std::string bytes) {
+  const std::string_view body = std::string_view(bytes).substr(kRecordHeaderBytes);
+  PSET_ASSERT(body.size() <= UINT32_MAX);
+  const auto length = static_cast<uint32_t>(body.size());
+  store_fixed(bytes.data(), length);
+  store_fixed(&bytes[4], length_check(place, length));
+  store_fixed(&bytes[8], hash_bytes(body, place.salt));
+  return bytes;
+}
+
+bool has_intact_body(Place place, std::string_view bytes) {
+  return load_fixed<uint64_t>(bytes, 8) == hash_bytes(bytes.substr(kRecordHeaderBytes), place.salt);
+}
+
 // The header as it was written, if it is intact, or has one flipped bit, or is wrong only in its
 // version. With 64 bits of checksum, a few hundred guesses find no wrong one.
 std::optional<std::string> mend_header(std::string_view bytes) {
@@ -88,21 +103,33 @@ Result<std::optional<FileHeader>> parse_file_header(std::string_view bytes) {
                     .mended = header != bytes};
 }
 
+bool Base::valid() const {
+  BlockEnd before;
+  for (const BlockEnd& block : blocks) {
+    if (block.last <= before.last || block.offset < before.offset + kRecordHeaderBytes)
+      return false;
+    before = block;
+  }
+  return !blocks.empty() && before.last <= index && index.value < kMaxCounter;
+}
+
 EncodedRecord make_record(Place place, const Write& write) {
   Record record{write.term, write.readable, write.commit, write.first};
   std::string bytes(kRecordHeaderBytes, '\0');
   append_piece(bytes, record);
   for (const EntryPointer& entry : write.entries) {
-    record.entry_offsets.push_back(place.offset + bytes.size());
+    record.piece_offsets.push_back(place.offset + bytes.size());
     append_piece(bytes, *entry);
   }
-  const std::string_view body = std::string_view(bytes).substr(kRecordHeaderBytes);
-  PSET_ASSERT(body.size() <= UINT32_MAX);
-  const auto length = static_cast<uint32_t>(body.size());
-  store_fixed(bytes.data(), length);
-  store_fixed(&bytes[4], length_check(place, length));
-  store_fixed(&bytes[8], hash_bytes(body, place.salt));
-  return {std::move(record), std::move(bytes)};
+  return {std::move(record), sealed(place, std::move(bytes))};
+}
+
+// It is not readable by itself: the entries that earned that may be in the next record.
+std::string make_base_record(Place place, Term term, Base base, const SnapshotParts& snapshot) {
+  std::string bytes(kRecordHeaderBytes, '\0');
+  append_piece(bytes, Record{.term = term, .base = std::move(base)});
+  for (const SnapshotPart& part : snapshot) append_piece(bytes, part);
+  return sealed(place, std::move(bytes));
 }
 
 std::optional<uint64_t> record_size(Place place, std::string_view header) {
@@ -121,17 +148,29 @@ bool is_unwritten(Place place, std::string_view header) {
 }
 
 std::optional<Record> parse_record(Place place, std::string_view bytes) {
+  if (!has_intact_body(place, bytes)) return std::nullopt;
   std::string_view rest = bytes.substr(kRecordHeaderBytes);
-  if (load_fixed<uint64_t>(bytes, 8) != hash_bytes(rest, place.salt)) return std::nullopt;
   const std::optional<std::string_view> state = take_piece(rest);
   if (!state) return std::nullopt;
   Result<Record> record = decode<Record>(*state);
   if (!record) return std::nullopt;
   while (!rest.empty()) {
-    record->entry_offsets.push_back(place.offset + bytes.size() - rest.size());
+    record->piece_offsets.push_back(place.offset + bytes.size() - rest.size());
     if (!take_piece(rest)) return std::nullopt;
   }
   return std::move(*record);
+}
+
+std::string make_block(Place place, const Block& block) {
+  return sealed(place, std::string(kRecordHeaderBytes, '\0') + encode(block));
+}
+
+std::optional<Block> parse_block(Place place, std::string_view bytes) {
+  if (record_size(place, bytes) != bytes.size() || !has_intact_body(place, bytes)) {
+    return std::nullopt;
+  }
+  Result<Block> block = decode<Block>(bytes.substr(kRecordHeaderBytes));
+  return block ? std::optional(*std::move(block)) : std::nullopt;
 }
 
 uint64_t piece_size(std::string_view header) {

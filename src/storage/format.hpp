@@ -1,4 +1,4 @@
-// The bytes of DIR/log, as docs/disk-format.md describes them. No I/O.
+// The bytes of DIR/log and DIR/archive, as docs/disk-format.md describes them. No I/O.
 #pragma once
 
 #include <optional>
@@ -6,12 +6,13 @@
 #include <string_view>
 #include <vector>
 
-#include "agreement/entry.hpp"
+#include "agreement/log_io.hpp"
 
 namespace pset::log_format {
 
 constexpr const char* kFileName = "log";
-constexpr uint32_t kVersion = 3;
+constexpr const char* kArchiveName = "archive";
+constexpr uint32_t kVersion = 4;
 constexpr size_t kFileHeaderBytes = 36;
 constexpr size_t kRecordHeaderBytes = 16;
 constexpr size_t kPieceHeaderBytes = 8;
@@ -37,14 +38,34 @@ struct Place {
   uint64_t offset = 0;
 };
 
+// A record of the archive. It begins where the one before ends.
+struct BlockEnd {
+  Index last;  // of its entries
+  uint64_t offset = 0;
+
+  static constexpr bool kPacked = true;
+  [[nodiscard]] bool valid() const { return last.value < kMaxCounter; }
+  PSET_FIELDS(last, offset)
+};
+
+// What a compacted log begins with. It alone says how much of the archive counts.
+struct Base {
+  Index index;
+  std::vector<BlockEnd> blocks;
+
+  [[nodiscard]] bool valid() const;
+  PSET_FIELDS(index, blocks)
+};
+
 // A Write whose entries have not been decoded.
 struct Record {
   Term term;
   bool readable = false;
   Index commit;
   Index first;
-  std::vector<uint64_t> entry_offsets;  // of their pieces, in the file
-  PSET_FIELDS(term, readable, commit, first)
+  std::optional<Base> base;             // if so, the pieces are its snapshot's parts
+  std::vector<uint64_t> piece_offsets;  // in the file
+  PSET_FIELDS(term, readable, commit, first, base)
 };
 
 struct EncodedRecord {
@@ -53,12 +74,23 @@ struct EncodedRecord {
 };
 
 [[nodiscard]] EncodedRecord make_record(Place place, const Write& write);
+[[nodiscard]] std::string make_base_record(Place place, Term term, Base base,
+                                           const SnapshotParts& snapshot);
 // The whole record's size, if these kRecordHeaderBytes are an intact header.
 [[nodiscard]] std::optional<uint64_t> record_size(Place place, std::string_view header);
 // Whether a write into room, cut short or missing its first sector, explains this bad header.
 [[nodiscard]] bool is_unwritten(Place place, std::string_view header);
 // From all of a record's bytes; nothing if they are damaged.
 [[nodiscard]] std::optional<Record> parse_record(Place place, std::string_view bytes);
+
+struct Block {
+  std::vector<IndexedEntry> entries;
+  PSET_FIELDS(entries)
+};
+
+[[nodiscard]] std::string make_block(Place place, const Block& block);
+// From all of a block's bytes; nothing if they are damaged.
+[[nodiscard]] std::optional<Block> parse_block(Place place, std::string_view bytes);
 
 // The whole piece's size, from its first kPieceHeaderBytes.
 [[nodiscard]] uint64_t piece_size(std::string_view header);

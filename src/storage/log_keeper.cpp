@@ -32,19 +32,35 @@ Recovered LogKeeper::state() const { return stored() != nullptr ? stored()->stat
 
 void LogKeeper::stop_waiting() {
   waits_ = false;
-  if (stored() != nullptr) stored()->file().stop_waiting();
+  if (stored() == nullptr) return;
+  stored()->file().stop_waiting();
+  if (stored()->archive()) stored()->archive()->file().stop_waiting();
+}
+
+template <class T>
+Result<T> LogKeeper::defer_failure(Result<T> read, FileWindow& file) {
+  if (read || waits_ || read.error().status == PSET_NOT_FOUND) return read;
+  if (read.error().status == PSET_PENDING) {
+    missed_ = {&file, file.missed()};
+  } else {
+    spoiled_ = read.error().message;
+  }
+  return fail(PSET_PENDING, "it is not in memory yet");
 }
 
 Result<EntryPointer> LogKeeper::read(Index index) {
   PSET_ASSERT(stored() != nullptr);
-  Result<EntryPointer> entry = stored()->read(index);
-  if (entry || waits_) return entry;
-  if (entry.error().status == PSET_PENDING) {
-    missed_ = stored()->file().missed();
-  } else {
-    spoiled_ = entry.error().message;
-  }
-  return fail(PSET_PENDING, "entry {} is not in memory yet", index.value);
+  return defer_failure(stored()->read(index), stored()->file());
+}
+
+Result<IndexedEntry> LogKeeper::read_archive(Index after) {
+  if (stored() == nullptr || !stored()->archive()) return LogReader::read_archive(after);
+  return defer_failure(stored()->read_archive(after), stored()->archive()->file());
+}
+
+Result<SnapshotPart> LogKeeper::read_snapshot(uint32_t part) {
+  if (stored() == nullptr) return LogReader::read_snapshot(part);
+  return defer_failure(stored()->read_snapshot(part), stored()->file());
 }
 
 // ---- Chores ----
@@ -55,16 +71,43 @@ void LogKeeper::prepare() {
 }
 
 void LogKeeper::write(const Write& write) {
+  discarded_.clear();
   // A retry must not write to a file that has moved away, and may be another daemon's by now.
   if (failing_ || chore_.fetch || chore_.spoiled) inspect();
   if (chore_.settlement.failure) return;
   const Result<> written = (log_ ? Result<>() : reopen()).and_then([&] {
-    DurableLog& log = log_ ? *log_ : *chore_.opened;
-    log.prepare(write);
-    return log.sync().and_then([&] { return secure(log); });
+    return store(log_ ? *log_ : *chore_.opened, write);
   });
   chore_.wrote = written.has_value();
   if (!written) chore_.settlement.failure = written.error();
+}
+
+Result<> LogKeeper::store(DurableLog& log, const Write& write) {
+  if (write.archive) {
+    // These go by the files' names, which must lead to the open files.
+    Result<> added = secure(log).and_then([&] { return log.add_to_archive(*write.archive); });
+    if (!added) return added;
+  }
+  if (write.snapshot) return secure(log).and_then([&] { return rebase(log, write); });
+  log.prepare(write);
+  return log.sync().and_then([&] { return secure(log); }).map([&] { chore_.appended = true; });
+}
+
+// After a failure the old file is still open, and the next chore puts it back.
+Result<> LogKeeper::rebase(DurableLog& log, const Write& write) {
+  if (Result<> renamed = log.rebase(write); !renamed) {
+    return renamed.error().status == PSET_CONFLICT ? lose(renamed.error().message) : renamed;
+  }
+  return DurableLog::open(options_).and_then([&](std::unique_ptr<DurableLog> fresh) -> Result<> {
+    const Recovered& state = fresh->stored().state();
+    if (state.base != write.archive->through ||
+        state.last.value != write.first.previous().value + write.entries.size()) {
+      return fail(PSET_SYSTEM_ERROR, "the log in {} was changed while it was being compacted",
+                  options_.dir.string());
+    }
+    chore_.opened = std::move(fresh);
+    return {};
+  });
 }
 
 void LogKeeper::inspect() {
@@ -72,8 +115,8 @@ void LogKeeper::inspect() {
   Result<> sound = chore_.spoiled ? lose(*chore_.spoiled) : Result<>();
   if (sound && log_) sound = secure(*log_);
   if (sound && chore_.fetch) {
-    sound =
-        stored()->file().fetch(*chore_.fetch).map([&](bool cached) { chore_.uncached = !cached; });
+    const auto& [file, range] = *chore_.fetch;
+    sound = file->fetch(range).map([&](bool cached) { chore_.uncached = !cached; });
   }
   if (!sound) chore_.settlement.failure = sound.error();
 }
@@ -111,15 +154,15 @@ Result<> LogKeeper::lose(std::string_view cause) {
 
 LogKeeper::Settlement LogKeeper::settle() {
   Chore chore = std::exchange(chore_, {});
-  if (chore.uncached) stored()->file().do_without_cache();
+  if (chore.uncached) chore.fetch->file->do_without_cache();
   if (chore.opened) {
     if (chore.settlement.note.empty()) chore.settlement.note = chore.opened->repair_note();
-    log_ = std::move(chore.opened);
+    discarded_.emplace_back(std::exchange(log_, std::move(chore.opened)));
     discarded_.emplace_back(std::move(unopened_));
     missed_.reset();
     if (!waits_) stop_waiting();
   }
-  if (chore.wrote) log_->finish();
+  if (chore.appended) log_->finish();
   if (chore.settlement.lost) {
     discarded_.emplace_back(std::move(log_));
     discarded_.emplace_back(std::move(unopened_));

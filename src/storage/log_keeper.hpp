@@ -26,10 +26,18 @@ class LogKeeper final : public LogReader {
                                                                ClaimDirectory claim);
 
   [[nodiscard]] Recovered state() const;
-  // From now on read() does not wait for the disk, and fails only with PSET_PENDING. What it could
-  // not read is left to inspect().
+  // From now on reads do not wait for the disk, and fail only with PSET_PENDING, or for what the
+  // log never had. What they could not read is left to inspect().
   void stop_waiting();
   [[nodiscard]] Result<EntryPointer> read(Index index) override;
+  [[nodiscard]] Result<IndexedEntry> read_archive(Index after) override;
+  [[nodiscard]] Result<SnapshotPart> read_snapshot(uint32_t part) override;
+  // As StoredLog::clone(); null if there is no log.
+  [[nodiscard]] std::unique_ptr<StoredLog> clone() const {
+    return stored() != nullptr ? stored()->clone() : nullptr;
+  }
+  // A clone has found the file damaged.
+  void spoil(std::string cause) { spoiled_ = std::move(cause); }
   [[nodiscard]] bool wants_inspection() const { return missed_ || spoiled_; }
 
   // ---- Chores ----
@@ -43,11 +51,20 @@ class LogKeeper final : public LogReader {
   [[nodiscard]] Settlement settle();
 
  private:
+  struct Miss {
+    FileWindow* file = nullptr;
+    ByteRange range;
+  };
+
   LogKeeper(DurableLog::Options options, ClaimDirectory claim)
       : options_(std::move(options)), claim_(std::move(claim)) {}
 
   [[nodiscard]] StoredLog* stored() const { return log_ ? &log_->stored() : unopened_.get(); }
+  template <class T>
+  [[nodiscard]] Result<T> defer_failure(Result<T> read, FileWindow& file);
   [[nodiscard]] Result<> reopen();
+  [[nodiscard]] Result<> store(DurableLog& log, const Write& write);
+  [[nodiscard]] Result<> rebase(DurableLog& log, const Write& write);
   [[nodiscard]] Result<> secure(DurableLog& log);
   [[nodiscard]] Result<> lose(std::string_view cause);
 
@@ -60,16 +77,17 @@ class LogKeeper final : public LogReader {
   bool waits_ = true;
 
   // ---- The owner's ----
-  std::optional<ByteRange> missed_;
+  std::optional<Miss> missed_;
   std::optional<std::string> spoiled_;  // why an entry could not be read
 
   // ---- The chore's ----
   struct Chore {
-    std::optional<ByteRange> fetch;
+    std::optional<Miss> fetch;
     std::optional<std::string> spoiled;
     std::unique_ptr<DurableLog> opened;
     bool uncached = false;
     bool wrote = false;
+    bool appended = false;
     Settlement settlement;
   };
   Chore chore_;

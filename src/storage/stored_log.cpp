@@ -1,7 +1,6 @@
 #include "storage/stored_log.hpp"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 namespace pset {
 
@@ -10,23 +9,38 @@ using log_format::Record;
 
 Result<std::unique_ptr<StoredLog>> StoredLog::open_read_only(const std::filesystem::path& dir) {
   const std::string path = dir / log_format::kFileName;
-  // O_NONBLOCK, or a FIFO in the log's place would hang the call.
-  Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  struct stat facts {};
-  if (!file || ::fstat(file.get(), &facts) != 0) {
-    const pset_status status = errno == ENOENT ? PSET_NOT_FOUND : PSET_SYSTEM_ERROR;
-    return fail_errno("open " + path, status);
-  }
-  if (!S_ISREG(facts.st_mode)) return fail(PSET_BAD_ARGUMENT, "{} is not a regular file", path);
+  Result<FileWindow> file = FileWindow::open(path);
+  if (!file) return tl::unexpected(file.error());
 
-  std::unique_ptr<StoredLog> log(new StoredLog(FileWindow(std::move(file), facts.st_size)));
+  std::unique_ptr<StoredLog> log(new StoredLog(*std::move(file)));
   if (const Result<> replayed = log->replay(); !replayed) {
     return fail(replayed.error().status, "{}: {}", path, replayed.error().message);
   }
+  if (const Result<> opened = log->open_archive(dir); !opened)
+    return tl::unexpected(opened.error());
   if (!log->damage_.empty()) log->state_.readable = false;
   log->file_.resize(log->end_.offset);
   log->file_.trim();
   return log;
+}
+
+// Without its archive a snapshot is as good as damaged: it would pass for one that has a history.
+Result<> StoredLog::open_archive(const std::filesystem::path& dir) {
+  if (state_.base == Index()) return {};
+  Result<FileWindow> file = FileWindow::open(dir / log_format::kArchiveName);
+  if (!file && file.error().status != PSET_NOT_FOUND) return tl::unexpected(file.error());
+  if (file) archive_.emplace(*std::move(file), end_.salt, std::move(blocks_));
+  const Result<bool> whole = archive_ ? archive_->has_its_end() : false;
+  if (!whole) return tl::unexpected(whole.error());
+  if (*whole) return {};
+
+  damage_ = "its archive is missing, cut short or damaged";
+  archive_.reset();
+  snapshot_parts_.clear();
+  entries_.truncate(0);
+  state_ = {state_.term};
+  intact_size_ = end_.offset = log_format::kFileHeaderBytes;
+  return {};
 }
 
 Result<> StoredLog::replay() {
@@ -98,8 +112,10 @@ Result<std::optional<uint64_t>> StoredLog::record_size_at(uint64_t offset) {
 }
 
 bool StoredLog::fits(const Record& record) const {
-  return record.entry_offsets.empty() ||
-         (record.first > Index(0) && record.first <= state_.last.next());
+  if (record.base) return end_.offset == log_format::kFileHeaderBytes;
+  if (record.first == Index(0)) return record.piece_offsets.empty();
+  return record.first > state_.base &&
+         (record.piece_offsets.empty() || record.first <= state_.last.next());
 }
 
 void StoredLog::extend(const Record& record, uint64_t size) {
@@ -108,36 +124,76 @@ void StoredLog::extend(const Record& record, uint64_t size) {
 }
 
 void StoredLog::apply(const Record& record, uint64_t size) {
-  if (record.first > Index(0)) entries_.truncate(record.first.previous().value);
-  for (const uint64_t offset : record.entry_offsets) entries_.push_back(offset);
-  const Index last(entries_.size());
-  state_ = {record.term, record.readable, std::min(record.commit, last), last};
+  const Index base = record.base ? record.base->index : state_.base;
+  if (record.base) {
+    blocks_ = record.base->blocks;
+    snapshot_parts_ = record.piece_offsets;
+  } else if (record.first > Index(0)) {
+    entries_.truncate(record.first.previous().value - base.value);
+    for (const uint64_t offset : record.piece_offsets) entries_.push_back(offset);
+  }
+  const Index last(base.value + entries_.size());
+  state_ = {record.term, record.readable, std::clamp(record.commit, base, last), last, base};
   end_.offset += size;
 }
 
-Result<EntryPointer> StoredLog::read(Index index) {
-  if (index == Index(0) || index > state_.last) {
-    return fail(PSET_NOT_FOUND, "the log has no entry {}", index.value);
-  }
-  const uint64_t offset = entries_.at(index.previous().value);
-  Result<Entry> entry = read_entry(offset);
-  file_.trim();
-  if (!entry) {
-    return fail(entry.error().status == PSET_PENDING ? PSET_PENDING : PSET_SYSTEM_ERROR,
-                "entry {}, at byte {} of the log: {}", index.value, offset, entry.error().message);
-  }
-  return std::make_shared<const Entry>(std::move(*entry));
+std::unique_ptr<StoredLog> StoredLog::clone() const {
+  Descriptor file(::fcntl(file_.descriptor().get(), F_DUPFD_CLOEXEC, 0));
+  std::unique_ptr<StoredLog> log(new StoredLog(FileWindow(std::move(file), end_.offset)));
+  log->state_ = state_;
+  log->entries_ = entries_;
+  log->snapshot_parts_ = snapshot_parts_;
+  return log;
 }
 
-Result<Entry> StoredLog::read_entry(uint64_t offset) {
-  return file_.view(offset, log_format::kPieceHeaderBytes)
-      .map(log_format::piece_size)
-      .and_then([&](uint64_t size) { return file_.view(offset, size); })
-      .and_then([](std::string_view piece) -> Result<Entry> {
-        const std::optional<std::string_view> content = log_format::piece_content(piece);
-        if (!content) return fail(PSET_SYSTEM_ERROR, "its checksum is wrong");
-        return decode<Entry>(*content);
-      });
+template <class T>
+Result<T> StoredLog::read_piece(uint64_t offset, std::string_view what, uint64_t number) {
+  bool sound = true;
+  Result<T> value =
+      file_.view(offset, log_format::kPieceHeaderBytes)
+          .map(log_format::piece_size)
+          .and_then([&](uint64_t size) {
+            sound = offset + size <= file_.size();
+            return file_.view(offset, size);
+          })
+          .and_then([&](std::string_view piece) -> Result<T> {
+            const std::optional<std::string_view> content = log_format::piece_content(piece);
+            sound = content.has_value();
+            return sound ? decode<T>(*content) : fail(PSET_SYSTEM_ERROR, "its checksum is wrong");
+          });
+  file_.trim();
+  if (value) return value;
+  const std::string message =
+      fmt::format("{} {}, at byte {} of the log: {}", what, number, offset, value.error().message);
+  if (!sound) damage_ = message;
+  return fail(value.error().status == PSET_PENDING ? PSET_PENDING : PSET_SYSTEM_ERROR, "{}",
+              message);
+}
+
+Result<EntryPointer> StoredLog::read(Index index) {
+  if (index <= state_.base || index > state_.last) {
+    return fail(PSET_NOT_FOUND, "the log has no entry {}", index.value);
+  }
+  const uint64_t offset = entries_.at(index.previous().value - state_.base.value);
+  return read_piece<Entry>(offset, "entry", index.value).map([](Entry&& entry) {
+    return std::make_shared<const Entry>(std::move(entry));
+  });
+}
+
+Result<IndexedEntry> StoredLog::recall(Index after) {
+  Result<IndexedEntry> archived = read_archive(after);
+  if (archived || archived.error().status != PSET_NOT_FOUND) return archived;
+  const Index next = std::max(after, state_.base).next();
+  return read(next).map([&](EntryPointer entry) { return IndexedEntry{next, std::move(entry)}; });
+}
+
+Result<IndexedEntry> StoredLog::read_archive(Index after) {
+  return archive_ ? archive_->read(after) : LogReader::read_archive(after);
+}
+
+Result<SnapshotPart> StoredLog::read_snapshot(uint32_t part) {
+  if (part >= snapshot_parts_.size()) return LogReader::read_snapshot(part);
+  return read_piece<SnapshotPart>(snapshot_parts_[part], "snapshot part", part);
 }
 
 }  // namespace pset

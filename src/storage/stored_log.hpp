@@ -1,4 +1,4 @@
-// Reading DIR/log. docs/disk-format.md describes the file.
+// Reading DIR/log, and the archive that goes with it. docs/disk-format.md describes the files.
 #pragma once
 
 #include <filesystem>
@@ -7,6 +7,7 @@
 #include "storage/file_window.hpp"
 #include "storage/format.hpp"
 #include "storage/offset_table.hpp"
+#include "storage/stored_archive.hpp"
 
 namespace pset {
 
@@ -19,13 +20,23 @@ class StoredLog : public LogReader {
 
   // Only entries through `commit` are known to be committed. It can lag a running daemon's.
   [[nodiscard]] const Recovered& state() const { return state_; }
-  // Empty, or where and how the file is damaged. A torn tail is no damage.
+  // Empty, or where and how the file is damaged. A torn tail is no damage. Reads may find more.
   [[nodiscard]] const std::string& damage() const { return damage_; }
-  // From 1 to state().last.
+  // After state().base, up to state().last.
   [[nodiscard]] Result<EntryPointer> read(Index index) override;
+  // The next entry after `after` that is kept, in the archive or the log; PSET_NOT_FOUND at the
+  // end.
+  [[nodiscard]] Result<IndexedEntry> recall(Index after);
+  [[nodiscard]] Result<IndexedEntry> read_archive(Index after) override;
+  [[nodiscard]] Result<SnapshotPart> read_snapshot(uint32_t part) override;
 
   // ---- For the log's writer ----
   [[nodiscard]] FileWindow& file() { return file_; }
+  // Nothing before the first compaction.
+  [[nodiscard]] std::optional<StoredArchive>& archive() { return archive_; }
+  // A reader of the snapshot and the entries as they are now, for another thread. It waits for the
+  // disk. Making it touches no file.
+  [[nodiscard]] std::unique_ptr<StoredLog> clone() const;
   // Nothing if the file is empty, or its header is damaged.
   [[nodiscard]] const std::optional<log_format::FileHeader>& header() const { return header_; }
   // Where the record after the last intact one belongs.
@@ -46,7 +57,9 @@ class StoredLog : public LogReader {
   [[nodiscard]] Result<bool> bad_header_is_damage(uint64_t written);
   [[nodiscard]] Result<bool> later_record_exists(uint64_t written);
   [[nodiscard]] Result<std::optional<uint64_t>> record_size_at(uint64_t offset);
-  [[nodiscard]] Result<Entry> read_entry(uint64_t offset);
+  [[nodiscard]] Result<> open_archive(const std::filesystem::path& dir);
+  template <class T>
+  [[nodiscard]] Result<T> read_piece(uint64_t offset, std::string_view what, uint64_t number);
   void apply(const log_format::Record& record, uint64_t size);
 
   FileWindow file_;
@@ -54,7 +67,10 @@ class StoredLog : public LogReader {
   log_format::Place end_;
   uint64_t intact_size_ = 0;
   Recovered state_;
-  OffsetTable entries_;
+  OffsetTable entries_;  // after the base
+  std::vector<uint64_t> snapshot_parts_;
+  std::vector<log_format::BlockEnd> blocks_;  // until the archive is opened
+  std::optional<StoredArchive> archive_;
   std::string damage_;
 };
 

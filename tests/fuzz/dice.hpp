@@ -100,7 +100,11 @@ class Dice {
 
   template <class T>
   void vary(T& record) {
-    if constexpr (!std::is_empty_v<T>) {
+    if constexpr (codec::Recoded<T>) {
+      typename T::Encoded encoded = record.encoded();
+      vary(encoded);
+      record = decode<T>(encode(encoded)).value_or(record);
+    } else if constexpr (!std::is_empty_v<T>) {
       std::apply([this](auto&... field) { (this->vary(field), ...); }, record.fields());
     }
   }

@@ -1,5 +1,6 @@
 // Whatever happens to a log's bytes, opening it gives a state that the log once had, or refuses.
 #include "fuzz/dice.hpp"
+#include "fuzz/spoil.hpp"
 #include "storage/durable_log.hpp"
 #include "support/scratch.hpp"
 
@@ -31,19 +32,6 @@ std::vector<Contents> fill(DurableLog& log, Dice& dice) {
     history.push_back(contents(log.stored()));
   }
   return history;
-}
-
-std::string spoil(std::string file, Dice& dice) {
-  const auto place = [&] { return (dice.roll() << 8 | dice.roll()) % (file.size() + 1); };
-  for (int edits = 0; edits < 8 && !dice.spent(); ++edits) {
-    const size_t at = place();
-    const size_t removed = dice.roll();
-    const size_t source = place();
-    const size_t added = dice.roll();
-    file.replace(at, removed,
-                 source == 0 ? std::string(dice.take(added)) : file.substr(source, added));
-  }
-  return file;
 }
 
 }  // namespace

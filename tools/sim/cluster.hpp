@@ -21,6 +21,7 @@ struct Shape {
   bool boot_ids = false;
   bool tethers = false;  // a restarted daemon learns from the kernel which processes have died
   size_t unwritten_bytes = kUnwrittenBytes;
+  CompactionPolicy compaction;
 };
 
 class Cluster {

@@ -7,18 +7,23 @@ namespace pset::sim {
 namespace {
 
 constexpr Duration kWallTimeAtStart = 24h * 365 * 57;
+constexpr Duration kLongestCompaction = 300ms;
 constexpr double kShareEncoded = 1.0 / 32;
 constexpr size_t kLargestMessage = 1 << 20;
 constexpr uint64_t kEntriesInAPage = 8;
+constexpr uint64_t kStatesInACheck = 16;
 constexpr uint32_t kMostHurriedSteps = 1000;
 
 Moment moment_of(const Write& write, const Recovered& stored) {
+  if (write.archive) return Moment::kCompaction;
   if (write.entries.empty()) return write.term > stored.term ? Moment::kElection : Moment::kRound;
   return write.entries.back()->roster ? Moment::kRosterChange : Moment::kRound;
 }
 
 bool carries_entries(const Message& message) {
-  if (const auto* pulled = std::get_if<Pulled>(&message.body)) return !pulled->log.entries.empty();
+  if (const auto* pulled = std::get_if<Pulled>(&message.body)) {
+    return !pulled->log.entries.empty() || pulled->part || pulled->archive;
+  }
   const auto* down = std::get_if<Down>(&message.body);
   return down && down->wave->segment() && !down->wave->segment()->entries.empty();
 }
@@ -45,8 +50,12 @@ void Daemon::start() {
   incarnation_ = Incarnation(cluster_.random().next());
   const Duration wall_time = kWallTimeAtStart + timeline_.now().time_since_epoch() +
                              cluster_.random().between(0s, cluster_.shape().wall_skew);
-  NodeConfig config{host_, cluster_.first_hosts(), incarnation_,
-                    wall_time - now().time_since_epoch(), cluster_.shape().unwritten_bytes};
+  NodeConfig config{host_,
+                    cluster_.first_hosts(),
+                    incarnation_,
+                    wall_time - now().time_since_epoch(),
+                    cluster_.shape().unwritten_bytes,
+                    cluster_.shape().compaction};
   node_ = std::make_unique<Node>(std::move(config), stored, static_cast<LogReader&>(*this), now());
   pages_.clear();
   powered_ = true;
@@ -123,18 +132,31 @@ void Daemon::lose_link(Machine peer) {
   });
 }
 
-// Only the Node's constructor waits for the disk.
 Result<EntryPointer> Daemon::read(Index index) {
-  if (!running() || !cluster_.shape().cold_reads) return disk_.read(index);
-  const uint64_t page = index.value / kEntriesInAPage;
+  return bring_in(index.value / kEntriesInAPage).and_then([&] { return disk_.read(index); });
+}
+
+Result<IndexedEntry> Daemon::read_archive(Index after) {
+  return bring_in(after.value / kEntriesInAPage).and_then([&] {
+    return disk_.read_archive(after);
+  });
+}
+
+Result<SnapshotPart> Daemon::read_snapshot(uint32_t part) {
+  return bring_in(~uint64_t{part}).and_then([&] { return disk_.read_snapshot(part); });
+}
+
+// Only the Node's constructor waits for the disk.
+Result<> Daemon::bring_in(uint64_t page) {
+  if (!running() || !cluster_.shape().cold_reads) return {};
   const auto [known, fresh] = pages_.try_emplace(page, false);
-  if (known->second) return disk_.read(index);
+  if (known->second) return {};
   if (fresh) {
     timeline_.after(cluster_.shape().sync_time, [this, page, reader = incarnation_] {
       if (reader == incarnation_) post([this, page] { pages_[page] = true; });
     });
   }
-  return fail(PSET_PENDING, "entry {} is not in memory yet", index.value);
+  return fail(PSET_PENDING, "it is not in memory yet");
 }
 
 // The delay lets several events share one flush, as they do in a real loop.
@@ -147,6 +169,12 @@ void Daemon::step() {
   local_->before_flush(now());
   Effects effects = node_->flush(now());
   for (const std::string& note : effects.notes) timeline_.trace(name(), "note: {}", note);
+  if (const auto& restored = effects.restored) {
+    require(restored->index > applied_, "{} went back to a snapshot at {} from entry {}", name(),
+            restored->index.value, applied_.value);
+    applied_ = restored->index;
+    timeline_.trace(name(), "restores the snapshot at {}", applied_.value);
+  }
   for (const Applied& applied : effects.applied) {
     require(applied.index == applied_.next(), "{} applied entry {} after {}", name(),
             applied.index.value, applied_.value);
@@ -154,6 +182,10 @@ void Daemon::step() {
     timeline_.trace(name(), "applies {}", applied_.value);
     cluster_.applied(machine_, applied);
   }
+  if (effects.restored || (!effects.applied.empty() && applied_.value % kStatesInACheck == 0)) {
+    cluster_.ledger().past().check_state(machine_, applied_, node_->directory());
+  }
+  if (effects.compact) compact(*effects.compact);
   for (Send& message : effects.sends) send(std::move(message));
   for (const Address address : effects.probes) probe(machine_at(address));
   local_->after_flush(now(), effects);
@@ -254,12 +286,27 @@ void Daemon::begin_write(Write write) {
   timeline_.trace(name(), "writes term {}, {} entries at {}, commit {}{}", write.term.value,
                   write.entries.size(), write.first.value, write.commit.value,
                   write.readable ? "" : ", unreadable");
+  if (write.archive) {
+    timeline_.trace(name(), "and the archive from {} to {}{}", write.archive->after.value,
+                    write.archive->through.value, write.snapshot ? ", and the snapshot" : "");
+  }
   cluster_.ledger().check_write(machine_, applied_, write);
   cluster_.reached(moment_of(write, disk_.state()), machine_);
   disk_.begin(std::move(write));
   timeline_.after(cluster_.random().between(sync_time_ / 2, sync_time_ * 2),
                   [this, write = ++writes_] {
                     if (write == writes_) finish_write();
+                  });
+}
+
+// The thread reads the files that were open when it began, and may take long.
+void Daemon::compact(const CompactionOrder& order) {
+  timeline_.trace(name(), "compacts through {}", order.through.value);
+  const Result<Compaction> done = pset::compact(disk_, order);
+  require(done || !disk_.state().readable, "{} can't compact its log", name());
+  timeline_.after(cluster_.random().spread(100us, kLongestCompaction),
+                  [this, done, asker = incarnation_] {
+                    if (asker == incarnation_) post([this, done] { node_->compacted(done); });
                   });
 }
 

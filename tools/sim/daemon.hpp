@@ -15,9 +15,18 @@ namespace pset::sim {
 class Cluster;
 
 // Instants in a daemon's work at which a fault can be aimed.
-enum class Moment : uint8_t { kRound, kRosterChange, kElection, kSynced, kApplied, kStarted };
-constexpr Moment kMoments[] = {Moment::kRound,  Moment::kRosterChange, Moment::kElection,
-                               Moment::kSynced, Moment::kApplied,      Moment::kStarted};
+enum class Moment : uint8_t {
+  kRound,
+  kRosterChange,
+  kElection,
+  kSynced,
+  kApplied,
+  kStarted,
+  kCompaction
+};
+constexpr Moment kMoments[] = {Moment::kRound,     Moment::kRosterChange, Moment::kElection,
+                               Moment::kSynced,    Moment::kApplied,      Moment::kStarted,
+                               Moment::kCompaction};
 
 // What becomes of a probe of a daemon's port. The daemons' own links are not affected.
 enum class Port : uint8_t {
@@ -87,6 +96,9 @@ class Daemon : private LogReader {
 
  private:
   [[nodiscard]] Result<EntryPointer> read(Index index) override;
+  [[nodiscard]] Result<IndexedEntry> read_archive(Index after) override;
+  [[nodiscard]] Result<SnapshotPart> read_snapshot(uint32_t part) override;
+  [[nodiscard]] Result<> bring_in(uint64_t page);
   void wake();
   void step();
   void check_progress(Time deadline);
@@ -96,6 +108,7 @@ class Daemon : private LogReader {
   [[nodiscard]] std::optional<Probed> answer_probe() const;
   void lose_link(Machine peer);
   void begin_write(Write write);
+  void compact(const CompactionOrder& order);
   void finish_write();
   void give_up_write();
   void sync();

@@ -44,6 +44,7 @@ bool Ledger::applied(Machine machine, const Applied& applied) {
     }
   }
   entries_.push_back(applied.entry);
+  past_.add(applied, roster_);
   return true;
 }
 
@@ -56,6 +57,8 @@ Bitmap Ledger::absent_or_nearly() const {
 }
 
 void Ledger::check_write(Machine machine, Index applied, const Write& write) const {
+  if (write.archive) past_.check_archive(machine, *write.archive);
+  if (write.snapshot) past_.check_snapshot(machine, *write.snapshot);
   Index index = write.first;
   for (const EntryPointer& entry : write.entries) {
     if (index <= applied) check_same(machine, index, entry);

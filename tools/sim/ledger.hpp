@@ -6,6 +6,7 @@
 
 #include "agreement/quorum.hpp"
 #include "node/node.hpp"
+#include "sim/job_past.hpp"
 #include "sim/network.hpp"
 
 namespace pset::sim {
@@ -19,6 +20,7 @@ class Ledger {
   void check_write(Machine machine, Index applied, const Write& write) const;
 
   [[nodiscard]] Index last() const { return Index(entries_.size()); }
+  [[nodiscard]] const JobPast& past() const { return past_; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   // The seats that are absent, or that some entry beyond last() would make so.
   [[nodiscard]] Bitmap absent_or_nearly() const;
@@ -34,6 +36,7 @@ class Ledger {
   std::map<std::pair<Index, Term>, std::vector<bool>> holders_;
   std::map<Index, Bitmap> absences_;  // that any synced entry at that index makes
   Roster roster_;
+  JobPast past_;
   std::vector<Machines> electorates_;
 };
 

@@ -34,6 +34,12 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   shape.boot_ids = random.chance(0.5);
   shape.tethers = random.chance(0.5);
   shape.unwritten_bytes = random.pick<size_t>({200, 1000, kUnwrittenBytes});
+  if (random.chance(0.8)) {
+    shape.compaction = {.period_bytes = random.pick<size_t>({1, 200, 200, 1000}),
+                        .snapshot_share = SIZE_MAX,
+                        .spread = random.pick<Duration>({0s, 20ms, 1s}),
+                        .part_bytes = random.pick<size_t>({400, 1 << 18}) * (1 + shape.nodes / 10)};
+  }
   return shape;
 }
 

@@ -1,4 +1,5 @@
-// Logs that released daemons wrote must mean today what they meant then.
+// Logs that released daemons wrote must mean today what they meant then, and still after their
+// first compaction.
 #include "base/address.hpp"
 #include "node/node.hpp"
 #include "storage/durable_log.hpp"
@@ -14,12 +15,43 @@ class Upgrade : public testing::Test {
   void replay(const char* file, Address owner) {
     std::filesystem::copy(std::filesystem::path(__FILE__).replace_filename(file),
                           dir_.path() / "log");
+    start(owner);
+    EXPECT_EQ(log_->stored().header().value_or(log_format::FileHeader{.version = 0}).version, 4);
+    const std::string before = all_that_it_knows();
+    compact_all_but_the_last_entry();
+    start(owner);
+    EXPECT_NE(log_->stored().state().base, Index());
+    EXPECT_EQ(all_that_it_knows(), before);
+  }
+
+  void start(Address owner) {
     log_ = must(DurableLog::open({dir_.path(), owner}));
-    EXPECT_EQ(log_->stored().header().value_or(log_format::FileHeader{.version = 0}).version, 3);
     node_ = std::make_unique<Node>(NodeConfig{{owner}, {{owner}}, Incarnation(1)},
                                    log_->stored().state(), log_->stored(), Time());
     while (node_->is_replaying()) ASSERT_FALSE(node_->flush(Time()).stop);
     EXPECT_EQ(node_->applied(), log_->stored().state().last);
+  }
+
+  void compact_all_but_the_last_entry() {
+    const Recovered state = log_->stored().state();
+    const Compaction done =
+        must(compact(log_->stored(), {state.base, state.last.previous(), state.last, 100}));
+    must(log_->add_to_archive(done.stretch));
+    must(log_->rebase({.term = state.term,
+                       .readable = state.readable,
+                       .commit = state.commit,
+                       .first = state.last.next(),
+                       .snapshot = std::make_shared<SnapshotParts>(done.snapshot)}));
+  }
+
+  std::string all_that_it_knows() {
+    std::string bytes = encode(node_->directory()) + encode(node_->roster());
+    for (const SetPointer& set : node_->directory().view().sets()) {
+      for (Version version(1); version <= set->id.version; version = version.next()) {
+        bytes += encode_set(*must(node_->history({set->id.name, version})));
+      }
+    }
+    return bytes;
   }
 
   Scratch dir_;
@@ -40,6 +72,21 @@ TEST_F(Upgrade, FromFormat2) {
   EXPECT_EQ(node_->roster().absent().count(), 1);
   EXPECT_TRUE(node_->roster().absent().test(NodeId(9)));
   EXPECT_EQ(node_->directory().view().last_version("ice"), Version(1));
+}
+
+// By psetd at commit 34d97ca, in a job of three nodes that had held 100 meetings. It must never be
+// remade.
+TEST_F(Upgrade, FromFormat3) {
+  replay("format_3_log.bin", make_address(0x7f8ba001, 15948));
+  const Directory& directory = node_->directory();
+  EXPECT_EQ(expand(must(node_->history({"ocean", Version(1)}))->members.runs()),
+            std::vector<uint32_t>({1, 2, 3, 4}));
+  EXPECT_EQ(expand(directory.view().find("ocean")->members.runs()),
+            std::vector<uint32_t>({1, 8, 3, 4}));
+  EXPECT_EQ(directory.view().last_version("extra"), Version(40));
+  EXPECT_EQ(directory.view().all_meetings("ocean"), 100);
+  EXPECT_EQ(directory.committed_value("ocean"), 39);
+  EXPECT_EQ(directory.processes().departure(ProcessId(2)), Cause::kCrashed);
 }
 
 }  // namespace

@@ -10,6 +10,8 @@ namespace pset {
 
 inline int syncs = 0;
 inline bool syncs_fail = false;
+// Sees each sync of a file or a directory as it begins, and may make it fail.
+inline std::function<bool(int file)> may_sync = [](int) { return true; };
 
 using Batches = std::vector<std::string>;
 

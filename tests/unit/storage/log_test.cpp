@@ -7,17 +7,19 @@
 #include "storage/data_directory.hpp"
 
 // Takes the C library's place in this program.
-extern "C" int fdatasync(int /*file*/) {
+extern "C" int fdatasync(int file) {
   ++pset::syncs;
+  const bool works = !pset::syncs_fail && pset::may_sync(file);
   errno = EIO;
-  return pset::syncs_fail ? -1 : 0;
+  return works ? 0 : -1;
 }
 
 // The same for directories.
 bool directory_syncs_fail = false;
-extern "C" int fsync(int /*file*/) {
+extern "C" int fsync(int file) {
+  const bool works = !directory_syncs_fail && pset::may_sync(file);
   errno = EIO;
-  return directory_syncs_fail ? -1 : 0;
+  return works ? 0 : -1;
 }
 
 namespace pset {
@@ -69,7 +71,7 @@ TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
   must(log->append(write_of(19, {batches.emplace_back("later")})));
   EXPECT_EQ(contents(must(open(owner))->stored()), batches);
   const std::string upgraded = dir_.read("log");
-  EXPECT_EQ(upgraded[8], 3);
+  EXPECT_EQ(upgraded[8], 4);
   const size_t header = log_format::kFileHeaderBytes;
   EXPECT_TRUE(upgraded.substr(header).starts_with(released.substr(header)));
 }
@@ -212,12 +214,12 @@ TEST_F(Log, GarbageInTheVersionIsNoNewerFormat) {
 TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   fill({"a"});
   const std::string records = dir_.read("log").substr(kFileHeaderBytes);
-  const std::string newer = log_format::make_file_header({kOwner, salt_, 4});
+  const std::string newer = log_format::make_file_header({kOwner, salt_, 5});
   std::string flipped = newer;
   flipped[8] = 0;
   for (const std::string& header : {newer, flipped, newer.substr(0, 12) + "another layout"}) {
     dir_.write("log", header + records);
-    EXPECT_ERROR(open(), "format version 4");
+    EXPECT_ERROR(open(), "format version 5");
     EXPECT_EQ(dir_.read("log"), header + records);
   }
 }

@@ -1,0 +1,53 @@
+#include "storage/archive_writer.hpp"
+
+#include "storage/file_window.hpp"
+
+namespace pset {
+namespace {
+
+// A look-up decodes a whole block, and the log's base lists them all.
+constexpr size_t kBlockBytes = 8 << 10;
+constexpr size_t kUsualEntryBytes = 32;  // besides its batch
+
+// It may be all that is left of a log that was deleted.
+bool is_of_another_log(const std::filesystem::path& path, uint64_t salt) {
+  Result<FileWindow> file = FileWindow::open(path);
+  if (file && file->size() == 0) return false;
+  const Result<std::string_view> header =
+      file ? file->view(0, log_format::kRecordHeaderBytes) : tl::unexpected(file.error());
+  return !header || !log_format::record_size({salt, 0}, *header);
+}
+
+}  // namespace
+
+Result<ArchiveWriter> ArchiveWriter::open(const std::filesystem::path& dir, uint64_t salt,
+                                          log_format::Base base) {
+  const std::filesystem::path path = dir / log_format::kArchiveName;
+  const uint64_t size = base.blocks.empty() ? 0 : base.blocks.back().offset;
+  return (size == 0 && is_of_another_log(path, salt) ? move_aside(path) : Result<>())
+      .and_then([&] { return HeldFile::open(path, size, size); })
+      .map([&](HeldFile&& file) { return ArchiveWriter(std::move(file), salt, std::move(base)); });
+}
+
+Result<> ArchiveWriter::append(const Stretch& stretch) {
+  PSET_ASSERT(stretch.after == written_.index);
+  std::string bytes;
+  log_format::Block block;
+  size_t block_bytes = 0;
+  for (const IndexedEntry& kept : stretch.entries) {
+    block.entries.push_back(kept);
+    block_bytes += kUsualEntryBytes + kept.entry->batch.size();
+    if (block_bytes < kBlockBytes && &kept != &stretch.entries.back()) continue;
+    bytes += log_format::make_block({salt_, file_.end() + bytes.size()}, std::exchange(block, {}));
+    block_bytes = 0;
+    written_.blocks.push_back({kept.index, file_.end() + bytes.size()});
+  }
+  written_.index = stretch.through;
+  if (bytes.empty()) return {};
+  const Result<> synced = file_.write(file_.end(), bytes);
+  // It may be what has filled the disk. The first error is the one to report.
+  if (!synced) std::ignore = file_.cut_back();
+  return synced.map([&] { file_.extend(bytes); });
+}
+
+}  // namespace pset

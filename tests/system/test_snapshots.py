@@ -1,0 +1,106 @@
+"""Real daemons whose logs have been compacted."""
+
+import os
+import re
+import shutil
+import time
+
+import pset
+import pytest
+from harness import PATIENCE_S, eventually
+
+SETS = 32
+LAYOUT = '[[set]]\nname = "coupled"\nranks = "0-1"\n' + "".join(
+    f'[[set]]\nname = "{"busy" * 9}{n}"\nranks = "2"\n' for n in range(SETS))
+
+
+class Aged:
+    """A job of three nodes, with workers as ranks 0, 1 and 3, and the test itself as rank 2."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster.up(3, LAYOUT)
+        self.me = pset.attach(cluster.node(0), rank=2)
+        self.workers = {rank: cluster.start_rank(rank, rank % 3) for rank in (0, 1, 3)}
+        eventually(lambda: cluster.status()["processes"] == 4)
+        self.workers[0].kill()
+        eventually(lambda: cluster.version("coupled") == 2)
+
+    def meet_until_compacted(self, *nodes):
+        """Until these nodes have replaced all that their logs hold now."""
+        files = {node: [(self.cluster.node(node) / "log").open("rb"), 0] for node in nodes}
+
+        def compacted():
+            for request in [self.me.rebuild_start(f"{'busy' * 9}{n}") for n in range(SETS)]:
+                request.result()
+            for node, seen in files.items():
+                path = self.cluster.node(node) / "log"
+                if not os.path.samestat(os.fstat(seen[0].fileno()), path.stat()):
+                    seen[0].close()
+                    seen[:] = path.open("rb"), seen[1] + 1
+            return all(count >= 2 for _, count in files.values())
+        deadline = time.monotonic() + PATIENCE_S
+        while not compacted():
+            assert time.monotonic() < deadline
+        for file, _ in files.values():
+            file.close()
+
+    def expect_whole(self, node):
+        """The node has its vote and the history, and no live process has been evicted."""
+        cluster = self.cluster
+        eventually(lambda: cluster.status(node)["good_standing"])
+        assert re.search(r"process 1 on node 0 crashed.*coupled@2", cluster.pset("log", node=node).stdout)
+        tool = pset.attach(cluster.node(node), role=pset.Role.OBSERVER)
+        assert list(tool.history("coupled", 1)) == [1, 2]
+        assert tool.latest()["coupled"].version == 2
+        assert (tool.describe(1).node, tool.describe(2).contact) == (0, "contact-1")
+        tool.close()
+
+
+@pytest.fixture
+def aged(make_cluster):
+    job = Aged(make_cluster())
+    job.meet_until_compacted(0, 1, 2)
+    yield job
+    job.me.close()
+
+
+def test_the_log_stays_short_and_a_restart_loses_nothing(aged):
+    cluster = aged.cluster
+    archived = (cluster.node(1) / "archive").stat().st_size
+    aged.meet_until_compacted(1)
+    assert (cluster.node(1) / "archive").stat().st_size == archived
+    for node in range(3):
+        cluster.kill_daemon(node)
+    assert "coupled@2" in cluster.pset("log", node=1).stdout
+    for node in range(3):
+        cluster.restart_daemon(node)
+    aged.expect_whole(1)
+    # The restarted daemon still knows which process is its own.
+    aged.workers[1].kill()
+    eventually(lambda: cluster.version("coupled") == 3)
+
+
+def test_an_emptied_or_damaged_disk_gets_the_history_back(aged):
+    cluster = aged.cluster
+    cluster.kill_daemon(1)
+    shutil.rmtree(cluster.node(1))
+    cluster.node(1).mkdir(0o700)
+    cluster.restart_daemon(1)
+    aged.expect_whole(1)
+
+    cluster.kill_daemon(2)
+    with open(cluster.node(2) / "log", "r+b") as log:
+        log.seek(200)  # in the snapshot
+        log.write(b"garbage")
+    cluster.restart_daemon(2)
+    aged.expect_whole(2)
+    assert (cluster.node(2) / "log.damaged.1").exists()
+
+
+def test_a_daemon_that_was_long_away_is_given_a_snapshot(aged):
+    cluster = aged.cluster
+    cluster.kill_daemon(2)
+    aged.meet_until_compacted(0, 1)
+    cluster.restart_daemon(2)
+    aged.expect_whole(2)
+    assert "no vote" not in (cluster.node(2) / "psetd.log").read_text()
