@@ -20,7 +20,8 @@ class Digester {
   [[nodiscard]] Digest operator()(std::string_view body) const;
 
  private:
-  Key key_;
+  Key short_key_;
+  Key long_key_;
 };
 
 }  // namespace pset

@@ -1,23 +1,25 @@
 #include "wire/frames.hpp"
 
+#include <cstring>
+
 #include "base/fixed.hpp"
 #include "wire/sodium.hpp"
 
 namespace pset {
 namespace {
 
-using Tag = std::array<char, crypto_aead_chacha20poly1305_ABYTES>;
+using Tag = std::array<char, crypto_shorthash_siphashx24_BYTES>;
 constexpr size_t kTagAt = 4;
 static_assert(kTagAt + sizeof(Tag) == kFrameHeaderBytes);
 
-// The digest goes in as associated data, and the tag tells nothing of it.
+// SipHash is a pseudorandom function, so the tag tells nothing of the digest.
 Tag tag_of(const Key& key, uint64_t number, const Digest& digest) {
-  std::array<char, crypto_aead_chacha20poly1305_NPUBBYTES> nonce{};
-  store_fixed(nonce.data(), number);
+  std::array<char, sizeof number + sizeof digest> text;
+  store_fixed(text.data(), number);
+  std::memcpy(&text[sizeof number], digest.data(), digest.size());
   Tag tag;
-  crypto_aead_chacha20poly1305_encrypt(reinterpret_cast<unsigned char*>(tag.data()), nullptr,
-                                       nullptr, 0, digest.data(), digest.size(), nullptr,
-                                       as_bytes({nonce.data(), nonce.size()}), key.bytes.data());
+  crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(tag.data()),
+                              as_bytes({text.data(), text.size()}), text.size(), key.bytes.data());
   return tag;
 }
 

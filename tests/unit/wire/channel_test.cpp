@@ -85,6 +85,20 @@ TEST_F(Channels, NoChangedByteIsAccepted) {
   }
 }
 
+TEST_F(Channels, ADigestCoversEveryByteOfAShortOrLongBody) {
+  const Digester digester(a_.key);
+  for (const size_t size : {1, 511, 512, 513, 2000}) {
+    const std::string body(size, '\0');
+    EXPECT_NE(digester(body), digester(body + '\0')) << size;
+    EXPECT_NE(digester(body), Digester(derive_key("another secret"))(body)) << size;
+    for (size_t at = 0; at < size; ++at) {
+      std::string changed = body;
+      changed[at] = 1;
+      ASSERT_NE(digester(changed), digester(body)) << "byte " << at << " of " << size;
+    }
+  }
+}
+
 TEST_F(Channels, FramesCannotBeRepeatedSkippedOrReflected) {
   must(dialer_.shake_hands(acceptor_));
   const std::string first = frame("first");
