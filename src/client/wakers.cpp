@@ -1,7 +1,5 @@
 #include "client/wakers.hpp"
 
-#include <sys/timerfd.h>
-
 #include "local/greeting.hpp"
 
 namespace pset {
@@ -15,9 +13,8 @@ Result<> Wakers::open() {
     if (!poller) return tl::unexpected(poller.error());
     if (auto added = slot->emplace(std::move(*poller)).add(own_bell_.get()); !added) return added;
   }
-  timer_ = Descriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
-  if (!timer_) return fail_errno("create a timer");
-  return program_->add(timer_.get());
+  return Timer::create().and_then(
+      [&](Timer&& timer) { return program_->add(timer_.emplace(std::move(timer)).descriptor()); });
 }
 
 Result<> Wakers::listen_to(int bell) {
@@ -58,14 +55,7 @@ int Wakers::expose() {
 void Wakers::acknowledge() { program_->wait(Time()); }
 
 void Wakers::set_alarm(Time time) {
-  if (std::exchange(alarm_, time) == time) return;
-  itimerspec setting{};  // all zeros stop the timer
-  if (time != kNever) {
-    const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-    setting.it_value = {seconds.time_since_epoch().count(),
-                        std::chrono::nanoseconds(time - seconds).count()};
-  }
-  ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+  if (std::exchange(alarm_, time) != time) timer_->set(time);
 }
 
 }  // namespace pset

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/timer.hpp"
 #include "client/poller.hpp"
 
 namespace pset {
@@ -36,7 +37,7 @@ class Wakers {
 
  private:
   Descriptor own_bell_;
-  Descriptor timer_;
+  std::optional<Timer> timer_;
   Time alarm_ = kNever;
   std::vector<int> bells_;
   std::optional<Poller> callers_;

@@ -23,7 +23,7 @@ Daemon::Daemon(uv_loop_t* loop, DaemonOptions options)
       options_(std::make_shared<const DaemonOptions>(std::move(options))),
       logger_(STDERR_FILENO),
       prepare_(make_handle(loop, this, uv_prepare_init)),
-      timer_(make_handle(loop, this, uv_timer_init)),
+      poll_limit_(loop),
       admin_(loop, {.max_request_bytes = admin::kMaxMessageBytes,
                     .on_request = std::bind_front(&Daemon::serve_admin, this)}),
       metrics_(loop, {.max_request_bytes = kMaxHttpRequestBytes,
@@ -34,6 +34,7 @@ Daemon::Daemon(uv_loop_t* loop, DaemonOptions options)
 
 Result<> Daemon::run(DirectoryLock lock) {
   if (Result<> started = start(std::move(lock)); !started) return started;
+  list_working_set();
   uv_prepare_start(&prepare_->prepare,
                    [](uv_prepare_t* handle) { static_cast<Daemon*>(handle->data)->before_poll(); });
   while (!finished_) {
@@ -69,10 +70,21 @@ Handle Daemon::stop_on_signal(int signal) {
 
 // ---- The loop ----
 
+void Daemon::list_working_set() {
+  constexpr size_t kStepStackBytes = 3 << 10;
+  const auto* stack = static_cast<const std::byte*>(__builtin_frame_address(0));
+  working_set_.add({stack - kStepStackBytes, kStepStackBytes});
+  working_set_.add_object(*this);
+  working_set_.add_object(*life_);
+  working_set_.add_object(life_->disk());
+  working_set_.add_object(life_->disk().log());
+}
+
 // A process that was stopped or starved comes back from its poll with nothing, although input is
 // waiting. That input must be read before any timer runs, or the daemon would blame its peers for
 // its own silence.
 void Daemon::before_poll() {
+  WorkingSet::fetch(loop_);
   const Time now = current_time();
   polled_again_ = !polled_again_ && now - kStall > wake_at_;
   if (polled_again_) return wake_by(now);
@@ -112,14 +124,11 @@ Time Daemon::deadline() const {
       {life_->deadline(), admin_.deadline(), metrics_.deadline(), waiting_.deadline(), exit_by_});
 }
 
-// libuv turns the timer into the poll's timeout, so it costs no system call.
 void Daemon::wake_by(Time deadline) {
   const Time now = current_time();
   wake_at_ = std::clamp(deadline, now, now + 1h);
-  uv_update_time(loop_);
-  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(wake_at_ - now);
-  uv_timer_start(
-      &timer_->timer, [](uv_timer_t*) {}, wait.count(), 0);
+  poll_limit_.set(now, wake_at_);
+  working_set_.end_turn();
 }
 
 // ---- Operators ----

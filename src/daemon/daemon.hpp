@@ -3,7 +3,9 @@
 
 #include "daemon/exchange_server.hpp"
 #include "daemon/life.hpp"
+#include "daemon/poll_limit.hpp"
 #include "daemon/waiting.hpp"
+#include "wire/working_set.hpp"
 
 namespace pset {
 
@@ -20,6 +22,7 @@ class Daemon {
   [[nodiscard]] Result<> start(DirectoryLock lock);
   [[nodiscard]] Handle stop_on_signal(int signal);
 
+  void list_working_set();
   void before_poll();
   void step(Time now);
   void stop(std::string_view reason);
@@ -32,11 +35,12 @@ class Daemon {
   [[nodiscard]] admin::Status status(bool with_roster) const;
 
   uv_loop_t* loop_;
+  WorkingSet working_set_{loop_};
   std::shared_ptr<const DaemonOptions> options_;  // the disk's thread may outlive the daemon
   Logger logger_;
   admin::Counters counters_;
   Handle prepare_;
-  Handle timer_;
+  PollLimit poll_limit_;
   std::vector<Handle> signals_;
   ExchangeServer admin_;
   ExchangeServer metrics_;

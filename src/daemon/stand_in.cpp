@@ -1,18 +1,13 @@
 #include "daemon/stand_in.hpp"
 
-#include <sys/timerfd.h>
-
 namespace pset {
-
-using namespace std::chrono_literals;
 
 StandIn::StandIn(uv_loop_t* loop, Duration grace)
     : loop_(loop),
       grace_(grace),
-      alarm_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+      alarm_(Timer::create().value()),
       recall_(make_handle(loop, this, uv_async_init,
                           [](uv_async_t* recall) { uv_stop(recall->loop); })) {
-  PSET_ASSERT(alarm_);
   thread_ = std::thread(&StandIn::stand_by, this);
 }
 
@@ -20,7 +15,7 @@ StandIn::~StandIn() {
   {
     const std::lock_guard lock(mutex_);
     state_ = State::kDismissed;
-    set_alarm(1us);
+    alarm_.set(Time());
   }
   thread_.join();
 }
@@ -29,9 +24,9 @@ void StandIn::cover(const std::function<void()>& work) {
   std::unique_lock lock(mutex_);
   state_ = State::kUnattended;
   lock.unlock();
-  set_alarm(grace_);
+  alarm_.set(current_time() + grace_);
   work();
-  set_alarm({});
+  alarm_.set(kNever);
 
   lock.lock();
   if (state_ == State::kStandingIn) {
@@ -42,16 +37,9 @@ void StandIn::cover(const std::function<void()>& work) {
   state_ = State::kIdle;
 }
 
-// No delay turns it off.
-void StandIn::set_alarm(Duration delay) const {
-  const itimerspec when{.it_value = {.tv_sec = delay / 1s, .tv_nsec = delay % 1s / 1ns}};
-  ::timerfd_settime(alarm_.get(), 0, &when, nullptr);
-}
-
 void StandIn::stand_by() {
   for (;;) {
-    uint64_t rings = 0;
-    std::ignore = ::read(alarm_.get(), &rings, sizeof rings);
+    alarm_.wait();
     std::unique_lock lock(mutex_);
     if (state_ == State::kDismissed) return;
     if (state_ != State::kUnattended) continue;

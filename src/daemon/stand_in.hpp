@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/descriptor.hpp"
+#include "base/timer.hpp"
 #include "wire/stream.hpp"
 
 namespace pset {
@@ -30,12 +30,11 @@ class StandIn {
  private:
   enum class State : uint8_t { kIdle, kUnattended, kStandingIn, kRecalled, kDismissed };
 
-  void set_alarm(Duration delay) const;
   void stand_by();
 
   uv_loop_t* loop_;
   Duration grace_;
-  Descriptor alarm_;
+  Timer alarm_;
   Handle recall_;
   std::mutex mutex_;
   std::condition_variable handed_back_;

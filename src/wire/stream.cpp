@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/address.hpp"
+#include "wire/working_set.hpp"
 
 namespace pset {
 namespace {
@@ -21,7 +22,14 @@ struct PendingWrite {
   std::string bytes;
 };
 
-void lend_buffer(uv_handle_t* /*handle*/, size_t /*suggested*/, uv_buf_t* buffer) {
+// It is the first call after a poll, and what it fetches arrives while the kernel reads.
+void lend_buffer(uv_handle_t* handle, size_t /*suggested*/, uv_buf_t* buffer) {
+  constexpr size_t kStreamBytes = 512;
+  constexpr size_t kReaderStackBytes = 2 << 10;
+  prefetch(handle->data, kStreamBytes);
+  prefetch(static_cast<char*>(__builtin_frame_address(0)) - kReaderStackBytes, kReaderStackBytes);
+  WorkingSet::fetch(handle->loop);
+
   // Left uninitialized, so that only the pages that reads reach take memory.
   thread_local const auto storage = std::make_unique_for_overwrite<char[]>(kReadBufferBytes);
   *buffer = uv_buf_init(storage.get(), kReadBufferBytes);
