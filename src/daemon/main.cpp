@@ -1,7 +1,9 @@
 // psetd: one runs on each node of a job.
 #include <fcntl.h>
 #include <malloc.h>
+#include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 
@@ -19,7 +21,26 @@ int report(const Result<>& outcome) {
   return outcome.error().status == PSET_BAD_ARGUMENT ? 2 : 1;
 }
 
+// Since Linux 6.12, a thread with a shorter time slice takes the core from a rank that spins there,
+// and need not wait for that one's slice to end. It gets no more time for it. Older kernels ignore
+// the slice, and threads inherit it.
+void ask_for_short_slices() {
+  constexpr uint64_t kSliceNanoseconds = 500'000;
+  struct {  // the kernel's sched_attr, which C libraries don't declare
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime, deadline, period;
+  } attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  if (attributes.policy != SCHED_OTHER) return;
+  attributes.runtime = kSliceNanoseconds;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 void prepare_process() {
+  ask_for_short_slices();
   // A file opened later must not become stderr, if the launcher has closed that.
   for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
     if (::fcntl(standard, F_GETFD) < 0) ::open("/dev/null", O_RDWR);
