@@ -5,7 +5,16 @@ function(pset_library name)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(pset_${name} STATIC ${sources})
   target_link_libraries(pset_${name} PUBLIC ${ARGN})
-  target_compile_options(pset_${name} PRIVATE -ffunction-sections)  # so that the linker can order them
+  target_compile_options(pset_${name} PRIVATE -ffunction-sections)  # for pset_gather_hot_code
+endfunction()
+
+# pset_gather_hot_code(TARGET): puts the functions that a wake-up runs side by side. Each page of
+# code costs a walk of cold page tables. tools/hot-code makes the list, from the map.
+function(pset_gather_hot_code target)
+  set(script ${PROJECT_SOURCE_DIR}/cmake/hot_code.ld)
+  target_link_options(${target} PRIVATE LINKER:-T,${script}
+                      LINKER:-Map,${PROJECT_BINARY_DIR}/${target}.map)
+  set_property(TARGET ${target} APPEND PROPERTY LINK_DEPENDS ${script})
 endfunction()
 
 # pset_link_lean(PROGRAM): for a program that sleeps, wakes cache-cold and does little. One image at

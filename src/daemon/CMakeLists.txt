@@ -4,3 +4,4 @@ set_source_files_properties(options.cpp PROPERTIES COMPILE_DEFINITIONS PSET_RELE
 add_executable(psetd main.cpp)
 target_link_libraries(psetd PRIVATE pset_daemon)
 pset_link_lean(psetd)
+pset_gather_hot_code(psetd)
