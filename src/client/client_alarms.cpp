@@ -40,11 +40,12 @@ void Client::hurry() {
   if (std::exchange(hurried_, entry) != entry) send(Hurry{entry});
 }
 
-// A program that checks will hear of the repair from that, whatever else it reads meanwhile. One
-// that never does may be polling for the new version.
+// A member that checks will hear of the repair from that, whatever else it reads meanwhile. One
+// that never does may be polling for the new version, and the meeting can't hold without it.
 bool Client::needs_foretold(const OpenCall& open) const {
   const Attachment& attachment = *open.attachment;
-  const bool curious = !attachment.checks || session_.owes(attachment);
+  const bool polling = attachment.state == Attachment::State::kIn && !attachment.checks;
+  const bool curious = polling || session_.owes(attachment);
   return std::visit(Overloaded{
                         [](const WaitCall&) { return true; },
                         [&](const LatestCall&) { return curious; },

@@ -1,5 +1,7 @@
 #include "node/next_entry.hpp"
 
+#include <bit>
+
 #include "base/lists.hpp"
 #include "directory/slot.hpp"
 
@@ -7,6 +9,19 @@ namespace pset {
 namespace {
 
 constexpr size_t kMaxAlarmBytes = 32 << 10;  // processes can't fetch one, so it must fit their ring
+
+// The slowest of n prompt members comes later as log n grows, and an entry that goes without it
+// wakes all the others once more. So each doubling of a set from kLargeSet on is given more time.
+constexpr uint32_t kLargeSet = 256;
+constexpr Duration kWaitPerDoubling = std::chrono::milliseconds(25);
+
+Duration allowance_for(const Alarm& alarm, const View& view) {
+  uint32_t largest = 0;
+  for (const Alarm::Doomed& doomed : alarm.sets) {
+    largest = std::max(largest, view.find(doomed.set.name)->members.size());
+  }
+  return kWaitPerDoubling * static_cast<int>(std::bit_width(largest / kLargeSet));
+}
 
 // A repair or a renewal, and nothing that a caller waits for. In such a change a set loses only
 // those who depart and gains only spares, which is all that an Alarm can say.
@@ -29,7 +44,7 @@ void NextEntry::note(const Arrival& arrival) {
 std::optional<Alarm> NextEntry::add(Time limit, Index index, Duration wall_time, Batch batch) {
   if (batch.changes.empty()) return std::nullopt;
   std::optional<Alarm> alarm = empty() ? foretell(index, batch) : std::nullopt;
-  due_ = alarm ? limit : Time();
+  due_ = alarm ? limit + allowance_for(*alarm, directory_.view()) : Time();
   time_ = wall_time;
   move_onto(batch_.changes, batch.changes);
   return alarm;

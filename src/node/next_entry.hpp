@@ -25,7 +25,7 @@ class NextEntry {
   void note(const Arrival& arrival);
 
   // Adds a batch that was planned for entry `index` at `wall_time`. Returns the alarm to sound, if
-  // the entry is to wait, which it does until `limit` at most.
+  // the entry is to wait, which it does until `limit` at most, or longer for a large set.
   [[nodiscard]] std::optional<Alarm> add(Time limit, Index index, Duration wall_time, Batch batch);
   // Ends the wait, if there is one.
   void hurry() { due_ = Time(); }

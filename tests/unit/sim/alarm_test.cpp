@@ -75,6 +75,24 @@ TEST_F(Alarms, AnObserverThatWaitsHasTheVersionAtOnce) {
   EXPECT_TRUE(answered_at_once(next));
 }
 
+TEST_F(Alarms, AMemberThatOnlyPollsLatestHasTheVersionAtOnce) {
+  kill_rank_2();
+  stage_.call(*ranks_[1], LatestCall{});
+  EXPECT_TRUE(stage_.eventually([&] { return stage_.version("ocean") == 2; }, kAtOnce));
+}
+
+TEST_F(Alarms, OtherReadersCostTheRepairNoRound) {
+  Process& observer = stage_.observer(0);
+  ASSERT_EQ(ranks_[1]->check(kFirst), PSET_STATE_UNCHANGED);
+  const uint64_t before = entries();
+  kill_rank_2();
+  for (Process* reader : {&observer, ranks_[1]}) {
+    EXPECT_EQ(stage_.call(*reader, LatestCall{}).view->last_version("ocean"), Version(1));
+  }
+  for (const Pending& met : {rebuild(0, 1), rebuild(1, 1)}) stage_.finish(met);
+  EXPECT_EQ(entries(), before + 1);
+}
+
 TEST_F(Alarms, WhoeverWasToldFindsTheVersionInALatest) {
   kill_rank_2();
   const Pending latest = stage_.start(*ranks_[0], LatestCall{});
@@ -143,6 +161,28 @@ TEST_F(Alarms, AMinorityThatWasToldRefusesWithinTwoSeconds) {
   EXPECT_EQ(stage_.finish(latest).status, PSET_NO_QUORUM);
   EXPECT_EQ(stage_.finish(lookup).status, PSET_NO_QUORUM);
   EXPECT_EQ(stage_.call(*ranks_[0], LookupCall{kFirst}).status, PSET_OK);
+}
+
+TEST(LargeAlarms, WaitLongerForTheSlowestMember) {
+  constexpr uint32_t kRanks = 1024;
+  Stage stage({.nodes = 3}, ocean_of(kRanks));
+  Program& crowd = stage.population.start_program(0);
+  std::vector<Process*> ranks;
+  for (uint32_t rank = 0; rank < kRanks; ++rank) {
+    stage.start(*ranks.emplace_back(&crowd.open(rank)), JoinCall{});
+  }
+  ASSERT_TRUE(stage.eventually([&] { return ranks.back()->in(); }));
+  Pending met;
+  for (Process* rank : ranks) met = stage.start(*rank, RebuildCall{"ocean"});
+  stage.finish(met);
+
+  const Index before = stage.cluster.ledger().last();
+  for (Process* rank : ranks) {
+    if (rank == ranks.back()) stage.run_for(80ms);
+    met = stage.start(*rank, RebuildCall{"ocean", 0, Version(1)});
+  }
+  EXPECT_EQ(stage.finish(met).set->id.version, Version(2));
+  EXPECT_EQ(stage.cluster.ledger().last(), before.next());
 }
 
 }  // namespace
