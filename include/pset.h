@@ -116,7 +116,7 @@ pset_status pset_wait(pset_process* process, int64_t timeout_ms, pset_result* re
 
 typedef enum pset_state {
   PSET_STATE_UNCHANGED = 0, /* as far as this node knows */
-  PSET_STATE_CHANGED = 1,   /* there is a newer version, or the job has ended */
+  PSET_STATE_CHANGED = 1,   /* a newer version is here or on its way, or the job has ended */
   PSET_STATE_EVICTED = 2,
   PSET_STATE_OUT_OF_TOUCH = 3 /* the daemon has been gone, or heard no majority, for a while */
 } pset_state;

@@ -15,8 +15,9 @@ constexpr uint32_t kMaxEpochsPerBatch = 64;
 struct PlannerState;
 
 // Lives for one term. It is made once the term's first entry has been applied, and only one of its
-// batches is under way at a time: plan() is called only when the last is applied to `directory`.
-// It plans on its own copy of the directory, so each batch must be logged unless the term ends.
+// entries is under way at a time: plan() is called only when the last is applied to `directory`. It
+// may be called again for the same entry, at the same wall time, and the batches then go in it in
+// turn. It plans on its own copy of the directory, so each must be logged unless the term ends.
 // Any decodable input is safe, in any order and any number of times.
 class Planner {
  public:

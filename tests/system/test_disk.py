@@ -231,3 +231,23 @@ def test_a_log_that_is_cut_short_is_refilled_from_peers(job):
     eventually(lambda: job.has_stored(2, "set0") and job.has_stored(2, "set99"))
     eventually(lambda: job.status(2)["disk_error"] is None)
     job.assert_ranks_untouched()
+
+
+def test_a_check_tells_of_a_repair_that_no_disk_has_taken_and_no_call_shows_it(job):
+    job.up(3, LAYOUT)
+    victim = job.start_rank(0, 0)
+    with contextlib.ExitStack() as stack:
+        *members, spare = (
+            stack.enter_context(pset.attach(job.node(rank % 3), rank=rank, timeout=PATIENCE_S))
+            for rank in (1, 2, 3))
+        joining = spare.rebuild_start("coupled")
+        first = [request.result() for request in [m.rebuild_start("coupled") for m in members]][0]
+        assert members[0].check(first.set) == pset.State.UNCHANGED
+        with job.fault("hung", 0, 1, 2):
+            victim.kill()
+            eventually(lambda: members[0].check(first.set) == pset.State.CHANGED)
+            with pytest.raises(pset.TimedOut):
+                members[0].lookup("coupled", 2, timeout=0.05)
+            early = [m.rebuild_start("coupled", 7 + n) for n, m in enumerate(members)]
+        outcomes = [request.result() for request in [*early, joining]]
+        assert {(met.set.version, met.value) for met in outcomes} == {(2, 7)}
