@@ -130,6 +130,7 @@ TEST(Victims, AreDrawnAmongTheNarrowed) {
   EXPECT_THAT(*draw("kill_node", relays + "count = 4"), ElementsAre(17, 27, 37, 47));
   EXPECT_THAT(draw("kill_node", relays + "count = 5").error().message,
               HasSubstr("needs 5 victims and can apply to 4"));
+  EXPECT_THAT(*draw("kill_node", relays + "count = 2\nexcept_racks = [1, 3]"), ElementsAre(27, 47));
   const auto cut = *draw("partition", "fraction = 0.1\nincluding = \"coordinator\"");
   EXPECT_THAT(cut, SizeIs(12));
   EXPECT_THAT(cut, Contains(7));

@@ -141,7 +141,8 @@ enum class FaultKind : uint8_t {
   kLoss,      // `amount` is in parts per million
   kSlowDisk,  // `amount` is in nanoseconds
   kFullDisk,
-  kBusyCores
+  kBusyCores,
+  kProbesDropped  // and with them every new connection to the daemon
 };
 
 // Something wrong for a while. It was surely in force from `sure_from` until `sure_until`, and

@@ -25,8 +25,8 @@ const std::vector<std::string_view> kWords<Op> = {
     "audit", "arrive", "meet",  "rebuild", "publish", "republish"};
 template <>
 const std::vector<std::string_view> kWords<FaultKind> = {
-    "process_dead", "process_frozen", "daemon_dead", "daemon_frozen", "not_joined",
-    "cut",          "loss",           "slow_disk",   "full_disk",     "busy_cores"};
+    "process_dead", "process_frozen", "daemon_dead", "daemon_frozen", "not_joined",    "cut",
+    "loss",         "slow_disk",      "full_disk",   "busy_cores",    "probes_dropped"};
 
 // The names of a struct's PSET_FIELDS, in their order. A record's kind comes first.
 template <class Struct>

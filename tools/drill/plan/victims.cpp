@@ -58,6 +58,8 @@ class Draw {
       return false;
     }
     if (selector_.relays && !knowledge_.is_relay(node_of(target))) return false;
+    const uint32_t rack = plan_.scenario.cluster.rack_of(node_of(target));
+    if (std::ranges::count(selector_.except_racks, rack) != 0) return false;
     if (!selector_.set) return true;
     const auto is_member = [&, set = *selector_.set](uint32_t slot) {
       return knowledge_.is_member(slot, set);

@@ -29,6 +29,7 @@ bool is_nobody(const Addresses& addresses) {
 std::string rule(const Drop& drop) {
   std::string text = match("saddr", drop.from) + match("daddr", drop.to);
   if (drop.port != 0) text += fmt::format("tcp dport {} ", drop.port);
+  if (drop.only_new) text += "tcp flags & (syn | ack) == syn ";
   if (drop.probability < 1) {
     const int64_t dropped = std::min<int64_t>(std::llround(drop.probability * kDraws), kDraws - 1);
     text += fmt::format("numgen random mod {} < {} ", kDraws, dropped);

@@ -22,7 +22,8 @@ struct Drop {
   Addresses from;
   Addresses to;
   double probability = 1;
-  uint16_t port = 0;  // only TCP to this one, unless it is 0
+  uint16_t port = 0;      // only TCP to this one, unless it is 0
+  bool only_new = false;  // only packets that would open a connection
 };
 
 // On a network that others use too, drops touch only TCP to `address`, from or to these ports.

@@ -33,6 +33,11 @@ void add_cut(const Site& site, const Fault& cut, std::vector<Drop>& drops) {
   if (cut.direction != Direction::kIn) drops.push_back({chosen, others});
 }
 
+Drop new_links_to(const Site& site, uint32_t node) {
+  const Address address = site.address(node);
+  return {.to = Addresses::only({ip_of(address)}), .port = port_of(address), .only_new = true};
+}
+
 std::optional<Scope> scope_of(const Site& site) {
   if (!site.is_spread()) return std::nullopt;
   return Scope{site.own_ip(), site.first_daemon_port(), site.last_daemon_port()};
@@ -170,6 +175,7 @@ Injector::Hit Injector::degrade(const Event& event, const Nodes& nodes) {
   add(FaultKind::kSlowDisk, limp.fsync.count());
   add(FaultKind::kFullDisk, limp.disk_full ? 1 : 0);
   add(FaultKind::kBusyCores, limp.cpu_busy ? 1 : 0);
+  add(FaultKind::kProbesDropped, limp.drop_probes ? 1 : 0);
   return impose(std::move(faults), event.outside);
 }
 
@@ -241,6 +247,7 @@ Moment Injector::enforce() {
     for (const uint32_t node : fault.targets) {
       if (fault.kind == FaultKind::kSlowDisk) delays[node] = std::max(delays[node], fault.amount);
       if (fault.kind == FaultKind::kFullDisk) full[node] = true;
+      if (fault.kind == FaultKind::kProbesDropped) drops.push_back(new_links_to(plan_.site, node));
     }
   }
   for (size_t node = 0; node < delays.size(); ++node) {

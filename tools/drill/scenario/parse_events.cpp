@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint32_t kMostRepeats = 100000;
 const Section::Words kSelectors = {"racks", "nodes", "machines", "count", "fraction", "which"};
-const Section::Words kNarrowers = {"set", "among", "including", "excluding"};
+const Section::Words kNarrowers = {"set", "among", "including", "excluding", "except_racks"};
 
 bool has_victims(Action action) { return action <= Action::kDegrade; }
 
@@ -23,7 +23,7 @@ Section::Words own_keys(Action action) {
     case Action::kPartition:
       return {"one_way", "from_nodes", "for_s", "outside_s"};
     case Action::kDegrade:
-      return {"loss", "fsync_ms", "disk_full", "cpu_busy", "for_s", "outside_s"};
+      return {"loss", "fsync_ms", "disk_full", "cpu_busy", "drop_probes", "for_s", "outside_s"};
     case Action::kJoin:
       return {"count", "over_s"};
     case Action::kPublish:
@@ -80,6 +80,8 @@ void parse_narrowing(const Section& section, const Scenario& scenario, Selector&
   }
   selector.set = named_set(section, scenario);
   selector.relays = section.choice("among", {"relays"}).has_value();
+  selector.except_racks =
+      section.integers("except_racks", scenario.cluster.rack_of(scenario.all_nodes() - 1));
   if (const auto key = section.one_of({"including", "excluding"})) {
     std::ignore = section.choice(*key, {"coordinator"});
     selector.coordinator =
@@ -121,8 +123,9 @@ Limp parse_limp(const Section& section) {
   const Limp limp{section.number("loss", 0, 1).value_or(0),
                   from_seconds(section.number("fsync_ms", 0, 3.6e6).value_or(0) / 1000),
                   section.flag("disk_full").value_or(false),
-                  section.flag("cpu_busy").value_or(false)};
-  const Section::Words keys = {"loss", "fsync_ms", "disk_full", "cpu_busy"};
+                  section.flag("cpu_busy").value_or(false),
+                  section.flag("drop_probes").value_or(false)};
+  const Section::Words keys = {"loss", "fsync_ms", "disk_full", "cpu_busy", "drop_probes"};
   if (std::ranges::none_of(keys, [&](auto key) { return section.has(key); })) {
     section.refuse("do", fmt::format("degrade needs one of {}", fmt::join(keys, ", ")));
   }

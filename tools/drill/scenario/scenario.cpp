@@ -41,6 +41,7 @@ Scenario scaled(Scenario scenario, uint32_t nodes) {
   wrap(scenario.expect.may_evict_nodes, before.first_nodes(), after.first_nodes());
   for (Event& event : scenario.events) {
     wrap(event.from_nodes, before.first_nodes(), after.first_nodes());
+    wrap(event.victims.except_racks, rack_count(before), rack_count(after));
     if (event.victims.kind == Selector::Kind::kRacks) {
       wrap(event.victims.numbers, rack_count(before), rack_count(after));
     } else {

@@ -98,6 +98,7 @@ struct Selector {
   double fraction = 0;
   std::optional<uint32_t> set;
   bool relays = false;
+  std::vector<uint32_t> except_racks;
   Coordinator coordinator = Coordinator::kMaybe;
 
   [[nodiscard]] bool draws() const { return kind == Kind::kCount || kind == Kind::kFraction; }
@@ -108,6 +109,7 @@ struct Limp {
   Nanos fsync{};
   bool disk_full = false;
   bool cpu_busy = false;
+  bool drop_probes = false;
 };
 
 struct Event {
@@ -131,7 +133,9 @@ struct Event {
   // Someone else makes it begin and end, each within this much of its time.
   std::optional<Nanos> outside;
 
-  [[nodiscard]] bool cuts_network() const { return action == Action::kPartition || limp.loss > 0; }
+  [[nodiscard]] bool cuts_network() const {
+    return action == Action::kPartition || limp.loss > 0 || limp.drop_probes;
+  }
 };
 
 struct Expectations {
