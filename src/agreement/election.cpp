@@ -8,6 +8,7 @@ namespace pset {
 namespace {
 
 constexpr int kLongestVoteInTimeouts = 25;
+constexpr uint32_t kHeirs = 7;  // the first three groups
 
 // Candidates stand in this order, round and round. Steps of the golden ratio put neighbours in the
 // host list, which share racks, far apart.
@@ -83,19 +84,51 @@ void Election::come_forward(Time now, const Bitmap& refused) {
   waiting->until = std::min(waiting->until, now + delay_for_rank(*self, others));
 }
 
-void Election::stand(Time now, Questions& questions, std::optional<NodeId> deposes) {
-  if (log_.empty() || log_.voteless() || !log_.membership().self()) return postpone(now);
+bool Election::begin_pre_vote(Time now) {
+  if (log_.empty() || log_.voteless() || !log_.membership().self()) {
+    postpone(now);
+    return false;
+  }
   phase_ = PreVoting{now, now};
   draw_patience(now);
-  questions.push_back({PreVote{log_.end(), deposes}});
+  return true;
+}
+
+void Election::stand(Time now, Questions& questions, std::optional<NodeId> deposes) {
+  if (begin_pre_vote(now)) questions.push_back({PreVote{log_.end(), deposes}});
+}
+
+// The voters may have heard the coordinator up to a beat later than this daemon's last beat.
+void Election::ask_early(Time now, PreVoting& pre_voting, Questions& questions) {
+  const Duration beat = patience_.settings().beat_interval();
+  pre_voting.repeat_at = now < pre_voting.since + beat ? now + beat / 2 : kNever;
+  questions.push_back({PreVote{.last = log_.end(), .early = true}});
+}
+
+void Election::suspect(Time now, NodeId coordinator) {
+  auto* waiting = std::get_if<Waiting>(&phase_);
+  if (waiting && !waiting->ranked && after_ == coordinator) *waiting = {now, false, true};
+}
+
+bool Election::is_heir(NodeId coordinator, const Bitmap& late) const {
+  const auto self = log_.membership().self();
+  return self && rank(*self, coordinator, late, kHeirs) < kHeirs;
+}
+
+uint32_t Election::rank(NodeId self, NodeId after, const Bitmap& late, uint32_t most) const {
+  const Membership& membership = log_.membership();
+  const auto distance = [&](NodeId node) { return turn_of(node) - turn_of(after) - 1; };
+  uint32_t ahead = 0;
+  for (NodeId other; other.value < membership.latest().seats() && ahead < most;
+       other = other.next()) {
+    if (distance(other) < distance(self) && membership.audience().test(other) && !late.test(other))
+      ++ahead;
+  }
+  return ahead;
 }
 
 Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
-  const auto distance = [&](NodeId node) { return turn_of(node) - turn_of(after_) - 1; };
-  uint32_t rank = 0;
-  (log_.membership().audience() - late).for_each([&](NodeId other) {
-    rank += distance(other) < distance(self) ? 1 : 0;
-  });
+  const uint32_t rank = this->rank(self, after_, late, UINT32_MAX);
   // The second term bounds the rate of new candidates: on a machine too busy to spread the first
   // one's wave in time, doubling alone would have every daemon send a wave to every other.
   return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1) +
@@ -118,9 +151,12 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   if (!self || log_.empty()) return postpone(now);
 
   if (auto* waiting = std::get_if<Waiting>(&phase_)) {
-    if (!waiting->ranked) *waiting = {waiting->until + delay_for_rank(*self, late), true};
-    if (now >= deadline()) stand(now, questions);
-  } else if (const auto* pre_voting = std::get_if<PreVoting>(&phase_)) {
+    if (!std::exchange(waiting->ranked, true)) waiting->until += delay_for_rank(*self, late);
+    if (now < deadline()) return;
+    if (!waiting->early) return stand(now, questions);
+    if (begin_pre_vote(now)) ask_early(now, std::get<PreVoting>(phase_), questions);
+  } else if (auto* pre_voting = std::get_if<PreVoting>(&phase_)) {
+    if (now >= pre_voting->repeat_at) return ask_early(now, *pre_voting, questions);
     questions.push_back({pre_voting->shortfall});
     wait(now, *self);
   } else {
@@ -166,7 +202,8 @@ Time Election::deadline() const {
     return std::min(waiting->until, patient_until_);
   }
   if (const auto* voting = std::get_if<Voting>(&phase_)) return voting->repeat_at;
-  return std::get<PreVoting>(phase_).news_at + timeout();
+  const auto& pre_voting = std::get<PreVoting>(phase_);
+  return std::min(pre_voting.news_at + timeout(), pre_voting.repeat_at);
 }
 
 }  // namespace pset

@@ -23,6 +23,10 @@ class Election {
   // Starts the wait again, with this daemon last in the order.
   void give_way(Time now);
   void stand(Time now, Questions& questions, std::optional<NodeId> deposes = {});
+  // Whether it is among the first to stand if that coordinator fails.
+  [[nodiscard]] bool is_heir(NodeId coordinator, const Bitmap& late) const;
+  // That coordinator's kernel is silent, so the turns begin now. Elections evict nobody.
+  void suspect(Time now, NodeId coordinator);
   [[nodiscard]] bool is_standing() const { return !std::holds_alternative<Waiting>(phase_); }
   // `late` daemons are passed over in the order.
   void tick(Time now, const Bitmap& late, Questions& questions);
@@ -34,11 +38,13 @@ class Election {
   struct Waiting {
     Time until;
     bool ranked = false;  // `until` includes this daemon's place in the order
+    bool early = false;
   };
   struct PreVoting {
     Time since;
     Time news_at;  // it goes on for as long as replies come
     Shortfall shortfall;
+    Time repeat_at = kNever;  // an early one may have come too early for the voters
   };
   struct Voting {
     Term term;
@@ -50,10 +56,15 @@ class Election {
   };
 
   void postpone(Time now);
+  // False if this daemon can't be a candidate.
+  bool begin_pre_vote(Time now);
   void wait(Time now, NodeId after);
   void come_forward(Time now, const Bitmap& refused);
   void draw_patience(Time now);
   void call_vote(Time now, NodeId self, Questions& questions);
+  void ask_early(Time now, PreVoting& pre_voting, Questions& questions);
+  // How many stand before this daemon, counting up to `most`.
+  [[nodiscard]] uint32_t rank(NodeId self, NodeId after, const Bitmap& late, uint32_t most) const;
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
   [[nodiscard]] Vote vote(Term term) const;
   [[nodiscard]] Duration timeout() const { return patience_.for_election(); }

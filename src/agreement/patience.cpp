@@ -33,10 +33,9 @@ Duration Patience::for_election() const {
   return std::max(settings_.election_timeout, 2 * for_reply());
 }
 
-// The sixteenth is for the probes that follow an outage to be answered, though some are lost.
 Duration Patience::for_kernel() const {
-  const Duration least = settings_.ride_through() + settings_.ride_through() / 16;
-  return std::clamp(2 * seen_.outage.length, least, 3 * settings_.node_timeout);
+  return std::clamp(2 * seen_.outage.length, settings_.ride_through(),
+                    longest_for_kernel(settings_));
 }
 
 Duration Patience::for_daemon() const {

@@ -47,9 +47,11 @@ class Patience {
   [[nodiscard]] Duration for_reply() const;
   // For a coordinator or a candidate: the election timeout, to two and a half.
   [[nodiscard]] Duration for_election() const;
-  [[nodiscard]] Duration ride_through() const { return settings_.ride_through(); }
-  // For a kernel that answers no probe: just over the ride-through, to three node timeouts.
+  // For a kernel that answers no probe: the ride-through, to three node timeouts.
   [[nodiscard]] Duration for_kernel() const;
+  [[nodiscard]] static Duration longest_for_kernel(const Settings& settings) {
+    return 3 * settings.node_timeout;
+  }
   // For a daemon that is silent or stuck, on a kernel that may be alive.
   [[nodiscard]] Duration for_daemon() const;
 

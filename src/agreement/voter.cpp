@@ -27,7 +27,9 @@ Reply Voter::consider(Time now, const Wave& wave) {
   tally.alive.set(*self);
   // Once its admission is in the log, it is the job's round that keeps it out of good standing.
   const bool listed = membership.latest().incarnation(*self) == membership.incarnation();
-  if (progress_.stuck || !(listed || log_.voteless())) tally.ailing = tally.alive;
+  const bool unadmitted =
+      !listed && !log_.voteless() && first_beat_at_ && is_long_ago(now, *first_beat_at_);
+  if (progress_.stuck || unadmitted) tally.ailing = tally.alive;
   if (given == Answer::kNo) tally.no = tally.alive;
   if (given != Answer::kYes) return reply;
 
@@ -96,12 +98,13 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   const uint32_t voters = log_.membership().audience().count();
   if (beat.bulletin.turnout.standing >= majority_of(voters)) vouched_.reset();
 
+  if (!first_beat_at_) first_beat_at_ = now;
   const Index end = beat.log.last();
   const uint64_t lag = end.value - std::min(end, log_.matched()).value;
   if (progress_.term != beat.log.term || log_.matched() >= progress_.goal || lag < progress_.lag) {
     progress_ = {beat.log.term, end, lag, now};
   }
-  progress_.stuck = now >= progress_.at + 3 * settings_.election_timeout;
+  progress_.stuck = is_long_ago(now, progress_.at);
   return log_.matched() >= beat.roster_index && !progress_.stuck ? Answer::kYes : Answer::kAbstain;
 }
 
@@ -141,17 +144,14 @@ Voter::Answer Voter::vote(const Vote& vote, Incarnation candidate) {
   return log_.durable_term() >= vote.term ? Answer::kYes : Answer::kNotYet;
 }
 
-void Voter::heard_coordinator(Time now, NodeId coordinator) {
-  coordinator_ = coordinator;
-  coordinator_heard_ = now;
-}
-
 // A little under the election timeout, since the candidate may have had the last beat sooner.
 bool Voter::loyal(Time now, const Wave& challenge) const {
+  if (!contact_ || contact_->coordinator == challenge.origin) return false;
   const auto* pre_vote = std::get_if<PreVote>(&challenge.question);
-  if (pre_vote && pre_vote->deposes == coordinator_) return false;
-  const Time until = coordinator_heard_ + settings_.election_timeout * 3 / 4;
-  return coordinator_ && now < until && *coordinator_ != challenge.origin;
+  if (pre_vote && pre_vote->deposes == contact_->coordinator) return false;
+  const Duration missed_beat = settings_.beat_interval() + settings_.doubt_delay() / 2;
+  const bool early = pre_vote && pre_vote->early;
+  return now < contact_->at + (early ? missed_beat : settings_.election_timeout * 3 / 4);
 }
 
 bool Voter::worth_relaying(Time now, const Wave& wave) const {

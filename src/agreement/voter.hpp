@@ -13,6 +13,13 @@ struct Reply {
   bool settled = true;  // if not, ask again once the log has changed or been synced
 };
 
+// The coordinator that was last heard.
+struct Contact {
+  NodeId coordinator;
+  Time at;
+  Time real_at;  // with this daemon's stalls
+};
+
 class Voter {
  public:
   Voter(Log& log, const Settings& settings)
@@ -21,7 +28,8 @@ class Voter {
   // Takes in what the wave brings, and answers it. It may be given one wave many times.
   Reply consider(Time now, const Wave& wave);
   // For a wave that has just come from the coordinator of the current term.
-  void heard_coordinator(Time now, NodeId coordinator);
+  void heard_coordinator(Contact contact) { contact_ = contact; }
+  [[nodiscard]] const std::optional<Contact>& contact() const { return contact_; }
 
   // A wave of a past term, or a challenge to a working coordinator, need go no further.
   [[nodiscard]] bool worth_relaying(Time now, const Wave& wave) const;
@@ -50,6 +58,10 @@ class Voter {
   Answer enlist(Time now, const Census& census);
   void take_note(Time now, const Wave& wave, const Vouch& vouch);
   Answer vote(const Vote& vote, Incarnation candidate);
+  // Long enough for a lost request or pull to have been repeated several times.
+  [[nodiscard]] bool is_long_ago(Time now, Time then) const {
+    return now >= then + 3 * settings_.election_timeout;
+  }
   [[nodiscard]] bool loyal(Time now, const Wave& challenge) const;
   [[nodiscard]] bool counts_in(const Wave& wave, NodeId self) const;
 
@@ -58,13 +70,13 @@ class Voter {
   // The last vote. It is not stored: a restarted daemon gives none in its stored term.
   Term voted_in_;
   std::optional<Incarnation> voted_for_;
-  std::optional<NodeId> coordinator_;
-  Time coordinator_heard_{};
+  std::optional<Contact> contact_;
   JobId reserved_for_;
   Time reserved_until_{};
   std::optional<Bitmap>
       vouched_;  // while an operator vouches for it: all who answered the operator
   Progress progress_;
+  std::optional<Time> first_beat_at_;
 };
 
 }  // namespace pset

@@ -82,8 +82,9 @@ struct Census {
 struct PreVote {
   LogPosition last;
   std::optional<NodeId> deposes;  // a coordinator that is known to be dead, and so owed no loyalty
+  bool early = false;  // the coordinator's kernel is silent, so one missed beat ends loyalty
 
-  PSET_FIELDS(last, deposes)
+  PSET_FIELDS(last, deposes, early)
 };
 
 struct Vote {

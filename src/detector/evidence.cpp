@@ -6,12 +6,28 @@ namespace pset {
 
 void Evidence::add(Time now, const Testimony& testimony) {
   File& file = files_[testimony.node];
-  if (!testimony.ended) {
-    file.words[testimony.witness] = {testimony.silent, now};
-    return;
+  Word& word = file.words[testimony.witness];
+  if (word.watch != testimony.watch || word.first_at == kNever) word = {testimony.watch, now};
+  word.at = now;
+  if (testimony.ended) {
+    const bool watched = word.until > word.since() && now < word.until + 2 * patience_.for_reply();
+    if (watched && word.until < word.since() + patience_.for_kernel()) {
+      patience_.note_outage(now - word.since());
+    }
+    file = {.alive_at = now};
+  } else if (const auto& sample = testimony.sample;
+             sample && sample->term == term_ && Time(sample->started) > word.until) {
+    word.until = Time(sample->started);
+    word.watched = sample->watched;
   }
-  file = {.alive_at = now};
-  if (testimony.silent < patience_.for_kernel()) patience_.note_outage(testimony.silent);
+}
+
+Bitmap Evidence::unwatched() const {
+  Bitmap nodes;
+  for (const auto& [node, file] : files_) {
+    if (is_unwatched(file)) nodes.set(node);
+  }
+  return nodes;
 }
 
 void Evidence::forget_old(Time now) {
@@ -25,43 +41,59 @@ void Evidence::forget_old(Time now) {
   });
 }
 
+Time Evidence::due(NodeId node, const File& file, Time since) const {
+  since = std::max({since, file.alive_at, silence_.unanswered_since(node)});
+  return since == kNever ? kNever : since + patience_.for_kernel();
+}
+
+// This daemon's own words reach it even while it is cut off, so they can only back another's.
+bool Evidence::shows_death(NodeId node, const File& file, uint32_t witnesses) const {
+  Time end = kNever;
+  for (const auto& [witness, word] : file.words) {
+    const Time needed = due(node, file, word.since());
+    if (witness != self_ && word.until >= needed) end = std::min(end, needed);
+  }
+  const auto backs = [&](const auto& word) { return word.second.until >= end; };
+  return silence_.backed_at() >= end && std::ranges::count_if(file.words, backs) >= witnesses;
+}
+
+Time Evidence::beat_wanted(NodeId node, const File& file) const {
+  // The next beat may reach a witness sooner than the last one did.
+  const Duration jitter = patience_.settings().beat_interval() / 20;
+  Time earliest = kNever;
+  for (const auto& [witness, word] : file.words) {
+    if (witness == self_ || word.until <= word.since()) continue;
+    earliest = std::min(earliest, std::min(word.first_at, word.since() + jitter));
+  }
+  return due(node, file, earliest);
+}
+
 Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
   forget_old(now);
   Findings findings;
   if (files_.empty()) return findings;
   const Bitmap able = roster - silence_.late();
   const uint32_t able_count = able.count();
-  const Duration wait = patience_.for_kernel();
+  Time last_wanted = Time::min();
   for (const auto& [node, file] : files_) {
-    const Time unheard_since = std::max(silence_.unanswered_since(node), file.alive_at);
-    if (file.words.empty() || unheard_since == kNever) continue;
-    const bool backed = file.words.size() >= std::min(kWitnesses, able_count - able.test(node));
-    const Time since = began(node, file, unheard_since);
-    if (since != kNever && backed && now >= std::max(since, unheard_since) + wait) {
-      const Time needed = since + patience_.ride_through();
-      if (silence_.backed_at() >= needed) {
-        findings.dead.set(node);
-        continue;
-      }
-      findings.beat_after = std::max(findings.beat_after, needed);
+    const bool late = silence_.late().test(node);
+    const uint32_t witnesses = std::min(kWitnesses, able_count - able.test(node));
+    if (shows_death(node, file, witnesses)) {
+      findings.dead.set(node);
+    } else if (const Time wanted = beat_wanted(node, file); wanted != kNever) {
+      if (late) findings.suspects.set(node);
+      if (file.words.size() >= witnesses) last_wanted = std::max(last_wanted, wanted);
+    } else if (!late && is_unwatched(file)) {
+      findings.beat_after = std::max(findings.beat_after, file.words.at(self_).first_at);
     }
-    if (silence_.late().test(node)) findings.suspects.set(node);
+  }
+  // One beat serves all of a burst, whose verdicts wait for each other anyway.
+  if (last_wanted > now) {
+    findings.next_at = last_wanted;
+  } else {
+    findings.beat_after = std::max(findings.beat_after, last_wanted);
   }
   return findings;
-}
-
-// When the silence began, if a witness has counted the whole wait. Of the time before this term
-// only witnesses can tell, and only those who were not cut off from the majority themselves.
-Time Evidence::began(NodeId node, const File& file, Time unheard_since) const {
-  const Time elected_at = silence_.elected_at();
-  Time earliest = kNever;
-  for (const auto& [witness, word] : file.words) {
-    if (word.silent < patience_.for_kernel()) continue;
-    if (unheard_since >= elected_at) return unheard_since;
-    const bool trusted = silence_.first_quorum().test(witness);
-    earliest = std::min(earliest, trusted ? word.at - word.silent : elected_at);
-  }
-  return was_late_.test(node) ? earliest : std::max(earliest, alive_until_);
 }
 
 }  // namespace pset

@@ -1,4 +1,14 @@
 // The witnesses' testimony at the coordinator, and whose death it shows.
+//
+// Unanswered probes show nothing unless their sender could reach the job. So a silence is measured
+// between two moments at which a message passed between the witness and a coordinator:
+//
+//   - It begins when the watch's first word arrives here, or when a beat first reached the
+//     witness during the watch. A word that is held up on its way can only make that later.
+//   - It ends when the last beat left here after which the witness found the node still silent.
+//
+// A watch that has been out of contact for a ride-through begins again, so no rest of that length
+// between two outages is missed. None of this depends on who was the coordinator at the beginning.
 #pragma once
 
 #include <map>
@@ -11,31 +21,37 @@ namespace pset {
 
 class Evidence {
  public:
-  // Both must outlive it.
-  Evidence(const Silence& silence, Patience& patience) : silence_(silence), patience_(patience) {}
+  // `self` coordinates in `term`. The others must outlive it.
+  Evidence(NodeId self, Term term, const Silence& silence, Patience& patience)
+      : self_(self), term_(term), silence_(silence), patience_(patience) {}
 
-  // The last coordinator's last beat found all but the `late` alive, and the next was due at `due`.
-  void inherit(const Bitmap& late, Time due) {
-    was_late_ = late;
-    alive_until_ = due;
-  }
   void add(Time now, const Testimony& testimony);
+  // Silent to this daemon, which can't vouch for itself. A beat should call others to watch them.
+  [[nodiscard]] Bitmap unwatched() const;
 
   struct Findings {
     Bitmap dead;
     Bitmap suspects;                // silent to some witness, but not yet shown dead
-    Time beat_after = Time::min();  // some verdict lacks only a quorum for a beat from then on
+    Time beat_after = Time::min();  // a routine beat from then on is needed
+    Time next_at = kNever;          // when another will be
   };
-  // A node is dead if one witness has counted the whole wait for a kernel, two more find it silent
-  // now, and neither its daemon nor its kernel has been heard by anyone for as long. A beat from
-  // beyond the ride-through must have found a quorum: the witnesses may be cut off with this
-  // daemon.
+  // A node is dead if one watch spans the wait for a kernel, and two more witnesses found it silent
+  // after the same beat. Nobody may have heard it since the beginning, and a beat from beyond the
+  // end must have found a quorum: the witnesses may be cut off with this daemon.
   [[nodiscard]] Findings weigh(Time now, const Bitmap& roster);
 
  private:
   struct Word {
-    Duration silent{};
+    Duration watch{};
+    Time first_at = kNever;
     Time at;
+    Time until = Time::min();  // with `watched`, the last sample
+    Duration watched{};
+
+    [[nodiscard]] Time since() const { return std::min(first_at, in_touch_at()); }
+    [[nodiscard]] Time in_touch_at() const {
+      return watched > Duration() ? until - watched : kNever;
+    }
   };
   struct File {
     std::map<NodeId, Word> words;  // by witness
@@ -43,13 +59,19 @@ class Evidence {
   };
 
   void forget_old(Time now);
-  [[nodiscard]] Time began(NodeId node, const File& file, Time unheard_since) const;
+  // When a silence that began at `since` will be long enough. kNever if the node has been heard.
+  [[nodiscard]] Time due(NodeId node, const File& file, Time since) const;
+  [[nodiscard]] bool shows_death(NodeId node, const File& file, uint32_t witnesses) const;
+  [[nodiscard]] Time beat_wanted(NodeId node, const File& file) const;
+  [[nodiscard]] bool is_unwatched(const File& file) const {
+    return file.words.size() == 1 && file.words.contains(self_);
+  }
 
+  NodeId self_;
+  Term term_;
   const Silence& silence_;
   Patience& patience_;
   std::map<NodeId, File> files_;
-  Bitmap was_late_;
-  Time alive_until_ = Time::min();
 };
 
 }  // namespace pset

@@ -4,18 +4,14 @@
 
 namespace pset {
 
-Judge::Judge(const Membership& membership, const Directory& directory, Patience& patience, Time now)
+Judge::Judge(const Membership& membership, const Directory& directory, Patience& patience,
+             Term term, Time now)
     : membership_(membership),
       settings_(patience.settings()),
       directory_(directory),
       silence_(patience.settings(), patience, now),
-      evidence_(silence_, patience),
+      evidence_(membership.self().value_or(NodeId()), term, silence_, patience),
       burst_(patience.settings()) {}
-
-void Judge::inherit(const Bulletin& last, Duration age) {
-  silence_.inherit(last.lapses, age);
-  evidence_.inherit(last.late, silence_.elected_at() - age + settings_.beat_interval());
-}
 
 bool Judge::is_spared(Cause cause) const {
   const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;
@@ -35,12 +31,15 @@ void Judge::beat(Time now, bool has_quorum) {
 }
 
 Bulletin Judge::bulletin() const {
-  return {.late = silence_.late(), .shift = shift_ / 8, .lapses = lapses_};
+  Bitmap late = evidence_.unwatched();
+  late.merge(silence_.late());
+  return {.late = std::move(late), .shift = shift_ / 8, .lapses = lapses_};
 }
 
 std::optional<Verdicts> Judge::take_verdicts(Time now) {
   Evidence::Findings findings = evidence_.weigh(now, membership_.committed().voters());
   beat_after_ = findings.beat_after;
+  weigh_at_ = findings.next_at;
   Verdicts verdicts;
   Burst::Signs signs;
   if (!is_spared(Cause::kNodeSilent)) {

@@ -22,10 +22,11 @@ struct Verdicts {
 class Judge {
  public:
   // All three must outlive it.
-  Judge(const Membership& membership, const Directory& directory, Patience& patience, Time now);
+  Judge(const Membership& membership, const Directory& directory, Patience& patience, Term term,
+        Time now);
 
   // Goes on from the last coordinator's beat, which is `age` old.
-  void inherit(const Bulletin& last, Duration age);
+  void inherit(const Bulletin& last, Duration age) { silence_.inherit(last.lapses, age); }
   // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& fresh) { silence_.heard(fresh); }
   void add(Time now, const Testimony& testimony) { evidence_.add(now, testimony); }
@@ -34,7 +35,7 @@ class Judge {
 
   // A routine beat goes out.
   void beat(Time now, bool has_quorum);
-  void backed(Time started, const Bitmap& answering) { silence_.backed(started, answering); }
+  void backed(Time started) { silence_.backed(started); }
   // The detector's part of any beat.
   [[nodiscard]] Bulletin bulletin() const;
   [[nodiscard]] const Silence& silence() const { return silence_; }
@@ -44,7 +45,9 @@ class Judge {
   [[nodiscard]] std::optional<Verdicts> take_verdicts(Time now);
   // Those verdicts wait for a routine beat from this time on.
   [[nodiscard]] Time beat_after() const { return beat_after_; }
-  [[nodiscard]] Time deadline(Time now) const { return burst_.deadline(now); }
+  [[nodiscard]] Time deadline(Time now) const {
+    return std::min(burst_.deadline(now), now < weigh_at_ ? weigh_at_ : kNever);
+  }
 
  private:
   [[nodiscard]] bool is_spared(Cause cause) const;
@@ -58,6 +61,7 @@ class Judge {
   Evidence evidence_;
   Burst burst_;
   Time beat_after_ = Time::min();
+  Time weigh_at_ = kNever;
   std::vector<Lapse> lapses_;
   uint32_t shift_ = 0;               // in eighths
   std::map<NodeId, Time> found_at_;  // the nodes that have lately been found dead

@@ -9,18 +9,11 @@ constexpr int kGoneInTimeouts = 3;
 
 }  // namespace
 
-// Witnesses' counts go on through an election, so a node has one beat to answer in the new term.
 Silence::Silence(const Settings& settings, const Patience& patience, Time now)
-    : settings_(settings),
-      patience_(patience),
-      began_(now + patience.for_reply() - patience.for_kernel()),
-      beat_at_(now),
-      elected_at_(now),
-      backed_at_(now),
-      counted_to_(now) {}
+    : settings_(settings), patience_(patience), beat_at_(now), backed_at_(now), counted_to_(now) {}
 
 Silence::Watch& Silence::watch(NodeId node) {
-  if (node.value >= watches_.size()) watches_.resize(node.value + 1, Watch{began_});
+  if (node.value >= watches_.size()) watches_.resize(node.value + 1);
   return watches_[node.value];
 }
 
@@ -65,14 +58,12 @@ void Silence::beat(Time now, const Bitmap& roster, bool has_quorum) {
     if (!has_quorum) watch(node).asked_at = now;
     update(now, node, has_quorum ? gap : Duration(), backed);
   });
-  began_ = std::max(began_, has_quorum ? Time() : now);
   standing_ = standing_ - late_;
   heard_ = heard_well_ = heard_standing_ = {};
 }
 
 // A beat that found no quorum may have failed to reach the node for the same reason.
-void Silence::backed(Time started, const Bitmap& answering) {
-  if (first_quorum_.empty()) first_quorum_ = answering;
+void Silence::backed(Time started) {
   if (started <= backed_at_) return;
   for (Watch& watch : watches_) {
     if (watch.asked_at > backed_at_) watch.asked_at = std::max(watch.asked_at, started);
@@ -104,7 +95,7 @@ void Silence::update(Time now, NodeId node, Duration step, bool backed) {
 
 Time Silence::unanswered_since(NodeId node) const {
   if (heard_.test(node)) return kNever;
-  return node.value < watches_.size() ? watches_[node.value].asked_at : began_;
+  return node.value < watches_.size() ? watches_[node.value].asked_at : Time();
 }
 
 }  // namespace pset

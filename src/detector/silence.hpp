@@ -28,12 +28,9 @@ class Silence {
   // A routine beat goes out.
   void beat(Time now, const Bitmap& roster, bool has_quorum);
   // The routine beat that went out at `started` has found its quorum.
-  void backed(Time started, const Bitmap& answering);
+  void backed(Time started);
   // When the last such beat went out. Since then the coordinator may have been cut off itself.
   [[nodiscard]] Time backed_at() const { return backed_at_; }
-  [[nodiscard]] Time elected_at() const { return elected_at_; }
-  // Who answered the first such beat, and so was on the majority's side during the election.
-  [[nodiscard]] const Bitmap& first_quorum() const { return first_quorum_; }
 
   // When the first beat went out that the node has not answered; kNever if there is none.
   [[nodiscard]] Time unanswered_since(NodeId node) const;
@@ -60,16 +57,13 @@ class Silence {
 
   const Settings& settings_;
   const Patience& patience_;
-  Time began_;
   Time beat_at_;
-  Time elected_at_;
   Time backed_at_;
   Time counted_to_;  // backed_at_, at the last beat
   std::vector<Watch> watches_;
   Bitmap heard_;  // since the last beat
   Bitmap heard_well_;
   Bitmap heard_standing_;
-  Bitmap first_quorum_;
   Bitmap late_;
   Bitmap away_;  // silent for the ride-through
   Bitmap broken_;

@@ -1,6 +1,7 @@
 // What a witness tells the coordinator of another node's kernel.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/codec.hpp"
@@ -10,17 +11,30 @@ namespace pset {
 // A verdict needs so many, or all that there are.
 constexpr uint32_t kWitnesses = 3;
 
+// The node was still silent after a routine beat had reached the witness.
+struct Sample {
+  Term term;
+  Duration started{};  // the beat's, by its coordinator's clock
+  Duration watched{};  // from the watch's first contact with a coordinator to this beat
+
+  [[nodiscard]] bool valid() const {
+    constexpr Duration kLongest = std::chrono::years(100);
+    return started >= Duration() && started <= kLongest && watched >= Duration() &&
+           watched <= kLongest;
+  }
+  PSET_FIELDS(term, started, watched)
+};
+
+// A *watch* is one witness's unbroken series of probes that the node has not answered.
 struct Testimony {
   NodeId witness;
   NodeId node;
-  Duration silent{};   // for so long, no probe found its daemon's port open
-  bool ended = false;  // and then one did
+  Duration watch{};              // when it began, by the witness's clock; it serves as a name
+  std::optional<Sample> sample;  // none in a watch's first word
+  bool ended = false;            // the node has answered
 
-  [[nodiscard]] bool valid() const {
-    return witness.value < kMaxNodes && node.value < kMaxNodes && silent >= Duration() &&
-           silent <= std::chrono::years(10);
-  }
-  PSET_FIELDS(witness, node, silent, ended)
+  [[nodiscard]] bool valid() const { return witness.value < kMaxNodes && node.value < kMaxNodes; }
+  PSET_FIELDS(witness, node, watch, sample, ended)
 };
 
 // Passed up the tree at once. Witnesses repeat themselves, so it may be lost.

@@ -3,152 +3,110 @@
 #include <algorithm>
 
 #include "base/address.hpp"
-#include "base/stride.hpp"
+#include "base/lists.hpp"
 
 namespace pset {
 namespace {
 
-// An answer may take a few rounds, and the control may have changed meanwhile.
-constexpr size_t kRememberedControls = 8;
+// A fifth of the packets may be lost each way, and all these probes then fail once in 3,500 times.
+constexpr int kProbesInASample = 8;
 
 }  // namespace
 
-void Witness::doubt(Time now, NodeId node) {
-  const Membership& membership = membership_;
-  if (node == membership.self() || !membership.audience().test(node)) return;
-  if (is_unknown(membership.latest().host(node).address)) return;
-  if (cases_.try_emplace(node, Case{membership.latest().host(node).address}).second) {
-    probe_at_ = now;
-  }
+Duration Witness::sampling() const {
+  return std::min(settings_.ride_through(), 5 * settings_.beat_interval()) / 25;
 }
 
-void Witness::heard(Address peer) {
-  std::erase_if(cases_, [&](const auto& item) {
-    const auto& [node, open] = item;
-    if (open.address != peer) return false;
-    if (open.silent >= patience_.settings().ride_through() / 16) {
+void Witness::doubt(Time now, NodeId node) {
+  if (node == membership_.self() || !membership_.audience().test(node)) return;
+  const Address address = membership_.latest().host(node).address;
+  if (!is_unknown(address)) watches_.try_emplace(node, Watch{address, now, now, now});
+}
+
+void Witness::heard(Time now, Address peer) {
+  std::erase_if(watches_, [&](const auto& item) {
+    const auto& [node, watch] = item;
+    if (watch.address != peer) return false;
+    // The silence may have been this daemon's own, unless beats are coming.
+    if (now >= watch.began + sampling() && now < beat_at_ + 2 * settings_.beat_interval()) {
       notes_.push_back(fmt::format("{} answered no probe for {} ms",
                                    membership_.latest().host(node).name,
-                                   open.silent.count() / 1000));
+                                   (now - watch.began).count() / 1000));
     }
-    if (open.told > Duration()) ended_.push_back({{}, node, open.silent, true});
+    if (watch.told) ended_.push_back({{}, node, watch.began.time_since_epoch(), {}, true});
     return true;
   });
 }
 
-void Witness::accepted(Address peer) {
-  heard(peer);
-  const auto control = std::ranges::find(controls_, peer);
-  if (control == controls_.end()) return;
-  std::iter_swap(control, std::prev(controls_.end()));
-  control_answered_ = true;
-  count_round();
-}
-
-// The count begins with the first round that the control answers: the doubt may have come from this
-// daemon's own outage. Later rounds without its answer count only if they are few, as lost packets.
-void Witness::count_round() {
-  for (auto& [node, open] : cases_) {
-    if (!open.probed) continue;
-    const Duration longest = std::max(patience_.settings().beat_interval(), spacing());
-    const Duration gap = round_at_ - open.counted_to.value_or(round_at_);
-    // After a long gap, this may be another outage.
-    open.silent = gap > 3 * longest ? Duration() : open.silent + std::min(gap, longest);
-    open.told = std::min(open.told, open.silent);
-    open.counted_to = round_at_;
+// While this daemon was out of contact, a node may have come back, rested and gone again.
+void Witness::contact(Time now) {
+  const Duration rest = std::max(settings_.ride_through(), 3 * settings_.beat_interval());
+  const bool broken = now >= std::exchange(contact_at_, now) + rest;
+  for (auto& [node, watch] : watches_) {
+    if (broken) watch = {watch.address, now, now, now};
+    if (!watch.in_touch_at && now > watch.began) watch.in_touch_at = now;
   }
 }
 
-void Witness::review(const Bitmap& late, const std::function<bool(NodeId)>& matters) {
-  late_ = late;
-  for (auto& [node, open] : cases_) {
-    open.cleared =
-        late.test(node) ? Duration() : open.cleared + patience_.settings().beat_interval();
+void Witness::beat(Time now, Term term, Duration started) {
+  beat_at_ = now;
+  sample_ = {term, started};
+  for (auto& [node, watch] : watches_) watch.probe_at = now;
+}
+
+void Witness::review(Time now, const Bitmap& late, const std::function<bool(NodeId)>& matters) {
+  for (auto& [node, watch] : watches_) {
+    if (late.test(node)) watch.named_at = now;
   }
-  std::erase_if(cases_, [&](const auto& item) {
-    return item.second.cleared > 2 * patience_.for_election() || !matters(item.first);
+  std::erase_if(watches_, [&](const auto& item) {
+    return now > item.second.named_at + 2 * settings_.election_timeout || !matters(item.first);
   });
 }
 
+bool Witness::finds_silent(Time now, NodeId node) const {
+  const auto watch = watches_.find(node);
+  return watch != watches_.end() && now >= watch->second.began + sampling() / 2;
+}
+
 void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony) {
-  if (cases_.empty() && ended_.empty()) return;
+  std::optional<Sample> taken;
+  if (now >= beat_at_ + sampling()) taken = std::exchange(sample_, {});
   const auto self = membership_.self();
   if (!self) return forget();
-  for (Testimony& ended : std::exchange(ended_, {})) {
-    ended.witness = *self;
-    testimony.push_back(ended);
-  }
-  for (auto& [node, open] : cases_) {
-    if (!is_news(open)) continue;
-    open.told = open.silent;
-    testimony.push_back({*self, node, open.silent});
-  }
-  if (cases_.empty() || now < probe_at_) return;
-  if (!std::exchange(control_answered_, false)) choose_control(*self);
-  probe(now, probes);
-}
-
-std::vector<Address> Witness::take_pings(Time now, std::optional<NodeId> coordinator) {
-  std::vector<Address> pings;
-  if (now < ping_at_) return pings;
-  for (const auto& [node, open] : cases_) {
-    if (open.silent > Duration() && node != coordinator) pings.push_back(open.address);
-  }
-  if (!pings.empty()) ping_at_ = now + patience_.settings().ride_through() / 10;
-  return pings;
-}
-
-// A quarter of the ride-through is enough to back another's count. From then on it is repeated.
-bool Witness::is_news(const Case& open) const {
-  const Settings& settings = patience_.settings();
-  const auto passes = [&](Duration mark) { return open.told < mark && open.silent >= mark; };
-  return passes(settings.ride_through() / 4) || passes(patience_.for_kernel()) ||
-         (open.told > Duration() && passes(open.told + settings.beat_interval() / 2));
-}
-
-void Witness::probe(Time now, std::vector<Address>& probes) {
-  for (auto& [node, open] : cases_) {
-    probes.push_back(open.address);
-    open.probed = true;
-  }
-  if (!controls_.empty()) probes.push_back(controls_.back());
-  round_at_ = now;
-  probe_at_ = now + spacing();
-}
-
-// Close together at both ends of the count, where lost probes would lengthen an outage, and far
-// apart once a verdict is due.
-Duration Witness::spacing() const {
-  const Duration usual = patience_.settings().ride_through() / 25;
-  Duration spacing = std::max(usual, patience_.settings().beat_interval() / 2);
-  for (const auto& [node, open] : cases_) {
-    const Duration left = patience_.for_kernel() - open.silent;
-    if (left > Duration())
-      spacing = std::min(spacing, left > 3 * usual && open.silent >= 2 * usual ? usual : usual / 4);
-  }
-  return spacing;
-}
-
-// Another rack's if there is one: a rack that is cut off still hears itself.
-void Witness::choose_control(NodeId self) {
-  const Roster& roster = membership_.latest();
-  const uint64_t stride = scattering_stride(roster.seats());
-  std::optional<NodeId> choice;
-  for (uint32_t tried = 0, neighbours = 0; tried < roster.seats() && neighbours < 24; ++tried) {
-    const NodeId node((self.value + stride * ++control_turn_) % roster.seats());
-    if (node == self || !roster.voters().test(node) || late_.test(node) || cases_.contains(node)) {
-      continue;
+  for (Testimony& ended : ended_) ended.witness = *self;
+  move_onto(testimony, ended_);
+  ended_.clear();
+  for (auto& [node, watch] : watches_) {
+    Testimony word{*self, node, watch.began.time_since_epoch()};
+    if (taken && watch.began <= beat_at_) {
+      word.sample = taken;
+      word.sample->watched = std::max(beat_at_ - watch.in_touch_at.value_or(beat_at_), Duration());
     }
-    const std::string& rack = roster.host(node).rack;
-    const bool far = rack.empty() || rack != roster.host(self).rack;
-    if (far || !choice) choice = node;
-    if (far) break;
-    ++neighbours;
+    const bool due = now >= watch.probe_at;
+    if (word.sample || (due && !watch.told && now >= watch.began + sampling() / 4)) {
+      watch.told = true;
+      testimony.push_back(word);
+    }
+    if (!due) continue;
+    probes.push_back(watch.address);
+    if (watch.told) pings_.push_back(watch.address);
+    watch.probe_at = now + spacing(now, watch);
   }
-  if (!choice) return;
-  std::erase(controls_, roster.host(*choice).address);
-  if (controls_.size() == kRememberedControls) controls_.erase(controls_.begin());
-  controls_.push_back(roster.host(*choice).address);
+}
+
+// Close together at both ends of a ride-through, where lost probes would lengthen an outage.
+// Between them a gap is shorter than a sample, which therefore makes up for it.
+Duration Witness::spacing(Time now, const Watch& watch) const {
+  const Duration age = now - watch.began;
+  if (age > 2 * Patience::longest_for_kernel(settings_)) return settings_.beat_interval();
+  const bool may_be_last = sample_ && age >= settings_.ride_through();
+  return age < sampling() || may_be_last ? sampling() / kProbesInASample : sampling() * 3 / 4;
+}
+
+Time Witness::deadline() const {
+  Time earliest = sample_ && !watches_.empty() ? beat_at_ + sampling() : kNever;
+  for (const auto& [node, watch] : watches_) earliest = std::min(earliest, watch.probe_at);
+  return earliest;
 }
 
 }  // namespace pset

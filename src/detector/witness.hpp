@@ -1,9 +1,8 @@
 // Any daemon's look at the kernels of nodes that are in doubt. A kernel answers a probe however
 // busy or frozen its programs are, so its silence tells a dead node from a slow one.
 //
-// The counts are kept here, and so outlive a coordinator. Each round of probes also goes to a
-// control, a node far away that is not in doubt. Silence counts only as the control answers, since
-// a witness that is itself cut off would find everyone silent.
+// A witness that is cut off finds everyone silent, and can't tell. So it counts nothing itself. It
+// says when it begins a watch, and after each beat that the watch goes on. Evidence has the rest.
 #pragma once
 
 #include <functional>
@@ -21,57 +20,55 @@ namespace pset {
 
 class Witness {
  public:
-  Witness(const Membership& membership, const Patience& patience)
-      : membership_(membership), patience_(patience) {}
+  Witness(const Membership& membership, const Settings& settings)
+      : membership_(membership), settings_(settings) {}
 
-  // Probes the node until its kernel answers, unless that is under way.
+  // Probes the node until it answers, unless that is under way.
   void doubt(Time now, NodeId node);
   // A message has come from `peer`, or its port has accepted a probe.
-  void heard(Address peer);
-  void accepted(Address peer);
-  // Takes a routine beat's late nodes. Drops those whom others reach, or who no longer `matter`.
-  void review(const Bitmap& late, const std::function<bool(NodeId)>& matters);
-  // Silence counts only while the job works.
-  void forget() { cases_.clear(); }
+  void heard(Time now, Address peer);
+  // Another daemon's routine beat has come. Call it before the beat raises new doubts.
+  void contact(Time now);
+  // Takes any routine beat, last of all. `started` is by its coordinator's clock.
+  void beat(Time now, Term term, Duration started);
+  // Takes that beat's late nodes. Drops those whom others reach, or who no longer `matter`.
+  void review(Time now, const Bitmap& late, const std::function<bool(NodeId)>& matters);
+  void forget() { watches_.clear(); }
 
+  // Whether the node has left several probes unanswered.
+  [[nodiscard]] bool finds_silent(Time now, NodeId node) const;
   // The outages that have ended since the last call, for the daemon's log.
   [[nodiscard]] std::vector<std::string> take_notes() { return std::exchange(notes_, {}); }
 
   // Adds the probes and the testimony that are due.
   void flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony);
-  // The daemons to ask as well, since a firewall may keep their kernels from answering. The
-  // coordinator's beats speak for it.
-  [[nodiscard]] std::vector<Address> take_pings(Time now, std::optional<NodeId> coordinator);
-  [[nodiscard]] Time deadline() const { return cases_.empty() ? kNever : probe_at_; }
+  // The daemons to ask as well, since a firewall may keep their kernels from answering.
+  [[nodiscard]] std::vector<Address> take_pings() { return std::exchange(pings_, {}); }
+  [[nodiscard]] Time deadline() const;
 
  private:
-  struct Case {
+  struct Watch {
     Address address;
-    Duration silent{};
-    std::optional<Time> counted_to;  // the round up to which `silent` counts
-    bool probed = false;
-    Duration told{};     // in the last testimony
-    Duration cleared{};  // for so long, beats have not named it
+    Time began;
+    Time probe_at;
+    Time named_at;                    // when a beat last named the node late
+    std::optional<Time> in_touch_at;  // its first contact
+    bool told = false;
   };
 
-  void count_round();
-  void probe(Time now, std::vector<Address>& probes);
-  void choose_control(NodeId self);
-  [[nodiscard]] bool is_news(const Case& open) const;
-  [[nodiscard]] Duration spacing() const;
+  [[nodiscard]] Duration spacing(Time now, const Watch& watch) const;
+  // For how long a sample's probes go out.
+  [[nodiscard]] Duration sampling() const;
 
   const Membership& membership_;
-  const Patience& patience_;
-  std::map<NodeId, Case> cases_;
+  const Settings& settings_;
+  std::map<NodeId, Watch> watches_;
   std::vector<Testimony> ended_;
+  std::vector<Address> pings_;
   std::vector<std::string> notes_;
-  Bitmap late_;
-  Time round_at_{};  // the last
-  Time probe_at_{};
-  Time ping_at_{};
-  std::vector<Address> controls_;  // the newest is probed; an answer from any of them counts
-  bool control_answered_ = false;  // since the last round
-  uint32_t control_turn_ = 0;
+  Time contact_at_{};
+  Time beat_at_{};
+  std::optional<Sample> sample_;  // is being taken, after the beat that came at beat_at_
 };
 
 }  // namespace pset

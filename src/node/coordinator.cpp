@@ -12,7 +12,7 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, T
       applier_(applier),
       patience_(patience),
       replicator_(log, patience, now, wall_time),
-      judge_(log.membership(), applier.directory(), patience, now),
+      judge_(log.membership(), applier.directory(), patience, log.term(), now),
       next_entry_(applier.directory()),
       scheduler_(patience.settings()) {}
 
@@ -43,7 +43,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
     turnout_ = log_.membership().shortfall(tally).turnout;
   }
   if (beat && beat->routine && quorum) {
-    judge_.backed(Time(wave.started), tally.alive);
+    judge_.backed(Time(wave.started));
     scheduler_.count(now, Time(wave.started), tally.alive.count(),
                      judge_.silence().standing().count());
   }

@@ -1,5 +1,6 @@
 #include "node/lookout.hpp"
 
+#include "base/lists.hpp"
 #include "overlay/observers.hpp"
 
 namespace pset {
@@ -9,40 +10,43 @@ void Lookout::doubt(Time now, NodeId node) {
   if (directory_.has_live_processes(node)) witness_.doubt(now, node);
 }
 
-void Lookout::beat(Time now, Address from, NodeId coordinator, const Bulletin& bulletin) {
+void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
   const Roster& roster = membership_.latest();
   const auto self = membership_.self();
+  const NodeId coordinator = wave.origin;
   if (!self || coordinator.value >= roster.seats()) return;
-  witness_.heard(roster.host(coordinator).address);
-  witness_.review(bulletin.late, [&](NodeId node) { return directory_.has_live_processes(node); });
-  for (const NodeId node : observed_by(roster, bulletin, coordinator, *self)) doubt(now, node);
+  const Beat& beat = std::get<Beat>(wave.question);
+  const Bitmap& late = beat.bulletin.late;
+  const Address address = roster.host(coordinator).address;
+  witness_.heard(now, address);
+  witness_.review(now, late, [&](NodeId node) { return directory_.has_live_processes(node); });
+  if (coordinator != *self) witness_.contact(now);
+  for (const NodeId node : observed_by(roster, beat.bulletin, coordinator, *self)) doubt(now, node);
   // The coordinator observes nobody, but with so few left a verdict needs its word too.
-  if (coordinator == *self && (roster.voters() - bulletin.late).count() <= kWitnesses) {
-    bulletin.late.for_each([&](NodeId node) { doubt(now, node); });
+  if (coordinator == *self && (roster.voters() - late).count() <= kWitnesses) {
+    late.for_each([&](NodeId node) { doubt(now, node); });
   }
+  witness_.beat(now, beat.log.term, wave.started);
 
-  const Settings& settings = patience_.settings();
-  const bool is_child = coordinator != *self && from == roster.host(coordinator).address;
-  // A small tree gives it too few children for a verdict, so its observers back them in time.
-  if (std::exchange(coordinator_, coordinator) != coordinator) {
-    const std::vector<NodeId> observers = observers_of(roster, {}, coordinator, coordinator);
-    observes_coordinator_ = std::ranges::count(observers, *self) != 0;
-  }
-  overdue_at_ = is_child                ? now + settings.beat_interval() + settings.doubt_delay()
-                : observes_coordinator_ ? now + settings.ride_through() * 3 / 4
-                                        : kNever;
+  coordinator_ = coordinator;
+  const bool watches = coordinator != *self && (heir || from == address);
+  overdue_at_ = watches ? now + settings_.beat_interval() + settings_.doubt_delay() : kNever;
 }
 
-void Lookout::pass_on(const Testimonies& testimonies) {
-  upward_.given.insert(upward_.given.end(), testimonies.given.begin(), testimonies.given.end());
+std::optional<NodeId> Lookout::silent_coordinator(Time now) const {
+  return coordinator_ && witness_.finds_silent(now, *coordinator_) ? coordinator_ : std::nullopt;
+}
+
+void Lookout::pass_on(Testimonies testimonies) {
+  move_onto(upward_.given, testimonies.given);
   upward_.hops = std::max(upward_.hops, testimonies.hops);
 }
 
 Testimonies Lookout::flush(Time now, bool in_touch, std::vector<Address>& probes) {
   for (const NodeId child : tree_.take_doubts(now)) doubt(now, child);
   if (now >= overdue_at_) {
-    doubt(now, *coordinator_);
-    overdue_at_ = now + patience_.settings().beat_interval() / 2;
+    witness_.doubt(now, *coordinator_);  // for the election's sake, if it has no processes
+    overdue_at_ = now + settings_.beat_interval() / 2;
   }
   if (!in_touch) {
     witness_.forget();

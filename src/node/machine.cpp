@@ -27,7 +27,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
       enrolment_(log_, catch_up_, upstream_, self_, recovered.readable),
-      lookout_(log_.membership(), patience_, applier_.directory(), tree_) {}
+      lookout_(log_.membership(), patience_.settings(), applier_.directory(), tree_) {}
 
 Time Node::Machine::enter(Time real) {
   const Duration stall = clock_.advance(real, patience_.settings().beat_interval());
@@ -42,8 +42,11 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
   if (job != JobId() && message.job != JobId() && message.job != job) return;
   // A daemon with no log may be of the next run on these hosts, which must not inherit this end.
   if (message.job == JobId() && applier_.directory().ended()) return;
-  tree_.heard(from);
-  lookout_.heard(from);
+  // A relay that has stopped relaying may still be a witness, and must be replaced all the same.
+  if (!std::holds_alternative<Ping>(message.body) &&
+      !std::holds_alternative<Testimonies>(message.body))
+    tree_.heard(from);
+  lookout_.heard(now, from);
   std::visit(Overloaded{
                  [&](const Down& down) { receive_wave(now, from, down); },
                  [&](const Up& up) {
@@ -90,16 +93,16 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
   }
   if (wave.id.origin == newest_.origin && wave.id.number < newest_.number) return;
   newest_ = wave.id;
-  voter_.heard_coordinator(now, wave.origin);
   if (!in_touch()) upstream_.begin_spell();
-  known_coordinator_ = wave.origin;
-  coordinator_heard_ = clock_.real();
+  voter_.heard_coordinator({wave.origin, now, clock_.real()});
   upstream_.follow(now, from, wave.segment()->term);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     bulletin_at_ = now;
     patience_.adopt(bulletin_.delays);
-    if (beat->routine) lookout_.beat(now, from, wave.origin, bulletin_);
+    if (beat->routine) {
+      lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
+    }
     last_count_ = {bulletin_.turnout};
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
@@ -131,10 +134,10 @@ Result<> Node::Machine::init(const Genesis& genesis, const Layout& layout, Durat
 }
 
 void Node::Machine::told_dead(Time now, const Bitmap& nodes) {
-  if (coordinator_ || election_.is_standing() || !known_coordinator_ ||
-      !nodes.test(*known_coordinator_))
+  const std::optional<Contact>& contact = voter_.contact();
+  if (coordinator_ || election_.is_standing() || !contact || !nodes.test(contact->coordinator))
     return;
-  election_.stand(now, questions_, known_coordinator_);
+  election_.stand(now, questions_, contact->coordinator);
 }
 
 void Node::Machine::force_recovery(Time now) {
@@ -177,7 +180,8 @@ void Node::Machine::look_out(Time now) {
     if (coordinator_) coordinator_->judge().add(now, testimony);
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
-  for (const Address peer : lookout_.take_pings(now)) outbox_.send(peer, Ping{});
+  for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
+  if (const auto silent = lookout_.silent_coordinator(now)) election_.suspect(now, *silent);
 }
 
 // One pass over the parts. True if it gave them more to do.
@@ -266,7 +270,13 @@ bool Node::Machine::in_touch(Time real) const {
   const Settings& settings = patience_.settings();
   const Duration span =
       settings.ride_through() + settings.beat_interval() + patience_.for_election();
-  return known_coordinator_ && real < coordinator_heard_ + span;
+  return heard_within(real, span).has_value();
+}
+
+std::optional<NodeId> Node::Machine::heard_within(Time real, Duration span) const {
+  const std::optional<Contact>& contact = voter_.contact();
+  return contact && real < contact->real_at + span ? std::optional(contact->coordinator)
+                                                   : std::nullopt;
 }
 
 NodeStatus Node::Machine::status(Time real) const {
@@ -276,9 +286,7 @@ NodeStatus Node::Machine::status(Time real) const {
           .self = log_.membership().self(),
           .good_standing = log_.membership().good_standing(),
           .in_touch = in_touch(real),
-          .coordinator = real < coordinator_heard_ + patience_.settings().election_timeout
-                             ? known_coordinator_
-                             : std::nullopt,
+          .coordinator = heard_within(real, patience_.settings().election_timeout),
           .term = log_.term(),
           .last = log_.last(),
           .commit = log_.commit(),

@@ -44,6 +44,8 @@ class Node::Machine {
   void look_out(Time now);
   void take_office(Time now);
   [[nodiscard]] bool in_touch() const { return in_touch(clock_.real()); }
+  // The coordinator, if it has been heard so lately.
+  [[nodiscard]] std::optional<NodeId> heard_within(Time real, Duration span) const;
   [[nodiscard]] Duration wall_time() const {
     return clock_.real().time_since_epoch() + wall_offset_;
   }
@@ -78,8 +80,6 @@ class Node::Machine {
   Shortfall last_count_;  // of the last beat, or of a later failed election
   WaveId newest_;         // of the coordinator's waves
   Recovery recovery_;
-  std::optional<NodeId> known_coordinator_;
-  Time coordinator_heard_{};  // in real time
   uint64_t elections_won_ = 0;
 };
 

@@ -102,8 +102,10 @@ std::string describe(const Message& message) {
           [](const Testimonies& testimonies) {
             std::string line = "testimony";
             for (const Testimony& word : testimonies.given) {
-              line += fmt::format(" {} of {} {}ms{}", word.witness.value, word.node.value,
-                                  word.silent.count() / 1000, word.ended ? " ended" : "");
+              line += fmt::format(" {} of {}{}", word.witness.value, word.node.value,
+                                  word.ended    ? " ended"
+                                  : word.sample ? " goes on"
+                                                : " begins");
             }
             return line;
           },

@@ -58,8 +58,12 @@ const Wave& Relay::start(Time now, NewWave started) {
 
 bool Relay::receive(Time now, Address from, const Down& down) {
   const Wave& wave = *down.wave;
-  if (wave.id.origin == log_.membership().incarnation()) return false;
   Passage* passage = find(wave.id);
+  if (wave.id.origin == log_.membership().incarnation()) {
+    // While waves of several origins are about, one of them can be made a relay of its own.
+    if (passage) spread(now, *passage, down.arc, Reach::kEveryone);
+    return false;
+  }
   const bool fresh =
       !passage && (wave.id.origin != forgotten_.origin || wave.id.number > forgotten_.number);
   if (!passage) passage = &remember(now, down.wave);

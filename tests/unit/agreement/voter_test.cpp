@@ -73,6 +73,14 @@ TEST_F(VoterTest, ARestartedDaemonStandsOnlyOnceItsAdmissionIsCommitted) {
   EXPECT_EQ(answer(log, wave(Beat{{Term(5), log.end(), {}, Index(2)}})).standing, seats({1}));
 }
 
+TEST_F(VoterTest, ARestartedDaemonIsAilingOnlyOnceItHasHadTimeToRepeatItsRequest) {
+  Log log = disk_.open(kSelf.value, Incarnation(9));
+  Voter voter(log, log.genesis().settings);
+  const Wave beat = wave(Beat{{Term(5), log.end()}});
+  EXPECT_TRUE(voter.consider(kStart, beat).tally.ailing.empty());
+  EXPECT_EQ(voter.consider(kStart + std::chrono::seconds(2), beat).tally.ailing, seats({1}));
+}
+
 TEST_F(VoterTest, AnEmptiedDiskStaysUnreadableAcrossRestartsUntilAdmitted) {
   MemoryDisk emptied;
   Log log = emptied.open(kSelf.value, Incarnation(9));

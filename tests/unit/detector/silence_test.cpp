@@ -14,7 +14,7 @@ class SilenceTest : public testing::Test {
   void pass(Duration span, const Tally& replies, bool has_quorum = true) {
     for (const Time end = now_ + span; now_ < end;) {
       silence_.heard(replies);
-      if (has_quorum) silence_.backed(now_, replies.alive);
+      if (has_quorum) silence_.backed(now_);
       now_ += 100ms;
       silence_.beat(now_, all_, has_quorum);
     }

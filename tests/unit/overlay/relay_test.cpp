@@ -32,6 +32,15 @@ TEST(Relay, ACandidateAsksItsUncommittedJoinersDirectly) {
   for (const uint32_t joiner : {9, 10, 11}) EXPECT_TRUE(asked.contains(address_of(joiner)));
 }
 
+TEST(Relay, ACandidateThatIsHandedAnArcOfItsOwnWaveServesIt) {
+  Relaying node(0, genesis(5, 2));
+  const auto wave =
+      std::make_shared<const Wave>(node.relay.start(kStart, {PreVote{node.log.end()}}));
+  ASSERT_EQ(node.outbox.take(kJob).size(), 1U);
+  EXPECT_FALSE(node.relay.receive(kStart, address_of(1), Down{wave, {0, 16}}));
+  EXPECT_FALSE(node.outbox.take(kJob).empty());
+}
+
 TEST(Relay, AReplyToAForgottenWaveShowsThatItsSenderIsAlive) {
   Relaying node(0, genesis(5));
   const NewWave beat{Beat{{Term(), node.log.end()}}};

@@ -28,9 +28,57 @@ TEST(Overlap, WitnessesThatAreCutOffWithTheCoordinatorEvictNobody) {
   }
 }
 
+// Four of nine are cut off together, and find the victim silent. Its own cut begins as theirs ends.
+// Meanwhile the coordinator is replaced, perhaps by one of the four.
+TEST(Overlap, WitnessesThatAreCutOffTogetherEvictNobodyAfterAnElection) {
+  for (uint32_t trial = 0; trial < 96; ++trial) {
+    Stage stage({.nodes = 9, .settings = {.fanout = trial % 2 == 0 ? 2U : 16U}}, ocean_of(9));
+    stage.attach_ranks(9);
+    stage.run_for(1s + trial * 17ms % 100ms);
+    const Machine coordinator = stage.coordinator();
+    const Machine victim = trial % 4 < 2 ? coordinator : stage.leaves().back();
+    Machines island = stage.cluster.all_but({coordinator, victim});
+    std::ranges::rotate(island, island.begin() + trial / 4 % 6);
+    island.resize(4);
+    const Network::CutId first = stage.cluster.isolate(island);
+    stage.run_for(110ms);
+    if (victim != coordinator) stage.daemon(coordinator).pause();
+    stage.run_for(90ms + trial / 24 * 95ms);
+    const Network::CutId second = stage.cluster.isolate({victim});
+    stage.cluster.mend(first);
+    stage.run_for(500ms);
+    stage.cluster.mend(second);
+    if (victim != coordinator) stage.daemon(coordinator).resume();
+    stage.run_for(1s);
+    ASSERT_EQ(live_processes(stage), 9);
+  }
+}
+
+// The coordinator's own probes fail while it is cut off, and a beat from that time can still find a
+// quorum afterwards. The child's firewall keeps its kernel from ending the doubt.
+TEST(Overlap, ACoordinatorDoesNotAddItsOwnCutToItsChilds) {
+  for (Duration lead = 10ms; lead < 200ms; lead += 10ms) {
+    Stage stage({.nodes = 9, .settings = {.fanout = 2}}, ocean_of(9));
+    stage.attach_ranks(9);
+    stage.run_for(1s + lead / 3);
+    const Machine child = stage.relays().back();
+    stage.daemon(child).set_port(Port::kDropping);
+    const Network::CutId first = stage.cluster.isolate({stage.coordinator()});
+    stage.run_for(lead);
+    const Network::CutId second = stage.cluster.isolate({child});
+    stage.cluster.mend(first);
+    stage.run_for(500ms);
+    stage.cluster.mend(second);
+    stage.run_for(1s);
+    ASSERT_EQ(live_processes(stage), 9);
+  }
+}
+
+// Behind a firewall the coordinator is pinged by the relay, which must not pass for relaying.
 TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
   Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));
   stage.attach_ranks(8);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_port(Port::kDropping);
   Process& tool = stage.observer(stage.coordinator());
   const Machine relay = stage.relays().front();
   stage.population.excuse(relay);

@@ -71,6 +71,22 @@ TEST_P(Verdict, SoDoesTheCoordinator) {
   EXPECT_LT(time_until_out(machine), 680ms);
 }
 
+TEST_P(Verdict, ACoordinatorWhoseKernelIsSilentIsReplacedAfterOneMissedBeat) {
+  stage_.power_off(stage_.coordinator());
+  EXPECT_TRUE(stage_.eventually([&] { return stage_.cluster.coordinator().has_value(); }, 160ms));
+}
+
+TEST_P(Verdict, NeitherItsBriefStallNorAnothersCutCostsAnElection) {
+  const Machine coordinator = stage_.coordinator();
+  const Term term = stage_.daemon(coordinator).status().term;
+  pause(coordinator, 280ms);
+  for (const Machine other : stage_.cluster.all_but({coordinator})) {
+    stage_.run_for(100ms);
+    cut({other}, 250ms);
+  }
+  EXPECT_EQ(stage_.daemon(coordinator).status().term, term);
+}
+
 TEST_P(Verdict, ACoordinatorThatIsKnownToBeDeadIsReplacedAtOnce) {
   const Machine dead = stage_.coordinator();
   Daemon& told = stage_.daemon(stage_.leaves().back());

@@ -1,0 +1,54 @@
+# Measuring a silence between two messages
+
+## The problem
+
+Nine simulated daemons under nothing but hiccups evicted a live node in 17 of 30,000 seeds. The last guess had been
+"three outages across an election", and four rules about inherited counts had been added for it. The one traced seed had no election at all.
+The coordinator was the witness, it was cut off itself, and late answers of its control kept its count going.
+
+The root is that a witness counted silence while a *control* answered, and one control does not show that the witness can reach the job. It may be
+on the same island, or its answer may be old. Every rule on top of that tried to find out afterwards whether the witness had been blind.
+
+## Options
+
+| Option | Sound? | Cost |
+| --- | --- | --- |
+| A jury of 16 controls, of which most must answer | Only up to 17 daemons. An island of half the job holds the jury every other time | Ten times the probes |
+| The coordinator's kernel as the control | Yes, within a term | Half a job dying sends it 250,000 SYNs a second. Nothing counts while it is dead |
+| Trust no count from before the term | Leaves the islands within a term | 300 ms more for the coordinator, and a stalling one starves every verdict |
+| **Measure between two messages that passed between the witness and a coordinator** | See below | One more Beat for each verdict |
+
+Only the last was built. The others' costs are reckoned.
+
+## The argument
+
+A witness probes without a break, and counts nothing. Take a node whose outages last at most the ride-through R, with rests of R between them, and no lost packets.
+
+1. The watch's first word arrives at time A. So the witness could reach the coordinator at some time up to A, and its probes of that time failed: the node was out at A or before.
+   A word that is held up only makes A later. The first Beat that reaches the witness during the watch shows the same, and that needs no memory at the coordinator, so it outlives a term.
+2. The witness got a Beat that left at A + R or later, and its probes failed for 20 ms after that. So the node was out after A + R.
+3. A watch begins again if no Beat came for R. So a rest of R holds a moment at which the witness could reach the job, and it would have been answered then.
+
+So it was one outage, longer than R. Probes are up to 15 ms apart, which the 20 ms make up for. The coordinator's own words prove nothing, since they reach it while it is cut off. They
+only back another's, and they make it send a Beat at once that calls the observers.
+
+Two things are outside the argument. If the coordinator is cut off *with* the witnesses, the job has no working majority, and every node's outage includes that time; the
+rule that Beats at both ends must find a quorum keeps that to one beat within a term. And random loss can defeat any rule: ten probes and eight pings in a row must be lost around the ends of a full 0.5 s cut.
+
+The control, its choice, and the four rules about inherited counts are gone.
+
+## The coordinator's own death
+
+While it is dead no message shows who is on the majority's side, so its silence can only be measured from its successor's first Beat. With an election after 400 ms that would be 300 ms slower than any other node.
+So the first seven in the order of candidates watch its kernel, and the turns begin when a Beat is 35 ms overdue and the kernel silent. Voters agree only if they have missed a Beat too, so a candidate that was merely cut off
+deposes nobody.
+
+**Wrong guess: the Vote is proof of contact too**, and 10 to 20 ms sooner than the Beat. But a candidate repeats its Vote, also from an island. One seed in 18,000 found it.
+
+## What else the seeds found
+
+| Failure | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| A narrow relay was never replaced | 2 in 18,000 | New: it pinged a firewalled coordinator, and any message made a relay count as working | Pings and testimony do not |
+| A restarted daemon was evicted under 20% loss, with a process timeout of 1 s | 2 in 18,000 | It was ailing from its start, and four requests for admission were lost | It gets the 1.2 s that a stuck daemon gets. Under random loss this is rarer, not gone |
+| `pset recover` never ended | 1 in 18,000 | A candidate was made a relay of its own wave, dropped it, and so on in step with the operator's polls | It serves the arc |
