@@ -55,7 +55,7 @@ void Election::wait(Time now, NodeId after) {
 // Spread so that the whole roster adds about two candidates to each timeout.
 void Election::draw_patience(Time now) {
   const Membership& membership = log_.membership();
-  const uint64_t spread = uint64_t{membership.latest().seats() + 1} * timeout().count();
+  const uint64_t spread = uint64_t{membership.audience().count() + 1} * timeout().count();
   const uint64_t draw = hash_number(now.time_since_epoch().count(), membership.incarnation().value);
   patient_until_ = now + 5 * timeout() + Duration(draw % spread);
 }
@@ -136,7 +136,7 @@ Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
 }
 
 Vote Election::vote(Term term) const {
-  return {term, log_.end(), log_.membership().latest().incarnations()};
+  return {term, log_.end(), log_.membership().latest().digest()};
 }
 
 void Election::call_vote(Time now, NodeId self, Questions& questions) {
@@ -189,12 +189,13 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally, Questions& 
   if (!voting || !asked || asked->term != voting->term || asked->term != log_.term()) return false;
   // The votes were for this log and its roster; a pull may have changed both since.
   if (asked->last != log_.end()) return false;
-  if (tally.yes.count() > voting->most_votes) {
-    voting->most_votes = tally.yes.count();
+  const Tally votes = tally.with_ballots(membership.latest());
+  if (votes.yes.count() > voting->most_votes) {
+    voting->most_votes = votes.yes.count();
     voting->news_at = now;
   }
-  voting->hopeful |= membership.quorum(at_best(tally));
-  return membership.quorum(tally);
+  voting->hopeful |= membership.quorum(at_best(votes));
+  return membership.quorum(votes);
 }
 
 Time Election::deadline() const {

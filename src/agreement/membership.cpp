@@ -2,20 +2,25 @@
 
 namespace pset {
 
-Membership::Membership(Address self, Incarnation incarnation, const std::vector<Host>& hosts)
-    : address_(self), incarnation_(incarnation) {
+Membership::Membership(Address self, Incarnation incarnation, const std::vector<Host>& hosts,
+                       RosterMaker maker)
+    : address_(self), incarnation_(incarnation), maker_(std::move(maker)) {
   RosterChange listed;
   listed.added.reserve(hosts.size());
   for (const Host& host : hosts) listed.added.push_back({host, Incarnation()});
-  committed_ = committed_.changed(listed);
+  committed_ = make(Index(), listed);
   refresh();
+}
+
+Roster Membership::make(Index index, const RosterChange& change) const {
+  return maker_ ? maker_(committed_, index, change) : committed_.changed(change);
 }
 
 void Membership::appended(Index index, const RosterChange& change) {
   if (this->index() == Index(0)) committed_ = Roster();
   // A coordinator makes a change only once the one before is committed.
   committed_through(pending_index_);
-  pending_ = committed_.changed(change);
+  pending_ = make(index, change);
   pending_index_ = index;
   refresh();
 }

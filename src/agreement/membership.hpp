@@ -1,6 +1,7 @@
 // The rosters that a log puts in force, and this daemon's place in them.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -9,10 +10,15 @@
 
 namespace pset {
 
+// Roster::changed(), for the entry at that index; 0 is the host list.
+using RosterMaker = std::function<Roster(const Roster& before, Index, const RosterChange&)>;
+
 class Membership {
  public:
-  // `hosts` stands in for the roster until the log has one.
-  Membership(Address self, Incarnation incarnation, const std::vector<Host>& hosts);
+  // `hosts` stands in for the roster until the log has one. With a `maker`, simulated daemons can
+  // share their rosters.
+  Membership(Address self, Incarnation incarnation, const std::vector<Host>& hosts,
+             RosterMaker maker = {});
 
   void appended(Index index, const RosterChange& change);
   void committed_through(Index index);
@@ -50,10 +56,12 @@ class Membership {
   [[nodiscard]] Shortfall shortfall(const Tally& tally) const;
 
  private:
+  [[nodiscard]] Roster make(Index index, const RosterChange& change) const;
   void refresh();
 
   Address address_;
   Incarnation incarnation_;
+  RosterMaker maker_;
   Roster committed_;
   Index committed_index_;
   std::optional<Roster> pending_;

@@ -1,5 +1,7 @@
 #include "agreement/quorum.hpp"
 
+#include <algorithm>
+
 namespace pset {
 
 bool Tally::merge(const Tally& other) {
@@ -16,7 +18,26 @@ bool Tally::merge(const Tally& other) {
   news |= vouched.merge(other.vouched);
   named.merge(other.named);
   ailing.merge(other.ailing);
-  return news;
+  if (other.ballots.empty()) return news;
+  std::vector<Ballot> both;
+  std::ranges::set_union(ballots, other.ballots, std::back_inserter(both));
+  ballots.swap(both);
+  return news || ballots.size() > both.size();
+}
+
+Tally Tally::with_ballots(const Roster& roster) const {
+  Tally tally = *this;
+  for (const Ballot& ballot : ballots) {
+    const NodeId seat = ballot.node;
+    if (seat.value >= roster.seats() || roster.incarnation(seat) != ballot.incarnation) continue;
+    tally.alive.set(seat);
+    if (ballot.yes) tally.yes.set(seat);
+    if (ballot.standing) tally.standing.set(seat);
+    if (ballot.readable) tally.readable.set(seat);
+    if (ballot.no) tally.no.set(seat);
+    if (ballot.vouched) tally.vouched.set(seat);
+  }
+  return tally;
 }
 
 Tally::Encoded Tally::encoded() const {

@@ -9,6 +9,23 @@
 
 namespace pset {
 
+// An answer to a Vote, from a daemon whose log ends in another roster than the candidate's. It
+// counts only if the candidate's has this incarnation in the seat.
+struct Ballot {
+  NodeId node;
+  Incarnation incarnation;
+  bool yes = false;
+  bool standing = false;
+  bool readable = false;
+  bool no = false;
+  bool vouched = false;
+
+  auto operator<=>(const Ballot&) const = default;
+  static constexpr bool kPacked = true;
+  [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
+  PSET_FIELDS(node, incarnation, yes, standing, readable, no, vouched)
+};
+
 // Replies to one wave. Tallies of different waves are never merged.
 struct Tally {
   Bitmap alive;
@@ -20,7 +37,8 @@ struct Tally {
   std::vector<Admission> incarnations;  // of those who said yes to a Census or a Vouch
   Bitmap vouched;                       // said yes, with an operator's word for its disk
   Bitmap named;                         // by those words, as having answered the operator
-  Bitmap ailing;  // answer, but are stuck behind the log, or wait to be admitted
+  Bitmap ailing;                // answer, but are stuck behind the log, or wait to be admitted
+  std::vector<Ballot> ballots;  // in rising order
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -29,11 +47,14 @@ struct Tally {
 
   // Whether `other` held any news.
   bool merge(const Tally& other);
+  // With the ballots that count, by the candidate's last roster.
+  [[nodiscard]] Tally with_ballots(const Roster& roster) const;
   [[nodiscard]] Turnout turnout() const {
     return {alive.count(), standing.count(), readable.count()};
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
-  PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing)
+  PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
+              ballots)
 };
 struct Tally::Encoded : Tally {};
 

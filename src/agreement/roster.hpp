@@ -48,7 +48,6 @@ class Roster {
   [[nodiscard]] uint32_t seats() const { return static_cast<uint32_t>(incarnations_->size()); }
   [[nodiscard]] const Host& host(NodeId node) const { return hosts_->by_seat.at(node.value); }
   [[nodiscard]] Incarnation incarnation(NodeId node) const { return incarnations_->at(node.value); }
-  [[nodiscard]] const std::vector<Incarnation>& incarnations() const { return *incarnations_; }
   [[nodiscard]] RosterDigest digest() const { return digest_; }
   // The newest seat at this address, whether it votes or not.
   [[nodiscard]] std::optional<NodeId> seat_at(Address address) const;

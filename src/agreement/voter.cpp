@@ -7,8 +7,22 @@
 namespace pset {
 namespace {
 
-bool lists(const Vote& vote, NodeId seat, Incarnation incarnation) {
-  return seat.value < vote.incarnations.size() && vote.incarnations[seat.value] == incarnation;
+// The candidate's log may have replaced this incarnation, or given a seat that is not yet committed
+// to another daemon. Only the candidate can tell, so what depends on that goes in a ballot.
+void leave_to_candidate(Tally& tally, const Membership& membership, NodeId self) {
+  const Ballot ballot{self,
+                      membership.latest().incarnation(self),
+                      !tally.yes.empty(),
+                      !tally.standing.empty(),
+                      !tally.readable.empty(),
+                      !tally.no.empty(),
+                      !tally.vouched.empty()};
+  if (membership.seat_is_new()) {
+    tally = {.term = tally.term, .named = tally.named, .ballots = {ballot}};
+  } else if (ballot.standing) {
+    tally.standing = {};
+    tally.ballots = {ballot};
+  }
 }
 
 }  // namespace
@@ -21,45 +35,47 @@ Reply Voter::consider(Time now, const Wave& wave) {
   const auto self = membership.self();
   if (!wave.wants_reply()) return reply;
   reply.tally.term = log_.term();
-  if (!self || !counts_in(wave, *self)) return reply;
+  if (!self || !counts_in(wave)) return reply;
 
-  Tally& tally = reply.tally;
-  tally.alive.set(*self);
+  note_answer(reply.tally, wave, given, *self, now);
+  const auto* vote = std::get_if<Vote>(&wave.question);
+  if (vote && vote->roster != membership.latest().digest()) {
+    leave_to_candidate(reply.tally, membership, *self);
+  }
+  return reply;
+}
+
+void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId self, Time now) const {
+  const Membership& membership = log_.membership();
+  tally.alive.set(self);
   // Once its admission is in the log, it is the job's round that keeps it out of good standing.
-  const bool listed = membership.latest().incarnation(*self) == membership.incarnation();
+  const bool listed = membership.latest().incarnation(self) == membership.incarnation();
   const bool unadmitted =
       !listed && !log_.voteless() && first_beat_at_ && is_long_ago(now, *first_beat_at_);
   if (progress_.stuck || unadmitted) tally.ailing = tally.alive;
   if (given == Answer::kNo) tally.no = tally.alive;
-  if (given != Answer::kYes) return reply;
+  if (given != Answer::kYes) return;
 
   tally.yes = tally.alive;
   if (log_.readable()) tally.readable = tally.alive;
-  const auto* vote = std::get_if<Vote>(&wave.question);
-  if (membership.good_standing() && (!vote || lists(*vote, *self, membership.incarnation()))) {
-    tally.standing = tally.alive;
-  }
+  if (membership.good_standing()) tally.standing = tally.alive;
   if (vouched_) {
     tally.vouched = tally.alive;
     tally.named = *vouched_;
   }
   if (std::holds_alternative<Census>(wave.question) ||
       std::holds_alternative<Vouch>(wave.question)) {
-    tally.incarnations.push_back({*self, membership.incarnation()});
+    tally.incarnations.push_back({self, membership.incarnation()});
   }
-  return reply;
 }
 
 // Whether the origin means this daemon by this seat. The host list is only a guess at the seats,
 // and an uncommitted seat may be another's in the origin's log.
-bool Voter::counts_in(const Wave& wave, NodeId self) const {
+bool Voter::counts_in(const Wave& wave) const {
   if (std::holds_alternative<Census>(wave.question)) return true;
   if (wave.job != log_.genesis().job) return false;
   const Membership& membership = log_.membership();
-  if (!membership.seat_is_new()) return true;
-  if (wave.segment()) return log_.matched() >= membership.index();
-  const auto* vote = std::get_if<Vote>(&wave.question);
-  return !vote || lists(*vote, self, membership.latest().incarnation(self));
+  return !membership.seat_is_new() || !wave.segment() || log_.matched() >= membership.index();
 }
 
 Voter::Answer Voter::answer(Time now, const Wave& wave) {

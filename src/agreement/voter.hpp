@@ -63,7 +63,8 @@ class Voter {
     return now >= then + 3 * settings_.election_timeout;
   }
   [[nodiscard]] bool loyal(Time now, const Wave& challenge) const;
-  [[nodiscard]] bool counts_in(const Wave& wave, NodeId self) const;
+  [[nodiscard]] bool counts_in(const Wave& wave) const;
+  void note_answer(Tally& tally, const Wave& wave, Answer given, NodeId self, Time now) const;
 
   Log& log_;
   const Settings& settings_;

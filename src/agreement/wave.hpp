@@ -7,6 +7,7 @@
 
 #include "agreement/entry.hpp"
 #include "agreement/patience.hpp"
+#include "agreement/roster.hpp"
 #include "base/bitmap.hpp"
 #include "directory/alarm.hpp"
 
@@ -62,10 +63,11 @@ struct Bulletin {
   Turnout turnout;
   uint32_t shift = 0;  // which of its candidates now observe each late daemon
   Delays delays;
-  std::vector<Lapse> lapses;  // for its successor
-  Duration backlog{};         // about how long a new change would wait behind others
+  std::vector<Lapse> lapses;    // for its successor
+  Duration backlog{};           // about how long a new change would wait behind others
+  std::vector<Lapse> silences;  // for its successor: see Expiry::longest()
 
-  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog)
+  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.
@@ -90,9 +92,9 @@ struct PreVote {
 struct Vote {
   Term term;
   LogPosition last;
-  std::vector<Incarnation> incarnations;  // of each seat, in the candidate's log
+  RosterDigest roster;  // of the last in the candidate's log
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
-  PSET_FIELDS(term, last, incarnations)
+  PSET_FIELDS(term, last, roster)
 };
 
 struct Append {

@@ -16,6 +16,8 @@ void JobPlan::add_flags(CLI::App& app) {
   add_duration(app, "--election-timeout", settings.election_timeout,
                "Silence after which the coordinator is replaced");
   add_duration(app, "--burst-quiet", settings.burst_quiet, "Quiet that ends a burst of deaths");
+  add_duration(app, "--retire-after", settings.retire_after,
+               "Silence after which a node is retired, if another has joined");
   app.add_option("--fanout", settings.fanout, "Children of each relay")->capture_default_str();
   add_duration(app, "--wait", wait, "How long to wait for all daemons; then a majority will do");
 }

@@ -16,11 +16,12 @@ constexpr size_t kLargeMessageBytes = 16 << 10;
 
 NodeConfig make_config(const DaemonOptions& options) {
   const auto wall = std::chrono::system_clock::now().time_since_epoch();
-  return {.self = options.self,
-          .hosts = options.hosts,
-          .incarnation = Incarnation(random_id()),
-          .wall_offset =
-              std::chrono::duration_cast<Duration>(wall) - current_time().time_since_epoch()};
+  return {
+      .self = options.self,
+      .hosts = options.hosts,
+      .incarnation = Incarnation(random_id()),
+      .wall_offset = std::chrono::duration_cast<Duration>(wall) - current_time().time_since_epoch(),
+      .contacts = options.contacts};
 }
 
 }  // namespace
@@ -97,6 +98,7 @@ void Life::flush_node(Time now) {
   for (const Address target : effects.probes) prober_.probe(now, target);
 
   operations_->after_flush(now, effects);
+  heap_.after_flush(now, effects);
   for (const std::string& note : effects.notes) around_.logger.say(note);
   if (effects.stop) {
     verdict_ = effects.stop;

@@ -3,6 +3,7 @@
 
 #include "daemon/disk.hpp"
 #include "daemon/fence_server.hpp"
+#include "daemon/heap_trimmer.hpp"
 #include "daemon/local_server.hpp"
 #include "daemon/operations.hpp"
 #include "wire/prober.hpp"
@@ -69,6 +70,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   Prober prober_;
   std::unique_ptr<LocalServer> local_;
   std::optional<FenceServer> fences_;
+  HeapTrimmer heap_;
   std::string body_;  // of the message being sent
   std::string disk_error_;
   std::optional<Error> verdict_;

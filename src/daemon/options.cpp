@@ -15,6 +15,7 @@ struct Flags {
   std::optional<std::string> hosts;
   std::optional<std::string> hosts_file;
   std::optional<std::string> added_file;
+  std::optional<std::string> via;
   std::optional<std::string> job;
   std::optional<uint16_t> port;
   std::optional<std::string> key;
@@ -46,6 +47,8 @@ void declare(CLI::App& app, Flags& flags) {
   option("--rack", flags.rack, "RACK", "This node's rack, if it joins a running job");
   option("--added-file", flags.added_file, "FILE",
          "A hosts file with this node's rack and address, if it joins a running job");
+  option("--via", flags.via, "LIST",
+         "Nodes that have joined the job, to find it through if its first hosts have gone");
   option("--metrics", flags.metrics, "HOST:PORT", "Serve Prometheus metrics there");
   app.set_version_flag("--version", "psetd " PSET_RELEASE);
   app.footer(
@@ -143,6 +146,21 @@ std::vector<std::string> remarks_on(const DaemonOptions& options, const Resolved
   return remarks;
 }
 
+// Like the first hosts, some may have gone, and the name service may have forgotten them.
+Result<> interpret_via(const Flags& flags, uint16_t port, DaemonOptions& options) {
+  if (!flags.via) return {};
+  const Result<HostList> list = parse_host_list(*flags.via, port);
+  if (!list) return fail(list.error().status, "--via: {}", list.error().message);
+  for (const ListedHost& host : *list) {
+    if (const Result<Address> address = resolve(host, {options.self}); !address) {
+      options.remarks.push_back("going on without one of --via: " + address.error().message);
+    } else if (*address != options.self.address) {
+      options.contacts.push_back(*address);
+    }
+  }
+  return {};
+}
+
 Result<> interpret_hosts(const Flags& flags, DaemonOptions& options) {
   const uint16_t port = flags.port.value_or(default_port_for(options.job.name));
   const Result<HostList> list = read_hosts(flags, port);
@@ -151,9 +169,10 @@ Result<> interpret_hosts(const Flags& flags, DaemonOptions& options) {
   const Result<ResolvedHosts> resolved = locate_hosts(flags, *list, options.job);
   if (!resolved) return tl::unexpected(resolved.error());
   options.hosts = resolved->hosts;
-  return describe_self(flags, port, *list, options.hosts).map([&](Host self) {
+  return describe_self(flags, port, *list, options.hosts).and_then([&](Host self) {
     options.self = std::move(self);
     options.remarks = remarks_on(options, *resolved);
+    return interpret_via(flags, port, options);
   });
 }
 

@@ -17,6 +17,7 @@ struct DaemonOptions {
   std::filesystem::path dir;
   Host self;
   std::vector<Host> hosts;
+  std::vector<Address> contacts;
   Key key;
   std::optional<Address> metrics;
   std::filesystem::path key_file;  // absolute

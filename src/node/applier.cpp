@@ -17,7 +17,7 @@ Result<Restored> Applier::restore(const Snapshot& snapshot) {
     return fail(PSET_SYSTEM_ERROR, "can't use the snapshot at entry {}: {}", snapshot.index.value,
                 state.error().message);
   }
-  directory_ = std::move(state->directory);
+  *state_ = {std::move(state->directory), snapshot.index};
   index_ = snapshot.index;
   snapshot_bytes_ = snapshot.state.size();
   return Restored{index_,
@@ -43,10 +43,13 @@ Result<> Applier::advance(Effects& effects) {
     waiting_ = !entry && entry.error().status == PSET_PENDING;
     if (waiting_) break;
     if (!entry) return unusable(entry.error());
-    Result<Batch> batch = apply_entry(directory_, index, (*entry)->time, (*entry)->batch);
+    Result<Batch> batch;
+    if (index > state_->index)
+      batch = apply_entry(state_->directory, index, (*entry)->time, (*entry)->batch);
     if (!batch) return unusable(batch.error());
     bytes += (*entry)->batch.size();
     index_ = index;
+    state_->index = std::max(state_->index, index);
     applied.push_back({index, std::move(*entry), std::move(*batch)});
   }
   log_.applied_through(index_);
@@ -54,7 +57,7 @@ Result<> Applier::advance(Effects& effects) {
 }
 
 Result<SetPointer> Applier::history(const SetName& set) {
-  return directory_.history(set, [&](Index index) {
+  return directory().history(set, [&](Index index) {
     return only_at(index, log_.recall(index.previous())).and_then([&](const EntryPointer& entry) {
       return decode_versions_of(set.name, entry->batch);
     });

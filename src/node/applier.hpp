@@ -10,7 +10,9 @@ namespace pset {
 
 class Applier {
  public:
-  explicit Applier(Log& log) : log_(log) {}
+  // `shared` is null, except in a simulation: see NodeConfig.
+  Applier(Log& log, std::shared_ptr<AppliedDirectory> shared)
+      : log_(log), state_(shared ? std::move(shared) : std::make_shared<AppliedDirectory>()) {}
 
   // Applies a slice of what is committed, so that a long replay doesn't hold up beats.
   [[nodiscard]] Result<> advance(Effects& effects);
@@ -20,7 +22,7 @@ class Applier {
   [[nodiscard]] bool behind() const { return std::max(index_, Index(1)) < log_.commit(); }
   // Whether advance() has more to do without a further event.
   [[nodiscard]] bool busy() const { return behind() && !waiting_; }
-  [[nodiscard]] const Directory& directory() const { return directory_; }
+  [[nodiscard]] const Directory& directory() const { return state_->directory; }
   [[nodiscard]] Result<SetPointer> history(const SetName& set);
   // Of the state in the last snapshot that it has taken.
   [[nodiscard]] size_t snapshot_bytes() const { return snapshot_bytes_; }
@@ -29,7 +31,7 @@ class Applier {
   [[nodiscard]] Result<Restored> restore(const Snapshot& snapshot);
 
   Log& log_;
-  Directory directory_;
+  std::shared_ptr<AppliedDirectory> state_;
   Index index_;
   size_t snapshot_bytes_ = 0;
   bool waiting_ = false;  // for the next entry to come from the disk, or a peer

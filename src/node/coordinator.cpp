@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
 #include "base/lists.hpp"
 
 namespace pset {
@@ -14,7 +15,13 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, T
       replicator_(log, patience, now, wall_time),
       judge_(log.membership(), applier.directory(), patience, log.term(), now),
       next_entry_(applier.directory()),
+      expiry_(patience.settings(), now),
       scheduler_(patience.settings()) {}
+
+void Coordinator::inherit(const Bulletin& last, Duration age) {
+  judge_.inherit(last, age);
+  expiry_.inherit(last.silences);
+}
 
 void Coordinator::receive(Time now, Upward upward) {
   if (upward.ask) replicator_.ask(now, upward.ask->ticket, upward.ask->last);
@@ -31,7 +38,9 @@ bool Coordinator::is_own(const Wave& wave) const {
 }
 
 void Coordinator::heard(const Wave& wave, const Tally& fresh) {
-  if (is_own(wave)) judge_.heard(fresh);
+  if (!is_own(wave)) return;
+  judge_.heard(fresh);
+  expiry_.heard(fresh.alive);
 }
 
 std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const Tally& tally,
@@ -66,12 +75,15 @@ Bulletin Coordinator::bulletin(Time now, bool routine) {
     judge_.heard({.alive = roster_queue_.applicants(log_.membership().committed())});
     judge_.beat(now, replicator_.has_quorum(now));
     scheduler_.beat(now);
+    expiry_.beat(now, log_.membership().committed(), judge_.silence().standing());
+    if (applier_.directory().held()) expiry_.reset();
   }
   Bulletin bulletin = judge_.bulletin();
   if (planner_) {
     bulletin.stuck = planner_->stuck_meetings(now);
     bulletin.backlog = scheduler_.backlog(now, planner_->waiting_changes());
   }
+  bulletin.silences = expiry_.longest(log_.membership().committed());
   bulletin.turnout = turnout_;
   bulletin.delays = patience_.seen();
   return bulletin;
@@ -105,9 +117,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
 
   const bool turn =
       !planner_->has_deaths() && scheduler_.take_turn(now, now >= planner_->deadline());
-  auto roster = turn ? roster_queue_.plan(membership.committed(),
-                                          {silence.standing(), silence.missing(), silence.gone()})
-                     : nullptr;
+  auto roster = turn ? plan_roster() : nullptr;
   const bool bulk = roster || (turn && planner_->has_bulk());
   const size_t changes = planner_->waiting_changes();
   const Index index = log_.last().next();
@@ -133,6 +143,36 @@ void Coordinator::propose(Time now, Duration wall_time) {
 Duration Coordinator::longest_wait_for_arrivals() const {
   return std::min(patience_.settings().doubt_delay() + 4 * replicator_.beat_time(),
                   patience_.for_reply());
+}
+
+// A seat expires only after its processes have gone by the detector's verdict.
+std::shared_ptr<const RosterChange> Coordinator::plan_roster() {
+  const Roster& roster = log_.membership().committed();
+  const Directory& directory = applier_.directory();
+  const Silence& silence = judge_.silence();
+  Bitmap expiring = expiry_.due(roster, [&](NodeId node) {
+    return !directory.held() && silence.missing().test(node) && !directory.has_live_processes(node);
+  });
+  auto change = roster_queue_.plan(
+      roster, {silence.standing(), silence.missing(), silence.gone(), std::move(expiring)});
+  if (change) keep_drained(*change);
+  return change;
+}
+
+// An operator's drain outlasts a seat that the job gave up by itself.
+void Coordinator::keep_drained(const RosterChange& change) {
+  const Roster& roster = log_.membership().committed();
+  const Bitmap barred = applier_.directory().drained() & roster.expired();
+  NodeId seat(roster.seats());
+  for (const NewSeat& added : change.added) {
+    if (const auto last = roster.seat_at(added.host.address); last && barred.test(*last)) {
+      planner_->submit({.id = RequestId(hash_number(added.incarnation.value, seat.value)),
+                        .base = log_.last(),
+                        .node = seat,
+                        .action = Drain{.node = seat, .forced = true}});
+    }
+    seat = seat.next();
+  }
 }
 
 void Coordinator::release_deaths(Time now) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "agreement/expiry.hpp"
 #include "agreement/replicator.hpp"
 #include "detector/judge.hpp"
 #include "node/applier.hpp"
@@ -19,6 +20,9 @@ class Coordinator {
   Coordinator(Log& log, const Applier& applier, Patience& patience, Time now, Duration wall_time);
   [[nodiscard]] Term term() const { return replicator_.term(); }
   [[nodiscard]] Judge& judge() { return judge_; }
+
+  // Goes on from the last coordinator's beat, which is `age` old.
+  void inherit(const Bulletin& last, Duration age);
 
   // For bulk, in bytes.
   [[nodiscard]] size_t room() const { return planner_ ? planner_->room() : 0; }
@@ -41,6 +45,8 @@ class Coordinator {
   [[nodiscard]] Duration longest_wait_for_arrivals() const;
   void release_deaths(Time now);
   void evict_retired();
+  [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster();
+  void keep_drained(const RosterChange& change);
   [[nodiscard]] Bulletin bulletin(Time now, bool routine);
   [[nodiscard]] bool can_propose() const {
     return replicator_.idle() && !applier_.behind() && log_.membership().self();
@@ -55,6 +61,7 @@ class Coordinator {
   Upward inbox_;                    // waits for the planner
   NextEntry next_entry_;
   RosterQueue roster_queue_;
+  Expiry expiry_;
   Scheduler scheduler_;
   Index retired_seen_at_;
   Turnout turnout_;

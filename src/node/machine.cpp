@@ -14,16 +14,17 @@ constexpr int kStepsInAFlush = 8;
 Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader& disk, Time now)
     : self_(std::move(config.self)),
       wall_offset_(config.wall_offset),
-      log_(Membership(self_.address, config.incarnation, config.hosts), recovered, disk,
-           config.unwritten_bytes),
+      log_(Membership(self_.address, config.incarnation, config.hosts,
+                      std::move(config.roster_maker)),
+           recovered, disk, config.unwritten_bytes),
       clock_(now),
       patience_(log_.genesis().settings),
       voter_(log_, patience_.settings()),
-      catch_up_(log_, patience_.settings(), self_.address, now),
+      catch_up_(log_, patience_.settings(), self_.address, now, std::move(config.contacts)),
       election_(log_, patience_, now),
       tree_(log_.membership(), patience_, outbox_),
       relay_(log_, patience_, voter_, tree_, outbox_),
-      applier_(log_),
+      applier_(log_, std::move(config.directory)),
       compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
       enrolment_(log_, catch_up_, upstream_, self_, recovered.readable),
@@ -227,7 +228,7 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
 void Node::Machine::take_office(Time now) {
   coordinator_.emplace(log_, applier_, patience_, now, wall_time());
   // Counts from before a longer gap may be of another silence.
-  if (in_touch()) coordinator_->judge().inherit(bulletin_, now - bulletin_at_);
+  if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);
   ++elections_won_;
   effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
 }

@@ -18,6 +18,11 @@
 
 namespace pset {
 
+struct AppliedDirectory {
+  Directory directory;
+  Index index;  // of the last entry in it
+};
+
 struct NodeConfig {
   Host self;
   // The first roster, the same on every daemon at `pset init`. Later it only says whom to ask: a
@@ -27,6 +32,12 @@ struct NodeConfig {
   Duration wall_offset{};   // time since the Unix epoch, less Time's own count
   size_t unwritten_bytes = kUnwrittenBytes;  // the most that it keeps for a disk that lags
   CompactionPolicy compaction;
+  // More daemons to ask for the job, since all that `hosts` and the log name may have gone.
+  std::vector<Address> contacts = {};
+  // For simulations too large for a copy in each daemon. Those that share a directory may find it
+  // ahead of their own logs, get each batch only if they are the first, and must take no snapshots.
+  std::shared_ptr<AppliedDirectory> directory = nullptr;
+  RosterMaker roster_maker = {};
 };
 
 struct Applied {

@@ -5,7 +5,11 @@
 namespace pset::sim {
 
 Cluster::Cluster(uint64_t seed, const Shape& shape, std::ostream* trace)
-    : shape_(shape), random_(seed), timeline_(trace), network_(random_, shape.latency) {
+    : shape_(shape),
+      random_(seed),
+      timeline_(trace),
+      network_(random_, shape.latency),
+      ledger_(!shape.giant) {
   while (size() < shape.nodes) first_hosts_.push_back(make_host(add_machine().machine()));
 }
 
@@ -86,8 +90,7 @@ Machines Cluster::all_but(const Machines& excluded) const {
 bool Cluster::was_retired(Machine machine) const {
   const Roster& roster = ledger_.roster();
   for (NodeId seat; seat.value < roster.seats(); seat = seat.next()) {
-    if (!roster.voters().test(seat) && roster.host(seat).address == address_of(machine))
-      return true;
+    if (roster.is_retired(seat) && roster.host(seat).address == address_of(machine)) return true;
   }
   return false;
 }
@@ -159,13 +162,35 @@ bool Cluster::in_minority_since(Machine machine, Time since) const {
   return present < majority_of(voters().size());
 }
 
+void Cluster::configure(NodeConfig& config) {
+  if (ledger_.last() > Index()) {
+    for (const Machine machine : {voters().back(), voters()[voters().size() / 2]}) {
+      if (machine >= shape_.nodes && address_of(machine) != config.self.address)
+        config.contacts.push_back(address_of(machine));
+    }
+  }
+  if (!shape_.giant || rosters_.empty()) config.hosts = first_hosts_;
+  if (!shape_.giant) return;
+  config.directory = directory_;
+  config.roster_maker = [this](const Roster& before, Index index, const RosterChange& change) {
+    const auto [made, fresh] = rosters_.try_emplace({index, index == Index() ? nullptr : &change});
+    if (fresh) made->second = before.changed(change);
+    return made->second;
+  };
+}
+
 void Cluster::applied(Machine machine, const Applied& applied) {
   reached(Moment::kApplied, machine);
   if (!ledger_.applied(machine, applied)) return;
   if (const auto& change = applied.entry->roster) {
     timeline_.trace("job", "entry {} adds {}, retires {} and admits {}: the voters are n{}",
-                    applied.index.value, change->added.size(), change->retired.size(),
-                    change->admitted.size(), format_ranges(to_runs(voters())));
+                    applied.index.value, change->added.size(),
+                    change->retired.size() + change->expired.count(), change->admitted.size(),
+                    format_ranges(to_runs(voters())));
+    require(change->expired.empty() || !held_, "a seat expires during a hold");
+    require(change->expired.empty() || voters().size() + retired_ >= shape_.nodes,
+            "the roster shrinks by itself");
+    retired_ += change->retired.size();
     reach_changed();
   }
   for (const Change& change : applied.batch.changes) {

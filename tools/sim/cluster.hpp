@@ -22,6 +22,8 @@ struct Shape {
   bool tethers = false;  // a restarted daemon learns from the kernel which processes have died
   size_t unwritten_bytes = kUnwrittenBytes;
   CompactionPolicy compaction;
+  // Daemons share what they can, and nothing is checked that would cost each of them the whole job.
+  bool giant = false;
 };
 
 class Cluster {
@@ -49,7 +51,13 @@ class Cluster {
   [[nodiscard]] Machines select(const std::function<bool(const Daemon&)>& wanted) const;
   [[nodiscard]] Machines all_but(const Machines& excluded) const;
   [[nodiscard]] const Machines& voters() const { return ledger_.electorates().back(); }
+  // By an operator.
   [[nodiscard]] bool was_retired(Machine machine) const;
+  // Whether a run is long enough for a seat to expire; and the roster has one to spare now.
+  [[nodiscard]] bool has_quick_expiry() const { return shape_.settings.retire_after < 1min; }
+  [[nodiscard]] bool can_expire() const {
+    return has_quick_expiry() && ledger_.roster().surplus() > 0;
+  }
   // The running daemon that takes itself for coordinator in the highest term.
   [[nodiscard]] std::optional<Machine> coordinator() const;
   // Why the daemons have not all agreed on one coordinator and log; nothing if they have.
@@ -60,7 +68,6 @@ class Cluster {
   [[nodiscard]] bool in_minority_since(Machine machine, Time since) const;
 
   [[nodiscard]] const Shape& shape() const { return shape_; }
-  [[nodiscard]] const std::vector<Host>& first_hosts() const { return first_hosts_; }
   [[nodiscard]] Random& random() { return random_; }
   [[nodiscard]] Timeline& timeline() { return timeline_; }
   [[nodiscard]] Network& network() { return network_; }
@@ -76,6 +83,7 @@ class Cluster {
   std::function<void(const Message&)> on_send;
 
   // ---- For daemons ----
+  void configure(NodeConfig& config);
   void applied(Machine machine, const Applied& applied);
   void reached(Moment moment, Machine machine) const;
   void reach_changed() { reach_changed_ = timeline_.now(); }
@@ -90,7 +98,11 @@ class Cluster {
   Ledger ledger_;
   SetModel sets_;
   bool held_ = false;
+  size_t retired_ = 0;  // seats, by operators
   std::vector<Host> first_hosts_;
+  // Of a giant. An entry is never copied there, so its roster change is known by its address.
+  std::shared_ptr<AppliedDirectory> directory_ = std::make_shared<AppliedDirectory>();
+  std::map<std::pair<Index, const RosterChange*>, Roster> rosters_;
   std::deque<Daemon> daemons_;
   Time reach_changed_{};  // the last cut, mend, start, crash, pause, skew or roster change
 };

@@ -51,11 +51,12 @@ void Daemon::start() {
   const Duration wall_time = kWallTimeAtStart + timeline_.now().time_since_epoch() +
                              cluster_.random().between(0s, cluster_.shape().wall_skew);
   NodeConfig config{host_,
-                    cluster_.first_hosts(),
+                    {},
                     incarnation_,
                     wall_time - now().time_since_epoch(),
                     cluster_.shape().unwritten_bytes,
                     cluster_.shape().compaction};
+  cluster_.configure(config);
   node_ = std::make_unique<Node>(std::move(config), stored, static_cast<LogReader&>(*this), now());
   pages_.clear();
   powered_ = true;
@@ -166,7 +167,8 @@ void Daemon::wake() {
 
 void Daemon::step() {
   if (!awake()) return;
-  local_->before_flush(now());
+  const bool giant = cluster_.shape().giant;
+  if (!giant) local_->before_flush(now());
   Effects effects = node_->flush(now());
   for (const std::string& note : effects.notes) timeline_.trace(name(), "note: {}", note);
   if (const auto& restored = effects.restored) {
@@ -182,13 +184,14 @@ void Daemon::step() {
     timeline_.trace(name(), "applies {}", applied_.value);
     cluster_.applied(machine_, applied);
   }
-  if (effects.restored || (!effects.applied.empty() && applied_.value % kStatesInACheck == 0)) {
+  if (effects.restored ||
+      (!giant && !effects.applied.empty() && applied_.value % kStatesInACheck == 0)) {
     cluster_.ledger().past().check_state(machine_, applied_, node_->directory());
   }
   if (effects.compact) compact(*effects.compact);
   for (Send& message : effects.sends) send(std::move(message));
   for (const Address address : effects.probes) probe(machine_at(address));
-  local_->after_flush(now(), effects);
+  if (!giant) local_->after_flush(now(), effects);
   if (effects.write) begin_write(std::move(*effects.write));
   if (effects.stop) return exit(*effects.stop);
 
@@ -212,7 +215,7 @@ void Daemon::send(Send send) {
   ++messages_;
   peers_.insert(peer);
   if (cluster_.on_send) cluster_.on_send(send.message);
-  if (cluster_.random().chance(kShareEncoded)) {
+  if (!cluster_.shape().giant && cluster_.random().chance(kShareEncoded)) {
     const std::string bytes = encode(send.message);
     require(bytes.size() < kLargestMessage, "runaway: {} sends {} bytes: {}", name(), bytes.size(),
             describe(send.message));

@@ -65,7 +65,12 @@ bool DiskBound::holds(const Machines& also_lost, const std::set<Machine>& leavin
       lost_voters += lost(machine);
     }
   }
-  return tolerates(voters, lost_voters);
+  if (!tolerates(voters, lost_voters)) return false;
+  if (!cluster_.has_quick_expiry()) return true;
+  // Sound voters may expire too, until the roster is as small as it has any right to be.
+  const Roster& roster = cluster_.ledger().roster();
+  const size_t least = roster.voters().count() - roster.surplus();
+  return least > leaving.size() && tolerates(least - leaving.size(), lost_voters);
 }
 
 }  // namespace pset::sim

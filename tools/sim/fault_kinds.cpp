@@ -236,6 +236,23 @@ void Faults::join(const Machines& victims) {
   }
 }
 
+// They are away for about as long as their seats take to expire, so some come back just then.
+void Faults::replace(const Machines& victims) {
+  join(victims);
+  const Machines lost = random_.sample(victims, std::min<size_t>(victims.size(), 4));
+  const Duration length = random_.between(900ms, 3s);
+  const bool asleep = random_.chance(0.5);
+  for (const Machine machine : lost) {
+    population_.excuse(machine);
+    asleep ? cluster_.daemon(machine).pause() : population_.power_off(machine);
+    later(length, [this, machine] {
+      cluster_.daemon(machine).resume();
+      cluster_.daemon(machine).start();
+      workload_.refill(machine);
+    });
+  }
+}
+
 void Faults::retire(const Machines& victims) {
   // A joiner finds the job through the host list, so one of those hosts stays.
   Machines leavers = victims;

@@ -21,6 +21,7 @@ const Faults::Kind Faults::kKinds[] = {
     {"light loss", &Faults::drizzle, true},
     {"join", &Faults::join, true},
     {"retire", &Faults::retire, true},
+    {"replace", &Faults::replace, true},
     {"hold", &Faults::hold, true},
     {"hold at a verdict", &Faults::hold_at_a_verdict, true},
     {"drain", &Faults::drain, true},
@@ -116,7 +117,8 @@ bool Faults::roster_settled() const {
   };
   // One that was retired before and has joined again is not gone.
   const auto left = [&](Machine machine) { return std::ranges::count(outside, machine) != 0; };
-  return std::ranges::all_of(outside, gone) && std::ranges::all_of(bound_.leaving(), left);
+  return !cluster_.can_expire() && std::ranges::all_of(outside, gone) &&
+         std::ranges::all_of(bound_.leaving(), left);
 }
 
 void Faults::next_fault() {

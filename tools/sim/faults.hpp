@@ -80,6 +80,7 @@ class Faults {
   void skew_clock(const Machines& victims);
   void join(const Machines& victims);
   void retire(const Machines& victims);
+  void replace(const Machines& victims);
 
   // In commands.cpp.
   void restart_and_recover(const Machines& machines);

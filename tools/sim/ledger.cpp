@@ -44,7 +44,7 @@ bool Ledger::applied(Machine machine, const Applied& applied) {
     }
   }
   entries_.push_back(applied.entry);
-  past_.add(applied, roster_);
+  if (keeps_states_) past_.add(applied, roster_);
   return true;
 }
 

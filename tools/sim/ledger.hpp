@@ -13,6 +13,9 @@ namespace pset::sim {
 
 class Ledger {
  public:
+  // Snapshots can be checked only if it `keeps_states`, which costs a directory for each entry.
+  explicit Ledger(bool keeps_states) : keeps_states_(keeps_states) {}
+
   void synced(Machine machine, const Write& write);
   // True if no daemon had applied this index before.
   bool applied(Machine machine, const Applied& applied);
@@ -31,6 +34,7 @@ class Ledger {
   void check_same(Machine machine, Index index, const EntryPointer& entry) const;
   void check_majority_synced(Machine machine, const Applied& applied) const;
 
+  bool keeps_states_;
   std::vector<EntryPointer> entries_;
   // Who has ever synced each entry. Losing a disk later does not undo a commit.
   std::map<std::pair<Index, Term>, std::vector<bool>> holders_;

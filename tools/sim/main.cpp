@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "sim/batch.hpp"
+#include "sim/giant.hpp"
 #include "sim/growth.hpp"
 
 namespace {
@@ -50,6 +51,22 @@ int run_growth(const RunOptions& options) {
   }
 }
 
+int play_giant(const GiantOptions& options) {
+  try {
+    const GiantReport report =
+        run_giant(options, [](const std::string& line) { std::cout << line << std::endl; });
+    std::cout << fmt::format(
+        "{} seats and {} process ids were given out; an idle leaf has {:.0f} bytes a second, and "
+        "the largest vote had {}\n",
+        report.seats, report.highest_process.value, report.idle_leaf_bytes_per_s,
+        report.largest_vote_bytes);
+    return 0;
+  } catch (const std::exception& error) {
+    std::cerr << "pset-sim: " << error.what() << '\n';
+    return 1;
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -65,6 +82,11 @@ int main(int argc, char** argv) {
   CLI::Option* growth =
       mode->add_flag("--growth")
           ->description("No faults: the cost of one crash and one storm at --nodes");
+  GiantOptions giant;
+  CLI::Option* replace =
+      mode->add_option("--replace", giant.replacements,
+                       "Launch --nodes of 128 processes, lose a cabinet, and replace all so often")
+          ->check(CLI::Range(0, 50));
   app.add_flag("--trace", trace, "Print every event")->needs(one);
   app.add_option("--jobs", batch.jobs, "Threads")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", batch.failure_limit, "Stop after so many seeds have failed")
@@ -84,6 +106,8 @@ int main(int argc, char** argv) {
   }
 
   if (*growth) return run_growth(batch.run);
+  giant.nodes = batch.run.nodes.value_or(giant.nodes);
+  if (*replace) return play_giant(giant);
   if (*one) seeds = {batch.first, batch.first};
   std::tie(batch.first, batch.last) = seeds;
   if (trace) batch.run.trace = &std::cout;

@@ -40,6 +40,7 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
                         .spread = random.pick<Duration>({0s, 20ms, 1s}),
                         .part_bytes = random.pick<size_t>({400, 1 << 18}) * (1 + shape.nodes / 10)};
   }
+  if (random.chance(0.5)) shape.settings.retire_after = 1s;
   return shape;
 }
 

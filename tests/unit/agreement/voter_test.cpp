@@ -15,7 +15,7 @@ Wave wave(Question question, uint64_t origin_incarnation = 1) {
 }
 
 Vote vote_in(uint64_t term, const Log& log) {
-  return {Term(term), log.end(), log.membership().latest().incarnations()};
+  return {Term(term), log.end(), log.membership().latest().digest()};
 }
 
 class VoterTest : public testing::Test {
@@ -91,8 +91,19 @@ TEST_F(VoterTest, AnEmptiedDiskStaysUnreadableAcrossRestartsUntilAdmitted) {
 
 TEST_F(VoterTest, AnIncarnationThatTheCandidateHasReplacedHasNoStanding) {
   Vote asked = vote_in(5, log_);
-  asked.incarnations[kSelf.value] = Incarnation(9);
-  EXPECT_TRUE(answer(log_, wave(asked)).standing.empty());
+  const Roster theirs = log_.membership().latest().changed({.admitted = {{kSelf, Incarnation(9)}}});
+  asked.roster = theirs.digest();
+  const Tally tally = answer(log_, wave(asked)).with_ballots(theirs);
+  EXPECT_EQ(tally.yes, seats({1}));
+  EXPECT_TRUE(tally.standing.empty());
+}
+
+TEST_F(VoterTest, KeepsItsStandingThoughItHasMissedAnotherSeatsAdmission) {
+  Vote asked = vote_in(5, log_);
+  const Roster theirs =
+      log_.membership().latest().changed({.admitted = {{NodeId(2), Incarnation(9)}}});
+  asked.roster = theirs.digest();
+  EXPECT_EQ(answer(log_, wave(asked)).with_ballots(theirs).standing, seats({1}));
 }
 
 TEST_F(VoterTest, TakesOnlyCommittedEntriesFromAnOlderTerm) {
@@ -124,9 +135,11 @@ TEST_F(VoterTest, ASeatThatWasOverwrittenDoesNotVoteForItsNextHolder) {
       joiner.accept({Term(5), {}, {genesis(3), entry(5, RosterChange{.added = {new_seat(3)}})}}));
   Vote asked = vote_in(7, joiner);
   asked.last.term = Term(6);
-  asked.incarnations[3] = Incarnation(9);
-  EXPECT_TRUE(
-      Voter(joiner, joiner.genesis().settings).consider(kStart, wave(asked)).tally.alive.empty());
+  const Roster theirs = joiner.membership().committed().changed({.added = {new_seat(4)}});
+  asked.roster = theirs.digest();
+  const Tally tally = Voter(joiner, joiner.genesis().settings).consider(kStart, wave(asked)).tally;
+  EXPECT_TRUE(tally.with_ballots(theirs).alive.empty());
+  EXPECT_EQ(tally.with_ballots(joiner.membership().latest()).alive, seats({3}));
 }
 
 }  // namespace

@@ -1,0 +1,57 @@
+#include "agreement/expiry.hpp"
+
+#include <algorithm>
+
+#include "agreement/quorum.hpp"
+
+namespace pset {
+namespace {
+
+constexpr size_t kHandedOn = 8;
+
+}  // namespace
+
+void Expiry::inherit(const std::vector<Lapse>& silences) {
+  for (const auto& [node, length] : silences) silent_for_[node] = length;
+}
+
+void Expiry::beat(Time now, const Roster& roster, const Bitmap& standing) {
+  const Duration gap = std::min(now - std::exchange(beat_at_, now), 2 * settings_.beat_interval());
+  const Bitmap silent = roster.voters() - std::exchange(heard_, {});
+  std::erase_if(silent_for_, [&](const auto& count) { return !silent.test(count.first); });
+  if (!is_majority(standing, roster.voters())) return;
+  silent.for_each([&](NodeId node) { silent_for_[node] += gap; });
+}
+
+Bitmap Expiry::due(const Roster& roster, const std::function<bool(NodeId)>& eligible) const {
+  Bitmap seats;
+  uint32_t room = roster.surplus();
+  for (const Lapse& silence : silent_at_least(settings_.retire_after, roster)) {
+    if (room == 0) break;
+    if (!eligible(silence.node)) continue;
+    seats.set(silence.node);
+    --room;
+  }
+  return seats;
+}
+
+std::vector<Lapse> Expiry::longest(const Roster& roster) const {
+  std::vector<Lapse> silences = silent_at_least(settings_.node_timeout, roster);
+  silences.resize(std::min(silences.size(), kHandedOn));
+  return silences;
+}
+
+// The longest first; none if no seat could expire.
+std::vector<Lapse> Expiry::silent_at_least(Duration least, const Roster& roster) const {
+  std::vector<Lapse> silences;
+  if (roster.surplus() == 0) return silences;
+  for (const auto& [node, length] : silent_for_) {
+    if (length >= least && roster.voters().test(node) && !heard_.test(node)) {
+      silences.push_back({node, length});
+    }
+  }
+  std::ranges::stable_sort(silences, std::greater(), &Lapse::length);
+  return silences;
+}
+
+}  // namespace pset

@@ -1,0 +1,63 @@
+"""The roster looks after itself: real daemons are lost and replaced, and nobody gives a command."""
+
+import signal
+
+import pytest
+from by_hand import Job, host
+from harness import eventually
+
+QUICK = ("--retire-after", "1s", "--node-timeout", "400ms")
+
+
+@pytest.fixture
+def trio(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3])
+    for node in job.nodes:
+        job.start(node)
+    return job.init(*QUICK)
+
+
+def add(job, node, via):
+    job.start(node, "--via", host(via))
+    job.await_standing(node)
+
+
+def await_retired(job, asked, seats):
+    eventually(lambda: job.status(asked).get("retired") == seats)
+
+
+def test_a_job_outlives_all_of_its_first_nodes_twice(trio):
+    for new in range(4, 10):
+        add(trio, new, via=new - 1)
+        trio.kill(new - 3)
+        await_retired(trio, new, f"0-{new - 4}" if new > 4 else "0")
+    rank = trio.start_rank(9)
+    eventually(lambda: trio.pset(8, "get", "coupled@1").returncode == 0)
+    assert rank.poll() is None
+    log = trio.pset(9, "log").stdout
+    assert log.count("retired after a long silence") == 6
+
+
+def test_a_sleeper_joins_again_and_runs_processes(trio):
+    add(trio, 4, via=1)
+    trio.daemons[3].send_signal(signal.SIGSTOP)
+    await_retired(trio, 1, "2")
+    trio.daemons[3].send_signal(signal.SIGCONT)
+    eventually(lambda: trio.status(3).get("node") == 4)
+    trio.await_standing(3)
+    trio.start_rank(3)
+    eventually(lambda: trio.pset(1, "get", "coupled@1").returncode == 0)
+
+
+def test_a_node_that_an_operator_retired_after_the_job_did_stays_out(trio):
+    add(trio, 4, via=1)
+    trio.kill(3)
+    await_retired(trio, 1, "2")
+    assert trio.pset(1, "retire", host(3)).returncode == 0
+    assert trio.spawn(3).wait(60) == 1
+    assert "this node has been retired" in trio.messages(3)
+
+
+def test_a_list_of_nodes_to_ask_is_checked(trio):
+    assert trio.spawn(4, "--via", "n[3-").wait(60) == 2
+    assert "--via" in trio.messages(4)
