@@ -5,4 +5,3 @@ target_include_directories(pset-bench-agent PRIVATE ..)
 target_link_libraries(pset-bench-agent PRIVATE pset::static pset_base PkgConfig::nghttp2
                       nlohmann_json::nlohmann_json)
 pset_link_lean(pset-bench-agent)
-pset_gather_hot_code(pset-bench-agent)
