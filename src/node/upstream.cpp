@@ -100,7 +100,7 @@ std::vector<Upward> Upstream::flush(Time now, size_t room) {
     receipts_.deliver(now, parcel->covers);
     delivered.push_back(std::move(parcel->upward));
   };
-  deliver(take_urgent(now, 0));
+  deliver(uplink_.take_all(now));
   deliver(backlog_.take(room));
   return delivered;
 }

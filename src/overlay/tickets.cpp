@@ -7,6 +7,9 @@ namespace {
 
 // Askers repeat themselves, so an old ask can be dropped.
 constexpr Duration kLongestWait = std::chrono::seconds(2);
+// A storm's asks all come within this time of its first, and none of them is put off.
+constexpr Duration kUsualWait = std::chrono::milliseconds(50);
+constexpr Duration kLongestGathering = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -27,9 +30,17 @@ bool Tickets::uncover(Time now) {
   return uncovered_ = !asks_.empty();
 }
 
-std::optional<Ask> Tickets::cover() {
-  const bool again = std::exchange(uncovered_, false);
-  if (asks_.empty() || (asks_.back().covered_by != Ticket() && !again)) return std::nullopt;
+Time Tickets::cover_at() const {
+  if (asks_.empty() || (asks_.back().covered_by != Ticket() && !uncovered_)) return kNever;
+  if (uncovered_ || asks_.front().covered_by == Ticket()) return {};
+  const Duration overdue = covered_at_ - asks_.front().since - kUsualWait;
+  return covered_at_ + std::min(overdue / 2, kLongestGathering);
+}
+
+std::optional<Ask> Tickets::cover(Time now) {
+  if (cover_at() == kNever) return std::nullopt;
+  uncovered_ = false;
+  covered_at_ = now;
   last_ = last_.next();
   for (auto waiting = asks_.rbegin(); waiting != asks_.rend() && waiting->covered_by == Ticket();
        ++waiting) {

@@ -22,8 +22,12 @@ class Tickets {
   // Whether just those have asked who did before the last answer, and each has said that it expects
   // no more. A job tends to repeat itself, be it with one reader or with a storm.
   [[nodiscard]] bool all_in() const { return !askers_.empty() && askers_ == expected_; }
+  // When the asks that are not covered yet should be; kNever if there are none. The longer the
+  // oldest has waited, the longer new ones gather, so a job that is slow to answer is not asked
+  // ever more.
+  [[nodiscard]] Time cover_at() const;
   // One ask that stands for all that wait and not yet covered.
-  [[nodiscard]] std::optional<Ask> cover();
+  [[nodiscard]] std::optional<Ask> cover(Time now);
   // The way up has changed, so the next cover is for all that wait. False if there are none.
   bool uncover(Time now);
   // Passes the answer on to children. Returns the newest of this daemon's own asks that it serves.
@@ -46,6 +50,7 @@ class Tickets {
   Outbox& outbox_;
   std::vector<Waiting> asks_;  // oldest first
   Ticket last_;
+  Time covered_at_{};
   bool uncovered_ = false;
   Askers askers_;  // since the last answer
   Askers expected_;

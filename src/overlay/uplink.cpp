@@ -18,8 +18,15 @@ constexpr size_t kRememberedSets = 8;
 
 void Uplink::add(Time now, Address from, Parcel parcel) {
   Upward& upward = parcel.upward;
+  if (upward.ask) tickets_.add(now, from, *upward.ask);
+  const bool put_off = upward.ask && tickets_.cover_at() > now + kSpacing;
+  if (put_off) {
+    due_ = std::min(due_, tickets_.cover_at());
+  } else if (upward.ask) {
+    due_ = std::min(due_, tickets_.all_in() ? now : now + kSpacing);
+  }
   move_onto(covers_, parcel.covers);
-  add_once(senders_, from);
+  if (!put_off || upward.weight() != 0) add_once(senders_, from);
   if (upward.urgent || !upward.deaths.empty()) due_ = now;
   if (upward.hurry > hurried_) {
     pending_.hurry = hurried_ = upward.hurry;
@@ -27,10 +34,6 @@ void Uplink::add(Time now, Address from, Parcel parcel) {
   }
   if (!upward.requests.empty() || upward.roster.size() != 0) {
     due_ = std::min(due_, sent_at_ + kSpacing);
-  }
-  if (upward.ask) {
-    tickets_.add(now, from, *upward.ask);
-    due_ = std::min(due_, tickets_.all_in() ? now : now + kSpacing);
   }
   for (Arrival& arrival : upward.arrivals) {
     if (!upward.urgent) gather(now, from, arrival);
@@ -103,13 +106,18 @@ void Uplink::merge(Request request) {
 }
 
 std::optional<Parcel> Uplink::take(Time now, uint32_t children, const FindAwaited& find_awaited) {
-  if (senders_.empty() && due_ == kNever) return std::nullopt;
+  if (senders_.empty() && now < due_) return std::nullopt;
   if (now < deadline() && senders_.size() <= children && !gathered(find_awaited))
     return std::nullopt;
+  return take_all(now);
+}
+
+std::optional<Parcel> Uplink::take_all(Time now) {
+  if (senders_.empty() && due_ == kNever) return std::nullopt;
   senders_.clear();
   due_ = gathered_at_ = kNever;
   sent_at_ = now;
-  pending_.ask = tickets_.cover();
+  pending_.ask = tickets_.cover(now);
   return Parcel{std::exchange(pending_, {}), std::exchange(covers_, {})};
 }
 

@@ -34,6 +34,8 @@ class Uplink {
   // What is due, if anything. `children` is how many daemons may add to it; with none, all is due.
   [[nodiscard]] std::optional<Parcel> take(Time now, uint32_t children,
                                            const FindAwaited& find_awaited);
+  // Due or not.
+  [[nodiscard]] std::optional<Parcel> take_all(Time now);
   [[nodiscard]] Time deadline() const { return std::min(due_, gathered_at_); }
 
  private:
