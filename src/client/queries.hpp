@@ -1,4 +1,6 @@
 // Questions that a client has put to its daemon: 'latest', and versions that it does not hold.
+// Only a few of each kind are at the daemon at a time, so a flood of calls waits in its own
+// process.
 #pragma once
 
 #include <map>
@@ -41,10 +43,12 @@ class Queries {
   uint64_t wanted_ = 0;
   uint64_t sent_ = 0;
   uint64_t refused_ = 0;
+  uint64_t lost_ = 0;  // with the last daemon
   LatestAnswer confirmed_;
   std::map<uint64_t, OpenRecall> recalls_;
   uint64_t last_recall_ = 0;
   uint64_t sent_recall_ = 0;
+  uint64_t recalls_at_desk_ = 0;  // forgotten ones too
 };
 
 }  // namespace pset

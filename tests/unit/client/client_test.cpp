@@ -83,6 +83,45 @@ TEST_F(ClientTest, ALoneArrivalLingersAndIsRepeatedToANewDaemon) {
   EXPECT_EQ(sent<Arrival>().size(), 1U);
 }
 
+TEST_F(ClientTest, AFloodOfAsksWaitsForAnAnswerAndThenGoesAsOne) {
+  std::vector<AskLatest> asks;
+  CallId latest;
+  for (int count = 0; count < 100; ++count) {
+    latest = start(LatestCall{});
+    std::ranges::copy(sent<AskLatest>(), std::back_inserter(asks));
+  }
+  ASSERT_EQ(asks.size(), 16U);
+  client.receive(now, LatestAnswer{asks.back().ask, last});
+  EXPECT_EQ(status(latest), PSET_PENDING);
+  asks = sent<AskLatest>();
+  ASSERT_EQ(asks.size(), 1U);
+  client.receive(now, LatestAnswer{asks.back().ask, last});
+  EXPECT_EQ(status(latest), PSET_OK);
+}
+
+TEST_F(ClientTest, AsksThatADaemonTookWithItHoldUpNoOthers) {
+  for (int count = 0; count < 20; ++count) {
+    start(LatestCall{});
+    std::ignore = client.flush(now);
+  }
+  reconnect();
+  EXPECT_EQ(sent<AskLatest>().size(), 1U);
+}
+
+TEST_F(ClientTest, OldVersionsAreAskedForAFewAtATimeAndNotOnceGivenUpOn) {
+  client.learn(entry(version(2)));
+  std::vector<CallId> calls(10);
+  for (CallId& call : calls) call = start(LookupCall{{"a", Version(1)}, true});
+  const std::vector<Recall> recalls = sent<Recall>();
+  ASSERT_EQ(recalls.size(), 4U);
+  for (size_t call = 0; call < 9; ++call) client.cancel(calls[call]);
+  EXPECT_TRUE(sent<Recall>().empty());
+  for (const Recall& recall : recalls) client.receive(now, Recalled{recall.query, PSET_NOT_FOUND});
+  EXPECT_EQ(sent<Recall>().size(), 1U);
+  reconnect();
+  EXPECT_EQ(sent<Recall>().size(), 1U);
+}
+
 TEST_F(ClientTest, LatestNeverUsesAnAskThatWasSentBeforeIt) {
   const CallId early = start(LatestCall{});
   const uint64_t ask = sent<AskLatest>().at(0).ask;
