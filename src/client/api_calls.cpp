@@ -254,7 +254,8 @@ pset_status pset_publish_start(pset_process* process, pset_change* change, int64
 }
 
 pset_status pset_test(pset_request* request, pset_result* result) {
-  return collect(request, result, [&](DaemonLink& link) { return link.test(request->call); });
+  return collect(request, result,
+                 [&](DaemonLink& link) { return link.test(request->call, request->last_test); });
 }
 
 pset_status pset_finish(pset_request* request, pset_result* result) {

@@ -28,6 +28,7 @@ class Endpoint {
   [[nodiscard]] const Greeting<Descriptor>& files() const { return files_; }
   [[nodiscard]] Result<> send(const std::vector<ToDesk>& messages);
   [[nodiscard]] Result<> receive(const std::function<void(ToClient)>& take);
+  [[nodiscard]] bool is_idle() const { return mailbox_->is_idle(); }
   [[nodiscard]] bool hung_up() const;
   void beat() { mailbox_->beat(); }
 

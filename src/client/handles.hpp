@@ -26,6 +26,7 @@ struct pset_process {
 struct pset_request {
   pset_process process;
   pset::CallId call;
+  pset::LastTest last_test;
 };
 
 struct pset_view {

@@ -8,6 +8,8 @@ namespace {
 
 // A daemon rings no bell when it is back in touch.
 constexpr Duration kWakingPoll = std::chrono::milliseconds(5);
+// Twice the longest tick of a kernel.
+constexpr Duration kCoarseClockLag = std::chrono::milliseconds(20);
 
 Time deadline_after(Time now, int64_t timeout_ms) {
   constexpr int64_t kCentury = int64_t{100} * 365 * 24 * 3600 * 1000;
@@ -64,12 +66,18 @@ CallId DaemonLink::start(const Member& member, Call call, int64_t timeout_ms) {
   return id;
 }
 
-std::optional<Answer> DaemonLink::test(CallId id) {
+std::optional<Answer> DaemonLink::test(CallId id, LastTest& last) {
   const Lock lock(mutex_);
+  if (last.changes == changes_ && is_up_to_date() &&
+      read_clock(CLOCK_MONOTONIC_COARSE) + kCoarseClockLag < last.due) {
+    return std::nullopt;
+  }
   const Time now = read_clock();
   take_in(now);
+  const uint64_t changes = changes_;
   std::optional<Answer> answer = client_.poll(now, id);
   give_out(now);
+  if (!answer) last = {changes, std::min(client_.give_up_time(id), client_.deadline())};
   return answer;
 }
 
@@ -167,6 +175,12 @@ void DaemonLink::acknowledge() {
 
 void DaemonLink::reset_alarm(Time now) { wakers_.set_alarm(client_.next_give_up_time(now)); }
 
+bool DaemonLink::is_up_to_date() const {
+  const Index index = client_.session().replica.index();
+  return serving_ && board_->applied() == index && board_->alarmed() != index &&
+         endpoint_->is_idle();
+}
+
 void DaemonLink::catch_up() {
   if (serving_ && board_->applied() == client_.session().replica.index()) return;
   const Time now = read_clock();
@@ -177,7 +191,10 @@ void DaemonLink::catch_up() {
 void DaemonLink::read_board() {
   if (!serving_) return;
   const Index applied = board_->applied();
-  for (const News& news : board_->read_news()) client_.learn(news);
+  for (const News& news : board_->read_news()) {
+    client_.learn(news);
+    ++changes_;
+  }
   board_->compare_clocks([] { return read_clock(); });
   client_.observe(applied, board_->alive());
   client_.observe_touch(board_->in_touch_until());
@@ -190,6 +207,7 @@ void DaemonLink::take_in(Time now) {
     const bool welcome = std::holds_alternative<Welcome>(message);
     read_board();
     client_.receive(now, std::move(message));
+    ++changes_;
     if (welcome) adopt_board().map_error([&](const Error& error) { fail_for_good(error); });
   });
   if (!received) fail_for_good(received.error());
@@ -216,7 +234,9 @@ void DaemonLink::give_out(Time now) {
   if (endpoint_ && endpoint_->greeted()) {
     endpoint_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
   }
-  if (client_.take_stirred()) wakers_.nudge();
+  if (!client_.take_stirred()) return;
+  ++changes_;
+  wakers_.nudge();
 }
 
 void DaemonLink::fail_for_good(const Error& error) {

@@ -26,6 +26,12 @@ struct Member {
   uint32_t blocked_calls = 0;          // under the lock
 };
 
+// What a test found that had no answer: there can be none before something changes, or `due`.
+struct LastTest {
+  uint64_t changes = 0;
+  Time due{};
+};
+
 class DaemonLink {
  public:
   // `keeper_bell` calls for tend().
@@ -40,7 +46,9 @@ class DaemonLink {
   [[nodiscard]] JobId job() const { return JobId(job_.load()); }
 
   [[nodiscard]] CallId start(const Member& member, Call call, int64_t timeout_ms);
-  [[nodiscard]] std::optional<Answer> test(CallId id);
+  // A program tests all of its calls whenever one may have finished. With `last`, which it keeps
+  // for this call, the others cost it next to nothing.
+  [[nodiscard]] std::optional<Answer> test(CallId id, LastTest& last);
   [[nodiscard]] Answer finish(Member& member, CallId id);
   // As start() and finish(), but wakes nobody else.
   [[nodiscard]] Answer run(Member& member, Call call, int64_t timeout_ms);
@@ -87,6 +95,7 @@ class DaemonLink {
                                         std::atomic<uint64_t>& current_at, bool may_wait);
   [[nodiscard]] bool is_waking(Time now, const Member& member, const SetName& set);
   void reset_alarm(Time now);
+  [[nodiscard]] bool is_up_to_date() const;
   void catch_up();
   void read_board();
   void take_in(Time now);
@@ -118,6 +127,7 @@ class DaemonLink {
   std::optional<Endpoint> endpoint_;  // only the keeper makes and ends it
   std::optional<BoardReader> board_;  // outlives its daemon, so that pset_describe still works
   std::set<Member*> manual_;          // those with a manual heartbeat
+  uint64_t changes_ = 0;              // of the client, by which a call may have finished
   Time tend_at_;
   Time beaten_;
   Time woke_at_;  // from the last suspension of this OS process

@@ -60,6 +60,12 @@ class Mailbox {
     return keep(frames).map([&] { return *wake; });
   }
 
+  // Whether there is nothing to send or to receive.
+  [[nodiscard]] bool is_idle() const {
+    const MailboxLayout::Stream& incoming = shared().streams[1 - own_];
+    return backlog() == 0 && incoming.written.load() == taken_ && incoming.full.load() == 0;
+  }
+
   // For the process, after send(): false if an earlier wake-up will cover it.
   [[nodiscard]] bool ring() { return shared().rung.exchange(1) == 0; }
   // For the daemon, before receive().

@@ -22,6 +22,8 @@ class LinkTest : public testing::Test {
 
   CallId start(int64_t timeout_ms) { return link.start(member, JoinCall{}, timeout_ms); }
 
+  std::optional<Answer> test(CallId id) { return link.test(id, last_tests[id]); }
+
   bool is_readable(int within_ms) {
     pollfd watched{link.descriptor(), POLLIN};
     return ::poll(&watched, 1, within_ms) == 1;
@@ -31,7 +33,7 @@ class LinkTest : public testing::Test {
   pset_status await(CallId id) {
     while (is_readable(kMinuteMs)) {
       link.acknowledge();
-      if (const std::optional<Answer> answer = link.test(id)) return answer->status;
+      if (const std::optional<Answer> answer = test(id)) return answer->status;
     }
     return PSET_PENDING;
   }
@@ -45,6 +47,7 @@ class LinkTest : public testing::Test {
   Descriptor keeper_bell = create_bell().value();
   DaemonLink link{scratch.path(), 1, keeper_bell.get()};
   Member member;
+  std::map<CallId, LastTest> last_tests;
 };
 
 TEST_F(LinkTest, TheDescriptorAnnouncesEachTimeoutWithoutTheKeeper) {
@@ -55,12 +58,12 @@ TEST_F(LinkTest, TheDescriptorAnnouncesEachTimeoutWithoutTheKeeper) {
   const CallId first = start(20);
   const CallId second = start(60);
   EXPECT_EQ(await(first), PSET_UNREACHABLE);
-  if (!link.test(second)) {
+  if (!test(second)) {
     EXPECT_EQ(await(second), PSET_UNREACHABLE);
   }
   link.acknowledge();
   EXPECT_FALSE(is_readable(0));
-  EXPECT_FALSE(link.test(distant));
+  EXPECT_FALSE(test(distant));
 }
 
 TEST_F(LinkTest, NeitherTheKeeperNorALaterCallTakesBackAnAlarmThatHasRung) {
