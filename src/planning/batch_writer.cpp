@@ -26,6 +26,11 @@ void merge_shared(std::vector<Shared<Value>>& groups, const std::vector<Shared<V
   }
 }
 
+bool is_refusal(const Change& change) {
+  return !change.outcomes.empty() && change.outcomes.back().status != PSET_OK &&
+         change.sets.empty();
+}
+
 // Encoded, or else enough to fill a batch: a huge repair would take long to measure.
 size_t size_of(const Change& part) {
   size_t splices = 0;
@@ -60,7 +65,10 @@ void BatchWriter::add(Change part) {
   attach_bytes_ += part.attached.bytes();
   // Departures merge into runs, and must not crowd out the attaches that fill their ranks.
   if (part.attached.empty() && part.departed.empty()) bytes_ += size_of(part);
-  if (!open_) batch_.changes.emplace_back();
+  // In a flood most requests are refused, and every daemon and process pays for each change.
+  const bool follows_refusal =
+      is_refusal(part) && !batch_.changes.empty() && is_refusal(batch_.changes.back());
+  if (!open_ && !follows_refusal) batch_.changes.emplace_back();
   open_ = true;
   merge(batch_.changes.back(), part);
 }

@@ -48,6 +48,17 @@ TEST(Request, FromTheDeadOrAfterTheEndIsRefused) {
   EXPECT_EQ(job.view().epoch(), Epoch(2));
 }
 
+TEST(Request, ThatAreRefusedOneAfterAnotherShareAChange) {
+  Job job(kCoupled, 6);
+  for (const char* name : {"a", "a", "a", "a", "b", "b"}) job.send(Publish{{create(name, {1})}});
+  ASSERT_TRUE(job.step());
+  std::vector<size_t> outcomes;
+  for (const Change& change : job.batch(job.applied()).changes) {
+    outcomes.push_back(change.outcomes.size());
+  }
+  EXPECT_THAT(outcomes, testing::ElementsAre(1, 3, 1, 1));
+}
+
 TEST(Request, OverALimitIsRefusedWithTheLimit) {
   Job job(kCoupled, 6);
   EXPECT_THAT(job.ask(Attach{.contact = std::string(65, 'x')}), IsRefused(PSET_BAD_ARGUMENT, "64"));
