@@ -20,11 +20,6 @@ News to_news(const Alarm& alarm) {
   return {.index = alarm.entry.previous(), .batch = encode(alarm), .alarm = true};
 }
 
-Recalled to_recalled(uint64_t query, const Result<SetPointer>& found) {
-  if (!found) return {query, found.error().status, found.error().message};
-  return {query, PSET_OK, "", encode_set(**found)};
-}
-
 }  // namespace
 
 Desk::Desk(Node& node, Kernel kernel)
@@ -192,11 +187,20 @@ void Desk::answer_recalls(ConnectionId to, std::vector<Recall>& recalls) {
   std::erase_if(recalls, [&](const Recall& recall) {
     const Version known = node_.directory().view().last_version(recall.set.name);
     if (!caught_up && known < recall.set.version) return false;
-    const Result<SetPointer> found = node_.history(recall.set);
-    if (!found && found.error().status == PSET_PENDING) return false;
-    replies_.push_back({to, to_recalled(recall.query, found)});
+    Recalled answer = look_up(recall);
+    if (answer.status == PSET_PENDING) return false;
+    replies_.push_back({to, std::move(answer)});
     return true;
   });
+}
+
+Recalled Desk::look_up(const Recall& recall) {
+  if (const std::string* kept = recent_.find(recall.set)) return {recall.query, PSET_OK, "", *kept};
+  const Result<SetPointer> found = node_.history(recall.set);
+  if (!found) return {recall.query, found.error().status, found.error().message};
+  Recalled answer{recall.query, PSET_OK, "", encode_set(**found)};
+  recent_.keep(recall.set, answer.set);
+  return answer;
 }
 
 bool Desk::send_missed(ConnectionId to, Index first) {

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "desk/meetings.hpp"
+#include "desk/recent_recalls.hpp"
 #include "desk/requests.hpp"
 #include "desk/residents.hpp"
 #include "node/node.hpp"
@@ -64,6 +65,7 @@ class Desk {
   [[nodiscard]] std::optional<bool> has_lost_commits(const Connection& connection);
   void dismiss(ConnectionId id, Farewell farewell);
   void answer_recalls(ConnectionId to, std::vector<Recall>& recalls);
+  [[nodiscard]] Recalled look_up(const Recall& recall);
   void dismiss_all(const Error& reason);
   void tell_stuck();
 
@@ -73,6 +75,7 @@ class Desk {
   DeskMeetings meetings_;
   std::map<ConnectionId, Connection> connections_;
   std::set<ConnectionId> unattended_;  // those that wait for a Welcome, a recall or a fetch
+  RecentRecalls recent_;
   DeskReplies replies_;
   std::string told_stuck_;
   EntryMark mark_;             // of the last applied entry
