@@ -147,6 +147,7 @@ void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
 void DeskRequests::flush(Time now, DeskReplies& replies) {
   lost_touch_ = node_.in_touch(now) ? kNever : std::min(lost_touch_, now);
   reads_left_ = kReadsInAFlush;
+  slow_ = !asks_.empty() && now >= asks_.front().since + kPatience / kProbesInAPatience;
   std::vector<Pending*> due;
   for (auto item = pending_.begin(); item != pending_.end();) {
     Pending& pending = item->second;
@@ -173,7 +174,15 @@ void DeskRequests::flush(Time now, DeskReplies& replies) {
 
 bool DeskRequests::is_due(const Pending& pending) const {
   return pending.sent_in != node_.spell() && pending.read_through >= pending.came_at &&
-         node_.can_submit(pending.submit.request);
+         !is_held_back(pending) && node_.can_submit(pending.submit.request);
+}
+
+// A job that is slow to answer 'latest' is not given changes too, until it has answered an ask
+// that came after them. If it does not, they are refused, and their callers know that none was
+// sent.
+bool DeskRequests::is_held_back(const Pending& pending) const {
+  return slow_ && pending.since >= proven_ &&
+         urgency_of(pending.submit.request) == Urgency::kChange;
 }
 
 void DeskRequests::send(Time now, Pending& pending) {

@@ -63,6 +63,7 @@ class DeskRequests {
   Pendings::iterator erase(Pendings::iterator item);
   [[nodiscard]] bool is_too_much(const Submit& submit) const;
   [[nodiscard]] bool is_due(const Pending& pending) const;
+  [[nodiscard]] bool is_held_back(const Pending& pending) const;
   void send(Time now, Pending& pending);
   [[nodiscard]] Time probe_time(const Pending& pending) const;
   void flush_asks(Time now, DeskReplies& replies);
@@ -79,6 +80,7 @@ class DeskRequests {
   Time probed_{};
   size_t reads_left_ = 1;  // in this flush
   Time lost_touch_ = kNever;
+  bool slow_ = false;  // an ask had waited for long at the last flush
 };
 
 }  // namespace pset

@@ -277,6 +277,29 @@ TEST_F(DeskTest, RefusesWithinTwoSecondsAndSaysWhetherItSent) {
   EXPECT_FALSE(heard<Refused>().at(1).sent);
 }
 
+TEST_F(DeskTest, HoldsChangesBackWhileLatestIsSlow) {
+  const auto is_answer = [](const SmallJob::Letter& letter) {
+    return std::holds_alternative<AskAnswer>(letter.send.message.body);
+  };
+  // Node 0 must not be the coordinator, which answers itself.
+  cut_off();
+  run(2s);
+  heal();
+  run(2s);
+  ASSERT_NE(job.node(0).status(job.now()).coordinator, NodeId(0));
+
+  lost = is_answer;
+  say(kFirst, AskLatest{1});
+  run(300ms);
+  say(kFirst, create());
+  run(500ms);
+  EXPECT_FALSE(directory().view().find("x"));
+  heal();
+  run(800ms);
+  EXPECT_TRUE(directory().view().find("x"));
+  EXPECT_TRUE(heard<Refused>().empty());
+}
+
 TEST_F(DeskTest, RefusesBeforeTheLibraryGivesUp) {
   cut_off();
   say(kFirst, create());
