@@ -1,5 +1,6 @@
 // pset-bench-agent, which bench/run starts on its own machine. It reads lines of JSON: a Setup, and
-// then Steps, each with the Parts to add first. It answers each with its Outcome, or with an error.
+// then Parts to add and Steps to play. It answers each Step with its Outcome, or with an error.
+// Parts come singly, since an agent that inherits a heap full of holes pays for it in page faults.
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -34,8 +35,11 @@ int main() {
     Crew crew(json::parse(line).get<Setup>());
     while (std::getline(std::cin, line)) {
       const json order = json::parse(line);
-      for (const json& part : order.at("recruits")) crew.recruit(part.get<Part>());
-      std::cout << json(crew.play(order.get<Step>())) << std::endl;
+      if (order.contains("role")) {
+        crew.recruit(order.get<Part>());
+      } else {
+        std::cout << json(crew.play(order.get<Step>())) << std::endl;
+      }
     }
     return 0;
   } catch (const std::exception& error) {

@@ -57,8 +57,9 @@ class Crew:
 
     def play(self, step: Step, recruits: list[Part]) -> Outcome:
         assert self._process.stdout
-        self._send(asdict(step) | {"recruits": [
-            asdict(part) | {"directory": str(self._home(part.node))} for part in recruits]})
+        for part in recruits:
+            self._send(asdict(part) | {"directory": str(self._home(part.node))})
+        self._send(asdict(step))
         answer = json.loads(self._process.stdout.readline() or '{"error": "the agents are gone"}')
         if "error" in answer:
             raise Failure(answer["error"])
