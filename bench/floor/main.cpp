@@ -5,7 +5,6 @@
 //
 // Its processes wait in a Huddle, and each holds a connection to DIR/socket. A byte there means
 // that all of them have arrived, and a closed connection is a death.
-#include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -17,12 +16,12 @@
 #include "agent/local_socket.hpp"
 #include "agent/require.hpp"
 #include "floor/links.hpp"
+#include "floor/log.hpp"
 
 namespace pset::bench {
 namespace {
 
 constexpr size_t kFanout = 16;
-constexpr size_t kLogBytes = 64 << 10;
 
 enum class Kind : uint32_t { kDeath, kAlarm, kArrivals, kEntry, kAcks, kDecision };
 
@@ -34,26 +33,17 @@ struct Message {
   std::array<char, 116> filling{};
 };
 
-// Of this node and its children.
-struct Tally {
-  uint32_t reports = 0;
-  uint32_t nodes = 0;
-};
-
 class Daemon {
  public:
-  Daemon(const std::string& directory, Links links, uint32_t nodes)
+  Daemon(const std::string& directory, Links links)
       : links_(std::move(links)),
-        nodes_(nodes),
         huddle_(directory),
         poller_(checked(::epoll_create1(0), "epoll_create1")),
-        log_(checked(::open((directory + "/log").c_str(), O_WRONLY | O_CREAT, 0600), "open")) {
-    // A sync of blocks that exist writes no metadata.
-    checked(::write(log_.get(), std::string(kLogBytes, '\0').data(), kLogBytes), "write");
-    checked(::fsync(log_.get()), "fsync");
+        log_(directory) {
     listener_ = local_socket(::bind, directory);
     checked(::listen(listener_.get(), SOMAXCONN), "listen");
     watch(listener_.get());
+    watch(log_.bell());
     if (links_.parent) watch(links_.parent.get());
     for (const Descriptor& child : links_.children) watch(child.get());
   }
@@ -76,6 +66,7 @@ class Daemon {
     if (socket == listener_.get()) {
       return watch(checked(::accept(socket, nullptr, nullptr), "accept"));
     }
+    if (socket == log_.bell()) return count_acks({Kind::kAcks, log_.take_stored(), 1});
     Message message;
     const ssize_t count = ::recv(socket, &message, sizeof message, 0);
     if (count == sizeof message) return take(message);
@@ -92,8 +83,7 @@ class Daemon {
       case Kind::kAlarm:
         return spread_alarm(message);
       case Kind::kArrivals:
-        if (gather(arrivals_, message, nodes_)) spread_entry({Kind::kEntry, meeting_});
-        return;
+        return count_arrivals(message);
       case Kind::kEntry:
         return spread_entry(message);
       case Kind::kAcks:
@@ -105,35 +95,40 @@ class Daemon {
 
   void spread_alarm(const Message& alarm) {
     meeting_ = alarm.meeting;
-    arrivals_ = acks_ = {};
+    reports_ = arrived_ = acked_ = acks_sent_ = 0;
     send_down(alarm);
     huddle_.call(meeting_);
   }
 
-  void spread_entry(const Message& entry) {
-    send_down(entry);
-    const auto place = static_cast<off_t>(meeting_ * sizeof entry % kLogBytes);
-    checked(::pwrite(log_.get(), &entry, sizeof entry, place), "pwrite");
-    checked(::fdatasync(log_.get()), "fdatasync");
-    count_acks({Kind::kAcks, meeting_, 1});
+  // This node reports once, and so does each child.
+  void count_arrivals(const Message& arrivals) {
+    arrived_ += arrivals.nodes;
+    if (++reports_ <= links_.children.size()) return;
+    links_.parent ? send_up({Kind::kArrivals, meeting_, arrived_})
+                  : spread_entry({Kind::kEntry, meeting_});
   }
 
+  void spread_entry(const Message& entry) {
+    send_down(entry);
+    if (log_.store(meeting_)) count_acks({Kind::kAcks, meeting_, 1});
+  }
+
+  // A relay reports when five in eight of its subtree have synced, and when all have.
   void count_acks(const Message& acks) {
-    if (gather(acks_, acks, nodes_ / 2 + 1)) spread_decision({Kind::kDecision, meeting_});
+    if (acks.meeting != meeting_) return;
+    const uint32_t before = std::exchange(acked_, acked_ + acks.nodes);
+    const uint32_t enough = links_.parent ? (5 * arrived_ + 7) / 8 : arrived_ / 2 + 1;
+    const bool reached = before < enough && acked_ >= enough;
+    if (!links_.parent) {
+      if (reached) spread_decision({Kind::kDecision, meeting_});
+    } else if (reached || acked_ == arrived_) {
+      send_up({Kind::kAcks, meeting_, acked_ - std::exchange(acks_sent_, acked_)});
+    }
   }
 
   void spread_decision(const Message& decision) {
     send_down(decision);
     huddle_.release(meeting_);
-  }
-
-  // A relay reports its whole subtree at once. True, once, when the root has `enough` nodes.
-  bool gather(Tally& tally, const Message& report, uint32_t enough) {
-    if (report.meeting != meeting_) return false;
-    const uint32_t before = std::exchange(tally.nodes, tally.nodes + report.nodes);
-    if (!links_.parent) return before < enough && tally.nodes >= enough;
-    if (++tally.reports > links_.children.size()) send_up({report.kind, meeting_, tally.nodes});
-    return false;
   }
 
   void send_up(const Message& message) const { send_all(links_.parent, &message, sizeof message); }
@@ -143,14 +138,15 @@ class Daemon {
   }
 
   Links links_;
-  uint32_t nodes_;
   Huddle huddle_;
   Descriptor poller_;
-  Descriptor log_;
+  Log log_;
   Descriptor listener_;
   uint32_t meeting_ = 0;
-  Tally arrivals_;
-  Tally acks_;
+  uint32_t reports_ = 0;
+  uint32_t arrived_ = 0;  // nodes of this subtree, like the next two
+  uint32_t acked_ = 0;
+  uint32_t acks_sent_ = 0;
 };
 
 // Each line is IP:PORT and a rack.
@@ -173,7 +169,7 @@ int main(int count, char** arguments) try {
   const std::vector<Endpoint> hosts = read_hosts(arguments[2]);
   Links links = connect_tree(std::stoi(arguments[3]), hosts.size(), kFanout,
                              [&](uint32_t node) { return hosts.at(node); });
-  Daemon(arguments[1], std::move(links), hosts.size()).serve();
+  Daemon(arguments[1], std::move(links)).serve();
 } catch (const std::exception& error) {
   std::cerr << "bench-floor: " << error.what() << '\n';
   return 1;
