@@ -73,3 +73,16 @@ the stated bound was 1.2 ms.
   it fails.
 - Killing one rank over and over would leave it vacant after five crashes, and crashes less than
   300 ms apart are held as a burst. So each round has its own victim, and waits 350 ms.
+
+## Lost nodes, and reads
+
+A lost node is judged by a timeout in all three systems, so a comparison is fair only at one ride-through: 500 ms.
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| Only the victim holds a lease | One for each of 2,500 agents | 25,000 pings a second would slow the peers' meetings, and might end a live client's lease. pset's beats are all there |
+| An election timeout of 500 ms for the peers | Their defaults | etcd grants no lease shorter than one and a half election timeouts, in whole seconds |
+| A lost coordinator is a lost leader and a lost client at once | The `silence` case | That has no verdict and no meeting, so the peers would have had a third of the work |
+| One of a node's processes talks to a peer, and wakes the others | 40,000 clients | It is what a user of either would build. The reads show what 40,000 connections cost them |
+
+conda-forge's newest etcd is 3.4.16, which is older than Debian's 3.4.23, so we kept Debian's.
