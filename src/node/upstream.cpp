@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/hash.hpp"
+#include "planning/inbox.hpp"
 
 namespace pset {
 namespace {
@@ -48,8 +49,8 @@ void Upstream::follow(Time now, Address parent, Term term) {
 void Upstream::begin_spell() {
   spell_ = spell_.next();
   uplink_.clear();
-  backlog_ = {};
-  urgent_ = bulk_ = {};
+  urgent_ = {};
+  bulk_ = {};
   receipts_.clear();
 }
 
@@ -62,11 +63,15 @@ void Upstream::lost(Address peer) {
 }
 
 bool Upstream::has_room_for(const Request& request) const {
-  return urgency_of(request) == Urgency::kUrgent || backlog_.own_bytes() < Window::kBytes;
+  return urgency_of(request) == Urgency::kUrgent ||
+         bulk_[lane_of(request)].backlog.own_bytes() < Window::kBytes;
 }
 
 void Upstream::add(Time now, Address from, Parcel parcel) {
-  if (parcel.upward.is_bulk()) return backlog_.add(std::move(parcel));
+  if (parcel.upward.is_bulk()) {
+    Backlog& backlog = bulk_[lane_of(parcel.upward.requests.front())].backlog;
+    return backlog.add(std::move(parcel));
+  }
   uplink_.add(now, from, std::move(parcel));
 }
 
@@ -76,13 +81,14 @@ void Upstream::receive(Time now, Address from, const Upward& upward) {
   // From here it would go to a coordinator that its sender knows to be gone.
   if (upward.term > term_) return;
   const ParcelId id{from, upward.number};
-  if (receipts_.is_repeat(id) || (upward.is_bulk() && backlog_.full())) return;
+  const bool full = upward.is_bulk() && bulk_[lane_of(upward.requests.front())].backlog.full();
+  if (receipts_.is_repeat(id) || full) return;
   receipts_.keep(id, upward.pressing);
   add(now, from, {upward, {id}});
 }
 
 void Upstream::receive(Time now, const Receipt& receipt) {
-  for (Window* window : {&urgent_, &bulk_}) window->acknowledge(now, receipt, receipts_);
+  for (Window* window : windows()) window->acknowledge(now, receipt, receipts_);
 }
 
 std::vector<Upward> Upstream::flush(Time now, size_t room) {
@@ -101,7 +107,8 @@ std::vector<Upward> Upstream::flush(Time now, size_t room) {
     delivered.push_back(std::move(parcel->upward));
   };
   deliver(uplink_.take_all(now));
-  deliver(backlog_.take(room));
+  deliver(bulk_[kAttaches].backlog.take(room));
+  deliver(bulk_[kChanges].backlog.take(room - std::min(room, Inbox::kKeptForAttaches)));
   return delivered;
 }
 
@@ -113,7 +120,7 @@ std::optional<Parcel> Upstream::take_urgent(Time now, uint32_t children) {
 
 void Upstream::send_due(Time now) {
   if (std::exchange(followed_, false)) {
-    for (Window* window : {&urgent_, &bulk_}) {
+    for (Window* window : windows()) {
       window->repeat_overdue(now, patience_.for_reply(),
                              [&](const Upward& upward) { transmit(upward); });
     }
@@ -122,9 +129,11 @@ void Upstream::send_due(Time now) {
   if (auto parcel = urgent_.room() > 0 ? take_urgent(now, children) : std::nullopt) {
     send(now, urgent_, std::move(*parcel));
   }
-  if (auto parcel = backlog_.take(now >= bulk_at_ ? bulk_.room() : 0)) {
-    send(now, bulk_, std::move(*parcel));
-    if (children > 0) bulk_at_ = now + Uplink::kSpacing;
+  for (BulkLane& lane : bulk_) {
+    auto parcel = lane.backlog.take(now >= lane.next_at ? lane.window.room() : 0);
+    if (!parcel) continue;
+    send(now, lane.window, std::move(*parcel));
+    if (children > 0) lane.next_at = now + Uplink::kSpacing;
   }
 }
 
@@ -145,8 +154,11 @@ void Upstream::hand_out_receipts(Time now) {
 
 Time Upstream::deadline() const {
   if (!parent_ || parent_ == self_) return ask_at_;
-  return std::min({ask_at_, urgent_.room() > 0 ? uplink_.deadline() : kNever,
-                   bulk_.room() > 0 && !backlog_.empty() ? bulk_at_ : kNever});
+  Time due = std::min(ask_at_, urgent_.room() > 0 ? uplink_.deadline() : kNever);
+  for (const BulkLane& lane : bulk_) {
+    if (lane.window.room() > 0 && !lane.backlog.empty()) due = std::min(due, lane.next_at);
+  }
+  return due;
 }
 
 std::optional<Address> Upstream::find_awaited(Time now, const SetName& name,

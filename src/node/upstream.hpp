@@ -1,9 +1,10 @@
 // This daemon's way to the coordinator, and its own asks for 'latest'.
 //
-// Whatever is given to it reaches the coordinator, unless the spell ends first. Urgent things and
-// bulk have a window each, so that no death waits behind a flood.
+// Whatever is given to it reaches the coordinator, unless the spell ends first. Urgent things,
+// attaches and users' changes have a window each, so that a flood holds up only its own kind.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 
@@ -38,7 +39,7 @@ class Upstream {
   void add(Time now, Upward upward) { add(now, self_, {std::move(upward)}); }
   void receive(Time now, Address from, const Upward& upward);
   void receive(Time now, const Receipt& receipt);
-  // Sends what is due. At the coordinator, returns it instead, with about `room` bytes of bulk.
+  // Sends what is due. At the coordinator, returns it instead, as far as its Inbox has `room`.
   [[nodiscard]] std::vector<Upward> flush(Time now, size_t room);
   // Once the outbox has all of its waves.
   void hand_out_receipts(Time now);
@@ -54,6 +55,20 @@ class Upstream {
   [[nodiscard]] Time deadline() const;
 
  private:
+  static constexpr size_t kAttaches = 0;  // and leaves
+  static constexpr size_t kChanges = 1;
+  struct BulkLane {
+    Backlog backlog;
+    Window window;
+    Time next_at{};  // when another parcel may go
+  };
+
+  [[nodiscard]] static size_t lane_of(const Request& request) {
+    return urgency_of(request) == Urgency::kChange ? kChanges : kAttaches;
+  }
+  [[nodiscard]] std::array<Window*, 3> windows() {
+    return {&urgent_, &bulk_[kAttaches].window, &bulk_[kChanges].window};
+  }
   void add(Time now, Address from, Parcel parcel);
   [[nodiscard]] std::optional<Parcel> take_urgent(Time now, uint32_t children);
   void send_due(Time now);
@@ -77,12 +92,10 @@ class Upstream {
 
   Tickets tickets_;
   Uplink uplink_;
-  Backlog backlog_;
   Window urgent_;
-  Window bulk_;
+  std::array<BulkLane, 2> bulk_;
   Receipts receipts_;
   uint64_t last_parcel_;
-  Time bulk_at_{};  // the next may go
 
   Ticket asked_;
   Ticket answered_;

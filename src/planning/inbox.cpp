@@ -3,7 +3,7 @@
 namespace pset {
 namespace {
 
-constexpr size_t kMaxWaitingBytes = 4U << 20;  // two full batches of attaches
+constexpr size_t kMaxWaitingBytes = (4U << 20) + Inbox::kKeptForAttaches;
 
 }  // namespace
 

@@ -11,6 +11,9 @@ namespace pset {
 
 class Inbox {
  public:
+  // So much of its room is not for users' changes. It holds two full batches.
+  static constexpr size_t kKeptForAttaches = 4U << 20;
+
   // No entry after `floor` holds an outcome yet.
   explicit Inbox(Index floor) : floor_(floor) {}
 

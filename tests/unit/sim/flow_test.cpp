@@ -126,6 +126,24 @@ TEST_F(WriteFlood, RefusesAtOnceOnlyThoseWhoseTimeoutsAreTooShort) {
   EXPECT_EQ(stage_.call(*ranks_[5], create("hurried"), 2s).status, PSET_OK);
 }
 
+// Each change weighs 10 KB, so they fill the coordinator and every window on the way to it.
+TEST(Flow, AnAttachPassesChangesThatFillTheWayUp) {
+  Stage stage({.nodes = 4, .sync_time = 20ms}, ocean_of(4));
+  const std::vector<Process*> ranks = stage.attach_ranks(4);
+  std::vector<Pending> writes;
+  for (size_t number = 0; number < 1200; ++number) {
+    const SetName set{fmt::format("s{}", number)};
+    Publish heavy{std::vector(100, Edit{EditKind::kAdd, set})};
+    heavy.edits.front().kind = EditKind::kCreate;
+    writes.push_back(
+        stage.start(*ranks[number % 4], PublishCall{std::make_shared<Submission>(heavy)}));
+  }
+  stage.run_for(20ms);
+  stage.attach(stage.leaves().front(), 4);
+  EXPECT_LT(std::ranges::count_if(writes, [](const Pending& write) { return write->has_value(); }),
+            300);
+}
+
 TEST(Flow, OneWriterAloneNeverWaitsForATurn) {
   Stage stage({.nodes = 8, .sync_time = 20ms}, ocean_of(1));
   Process& tool = stage.observer(3);
