@@ -117,8 +117,8 @@ void Coordinator::propose(Time now, Duration wall_time) {
 
   const bool turn =
       !planner_->has_deaths() && scheduler_.take_turn(now, now >= planner_->deadline());
-  auto roster = turn ? plan_roster() : nullptr;
-  const bool bulk = roster || (turn && planner_->has_bulk());
+  auto roster = turn || has_many_applicants() ? plan_roster() : nullptr;
+  const bool bulk = turn && (roster || planner_->has_bulk());
   const size_t changes = planner_->waiting_changes();
   const Index index = log_.last().next();
   const Duration time = next_entry_.time(wall_time);
@@ -173,6 +173,14 @@ void Coordinator::keep_drained(const RosterChange& change) {
     }
     seat = seat.next();
   }
+}
+
+// Until they are admitted every round must wait for the slowest of the others, and after a total
+// restart for every daemon.
+bool Coordinator::has_many_applicants() const {
+  const Roster& roster = log_.membership().committed();
+  return !roster_queue_.empty() &&
+         8 * roster_queue_.applicants(roster).count() > roster.voters().count();
 }
 
 void Coordinator::release_deaths(Time now) {

@@ -43,6 +43,7 @@ class Coordinator {
   void propose(Time now, Duration wall_time);
   [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
   [[nodiscard]] Duration longest_wait_for_arrivals() const;
+  [[nodiscard]] bool has_many_applicants() const;
   void release_deaths(Time now);
   void evict_retired();
   [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster();

@@ -47,6 +47,18 @@ TEST(Restart, AMinorityOfOldDisksLosesNothingWhileTheLastWitnessIsCutOff) {
   EXPECT_EQ(stage.publish(stage.observer(kLast), create("ice")).status, PSET_CONFLICT);
 }
 
+TEST(Restart, AdmissionsDoNotWaitForTheRepair) {
+  Stage stage({.nodes = 32, .sync_time = 20ms, .boot_ids = true}, ocean_of(32));
+  stage.attach_ranks(32);
+  for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);
+  const Roster before = stage.cluster.ledger().roster();
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  ASSERT_TRUE(stage.eventually([&] { return stage.version("ocean") > 1; }));
+  for (NodeId seat; seat.value < 32; seat = seat.next()) {
+    EXPECT_NE(stage.cluster.ledger().roster().incarnation(seat), before.incarnation(seat));
+  }
+}
+
 TEST(Restart, ANodeThatDiedEarlierIsNotWaitedFor) {
   Stage stage(kNodes);
   stage.power_off(kLast);
