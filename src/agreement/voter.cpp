@@ -165,8 +165,10 @@ bool Voter::loyal(Time now, const Wave& challenge) const {
   if (!contact_ || contact_->coordinator == challenge.origin) return false;
   const auto* pre_vote = std::get_if<PreVote>(&challenge.question);
   if (pre_vote && pre_vote->deposes == contact_->coordinator) return false;
-  const Duration missed_beat = settings_.beat_interval() + settings_.doubt_delay() / 2;
+  const Duration missed_beat = settings_.beat_interval() + settings_.doubt_delay() / 4;
   const bool early = pre_vote && pre_vote->early;
+  // A term without an entry has a candidate already, whom this one has failed to hear.
+  if (early && log_.term() > log_.end().term) return true;
   return now < contact_->at + (early ? missed_beat : settings_.election_timeout * 3 / 4);
 }
 

@@ -60,7 +60,8 @@ std::optional<Verdicts> Judge::take_verdicts(Time now) {
 }
 
 // A rack loses power over seconds, which is further than witnesses see ahead. So from a rack's
-// second death on, more are expected until it is gone or has been quiet.
+// second death on, more are expected until it is gone or has been quiet. Among deaths all over
+// the job, two in one rack are chance.
 bool Judge::is_rack_failing(Time now, const std::vector<NodeId>& dead) {
   const Settings& settings = settings_;
   std::erase_if(found_at_, [&](const auto& found) {
@@ -80,8 +81,9 @@ bool Judge::is_rack_failing(Time now, const std::vector<NodeId>& dead) {
     ++toll.deaths;
     toll.fresh |= now < time + settings.burst_quiet;
   }
-  std::erase_if(tolls, [](const auto& toll) {
-    return toll.first.empty() || toll.second.deaths < 2 || !toll.second.fresh;
+  std::erase_if(tolls, [&](const auto& toll) {
+    const uint32_t deaths = toll.second.deaths;
+    return toll.first.empty() || deaths < 2 || 2 * deaths <= found_at_.size() || !toll.second.fresh;
   });
   bool failing = false;
   if (tolls.empty()) return failing;

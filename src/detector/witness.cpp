@@ -28,7 +28,8 @@ void Witness::heard(Time now, Address peer) {
     const auto& [node, watch] = item;
     if (watch.address != peer) return false;
     // The silence may have been this daemon's own, unless beats are coming.
-    if (now >= watch.began + sampling() && now < beat_at_ + 2 * settings_.beat_interval()) {
+    if (now >= watch.began + settings_.ride_through() / 10 &&
+        now < beat_at_ + 2 * settings_.beat_interval()) {
       notes_.push_back(fmt::format("{} answered no probe for {} ms",
                                    membership_.latest().host(node).name,
                                    (now - watch.began).count() / 1000));

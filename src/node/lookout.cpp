@@ -30,7 +30,7 @@ void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
 
   coordinator_ = coordinator;
   const bool watches = coordinator != *self && (heir || from == address);
-  overdue_at_ = watches ? now + settings_.beat_interval() + settings_.doubt_delay() : kNever;
+  overdue_at_ = watches ? now + settings_.beat_interval() + settings_.doubt_delay() / 2 : kNever;
 }
 
 std::optional<NodeId> Lookout::silent_coordinator(Time now) const {

@@ -28,7 +28,8 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
       enrolment_(log_, catch_up_, upstream_, self_, recovered.readable),
-      lookout_(log_.membership(), patience_.settings(), applier_.directory(), tree_) {}
+      lookout_(log_.membership(), patience_.settings(), applier_.directory(), tree_),
+      call_out_(log_.membership(), patience_) {}
 
 Time Node::Machine::enter(Time real) {
   const Duration stall = clock_.advance(real, patience_.settings().beat_interval());
@@ -55,9 +56,13 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                    if (!up.tally.no.empty()) catch_up_.suggest(from);
                  },
                  [&](const Ping&) {
-                   if (!voter_.is_stuck() || !in_touch()) outbox_.send(from, Pong{});
+                   if (voter_.is_stuck() && in_touch()) return;
+                   outbox_.send(from, Pong{call_out_.has_beat(now)});
                  },
-                 [&](const Pong&) { relay_.receive_pong(now, from); },
+                 [&](const Pong& pong) {
+                   relay_.receive_pong(now, from);
+                   call_out_.pong(from, pong.has_beat);
+                 },
                  [&](const Upward& upward) { upstream_.receive(now, from, upward); },
                  [&](const Receipt& receipt) { upstream_.receive(now, receipt); },
                  [&](const AskAnswer& answer) { upstream_.answer(answer); },
@@ -103,6 +108,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
       lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
+      call_out_.beat(now, from, wave.origin);
     }
     last_count_ = {bulletin_.turnout};
     // If another daemon ever sends a wave, this coordinator has probably failed.
@@ -182,6 +188,7 @@ void Node::Machine::look_out(Time now) {
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
+  for (const Address peer : call_out_.take_pings(now, bulletin_)) outbox_.send(peer, Ping{});
   if (const auto silent = lookout_.silent_coordinator(now)) election_.suspect(now, *silent);
 }
 
@@ -259,10 +266,10 @@ void Node::Machine::run_role(Time now) {
 // In real time. A founding goes by that too, since the others' reservations run out while it
 // stalls.
 Time Node::Machine::next_deadline(Time now) const {
-  const Time due = std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(),
-                             relay_.deadline(), upstream_.deadline(),
-                             coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
-                             enrolment_.deadline(), compactor_.deadline(), lookout_.deadline()});
+  const Time due = std::min(
+      {log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
+       upstream_.deadline(), coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
+       enrolment_.deadline(), compactor_.deadline(), lookout_.deadline(), call_out_.deadline()});
   return std::min(clock_.to_real(due), founding_ ? founding_->deadline() : kNever);
 }
 

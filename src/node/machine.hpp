@@ -9,6 +9,7 @@
 #include "agreement/recovery.hpp"
 #include "agreement/voter.hpp"
 #include "node/applier.hpp"
+#include "node/call_out.hpp"
 #include "node/coordinator.hpp"
 #include "node/enrolment.hpp"
 #include "node/lookout.hpp"
@@ -70,6 +71,7 @@ class Node::Machine {
   Upstream upstream_;
   Enrolment enrolment_;
   Lookout lookout_;
+  CallOut call_out_;
   std::optional<Coordinator> coordinator_;
   std::optional<Founding> founding_;
 

@@ -59,7 +59,10 @@ struct Up {
 
 // Looks for a relay to take over an arc.
 struct Ping {};
-struct Pong {};
+struct Pong {
+  bool has_beat = false;  // its sender has missed none lately
+  PSET_FIELDS(has_beat)
+};
 
 // An ask for 'latest', on behalf of every ask that its sender had when it took the ticket.
 struct Ask {

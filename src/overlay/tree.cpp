@@ -99,7 +99,11 @@ void Tree::await(Time now, Arc arc, bool beat) {
   const auto branch = std::ranges::find(branches_, arc, &Branch::arc);
   if (branch == branches_.end()) return;
   if (!branch->late) branch->due = std::min(branch->due, now + patience());
-  if (beat) branch->doubt_at = std::min(branch->doubt_at, now + patience_.settings().doubt_delay());
+  if (!beat) return;
+  // A leaf waits for no children, so a short ride-through need not give it as long as a relay.
+  const Settings& settings = patience_.settings();
+  const Duration longest = arc.end - arc.begin > 1 ? Duration::max() : settings.ride_through() / 20;
+  branch->doubt_at = std::min(branch->doubt_at, now + std::min(settings.doubt_delay(), longest));
 }
 
 std::vector<NodeId> Tree::take_doubts(Time now) {

@@ -81,6 +81,17 @@ TEST_F(VoterTest, ARestartedDaemonIsAilingOnlyOnceItHasHadTimeToRepeatItsRequest
   EXPECT_EQ(voter.consider(kStart + std::chrono::seconds(2), beat).tally.ailing, seats({1}));
 }
 
+TEST_F(VoterTest, AnEarlyPreVoteNeedsAMissedBeatAndNoVoteUnderWay) {
+  using namespace std::chrono_literals;
+  Voter voter(log_, log_.genesis().settings);
+  voter.heard_coordinator({NodeId(2), kStart, kStart});
+  const Wave early = wave(PreVote{.last = log_.end(), .early = true});
+  EXPECT_EQ(voter.consider(kStart + 90ms, early).tally.no, seats({1}));
+  EXPECT_EQ(voter.consider(kStart + 120ms, early).tally.yes, seats({1}));
+  voter.consider(kStart + 130ms, wave(vote_in(5, log_), 2));
+  EXPECT_EQ(voter.consider(kStart + 140ms, early).tally.no, seats({1}));
+}
+
 TEST_F(VoterTest, AnEmptiedDiskStaysUnreadableAcrossRestartsUntilAdmitted) {
   MemoryDisk emptied;
   Log log = emptied.open(kSelf.value, Incarnation(9));

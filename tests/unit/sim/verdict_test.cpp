@@ -215,6 +215,15 @@ TEST_P(LargeVerdict, ARackThatFailsOverSecondsCostsTwoVersionsAtMost) {
   EXPECT_LE(stage_.version("ocean"), 3U);
 }
 
+TEST_P(LargeVerdict, TwoDeathsInOneRackAreNoFailingRackAmongOthersElsewhere) {
+  Machines victims = {20, 28, 36, 44, 45};
+  std::erase(victims, stage_.coordinator());
+  for (const Machine machine : victims) {
+    stage_.power_off(machine);
+    EXPECT_LT(time_until_out(machine), 680ms);
+  }
+}
+
 class QuickVerdict : public Verdict {
  protected:
   QuickVerdict() : Verdict({.node_timeout = 300ms}) {}

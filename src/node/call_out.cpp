@@ -1,0 +1,49 @@
+#include "node/call_out.hpp"
+
+#include "overlay/observers.hpp"
+
+namespace pset {
+namespace {
+
+constexpr uint32_t kCalls = 4;  // a later one would come after the verdict
+
+}  // namespace
+
+void CallOut::beat(Time now, Address from, NodeId coordinator) {
+  coordinator_ = coordinator;
+  parent_ = from;
+  beat_at_ = now;
+  steps_ = 0;
+  // Mending takes one wait for a reply after the beat that is missed, and mostly succeeds.
+  const Duration mended = 3 * patience_.settings().beat_interval() / 2 + patience_.for_reply();
+  step_at_ = coordinator == membership_.self() ? kNever : now + mended;
+}
+
+void CallOut::pong(Address from, bool has_beat) {
+  if (from == parent_) parent_waits_ = !has_beat;
+}
+
+bool CallOut::has_beat(Time now) const {
+  return now - 3 * patience_.settings().beat_interval() / 2 < beat_at_;
+}
+
+std::vector<Address> CallOut::take_pings(Time now, const Bulletin& last) {
+  if (now < step_at_) return {};
+  const uint32_t step = steps_++;
+  step_at_ = steps_ < 2 * kCalls ? now + patience_.for_reply() / 2 : kNever;
+  if (step % 2 == 0) {
+    parent_waits_ = false;
+    return {parent_};
+  }
+  const auto self = membership_.self();
+  if (parent_waits_ || !self) return {};
+  const Roster& roster = membership_.latest();
+  const Bulletin likely{.late = last.late, .shift = last.shift + step / 2};
+  std::vector<Address> pings;
+  for (const NodeId observer : observers_of(roster, likely, coordinator_, *self)) {
+    pings.push_back(roster.host(observer).address);
+  }
+  return pings;
+}
+
+}  // namespace pset

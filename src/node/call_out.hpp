@@ -1,0 +1,40 @@
+// How a daemon that has lost its place in the tree shows that it is alive. Its observers will try
+// it, but a firewall that drops their probes drops their new links too. So it opens the links.
+//
+// If its parent has no beats either, the coordinator is at fault, and the whole job must not call.
+#pragma once
+
+#include <vector>
+
+#include "agreement/membership.hpp"
+#include "agreement/wave.hpp"
+
+namespace pset {
+
+class CallOut {
+ public:
+  // Both must outlive it.
+  CallOut(const Membership& membership, const Patience& patience)
+      : membership_(membership), patience_(patience) {}
+
+  // Takes each new routine beat of the present coordinator.
+  void beat(Time now, Address from, NodeId coordinator);
+  void pong(Address from, bool has_beat);
+  [[nodiscard]] bool has_beat(Time now) const;
+
+  // The daemons to ping now. `last` is that beat's bulletin.
+  [[nodiscard]] std::vector<Address> take_pings(Time now, const Bulletin& last);
+  [[nodiscard]] Time deadline() const { return step_at_; }
+
+ private:
+  const Membership& membership_;
+  const Patience& patience_;
+  NodeId coordinator_;
+  Address parent_;
+  Time beat_at_ = Time::min();
+  Time step_at_ = kNever;
+  uint32_t steps_ = 0;  // it asks its parent and calls its observers in turn
+  bool parent_waits_ = false;
+};
+
+}  // namespace pset

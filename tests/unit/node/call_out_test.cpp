@@ -1,0 +1,42 @@
+#include "node/call_out.hpp"
+
+#include <gmock/gmock.h>
+
+#include "../agreement/fixtures.hpp"
+
+namespace pset::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class CallOutTest : public testing::Test {
+ protected:
+  CallOutTest() { call_out_.beat(kStart, address_of(8), NodeId(0)); }
+  std::vector<Address> next_pings() { return call_out_.take_pings(call_out_.deadline(), {}); }
+
+  MemoryDisk disk_;
+  Log log_ = disk_.found(3, genesis(40));
+  Patience patience_{log_.genesis().settings};
+  CallOut call_out_{log_.membership(), patience_};
+};
+
+TEST_F(CallOutTest, CallsItsObserversIfItsParentIsSilentOrHasBeats) {
+  EXPECT_THAT(next_pings(), ElementsAre(address_of(8)));
+  EXPECT_THAT(next_pings(), SizeIs(4));
+  EXPECT_THAT(next_pings(), ElementsAre(address_of(8)));
+  call_out_.pong(address_of(8), true);
+  EXPECT_THAT(next_pings(), SizeIs(4));
+}
+
+TEST_F(CallOutTest, CallsNobodyWhileItsParentHasNoBeatsEither) {
+  while (call_out_.deadline() != kNever) {
+    EXPECT_THAT(next_pings(), ElementsAre(address_of(8)));
+    call_out_.pong(address_of(8), false);
+    EXPECT_THAT(next_pings(), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace pset::test
