@@ -101,5 +101,5 @@ four fell 14 s into a cycle, where rack 2 is cut for 0.5 s and, 0.3 s later, thr
 in the history show that the evicted were nodes 31, 27, 30 and 35: each time the one node that was in both cuts, and so
 away for 0.83 s. The promise allows that eviction, and `evict_only_killed` does not.
 
-So the scenario is wrong. It is left as it is, and failing: the second cut must draw from outside the rack, the drill has no
-selector for that, and the replacement needs a review and an hour's run of its own.
+So the scenario was wrong. The second cut now draws from outside the rack.
+The control, and what was left above, went with the [next design](measuring-a-silence.md).
