@@ -38,7 +38,7 @@ bool Endpoint::hung_up() const {
 }
 
 void Endpoint::wake_daemon() {
-  if (mailbox_->ring()) ::send(socket_.get(), &kDoorbell, 1, MSG_NOSIGNAL);
+  if (mailbox_->ring()) ring_bell(files_.doorbell.get());
 }
 
 }  // namespace pset

@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <algorithm>
 #include <array>
 #include <fstream>
 
@@ -25,41 +24,62 @@ Result<std::unique_ptr<LocalConnection>> LocalConnection::accept(Descriptor sock
   if (!peer) return tl::unexpected(peer.error());
   Result<Descriptor> bell = create_bell();
   if (!bell) return tl::unexpected(bell.error());
+  Result<Descriptor> doorbell = create_bell();
+  if (!doorbell) return tl::unexpected(doorbell.error());
   const Result<Descriptor> file = Mailbox::create();
   if (!file) return tl::unexpected(file.error());
   Result<Mailbox> mailbox = Mailbox::open(file->get(), Mailbox::Side::kDaemon);
   if (!mailbox) return tl::unexpected(mailbox.error());
-  return send_greeting(socket.get(), {board, common_bell, file->get(), bell->get()}).map([&] {
-    return std::make_unique<LocalConnection>(std::move(socket), *peer, std::move(*mailbox),
-                                             std::move(*bell));
-  });
+  return send_greeting(socket.get(),
+                       {board, common_bell, file->get(), bell->get(), doorbell->get()})
+      .map([&] {
+        return std::make_unique<LocalConnection>(std::move(socket), *peer, std::move(*mailbox),
+                                                 std::move(*bell), std::move(*doorbell));
+      });
 }
 
-LocalConnection::LocalConnection(Descriptor socket, pid_t peer, Mailbox mailbox, Descriptor bell)
+LocalConnection::LocalConnection(Descriptor socket, pid_t peer, Mailbox mailbox, Descriptor bell,
+                                 Descriptor doorbell)
     : socket_(std::move(socket)),
       peer_(peer),
       mailbox_(std::move(mailbox)),
-      bell_(std::move(bell)) {}
+      bell_(std::move(bell)),
+      doorbell_(std::move(doorbell)) {}
 
-void LocalConnection::watch(uv_loop_t* loop, std::function<void()> on_readable) {
-  watch_.emplace(loop, socket_.get(), std::move(on_readable));
+void LocalConnection::watch(uv_loop_t* loop, const std::function<void()>& on_readable) {
+  socket_watch_.emplace(loop, socket_.get(), [this, on_readable] {
+    socket_readable_ = true;
+    on_readable();
+  });
+  doorbell_watch_.emplace(loop, doorbell_.get(), [this, on_readable] {
+    silence_bell(doorbell_.get());
+    on_readable();
+  });
 }
 
-Result<> LocalConnection::receive(const std::function<void(ToDesk)>& take) {
+Result<> LocalConnection::check_socket() const {
+  // Bytes that were left unread would reset the connection, and the complaint would be lost.
   std::array<char, 64> bytes{};
   const ssize_t size = ::recv(socket_.get(), bytes.data(), bytes.size(), 0);
-  if (size == 0 || (size < 0 && errno != EAGAIN)) {
-    return fail(PSET_UNREACHABLE, "the process has gone");
-  }
-  if (size > 0 && std::count(bytes.begin(), bytes.begin() + size, kDoorbell) != size) {
+  if (size > 0) {
     return fail(PSET_BAD_ARGUMENT, "unexpected bytes: only libpset can use {}", kClientSocket);
   }
+  if (size == 0 || errno != EAGAIN) return fail(PSET_UNREACHABLE, "the process has gone");
+  return {};
+}
+
+// What a process said just before it went still counts.
+Result<> LocalConnection::receive(const std::function<void(ToDesk)>& take) {
+  Result<> connected = std::exchange(socket_readable_, false) ? check_socket() : Result<>();
   mailbox_.answer_ring();
   const auto pass_on = [&](ToDesk message) {
     if (const auto* hello = std::get_if<Hello>(&message)) tether_ = hello->tether;
     take(std::move(message));
   };
-  return mailbox_.receive<ToDesk>(pass_on).map([&](bool blocked) { made_room_ |= blocked; });
+  return mailbox_.receive<ToDesk>(pass_on).and_then([&](bool blocked) {
+    made_room_ |= blocked;
+    return std::move(connected);
+  });
 }
 
 void LocalConnection::post(const ToClient& message) {

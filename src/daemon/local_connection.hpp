@@ -32,10 +32,11 @@ class LocalConnection {
   // Checks the peer's user, and greets it.
   [[nodiscard]] static Result<std::unique_ptr<LocalConnection>> accept(Descriptor socket, int board,
                                                                        int common_bell);
-  LocalConnection(Descriptor socket, pid_t peer, Mailbox mailbox, Descriptor bell);
+  LocalConnection(Descriptor socket, pid_t peer, Mailbox mailbox, Descriptor bell,
+                  Descriptor doorbell);
 
-  void watch(uv_loop_t* loop, std::function<void()> on_readable);
-  // Empties the socket and the mailbox. Fails if the process has gone or broken the protocol.
+  void watch(uv_loop_t* loop, const std::function<void()>& on_readable);
+  // Empties the mailbox. Fails if the process has gone or broken the protocol.
   [[nodiscard]] Result<> receive(const std::function<void(ToDesk)>& take);
   void post(const ToClient& message);
   // True if the process should be woken.
@@ -53,13 +54,18 @@ class LocalConnection {
   [[nodiscard]] TetherId tether() const { return tether_; }
 
  private:
+  [[nodiscard]] Result<> check_socket() const;
+
   Descriptor socket_;
   pid_t peer_;
   TetherId tether_;  // from its Hello
   Mailbox mailbox_;
   Descriptor bell_;
-  std::optional<ReadWatch> watch_;
+  Descriptor doorbell_;
+  std::optional<ReadWatch> socket_watch_;
+  std::optional<ReadWatch> doorbell_watch_;
   Time pulsed_ = current_time();
+  bool socket_readable_ = false;
   bool debugged_ = false;
   bool made_room_ = false;
   bool urgent_ = false;  // the backlog has something that a caller waits for

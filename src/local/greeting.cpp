@@ -12,7 +12,7 @@ namespace {
 // Its number changes with the shared memory's layout or the messages' meaning.
 constexpr std::string_view kBanner = "pset local protocol 3\n";
 
-using Files = std::array<int, 4>;
+using Files = std::array<int, 5>;
 
 struct Envelope {
   std::array<char, kBanner.size()> text{};
@@ -25,12 +25,13 @@ struct Envelope {
 };
 
 Greeting<Descriptor> take_files(msghdr& header) {
-  Files files{-1, -1, -1, -1};
+  Files files{-1, -1, -1, -1, -1};
   const cmsghdr* control = CMSG_FIRSTHDR(&header);
   if (control && control->cmsg_type == SCM_RIGHTS) {
     std::memcpy(files.data(), CMSG_DATA(control), control->cmsg_len - CMSG_LEN(0));
   }
-  return {Descriptor(files[0]), Descriptor(files[1]), Descriptor(files[2]), Descriptor(files[3])};
+  return {Descriptor(files[0]), Descriptor(files[1]), Descriptor(files[2]), Descriptor(files[3]),
+          Descriptor(files[4])};
 }
 
 }  // namespace
@@ -43,8 +44,14 @@ Result<Descriptor> create_bell() {
 
 void ring_bell(int bell) { ::eventfd_write(bell, 1); }
 
+void silence_bell(int bell) {
+  eventfd_t rings = 0;
+  ::eventfd_read(bell, &rings);
+}
+
 Result<> send_greeting(int socket, const Greeting<int>& greeting) {
-  const Files files{greeting.board, greeting.common_bell, greeting.mailbox, greeting.own_bell};
+  const Files files{greeting.board, greeting.common_bell, greeting.mailbox, greeting.own_bell,
+                    greeting.doorbell};
   Envelope envelope;
   kBanner.copy(envelope.text.data(), envelope.text.size());
   cmsghdr* control = CMSG_FIRSTHDR(&envelope.header);
@@ -63,7 +70,7 @@ Result<std::optional<Greeting<Descriptor>>> receive_greeting(int socket) {
   if (std::string_view(envelope.text.data(), size) != kBanner) {
     return fail(PSET_BAD_ARGUMENT, "the daemon and libpset are of different versions");
   }
-  if (!greeting.own_bell) {
+  if (!greeting.doorbell) {
     return fail(PSET_SYSTEM_ERROR, "cannot take the daemon's descriptors: too many open files");
   }
   return greeting;

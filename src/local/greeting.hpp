@@ -1,5 +1,5 @@
-// All that crosses client.sock: the daemon's greeting, which carries descriptors, and then a byte
-// from the process whenever the daemon must look at its mailbox.
+// All that crosses client.sock: the daemon's greeting, which carries descriptors. After that the
+// socket only tells each end that the other has gone.
 #pragma once
 
 #include <optional>
@@ -9,11 +9,12 @@
 namespace pset {
 
 constexpr std::string_view kClientSocket = "client.sock";
-constexpr char kDoorbell = '\a';
 
-// An eventfd that is never read. Any number of edge-triggered epolls hear each ring.
+// An eventfd. Any number of edge-triggered epolls hear each ring, and need never read it.
 [[nodiscard]] Result<Descriptor> create_bell();
 void ring_bell(int bell);
+// For a poll that is not edge-triggered.
+void silence_bell(int bell);
 
 template <class File>
 struct Greeting {
@@ -21,6 +22,7 @@ struct Greeting {
   File common_bell;  // rung for all of the node's processes
   File mailbox;
   File own_bell;
+  File doorbell;  // the process rings it when the daemon must look at the mailbox
 };
 
 [[nodiscard]] Result<> send_greeting(int socket, const Greeting<int>& greeting);

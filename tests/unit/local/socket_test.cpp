@@ -39,7 +39,8 @@ TEST(Greeting, CarriesItsDescriptors) {
   const Connected ends(scratch.path());
   EXPECT_FALSE(must(receive_greeting(ends.process.get())));
   const Descriptor bell = must(create_bell());
-  must(send_greeting(ends.daemon.get(), {bell.get(), bell.get(), bell.get(), bell.get()}));
+  must(send_greeting(ends.daemon.get(),
+                     {bell.get(), bell.get(), bell.get(), bell.get(), bell.get()}));
   const auto greeting = must(receive_greeting(ends.process.get()));
   ring_bell(greeting ? greeting->own_bell.get() : -1);
   uint64_t rings = 0;
