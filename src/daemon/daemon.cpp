@@ -74,10 +74,8 @@ void Daemon::list_working_set() {
   constexpr size_t kStepStackBytes = 3 << 10;
   const auto* stack = static_cast<const std::byte*>(__builtin_frame_address(0));
   working_set_.add({stack - kStepStackBytes, kStepStackBytes});
-  working_set_.add_object(*this);
-  working_set_.add_object(*life_);
-  working_set_.add_object(life_->disk());
-  working_set_.add_object(life_->disk().log());
+  working_set_.add(memory_of(*this));
+  for (const Memory part : life_->hot_memory()) working_set_.add(part);
 }
 
 // A process that was stopped or starved comes back from its poll with nothing, although input is

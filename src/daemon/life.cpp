@@ -128,6 +128,11 @@ Time Life::deadline() const {
                    disk_->deadline()});
 }
 
+std::vector<Memory> Life::hot_memory() const {
+  return {memory_of(*this),     memory_of(*transport_), node_->hot_memory(),
+          local_->hot_memory(), memory_of(*disk_),      memory_of(disk_->log())};
+}
+
 void Life::halt() {
   if (std::exchange(halted_, true)) return;
   if (const std::optional<End>& end = node_->directory().ended()) {

@@ -29,6 +29,8 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   // deadline().
   void step(Time now);
   [[nodiscard]] Time deadline() const;
+  // What nearly every step reads.
+  [[nodiscard]] std::vector<Memory> hot_memory() const;
 
   // Why the node wants the daemon to exit, if it does.
   [[nodiscard]] const std::optional<Error>& verdict() const { return verdict_; }

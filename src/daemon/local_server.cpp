@@ -215,4 +215,6 @@ void LocalServer::after_flush(Time now, const Effects& effects) {
 
 Time LocalServer::deadline() const { return server_->deadline(); }
 
+Memory LocalServer::hot_memory() const { return memory_of(*server_); }
+
 }  // namespace pset

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/descriptor.hpp"
+#include "base/prefetch.hpp"
 #include "node/node.hpp"
 
 namespace pset {
@@ -33,6 +34,8 @@ class LocalServer {
   // Shows processes what has been committed, and wakes them.
   void after_flush(Time now, const Effects& effects);
   [[nodiscard]] Time deadline() const;
+  // What nearly every flush reads.
+  [[nodiscard]] Memory hot_memory() const;
 
  private:
   std::unique_ptr<Server> server_;

@@ -88,6 +88,8 @@ Effects Node::flush(Time now) { return machine_->flush(machine_->enter(now)); }
 
 Time Node::deadline() const { return machine_->clock_.due(); }
 
+Memory Node::hot_memory() const { return memory_of(*machine_); }
+
 const Directory& Node::directory() const { return machine_->applier_.directory(); }
 
 Index Node::applied() const { return machine_->applier_.index(); }

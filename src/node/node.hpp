@@ -12,6 +12,7 @@
 
 #include "agreement/log.hpp"
 #include "agreement/roster.hpp"
+#include "base/prefetch.hpp"
 #include "directory/directory.hpp"
 #include "node/compactor.hpp"
 #include "node/message.hpp"
@@ -145,6 +146,8 @@ class Node {
 
   [[nodiscard]] Effects flush(Time now);
   [[nodiscard]] Time deadline() const;
+  // What nearly every flush reads.
+  [[nodiscard]] Memory hot_memory() const;
   // In place of flush(), once the daemon is stopping: the record of commits that the disk does not
   // show yet, if there are any and no write is under way. Only readers of the log need it.
   [[nodiscard]] std::optional<Write> last_write(Time now);
