@@ -25,7 +25,7 @@
 #include <memory>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
-#include <protozero/pbf_writer.hpp>
+#include <protozero/varint.hpp>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -95,9 +95,27 @@ concept Recoded = !std::is_same_v<T, typename T::Encoded>;
 
 constexpr uint32_t kTableField = 15;
 
-struct Writer {
-  const std::string& bytes;
-  protozero::pbf_writer fields;
+// Appends fields. protozero's writer leaves room for each nested length and closes the gap later,
+// which took a fifth of a wake-up's instructions.
+class Writer {
+ public:
+  explicit Writer(std::string& bytes) : bytes_(bytes) {}
+
+  void add_number(uint32_t field, uint64_t value);
+  void add_bytes(uint32_t field, std::string_view value);
+  // The field holds all that is added until close() is given the result.
+  [[nodiscard]] size_t open(uint32_t field);
+  void close(size_t start);
+  // Alone, it is an element of a packed field.
+  void add_varint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
+    bytes_.push_back(static_cast<char>(value));
+  }
+
+ private:
+  void add_key(uint32_t field, protozero::pbf_wire_type type);
+
+  std::string& bytes_;
 };
 
 struct Malformed : protozero::exception {};
@@ -142,9 +160,9 @@ T from_wire(uint64_t wire) {
 }
 
 template <Packable T>
-void pack(protozero::packed_field_uint64& out, const T& value) {
+void pack(Writer& out, const T& value) {
   if constexpr (Scalar<T>) {
-    out.add_element(to_wire(value));
+    out.add_varint(to_wire(value));
   } else {
     std::apply([&](const auto&... member) { (pack(out, member), ...); }, value.fields());
   }
@@ -168,9 +186,9 @@ void read_body(protozero::pbf_reader in, T& value);
 template <class T>
 void write_field(Writer& out, uint32_t number, const T& value) {
   if constexpr (Scalar<T>) {
-    out.fields.add_uint64(number, to_wire(value));
+    out.add_number(number, to_wire(value));
   } else if constexpr (std::is_same_v<T, std::string>) {
-    out.fields.add_bytes(number, value);
+    out.add_bytes(number, value);
   } else if constexpr (kIs<T, Unread>) {
     write_field(out, number, value.value);
   } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
@@ -178,8 +196,9 @@ void write_field(Writer& out, uint32_t number, const T& value) {
   } else if constexpr (kIs<T, std::vector>) {
     if constexpr (Packable<typename T::value_type>) {
       if (value.empty()) return;
-      protozero::packed_field_uint64 packed(out.fields, number);
-      for (const auto& element : value) pack(packed, element);
+      const size_t start = out.open(number);
+      for (const auto& element : value) pack(out, element);
+      out.close(start);
     } else {
       for (const auto& element : value) write_field(out, number, element);
     }
@@ -192,16 +211,13 @@ void write_field(Writer& out, uint32_t number, const T& value) {
     }
   } else if constexpr (Tabular<T>) {
     if (value.size() < T::Table::kFewestRows) return write_field(out, number, value.rows());
-    Writer nested{out.bytes, protozero::pbf_writer(out.fields, number)};
-    write_field(nested, kTableField, T::Table::of(value));
+    const size_t start = out.open(number);
+    write_field(out, kTableField, T::Table::of(value));
+    out.close(start);
   } else {
-    const size_t before = out.bytes.size();
-    {
-      Writer nested{out.bytes, protozero::pbf_writer(out.fields, number)};
-      write_body(nested, value);
-    }
-    // protozero drops an empty nested message, but its presence can matter.
-    if (out.bytes.size() == before) out.fields.add_bytes(number, "", 0);
+    const size_t start = out.open(number);
+    write_body(out, value);
+    out.close(start);
   }
 }
 
@@ -317,7 +333,7 @@ void read_body(protozero::pbf_reader in, T& value) {
 // Appends a struct or a variant to `bytes`.
 template <class T>
 void encode_to(std::string& bytes, const T& value) {
-  codec::Writer out{bytes, protozero::pbf_writer(bytes)};
+  codec::Writer out(bytes);
   codec::write_body(out, value);
 }
 

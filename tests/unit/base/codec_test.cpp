@@ -1,6 +1,7 @@
 #include "base/codec.hpp"
 
 #include <gtest/gtest.h>
+#include <protozero/pbf_writer.hpp>
 
 #include "base/bitmap.hpp"
 #include "base/runs.hpp"
@@ -57,6 +58,28 @@ TEST(Codec, KeepsEveryKindOfMember) {
   EXPECT_EQ(copy->runs, sample().runs);
   EXPECT_TRUE(copy->bitmap);
   EXPECT_TRUE(std::holds_alternative<Nothing>(copy->choice));
+}
+
+struct Text {
+  std::optional<std::string> text;
+  PSET_FIELDS(text)
+};
+struct Parcel {
+  Text inner;
+  uint64_t after = 0;
+  PSET_FIELDS(inner, after)
+};
+
+TEST(Codec, WritesNestedLengthsAsProtozeroDoes) {
+  EXPECT_EQ(encode(Parcel{}), std::string("\x0a\x00\x10\x00", 4));
+  for (const size_t size : {0, 125, 126, 16'380, 16'381, 3'000'000}) {
+    const std::string text(size, 'x');
+    std::string expected;
+    protozero::pbf_writer outer(expected);
+    protozero::pbf_writer(outer, 1).add_bytes(1, text);
+    outer.add_uint64(2, UINT64_MAX);
+    EXPECT_TRUE(encode(Parcel{{text}, UINT64_MAX}) == expected) << size;
+  }
 }
 
 TEST(Codec, SkipsFieldsThatItDoesNotKnow) {
