@@ -1,6 +1,7 @@
 #include "directory/fault_memory.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace pset {
 
@@ -23,10 +24,23 @@ void FaultMemory::departed(ProcessId process, const ProcessRecord& record, Cause
 }
 
 void FaultMemory::crashed(ProcessId process, NodeId node, Duration time) {
+  // They are kept for an extra window, since the next coordinator's wall clock may be behind.
+  if (!crashes_.empty() && crashes_.front().time + 3 * kCrashWindow < time) {
+    forget_crashes_before(time - 2 * kCrashWindow);
+  }
   uint32_t& last = last_crash_[process];
   const Crash crash{time, node, last};
   if (crashes_.empty() || crashes_.back() != crash) crashes_.push_back(crash);
   last = crashes_.size();
+}
+
+void FaultMemory::forget_crashes_before(Duration time) {
+  uint32_t forgotten = 0;
+  for (; !crashes_.empty() && crashes_.front().time < time; ++forgotten) crashes_.pop_front();
+  for (Crash& crash : crashes_) crash.earlier -= std::min(crash.earlier, forgotten);
+  std::exchange(last_crash_, {}).for_each([&](ProcessId process, uint32_t last) {
+    if (last > forgotten) last_crash_[process] = last - forgotten;
+  });
 }
 
 void FaultMemory::succeeded(ProcessId predecessor, ProcessId successor) {

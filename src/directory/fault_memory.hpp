@@ -62,6 +62,7 @@ class FaultMemory {
   };
 
   void crashed(ProcessId process, NodeId node, Duration time);
+  void forget_crashes_before(Duration time);
 
   std::deque<Crash> crashes_;     // numbered from 1
   IdTable<uint32_t> last_crash_;  // of the rank that the process holds, or held
