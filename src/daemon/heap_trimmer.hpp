@@ -1,5 +1,5 @@
-// Gives the kernel back the memory that large entries passed through. The heap keeps it while they
-// follow each other, as in a launch, since it would only be faulted in again.
+// Gives the kernel back the memory that large entries and snapshots passed through. The heap keeps
+// it while they follow each other, as in a launch, since it would only be faulted in again.
 #pragma once
 
 #include <malloc.h>
@@ -15,7 +15,9 @@ class HeapTrimmer {
     const auto is_large = [](const Applied& applied) {
       return applied.entry->batch.size() >= kLargeBytes;
     };
-    if (effects.restored || std::ranges::any_of(effects.applied, is_large)) due_ = now + kQuiet;
+    const bool compacted = effects.write && effects.write->snapshot;
+    if (effects.restored || compacted || std::ranges::any_of(effects.applied, is_large))
+      due_ = now + kQuiet;
     if (now < due_) return;
     due_ = kNever;
     ::malloc_trim(0);

@@ -69,6 +69,8 @@ void prepare_process() {
   // would be faulted in again for the next.
   for (const int threshold : {M_MMAP_THRESHOLD, M_TRIM_THRESHOLD})
     ::mallopt(threshold, kKeptHeapBytes);
+  // Each thread's own heap would keep as much, and malloc_trim does not shorten those.
+  ::mallopt(M_ARENA_MAX, 1);
 }
 
 int serve(DaemonOptions options) {
