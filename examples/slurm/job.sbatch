@@ -30,9 +30,13 @@ daemon() {
 }
 
 epilog() { # after the daemon, however that ends
-  copy=$shared/log.$SLURMD_NODENAME
-  if is_keeper && cp -p "$PSET_DIR/log" "$copy"; then mv -u "$copy" "$shared/log" || true; fi
-  readlink -z "$PSET_DIR"/launch-* | xargs -0 rm -rf "$PSET_DIR" "$copy"
+  copy=$shared/saved.$SLURMD_NODENAME # a log and its archive go together, so one link picks both
+  if is_keeper && [[ $PSET_DIR/log -nt $shared/log ]] && mkdir -p "$copy" &&
+    find "$PSET_DIR" -maxdepth 1 -regex '.*/\(log\|archive\)' -exec cp -pt "$copy" {} + &&
+    ln -sfn "${copy##*/}" "$shared/saved"; then
+    ln -sf saved/{log,archive} "$shared" || true
+  fi
+  readlink -z "$PSET_DIR"/launch-* | xargs -0 rm -rf "$PSET_DIR"
 }
 
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }

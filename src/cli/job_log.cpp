@@ -1,6 +1,7 @@
 #include "cli/job_log.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "cli/daemons.hpp"
 
@@ -35,16 +36,30 @@ Index committed_through(StoredLog& log, const admin::Status& status) {
   return current ? claimed : log.state().commit;
 }
 
+// A daemon has the view before its disk has the history, by far if it has just joined.
+std::unique_ptr<StoredLog> open_when_written(const Daemon& daemon) {
+  constexpr int kMostLooks = 50;
+  constexpr std::chrono::milliseconds kLookInterval(20);
+  for (int looks = 1;; ++looks) {
+    std::unique_ptr<StoredLog> log = must(StoredLog::open_read_only(daemon.dir));
+    const bool hopeless = !daemon.status.disk_error.empty() || !log->damage().empty();
+    if (log->state().last >= daemon.status.commit || hopeless || looks == kMostLooks) return log;
+    std::this_thread::sleep_for(kLookInterval);
+  }
+}
+
 }  // namespace
 
 JobLog::JobLog(const fs::path& dir) {
   must(check_owner(dir));
   if (const Result<Daemon> daemon = find_daemon(dir)) {
-    log_ = must(StoredLog::open_read_only(daemon->dir));
-    last_ = committed_through(*log_, daemon->status);
-    if (!daemon->status.disk_error.empty()) {
-      progress(fmt::format("this node's log is behind the job, so ask on another node: {}",
-                           daemon->status.disk_error));
+    const admin::Status& status = daemon->status;
+    log_ = open_when_written(*daemon);
+    last_ = committed_through(*log_, status);
+    if (!status.disk_error.empty() || log_->state().last < status.commit) {
+      progress(fmt::format(
+          "this node's log is behind the job, so ask on another node: {}",
+          status.disk_error.empty() ? "it is still being fetched or written" : status.disk_error));
     }
   } else {
     for (const fs::path& candidate : newest_logs(dir)) {
