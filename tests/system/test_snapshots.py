@@ -48,7 +48,8 @@ class Aged:
         """The node has its vote and the history, and no live process has been evicted."""
         cluster = self.cluster
         eventually(lambda: cluster.status(node)["good_standing"])
-        assert re.search(r"process 1 on node 0 crashed.*coupled@2", cluster.pset("log", node=node).stdout)
+        told = cluster.pset("log", node=node).stdout
+        assert re.search("process 1 on node 0 crashed.*coupled@2", told)
         tool = pset.attach(cluster.node(node), role=pset.Role.OBSERVER)
         assert list(tool.history("coupled", 1)) == [1, 2]
         assert tool.latest()["coupled"].version == 2
