@@ -6,10 +6,12 @@ from collections import Counter
 from pathlib import Path
 from typing import Callable
 
+import history
 import lives
 import loops
 import meetings
 import partitions
+import rosters
 import values
 import versions
 import worlds
@@ -27,7 +29,12 @@ PROMISES: dict[str, Callable[[Record], versions.Verdicts]] = {check.__name__: ch
     lives.leaving_uses_no_spare, lives.ends_for_all, versions.no_library_errors,
     lives.rides_through, lives.declared_dead_go, lives.jobs_stay_apart, values.only_current_commits,
     values.last_commit_is_told, values.values_are_kept, loops.never_hangs, worlds.one_world,
-    worlds.old_world_is_gone, worlds.whole_nodes)}
+    worlds.old_world_is_gone, worlds.whole_nodes, partitions.nothing_before_its_sync,
+    meetings.everyone_stopped, meetings.checks_come_true, history.history_reads_back,
+    history.log_tells_every_version, history.log_stays_small,
+    history.repeats_outlive_compaction, rosters.roster_never_shrinks,
+    rosters.only_the_long_silent_expire, rosters.dead_seats_go, rosters.quorum_holds,
+    rosters.expired_nodes_return, rosters.retired_nodes_stay_out)}
 
 
 def report(record: Record) -> bool:
@@ -43,12 +50,18 @@ def report(record: Record) -> bool:
         verdicts = list(promise(record))
         broken = [verdict for verdict in verdicts if verdict]
         word = "BROKEN" if broken else "held" if verdicts else "untried"
-        print(f"{word:8}{name:23}{len(verdicts) - len(broken)} of {len(verdicts)} cases")
+        print(f"{word:8}{name:29}{len(verdicts) - len(broken)} of {len(verdicts)} cases")
         for verdict in broken[:3]:
             print("   ", verdict)
         passed = passed and not broken
     slowest = max((took for *_, took in partitions.learning_times(record)), default=0)
     print(f"slowest to learn after a heal: {slowest:.2f} s; clock skew allowed: {record.skew} s")
+    if unsynced := record.during("unsynced"):
+        checks = [call.end for call in record.ops("check") if call.status == "CHANGED"]
+        alarmed = sum(any(span.start < end < span.end for end in checks) for span in unsynced)
+        print(f"loops stopped before the commit in {alarmed} of {len(unsynced)} held-up repairs")
+    for span in record.during("foretold"):
+        print(f"{span.size} versions shared an entry with their first meeting")
     return passed
 
 

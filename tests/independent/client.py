@@ -2,10 +2,12 @@
 """A process that loads a job and records every call. It knows nothing of the faults.
 
 member    meets on `coupled`, and meanwhile reads, waits and publishes from four more threads
-looper    runs the README's loop on `coupled`, and nothing else
+looper    runs the README's loop on `coupled`, and mostly sleeps on pset_descriptor
 scribe    an observer that commits values on `coupled`, some of them on old versions
+reader    an observer that only asks for 'latest'
 listener  only waits: it never polls, and writes only to rejoin
 auditor   an observer that asks for every version and token in the records, and exits
+inspector an observer that asks for every version that was seen before its 'latest', and exits
 waiter    blocks in pset_wait and pset_rebuild, and exits when both say that the job has ended
 ender     ends the job, and exits
 
@@ -13,8 +15,10 @@ SIGUSR1 makes a member or scribe stop writing and asking for 'latest'; SIGUSR2 m
 SIGHUP makes a member leave after its next meeting, and rejoin.
 """
 import argparse
+import json
 import os
 import random
+import select
 import signal
 import sys
 import threading
@@ -22,16 +26,19 @@ import time
 import traceback
 from ctypes import byref
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 import libpset
 from libpset import FOREVER, NO_VALUE, Library, Result, member_array, parent_arrays
-from record import CLOCKS, TOKEN_PREFIX, load
+from record import CLOCKS, SET_LINE, TOKEN_PREFIX, lines, read_set
 from session import Session
 
 LONG_MS = 6000  # well above the promised 2 s, so that the library's own limit is what shows
 OTHER_LAUNCH = 1  # the layout takes no spare from it
+BRIEF_ROLES = ("auditor", "inspector", "waiter", "ender")  # these exit by themselves
+OBSERVERS = ("auditor", "inspector", "scribe", "reader")
 END_STATUS = 42
+OLD_CHANGES = 50  # a member keeps these to repeat, so that some outlive a compaction
 HOT_SETS = ["hot0"] * 6 + ["hot1"] * 2 + ["hot2"]
 
 
@@ -40,6 +47,7 @@ class Member:
         self.session, self.library = session, session.library
         self.random = random.Random(seed)
         self.pause = pause
+        self.old_changes: list[tuple[Any, str, dict[str, Any]]] = []
         self.loud = threading.Event()
         self.loud.set()
         self.leaving = threading.Event()
@@ -81,19 +89,33 @@ class Member:
     def publish(self) -> None:
         """Each change creates a set of a unique name, its token, which shows if it took effect."""
         self.rest(6)
+        if self.old_changes and self.random.random() < 0.3:
+            self._try_change(*self.random.choice(self.old_changes), LONG_MS)
         change = self.library.change_new()
         token = TOKEN_PREFIX + os.urandom(6).hex()
         edit: dict[str, Any] = {}
         if not self._take_vacancy(change, token):
             self.library.change_create(change, token.encode(), None, 0, libpset.REPAIR_SHRINK)
             edit = self._add_edit(change)
+        if self.random.random() < 0.1:  # its fate is left open for now
+            self._try_change(change, token, edit, 1)
+        else:
+            self._settle_change(change, token, edit)
+        self.old_changes.append((change, token, edit))
+        if len(self.old_changes) > OLD_CHANGES:
+            old = self.old_changes.pop(self.random.randrange(OLD_CHANGES))
+            self.library.change_free(old[0])
+
+    def _settle_change(self, change: Any, token: str, edit: dict[str, Any]) -> None:
         for _ in range(self.random.choice([1, 1, 2])):  # a settled change is repeated too
             timeout = self.random.choice([1, 5, LONG_MS, LONG_MS])
-            while self.session.call("publish", change, timeout, token=token, edit=edit,
-                                    timeout_ms=timeout).status == "UNKNOWN":
+            while self._try_change(change, token, edit, timeout) == "UNKNOWN":
                 self.rest(2)
                 timeout = LONG_MS
-        self.library.change_free(change)
+
+    def _try_change(self, change: Any, token: str, edit: dict[str, Any], timeout: int) -> str:
+        return self.session.call("publish", change, timeout, token=token, edit=edit,
+                                 timeout_ms=timeout).status
 
     def _take_vacancy(self, change: Any, token: str) -> bool:
         """A rank that was left, or has crashed often, stays vacant, which would end meetings."""
@@ -162,13 +184,31 @@ class Member:
         value = self.random.getrandbits(48) if self.random.random() < 0.15 else NO_VALUE
         status = self.session.call("rebuild", b"coupled", value, 0, FOREVER, keep=met, value=value,
                                    version=0).status
-        while status == "OK" and self.session.is_unchanged(met):
-            time.sleep(0.02)
+        if status == "OK":
+            self._work(met)
         self.library.result_clear(byref(met))
         if status == "EVICTED":
             self.session.rejoin()
         elif status != "OK":
             time.sleep(0.1)
+
+    def _work(self, met: Result) -> None:
+        """In one version of three a member has long steps, for which the next meeting must wait.
+
+        As often one asks for the version that stopped it."""
+        size, version = self.library.set_size(met.set), self.library.set_version(met.set)
+        is_slow, is_curious = (self.random.randrange(3 * size) == 0 for _ in range(2))
+        while self.session.is_unchanged(met):
+            if is_slow:
+                time.sleep(0.3)
+            else:
+                select.select([self.library.descriptor(self.session.handle)], [], [], 0.1)
+                self.library.acknowledge(self.session.handle)
+        if is_curious and self.random.random() < 0.5:
+            self.session.call("latest", LONG_MS)
+        elif is_curious:
+            self.session.call("lookup", b"coupled", version + 1, LONG_MS, name="coupled",
+                              version=version + 1)
 
     def _leave(self) -> None:
         self.leaving.clear()
@@ -214,14 +254,25 @@ def await_end(session: Session) -> None:
     thread.join()
 
 
-def audit(session: Session, records: Path) -> None:
-    record = load(records)
-    wanted = set(record.versions())
-    for call in record.ops("publish"):
-        wanted |= {(call.args["token"], 1), (call.args["token"], 2)}
-        if call.args["edit"] and call.status == "OK":
-            wanted.add((call.args["edit"]["name"], call.args["edit"]["version"]))
+def versions_seen(records: Path) -> set[tuple[str, int]]:
+    made = (read_set(line)[1] for path in records.rglob("*.jsonl")
+            for line in lines(path, SET_LINE))
+    return {(version.name, version.version) for version in made}
+
+
+def versions_tried(records: Path) -> Iterator[tuple[str, int]]:
+    for path in records.rglob("*.jsonl"):
+        for call in map(json.loads, lines(path, '"op":"publish"')):
+            yield from ((call["args"]["token"], version) for version in (1, 2))
+            if (edit := call["args"]["edit"]) and call.get("status") == "OK":
+                yield edit["name"], edit["version"]
+
+
+def audit(session: Session, wanted: set[tuple[str, int]]) -> None:
+    """Also asks for those versions of the layout's sets that nobody happened to see."""
     if any(session.call("latest", LONG_MS).status == "OK" for _ in range(10)):
+        wanted |= {(name, version) for name in ("ocean", "atmosphere", "coupled")
+                   for version in range(1, session.view[name].version + 1)}
         for name, version in sorted(wanted):
             session.call("history", name.encode(), version, LONG_MS, name=name, version=version)
 
@@ -240,8 +291,8 @@ def repeat_in_thread(step: Callable[[], None]) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("role", choices=["member", "looper", "scribe", "listener", "auditor",
-                                         "waiter", "ender"])
+    parser.add_argument("role", choices=["member", "looper", "scribe", "reader", "listener",
+                                         *BRIEF_ROLES])
     parser.add_argument("--dir", required=True, help="the node's daemon directory")
     parser.add_argument("--node", type=int, required=True, help="the node's number")
     parser.add_argument("--records", type=Path, required=True, help="the folder to record in")
@@ -257,12 +308,14 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_once(session: Session, options: argparse.Namespace) -> None:
-    """The roles that exit by themselves. The record shows how they fared."""
-    role = libpset.ROLE_OBSERVER if options.role == "auditor" else libpset.ROLE_LAYOUT
+    """The record shows how they fared."""
+    role = libpset.ROLE_OBSERVER if options.role in OBSERVERS else libpset.ROLE_LAYOUT
     if session.attach(options.dir, OTHER_LAUNCH, options.rank, role, 30_000).status != "OK":
         return
     if options.role == "auditor":
-        audit(session, options.records)
+        audit(session, {*versions_seen(options.records), *versions_tried(options.records)})
+    elif options.role == "inspector":
+        audit(session, versions_seen(options.records))
     elif options.role == "waiter":
         await_end(session)
     else:
@@ -275,7 +328,7 @@ def main() -> int:
     options.records.mkdir(parents=True, exist_ok=True)
     session = Session(Library(options.library), options.records / f"{name}.jsonl", options.node,
                       options.role, options.clock)
-    if options.role in ("auditor", "waiter", "ender"):
+    if options.role in BRIEF_ROLES:
         run_once(session, options)
         return 0
     member = Member(session, f"{options.seed} {options.rank}", options.pause)
@@ -283,7 +336,7 @@ def main() -> int:
     signal.signal(signal.SIGUSR2, lambda *_: member.loud.set())
     signal.signal(signal.SIGHUP, lambda *_: member.leaving.set())
     launch = OTHER_LAUNCH if options.role == "listener" else 0
-    role = libpset.ROLE_OBSERVER if options.role == "scribe" else libpset.ROLE_LAYOUT
+    role = libpset.ROLE_OBSERVER if options.role in OBSERVERS else libpset.ROLE_LAYOUT
     attached = session.attach(options.dir, launch, options.rank, role, FOREVER)
     if attached.status != "OK":
         print(attached, file=sys.stderr)
@@ -293,6 +346,7 @@ def main() -> int:
                    member.meet_for_ever],
         "looper": [member.loop_once],
         "scribe": [member.ask_latest, member.commit],
+        "reader": [member.ask_latest],
         "listener": [lambda: listen(session)]}
     for step in [session.watch_for_stalls, *steps[options.role]]:
         repeat_in_thread(step)

@@ -9,11 +9,13 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable, Iterable, Iterator, Literal
+from typing import Any, Callable, Iterable, Literal
 
-from record import Writer, events
+from disks import Disk, flagged
+from record import Writer
 
 HERE = Path(__file__).resolve().parent
 PATIENCE = 60
@@ -55,6 +57,12 @@ def address(node: int) -> str:
     return f"127.7.{node // 200}.{node % 200 + 1}"
 
 
+def node_of(host: str) -> int:
+    """Our number for the node. The job's is another once a node has joined twice."""
+    *_, high, low = host.partition(":")[0].split(".")
+    return int(high) * 200 + int(low) - 1
+
+
 def layout(members: int) -> str:
     half = members // 2
     return LAYOUT.format(last_ocean=half - 1, first_atmosphere=half, last=members - 1)
@@ -73,69 +81,73 @@ class Cluster:
         self.daemons: dict[int, subprocess.Popen[bytes]] = {}
         self.clients: list[Client] = []
         self.surprises: list[str] = []  # exits that nobody asked for
+        self._first = set(self.roster)
         self._ranks = 0
-        self._started: dict[int, float] = {}
+        self._disks: dict[int, Disk] = {}
 
-    def start(self) -> None:
+    def start(self, retire_after: int | None) -> None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", self.folder / "disk.so",
                         HERE / "disk.c"], check=True)
+        if self.load == "launch":
+            subprocess.run(["cc", "-O1", "-pthread", "-o", self.folder / "rank", HERE / "rank.c",
+                            "-I", HERE.parents[1] / "include", "-L", self.build / "lib", "-lpset",
+                            f"-Wl,-rpath,{self.build / 'lib'}"], check=True)
         (self.folder / "key").touch(0o600)
         (self.folder / "key").write_text(os.urandom(16).hex())
         (self.folder / "hosts").write_text("".join(
             f"{address(node)} rack{i}\n" for i, rack in enumerate(self.racks) for node in rack))
         self.start_daemons(self.roster)
-        members = min(8, max(4, len(self.roster)))
-        ranks = SLOTS * (len(self.roster) - SPARE_NODES) if self.load == "launch" else members
+        nodes = len(self.roster)
+        members = max(4, nodes if self.load == "loop" else min(8, nodes), nodes // 25)
+        ranks = SLOTS * (nodes - SPARE_NODES) if self.load == "launch" else members
         (self.folder / "layout.toml").write_text(layout(ranks))
-        self.operate("init", "--layout", str(self.folder / "layout.toml"), node=0)
+        delay = ["--retire-after", f"{retire_after}s"] if retire_after else []
+        self.operate("init", "--layout", str(self.folder / "layout.toml"), *delay, node=0)
         places = self.random.sample(self.roster, len(self.roster))
         roles = ["member"] * (len(places) if self.load == "launch" else members + 2)
-        roles += ["listener"] * min(6, len(places)) + ["scribe"] * 2 * (self.load != "launch")
+        if self.load == "calls":  # one process in pset_wait makes every repair take two rounds
+            roles += ["listener"] * max(min(6, nodes), nodes // 25)
+        roles += ["reader" if self.load == "launch" else "scribe"] * 2
         for i, role in enumerate(roles):
             self.start_client(role, places[i % len(places)])
         self.operate("get", "coupled")
 
     def directory(self, node: int) -> Path:
-        return self.folder / f"node{node}"
+        return self.disk(node).folder
 
-    @contextlib.contextmanager
-    def syncs(self, how: Literal["failing", "hanging"], nodes: list[int]) -> Iterator[None]:
-        flags = [self.folder / f"{how}{node}" for node in nodes]
-        for flag in flags:
-            flag.touch()
-        yield
-        for flag in flags:
-            flag.unlink()
+    def disk(self, node: int) -> Disk:
+        if node not in self._disks:
+            self._disks[node] = Disk(self.folder, node)
+        return self._disks[node]
+
+    def syncs(self, how: Literal["failing", "hanging"],
+              nodes: list[int]) -> contextlib.AbstractContextManager[None]:
+        return flagged({self.disk(node): how for node in nodes})
 
     def daemon_command(self, node: int) -> list[str | Path]:
+        """Once first nodes have gone for good, a daemon is also told of those that live."""
+        has_all_first = len(self._first.intersection(self.roster)) == len(self._first)
+        via = [] if has_all_first else ["--via", ",".join(map(address, self.roster))]
         return [self.build / "bin/psetd", "--dir", self.directory(node), "--listen", address(node),
                 "--port", str(PORT), "--hosts-file", self.folder / "hosts", "--key",
-                self.folder / "key"]
+                self.folder / "key", *via]
 
     def start_daemons(self, nodes: list[int]) -> None:
         """Returns once they listen: until then they are gone, as far as others can tell."""
         for node in nodes:
             disk = {"LD_PRELOAD": str(self.folder / "disk.so"), "DISK_NODE": str(node),
-                    "DISK_RECORD": str(self.records / f"disk{node}.jsonl"),
-                    "DISK_FAILING": str(self.folder / f"failing{node}"),
-                    "DISK_HANGING": str(self.folder / f"hanging{node}"),
+                    **self.disk(node).start(),
                     "DISK_DELAY_US": str(self.random.choice([500, 5_000, 20_000, 60_000]))}
             with (self.folder / f"psetd{node}.log").open("a") as log:
-                self._started[node] = time.monotonic()
-                print(f"-- started at {self._started[node]:.3f}", file=log, flush=True)
+                print(f"-- started at {time.monotonic():.3f}", file=log, flush=True)
                 self.daemons[node] = subprocess.Popen(self.daemon_command(node), stderr=log,
                                                       env=os.environ | disk)
-        until(lambda: {address(node) for node in nodes} <= _listening(),
-              f"daemons {nodes} to listen", every=0.005)
+        until(lambda: {address(node) for node in nodes if self.daemons[node].poll() is None}
+              <= _listening(), f"daemons {nodes} to listen", every=0.005)
 
     def kill_daemons(self, nodes: Iterable[int]) -> None:
         self._kill({f"daemon {node}": self.daemons.pop(node) for node in nodes})
-
-    def synced_size(self, node: int) -> int | None:
-        """Where the synced records end; None if the daemon has not synced since it started."""
-        *_, last = events(self.records / f"disk{node}.jsonl")
-        return int(last["size"]) if last["at"] > self._started[node] else None
 
     def start_client(self, role: str, node: int) -> Client:
         """Rank 0 and every fifth after it are busy, and the rest mostly idle."""
@@ -150,8 +162,8 @@ class Cluster:
             str(self.seed), "--pause", "0.2" if rank % 5 else "0.02"]
         if role == "member" and program == "launcher":
             command = [self.build / "bin/pset", "launch", "--dir", self.directory(node), "--slots",
-                       str(SLOTS), "--", sys.executable, HERE / "rank.py", self.build,
-                       self.records, str(node)]
+                       str(SLOTS), "--", self.folder / "rank", self.build / "bin/pset",
+                       self.records, str(node), name]
         with (self.folder / "clients.log").open("a") as log:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=log)
         self.clients.append(Client(name, role, node, rank, process))
@@ -180,9 +192,12 @@ class Cluster:
             "table ip cuts\ndelete table ip cuts\ntable ip cuts {\nchain input {\n"
             f"type filter hook input priority 0\n{rules}}}\n}}\n"))
 
+    def pset_command(self, node: int, *words: str) -> list[str | Path]:
+        return [self.build / "bin/pset", *words, "--dir", self.directory(node), "--json"]
+
     def pset(self, node: int, *words: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([self.build / "bin/pset", *words, "--dir", self.directory(node),
-                               "--json"], capture_output=True, text=True, timeout=120)
+        return subprocess.run(self.pset_command(node, *words), capture_output=True, text=True,
+                              timeout=120)
 
     def operate(self, *words: str, node: int | None = None) -> str:
         """Repeats a command until it works."""
@@ -206,19 +221,34 @@ class Cluster:
         return sum(len(range(int(first), int(last or first) + 1, int(step or 1)))
                    for first, last, step in runs)
 
+    def is_standing(self, node: int) -> bool:
+        return bool(self.status(node).get("good_standing"))
+
+    def await_standing(self, nodes: list[int]) -> None:
+        for node in nodes:
+            until(lambda: self.is_standing(node), f"daemon {node} to be in good standing")
+
     def settle(self) -> None:
         """Returns once earlier faults have left no trace: all are in good standing, none absent."""
         def settled(node: int) -> bool:
             status = self.status(node)
             return (status.get("good_standing", False) and status["quorum"]["present"]
                     and not status["stragglers"] and not status["absent"])
-        for node in self.roster:
-            until(lambda: settled(node), f"daemon {node} to settle")
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda node: until(lambda: settled(node), f"daemon {node} to settle"),
+                          self.roster))
         self.operate("ls")
 
-    def ranks(self, name: str) -> list[dict[str, Any]]:
+    def log(self, node: int, *words: str) -> list[dict[str, Any]]:
+        return list(map(json.loads, self.operate("log", *words, node=node).splitlines()))
+
+    def logged_versions(self, node: int) -> set[int]:
+        return {int(made.partition("@")[2]) for event in self.log(node, "coupled")
+                for made in event["versions"] if made.startswith("coupled@") and event["why"]}
+
+    def ranks(self, name: str, node: int | None = None) -> list[dict[str, Any]]:
         """Those that are not vacant."""
-        ranks = json.loads(self.operate("get", name, "--long"))["ranks"]
+        ranks = json.loads(self.operate("get", name, "--long", node=node))["ranks"]
         return [rank for rank in ranks if rank["process"]]
 
     def retire(self, node: int) -> None:
@@ -230,18 +260,31 @@ class Cluster:
                 return
         raise Stuck(f"node {node} still runs 60 s after pset retire: {said}")
 
+    def await_exit(self, node: int, seconds: float) -> int | None:
+        """A daemon that runs on is killed."""
+        daemon = self.daemons.pop(node)
+        status = _exit_status(daemon, time.monotonic() + seconds)
+        daemon.kill()
+        daemon.wait()
+        return status
+
     def coordinator(self) -> int:
         """The coordinator, or any node if one can't be named just now."""
         asked = self.random.choice(list(self.daemons))
-        named = self.status(asked).get("coordinator")
-        return int(named) if named in self.daemons else asked
+        named = self.status(asked).get("coordinator_host")
+        return node_of(named) if named and node_of(named) in self.daemons else asked
+
+    def time_queued(self) -> dict[int, float]:
+        """For each daemon's process id, how long its main thread has waited for a core in all."""
+        return {daemon.pid: int(Path(f"/proc/{daemon.pid}/schedstat").read_text().split()[1]) / 1e9
+                for daemon in self.daemons.values() if daemon.returncode is None}
 
     def audit(self) -> None:
         """Stops the load, and has up to five nodes show the whole history."""
         self.kill_clients(self.clients)
         for node in self.random.sample(self.roster, min(5, len(self.roster))):
             self.start_client("auditor", node)
-        self._await_clients()
+        self.await_clients(self.clients)
 
     def end(self) -> None:
         """A process ends the job while others wait. One more comes after the daemons have gone."""
@@ -250,21 +293,21 @@ class Cluster:
             record = self.records / f"{waiter.name}.jsonl"
             until(lambda: record.exists() and '"op":"wait"' in record.read_text(), "a first view")
         self.start_client("ender", first)
-        self._await_clients()
+        self.await_clients(self.clients)
         with self.writer.span("stopping") as found:
             deadline = time.monotonic() + 10
             found["nodes"] = [node for node, daemon in self.daemons.items()
                               if _exit_status(daemon, deadline) != 0]
         self.daemons = {node: self.daemons[node] for node in found["nodes"]}
         self.start_client("waiter", second)
-        self._await_clients()
+        self.await_clients(self.clients)
 
-    def _await_clients(self) -> None:
+    def await_clients(self, clients: list[Client]) -> None:
         deadline = time.monotonic() + 5 * PATIENCE
-        while self.clients:
-            if (status := _exit_status(self.clients[-1].process, deadline)) != 0:
-                raise Stuck(f"{self.clients[-1].name} should have exited with 0, not {status}")
-            self.clients.pop()
+        for client in list(clients):
+            if (status := _exit_status(client.process, deadline)) != 0:
+                raise Stuck(f"{client.name} should have exited with 0, not {status}")
+            self.clients.remove(client)
 
     def stop(self) -> None:
         self.kill_clients(self.clients)
@@ -277,12 +320,18 @@ def _listening() -> set[str]:
     return {socket.inet_ntoa(int(word, 16).to_bytes(4, sys.byteorder)) for word in found}
 
 
-def until(holds: Callable[[], bool], what: str, every: float = 0.05) -> None:
-    deadline = time.monotonic() + PATIENCE
+def holds_within(seconds: float, holds: Callable[[], bool], every: float = 0.05) -> bool:
+    deadline = time.monotonic() + seconds
     while not holds():
         if time.monotonic() > deadline:
-            raise Stuck(f"waited {PATIENCE} s for {what}")
+            return False
         time.sleep(every)
+    return True
+
+
+def until(holds: Callable[[], bool], what: str, every: float = 0.05) -> None:
+    if not holds_within(PATIENCE, holds, every):
+        raise Stuck(f"waited {PATIENCE} s for {what}")
 
 
 def _exit_status(process: subprocess.Popen[bytes], deadline: float) -> int | None:

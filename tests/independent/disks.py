@@ -1,36 +1,147 @@
-"""What can happen to a daemon's folder while the daemon is down."""
+"""A daemon's folder, as disk.c reports on it, and what can happen to it while it is down."""
+import json
 import os
 import random
+import shutil
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Iterator
 
 ROOM = b"\xa5"  # on a real disk, the log ends in this, for later records to overwrite
 SECTOR = 512
+COMPACTION_STEPS = ["archive", "log.new", "folder"]
 
 
-def read_log(folder: Path) -> bytes:
-    return (folder / "log").read_bytes() if (folder / "log").exists() else b""
+def read(file: Path) -> bytes:
+    return file.read_bytes() if file.exists() else b""
 
 
-def _damaged_files(folder: Path) -> set[str]:
-    return {path.name for path in folder.glob("log.damaged.*")}
+def _size(file: Path) -> int:
+    return file.stat().st_size if file.exists() else 0
+
+
+class Disk:
+    def __init__(self, run: Path, node: int) -> None:
+        self.folder = run / f"node{node}"
+        self.log, self.archive = self.folder / "log", self.folder / "archive"
+        self.flags = run / f"disk{node}"
+        self.flags.mkdir()
+        self._record = run / "records" / f"disk{node}.jsonl"
+        self.is_spoilt = False  # since its daemon last started
+        self._record_at_start = 0
+        self._archive_at_start: dict[int, int] = {}  # its size, by its inode
+
+    def start(self) -> dict[str, str]:
+        """For a daemon that is about to start. Returns its variables."""
+        (self.flags / "old-log").unlink(missing_ok=True)
+        self.is_spoilt = False
+        self._record_at_start = _size(self._record)
+        self._archive_at_start = (
+            {self.archive.stat().st_ino: _size(self.archive)} if self.archive.exists() else {})
+        return {"DISK_RECORD": str(self._record), "DISK_FLAGS": str(self.flags)}
+
+    def syncs_of(self, name: str) -> int:
+        """How often the daemon has synced that file since it started."""
+        return read(self._record).count(b'"file":"%s"' % name.encode(), self._record_at_start)
+
+    def is_caught(self) -> bool:
+        return (self.flags / "caught").exists()
+
+    def synced_size(self, file: Path) -> int | None:
+        """How much of it is synced; None if that is not known since the daemon started."""
+        if not file.exists():
+            return None
+        inode, lines = file.stat().st_ino, read(self._record)
+        found = lines.rfind(b'"inode":%d,' % inode, self._record_at_start)
+        if found < 0:
+            return self._archive_at_start.get(inode)
+        return int(json.loads(b"{" + lines[found:].partition(b"\n")[0])["size"])
+
+    def bytes_lost(self, log_before: bytes) -> int:
+        """Nothing can be said of a log that the restarted daemon has compacted since."""
+        log = read(self.log)
+        if log.startswith(log_before) or self.syncs_of("archive"):
+            return 0
+        return len(log_before) - len(os.path.commonprefix([log_before, log]))
+
+    def damaged_files(self) -> set[str]:
+        return {path.name for path in self.folder.glob("*.damaged.*")}
+
+    def cut_power(self, chance: random.Random) -> "TornTail | None":
+        """Drops what was not synced, a rename too, or leaves a part of it."""
+        if (self.flags / "old-log").exists() and chance.random() < 0.5:
+            (self.flags / "old-log").replace(self.log)
+        unsynced_archive = False
+        if (size := self.synced_size(self.archive)) is not None and size < _size(self.archive):
+            archive, unsynced_archive = read(self.archive), True
+            self.archive.write_bytes(archive[:size] + _torn_at_the_end(archive[size:], chance))
+        if not (size := self.synced_size(self.log)):
+            return None
+        log = read(self.log)
+        synced, rest = log[:size], log[size:]
+        tail = (_torn_in_room(rest, size, chance) if rest.endswith(ROOM * SECTOR)
+                else _torn_at_the_end(rest, chance))
+        self.log.write_bytes(synced + tail)
+        if tail.rstrip(ROOM) or unsynced_archive or (self.folder / "log.new").exists():
+            return TornTail(self, synced, self.damaged_files())
+        return None
+
+    def copy_to(self, folder: Path) -> Path:
+        """The log first: an archive only grows, so it then has all that this log needs."""
+        folder.mkdir(exist_ok=True)
+        for file in (self.log, self.archive):
+            _copy(file, folder / file.name)
+        return folder
+
+    def restore(self, copy: Path) -> None:
+        for file in (self.log, self.archive):
+            _copy(copy / file.name, file)
+
+    def spoil(self, copies: list[Path], chance: random.Random) -> None:
+        """Leaves no files, old ones, a wrong byte in one, or two that don't belong together."""
+        self.is_spoilt = True
+        how = chance.choice(["none", "none", "old", "old", "damaged", "damaged", "mismatched"])
+        file = chance.choice([self.log, self.archive]) if _size(self.archive) else self.log
+        data = bytearray(read(file))
+        if how == "old":
+            self.restore(chance.choice([copies[-1], chance.choice(copies)]))
+        elif how == "mismatched":
+            _copy(chance.choice(copies) / file.name, file)
+        elif how == "damaged" and data:
+            data[chance.randrange(len(data.rstrip(ROOM)))] ^= 0xFF
+            file.write_bytes(data)
+        else:
+            for gone in chance.choice([[file], [self.log, self.archive]]):
+                gone.unlink(missing_ok=True)
+
+
+def _copy(source: Path, target: Path) -> None:
+    try:
+        shutil.copyfile(source, target)
+    except FileNotFoundError:
+        target.unlink(missing_ok=True)
+
+
+@contextmanager
+def flagged(flags: dict[Disk, str]) -> Iterator[None]:
+    """Sets one of disk.c's flags on each disk."""
+    for disk, flag in flags.items():
+        (disk.flags / "caught").unlink(missing_ok=True)
+        (disk.flags / flag).touch()
+    yield
+    for disk, flag in flags.items():
+        (disk.flags / flag).unlink()
 
 
 @dataclass
 class TornTail:
-    folder: Path
+    disk: Disk
     synced: bytes
-    tail: bytes
     damaged_before: set[str]
 
-    def is_as_left(self) -> bool:
-        return read_log(self.folder) == self.synced + self.tail
-
-    def bytes_lost(self) -> int:
-        return len(self.synced) - len(os.path.commonprefix([self.synced, read_log(self.folder)]))
-
     def new_damaged_file(self) -> str:
-        return min(_damaged_files(self.folder) - self.damaged_before, default="")
+        return min(self.disk.damaged_files() - self.damaged_before, default="")
 
 
 def _torn_in_room(rest: bytes, offset: int, chance: random.Random) -> bytes:
@@ -51,26 +162,3 @@ def _torn_at_the_end(rest: bytes, chance: random.Random) -> bytes:
     # Nothing; its start; its start and then blocks never written; only those; or foreign bytes.
     return chance.choice([b"", b"", start, start.ljust(len(rest), b"\0"), bytes(size),
                           chance.randbytes(size)])
-
-
-def cut_power(folder: Path, synced_size: int, chance: random.Random) -> TornTail | None:
-    """Drops what was not synced, or leaves a part of it."""
-    log = read_log(folder)
-    synced, rest = log[:synced_size], log[synced_size:]
-    tail = (_torn_in_room(rest, synced_size, chance) if rest.endswith(ROOM * SECTOR)
-            else _torn_at_the_end(rest, chance))
-    (folder / "log").write_bytes(synced + tail)
-    return TornTail(folder, synced, tail, _damaged_files(folder)) if tail.rstrip(ROOM) else None
-
-
-def spoil(folder: Path, old_logs: list[bytes], chance: random.Random) -> None:
-    """Leaves no log, an old one, or one with a wrong byte."""
-    log = bytearray(read_log(folder))
-    how = chance.choice(["none", "none", "old", "old", "damaged"])
-    if how == "old":
-        (folder / "log").write_bytes(chance.choice([old_logs[-1], chance.choice(old_logs)]))
-    elif how == "damaged" and log:
-        log[chance.randrange(len(log.rstrip(ROOM)))] ^= 0xFF
-        (folder / "log").write_bytes(log)
-    else:
-        (folder / "log").unlink(missing_ok=True)

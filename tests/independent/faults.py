@@ -6,6 +6,11 @@ from contextlib import ExitStack
 from injector import FULL_CALM, Injector
 
 
+def calm(job: Injector) -> None:
+    """No fault, for long enough to judge what must follow the last one."""
+    job.calm(FULL_CALM)
+
+
 def kill_processes(job: Injector) -> None:
     for _ in range(job.random.randint(1, 3)):
         job.replace_clients([job.random.choice(job.cluster.clients)])

@@ -1,15 +1,16 @@
 """Promises about who is in the job: evictions, deaths, leaving and the end."""
 from bisect import bisect_left
+from collections import defaultdict
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Iterator
 
 from partitions import LEARNING_LIMIT
 from record import TOKEN_PREFIX, Call, Record, Span
+from rosters import BEAT
 from versions import Verdicts
 
 RIDE_THROUGH, PROCESS_TIMEOUT = 0.5, 5.0
-BEAT = 0.2  # a frozen daemon was last heard up to this long before it froze
 LONGEST_BURST = 3.0  # a verdict can be held this long before it is published
 NEVER = float("inf")
 
@@ -43,6 +44,16 @@ def _views(record: Record) -> list[Call]:
     return [first[epoch] for epoch in sorted(first)]
 
 
+def _entries(record: Record) -> list[Call]:
+    """A launcher's slots note nothing, so a rank's first world stands for its slot's attach."""
+    slots: dict[int, Call] = {}
+    for call in record.ops("world"):
+        slot = call.sets["coupled"].members[call.args["world_rank"]]
+        if slot not in slots:
+            slots[slot] = Call(call.args["launcher"], call.node, "attach", slot, 0, call.end, "OK")
+    return [*record.ops("attach", "rejoin"), *slots.values()]
+
+
 def _lives(record: Record) -> Iterator[Life]:
     """An id is out once it is told so, or has lost its rank. Those that chose to leave aside."""
     if not record.during("episode"):
@@ -73,7 +84,7 @@ def _lives(record: Record) -> Iterator[Life]:
     asks = sorted((call.epoch, call.start) for call in record.ops("latest") if call.epoch)
     starts = list(accumulate((start for _, start in asks), max, initial=0.0))
     left = {call.id for call in record.ops("leave") if call.status != "EVICTED"}
-    for entry in record.ops("attach", "rejoin"):
+    for entry in _entries(record):
         if entry.status == "OK" and entry.id and entry.id not in left:
             since = starts[bisect_left(asks, (in_at_epoch.get(entry.id, 0),))]
             yield Life(entry, max(entry.start, since - record.skew),
@@ -91,41 +102,51 @@ def _lasting(spans: list[Span], limit: float) -> list[Span]:
     return [span for span in joined if span.end - span.start > limit]
 
 
-def _deserved(record: Record, life: Life) -> bool:
-    """Death, `pset dead`, or a long enough silence outside `pset hold`."""
+def _faults(record: Record) -> dict[str | int, list[Span]]:
+    """By client and by node. Under `pset hold`, only a death or an operator's word counts."""
     holds = record.during("held")
-    spans = [span for span in record.spans
-             if not any(hold.start <= span.start and span.end <= hold.end for hold in holds)]
-    own = [span for span in spans if life.entry.client in span.clients]
+    faults: dict[str | int, list[Span]] = defaultdict(list)
+    for span in record.during("killed", "declared", "accused", "suspended", "frozen", "stall",
+                              "cut_off", "down"):
+        if span.kind in ("killed", "declared", "accused") or not any(
+                hold.start <= span.start and span.end <= hold.end for hold in holds):
+            for who in span.clients:
+                faults[who].append(span)
+            for node in span.nodes:
+                faults[node].append(span)
+    return faults
+
+
+def _deserved(faults: dict[str | int, list[Span]], life: Life) -> bool:
+    """Death, `pset dead`, or a long enough silence."""
+    own = faults[life.entry.client]
     pauses = [span for span in own if span.kind == "suspended"]  # it notes these as stalls too
     own = [span for span in own if span.kind != "stall"
            or not any(pause.start < span.end and span.start < pause.end for pause in pauses)]
-    daemons = [span for span in spans if life.on_its_daemon(span)]
+    daemons = [span for span in faults[life.entry.node] if life.on_its_daemon(span)]
     causes = [
         *(Span("dead", span.start, NEVER) for span in own if span.kind == "killed"),
-        *(span for span in daemons if span.kind == "declared"),
+        *(span for span in daemons if span.kind in ("declared", "accused")),
         *_lasting([s for s in own if s.kind in ("frozen", "stall")], PROCESS_TIMEOUT / 2),
         *_lasting([s for s in daemons if s.kind == "frozen"], PROCESS_TIMEOUT - BEAT),
         *_lasting([s for s in daemons if s.kind in ("cut_off", "down")], RIDE_THROUGH)]
     return any(map(life.overlaps, causes))
 
 
-def _restarts(record: Record, life: Life) -> list[Span]:
-    return [span for span in record.during("down") if life.on_its_daemon(span)]
-
-
 def no_false_eviction(record: Record) -> Verdicts:
+    faults = _faults(record)
     for life in _lives(record):
         if life.out:
-            yield None if _deserved(record, life) else str(life)
+            yield None if _deserved(faults, life) else str(life)
 
 
 def outlives_restart(record: Record) -> Verdicts:
     """A daemon that is back within the ride-through costs its live processes nothing."""
+    faults, downs = _faults(record), record.during("down")
     for life in _lives(record):
-        for down in _restarts(record, life):
+        for down in filter(life.on_its_daemon, downs):
             if life.entry.end < down.start and down.end - down.start <= RIDE_THROUGH:
-                if life.out and life.overlaps(down) and not _deserved(record, life):
+                if life.out and life.overlaps(down) and not _deserved(faults, life):
                     yield f"after {down}: {life}"
                 elif down.end < life.last_in:
                     yield None
@@ -143,7 +164,7 @@ def rides_through(record: Record) -> Verdicts:
 
 def declared_dead_go(record: Record) -> Verdicts:
     """Once `pset dead` has returned, even under a hold, no process of that node holds a rank."""
-    entries = record.ops("attach", "rejoin")
+    entries = _entries(record)
     for word in record.during("declared"):
         ids = {call.id for call in entries
                if call.node in word.nodes and call.end < word.start and call.id}
@@ -164,8 +185,9 @@ def dead_are_replaced(record: Record) -> Verdicts:
     """Even if no daemon saw the death: then it takes a process timeout, and perhaps a burst."""
     ids = {call.id: call.client for call in record.ops("attach", "rejoin") if call.status == "OK"}
     asks = [call for call in record.ops("latest") if call.status == "OK"]
+    calms = record.during("calm")
     for death in record.during("killed"):
-        due = (call for calm in record.during("calm") if death.end <= calm.start for call in asks
+        due = (call for calm in calms if death.end <= calm.start for call in asks
                if calm.start + PROCESS_TIMEOUT + LONGEST_BURST < call.start < calm.end)
         if call := next(due, None):
             dead = [m for m in call.sets["coupled"].members if ids.get(m) in death.clients]
@@ -201,8 +223,8 @@ def ends_for_all(record: Record) -> Verdicts:
             if record.roles[client] == "waiter":
                 for op in ("wait", "rebuild") if calls[0].status == "OK" else ("attach",):
                     last = [call for call in calls if call.op == op][-1]
-                    told = (last.status == "ENDED"
-                            and end.start < last.end + record.skew < end.end + LEARNING_LIMIT
+                    due = max(end.end, last.start) + LEARNING_LIMIT
+                    told = (last.status == "ENDED" and end.start < last.end + record.skew < due
                             and (op == "attach" or last.got["value"] == end.args["status"]))
                     yield None if told else f"{end}, but {last}"
         for running in record.during("stopping"):

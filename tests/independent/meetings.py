@@ -1,4 +1,5 @@
 """Promises about meetings. All are on `coupled`, and a member's value names its arrival."""
+from itertools import pairwise
 from typing import Iterator
 
 from libpset import NO_VALUE
@@ -59,17 +60,49 @@ def everyone_arrived(record: Record) -> Verdicts:
             yield None if first.got["value"] == min(values) else f"values {values} gave {first}"
 
 
+def everyone_stopped(record: Record) -> Verdicts:
+    """Before anyone is told of success, every member has left its last meeting and called again."""
+    by_id = _by_id(record)
+    for first, *_ in held(record):
+        for member in first.sets["coupled"].members:
+            calls = by_id.get(member, [])
+            left = max((call.end for call in calls if call.status == "OK"
+                        and call.got["meetings"] < first.got["meetings"]), default=0)
+            came = any(left <= call.start <= first.end + record.skew for call in calls)
+            yield None if came else f"member {member} worked on from {left:.3f} until after {first}"
+
+
+def checks_come_true(record: Record) -> Verdicts:
+    """A version that pset_check has foretold comes, and no read denies it, even after a void alarm.
+
+    After OUT_OF_TOUCH, the next meeting is on a newer version."""
+    newest = max((version for name, version in record.versions() if name == "coupled"), default=0)
+    for calls in record.by_client().values():
+        for check, call in pairwise(calls):
+            if check.op != "check":
+                continue
+            old = check.args["version"]
+            is_old = "coupled" in call.sets and call.sets["coupled"].version <= old
+            if check.status == "CHANGED":
+                yield None if newest > old else f"{check}, but no such version came"
+                denied = call.op != "rebuild" and (is_old or call.status == "NOT_YET")
+                yield f"{check}, and then {call}" if denied else None
+            elif check.status == "OUT_OF_TOUCH" and call.op == "rebuild":
+                yield f"{check}, and then {call}" if is_old else None
+
+
 def all_or_none(record: Record) -> Verdicts:
     """A member of a meeting that held is told nothing else before it is told that."""
     by_id = _by_id(record)
     for calls in held(record):
-        first = calls[0]
+        first, collectors = calls[0], set(map(id, calls))
+        epoch = first.newest_epoch
         for member in first.sets["coupled"].members:
             for call in by_id.get(member, []):
-                if any(call is collector for collector in calls):
+                if id(call) in collectors:
                     yield None
                     break
-                if (call.status == "EVICTED" or call.newest_epoch > first.newest_epoch
+                if (call.status == "EVICTED" or (call.epoch or 0) > epoch
                         or call.status == "SUPERSEDED"
                         and call.args["version"] >= first.got["version"]):
                     yield f"{first}, but {call}"

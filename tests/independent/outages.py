@@ -4,8 +4,8 @@ import signal
 import subprocess
 import time
 
-from cluster import until
-from disks import ROOM, read_log
+from cluster import address, node_of, until
+from disks import ROOM, read
 from injector import FULL_CALM, Injector
 
 
@@ -74,9 +74,10 @@ def full_disks(job: Injector) -> None:
 
 
 def deleted_logs(job: Injector) -> None:
-    """Every log is deleted under its daemon. Later, all lose power."""
+    """Every log and archive is deleted under its daemon. Later, all lose power."""
     job.cluster.settle()
-    logs = [job.cluster.directory(node) / "log" for node in job.cluster.roster]
+    disks = map(job.cluster.disk, job.cluster.roster)
+    logs = [file for disk in disks for file in (disk.log, disk.archive) if file.exists()]
     for log in logs:
         log.unlink()
     until(lambda: all(log.exists() for log in logs), "the logs to be put back")
@@ -93,7 +94,7 @@ def declare_dead(job: Injector) -> None:
     if not mistaken:
         job.isolate(nodes)
     with job.span("declared", nodes=nodes):
-        job.cluster.operate("dead", str(nodes[0]), node=asked)
+        job.cluster.operate("dead", address(nodes[0]), node=asked)
     time.sleep(1)
     job.heal()
     job.cluster.operate("release")
@@ -103,9 +104,10 @@ def another_job_on_a_node(job: Injector) -> None:
     """For a while, a daemon with another job's name has a node's address, folder and key."""
     cluster, (node,) = job.cluster, job.pick(1)
     cluster.settle()
+    disk = cluster.disk(node)
     with job.span("stranger", nodes=[node]) as found:
         with job.down([node]):
-            log = read_log(cluster.directory(node))[:cluster.synced_size(node)].rstrip(ROOM)
+            log = read(disk.log)[:disk.synced_size(disk.log)].rstrip(ROOM)
             with subprocess.Popen([*cluster.daemon_command(node), "--job", "another"],
                                   stderr=subprocess.DEVNULL) as stranger:
                 time.sleep(2)
@@ -114,8 +116,7 @@ def another_job_on_a_node(job: Injector) -> None:
                 stranger.kill()
             job.isolate([node])  # so that its log can't come back from its peers
         cluster.await_daemon(node)
-        kept = os.path.commonprefix([log, read_log(cluster.directory(node))])
-        found["size"] = len(log) - len(kept)
+        found["size"] = disk.bytes_lost(log)
     job.heal()
 
 
@@ -128,7 +129,7 @@ def kill_a_rank(job: Injector) -> None:
 def lose_a_node(job: Injector) -> None:
     """A working node. The world must come back without it."""
     job.cluster.settle()
-    nodes = [job.random.choice(job.cluster.ranks("coupled"))["node"]]
+    nodes = [node_of(job.random.choice(job.cluster.ranks("coupled"))["host"])]
     launchers = [client for client in job.clients_on(nodes) if client.role == "member"]
     with job.span("node_lost", size=len(job.cluster.roster)), job.down(nodes):
         job.isolate(nodes)

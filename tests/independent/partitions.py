@@ -2,6 +2,7 @@
 from typing import Iterator
 
 from record import WAITING_ROLES, Call, Record, Span
+from values import arrivals
 from versions import Frontier, Verdicts, first_sightings
 
 REFUSAL_LIMIT = 2.0
@@ -16,10 +17,9 @@ def _inside(record: Record, spans: list[Span], *ops: str) -> Iterator[tuple[Span
                 yield span, call
 
 
-def stalled(record: Record, client: str, start: float, end: float) -> float:
-    """For how long in this period the client was stopped, or waiting for a core."""
-    return sum(max(0, min(end, span.end) - max(start, span.start))
-               for span in record.spans if span.kind == "stall" and client in span.clients)
+def stalled(stalls: list[Span], start: float, end: float) -> float:
+    """For how long in this period a client was stopped, or waiting for a core."""
+    return sum(max(0, min(end, span.end) - max(start, span.start)) for span in stalls)
 
 
 def minority_refuses(record: Record) -> Verdicts:
@@ -29,6 +29,23 @@ def minority_refuses(record: Record) -> Verdicts:
 def restart_waits(record: Record) -> Verdicts:
     """Nothing moves while a seat that is not absent is awaited, or too few logs are readable."""
     return _refusals(record, record.during("blocked"))
+
+
+def nothing_before_its_sync(record: Record) -> Verdicts:
+    """While a majority's syncs hang, nothing shows a repair or a meeting that began meanwhile."""
+    not_before = arrivals(record)
+    for span in record.during("unsynced"):
+        victim = span.size
+        yield f"a command showed {span.name} in {span}" if span.name else None
+        calls = [call for call in record.calls if span.start < call.end < span.end]
+        held = min((made.version for made in record.versions().values() if made.name == "coupled"
+                    and victim in made.members), default=0) if calls else 0
+        for call in calls:
+            coupled = call.sets.get("coupled")
+            shown = (coupled and coupled.version > held and victim not in coupled.members
+                     or call.id == victim and call.op != "publish" and call.status == "EVICTED"
+                     or not_before.get(call.got.get("stamp", 0), 0) > span.start)
+            yield f"{call} in {span}" if shown else None
 
 
 def absence_is_recorded(record: Record) -> Verdicts:
@@ -59,14 +76,14 @@ def _refusals(record: Record, spans: list[Span]) -> Verdicts:
 
 
 def prompt_refusal(record: Record) -> Verdicts:
-    spans = record.during("minority", "one_way", "blocked")
+    spans, stalls = record.during("minority", "one_way", "blocked"), record.stalls()
     for span, call in _inside(record, spans, "latest", "publish", "commit"):
         if record.roles[call.client] == "rank":
             continue  # `pset checkpoint` keeps trying
         if call.status != "OPEN" and call.start + REFUSAL_LIMIT < span.end - record.skew:
             took = min(call.end, span.end) - call.start
             # A stall is noted up to one sample after it happened.
-            lost = stalled(record, call.client, call.start, call.end + 0.2) if took > 1 else 0
+            lost = stalled(stalls[call.client], call.start, call.end + 0.2) if took > 1 else 0
             yield None if took - lost <= REFUSAL_LIMIT else (
                 f"{call} took {took:.3f} s, of which it was stalled for {lost:.3f} s")
 
@@ -77,9 +94,10 @@ def minority_answers(record: Record) -> Verdicts:
     for call in record.calls:
         for got in call.sets.values():
             given.setdefault((call.client, got.name, got.version), call.end)
+    outages = record.during("down", "failing")
     for span, call in _inside(record, record.during("minority", "one_way"), "history"):
         since = given.get((call.client, call.args["name"], call.args["version"]), call.end)
-        restarted = max((down.end for down in record.during("down", "failing")
+        restarted = max((down.end for down in outages
                          if call.node in down.nodes and down.start < call.end), default=0)
         if since < call.start and restarted + LEARNING_LIMIT < span.start:
             yield None if call.status == "OK" else f"{call} in {span}"
@@ -113,8 +131,9 @@ def learning_times(record: Record) -> Iterator[tuple[Span, str, int, float]]:
 
 
 def learns_after_heal(record: Record) -> Verdicts:
+    stalls = record.stalls()
     for calm, client, epoch, took in learning_times(record):
-        lost = stalled(record, client, calm.start, calm.start + LEARNING_LIMIT)
+        lost = stalled(stalls[client], calm.start, calm.start + LEARNING_LIMIT)
         yield None if took - lost <= LEARNING_LIMIT + record.skew else (
             f"{client} learnt of epoch {epoch} {took:.1f} s after the heal at {calm.start:.3f}, "
             f"and was stalled for {lost:.1f} s")

@@ -2,13 +2,17 @@
 import json
 import os
 import time
+from collections import defaultdict
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
 CLOCKS = {"monotonic": time.monotonic, "realtime": time.time}
 TOKEN_PREFIX = "tok."  # and 12 hex digits; disk.c looks for these
+BALLAST_PREFIX = "_"  # of the sets that only fill the log, and are not recorded
+SET_LINE = '{"kind":"set","key":'
 WAITING_ROLES = ("member", "listener")  # these wait for every view
 
 
@@ -102,28 +106,48 @@ class Record:
             calls.setdefault(call.client, []).append(call)
         return calls
 
+    def stalls(self) -> dict[str, list[Span]]:
+        stalls: dict[str, list[Span]] = defaultdict(list)
+        for span in self.during("stall"):
+            stalls[span.clients[0]].append(span)
+        return stalls
+
     def versions(self) -> dict[tuple[str, int], Version]:
         return {(s.name, s.version): s for call in self.calls for s in call.sets.values()}
 
 
-def events(path: Path, *wanted: str) -> Iterator[dict[str, Any]]:
-    """All lines, or those with a wanted text. A power cut can leave a last one unfinished."""
-    with path.open() as lines:
-        yield from (json.loads(line) for line in lines if line.endswith("\n")
+def lines(path: Path, *wanted: str) -> Iterator[str]:
+    """All, or those with a wanted text. A power cut can leave a last one unfinished."""
+    with path.open() as file:
+        yield from (line for line in file if line.endswith("\n")
                     and (not wanted or any(text in line for text in wanted)))
+
+
+@cache
+def _version(fields: str) -> Version:
+    """Hundreds of clients note each list. Sharing it saves memory, and makes comparing it quick."""
+    event = json.loads("{" + fields)
+    return Version(event["name"], event["version"], event["epoch"], tuple(event["members"]))
+
+
+def read_set(line: str) -> tuple[int, Version]:
+    """Of a line that begins with SET_LINE: the writer's key, and the set."""
+    key, _, fields = line.removeprefix(SET_LINE).partition(",")
+    return int(key), _version(fields)
 
 
 def _read(record: Record, path: Path) -> None:
     node = -1
     known: dict[int, Version] = {}
     calls: dict[int, Call] = {}
-    for event in events(path):
+    for line in lines(path):
+        if line.startswith(SET_LINE):
+            known.update([read_set(line)])
+            continue
+        event = json.loads(line)
         kind = event.pop("kind")
         if kind == "client":
             node, record.roles[path.stem] = event["node"], event["role"]
-        elif kind == "set":
-            known[event["key"]] = Version(event["name"], event["version"], event["epoch"],
-                                          tuple(event["members"]))
         elif kind == "call":
             number = event.pop("number")
             sets = {known[key].name: known[key] for key in event.pop("sets", [])}

@@ -3,7 +3,6 @@ import time
 from contextlib import contextmanager
 from typing import Iterator
 
-from disks import read_log
 from injector import FULL_CALM, Injector
 
 ABSENT_AFTER = 6  # twice the three node timeouts after which a silent seat is recorded absent
@@ -163,13 +162,14 @@ def disks_come_back(job: Injector) -> None:
     cluster.settle()
     nodes = job.others(job.pick(len(cluster.roster) // 2))
     with job.down(nodes):
-        logs = {node: read_log(cluster.directory(node)) for node in nodes}
+        copies = {node: cluster.disk(node).copy_to(cluster.folder / f"kept{node}")
+                  for node in nodes}
         job.empty_folders(nodes)
     with job.span("blocked", nodes=cluster.roster):
         time.sleep(4)
     with job.down(nodes):
-        for node, log in logs.items():
-            (cluster.directory(node) / "log").write_bytes(log)
+        for node, copy in copies.items():
+            cluster.disk(node).restore(copy)
     cluster.settle()
 
 

@@ -4,10 +4,10 @@ import threading
 import time
 from ctypes import byref, c_uint32, c_void_p
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any
 
 from libpset import FOREVER, STATES, STATUSES, Library, Options, Result
-from record import CLOCKS, Call, Version, Writer
+from record import BALLAST_PREFIX, CLOCKS, Call, Version, Writer
 
 # Others can see what these do before they return, so they are also noted beforehand.
 NOTED_AT_START = ("publish", "commit", "meet", "rebuild")
@@ -45,18 +45,12 @@ class Session:
 
     def call(self, op: str, *c_args: Any, keep: Result | None = None, **args: Any) -> Call:
         """Calls pset_<op>(handle, *c_args, result), and notes `args` as what was sent."""
-        function = getattr(self.library, op)
-        return self.record(op, lambda result: function(self.handle, *c_args, result), keep, **args)
-
-    def record(self, op: str, make: Callable[[Any], int], keep: Result | None = None,
-               **args: Any) -> Call:
-        """`make` is given a pointer to the result, and returns the status."""
         result = keep or Result()
         call = Call(self._name, self._node, op, self.id, self.now(), args=args)
         number = next(self._numbers)
         if op in NOTED_AT_START:
             self._writer.note("call", number=number, op=op, id=call.id, start=call.start, args=args)
-        self._finish(call, make(byref(result)))
+        self._finish(call, getattr(self.library, op)(self.handle, *c_args, byref(result)))
         if call.status == "OK":
             self._read_result(call, result)
         if call.status == "ENDED":
@@ -68,15 +62,13 @@ class Session:
 
     def is_unchanged(self, met: Result) -> bool:
         """Only a pset_check that says anything else is noted."""
-        call = Call(self._name, self._node, "check", self.id, self.now())
+        call = Call(self._name, self._node, "check", self.id, self.now(),
+                    args={"version": self.library.set_version(met.set)})
         call.status = STATES[self.library.check(self.handle, met.set)]
         if call.status != "UNCHANGED":
             call.end = self.now()
             self._note(next(self._numbers), call)
         return call.status == "UNCHANGED"
-
-    def note_life(self) -> None:
-        self._writer.note("ran", start=self.now(), end=self.now(), clients=[self._name])
 
     def watch_for_stalls(self) -> None:
         """Notes when this process could not run, so that a busy machine isn't blamed on pset."""
@@ -110,19 +102,21 @@ class Session:
             call.epoch = library.view_epoch(result.view)
             for index in range(library.view_count(result.view)):
                 name, handle = library.view_name(result.view, index), c_void_p()
-                library.view_set(result.view, name, byref(handle))
-                call.sets[name.decode()] = self._read_set(handle)
-                library.set_free(handle)
+                if not name.decode().startswith(BALLAST_PREFIX):
+                    library.view_set(result.view, name, byref(handle))
+                    call.sets[name.decode()] = self._read_set(handle)
+                    library.set_free(handle)
             self.view = call.sets
         if result.set:
             version = self._read_set(result.set)
             call.sets.setdefault(version.name, version)
             call.got["version"] = version.version
-        if call.op in ("meet", "rebuild", "world"):
+        if call.op in ("meet", "rebuild"):
             call.got.update(value=result.value, meeting=result.meeting,
                             stamp=library.set_stamp(result.set),
                             meetings=library.set_meetings(result.set),
-                            committed=library.set_committed(result.set))
+                            committed=library.set_committed(result.set),
+                            size=library.set_size(result.set))
         if call.op == "wait":
             call.got["skipped"] = result.skipped
 

@@ -39,7 +39,7 @@ def only_current_commits(record: Record) -> Verdicts:
             yield f"{newer}, and then {commit.last}" if commit.last.status == "OK" else None
 
 
-def _arrivals(record: Record) -> dict[int, float]:
+def arrivals(record: Record) -> dict[int, float]:
     """For each meeting's stamp, a time before which it did not hold."""
     not_before: dict[int, float] = {}
     began: dict[str, float] = {}
@@ -53,7 +53,7 @@ def _arrivals(record: Record) -> dict[int, float]:
 
 def last_commit_is_told(record: Record) -> Verdicts:
     """A meeting or world is told a value that was not refused, and none that was overwritten."""
-    commits, not_before = _commits(record), _arrivals(record)
+    commits, not_before = _commits(record), arrivals(record)
     done = [commit for commit in commits.values() if commit.last.status == "OK"]
     firsts = {call.got["stamp"]: call for call in reversed(record.ops("meet", "rebuild", "world"))
               if call.status == "OK"}

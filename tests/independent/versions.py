@@ -6,6 +6,7 @@ from typing import Iterator
 from record import TOKEN_PREFIX, Call, Record, Version
 
 Verdicts = Iterator[str | None]
+REFUSALS = ("CONFLICT", "NO_QUORUM", "UNREACHABLE", "BAD_ARGUMENT")  # each says: nothing changed
 
 
 def one_list(record: Record) -> Verdicts:
@@ -149,12 +150,12 @@ def first_sightings(record: Record) -> dict[str, Call]:
 def durable_majority(record: Record) -> Verdicts:
     if not record.synced:
         return
+    rosters = record.during("roster")
     for token, call in first_sightings(record).items():
         syncs = record.synced.get(token, {})
         nodes = [node for node, at in syncs.items() if at <= call.end + record.skew]
         since = min([call.end, *syncs.values()])
-        sizes = [span.size for span in record.during("roster")
-                 if span.start <= call.end and since <= span.end]
+        sizes = [span.size for span in rosters if span.start <= call.end and since <= span.end]
         if sizes:
             yield None if 2 * len(nodes) > min(sizes) else (
                 f"only nodes {nodes} of {min(sizes)} had synced {token} by {call}")
@@ -163,6 +164,7 @@ def durable_majority(record: Record) -> Verdicts:
 def honest_publish(record: Record) -> Verdicts:
     """A change is applied whole and at most once, and its last status tells the truth."""
     versions, sightings = record.versions(), first_sightings(record)
+    is_audited = bool(audited(record))
     tries: dict[str, list[Call]] = {}
     for call in record.ops("publish"):
         tries.setdefault(call.args["token"], []).append(call)
@@ -170,12 +172,13 @@ def honest_publish(record: Record) -> Verdicts:
         last, made = calls[-1], versions.get((token, 1))
         again = [number for number in (2, 3) if (token, number) in versions]
         yield f"applied twice: {last}" if again else None
-        refused = last.status in ("CONFLICT", "NO_QUORUM", "UNREACHABLE", "BAD_ARGUMENT")
-        if refused or all(call.status == "EVICTED" for call in calls):
+        if last.status in REFUSALS or all(call.status == "EVICTED" for call in calls):
             yield None if token not in sightings else (
                 f"{token} took effect after {[call.status for call in calls]}: {last}")
         for call in calls:
-            if call.status == "OK" and (made or audited(record)):
+            if call.status in REFUSALS and (seen := sightings.get(token)):
+                yield f"{seen}, and then {call}" if seen.end < call.start else None
+            if call.status == "OK" and (made or is_audited):
                 shown = made and made.epoch <= call.newest_epoch
                 yield None if shown else f"{call} succeeded, but its token is {made!r}"
         edit = last.args["edit"]

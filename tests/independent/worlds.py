@@ -33,16 +33,16 @@ def old_world_is_gone(record: Record) -> Verdicts:
     """When a world's first rank starts, no rank of an older one runs on any of its nodes."""
     last_ran = {span.clients[0]: span.start for span in record.during("ran")}
     for older, newer in combinations(_worlds(record), 2):
-        began = min(call.start for call in newer)
+        began, nodes = min(call.start for call in newer), {call.node for call in newer}
         for call in older:
-            if call.node in {rank.node for rank in newer}:
+            if call.node in nodes:
                 ran = last_ran.get(call.client, call.start)
                 yield None if ran <= began + record.skew else f"{call} ran at {ran}: {newer[0]}"
 
 
 def _groups(ranks: list[Call]) -> set[frozenset[int]]:
-    return {frozenset(rank.args["world_rank"] for rank in ranks if rank.node == call.node)
-            for call in ranks}
+    return {frozenset(rank.args["world_rank"] for rank in ranks if rank.node == node)
+            for node in {call.node for call in ranks}}
 
 
 def whole_nodes(record: Record) -> Verdicts:
@@ -51,6 +51,7 @@ def whole_nodes(record: Record) -> Verdicts:
         for older, newer in pairwise(_worlds(record)):
             idle = loss.size - len({call.node for call in older})
             if older[0].start < loss.start < newer[0].start < loss.end and idle > 0:
+                groups = _groups(newer)
                 parted = [group for group in _groups(older)
-                          if not any(group <= now for now in _groups(newer))]
+                          if not any(group <= now for now in groups)]
                 yield f"ranks {parted} were parted in {newer[0]}" if parted else None

@@ -1,9 +1,15 @@
-"""A short run of the independent check, and proof that its checker can fail."""
+"""Short runs of the independent check, and proof that its checker can fail."""
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 CHECK = Path(__file__).resolve().parents[1] / "independent"
+RUNS = [
+    "--nodes 4 --seconds 5 --faults cut_halves",
+    "--load loop --nodes 3 --once --faults brief_outages alarm_without_a_sync",
+    "--load launch --nodes 4 --seconds 5 --faults lose_a_node",
+    "--turnover --nodes 3 --once --faults power_cut_in_a_compaction replace_every_node"]
 
 
 def expect_success(program, *arguments):
@@ -13,19 +19,11 @@ def expect_success(program, *arguments):
 
 
 def test_promises_hold_and_forged_records_are_caught(tmp_path_factory):
-    kept = tmp_path_factory.mktemp("ind") / "run"  # short, since it holds sockets
-    expect_success("run", "--nodes", "4", "--seconds", "5", "--keep", kept,
-                   "--faults", "cut_halves")
-    expect_success("doctor.py", kept / "records")
+    """The runs mostly wait, so they go side by side."""
+    def play(flags, kept):
+        expect_success("run", *flags.split(), "--keep", kept)
+        expect_success("doctor.py", kept / "records")
 
-
-def test_the_readmes_loop_goes_on_after_brief_outages():
-    expect_success("run", "--load", "loop", "--nodes", "3", "--seconds", "5",
-                   "--faults", "brief_outages")
-
-
-def test_a_version_has_one_world_and_forged_records_are_caught(tmp_path_factory):
-    kept = tmp_path_factory.mktemp("ind") / "run"
-    expect_success("run", "--load", "launch", "--nodes", "4", "--seconds", "5", "--keep", kept,
-                   "--faults", "lose_a_node")
-    expect_success("doctor.py", kept / "records")
+    folder = tmp_path_factory.mktemp("ind")  # short, since it holds sockets
+    with ThreadPoolExecutor(len(RUNS)) as pool:
+        list(pool.map(play, RUNS, (folder / str(number) for number in range(len(RUNS)))))
