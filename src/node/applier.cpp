@@ -44,12 +44,13 @@ Result<> Applier::advance(Effects& effects) {
     if (waiting_) break;
     if (!entry) return unusable(entry.error());
     Result<Batch> batch;
-    if (index > state_->index)
+    if (index > state_->index) {
       batch = apply_entry(state_->directory, index, (*entry)->time, (*entry)->batch);
-    if (!batch) return unusable(batch.error());
-    bytes += (*entry)->batch.size();
+      if (!batch) return unusable(batch.error());
+      bytes += (*entry)->batch.size();
+      state_->index = index;
+    }
     index_ = index;
-    state_->index = std::max(state_->index, index);
     applied.push_back({index, std::move(*entry), std::move(*batch)});
   }
   log_.applied_through(index_);

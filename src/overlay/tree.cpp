@@ -13,15 +13,18 @@ constexpr int kSearchInPatiences = 8;
 constexpr int kForgetInPatiences = 200;
 // Not the fan-out: a daemon with no log knows no settings, and must still relay.
 constexpr uint32_t kBlockSeats = 16;
+static_assert(kMaxNodes / kBlockSeats <= 1U << 16, "a key has 16 bits for the block");
 
 // Neighbours in the host list share a rack, so a block of them stays together under its middle
 // seat, and most links never leave the rack. Reversing the bits of a block's number fills all arcs
 // evenly, however many blocks there are; the shift then draws the arcs' first blocks from all over
 // the list.
 constexpr uint32_t ring_key(NodeId node) {
-  const uint32_t block = node.value / kBlockSeats;
-  uint32_t reversed = 0;
-  for (int bit = 0; bit < 16; ++bit) reversed = reversed << 1 | (block >> bit & 1);
+  uint32_t reversed = node.value / kBlockSeats;
+  for (const auto& [shift, mask] :
+       {std::pair(1, 0x5555U), {2, 0x3333U}, {4, 0x0f0fU}, {8, 0xffU}}) {
+    reversed = (reversed & mask) << shift | (reversed >> shift & mask);
+  }
   return (reversed ^ reversed >> 4) << 16 | (node.value + kBlockSeats / 2) % kBlockSeats;
 }
 
@@ -30,9 +33,11 @@ constexpr uint32_t ring_key(NodeId node) {
 std::span<const NodeId> Tree::members(Arc arc) {
   if (audience_ != membership_.audience()) {
     audience_ = membership_.audience();
+    std::vector<std::pair<uint32_t, NodeId>> keyed;
+    audience_.for_each([&](NodeId node) { keyed.emplace_back(ring_key(node), node); });
+    std::ranges::sort(keyed, {}, [](const auto& seat) { return seat.first; });
     ring_.clear();
-    audience_.for_each([&](NodeId node) { ring_.push_back(node); });
-    std::ranges::sort(ring_, {}, ring_key);
+    for (const auto& [key, node] : keyed) ring_.push_back(node);
   }
   return {std::ranges::lower_bound(ring_, arc.begin, std::less<>(), ring_key),
           std::ranges::lower_bound(ring_, arc.end, std::less<>(), ring_key)};

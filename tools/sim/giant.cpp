@@ -29,6 +29,7 @@ class Giant {
                  {.nodes = options.nodes,
                   .nodes_per_rack = kNodesPerRack,
                   .settings = {.retire_after = 1s},
+                  .loop_time = 1ms,
                   .compaction = {.period_bytes = SIZE_MAX / 4},
                   .giant = true},
                  nullptr) {
@@ -44,12 +45,10 @@ class Giant {
           [&] { lose_oldest(cabinet); });
     stage("refill them", [&] { add(cabinet); });
     for (uint32_t round = 1; round <= options_.replacements; ++round) {
-      stage(fmt::format("replacement {}", round), [&] {
-        for (const uint32_t half : {options_.nodes / 2, options_.nodes - options_.nodes / 2}) {
-          add(half);
-          lose_oldest(half);
-        }
-      });
+      for (const uint32_t half : {options_.nodes / 2, options_.nodes - options_.nodes / 2}) {
+        stage(fmt::format("replacement {}, add {}", round, half), [&] { add(half); });
+        stage(fmt::format("replacement {}, lose {}", round, half), [&] { lose_oldest(half); });
+      }
     }
     measure_idle_leaves();
     report_.seats = roster().seats();
@@ -84,9 +83,20 @@ class Giant {
     await("the launch", [&] { return is_settled(); });
   }
 
+  // The log up to the last join stands in for a snapshot. They fetch the rest.
   void add(uint32_t count) {
     ++launches_;
-    for (; count > 0; --count) start(cluster_.add_machine(), launches_);
+    Write past{.commit = std::exchange(last_join_, cluster_.ledger().last()), .first = Index(1)};
+    for (Index index(1); index <= past.commit; index = index.next()) {
+      past.entries.push_back(cluster_.daemon(oldest_).disk().read(index).value());
+      past.term = past.entries.back()->term;
+    }
+    for (; count > 0; --count) {
+      Daemon& daemon = cluster_.add_machine();
+      daemon.disk().begin(past);
+      daemon.disk().sync();
+      start(daemon, launches_);
+    }
     await("a join", [&] { return is_settled(); });
   }
 
@@ -139,7 +149,8 @@ class Giant {
     Node& node = daemon.node();
     const std::optional<NodeId> seat = node.self();
     if (!seat) return false;
-    if (directory().processes().live_count_on(*seat) == options_.processes_per_node) return true;
+    const uint32_t attached = directory().processes().live_count_on(*seat);
+    if (attached == options_.processes_per_node) return true;
     const bool sent =
         launcher.sent_in == node.spell() && outcomes_ < launcher.sent_after + kRememberedOutcomes;
     if (sent || node.applied() != cluster_.ledger().last() || !node.can_submit({})) return false;
@@ -149,7 +160,7 @@ class Giant {
       uint32_t rank = launcher.machine * options_.processes_per_node;
       for (const RequestId request : launcher.requests) {
         const Attach attach{{launcher.launch, rank++}};
-        if (cluster_.sets().fate(request)) continue;
+        if (attached > 0 && cluster_.sets().fate(request)) continue;
         node.submit(daemon.now(), {.id = request, .base = node.applied(), .action = attach});
       }
     });
@@ -188,6 +199,7 @@ class Giant {
   std::list<Launcher> launchers_;
   Machine oldest_ = 0;  // that lives
   uint32_t launches_ = 0;
+  Index last_join_;
   size_t outcomes_ = 0;
   std::optional<size_t> leaf_bytes_;  // while they are counted
   GiantReport report_;

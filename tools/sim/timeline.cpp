@@ -51,8 +51,16 @@ void Alarm::ring_by(Time time) {
   time = std::max(time, timeline_.now());
   if (time >= due_) return;
   due_ = time;
-  timeline_.at(time, [this] {
-    if (timeline_.now() != due_) return;
+  queue();
+}
+
+// An event that an earlier ring has overtaken stays in the timeline, and serves a later one.
+void Alarm::queue() {
+  if (due_ == kNever || (!queued_.empty() && queued_.back() <= due_)) return;
+  queued_.push_back(due_);
+  timeline_.at(due_, [this] {
+    queued_.pop_back();
+    if (timeline_.now() != due_) return queue();
     due_ = kNever;
     action_();
   });

@@ -69,9 +69,12 @@ class Alarm {
   void ring_by(Time time);
 
  private:
+  void queue();
+
   Timeline& timeline_;
   Timeline::Action action_;
   Time due_ = kNever;
+  std::vector<Time> queued_;  // its events in the timeline, the latest first
 };
 
 }  // namespace pset::sim
