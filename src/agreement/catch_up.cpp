@@ -14,6 +14,8 @@ constexpr size_t kMaxWaiters = 256;
 // A seated daemon asks the same few peers over and over, so that a long cut opens few links.
 constexpr uint32_t kUsualPeers = 12;
 
+bool is_for_disk(const Pull& pull) { return pull.refill || pull.archive; }
+
 }  // namespace
 
 CatchUp::CatchUp(Log& log, const Settings& settings, Address self, Time now,
@@ -154,7 +156,10 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
 }
 
 void CatchUp::serve(Time now, Address from, const Pull& pull) {
-  std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.peer == from; });
+  // A peer may wait for news and for what its disk lacks at the same time.
+  std::erase_if(waiters_, [&](const Waiter& waiter) {
+    return waiter.peer == from && is_for_disk(waiter.pull) == is_for_disk(pull);
+  });
   if (waiters_.size() < kMaxWaiters) {
     waiters_.push_back({from, pull, now + 2 * settings_.beat_interval()});
   }

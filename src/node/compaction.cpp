@@ -26,7 +26,6 @@ Result<LastMeetings> find_last_meetings(LogReader& log, const CompactionOrder& o
 // A meeting needs every member, so all of them had the outcome of the one before. A version's first
 // meeting stays too, since it ends the repair that reports tell of. True if any was dropped.
 bool drop_followed_meetings(Batch& batch, const LastMeetings& last) {
-  static const std::string kNoChange = encode(Change{});
   size_t dropped = 0;
   for (Change& change : batch.changes) {
     dropped += std::erase_if(change.met, [&](const Met& met) {
@@ -34,7 +33,8 @@ bool drop_followed_meetings(Batch& batch, const LastMeetings& last) {
     });
   }
   if (dropped == 0) return false;
-  std::erase_if(batch.changes, [](const Change& change) { return encode(change) == kNoChange; });
+  const std::string nothing = encode(Change{});
+  std::erase_if(batch.changes, [&](const Change& change) { return encode(change) == nothing; });
   return true;
 }
 

@@ -30,5 +30,14 @@ TEST(CatchUpTest, AJoinerIsNotHeldUpByARowOfDeadRacks) {
   }
 }
 
+TEST(CatchUpTest, APullForTheArchiveDoesNotDisplaceOneForNews) {
+  MemoryDisk disk;
+  Log log = disk.found(0, genesis(3));
+  CatchUp catch_up(log, log.genesis().settings, address_of(0), kStart);
+  catch_up.serve(kStart, address_of(1), {});
+  catch_up.serve(kStart, address_of(1), {.archive = log.end()});
+  EXPECT_EQ(catch_up.take_replies(kStart).size(), 2);
+}
+
 }  // namespace
 }  // namespace pset::test
