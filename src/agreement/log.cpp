@@ -263,6 +263,8 @@ void Log::compact(Stretch stretch, SnapshotParts snapshot) {
 // ---- The disk ----
 
 std::optional<Write> Log::take_write(Time now) {
+  // It may have read only part of the disk, and the daemon is about to stop.
+  if (failure_) return std::nullopt;
   if (writing_) {
     watch_write(now);
     return std::nullopt;
@@ -314,7 +316,7 @@ void Log::watch_write(Time now) {
 }
 
 std::optional<Write> Log::take_last_write(Time now) {
-  if (failure_ || voteless_ || writing_ || deadline() == kNever) return std::nullopt;
+  if (voteless_ || writing_ || deadline() == kNever) return std::nullopt;
   return take_write(std::max(now, deadline()));
 }
 
