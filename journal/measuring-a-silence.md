@@ -52,3 +52,25 @@ deposes nobody.
 | A narrow relay was never replaced | 2 in 18,000 | New: it pinged a firewalled coordinator, and any message made a relay count as working | Pings and testimony do not |
 | A restarted daemon was evicted under 20% loss, with a process timeout of 1 s | 2 in 18,000 | It was ailing from its start, and four requests for admission were lost | It gets the 1.2 s that a stuck daemon gets. Under random loss this is rarer, not gone |
 | `pset recover` never ended | 1 in 18,000 | A candidate was made a relay of its own wave, dropped it, and so on in step with the operator's polls | It serves the arc |
+
+Afterwards 30,000 of the same seeds pass.
+
+## A real firewall
+
+The simulator's firewall drops probes and nothing else. A real one can't tell a probe from a new link. With `drop_probes` on half of 2,550 nodes, and
+25 nodes stalling for 0.3 s, six nodes were evicted. The likely cause: a stalled relay is replaced, and then neither its successor nor the observers can open a link to its firewalled children.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| The old parent goes on serving its children | No help while it is paused or dead |
+| Trust only ports that have answered a probe | Needs probes while idle, and a firewall that begins later defeats it |
+| Every daemon that misses Beats calls its observers | A stalled coordinator would cause 10,000 new links just before the election |
+| **The same, unless its parent says that it has no Beats either** | One ping on an open link |
+
+The scenario then passed. What remains is a firewall together with 20% loss: TCP backs off on the only link for over 0.5 s, and no new one can be opened. That evicted six nodes in
+three periods of 5 s, at 102 nodes. To the rest of the job it is a cut, and the hour of hiccups keeps the two apart.
+
+## The slow repairs with a short ride-through
+
+Four of 100 took 300 ms longer than the rest, which is the burst's quiet time. The earlier guesses were a busy host and the victims' places in the tree. It was the rule for racks: with a death every 613 ms, two of
+the last five are in one rack by chance, and a rack's second death waited for more. The rule now needs most of the recent deaths to be in that rack. No repair of the next 100 was out of line.

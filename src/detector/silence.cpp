@@ -6,6 +6,7 @@ namespace pset {
 namespace {
 
 constexpr int kGoneInTimeouts = 3;
+constexpr int kStretchInACrowd = 3;
 
 }  // namespace
 
@@ -78,19 +79,24 @@ void Silence::update(Time now, NodeId node, Duration step, bool backed) {
   };
   if (backed || heard_well_.test(node)) count(watch.unwell, heard_well_);
   // One that was away has had no chance to catch up, or to be admitted.
-  if (heard_.test(node) && watch.silent >= settings_.ride_through()) watch.unwell = {};
+  if (heard_.test(node) && watch.silent >= settings_.ride_through()) {
+    watch.unwell = {};
+    const Duration more_expected = std::min(2 * watch.silent, patience_.for_daemon());
+    crowded_until_ = std::max(crowded_until_, now + more_expected);
+  }
+  const int stretch = now < crowded_until_ ? kStretchInACrowd : 1;
   count(watch.silent, heard_);
   count(watch.out_of_standing, heard_standing_);
   if (heard_.test(node)) watch.asked_at = now;
 
   if (watch.silent >= settings_.ride_through()) away_.set(node);
-  if (watch.unwell >= patience_.for_daemon()) broken_.set(node);
+  if (watch.unwell >= stretch * patience_.for_daemon()) broken_.set(node);
   if (watch.silent + settings_.beat_interval() / 2 > patience_.for_reply() || broken_.test(node)) {
     late_.set(node);
   }
   if (watch.out_of_standing >= patience_.for_election()) standing_.clear(node);
   if (watch.out_of_standing >= settings_.node_timeout) missing_.set(node);
-  if (watch.out_of_standing >= kGoneInTimeouts * settings_.node_timeout) gone_.set(node);
+  if (watch.out_of_standing >= stretch * kGoneInTimeouts * settings_.node_timeout) gone_.set(node);
 }
 
 Time Silence::unanswered_since(NodeId node) const {

@@ -36,11 +36,12 @@ class Silence {
   [[nodiscard]] Time unanswered_since(NodeId node) const;
   // Have missed a beat, or are broken.
   [[nodiscard]] const Bitmap& late() const { return late_; }
-  // Have been silent or ailing for as long as a process may be frozen.
+  // Have been silent or ailing for as long as a process may be frozen. While others keep coming
+  // back from long silences, they may be in the same queue for a core, and get three times as long.
   [[nodiscard]] const Bitmap& broken() const { return broken_; }
   // Heard in good standing, and not late.
   [[nodiscard]] const Bitmap& standing() const { return standing_; }
-  // Have given no vote that counts for one node timeout; for three.
+  // Have given no vote that counts for one node timeout; for three, which stretch likewise.
   [[nodiscard]] const Bitmap& missing() const { return missing_; }
   [[nodiscard]] const Bitmap& gone() const { return gone_; }
 
@@ -59,7 +60,8 @@ class Silence {
   const Patience& patience_;
   Time beat_at_;
   Time backed_at_;
-  Time counted_to_;  // backed_at_, at the last beat
+  Time crowded_until_{};  // daemons have lately come back from long silences
+  Time counted_to_;       // backed_at_, at the last beat
   std::vector<Watch> watches_;
   Bitmap heard_;  // since the last beat
   Bitmap heard_well_;

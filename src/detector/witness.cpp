@@ -17,13 +17,38 @@ Duration Witness::sampling() const {
   return std::min(settings_.ride_through(), 5 * settings_.beat_interval()) / 25;
 }
 
-void Witness::doubt(Time now, NodeId node) {
+// While beats are slow so are probes, and thousands of needless words would slow both further.
+Time Witness::tell_at(const Watch& watch) const {
+  return watch.began + sampling() / 4 + (patience_.for_reply() - settings_.beat_interval());
+}
+
+void Witness::doubt(Time now, NodeId node, bool alone) {
   if (node == membership_.self() || !membership_.audience().test(node)) return;
   const Address address = membership_.latest().host(node).address;
-  if (!is_unknown(address)) watches_.try_emplace(node, Watch{address, now, now, now});
+  std::erase_if(spared_until_, [&](const auto& item) { return now >= item.second; });
+  if (is_unknown(address) || spared_until_.contains(address)) return;
+  watches_.try_emplace(
+      node,
+      Watch{.address = address, .began = now, .probe_at = now, .named_at = now, .alone = alone});
 }
 
 void Witness::heard(Time now, Address peer) {
+  spared_until_.erase(peer);
+  end(now, peer);
+}
+
+// The node is starved, not dead, and probes starve it further. So the slower its kernel answers,
+// the longer it is left alone: it is probed for a tenth of the time at most.
+void Witness::accepted(Time now, Address peer) {
+  for (const auto& [node, watch] : watches_) {
+    if (watch.address != peer) continue;
+    const Duration least = 3 * settings_.beat_interval();
+    spared_until_[peer] = now + std::max(least, 10 * std::min(now - watch.began, least));
+  }
+  end(now, peer);
+}
+
+void Witness::end(Time now, Address peer) {
   std::erase_if(watches_, [&](const auto& item) {
     const auto& [node, watch] = item;
     if (watch.address != peer) return false;
@@ -45,7 +70,7 @@ void Witness::contact(Time now) {
   const bool broken = now >= std::exchange(contact_at_, now) + rest;
   for (auto& [node, watch] : watches_) {
     if (broken) watch = {watch.address, now, now, now};
-    if (!watch.in_touch_at && now > watch.began) watch.in_touch_at = now;
+    if (!watch.in_touch_at && watch.told) watch.in_touch_at = now;
   }
 }
 
@@ -66,7 +91,7 @@ void Witness::review(Time now, const Bitmap& late, const std::function<bool(Node
 
 bool Witness::finds_silent(Time now, NodeId node) const {
   const auto watch = watches_.find(node);
-  return watch != watches_.end() && now >= watch->second.began + sampling() / 2;
+  return watch != watches_.end() && now >= tell_at(watch->second) + sampling() / 4;
 }
 
 void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony) {
@@ -79,29 +104,41 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
   ended_.clear();
   for (auto& [node, watch] : watches_) {
     Testimony word{*self, node, watch.began.time_since_epoch()};
-    if (taken && watch.began <= beat_at_) {
+    if (taken && watch.told && watch.began <= beat_at_) {
       word.sample = taken;
       word.sample->watched = std::max(beat_at_ - watch.in_touch_at.value_or(beat_at_), Duration());
     }
     const bool due = now >= watch.probe_at;
-    if (word.sample || (due && !watch.told && now >= watch.began + sampling() / 4)) {
+    if (word.sample || (due && !watch.told && now >= tell_at(watch))) {
       watch.told = true;
       testimony.push_back(word);
     }
     if (!due) continue;
     probes.push_back(watch.address);
-    if (watch.told) pings_.push_back(watch.address);
-    watch.probe_at = now + spacing(now, watch);
+    const bool close = is_at_an_end(now, watch);
+    if (watch.told && (close || now >= watch.ping_at)) {
+      pings_.push_back(watch.address);
+      watch.ping_at = now + 2 * sampling();
+    }
+    // A usual gap is shorter than a sample, which therefore makes up for it.
+    watch.probe_at = now + (close                       ? sampling() / kProbesInASample
+                            : has_outlasted(now, watch) ? 2 * settings_.beat_interval()
+                                                        : sampling() * 3 / 4);
+    if (!watch.told) watch.probe_at = std::min(watch.probe_at, tell_at(watch));
   }
 }
 
-// Close together at both ends of a ride-through, where lost probes would lengthen an outage.
-// Between them a gap is shorter than a sample, which therefore makes up for it.
-Duration Witness::spacing(Time now, const Watch& watch) const {
+// Lost probes at either end of a ride-through would lengthen an outage.
+bool Witness::is_at_an_end(Time now, const Watch& watch) const {
   const Duration age = now - watch.began;
-  if (age > 2 * Patience::longest_for_kernel(settings_)) return settings_.beat_interval();
-  const bool may_be_last = sample_ && age >= settings_.ride_through();
-  return age < sampling() || may_be_last ? sampling() / kProbesInASample : sampling() * 3 / 4;
+  if (age < sampling()) return watch.alone;
+  return sample_ && age >= settings_.ride_through() && !has_outlasted(now, watch);
+}
+
+// From then on, no verdict on this outage can be false.
+bool Witness::has_outlasted(Time now, const Watch& watch) const {
+  const Time since = watch.in_touch_at.value_or(watch.began + settings_.ride_through());
+  return now >= since + settings_.ride_through() + 2 * settings_.beat_interval();
 }
 
 Time Witness::deadline() const {

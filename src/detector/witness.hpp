@@ -20,13 +20,15 @@ namespace pset {
 
 class Witness {
  public:
-  Witness(const Membership& membership, const Settings& settings)
-      : membership_(membership), settings_(settings) {}
+  Witness(const Membership& membership, const Patience& patience)
+      : membership_(membership), patience_(patience), settings_(patience.settings()) {}
 
-  // Probes the node until it answers, unless that is under way.
-  void doubt(Time now, NodeId node);
-  // A message has come from `peer`, or its port has accepted a probe.
+  // Probes the node until it answers, unless that is under way or its kernel has lately answered.
+  // A witness that is `alone` can't count on others to make up for its lost probes.
+  void doubt(Time now, NodeId node, bool alone);
+  // A message has come from `peer`; its port has accepted a probe.
   void heard(Time now, Address peer);
+  void accepted(Time now, Address peer);
   // Another daemon's routine beat has come. Call it before the beat raises new doubts.
   void contact(Time now);
   // Takes any routine beat, last of all. `started` is by its coordinator's clock.
@@ -52,17 +54,25 @@ class Witness {
     Time began;
     Time probe_at;
     Time named_at;                    // when a beat last named the node late
-    std::optional<Time> in_touch_at;  // its first contact
+    std::optional<Time> in_touch_at;  // its first contact since it was told of
     bool told = false;
+    bool alone = false;
+    Time ping_at{};
   };
 
-  [[nodiscard]] Duration spacing(Time now, const Watch& watch) const;
+  void end(Time now, Address peer);
+  [[nodiscard]] bool is_at_an_end(Time now, const Watch& watch) const;
+  [[nodiscard]] bool has_outlasted(Time now, const Watch& watch) const;
   // For how long a sample's probes go out.
   [[nodiscard]] Duration sampling() const;
+  // When the watch becomes worth a word, and pings.
+  [[nodiscard]] Time tell_at(const Watch& watch) const;
 
   const Membership& membership_;
+  const Patience& patience_;
   const Settings& settings_;
   std::map<NodeId, Watch> watches_;
+  std::map<Address, Time> spared_until_;
   std::vector<Testimony> ended_;
   std::vector<Address> pings_;
   std::vector<std::string> notes_;

@@ -1,5 +1,6 @@
 #include "node/call_out.hpp"
 
+#include "base/lists.hpp"
 #include "overlay/observers.hpp"
 
 namespace pset {
@@ -38,10 +39,13 @@ std::vector<Address> CallOut::take_pings(Time now, const Bulletin& last) {
   const auto self = membership_.self();
   if (parent_waits_ || !self) return {};
   const Roster& roster = membership_.latest();
-  const Bulletin likely{.late = last.late, .shift = last.shift + step / 2};
   std::vector<Address> pings;
-  for (const NodeId observer : observers_of(roster, likely, coordinator_, *self)) {
-    pings.push_back(roster.host(observer).address);
+  // Its witnesses, and those who will be its observers with the next beat.
+  for (const uint32_t shift : {0U, last.shift + 2 + step / 2}) {
+    for (const NodeId observer :
+         observers_of(roster, {.late = last.late, .shift = shift}, coordinator_, *self)) {
+      add_once(pings, roster.host(observer).address);
+    }
   }
   return pings;
 }

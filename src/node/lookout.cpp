@@ -6,8 +6,8 @@
 namespace pset {
 
 // A node without processes needs no verdict, and the dead would be probed for ever.
-void Lookout::doubt(Time now, NodeId node) {
-  if (directory_.has_live_processes(node)) witness_.doubt(now, node);
+void Lookout::doubt(Time now, NodeId node, bool alone) {
+  if (directory_.has_live_processes(node)) witness_.doubt(now, node, alone);
 }
 
 void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
@@ -21,7 +21,9 @@ void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
   witness_.heard(now, address);
   witness_.review(now, late, [&](NodeId node) { return directory_.has_live_processes(node); });
   if (coordinator != *self) witness_.contact(now);
-  for (const NodeId node : observed_by(roster, beat.bulletin, coordinator, *self)) doubt(now, node);
+  // Witnesses do not change with the observers, or a long silence would gather dozens.
+  for (const NodeId node : observed_by(roster, {.late = late}, coordinator, *self))
+    doubt(now, node);
   // The coordinator observes nobody, but with so few left a verdict needs its word too.
   if (coordinator == *self && (roster.voters() - late).count() <= kWitnesses) {
     late.for_each([&](NodeId node) { doubt(now, node); });
@@ -43,9 +45,9 @@ void Lookout::pass_on(Testimonies testimonies) {
 }
 
 Testimonies Lookout::flush(Time now, bool in_touch, std::vector<Address>& probes) {
-  for (const NodeId child : tree_.take_doubts(now)) doubt(now, child);
+  for (const NodeId child : tree_.take_doubts(now)) doubt(now, child, true);
   if (now >= overdue_at_) {
-    witness_.doubt(now, *coordinator_);  // for the election's sake, if it has no processes
+    witness_.doubt(now, *coordinator_, true);  // for the election's sake, if it has no processes
     overdue_at_ = now + settings_.beat_interval() / 2;
   }
   if (!in_touch) {

@@ -16,18 +16,18 @@ namespace pset {
 class Lookout {
  public:
   // All must outlive it.
-  Lookout(const Membership& membership, const Settings& settings, const Directory& directory,
+  Lookout(const Membership& membership, const Patience& patience, const Directory& directory,
           Tree& tree)
       : membership_(membership),
-        settings_(settings),
+        settings_(patience.settings()),
         directory_(directory),
         tree_(tree),
-        witness_(membership, settings) {}
+        witness_(membership, patience) {}
 
   // Takes each new routine beat of the present coordinator. An `heir` is among the first to stand.
   void beat(Time now, Address from, const Wave& wave, bool heir);
-  // A message has come from `peer`, or its port has accepted a probe.
   void heard(Time now, Address peer) { witness_.heard(now, peer); }
+  void accepted(Time now, Address peer) { witness_.accepted(now, peer); }
   // After a long stall of this daemon's, what it finds may be another outage.
   void forget() { witness_.forget(); }
   // From further down the tree.
@@ -42,7 +42,7 @@ class Lookout {
   [[nodiscard]] Time deadline() const { return std::min(witness_.deadline(), overdue_at_); }
 
  private:
-  void doubt(Time now, NodeId node);
+  void doubt(Time now, NodeId node, bool alone = false);
 
   const Membership& membership_;
   const Settings& settings_;

@@ -28,7 +28,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
       enrolment_(log_, catch_up_, upstream_, self_, recovered.readable),
-      lookout_(log_.membership(), patience_.settings(), applier_.directory(), tree_),
+      lookout_(log_.membership(), patience_, applier_.directory(), tree_),
       call_out_(log_.membership(), patience_) {}
 
 Time Node::Machine::enter(Time real) {

@@ -18,7 +18,7 @@ void Node::link_lost(Time now, Address peer) { machine_->link_lost(machine_->ent
 // A refusal is as good as silence: the daemon is gone, though it may come back.
 void Node::probed(Time now, Address peer, Probed answer) {
   const Time running = machine_->enter(now);
-  if (answer == Probed::kListening) machine_->lookout_.heard(running, peer);
+  if (answer == Probed::kListening) machine_->lookout_.accepted(running, peer);
 }
 
 void Node::write_finished(Time /*now*/) { machine_->log_.write_finished(); }

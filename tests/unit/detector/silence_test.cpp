@@ -54,6 +54,17 @@ TEST_F(SilenceTest, DoesNotCountWithoutAQuorumOrAcrossItsOwnStall) {
   EXPECT_TRUE(silence_.broken().empty());
 }
 
+TEST_F(SilenceTest, WaitsThreeTimesAsLongWhileOthersComeBackFromLongSilences) {
+  for (int spell = 0; spell < 7; ++spell) {
+    pass(1900ms, {.alive = seats({0}), .standing = seats({0})});
+    pass(100ms, {.alive = most_, .standing = most_});
+    EXPECT_TRUE(silence_.broken().empty());
+    EXPECT_EQ(silence_.gone().empty(), spell < 4);
+  }
+  pass(1100ms, {.alive = most_, .standing = most_});
+  EXPECT_EQ(silence_.broken(), seats({2}));
+}
+
 TEST_F(SilenceTest, DropsAVerdictTheMomentTheDaemonIsHeard) {
   pass(6s, {.alive = most_, .standing = most_});
   ASSERT_EQ(silence_.broken(), seats({2}));

@@ -24,10 +24,10 @@ class CallOutTest : public testing::Test {
 
 TEST_F(CallOutTest, CallsItsObserversIfItsParentIsSilentOrHasBeats) {
   EXPECT_THAT(next_pings(), ElementsAre(address_of(8)));
-  EXPECT_THAT(next_pings(), SizeIs(4));
+  EXPECT_THAT(next_pings(), SizeIs(6));
   EXPECT_THAT(next_pings(), ElementsAre(address_of(8)));
   call_out_.pong(address_of(8), true);
-  EXPECT_THAT(next_pings(), SizeIs(4));
+  EXPECT_THAT(next_pings(), SizeIs(6));
 }
 
 TEST_F(CallOutTest, CallsNobodyWhileItsParentHasNoBeatsEither) {
