@@ -74,3 +74,37 @@ three periods of 5 s, at 102 nodes. To the rest of the job it is a cut, and the 
 
 Four of 100 took 300 ms longer than the rest, which is the burst's quiet time. The earlier guesses were a busy host and the victims' places in the tree. It was the rule for racks: with a death every 613 ms, two of
 the last five are in one rack by chance, and a rack's second death waited for more. The rule now needs most of the recent deaths to be in that rack. No repair of the next 100 was out of line.
+
+## Probes made an outage
+
+On 128 one-core machines with 20 daemons each, three launches of three evicted live nodes, up to 677 processes; f5c6c0a evicted none. Once a machine's daemons were late it got 90,000 TCP segments
+a second in place of 2,000, until its kernel fell silent too. Observers change with each Beat and every one went on probing, so a late daemon gathered up to 25 witnesses. And a slow answer drew
+more probes, which slowed it further. I had counted probes for a dead node and a healthy network, not for a starved one.
+
+| Change | Effect, reckoned |
+| --- | --- |
+| The witnesses are the parent and four fixed observers | A fifth of the watches |
+| Only the parent begins with close probes | 2 in place of 8 for the others |
+| A kernel that has answered is left alone for 300 ms, or ten times as long as it took | A slow answer now draws fewer probes |
+| One probe a Beat once a watch has outlasted the ride-through | 1 in place of 13 |
+| Words, pings and early elections wait as much longer as replies do | No flood of testimony in a slow job |
+| While daemons keep coming back from long silences, the others get three process timeouts, and nine node timeouts until absence | Starved daemons had come back after 1 to 4 s while their neighbours were evicted at 5 |
+
+## Times at full size
+
+One run each on a 32-core virtual machine of its own, before the changes of the last two sections, and not alternated with the earlier figures. In ms.
+
+| Case | Before | After |
+| --- | --- | --- |
+| A node, ten times | medians 668 to 680 | median 684, worst 717 |
+| The coordinator, five times | median 677 | median 756, worst 784 |
+| A rack | 698 to 700 | 694 to 702 |
+| A cabinet | 1,144 and 1,183 | 1,284 |
+| Killed, kernel alive, five times | median 714 | median 680, worst 713 |
+| Under a stalling coordinator | median 1,145, worst 1,434 | median 1,134, worst 1,414 |
+
+So soundness costs the coordinator's case about 75 ms, and the others nothing. In the cabinet's log the winner of the early election was deposed 60 ms later by a rival that had not heard it through the dead
+relays. Voters now refuse an early pre-vote once a vote is under way; what that gains is not measured.
+
+A median of 600 ms is out of reach: 50 of phase, 555 to the verdict and 75 to repair. The repair's first step stops the programs, so it can't be undone and can't overlap the ride-through. Nor can a killed daemon be judged in 150 ms: a refused
+probe is not authenticated, and the daemon may restart.
