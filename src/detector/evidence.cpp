@@ -42,7 +42,7 @@ void Evidence::forget_old(Time now) {
 }
 
 Time Evidence::due(NodeId node, const File& file, Time since) const {
-  since = std::max({since, file.alive_at, silence_.unanswered_since(node)});
+  since = std::max({silence_.with_quorum(since), file.alive_at, silence_.unanswered_since(node)});
   return since == kNever ? kNever : since + patience_.for_kernel();
 }
 

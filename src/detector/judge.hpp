@@ -35,7 +35,7 @@ class Judge {
 
   // A routine beat goes out.
   void beat(Time now, bool has_quorum);
-  void backed(Time started) { silence_.backed(started); }
+  void backed(Time now, Time started) { silence_.backed(now, started); }
   // The detector's part of any beat.
   [[nodiscard]] Bulletin bulletin() const;
   [[nodiscard]] const Silence& silence() const { return silence_; }

@@ -11,7 +11,12 @@ constexpr int kStretchInACrowd = 3;
 }  // namespace
 
 Silence::Silence(const Settings& settings, const Patience& patience, Time now)
-    : settings_(settings), patience_(patience), beat_at_(now), backed_at_(now), counted_to_(now) {}
+    : settings_(settings),
+      patience_(patience),
+      beat_at_(now),
+      elected_at_(now),
+      backed_at_(now),
+      counted_to_(now) {}
 
 Silence::Watch& Silence::watch(NodeId node) {
   if (node.value >= watches_.size()) watches_.resize(node.value + 1);
@@ -19,15 +24,16 @@ Silence::Watch& Silence::watch(NodeId node) {
 }
 
 // The node may have come back during the election. So the election counts only while that leaves
-// room for a brief outage after it, and the node always has a beat or two to show itself.
+// room for a brief outage after it, and the node always has a beat or two to show itself. Counts
+// as old as a ride-through may have missed a whole rest, and must leave that room too.
 void Silence::inherit(const std::vector<Lapse>& lapses, Duration age) {
   const Duration limit = patience_.for_daemon();
   const Duration roomy = limit - settings_.ride_through() - patience_.for_election();
   for (const Lapse& lapse : lapses) {
     Watch& known = watch(lapse.node);
-    known.silent = known.unwell =
-        std::min(std::max(lapse.length, std::min(lapse.length + age, roomy)),
-                 limit - 2 * patience_.for_reply());
+    const Duration sure = age < settings_.ride_through() ? lapse.length : Duration();
+    known.silent = known.unwell = std::min(std::max(sure, std::min(lapse.length + age, roomy)),
+                                           limit - 2 * patience_.for_reply());
   }
 }
 
@@ -63,11 +69,13 @@ void Silence::beat(Time now, const Bitmap& roster, bool has_quorum) {
   heard_ = heard_well_ = heard_standing_ = {};
 }
 
-// A beat that found no quorum may have failed to reach the node for the same reason.
-void Silence::backed(Time started) {
+// A beat that found no quorum, or only late, may have failed to reach the node for the same reason.
+void Silence::backed(Time now, Time started) {
+  const Time reached = std::max(started, now - settings_.doubt_delay());
+  first_backed_at_ = std::min(first_backed_at_, reached);
   if (started <= backed_at_) return;
   for (Watch& watch : watches_) {
-    if (watch.asked_at > backed_at_) watch.asked_at = std::max(watch.asked_at, started);
+    if (watch.asked_at > backed_at_) watch.asked_at = std::max(watch.asked_at, reached);
   }
   backed_at_ = started;
 }

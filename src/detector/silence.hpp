@@ -28,9 +28,15 @@ class Silence {
   // A routine beat goes out.
   void beat(Time now, const Bitmap& roster, bool has_quorum);
   // The routine beat that went out at `started` has found its quorum.
-  void backed(Time started);
+  void backed(Time now, Time started);
   // When the last such beat went out. Since then the coordinator may have been cut off itself.
   [[nodiscard]] Time backed_at() const { return backed_at_; }
+
+  // A time in this term, put off until the term first had its quorum. An earlier one stays.
+  [[nodiscard]] Time with_quorum(Time time) const {
+    const bool earlier = time < elected_at_ - settings_.doubt_delay();
+    return earlier ? time : std::max(time, first_backed_at_);
+  }
 
   // When the first beat went out that the node has not answered; kNever if there is none.
   [[nodiscard]] Time unanswered_since(NodeId node) const;
@@ -59,6 +65,8 @@ class Silence {
   const Settings& settings_;
   const Patience& patience_;
   Time beat_at_;
+  Time elected_at_;
+  Time first_backed_at_ = kNever;
   Time backed_at_;
   Time crowded_until_{};  // daemons have lately come back from long silences
   Time counted_to_;       // backed_at_, at the last beat

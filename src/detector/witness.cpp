@@ -19,7 +19,9 @@ Duration Witness::sampling() const {
 
 // While beats are slow so are probes, and thousands of needless words would slow both further.
 Time Witness::tell_at(const Watch& watch) const {
-  return watch.began + sampling() / 4 + (patience_.for_reply() - settings_.beat_interval());
+  const Duration beat = settings_.beat_interval();
+  const Duration slowness = std::clamp(2 * patience_.seen().reply.length - beat, {}, 4 * beat);
+  return watch.began + sampling() / 4 + slowness;
 }
 
 void Witness::doubt(Time now, NodeId node, bool alone) {

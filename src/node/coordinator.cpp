@@ -52,7 +52,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
     turnout_ = log_.membership().shortfall(tally).turnout;
   }
   if (beat && beat->routine && quorum) {
-    judge_.backed(Time(wave.started));
+    judge_.backed(now, Time(wave.started));
     scheduler_.count(now, Time(wave.started), tally.alive.count(),
                      judge_.silence().standing().count());
   }

@@ -14,7 +14,7 @@ class SilenceTest : public testing::Test {
   void pass(Duration span, const Tally& replies, bool has_quorum = true) {
     for (const Time end = now_ + span; now_ < end;) {
       silence_.heard(replies);
-      if (has_quorum) silence_.backed(now_);
+      if (has_quorum) silence_.backed(now_, now_);
       now_ += 100ms;
       silence_.beat(now_, all_, has_quorum);
     }
@@ -63,6 +63,18 @@ TEST_F(SilenceTest, WaitsThreeTimesAsLongWhileOthersComeBackFromLongSilences) {
   }
   pass(1100ms, {.alive = most_, .standing = most_});
   EXPECT_EQ(silence_.broken(), seats({2}));
+}
+
+TEST_F(SilenceTest, ATermWhoseFirstBeatFindsItsQuorumLateVouchesForNoTimeBefore) {
+  silence_.backed(kStart + 325ms, kStart);
+  EXPECT_EQ(silence_.with_quorum(kStart + 30ms), kStart + 300ms);
+  EXPECT_EQ(silence_.with_quorum(kStart - 200ms), kStart - 200ms);
+}
+
+TEST_F(SilenceTest, CountsThatMayHaveMissedARestLeaveRoomForAnotherOutage) {
+  silence_.inherit({{NodeId(2), 4700ms}}, 700ms);
+  pass(600ms, {.alive = most_, .standing = most_});
+  EXPECT_TRUE(silence_.broken().empty());
 }
 
 TEST_F(SilenceTest, DropsAVerdictTheMomentTheDaemonIsHeard) {
