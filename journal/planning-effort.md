@@ -25,4 +25,4 @@ would still queue behind the change, every daemon would still have to apply it, 
 being a pure step that the simulator can replay. A clock in the planner has the last fault too.
 
 What remains is a repair that is itself huge. 4,000 deaths in 200 shuffled sets refill 800,000 ranks, and
-take 773 ms to plan and 355 ms to apply. Splitting that into epochs would show half a repair.
+take 773 ms to plan and 355 ms to apply. Splitting that into epochs would show half a repair. It was later [shortened](many-sets.md#a-huge-repair).

@@ -64,3 +64,70 @@ otherwise: at 2,660 processes a core, starting them takes longer than the promis
 both old and new passed twice, and rebuilt in 9.5 and 10.6 s against 13.2 and 7.5 s.
 
 The slow timeouts broke `scenarios/speed/silent-node.toml`, and the cliff has since moved: see [when a launch ends](end-of-a-launch.md).
+
+## A flood of calls during the restart
+
+**Problem.** An accident of the drill had [shown](losses-at-full-size.md#the-drill-multiplied-the-load) that a flood breaks the 10 s of
+promise 4. `scenarios/speed/flooded-blackout.toml` now offers one on purpose: 40 times the rates of `loaded-blackout`, which is 400,000 reads
+and 10,000 changes a second at full size. With 1,224 nodes on 16 cores `1708c9d` failed every run, and came back only when the load stopped.
+
+**Cause.** The job had two stable states. When answers came late, each kind of call made *more* work, and that kept them late.
+
+| Seen in a profile or in the calls' record | Cause | Change |
+| --- | --- | --- |
+| The daemons' top function decoded attaches, and lookups went unanswered for 1.9 s | Each lookup of an old version decoded every entry on its way whole, with up to 20,000 attaches. A step of the loop answered all that waited | Decode one name's versions only. Keep 256 KiB of answers. Four lookups at a time from an OS process |
+| Attaches stopped for seconds, and went on when the load ended | They shared windows, and the coordinator's 4 MiB, with changes | A lane and 4 MiB of their own |
+| Admissions came 1.8 s after the election | They were bulk, and waited for the repair and a rest. Until then every round needs every seat | A crowd of them rides on the next round |
+| Relays and the coordinator sat at their fair share of the cores, 1.5% | Every ask was a message at every hop, however many were unanswered | Asks gather for longer as the oldest ages; 16 at a time from an OS process |
+| The same | A publish that timed out in doubt was repeated, and every repeat went all the way up | No new change leaves a node while 'latest' is slow there, so it is refused as never sent and is not repeated |
+| The callers took 60% of the cores | A program tests every open call at every wake-up, and each test drove the whole client | A test returns at once if nothing has changed |
+| Vectors of `Change` grew on every daemon | Each refusal was a change of its own | Refusals share one |
+
+### Steps
+
+From the restart until all had rebuilt, with `--nodes 1200` on 16 cores. The load stops 11 s after the restart, so 11 s or more means "not
+while the flood lasted". One run each unless two are given; the changes add up.
+
+| With | Rebuilt | Most peers | Promises |
+| --- | --- | --- | --- |
+| `1708c9d` | 14.5 s; never (beside compilers) | 112, 131 | broken |
+| One name's versions decoded | 13.5 s | 116 | broken |
+| Slower asks, lanes, admissions, the clients' limits | 11.5 s; all had attached after 2.6 s | 115 | broken |
+| The cheap test, kept answers, shared refusals | 11.6 s | 57 | only the 10 s to rebuild missed |
+| **Changes held back** | 6.3 and 5.3 s | 113, 41 | kept |
+
+Before the last step, each load by itself: the changes alone 1.3 s, the reads alone 7.3 s, and a quarter of everything 2.1 s.
+Neither kind broke the promise without the other, which pointed to the repeats of changes that the reads had made late.
+
+### At full size it still fails
+
+Three alternating runs on a quiet machine of 32 cores, from the last start until all had rebuilt. The flood ends 10.4 s after that start. `1a826de` also has
+other work on elections, repairs and the daemon's loop.
+
+| Scenario | `1708c9d` | `1a826de` |
+| --- | --- | --- |
+| `flooded-blackout` | 10.7 s, never, 10.8 s: **failed**. 97 to 148 peers, 15.5 to 16.6 MiB | 10.5, 10.8, 10.8 s: **failed**. 83 to 122 peers, 8.4 to 11.4 MiB |
+| `loaded-blackout` | 1.75, 1.80, 2.05 s | 2.60, 2.06, 2.74 s |
+| `empty-folders` | 1.64, 1.70, 1.63 s | 2.17, 2.32, 2.20 s |
+
+Each failed run had one violation, as when only the scenario's 10 s to rebuild is missed. The coordinator's work doubles with the job, and its share of a core does not.
+So 1,200 nodes at the same density were **the wrong rig**, and I tuned on it. The 3.6 to 7.9 s that `loaded-blackout` had taken came from a shared machine.
+
+Restarts without a flood became about 0.5 s slower between these commits, and **the cause is not known**. Two passes of `empty-folders` with 1,200 nodes were too noisy to
+show it: 2.6 and 1.2 s before, 1.5 and 1.4 s with the changes above and the foretold repair, and 1.7 s twice with `1a826de`. In one of the last the election came 0.3 s sooner,
+and the attaches then took five rounds of up to 0.45 s where the others had one to three.
+
+### What lost, and wrong guesses
+
+- I took the lookups for the whole cause, since they topped the first profile. Mending them alone changed nothing that a caller could see.
+- Slowing asks at their own node only gave 13.8 s against 13.5. The relays still sent a thousand a second each.
+- A time slice of 100 us for the daemons gave 11.6 s against 13.5 once, and 12.1 against 11.5 later. It shortens the wait for a core, but gives no larger share.
+- The cheap test did not lower the callers' share of the cores. They test more often instead.
+- My first reader of one name's versions put them all in one change, and broke the history of a set with two versions in an entry. The unit
+  test asserted just that shape. The simulator found it in 1 seed of 250.
+
+### What is left
+
+At these rates the callers alone fill the rig's cores, and the coordinator gets about a fiftieth of one. Even where the job comes back,
+most calls for 'latest' are still refused while the flood lasts, on the majority's side. A program with hundreds of open calls can only test
+them all; a call that names the finished ones would end that, and was not built.
