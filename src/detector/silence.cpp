@@ -16,6 +16,7 @@ Silence::Silence(const Settings& settings, const Patience& patience, Time now)
       beat_at_(now),
       elected_at_(now),
       backed_at_(now),
+      reached_at_(now),
       counted_to_(now) {}
 
 Silence::Watch& Silence::watch(NodeId node) {
@@ -75,8 +76,9 @@ void Silence::backed(Time now, Time started) {
   first_backed_at_ = std::min(first_backed_at_, reached);
   if (started <= backed_at_) return;
   for (Watch& watch : watches_) {
-    if (watch.asked_at > backed_at_) watch.asked_at = std::max(watch.asked_at, reached);
+    if (watch.asked_at > reached_at_) watch.asked_at = std::max(watch.asked_at, reached);
   }
+  reached_at_ = reached;
   backed_at_ = started;
 }
 

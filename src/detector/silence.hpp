@@ -68,6 +68,7 @@ class Silence {
   Time elected_at_;
   Time first_backed_at_ = kNever;
   Time backed_at_;
+  Time reached_at_;       // about when that beat found its quorum
   Time crowded_until_{};  // daemons have lately come back from long silences
   Time counted_to_;       // backed_at_, at the last beat
   std::vector<Watch> watches_;

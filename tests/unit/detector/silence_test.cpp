@@ -77,6 +77,17 @@ TEST_F(SilenceTest, CountsThatMayHaveMissedARestLeaveRoomForAnotherOutage) {
   EXPECT_TRUE(silence_.broken().empty());
 }
 
+TEST_F(SilenceTest, SlowBeatsPutOffTheBeginningOfASilenceOnlyOnce) {
+  pass(100ms, {.alive = all_, .standing = all_});
+  const Time first = now_;
+  for (int beat = 0; beat < 5; ++beat) {
+    silence_.backed(now_ + 60ms, now_);
+    now_ += 100ms;
+    silence_.beat(now_, all_, true);
+  }
+  EXPECT_EQ(silence_.unanswered_since(NodeId(2)), first + 35ms);
+}
+
 TEST_F(SilenceTest, DropsAVerdictTheMomentTheDaemonIsHeard) {
   pass(6s, {.alive = most_, .standing = most_});
   ASSERT_EQ(silence_.broken(), seats({2}));
