@@ -107,6 +107,7 @@ void Disk::run_chore() {
   shared_->write = std::exchange(waiting_, std::nullopt);
   const auto chore = [shared = shared_, looks_around] {
     shared->write ? shared->log->write(*shared->write) : shared->log->inspect();
+    if (looks_around) shared->log->scrub();
     return looks_around ? shared->folder.restore(shared->sockets) : Result<>();
   };
   // A write that moves the base copies the log, and is never quick.

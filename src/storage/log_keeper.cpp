@@ -1,7 +1,11 @@
 #include "storage/log_keeper.hpp"
 
+#include <unistd.h>
+
 namespace pset {
 namespace {
+
+constexpr size_t kBlocksInAScrub = 8;
 
 bool is_same_log(const StoredLog* known, const StoredLog& found) {
   const Index last = known != nullptr ? known->state().last : Index();
@@ -121,6 +125,24 @@ void LogKeeper::inspect() {
   if (!sound) chore_.settlement.failure = sound.error();
 }
 
+// A read that fails or falls short shows nothing here.
+void LogKeeper::scrub() {
+  if (!log_ || chore_.opened || chore_.settlement.failure || !stored()->archive()) return;
+  StoredArchive& archive = stored()->archive().value();
+  const std::vector<log_format::BlockEnd>& blocks = archive.blocks();
+  for (size_t done = 0; done < std::min(kBlocksInAScrub, blocks.size()); ++done) {
+    const size_t block = scrubbed_++ % blocks.size();
+    const uint64_t start = block == 0 ? 0 : blocks[block - 1].offset;
+    std::string bytes(blocks[block].offset - start, '\0');
+    const ssize_t count =
+        ::pread(archive.file().descriptor().get(), bytes.data(), bytes.size(), start);
+    if (count == std::ssize(bytes) &&
+        !log_format::parse_block({stored()->end().salt, start}, bytes)) {
+      chore_.damage = fmt::format("the archive's block at byte {} is damaged", start);
+    }
+  }
+}
+
 Result<> LogKeeper::reopen() {
   if (Result<> claimed = claim_(); !claimed) return claimed;
   if (must_set_aside_) {
@@ -162,6 +184,7 @@ LogKeeper::Settlement LogKeeper::settle() {
     missed_.reset();
     if (!waits_) stop_waiting();
   }
+  if (chore.damage) spoiled_ = std::move(chore.damage);
   if (chore.appended) log_->finish();
   if (chore.settlement.lost) {
     discarded_.emplace_back(std::move(log_));

@@ -45,6 +45,9 @@ class LogKeeper final : public LogReader {
   void write(const Write& write);
   // Does without a write what that would do about a missing or altered file.
   void inspect();
+  // After either: checks the next few blocks of the archive, which a start does not read. Damage is
+  // left to the next chore.
+  void scrub();
 
   // Before a chore: hands it what read() has found.
   void prepare();
@@ -85,12 +88,14 @@ class LogKeeper final : public LogReader {
     std::optional<Miss> fetch;
     std::optional<std::string> spoiled;
     std::unique_ptr<DurableLog> opened;
+    std::optional<std::string> damage;
     bool uncached = false;
     bool wrote = false;
     bool appended = false;
     Settlement settlement;
   };
   Chore chore_;
+  uint64_t scrubbed_ = options_.salt;  // counts blocks, from anywhere, since starts may be frequent
   bool failing_ = false;
   bool must_set_aside_ = false;
   // Closing a deleted file can block, so the next chore does it.

@@ -38,8 +38,9 @@ Result<IndexedEntry> StoredArchive::read(Index after) {
   const Result<bool> intact = load(block - blocks_.begin());
   if (!intact && intact.error().status == PSET_PENDING) return tl::unexpected(intact.error());
   if (!intact.value_or(false)) {
-    return fail(PSET_SYSTEM_ERROR, "the archive's block that ends at byte {}: {}", block->offset,
-                intact ? "its checksum is wrong" : intact.error().message);
+    return fail(
+        PSET_SYSTEM_ERROR, "the archive's block that ends at byte {}: {}", block->offset,
+        intact ? "its checksum is wrong, so use another node's copy" : intact.error().message);
   }
   return *std::ranges::find_if(entries_, [&](const auto& kept) { return kept.index > after; });
 }

@@ -256,6 +256,20 @@ TEST_F(Compacting, DamageInsideTheArchiveIsFoundWhenItIsRead) {
   EXPECT_TRUE(fs::exists(dir_ / "archive.damaged.1"));
 }
 
+TEST_F(Compacting, AScrubFindsDamageThatNobodyReads) {
+  const auto scrub_and_append = [&](uint64_t index) {
+    keeper_->prepare();
+    keeper_->scrub();
+    std::ignore = keeper_->settle();
+    return append(index);
+  };
+  write(compacting(0, 20, 21));
+  EXPECT_FALSE(scrub_and_append(22).failure);
+  flip_bit("archive", 100);
+  EXPECT_FALSE(append(23).failure);
+  EXPECT_TRUE(scrub_and_append(24).lost);
+}
+
 TEST_F(Compacting, ADamagedEntryIsNotCopied) {
   flip_bit("log", scratch_.read("node/log").find(batch_at(15)));
   EXPECT_TRUE(write(compacting(0, 10, 21)).lost);

@@ -216,7 +216,7 @@ TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   const std::string records = dir_.read("log").substr(kFileHeaderBytes);
   const std::string newer = log_format::make_file_header({kOwner, salt_, 5});
   std::string flipped = newer;
-  flipped[8] = 0;
+  flipped[8] = 4;  // one bit
   for (const std::string& header : {newer, flipped, newer.substr(0, 12) + "another layout"}) {
     dir_.write("log", header + records);
     EXPECT_ERROR(open(), "format version 5");
