@@ -108,3 +108,14 @@ relays. Voters now refuse an early pre-vote once a vote is under way; what that 
 
 A median of 600 ms is out of reach: 50 of phase, 555 to the verdict and 75 to repair. The repair's first step stops the programs, so it can't be undone and can't overlap the ride-through. Nor can a killed daemon be judged in 150 ms: a refused
 probe is not authenticated, and the daemon may restart.
+
+## What is left
+
+On the 128 machines three launches of three then passed, and the busiest machine got 15,000 segments a second.
+
+Further seeds found two more holes. A candidate that was cut off with its witnesses just as it won took their words for a beginning, so nothing now counts from before a term's first quorum.
+My first version of that moved the beginning again with every Beat slower than 25 ms, and no verdict came in a slow job; two seeds in 10,000 noticed. And a successor that had been away inherited a lapse that
+the node had since ended, so such counts now leave room for another outage.
+
+One case of that second kind remains, in about 1 of 10,000 seeds, and only with a process timeout of 1 s. The node answers the coordinator's last Beat, whose lapses are older than that answer, and is cut off again just as the successor
+starts. Dropping short lapses at each election would end it, but a relay that gets no entries is found only by adding them up over terms.
