@@ -138,6 +138,11 @@ pset_status pset_meet(pset_process* process, const pset_set* set, int64_t value,
 pset_status pset_rebuild(pset_process* process, const char* name, int64_t value,
                          uint64_t newer_than, int64_t timeout_ms, pset_result* result);
 
+/* From now on this process counts as having come, with no value, to the first meeting on every
+ * version of `name`. If all members and spares do this, a repair needs no word from any of them.
+ * But the meeting then no longer shows that they have stopped. It never waits. */
+pset_status pset_offer(pset_process* process, const char* name);
+
 /* Commits a value, such as the number of a complete checkpoint, if name@version is still current;
  * PSET_SUPERSEDED if not. It makes no new version, and an observer may call it. A meeting on `name`
  * at which nobody has a value gives the last one that was committed or agreed. */

@@ -38,7 +38,7 @@ class Agent {
 };
 
 // The agent keeps references to its arguments.
-std::unique_ptr<Agent> make_pset_agent(const Part& part);
+std::unique_ptr<Agent> make_pset_agent(const Part& part, bool offering);
 std::unique_ptr<Agent> make_floor_agent(const Setup& setup, const Part& part);
 std::unique_ptr<Agent> make_peer_agent(const Setup& setup, const Part& part);
 

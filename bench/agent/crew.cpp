@@ -52,7 +52,8 @@ bool takes_part(const Setup& setup, const Part& part, const Step& step) {
 }
 
 std::unique_ptr<Agent> make_agent(const Setup& setup, const Part& part) {
-  if (setup.system == "pset") return make_pset_agent(part);
+  const bool offering = setup.system == "offers";
+  if (setup.system == "pset" || offering) return make_pset_agent(part, offering);
   return (setup.system == "floor" ? make_floor_agent : make_peer_agent)(setup, part);
 }
 

@@ -18,9 +18,14 @@ bool is_electing(const Error& error) {
   return error.status() == PSET_NO_QUORUM || error.status() == PSET_UNKNOWN;
 }
 
+// A template, so that this file also builds in a baseline's checkout that has no such call.
+void make_offer(auto& process) {
+  if constexpr (requires { process.offer(kEveryone); }) process.offer(kEveryone);
+}
+
 class PsetAgent final : public Agent {
  public:
-  explicit PsetAgent(const Part& part) : part_(part) {}
+  PsetAgent(const Part& part, bool offering) : part_(part), offering_(offering) {}
 
   void prepare(const Step& /*step*/) override {
     if (!processes_.empty()) return;
@@ -102,6 +107,8 @@ class PsetAgent final : public Agent {
       ++options.rank;
     }
     for (Request& request : requests) request.finish();
+    if (!offering_ || options.role == PSET_ROLE_OBSERVER) return;
+    for (Process& process : processes_) make_offer(process);
   }
 
   // Each fault makes exactly one version, so a false eviction is caught here too. One process, the
@@ -112,12 +119,13 @@ class PsetAgent final : public Agent {
     const uint64_t value = crash + (newest ? 0 : 1 + part_.node);
     std::vector<Request> requests(processes_.size());
     for (size_t i = 0; i < requests.size(); ++i) {
-      requests[i] = processes_[i].rebuild_start(kEveryone, value + i);
+      requests[i] = processes_[i].rebuild_start(kEveryone, offering_ ? PSET_NO_VALUE : value + i);
     }
     uint64_t stamp = 0;
     for (Request& request : requests) {
       Result met = request.finish();
-      require(met.set.version() == crash + 1 && met.set.vacancies() == 0 && met.value == crash,
+      require(met.set.version() == crash + 1 && met.set.vacancies() == 0 &&
+                  met.value == (offering_ ? PSET_NO_VALUE : crash),
               "after {} faults: version {} with {} vacancies, and the value {}", crash,
               met.set.version(), met.set.vacancies(), met.value);
       require(stamp == 0 || stamp == met.set.stamp(), "one node's ranks hold different sets");
@@ -136,6 +144,7 @@ class PsetAgent final : public Agent {
   }
 
   const Part& part_;
+  bool offering_;
   std::vector<Process> processes_;
   Set everyone_;  // none for a spare that has not met yet
   uint64_t version_read_ = 0;
@@ -143,8 +152,8 @@ class PsetAgent final : public Agent {
 
 }  // namespace
 
-std::unique_ptr<Agent> make_pset_agent(const Part& part) {
-  return std::make_unique<PsetAgent>(part);
+std::unique_ptr<Agent> make_pset_agent(const Part& part, bool offering) {
+  return std::make_unique<PsetAgent>(part, offering);
 }
 
 }  // namespace pset::bench

@@ -21,14 +21,15 @@ from .options import SERVERS, Options, parse_options
 from .peers import Etcd, ZooKeeper
 from .placement import Placement
 from .programs import find_programs
-from .pset_job import Baseline, PsetJob
+from .pset_job import Baseline, Offers, PsetJob
 from .results import Report, Share, merge, read_share
 from .system import System
 from .table import render
 from .team import PeerFailure, Team
 
 KINDS: dict[str, type[System]] = {
-    "pset": PsetJob, "baseline": Baseline, "floor": Floor, "etcd": Etcd, "zookeeper": ZooKeeper}
+    "pset": PsetJob, "offers": Offers, "baseline": Baseline, "floor": Floor,
+    "etcd": Etcd, "zookeeper": ZooKeeper}
 
 
 def say(text: str) -> None:

@@ -7,7 +7,7 @@ from typing import Callable, Iterable
 
 from .errors import BadInput
 
-SYSTEMS = ("pset", "baseline", "floor", "etcd", "zookeeper")
+SYSTEMS = ("pset", "offers", "baseline", "floor", "etcd", "zookeeper")
 CRASHES = ("crash", "crash-wait")
 LOSSES = ("node", "coordinator")
 # In the order in which they run: the later ones leave debris behind.
@@ -84,7 +84,7 @@ def make_parser() -> argparse.ArgumentParser:
     add("--nodes", type=number(SERVERS, 10000), default=2500, help="[%(default)s]")
     add("--ranks", type=number(1, 128), default=16, help="processes on a node [%(default)s]")
     add("--systems", type=some_of(SYSTEMS), default=[],
-        help=f"some of {','.join(SYSTEMS)} [all, but the baseline only if there is one]")
+        help=f"some of {','.join(SYSTEMS)} [all but offers; the baseline if there is one]")
     add("--cases", type=some_of(CASES), default=",".join(CASES[:-len(LOSSES)]),
         help=f"[%(default)s]; there are also {','.join(LOSSES)}")
     add("--rounds", type=number(1, 1000), default=25,
@@ -120,7 +120,8 @@ def make_parser() -> argparse.ArgumentParser:
 def parse_options() -> Options:
     options = Options(**vars(make_parser().parse_args()))
     machines = max(1, len(options.machines))
-    options.systems = options.systems or [s for s in SYSTEMS if options.baseline or s != "baseline"]
+    options.systems = options.systems or [
+        s for s in SYSTEMS if s != "offers" and (options.baseline or s != "baseline")]
     if ("baseline" in options.systems) != bool(options.baseline):
         raise BadInput("the system baseline and --baseline need each other")
     if options.os_process_each and "latest-all" in options.cases:

@@ -119,6 +119,12 @@ class PsetJob(Daemons):
         return path
 
 
+class Offers(PsetJob):
+    """Every member and spare makes a standing offer, so its meetings promise less than a peer's."""
+
+    kind = "offers"
+
+
 class Baseline(PsetJob):
     """Another build."""
 

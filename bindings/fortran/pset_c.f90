@@ -54,6 +54,11 @@ module pset_c
       character(kind=c_char), intent(in) :: name(*)
       integer(c_int64_t), value :: version, timeout_ms
     end function
+    integer(c_int) function name_call(process, name) bind(c)
+      import
+      type(c_ptr), value :: process
+      character(kind=c_char), intent(in) :: name(*)
+    end function
     integer(c_int) function meet_call(process, set, value, timeout_ms, out) bind(c)
       import
       type(c_ptr), value :: process, set, out
@@ -104,6 +109,7 @@ module pset_c
   procedure(handle_pair), bind(c, name='pset_check') :: c_check
   procedure(meet_call), bind(c, name='pset_meet') :: c_meet
   procedure(rebuild_call), bind(c, name='pset_rebuild') :: c_rebuild
+  procedure(name_call), bind(c, name='pset_offer') :: c_offer
   procedure(commit_call), bind(c, name='pset_commit') :: c_commit
   procedure(new_pointer), bind(c, name='pset_change_new') :: c_change_new
   procedure(handle_action), bind(c, name='pset_change_free') :: c_change_free

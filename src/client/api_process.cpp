@@ -24,6 +24,18 @@ void pset_heartbeat(pset_process* process) {
   if (process) process->member->beaten.store(true, std::memory_order_relaxed);
 }
 
+pset_status pset_offer(pset_process* process, const char* name) {
+  return guarded([&] {
+    return check_process(process)
+        .and_then([&] { return checked_name(name); })
+        .and_then([&](std::string&& checked) -> Result<> {
+          const Answer answer =
+              process->link->run(*process->member, OfferCall{std::move(checked)}, 0);
+          return answer.status == PSET_OK ? Result<>() : fail(answer.status, "{}", answer.message);
+        });
+  });
+}
+
 pset_state pset_check(pset_process* process, const pset_set* set) {
   if (!process) return PSET_STATE_OUT_OF_TOUCH;
   if (!set || set->provenance.job != process->link->job()) return PSET_STATE_CHANGED;

@@ -53,6 +53,13 @@ void Attendance::drop_before(Epoch epoch) {
   std::erase_if(visits_, [&](const Visit& visit) { return is_met_before(visit, epoch); });
 }
 
+void Attendance::redeem_offer(ProcessId self, const Replica& replica) {
+  const SetPointer set = offered_.empty() ? nullptr : replica.view().find(offered_);
+  if (!set || replica.view().meetings(offered_) != 0 || !set->members.rank_of(self)) return;
+  drop(offered_);
+  arrive({set->id, 1});
+}
+
 void Attendance::lose_touch(Epoch epoch) {
   lost_at_ = epoch;
   met_since_.clear();
@@ -64,7 +71,9 @@ void Attendance::collect(const std::string& name) {
 }
 
 bool Attendance::is_out_of_step(const Set& set) const {
-  return set.epoch <= lost_at_ && !met_since_.contains(set.id.name) && !find(set.id.name);
+  const std::string& name = set.id.name;
+  // Its peers' offers are for first meetings only.
+  return (name == offered_ || (set.epoch <= lost_at_ && !met_since_.contains(name))) && !find(name);
 }
 
 const Visit* Attendance::find(const std::string& name) const {

@@ -46,6 +46,13 @@ class Attendance {
   void drop_before(Epoch epoch);
   void drop_all() { visits_.clear(); }
 
+  // The name of the set for which it has a standing offer; empty if it has none.
+  [[nodiscard]] const std::string& offered() const { return offered_; }
+  void offer(std::string name) { offered_ = std::move(name); }
+  // Makes the visit that its offer stands for, if the current version has it and has yet to meet.
+  // That takes the place of an older version's outcome.
+  void redeem_offer(ProcessId self, const Replica& replica);
+
   // The program has been told that it is out of touch, having been given nothing after `epoch`.
   void lose_touch(Epoch epoch);
   // It has collected a meeting, and so is in step with that set's members.
@@ -61,6 +68,7 @@ class Attendance {
  private:
   std::vector<Visit> visits_;
   std::vector<std::string> called_;
+  std::string offered_;
   Epoch lost_at_;                    // 0 if it has never been out of touch
   std::set<std::string> met_since_;  // since then
 };

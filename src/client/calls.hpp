@@ -59,6 +59,9 @@ struct RebuildCall {
   int64_t value = PSET_NO_VALUE;
   Version newer_than;
 };
+struct OfferCall {
+  std::string name;
+};
 struct CommitCall {
   Keep keep;
 };
@@ -67,7 +70,7 @@ struct PublishCall {
   SubmissionPointer submission;
 };
 using Call = std::variant<JoinCall, LeaveCall, EndCall, LatestCall, LookupCall, WaitCall, MeetCall,
-                          RebuildCall, PublishCall, CommitCall>;
+                          RebuildCall, PublishCall, CommitCall, OfferCall>;
 using CallId = Tagged<struct CallTag, uint64_t>;
 
 // As pset_result, with the status.

@@ -76,6 +76,7 @@ void Client::welcome(Time now, Welcome welcome) {
   }
   for (const ProcessId process : released_) send(Release{process});
   for (const auto& [id, member] : members_) {
+    send_offer(*member);
     for (const Visit& visit : member->attendance.visits()) {
       if (!visit.view) gatherings_.add(now, visit.arrival(), id);
     }
@@ -138,6 +139,9 @@ void Client::apply(const Change& change) {
   }
   for (const Departed& departed : change.departed) depart(departed);
   for (const Attached& attached : change.attached.rows()) admit(attached);
+  if (!change.sets.empty()) {
+    for (const auto& [id, member] : members_) member->attendance.redeem_offer(id, session_.replica);
+  }
   for (const Outcome& outcome : change.outcomes) {
     const bool done = outcome.status == PSET_OK;
     submissions_.settle(outcome.request,
@@ -176,6 +180,7 @@ void Client::admit(const Attached& attached) {
   member_ids_.insert(attachment.id);
   // The daemon that took the request may not be the one that is running now.
   send(Claim{attachment.id});
+  send_offer(attachment);
 }
 
 void Client::depart(const Departed& departed) {

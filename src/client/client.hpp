@@ -85,6 +85,13 @@ class Client {
   void arrive_early(Time now, Attachment& attachment, const Set& doomed, const RebuildCall& call);
   void keep_promises();
 
+  // client_offers.cpp
+  [[nodiscard]] Answer begin_offer(Attachment& attachment, const std::string& name);
+  void send_offer(const Attachment& attachment);
+  // Why the call can't meet on this name, if its attachment's offer is in the way.
+  [[nodiscard]] static std::optional<Answer> check_against_offer(const OpenCall& open,
+                                                                 const std::string& name);
+
   // client_calls.cpp
   void begin(OpenCall& open);
   void begin_join(OpenCall& open);

@@ -63,6 +63,7 @@ void Client::arrive_early(Time now, Attachment& attachment, const Set& doomed,
   const std::optional<Guests> guests = Guests::of(next, session_.replica.view(), alarm);
   if (!guests) return;
   if (next.version <= call.newer_than) return hurry();
+  if (attachment.attendance.offered() == call.name) return;
   if (attachment.attendance.find(call.name) || !guests->has(attachment.id)) return;
   visit(now, attachment,
         {.set = std::move(next), .meeting = 1, .value = call.value, .foretold = alarm->entry});

@@ -43,30 +43,31 @@ CallId Client::start(Time now, AttachmentPointer attachment, Call call, Time dea
 
 void Client::begin(OpenCall& open) {
   Attachment& attachment = *open.attachment;
-  std::visit(Overloaded{
-                 [&](const JoinCall&) { begin_join(open); },
-                 [&](const LeaveCall&) {
-                   if (attachment.state == State::kObserving || attachment.state == State::kLeft) {
-                     open.immediate = Answer{};
-                   } else {
-                     pursue(open, resume(attachment.leaving, Leave{}));
-                   }
-                 },
-                 [&](const EndCall& call) {
-                   const bool succeeded = attachment.ending && attachment.ending->outcome &&
-                                          attachment.ending->outcome->has_value();
-                   pursue(open,
-                          succeeded ? attachment.ending : resume(attachment.ending, call.end));
-                 },
-                 [&](const PublishCall& call) { pursue(open, call.submission); },
-                 [&](const CommitCall& call) { pursue(open, commit(attachment.committing, call)); },
-                 [&](const LatestCall&) { open.ask = session_.queries.ask_latest(); },
-                 [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
-                 [&](const RebuildCall& call) { begin_meeting(open, call.name); },
-                 [](const LookupCall&) {},
-                 [](const WaitCall&) {},
-             },
-             open.call);
+  std::visit(
+      Overloaded{
+          [&](const JoinCall&) { begin_join(open); },
+          [&](const LeaveCall&) {
+            if (attachment.state == State::kObserving || attachment.state == State::kLeft) {
+              open.immediate = Answer{};
+            } else {
+              pursue(open, resume(attachment.leaving, Leave{}));
+            }
+          },
+          [&](const EndCall& call) {
+            const bool succeeded = attachment.ending && attachment.ending->outcome &&
+                                   attachment.ending->outcome->has_value();
+            pursue(open, succeeded ? attachment.ending : resume(attachment.ending, call.end));
+          },
+          [&](const PublishCall& call) { pursue(open, call.submission); },
+          [&](const CommitCall& call) { pursue(open, commit(attachment.committing, call)); },
+          [&](const LatestCall&) { open.ask = session_.queries.ask_latest(); },
+          [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
+          [&](const RebuildCall& call) { begin_meeting(open, call.name); },
+          [&](const OfferCall& call) { open.immediate = begin_offer(attachment, call.name); },
+          [](const LookupCall&) {},
+          [](const WaitCall&) {},
+      },
+      open.call);
 }
 
 void Client::begin_join(OpenCall& open) {
@@ -96,6 +97,8 @@ void Client::begin_join(OpenCall& open) {
 }
 
 void Client::begin_meeting(OpenCall& open, const std::string& name) {
+  open.immediate = check_against_offer(open, name);
+  if (open.immediate) return;
   if (open.attachment->attendance.begin_call(name)) {
     open.meeting_name = &name;
   } else {

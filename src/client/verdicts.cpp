@@ -33,6 +33,7 @@ struct Outlook {
   }
   Verdict operator()(const LeaveCall& /*call*/) const { return submissioned(); }
   Verdict operator()(const EndCall& /*call*/) const { return submissioned(); }
+  Verdict operator()(const OfferCall& /*call*/) const { return open.immediate; }
   Verdict operator()(const CommitCall& /*call*/) const { return submissioned(); }
 
   Verdict operator()(const PublishCall& /*call*/) const {

@@ -1,13 +1,20 @@
 #include "desk/meetings.hpp"
 
 #include "base/hash.hpp"
+#include "directory/offer.hpp"
 
 namespace pset {
 
 void DeskMeetings::arrive(Time now, const Arrival& arrival, const std::set<ProcessId>& locals) {
-  if (!is_open(arrival) || length(arrival.processes) > locals.size()) return;
+  if (!(is_offer(arrival) || is_open(arrival)) || length(arrival.processes) > locals.size()) return;
   for (const uint32_t id : expand(arrival.processes)) {
-    if (locals.contains(ProcessId(id))) gatherings_.add(now, arrival, ProcessId(id));
+    const ProcessId process(id);
+    if (!locals.contains(process)) continue;
+    if (!is_offer(arrival)) {
+      gatherings_.add(now, arrival, process);
+    } else if (offers_.try_emplace(process, arrival.set.name).second) {
+      unsent_offers_.insert(process);
+    }
   }
 }
 
@@ -24,7 +31,9 @@ void DeskMeetings::flush(Time now, const std::set<ProcessId>& locals) {
   if (std::exchange(spell_, node_.spell()) != node_.spell()) {
     gatherings_.repeat(now);
     for (const SetName& set : renewals_) send_renewal(now, set);
+    for (const auto& [process, name] : offers_) unsent_offers_.insert(process);
   }
+  if (!unsent_offers_.empty()) send_offers(now, locals);
   if (gatherings_.empty()) return;
   for (Arrival& arrival :
        gatherings_.take_ready(now, node_.directory().view(), node_.alarm(), locals)) {
@@ -33,8 +42,17 @@ void DeskMeetings::flush(Time now, const std::set<ProcessId>& locals) {
 }
 
 Time DeskMeetings::deadline() const {
-  const bool waiting = !gatherings_.empty() || !renewals_.empty();
+  const bool waiting = !gatherings_.empty() || !renewals_.empty() || !offers_.empty();
   return waiting && spell_ != node_.spell() ? Time() : gatherings_.deadline();
+}
+
+void DeskMeetings::send_offers(Time now, const std::set<ProcessId>& locals) {
+  std::erase_if(offers_, [&](const auto& offer) { return !locals.contains(offer.first); });
+  std::map<std::string, Runs> by_name;
+  for (const ProcessId process : std::exchange(unsent_offers_, {})) {
+    if (locals.contains(process)) append(by_name[offers_.at(process)], process.value);
+  }
+  for (auto& [name, processes] : by_name) node_.arrive(now, make_offer(name, std::move(processes)));
 }
 
 void DeskMeetings::send_renewal(Time now, const SetName& set) {

@@ -1,6 +1,7 @@
-// The desk's part in meetings: this node's arrivals and renewals, merged.
+// The desk's part in meetings: this node's arrivals, standing offers and renewals, merged.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "directory/gatherings.hpp"
@@ -23,6 +24,7 @@ class DeskMeetings {
   [[nodiscard]] bool empty() const { return gatherings_.empty(); }
 
  private:
+  void send_offers(Time now, const std::set<ProcessId>& locals);
   void send_renewal(Time now, const SetName& set);
   [[nodiscard]] bool is_open(const Arrival& arrival) const;
   [[nodiscard]] bool is_current(const SetName& set) const;
@@ -30,6 +32,8 @@ class DeskMeetings {
   Node& node_;
   Gatherings gatherings_;
   std::set<SetName> renewals_;
+  std::map<ProcessId, std::string> offers_;
+  std::set<ProcessId> unsent_offers_;
   Spell spell_;  // in which the node was given all that has been sent
 };
 

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/lists.hpp"
+#include "directory/offer.hpp"
 #include "directory/slot.hpp"
 
 namespace pset {
@@ -33,6 +34,10 @@ bool is_bare_epoch(const Change& change) {
 }  // namespace
 
 void NextEntry::note(const Arrival& arrival) {
+  if (is_offer(arrival)) {
+    offered_.insert(arrival.set.name);
+    return;
+  }
   if (directory_.view().last_version(arrival.set.name) == Version()) return;
   Habit& habit = habits_[arrival.set.name];
   if (arrival.set.version < habit.version) return;
@@ -51,8 +56,10 @@ std::optional<Alarm> NextEntry::add(Time limit, Index index, Duration wall_time,
 }
 
 // An alarm that is cut short is a wave for nothing. So there is none for members that ask for a
-// version before they meet on it, or that are at a meeting already.
+// version before they meet on it, or that are at a meeting already. Nor do those with a standing
+// offer come early.
 bool NextEntry::would_be_hurried(const SetName& set) const {
+  if (offered_.contains(set.name)) return true;
   const auto found = habits_.find(set.name);
   if (found == habits_.end() || found->second.version != set.version) return false;
   return found->second.informed || found->second.meeting > directory_.view().meetings(set.name);

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -49,6 +50,7 @@ class NextEntry {
 
   const Directory& directory_;
   std::map<std::string, Habit, std::less<>> habits_;
+  std::set<std::string> offered_;
   Batch batch_;
   Duration time_{};
   Time due_{};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/offer.hpp"
+
 namespace pset {
 namespace {
 
@@ -34,11 +36,42 @@ StuckMeeting Meetings::Open::describe() const {
 }
 
 void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
+  if (length(arrival.processes) > kMaxProcesses) return;
+  if (!is_offer(arrival)) return count(arrival, view, now);
+  IdSet& offers = offers_[arrival.set.name];
+  for_each_number(arrival.processes, [&](uint32_t id) {
+    if (id <= kMaxProcessId) offers.insert(ProcessId(id));
+  });
+  count_offers(arrival.set.name, arrival.processes, view, now);
+}
+
+void Meetings::cancel(const std::string& name) {
+  open_.erase(name);
+  if (offers_.contains(name)) unredeemed_.insert(name);
+}
+
+void Meetings::redeem_offers(const View& view, Time now) {
+  for (const std::string& name : std::exchange(unredeemed_, {})) {
+    const SetPointer set = view.find(name);
+    if (!set) continue;
+    const IdSet& offers = offers_.at(name);
+    Runs offered;
+    set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
+      if (!is_vacant(slot) && offers.contains(holder(slot))) append(offered, slot);
+    });
+    count_offers(name, std::move(offered), view, now);
+  }
+}
+
+void Meetings::count_offers(const std::string& name, Runs processes, const View& view, Time now) {
+  count({{name, view.last_version(name)}, 1, std::move(processes)}, view, now);
+}
+
+void Meetings::count(const Arrival& arrival, const View& view, Time now) {
   const std::string& name = arrival.set.name;
   const SetPointer set = view.find(name);
   if (!set || set->id != arrival.set || arrival.meeting != view.meetings(name) + 1) return;
   if (arrival.foretold != Index() && arrival.foretold != set->index) return;
-  if (length(arrival.processes) > kMaxProcesses) return;
 
   Open& open = open_.try_emplace(name, set, arrival.meeting).first->second;
   const uint32_t missing_before = open.missing;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,11 +25,15 @@ class Meetings {
   explicit Meetings(Duration limit) : limit_(limit) {}
 
   // Ignores an arrival for any meeting but the next one on a current version, and non-members.
+  // Takes standing offers too.
   void arrive(const Arrival& arrival, const View& view, Time now);
   // Call it when the set gets a new version or is deleted.
-  void cancel(const std::string& name) { open_.erase(name); }
+  void cancel(const std::string& name);
+  // Counts the standing offers for the versions that have been made since the last call.
+  void redeem_offers(const View& view, Time now);
 
-  [[nodiscard]] bool any_complete() const { return !complete_.empty(); }
+  // Or may be, once offers have been redeemed.
+  [[nodiscard]] bool any_complete() const { return !complete_.empty() || !unredeemed_.empty(); }
   // Closes the meetings to which everyone has come.
   [[nodiscard]] std::vector<Met> take_complete();
   [[nodiscard]] std::vector<StuckMeeting> stuck(Time now) const;
@@ -56,11 +61,15 @@ class Meetings {
     int64_t value = PSET_NO_VALUE;
   };
 
+  void count(const Arrival& arrival, const View& view, Time now);
+  void count_offers(const std::string& name, Runs processes, const View& view, Time now);
   void start_clock(Open& open, Time now);
 
   Duration limit_;
   Time deadline_ = kNever;
   std::map<std::string, Open> open_;
+  std::map<std::string, IdSet> offers_;
+  std::set<std::string> unredeemed_;
   std::vector<std::string> complete_;  // some may have been cancelled since
 };
 

@@ -77,6 +77,7 @@ class Round {
   }
 
   void complete_meetings() {
+    state_.meetings.redeem_offers(directory_.view(), moment_.now);
     std::vector<Met> met = state_.meetings.take_complete();
     if (met.empty() || directory_.ended()) return;
     for (Met& one : met) {

@@ -196,6 +196,9 @@ contains
 
   subroutine test_leaving_and_ending()
     integer :: old_id, job_status
+    call pset_offer(b, 'land')
+    call pset_offer(b, 'sea', ierr)
+    call expect(ierr == PSET_BAD_ARGUMENT, 'one offer at most')
     old_id = pset_id(b)
     call pset_rejoin(b)
     call expect(pset_id(b) /= old_id, 'a new id')

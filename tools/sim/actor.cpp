@@ -26,7 +26,8 @@ Epoch Actor::epoch() const {
 }
 
 void Actor::meet_again() {
-  if (std::exchange(computing_, false)) attend(MeetCall{held_, draw_value()});
+  if (!std::exchange(computing_, false)) return;
+  manner_.offering ? rebuild(Version()) : attend(MeetCall{held_, draw_value()});
 }
 
 void Actor::ask_for_new_version() {
@@ -50,6 +51,7 @@ void Actor::join() {
   if (shut()) return;
   call(JoinCall{}, kForever, [this](const Answer& answer) {
     if (answer.status != PSET_OK) return timeline_.after(kRetryPause, [this] { join(); });
+    if (manner_.offering) call(OfferCall{kCoupled}, kForever);
     if (manner_.watchful && !std::exchange(watching_, true)) watch();
     rebuild(Version());
   });
@@ -70,7 +72,8 @@ void Actor::look_for_change() {
   computing_ = false;
   stopped_ = process_.check(held_) == PSET_STATE_CHANGED;
   soon([this] {
-    if (manner_.restless && random_.chance(0.2)) return attend(MeetCall{held_, draw_value()});
+    const bool stale = manner_.restless && !manner_.offering && random_.chance(0.2);
+    if (stale) return attend(MeetCall{held_, draw_value()});
     if (manner_.restless && random_.chance(0.2)) call(LatestCall{}, kForever);
     rebuild(Version());
   });
@@ -107,7 +110,8 @@ void Actor::soon(Timeline::Action action) {
 }
 
 int64_t Actor::draw_value() {
-  return random_.chance(0.1) ? PSET_NO_VALUE : static_cast<int64_t>(random_.below(1000));
+  return manner_.offering || random_.chance(0.1) ? PSET_NO_VALUE
+                                                 : static_cast<int64_t>(random_.below(1000));
 }
 
 }  // namespace pset::sim

@@ -15,6 +15,7 @@ class Actor {
     bool restless = false;  // it dawdles, and makes calls with short timeouts
     // A second thread waits for each new view. Otherwise it checks whenever its program wakes.
     bool watchful = false;
+    bool offering = false;  // it makes a standing offer, and so brings no values
   };
 
   Actor(Cluster& cluster, Process& process, Manner manner);

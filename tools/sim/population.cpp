@@ -121,6 +121,7 @@ void Population::check_meeting(const Met& met) const {
   int64_t least = PSET_NO_VALUE;
   for (const uint32_t member : cluster_.sets().committed(met.set).members) {
     const Visit* visit = visit_of(ProcessId(member), met);
+    if (!visit && has_offered(ProcessId(member), met)) continue;
     require(visit, "meeting {} of {}@{} held without p{}", met.meeting, met.set.name,
             met.set.version.value, member);
     least = std::min(least, visit->value);
@@ -128,6 +129,14 @@ void Population::check_meeting(const Met& met) const {
   if (least == PSET_NO_VALUE) least = cluster_.sets().committed(met.set).meetings.back().kept;
   require(met.value == least, "a meeting's value is {}, but the least given was {}", met.value,
           least);
+}
+
+bool Population::has_offered(ProcessId member, const Met& met) const {
+  return met.meeting == 1 &&
+         std::ranges::any_of(owners_.at(member)->processes(), [&](const Process& process) {
+           return process.id() == member &&
+                  process.attachment().attendance.offered() == met.set.name;
+         });
 }
 
 const Visit* Population::visit_of(ProcessId member, const Met& met) const {

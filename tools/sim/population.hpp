@@ -35,6 +35,7 @@ class Population {
   void check(const Change& change);
   void check_eviction(ProcessId process, Cause cause) const;
   void check_meeting(const Met& met) const;
+  [[nodiscard]] bool has_offered(ProcessId member, const Met& met) const;
   [[nodiscard]] const Visit* visit_of(ProcessId member, const Met& met) const;
 
   Cluster& cluster_;

@@ -7,8 +7,8 @@ constexpr Duration kLocalDelay = 20us;  // fixed, which keeps each connection in
 constexpr Duration kReconnectInterval = 50ms;
 constexpr double kShareOverrun = 0.01;  // of entries: gone from shared memory before they are read
 
-constexpr const char* kCallNames[] = {"join", "leave", "end",     "latest",  "lookup",
-                                      "wait", "meet",  "rebuild", "publish", "commit"};
+constexpr const char* kCallNames[] = {"join", "leave",   "end",     "latest", "lookup", "wait",
+                                      "meet", "rebuild", "publish", "commit", "offer"};
 static_assert(std::size(kCallNames) == std::variant_size_v<Call>);
 
 std::string describe(const Answer& answer) {

@@ -37,6 +37,7 @@ Workload::Workload(Cluster& cluster, Population& population)
       longest_gap_(random_.pick<Duration>({100ms, 500ms, 500ms, 2s})),
       checking_(random_.chance(0.5)),
       share_watchful_(random_.pick({0.0, 0.0, 0.2, 1.0})),
+      share_offering_(random_.chance(0.15) ? random_.pick({0.5, 1.0}) : 0.0),
       layout_(draw_layout(random_, cluster.size() * programs_per_machine_ * ranks_per_program_)) {}
 
 void Workload::begin() {
@@ -56,7 +57,8 @@ void Workload::refill(Machine machine) {
 void Workload::start_program(Machine machine) {
   Program& program = population_.start_program(machine);
   for (uint32_t count = 0; count < ranks_per_program_; ++count) {
-    const Actor::Manner manner{random_.chance(0.5), random_.chance(share_watchful_)};
+    const Actor::Manner manner{random_.chance(0.5), random_.chance(share_watchful_),
+                               random_.chance(share_offering_)};
     actors_.emplace_back(cluster_, program.open(next_rank_++), manner);
   }
 }

@@ -43,6 +43,7 @@ class Workload {
   Duration longest_gap_;
   bool checking_;          // ranks stop when they are out of touch
   double share_watchful_;  // of the actors
+  double share_offering_;
   Layout layout_;
   std::deque<Actor> actors_;
   uint32_t next_rank_ = 0;

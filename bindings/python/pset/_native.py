@@ -36,7 +36,7 @@ _library = ctypes.CDLL(_path)
 # For calls that never wait. Giving up the interpreter lock would cost more than they do, and far
 # more when another thread is busy: it comes back only after that thread's turn.
 _locked_library = ctypes.PyDLL(_path)
-_MAY_WAIT = re.compile(r".*_start|lookup|test|cancel|detach|describe|world.*")
+_MAY_WAIT = re.compile(r".*_start|lookup|test|cancel|detach|describe|offer|world.*")
 _handle = c_void_p
 _out = POINTER(c_void_p)
 _result = POINTER(Result)
@@ -62,6 +62,7 @@ attach_start: Int = _function("attach_start", c_int, POINTER(Options), c_int64, 
 detach: Action = _function("detach", None, _handle)
 process_id: Int = _function("id", c_uint32, _handle)
 job: Int = _function("job", c_uint64, _handle)
+offer: Int = _function("offer", c_int, _handle, c_char_p)
 heartbeat: Action = _function("heartbeat", None, _handle)
 check: Int = _function("check", c_int, _handle, _handle)
 describe: Int = _function("describe", c_int, _handle, c_uint32, POINTER(MemberInfo))

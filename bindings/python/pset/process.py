@@ -139,6 +139,10 @@ class Process(Closable):
         """Meets on the newest version until a meeting holds. Spares wait here."""
         return _finish(self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
 
+    def offer(self, name: str) -> None:
+        """Counts as having come, with no value, to the first meeting on every version of `name`."""
+        require(_native.offer(self._open(), _native.text(name)))
+
     def commit(self, name: str, version: int, value: int, *, timeout: float | None = None) -> None:
         """Keeps a value for meetings at which nobody has one, if name@version is still current."""
         _finish(self.commit_start(name, version, value, timeout=timeout))

@@ -1,0 +1,18 @@
+// A standing offer: some processes count as having come, with no value, to the first meeting on
+// every version of a name that has them as members. It travels as an Arrival for no version, and
+// like one it is not logged: daemons repeat it to each coordinator.
+#pragma once
+
+#include "directory/request.hpp"
+
+namespace pset {
+
+[[nodiscard]] inline Arrival make_offer(std::string name, Runs processes) {
+  return {.set = {std::move(name)}, .processes = std::move(processes)};
+}
+
+[[nodiscard]] inline bool is_offer(const Arrival& arrival) {
+  return arrival.set.version == Version();
+}
+
+}  // namespace pset
