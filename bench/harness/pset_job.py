@@ -1,6 +1,7 @@
 """pset with its defaults: a daemon on every node."""
 import itertools
 import json
+import re
 import secrets
 from dataclasses import replace
 from pathlib import Path
@@ -32,8 +33,9 @@ ranks = "0"
 
 
 def numbers_in(ranges: str) -> set[int]:
-    ends = (piece.split("-") for piece in ranges.split(",") if piece)
-    return {number for end in ends for number in range(int(end[0]), int(end[-1]) + 1)}
+    """As in 0-15,32,64-128:16."""
+    return {number for first, last, step in re.findall(r"(\d+)-?(\d*):?(\d*)", ranges)
+            for number in range(int(first), int(last or first) + 1, int(step or 1))}
 
 
 class PsetJob(Daemons):
