@@ -57,8 +57,8 @@ before it came, and such a set gets no alarm at its next repair. Backing off aft
 put a slow repair into every few, which is what p99 measures. A job whose members wait for views pays for one alarm in each term.
 
 At first any 'latest' of an attachment that had never checked hurried the entry. One reader anywhere then undid the gain. An observer's
-'latest' is right without the version and no meeting waits for it, so now only a member's does. An observer's `pset_wait` still
-hurries, and each launcher has one. That costs a restart nothing, since the round runs while the ranks are killed.
+'latest' is right without the version and no meeting waits for it, so now only a member's does. The same went for `pset_wait`: the independent
+check found that one `pset watch` gave 0 of 16 repairs one round, against 9 of 16 without it. So an onlooker now waits with the members, up to the limit.
 
 ## What the alarm carries
 

@@ -81,6 +81,7 @@ class Client {
   void hear(const News& alarm);
   void settle_alarm();
   void hurry();
+  [[nodiscard]] bool is_concerned(const Attachment& attachment) const;
   [[nodiscard]] bool needs_foretold(const OpenCall& open) const;
   void arrive_early(Time now, Attachment& attachment, const Set& doomed, const RebuildCall& call);
   void keep_promises();

@@ -1,5 +1,7 @@
 // The client's part in a repair that is foretold: arriving before the new version is committed, and
 // asking for that version when some call can't go on without it.
+#include <algorithm>
+
 #include "base/overloaded.hpp"
 #include "client/client.hpp"
 
@@ -40,16 +42,29 @@ void Client::hurry() {
   if (std::exchange(hurried_, entry) != entry) send(Hurry{entry});
 }
 
+// Whether it is a member of a doomed version or of its successor. No meeting waits for the others.
+bool Client::is_concerned(const Attachment& attachment) const {
+  const View& view = session_.replica.view();
+  const Alarm* alarm = session_.forewarning.alarm();
+  const auto is_in = [&](const SetName& set) {
+    const std::optional<Guests> guests = Guests::of(set, view, alarm);
+    return guests && guests->has(attachment.id);
+  };
+  return std::ranges::any_of(alarm->sets, [&](const Alarm::Doomed& doomed) {
+    return is_in(doomed.set) || is_in({doomed.set.name, doomed.set.version.next()});
+  });
+}
+
 // A member that checks will hear of the repair from that, whatever else it reads meanwhile. One
 // that never does may be polling for the new version, and the meeting can't hold without it.
 bool Client::needs_foretold(const OpenCall& open) const {
   const Attachment& attachment = *open.attachment;
-  const bool polling = attachment.state == Attachment::State::kIn && !attachment.checks;
-  const bool curious = polling || session_.owes(attachment);
+  const bool owed = session_.owes(attachment);
+  const auto is_curious = [&] { return owed || (!attachment.checks && is_concerned(attachment)); };
   return std::visit(Overloaded{
-                        [](const WaitCall&) { return true; },
-                        [&](const LatestCall&) { return curious; },
-                        [&](const LookupCall&) { return curious; },
+                        [&](const WaitCall&) { return owed || is_concerned(attachment); },
+                        [&](const LatestCall&) { return is_curious(); },
+                        [&](const LookupCall&) { return is_curious(); },
                         [&](const MeetCall& call) { return session_.forewarning.dooms(call.set); },
                         [](const auto&) { return false; },
                     },

@@ -2,8 +2,8 @@
 //
 // Most batches are logged at once. A repair is not, if its members are likely to stop on an Alarm:
 // it waits for their arrivals, so that the version and the meeting's outcome share one round and
-// one sync. It waits only while that delays nobody. Any other batch takes it along, and it goes at
-// once when a process asks to see it. journal/shorter-repair.md has the protocols that lost.
+// one sync. It waits only briefly. Any other batch takes it along, and it goes at
+// once when a member asks to see it. journal/shorter-repair.md has the protocols that lost.
 #pragma once
 
 #include <map>

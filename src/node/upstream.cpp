@@ -37,7 +37,10 @@ void Upstream::transmit(Climber climber) {
 void Upstream::follow(Time now, Address parent, Term term) {
   if (term < term_) return;
   const bool new_term = std::exchange(term_, term) != term;
-  if (new_term) begin_spell();
+  if (new_term) {
+    begin_spell();
+    alarm_ = nullptr;
+  }
   followed_ = true;
   if (std::exchange(parent_, parent) == parent && !(new_term && parent == self_)) return;
   // Bulk waits until it is overdue: a late daemon has another parent with nearly every wave.

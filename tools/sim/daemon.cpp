@@ -20,6 +20,12 @@ Moment moment_of(const Write& write, const Recovered& stored) {
   return write.entries.back()->roster ? Moment::kRosterChange : Moment::kRound;
 }
 
+bool carries_alarm(const Message& message) {
+  const auto* down = std::get_if<Down>(&message.body);
+  const auto* decision = down ? std::get_if<Decision>(&down->wave->question) : nullptr;
+  return decision && decision->alarm;
+}
+
 bool carries_entries(const Message& message) {
   if (const auto* pulled = std::get_if<Pulled>(&message.body)) {
     return !pulled->log.entries.empty() || pulled->part || pulled->archive;
@@ -214,6 +220,7 @@ void Daemon::send(Send send) {
   require(peer < cluster_.size(), "{} sends to {}, which nobody named", name(), to_string(send.to));
   ++messages_;
   peers_.insert(peer);
+  if (carries_alarm(send.message)) cluster_.reached(Moment::kAlarm, machine_);
   if (cluster_.on_send) cluster_.on_send(send.message);
   if (!cluster_.shape().giant && cluster_.random().chance(kShareEncoded)) {
     const std::string bytes = encode(send.message);

@@ -22,11 +22,12 @@ enum class Moment : uint8_t {
   kSynced,
   kApplied,
   kStarted,
-  kCompaction
+  kCompaction,
+  kAlarm
 };
-constexpr Moment kMoments[] = {Moment::kRound,     Moment::kRosterChange, Moment::kElection,
-                               Moment::kSynced,    Moment::kApplied,      Moment::kStarted,
-                               Moment::kCompaction};
+constexpr Moment kMoments[] = {Moment::kRound,      Moment::kRosterChange, Moment::kElection,
+                               Moment::kSynced,     Moment::kApplied,      Moment::kStarted,
+                               Moment::kCompaction, Moment::kAlarm};
 
 // What becomes of a probe of a daemon's port. The daemons' own links are not affected.
 enum class Port : uint8_t {

@@ -67,10 +67,15 @@ TEST_F(Alarms, ASlowMemberHoldsBackNeitherTheVersionNorTheOthersValues) {
   EXPECT_EQ(stage_.finish(rebuild(1, 9)).value, 3);
 }
 
-TEST_F(Alarms, AnObserverThatWaitsHasTheVersionAtOnce) {
-  Process& observer = stage_.observer(0);
-  stage_.call(observer, WaitCall{});
-  const Pending next = stage_.start(observer, WaitCall{});
+TEST_F(Alarms, AMemberThatWaitsHasTheVersionAtOnce) {
+  const Pending next = stage_.start(*ranks_[1], WaitCall{});
+  ranks_[2]->program().kill();
+  EXPECT_TRUE(answered_at_once(next));
+}
+
+TEST_F(Alarms, SoDoesTheSpareThatJoins) {
+  while (stage_.call(*ranks_[3], WaitCall{}, 1ms).status == PSET_OK) continue;
+  const Pending next = stage_.start(*ranks_[3], WaitCall{});
   ranks_[2]->program().kill();
   EXPECT_TRUE(answered_at_once(next));
 }
@@ -84,6 +89,9 @@ TEST_F(Alarms, AMemberThatOnlyPollsLatestHasTheVersionAtOnce) {
 TEST_F(Alarms, OtherReadersCostTheRepairNoRound) {
   Process& observer = stage_.observer(0);
   ASSERT_EQ(ranks_[1]->check(kFirst), PSET_STATE_UNCHANGED);
+  Process& watcher = stage_.observer(0);
+  stage_.call(watcher, WaitCall{});
+  stage_.start(watcher, WaitCall{});
   const uint64_t before = entries();
   kill_rank_2();
   for (Process* reader : {&observer, ranks_[1]}) {
