@@ -9,8 +9,8 @@ from harness import PATIENCE_S, eventually
 LAYOUT = '[[set]]\nname = "coupled"\nranks = "0-2"\n'
 
 
-def test_a_repair_meets_without_waiting_for_any_member(cluster):
-    cluster.up(3, LAYOUT)
+def test_a_repair_meets_without_waiting_for_any_member(make_cluster):
+    cluster = make_cluster().up(3, LAYOUT)
     with contextlib.ExitStack() as stack:
         first, second, victim, spare = ranks = [
             stack.enter_context(pset.attach(cluster.node(rank % 3), rank=rank, timeout=PATIENCE_S))
