@@ -117,13 +117,6 @@ void Replicator::tick_round(Time now, Questions& questions) {
     }
     questions.push_back({Append{std::move(round)}});
     repeat_round_at_ = now + 2 * patience_.for_reply();
-    if (unsounded_) {
-      questions.push_back({Decision{segment(), std::exchange(unsounded_, nullptr)}});
-    } else {
-      quiet_until_ = {};
-    }
-  } else if (now < quiet_until_) {
-    return;
   } else if (log_.commit() > announced_ || unsounded_) {
     questions.push_back({Decision{segment(), std::exchange(unsounded_, nullptr)}});
   }
@@ -139,8 +132,7 @@ bool Replicator::must_step_down(Time now) const {
 }
 
 Time Replicator::deadline() const {
-  return std::min({beat_due(), step_down_due(), idle() ? kNever : repeat_round_at_,
-                   log_.commit() > announced_ ? quiet_until_ : kNever});
+  return std::min({beat_due(), step_down_due(), idle() ? kNever : repeat_round_at_});
 }
 
 }  // namespace pset

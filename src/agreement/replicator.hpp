@@ -36,7 +36,6 @@ class Replicator {
   void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
   // Only when idle. It goes to everyone with the next tick.
   void sound(Alarm alarm) { unsounded_ = std::make_shared<const Alarm>(std::move(alarm)); }
-  void keep_quiet_until(Time time) { quiet_until_ = time; }
   // `last` says that no more asks are expected, so that the beat need not wait for any.
   void ask(Time now, Ticket ticket, bool last);
   // Makes a routine beat due now, unless one has gone out since `time`.
@@ -66,7 +65,6 @@ class Replicator {
   Index first_;          // this term's first entry
   EntryPointer unsent_;  // proposed, and not yet in a wave
   std::shared_ptr<const Alarm> unsounded_;
-  Time quiet_until_{};
   Time repeat_round_at_{};
   Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;

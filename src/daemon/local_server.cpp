@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/race.hpp"
 #include "daemon/local_connection.hpp"
 #include "daemon/local_tethers.hpp"
 #include "desk/desk.hpp"
@@ -128,11 +127,6 @@ class LocalServer::Server {
         board_.record(change.attached, node_.directory().processes());
     }
     for (const News& news : entries) board_.post(news);
-    if (races("ride") && entries.size() == 1) {
-      // Those who have arrived need not wake for the version. This does not serve pset_wait.
-      if (entries[0].alarm) foretold_ = entries[0].index.next();
-      if (entries[0].index == foretold_) return false;
-    }
     if (!effects.applied.empty()) board_.announce(effects.applied.back().index);
     return effects.restored ||
            std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
@@ -192,7 +186,6 @@ class LocalServer::Server {
   ConnectionId last_connection_;
   Time next_pulse_check_;
   Time stamped_;
-  Index foretold_;
   bool exhausted_ = false;
 };
 

@@ -4,7 +4,6 @@
 
 #include "base/hash.hpp"
 #include "base/lists.hpp"
-#include "base/race.hpp"
 
 namespace pset {
 
@@ -132,13 +131,6 @@ void Coordinator::propose(Time now, Duration wall_time) {
   const bool after_retirement =
       log_.recorded_commit(log_.last()) < membership.committed_index() &&
       membership.committed().voters().count() < membership.committed().seats();
-  if (alarm && (races("plain") || races("ride"))) {
-    if (races("ride")) {
-      replicator_.sound(std::move(*alarm));
-      replicator_.keep_quiet_until(next_entry_.deadline());
-    }
-    next_entry_.hurry();
-  }
   if (roster || after_retirement || now >= next_entry_.deadline()) {
     replicator_.propose(time, std::move(roster), encode(next_entry_.take()));
   } else if (alarm) {
