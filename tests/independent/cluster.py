@@ -150,16 +150,19 @@ class Cluster:
         self._kill({f"daemon {node}": self.daemons.pop(node) for node in nodes})
 
     def start_client(self, role: str, node: int) -> Client:
-        """Rank 0 and every fifth after it are busy, and the rest mostly idle."""
+        """Rank 0 and every fifth after it are busy, and the rest mostly idle.
+
+        Every daemon takes part in each change, so the members of a large job pause for longer."""
         rank, self._ranks = self._ranks, self._ranks + 1
         name = f"{role}{rank}"
+        pause = (0.2 if rank % 5 else 0.02) * max(1, len(self.roster) / 150 * (role == "member"))
         library = self.build / "lib/libpset.so"
         program = {"loop": "looper", "launch": "launcher"}.get(self.load, role)
         command: list[str | Path] = [
             sys.executable, HERE / "client.py", program if role == "member" else role, "--dir",
             self.directory(node), "--node", str(node), "--records", self.records, "--name", name,
             "--rank", str(rank), "--library", library, "--clock", "monotonic", "--seed",
-            str(self.seed), "--pause", "0.2" if rank % 5 else "0.02"]
+            str(self.seed), "--pause", str(pause)]
         if role == "member" and program == "launcher":
             command = [self.build / "bin/pset", "launch", "--dir", self.directory(node), "--slots",
                        str(SLOTS), "--", self.folder / "rank", self.build / "bin/pset",

@@ -54,18 +54,47 @@ def _replace(job: Injector, old: list[int]) -> list[int]:
     return new
 
 
+def _thirds(job: Injector) -> list[list[int]]:
+    """Of the roster, or smaller parts where a third is no minority."""
+    nodes = job.pick(len(job.cluster.roster))
+    step = min(-(-len(nodes) // 3), (len(nodes) - 1) // 2)
+    return [nodes[start:start + step] for start in range(0, len(nodes), step)]
+
+
 def replace_every_node(job: Injector) -> None:
     """A third at a time, with no operator. Then the history must be whole on the last to come."""
     cluster = job.cluster
     job.compact(cluster.roster)
     cluster.settle()
-    first, new = job.pick(len(cluster.roster)), []
-    step = min(-(-len(first) // 3), (len(first) - 1) // 2)
     with job.span("turnover"):
-        for start in range(0, len(first), step):
-            new = _replace(job, first[start:start + step])
+        for third in _thirds(job):
+            new = _replace(job, third)
     cluster.settle()
     job.inspect(new[:2])
+
+
+def old_roster_lives_on(job: Injector) -> None:
+    """The same, but the old nodes are only cut off, and end up together. They must all refuse."""
+    cluster = job.cluster
+    cluster.settle()
+    old: list[int] = []
+    for third in _thirds(job):
+        old += third
+        rest = [*job.others(old), *range(job.next_node, job.next_node + len(third))]
+        job.cut([(old, rest), (rest, old)], list(old))
+        with job.span("minority", nodes=list(old)):
+            new = _succeed(job, third)
+            for client in job.clients_on(third):
+                cluster.start_client(client.role, new[third.index(client.node)])
+            _await_expiry(job, third, new)
+    if job.random.random() < 0.5:
+        with job.powerless(old):
+            pass
+    with job.span("minority", nodes=old):
+        time.sleep(3)
+    job.heal()
+    _welcome_back(job, old)
+    _dismiss_the_living(job, old)
 
 
 @contextmanager
@@ -109,23 +138,32 @@ def expired_node_returns(job: Injector) -> None:
         _await_expiry(job, old, new)
         if job.random.random() < 0.5:
             job.compact(cluster.roster)
-    with job.span("returning", nodes=old) as found:
-        if not holds_within(10, lambda: _count_seats(job, new[0]) > len(cluster.roster)
-                            and cluster.is_standing(old[0])):
-            found["name"] = cluster.pset(old[0], "status").stdout
-    job.calm(FULL_CALM if cluster.load == "calls" else 3)
-    job.inspect(old)
-    lost = job.clients_on(old)
-    cluster.kill_clients(lost)
-    for client in lost:
+    _welcome_back(job, old)
+    for client in job.clients_on(old):
         cluster.start_client(client.role, new[0])
-    _dismiss(job, old[0])
-    _expect_exit(job, old[0])
+    _dismiss_the_living(job, old)
 
 
-def _dismiss(job: Injector, node: int) -> None:
-    with job.span("dismissed", nodes=[node]):
-        job.cluster.operate("retire", "--force", address(node))
+def _welcome_back(job: Injector, old: list[int]) -> None:
+    cluster = job.cluster
+    with job.span("returning", nodes=old) as found:
+        if not holds_within(10, lambda: _count_seats(job, cluster.roster[0])
+                            == len(cluster.roster) + len(old)):
+            found["name"] = cluster.pset(cluster.roster[0], "status").stdout
+    cluster.await_standing(old)
+    job.calm(FULL_CALM if cluster.load == "calls" else 3)
+    job.inspect(old[:2])
+
+
+def _dismiss_the_living(job: Injector, nodes: list[int]) -> None:
+    job.cluster.kill_clients(job.clients_on(nodes))
+    _dismiss(job, nodes)
+    for node in nodes:
+        _expect_exit(job, node)
+
+
+def _dismiss(job: Injector, nodes: list[int]) -> None:
+    job.cluster.operate("retire", "--force", ",".join(map(address, nodes)))
 
 
 def _expect_exit(job: Injector, node: int) -> None:
@@ -150,7 +188,7 @@ def retired_node_stays_out(job: Injector) -> None:
         cluster.await_standing(new)
         if job.random.random() < 0.5:
             _await_expiry(job, old, new)
-        _dismiss(job, old[0])
+        _dismiss(job, old)
         if job.random.random() < 0.5:
             job.compact(cluster.roster)
     _expect_exit(job, old[0])
@@ -158,4 +196,5 @@ def retired_node_stays_out(job: Injector) -> None:
     _expect_exit(job, old[0])
 
 
-EPISODES = [replace_every_node, nobody_joins, expired_node_returns, retired_node_stays_out]
+EPISODES = [replace_every_node, old_roster_lives_on, nobody_joins, expired_node_returns,
+            retired_node_stays_out]
