@@ -121,7 +121,8 @@ class Injector:
         return self.pick(self.random.choice([most, self.random.randint(1, most)]))
 
     def others(self, nodes: list[int]) -> list[int]:
-        return [node for node in self.cluster.roster if node not in nodes]
+        excluded = set(nodes)
+        return [node for node in self.cluster.roster if node not in excluded]
 
     def clients_on(self, nodes: list[int]) -> list[Client]:
         return [client for client in self.cluster.clients if client.node in nodes]
@@ -210,8 +211,13 @@ class Injector:
     @contextmanager
     def split(self, *sides: list[int]) -> Iterator[None]:
         small = [n for side in sides if 2 * len(side) <= len(self.cluster.roster) for n in side]
+        # Any two sides' numbers differ in some bit, so a few rules part even 500 sides.
+        halves = [[node for number, side in enumerate(sides) if number >> bit & 1 == value
+                   for node in side]
+                  for bit in range((len(sides) - 1).bit_length()) for value in (0, 1)]
         # Where no side is a majority, the manual lets nobody be evicted.
-        self.cut(((side, self.others(side)) for side in sides), small if self.others(small) else [])
+        self.cut(((half, self.others(half)) for half in halves),
+                 small if self.others(small) else [])
         with self.span("minority", nodes=small):
             yield
         self.heal()
