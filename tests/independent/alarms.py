@@ -47,7 +47,7 @@ def alarm_without_a_sync(job: Injector) -> None:
         with job.span("failing", nodes=stuck), cluster.syncs("hanging", stuck):
             time.sleep(0.2)
             rank, victim = job.random.choice(job.held_ranks())
-            asked = job.random.choice(cluster.roster)
+            asked = job.random.choice(job.others(job.fragile))
             cluster.operate("ls", node=asked)
             with job.span("unsynced", size=rank["process"]) as found:
                 if is_killed:

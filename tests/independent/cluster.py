@@ -210,7 +210,7 @@ class Cluster:
             if done.returncode == 0:
                 return done.stdout
             if time.monotonic() > deadline:
-                raise Stuck(f"pset {' '.join(words)} kept failing: {done.stdout}{done.stderr}")
+                raise Stuck(f"pset {' '.join(words)} kept failing: {done.stderr}")
             time.sleep(0.2)
 
     def status(self, node: int) -> dict[str, Any]:
@@ -243,6 +243,8 @@ class Cluster:
         self.operate("ls")
 
     def log(self, node: int, *words: str) -> list[dict[str, Any]]:
+        """Of another node, if this one's archive may have a wrong byte."""
+        node = next(n for n in (node, *self.roster) if not self.disk(n).may_hide_damage)
         return list(map(json.loads, self.operate("log", *words, node=node).splitlines()))
 
     def logged_versions(self, node: int) -> set[int]:

@@ -74,7 +74,7 @@ def power_cut_in_a_compaction(job: Injector) -> None:
     disks = [cluster.disk(node) for node in cluster.roster]
     with job.span("failing", nodes=cluster.roster), ExitStack() as outage:
         with flagged({disk: job.random.choice(COMPACTION_STEPS) for disk in disks}):
-            with job.ballast():
+            with job.ballast(cluster.roster):
                 until(lambda: 2 * sum(disk.is_caught() for disk in disks) >= len(disks),
                       "half of the daemons to compact")
             time.sleep(job.random.random())

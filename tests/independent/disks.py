@@ -29,6 +29,7 @@ class Disk:
         self.flags.mkdir()
         self._record = run / "records" / f"disk{node}.jsonl"
         self.is_spoilt = False  # since its daemon last started
+        self.may_hide_damage = False  # an archive's blocks are checked only when they are read
         self._record_at_start = 0
         self._archive_at_start: dict[int, int] = {}  # its size, by its inode
 
@@ -111,6 +112,7 @@ class Disk:
         elif how == "damaged" and data:
             data[chance.randrange(len(data.rstrip(ROOM)))] ^= 0xFF
             file.write_bytes(data)
+            self.may_hide_damage |= file == self.archive
         else:
             for gone in chance.choice([[file], [self.log, self.archive]]):
                 gone.unlink(missing_ok=True)

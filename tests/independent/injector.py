@@ -238,14 +238,14 @@ class Injector:
             shutil.rmtree(self.cluster.directory(node))
 
     @contextmanager
-    def ballast(self, slowness: int = 1) -> Iterator[None]:
+    def ballast(self, nodes: list[int], slowness: int = 1) -> Iterator[None]:
         """Meanwhile sets with long names come and go, so that the logs grow and are compacted.
 
         Every daemon applies them on this one machine, so more nodes get them more slowly."""
         def fill() -> None:
             while not stop.is_set():
                 for edits in (CREATE_BALLAST, DELETE_BALLAST):
-                    self.cluster.pset(random.choice(self.cluster.roster), "publish", *edits)
+                    self.cluster.pset(random.choice(nodes), "publish", *edits)
                 stop.wait(slowness * max(0.03, len(self.cluster.roster) / 2500))
         stop = threading.Event()
         threading.Thread(target=fill, daemon=True).start()
@@ -256,7 +256,7 @@ class Injector:
         """Returns when all that these nodes now have in their logs is in their archives."""
         disks = [self.cluster.disk(node) for node in self.random.sample(nodes, min(len(nodes), 9))]
         before = [disk.syncs_of("archive") for disk in disks]
-        with self.span("compacted") as found, self.ballast():
+        with self.span("compacted") as found, self.ballast(nodes):
             until(lambda: all(disk.syncs_of("archive") >= count + 3
                               for disk, count in zip(disks, before)), "three compactions")
             found["size"] = min(disk.log.stat().st_size for disk in disks)
