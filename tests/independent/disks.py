@@ -29,7 +29,7 @@ class Disk:
         self.flags.mkdir()
         self._record = run / "records" / f"disk{node}.jsonl"
         self.is_spoilt = False  # since its daemon last started
-        self.may_hide_damage = False  # an archive's blocks are checked only when they are read
+        self.may_hide_damage = False  # a wrong byte in an archive can be found minutes later
         self._record_at_start = 0
         self._archive_at_start: dict[int, int] = {}  # its size, by its inode
 
@@ -60,9 +60,9 @@ class Disk:
         return int(json.loads(b"{" + lines[found:].partition(b"\n")[0])["size"])
 
     def bytes_lost(self, log_before: bytes) -> int:
-        """Nothing can be said of a log that the restarted daemon has compacted since."""
+        """Nothing can be said of a log that the restarted daemon has compacted or set aside."""
         log = read(self.log)
-        if log.startswith(log_before) or self.syncs_of("archive"):
+        if log.startswith(log_before) or self.syncs_of("archive") or self.may_hide_damage:
             return 0
         return len(log_before) - len(os.path.commonprefix([log_before, log]))
 
@@ -143,7 +143,8 @@ class TornTail:
     damaged_before: set[str]
 
     def new_damaged_file(self) -> str:
-        return min(self.disk.damaged_files() - self.damaged_before, default="")
+        new = self.disk.damaged_files() - self.damaged_before
+        return "" if self.disk.may_hide_damage else min(new, default="")
 
 
 def _torn_in_room(rest: bytes, offset: int, chance: random.Random) -> bytes:
