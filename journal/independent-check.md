@@ -77,3 +77,44 @@ in three runs of that length.
 One run in nine reported a false eviction. The process had been cut off for 3.4 s and rightly evicted. While it
 rejoined, another of its threads noted the old id and began a wait, which was answered for the new one; the checker took
 that as proof that the old id had outlived the cut. It now ignores a wait that ends after its client began a rejoin to a higher id.
+
+## Compaction, retirement and alarms, at 500 nodes
+
+The second version was again written from the manual and the header alone, by a model that wrote none of the product.
+
+### Seeing an alarm from outside
+
+A repair carries no token, and an alarm lasts for milliseconds. Two ways to put a fault behind it were built, and both are kept.
+
+| Way | Gains | Lacks |
+| --- | --- | --- |
+| Kill a member, and the coordinator 0 to 30 ms later | The real timing | The record can't say which side of the commit the fault fell on |
+| Hang a majority's syncs first | Whatever shows the repair before they end is uncommitted, for certain | A round that hangs keeps the alarm back, so the writers must be hushed |
+
+The first runs passed and showed almost nothing: no version shared an entry with its meeting. The report now prints that count,
+and how often a loop stopped before the commit. The cause was the check's own listeners. Of 16 repairs among 16
+loopers, 9 took the short way alone and 9 beside an observer that asked for 'latest', but none beside one `pset watch`, or one
+process of another launch in `pset_wait`. The manual spoke only of members. (In the other 7 the check had a slow or a curious member on purpose.)
+
+### What it found
+
+No promise was broken. A wrong byte in the middle of an archive was found by nobody: the daemon restarted in good standing, and
+`pset log` failed on that node for good, with no remedy named. Damaged archives could so have added up over a job's life.
+Daemons now check a few blocks every 5 s.
+
+### What 500 nodes cost the check
+
+- A thousand Python ranks would have been the load. Ranks are now in C, and overwrite one line to show that they run.
+- A member list is parsed once for all who noted it, and the injector follows the records instead of reading them again.
+- With 8 members, a false verdict on any of the other 492 nodes evicts nobody. So the loop and the launcher have members everywhere,
+  and a slot's life is read from its ranks' worlds.
+- Ballast at the small runs' pace kept daemons waiting for a core for 60% of the time. Its pace, and the members', now falls with the size.
+- Cutting each node from all others took 500 rules of 499 addresses, which `nft` refused. One pair of rules for each bit of a side's number does it.
+
+### Mistakes in the check
+
+- Killing members of a small loop over and over left ranks vacant for ten minutes, as the manual says it will.
+- A joiner is in good standing before its own status counts its seat. The check took the unchanged count for a retirement, killed the next
+  node too soon, and lost the quorum of 4 with 2. It now waits for the line in `pset log`.
+- A late attach was given 10 s from the job's end, and on two busy cores Python took 8 s to start. The 10 s now count from the call, which took 0.35 s.
+- Ballast that was sent to a frozen daemon waited for it, so a sleeper's compactions never came.
