@@ -21,7 +21,7 @@ Both candidates send a hint, on which members stop and arrive early.
 | Ride | entry with the hint, arrivals, entry, Decision. The first Decision is left out | 4; 2 |
 | **Alarm** | hint, arrivals, entry, Decision | 4; 1 |
 
-RACE_COMMIT has all three behind `$PSET_RACE`. The race ran on that change, applied to c3b8c3a: `bench/run --systems pset --cases crash`, 2,500 nodes
+68b32b3 has all three behind `$PSET_RACE`. The race ran on that change, applied to c3b8c3a: `bench/run --systems pset --cases crash`, 2,500 nodes
 of 16 on a quiet 32-core EPYC, the three in turn, three times. Medians of 15 crashes in memory and of 8 on the disk, with the worst in brackets, in ms:
 
 | Disks | Plain | Ride | Alarm |
@@ -51,6 +51,7 @@ The alarm's catch is that the version waits. Three things bound that.
   That was too short. On 128 real machines, with an OS process for each of 40,000 ranks and 320 on a core, half had come after 45 ms and the last after 110 to 160.
   The entry went at about 55 and woke them all a third time: 184 ms, against 172 with no alarm. Waiting for as long as arrivals keep coming would let a trickle of
   slow members hold the version, and relays pass arrivals on in lumps. So a set gets 25 ms more for each doubling from 256 members on, which makes about 250 ms for 40,000.
+  The same rig, now under 2,000 reads a second, then took 148 ms (worst 182) against f5c6c0a's 165 (253), in 12 crashes. The bare tree took 72.
 
 An alarm that is hurried makes six waves where there were five. So each arrival says whether its member had been given the version
 before it came, and such a set gets no alarm at its next repair. Backing off after each hurried alarm would have needed no field, but would
@@ -81,9 +82,25 @@ The simulator loses one entry in a hundred from a process's shared memory. With 
 behind had dropped the alarm, and the limit ran out. It now keeps the alarm until it has caught up, and a fetch brings any alarm that stands.
 A crash among 2,500 daemons takes 3.7 simulated ms.
 
-## Not built
+## Standing offers
 
-Standing offers. They are the only protocol with two wake-ups, and would take the time of the benchmark's `publish` case. But the meeting would no longer show that
-members have stopped, so it can't be the default.
+They are the only protocol with two wake-ups of each daemon and one of each process. The meeting no longer shows that members have stopped, so a program must ask for them.
+
+| Design | Outcome |
+| --- | --- |
+| An offer for the next version, with a checkpoint | It can't be taken back, so the program must keep that checkpoint until a newer offer is confirmed. And every repair is followed by a wave of new offers. |
+| A property of the set, in the layout | No messages at all. But the job's owner would weaken the meeting under a program that relies on it, such as `pset launch`. |
+| **One offer for all versions, with no value** | It goes up once in each spell. `pset_commit` already keeps the checkpoint, and a meeting without values gives that. |
+
+`bench/run --systems pset,offers --cases crash --rounds 6 --passes 3`, on a machine with a load of 80 to 300, so only the ratios mean much:
+
+| Nodes of 16 | Alarm: median, worst | Offers | Ratio |
+| --- | --- | --- | --- |
+| 100 | 7.4, 19.3 ms | 5.8, 12.1 | 0.79 |
+| 600 | 27.9, 39.2 | 20.1, 38.5 | 0.72 |
+
+The bare model gave 0.56. They have not been timed at full size or on a quiet machine. The simulator runs them; the Spin model does not have them.
+
+## Not built
 
 An alarm for `pset dead` and `pset drain`, whose entries hold an outcome that an operator waits for.
