@@ -74,5 +74,21 @@ their contacts and requests, and their crashes are forgotten once those can bar 
   together with entries from before it. The simulator found that in 1 seed of 400.
 - The compaction thread first opened the log by its name. A cleaner that had just removed `archive` would have made a sound log look
   damaged. It now reads through the open file.
+- A start reads only the archive's last block, so damage elsewhere stayed unseen, on a daemon that counted as holding the history.
+  The independent check found that. Each inspection now checks eight blocks.
+- A peer kept one waiting pull for each daemon, so a joiner's pulls for news and for the archive displaced each other, at 200 ms a time. In a month-old job of full size a
+  new node had the view after 111 to 488 ms, and 121 to 176 ms once both were kept.
+- Each thread's heap kept up to 3 MiB after a compaction, so ten small daemons grew from 0.5 to 5.2 MiB. With one heap, trimmed a second later, they stay at 1.8 to 2.7.
+- The batch script saved only `log`. Without its archive that shows no history at all.
+- The snapshot fuzzer found that a log which could not be read at the start threw at its first write. It also made a snapshot whose union lacks a
+  parent, which crashes a coordinator. That is not checked, in a snapshot or in an entry: only a holder of the key could send one.
+- Meeting on 128 sets at once was no faster than 2,300 meetings a second on 100 nodes. Over half of the time was in the ranks' processes, where each call
+  walks all open meetings. The month uses 32 sets.
 - I meant to move the log's disk-write state into a class of its own. It needs the tail, the commit index and the membership at each step,
   so only the new state went, into `Rebase`.
+
+## Results
+
+[Limits](../docs/limits.md#what-age-costs) has the figures. The month has not been run at its full size of 100 nodes, 250 losses and 5,000,000 meetings, which needs a
+quiet machine for ten minutes or more. On 100 nodes, two minutes of it (12 losses and 120,000 meetings) took the median restart from 7 to 13 ms, the repair from 20 to 29 ms
+and the memory from 0.4 to 1.5 MiB, on a busy machine.
