@@ -53,7 +53,7 @@ deposes nobody.
 | A restarted daemon was evicted under 20% loss, with a process timeout of 1 s | 2 in 18,000 | It was ailing from its start, and four requests for admission were lost | It gets the 1.2 s that a stuck daemon gets. Under random loss this is rarer, not gone |
 | `pset recover` never ended | 1 in 18,000 | A candidate was made a relay of its own wave, dropped it, and so on in step with the operator's polls | It serves the arc |
 
-Afterwards 30,000 of the same seeds pass.
+That code passed 30,000 of the same seeds; the last section has the final count.
 
 ## A real firewall
 
@@ -117,5 +117,9 @@ Further seeds found two more holes. A candidate that was cut off with its witnes
 My first version of that moved the beginning again with every Beat slower than 25 ms, and no verdict came in a slow job; two seeds in 10,000 noticed. And a successor that had been away inherited a lapse that
 the node had since ended, so such counts now leave room for another outage.
 
-One case of that second kind remains, in about 1 of 10,000 seeds, and only with a process timeout of 1 s. The node answers the coordinator's last Beat, whose lapses are older than that answer, and is cut off again just as the successor
+The final code fails 2 of 30,000 seeds, both by the wait for a silent daemon and with a process timeout of 1 s. In seed 13628 there is no election, and 20% loss probably hid the rest between two cuts. In 4523 the node answers the coordinator's last Beat, whose lapses are older than that answer, and is cut off again just as the successor
 starts. Dropping short lapses at each election would end it, but a relay that gets no entries is found only by adding them up over terms.
+
+The hour of hiccups ran on two busy cores, on the code before orphans called out. In its first 47 minutes it evicted one node, during the firewall and as two of its neighbours
+stalled, which fits that fault. Its 429 cuts of 0.5 s really lasted 0.54 s in the median, and evicted nobody. An earlier try was dropped after ten minutes: other work on the machine stalled `nft`, cuts lasted
+up to 2.3 s, and three nodes were evicted in a cut that had probably passed 0.6 s. The final code has had no such run, and `speed/firewall` last ran before the witnesses were fixed at five.
