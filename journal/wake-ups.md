@@ -103,3 +103,5 @@ and made the other two look 6 to 9% slower.
 
 **Not possible.** An ask can't serve as another asker's vote: without clocks, only a reply that was
 caused by an ask is known to have come after it. So 'latest' needs its three trips.
+
+A [later look](distance-to-the-floor.md), with a finer measure, kept several of the variants that lost here.
