@@ -1,4 +1,5 @@
-// Real nodes on a perfect network and perfect disks, with a job begun.
+// Real nodes on a perfect network and perfect disks, with a job begun. Their kernels answer every
+// probe, so a node whose mail is lost counts as starved, and not as dead.
 #pragma once
 
 #include <deque>
@@ -49,6 +50,7 @@ class SmallJob {
       if (members_[seat].stopped) continue;
       Effects effects = seat == 0 ? flush(node(0), now_) : node(seat).flush(now_);
       for (Send& send : effects.sends) mail_.push_back({Address(seat + 1), std::move(send)});
+      for (const Address peer : effects.probes) node(seat).probed(now_, peer, Probed::kListening);
       members_[seat].stopped = effects.stop.has_value();
       if (effects.write) members_[seat].store(now_, *effects.write);
     }

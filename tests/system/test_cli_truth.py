@@ -82,7 +82,8 @@ def test_metrics_count_vacancies_and_usable_spares_and_have_all_that_alerts_need
     def scrape():
         with direct.open(f"http://{address}:9901/metrics") as page:
             return dict(re.findall(r"^(\w+) (\d+)$", page.read().decode(), re.MULTILINE))
-    assert scrape()["pset_spare_processes"] == "2"
+    # In a hold a late node's spare does not count, and the last beat may still call node 1 late.
+    eventually(lambda: scrape()["pset_spare_processes"] == "2")
     job.json("drain", "--force", 0, node=1)
     metrics = scrape()
     names = ("vacant_ranks", "spare_processes", "emptied_sets")
