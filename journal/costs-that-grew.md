@@ -46,10 +46,10 @@ shared, one run each but for the last row:
 | --- | --- | --- |
 | f5c6c0a | 34.5 MiB | not taken |
 | The directory by cohorts | 28 to 31 MiB | 240 s |
-| The board, boot ids and layouts too; only own attaches looked up; `malloc_trim` a second after the last large entry | 17.7 and 18.7 MiB; the median is 2.6 | 115 s |
+| The board, boot ids and layouts too; only own attaches looked up; `malloc_trim` a second after the last large entry | 16.5, 17.7, 18.7 and **21.9** MiB; the median was 2.6 | 115 s |
 
-The largest is the coordinator; the next had 3.7 MiB. Start-up took 9 to 11 s in all of these, but in the profiled
-run the drill got only 7 to 9 of the cores, so that says little.
+The largest is the coordinator; the next had 3.7 MiB. So one run in four missed the goal of 20 MiB, by that one
+daemon. Start-up took 8 to 11 s in all of these, against a goal of 5 s on 32 cores; in the profiled run the drill got only 7 to 9.
 
 Wrong guess: that applying the records was the cost. The profile of the second row had a third of all
 time in the kernel, handing out fresh pages, mostly for shared memory. Memory was the time.
@@ -59,6 +59,15 @@ time in the kernel, handing out fresh pages, mostly for shared memory. Memory wa
 `pset-sim --replace 7 --nodes 10000`. A directory and a roster for each daemon would take some hundreds of GB, so they
 share both; each still has its own log, disk, votes and tree. There are no desks or snapshots. A joiner
 starts with the log up to the join before its own, and fetches the rest.
+
+| Stage | Simulated | On one busy core |
+| --- | --- | --- |
+| Launch of 1,280,000 | 0.54 s | 63 s |
+| 128 nodes lose power, among them the coordinator | 0.82 s | 7 s |
+| 5,000 join and attach | 0.63 to 0.70 s | 46 to 90 s |
+| 5,000 lose power, are repaired, and expire after 1 s | 1.15 to 1.57 s | 53 to 85 s |
+
+Simulated time has no CPU in it, so it shows only that the steps don't multiply.
 
 - The first run ended in "events multiply". Each step of a daemon left a dead alarm in the timeline. An alarm now reuses its events.
 - With joiners that fetched the whole log, one replacement took 376 s of CPU, and each would have taken longer.
