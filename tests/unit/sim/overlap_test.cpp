@@ -54,6 +54,26 @@ TEST(Overlap, WitnessesThatAreCutOffTogetherEvictNobodyAfterAnElection) {
   }
 }
 
+// The coordinator's own probes fail while it is cut off, and a beat from that time can still find a
+// quorum afterwards. The child's firewall keeps its kernel from ending the doubt.
+TEST(Overlap, ACoordinatorDoesNotAddItsOwnCutToItsChilds) {
+  for (Duration lead = 10ms; lead < 200ms; lead += 10ms) {
+    Stage stage({.nodes = 9, .settings = {.fanout = 2}}, ocean_of(9));
+    stage.attach_ranks(9);
+    stage.run_for(1s + lead / 3);
+    const Machine child = stage.relays().back();
+    stage.daemon(child).set_port(Port::kDropping);
+    const Network::CutId first = stage.cluster.isolate({stage.coordinator()});
+    stage.run_for(lead);
+    const Network::CutId second = stage.cluster.isolate({child});
+    stage.cluster.mend(first);
+    stage.run_for(500ms);
+    stage.cluster.mend(second);
+    stage.run_for(1s);
+    ASSERT_EQ(live_processes(stage), 9);
+  }
+}
+
 // Behind a firewall the coordinator is pinged by the relay, which must not pass for relaying.
 TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
   Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));
