@@ -181,7 +181,8 @@ class Member:
     def loop_once(self) -> None:
         """The README's loop. Where that would end, this begins it again. Most bring no value."""
         met = Result()
-        value = self.random.getrandbits(48) if self.random.random() < 0.15 else NO_VALUE
+        has_value = self.random.random() < 0.15 and not self.session.has_offered
+        value = self.random.getrandbits(48) if has_value else NO_VALUE
         status = self.session.call("rebuild", b"coupled", value, 0, FOREVER, keep=met, value=value,
                                    version=0).status
         if status == "OK":
@@ -204,6 +205,8 @@ class Member:
             else:
                 select.select([self.library.descriptor(self.session.handle)], [], [], 0.1)
                 self.library.acknowledge(self.session.handle)
+        if self.session.has_offered:
+            return  # it must rebuild before it reads
         if is_curious and self.random.random() < 0.5:
             self.session.call("latest", LONG_MS)
         elif is_curious:
@@ -302,6 +305,7 @@ def parse_arguments() -> argparse.Namespace:
                         default=str(Path(__file__).resolve().parents[2] / "build/lib/libpset.so"))
     parser.add_argument("--clock", choices=list(CLOCKS), default="realtime")
     parser.add_argument("--pause", type=float, default=0.1, help="mean seconds between reads")
+    parser.add_argument("--offer", action="store_true", help="a looper makes a standing offer")
     parser.add_argument("--seed", default="0")
     parser.add_argument("--seconds", type=float, default=1e9, help="exit after this long")
     return parser.parse_args()
@@ -341,6 +345,8 @@ def main() -> int:
     if attached.status != "OK":
         print(attached, file=sys.stderr)
         return 1
+    if options.offer:
+        session.offer()
     steps: dict[str, list[Callable[[], None]]] = {
         "member": [member.ask_latest, member.look_up, member.wait, member.publish,
                    member.meet_for_ever],

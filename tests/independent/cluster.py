@@ -81,6 +81,7 @@ class Cluster:
         self.daemons: dict[int, subprocess.Popen[bytes]] = {}
         self.clients: list[Client] = []
         self.surprises: list[str] = []  # exits that nobody asked for
+        self.share_offering = 0.0  # of the loopers
         self._first = set(self.roster)
         self._ranks = 0
         self._disks: dict[int, Disk] = {}
@@ -106,8 +107,7 @@ class Cluster:
         self.operate("init", "--layout", str(self.folder / "layout.toml"), *delay, node=0)
         places = self.random.sample(self.roster, len(self.roster))
         roles = ["member"] * (len(places) if self.load == "launch" else members + 2)
-        if self.load == "calls":  # one process in pset_wait makes every repair take two rounds
-            roles += ["listener"] * max(min(6, nodes), nodes // 25)
+        roles += ["listener"] * max(min(6, nodes), nodes // 25)
         roles += ["reader" if self.load == "launch" else "scribe"] * 2
         for i, role in enumerate(roles):
             self.start_client(role, places[i % len(places)])
@@ -163,6 +163,8 @@ class Cluster:
             self.directory(node), "--node", str(node), "--records", self.records, "--name", name,
             "--rank", str(rank), "--library", library, "--clock", "monotonic", "--seed",
             str(self.seed), "--pause", str(pause)]
+        if role == "member" and self.random.random() < self.share_offering:
+            command.append("--offer")
         if role == "member" and program == "launcher":
             command = [self.build / "bin/pset", "launch", "--dir", self.directory(node), "--slots",
                        str(SLOTS), "--", self.folder / "rank", self.build / "bin/pset",

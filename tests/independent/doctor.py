@@ -17,7 +17,9 @@ def forge(records: Path, done: set[str]) -> Iterator[tuple[str, str, bool]]:
     record = load(records)
     original = pickle.dumps(record)  # the quickest deep copy
     has = {*record.roles.values(), *(span.kind for span in record.spans),
-           *(span.name for span in record.during("episode"))}
+           *(call.op for call in record.calls), *(span.name for span in record.during("episode"))}
+    if "offer" in has:
+        has.discard("looper")  # those forgeries need members that are waited for
     sound = {name for name, promise in PROMISES.items() if not any(promise(record))}
     for promise, needs, forgery in FORGERIES:
         if has.issuperset(needs) and forgery.__name__ not in done:

@@ -43,6 +43,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "check": (c_int, [c_void_p, c_void_p]),
     "descriptor": (c_int, [c_void_p]),
     "acknowledge": (None, [c_void_p]),
+    "offer": (c_int, [c_void_p, c_char_p]),
     "meet": (c_int, [c_void_p, c_void_p, c_int64, *_WAITS]),
     "rebuild": (c_int, [c_void_p, c_char_p, c_int64, c_uint64, *_WAITS]),
     "commit": (c_int, [*_VERSION, c_int64, *_WAITS]),

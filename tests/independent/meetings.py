@@ -23,6 +23,12 @@ def _by_id(record: Record) -> dict[int, list[Call]]:
     return calls
 
 
+def _awaited(meeting: Call, offerers: set[int]) -> list[int]:
+    """The members without whose call this meeting can't hold."""
+    return [member for member in meeting.sets["coupled"].members
+            if member not in offerers or meeting.got["meeting"] > 1]
+
+
 def no_mixed_versions(record: Record) -> Verdicts:
     stamps: dict[int, Call] = {}
     for calls in held(record):
@@ -44,27 +50,27 @@ def no_mixed_versions(record: Record) -> Verdicts:
 
 def everyone_arrived(record: Record) -> Verdicts:
     """Before anyone is told of success, every member has called; the value is their least."""
-    by_id = _by_id(record)
+    by_id, offerers = _by_id(record), record.offerers()
     for calls in held(record):
         first = calls[0]
         collected = {call.id: call for call in calls}
-        values = []
-        for member in first.sets["coupled"].members:
+        values, awaited = [], _awaited(first, offerers)
+        for member in awaited:
             begun = [c for c in by_id.get(member, []) if c.start <= first.end + record.skew]
             last = collected.get(member) or (by_id[member][-1] if begun else None)
             if last and any(call.args["value"] == last.args["value"] for call in begun):
                 values.append(last.args["value"])
             else:
                 yield f"member {member} had not arrived by {first}"
-        if len(values) == len(first.sets["coupled"].members) and min(values) != NO_VALUE:
+        if len(values) == len(awaited) and min(values, default=NO_VALUE) != NO_VALUE:
             yield None if first.got["value"] == min(values) else f"values {values} gave {first}"
 
 
 def everyone_stopped(record: Record) -> Verdicts:
     """Before anyone is told of success, every member has left its last meeting and called again."""
-    by_id = _by_id(record)
+    by_id, offerers = _by_id(record), record.offerers()
     for first, *_ in held(record):
-        for member in first.sets["coupled"].members:
+        for member in _awaited(first, offerers):
             calls = by_id.get(member, [])
             left = max((call.end for call in calls if call.status == "OK"
                         and call.got["meetings"] < first.got["meetings"]), default=0)
@@ -92,12 +98,14 @@ def checks_come_true(record: Record) -> Verdicts:
 
 
 def all_or_none(record: Record) -> Verdicts:
-    """A member of a meeting that held is told nothing else before it is told that."""
-    by_id = _by_id(record)
+    """A member of a meeting that held is told nothing else before it is told that.
+
+    One with a standing offer may skip to the newest version's meeting."""
+    by_id, offerers = _by_id(record), record.offerers()
     for calls in held(record):
         first, collectors = calls[0], set(map(id, calls))
         epoch = first.newest_epoch
-        for member in first.sets["coupled"].members:
+        for member in _awaited(first, offerers):
             for call in by_id.get(member, []):
                 if id(call) in collectors:
                     yield None

@@ -106,6 +106,11 @@ class Record:
             calls.setdefault(call.client, []).append(call)
         return calls
 
+    def offerers(self) -> set[int]:
+        """The process ids that count as having come to each version's first meeting."""
+        clients = {call.client for call in self.ops("offer")}
+        return {call.id for call in self.calls if call.client in clients and call.id}
+
     def stalls(self) -> dict[str, list[Span]]:
         stalls: dict[str, list[Span]] = defaultdict(list)
         for span in self.during("stall"):

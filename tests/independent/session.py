@@ -19,6 +19,7 @@ class Session:
         self.handle = c_void_p()
         self.now = CLOCKS[clock]
         self.view: dict[str, Version] = {}  # the last that any thread was given
+        self.has_offered = False
         self._name, self._node = path.stem, node
         self._numbers = itertools.count()
         self._keys: dict[Version, int] = {}
@@ -39,6 +40,10 @@ class Session:
 
     def leave(self) -> Call:
         return self._act("leave", self.handle, FOREVER)
+
+    def offer(self) -> Call:
+        self.has_offered = True
+        return self._act("offer", self.handle, b"coupled")
 
     def end(self, status: int) -> Call:
         return self._act("end", self.handle, status, b"the check is over", FOREVER, status=status)

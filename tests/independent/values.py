@@ -43,7 +43,8 @@ def arrivals(record: Record) -> dict[int, float]:
     """For each meeting's stamp, a time before which it did not hold."""
     not_before: dict[int, float] = {}
     began: dict[str, float] = {}
-    for call in record.ops("meet", "rebuild"):
+    offerers = record.offerers()
+    for call in (call for call in record.ops("meet", "rebuild") if call.id not in offerers):
         start = began.setdefault(call.client, call.start)
         if call.status == "OK":
             not_before[call.got["stamp"]] = max(start, not_before.get(call.got["stamp"], 0))

@@ -10,7 +10,7 @@ FORGERIES: list[tuple[str, tuple[str, ...], Forgery]] = []
 
 
 def breaks(promise: str, *needs: str) -> Callable[[Forgery], None]:
-    """The forgery needs a record with these roles, faults and kinds of span."""
+    """The forgery needs a record with these roles, calls, faults and kinds of span."""
     return lambda forgery: FORGERIES.append((promise, needs or CALLS_WITH_THE_ENDING, forgery))
 
 

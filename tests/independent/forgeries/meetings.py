@@ -100,6 +100,14 @@ def ranks_scattered(record: Record) -> None:
             call.node = call.args["world_rank"]
 
 
+@breaks("everyone_stopped", "offer")
+def a_member_taken_to_have_offered(record: Record) -> None:
+    first, *_, last = next(calls for calls in held(record) if calls[-1].id in record.offerers())
+    last.start = first.end + 1e-6
+    record.calls = [call for call in record.calls
+                    if (call.op, call.client) != ("offer", last.client)]
+
+
 @breaks("everyone_stopped", "looper")
 def held_while_a_member_worked_on(record: Record) -> None:
     first, *_, last = max(held(record), key=lambda calls: calls[0].end)
