@@ -95,12 +95,13 @@ The first runs passed and showed almost nothing: no version shared an entry with
 and how often a loop stopped before the commit. The cause was the check's own listeners. Of 16 repairs among 16
 loopers, 9 took the short way alone and 9 beside an observer that asked for 'latest', but none beside one `pset watch`, or one
 process of another launch in `pset_wait`. The manual spoke only of members. (In the other 7 the check had a slow or a curious member on purpose.)
+Now only a member's wait hastens the entry, and 8 of 16 took the short way beside `pset watch`.
 
 ### What it found
 
 No promise was broken. A wrong byte in the middle of an archive was found by nobody: the daemon restarted in good standing, and
 `pset log` failed on that node for good, with no remedy named. Damaged archives could so have added up over a job's life.
-Daemons now check a few blocks every 5 s.
+Daemons now check a few blocks every 5 s: a wrong byte in an archive of 390 KB was found and mended in 12 s.
 
 ### What 500 nodes cost the check
 
