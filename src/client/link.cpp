@@ -60,8 +60,8 @@ CallId DaemonLink::start(const Member& member, Call call, int64_t timeout_ms) {
   if (!wakers_.exposed()) return id;
   if (client_.is_ready(now, id)) {
     wakers_.nudge();
-  } else if (const Time due = client_.give_up_time(id); due < wakers_.alarm()) {
-    wakers_.set_alarm(due);
+  } else if (const Time due = client_.give_up_time(id); due < wakers_.timer_at()) {
+    wakers_.set_timer(due);
   }
   return id;
 }
@@ -159,7 +159,7 @@ std::optional<pset_member_info> DaemonLink::describe(ProcessId process) {
 
 int DaemonLink::descriptor() {
   const Lock lock(mutex_);
-  if (!wakers_.exposed()) reset_alarm(read_clock());
+  if (!wakers_.exposed()) reset_timer(read_clock());
   return wakers_.expose();
 }
 
@@ -170,10 +170,10 @@ void DaemonLink::acknowledge() {
   take_in(now);
   give_out(now);
   // The program tests its requests next, and so finds those that have given up by now.
-  if (wakers_.alarm() <= now) reset_alarm(now);
+  if (wakers_.timer_at() <= now) reset_timer(now);
 }
 
-void DaemonLink::reset_alarm(Time now) { wakers_.set_alarm(client_.next_give_up_time(now)); }
+void DaemonLink::reset_timer(Time now) { wakers_.set_timer(client_.next_give_up_time(now)); }
 
 bool DaemonLink::is_up_to_date() const {
   const Index index = client_.session().replica.index();

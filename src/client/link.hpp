@@ -94,7 +94,7 @@ class DaemonLink {
   [[nodiscard]] pset_state check_slowly(Member& member, const SetName& set,
                                         std::atomic<uint64_t>& current_at, bool may_wait);
   [[nodiscard]] bool is_waking(Time now, const Member& member, const SetName& set);
-  void reset_alarm(Time now);
+  void reset_timer(Time now);
   [[nodiscard]] bool is_up_to_date() const;
   void catch_up();
   void read_board();

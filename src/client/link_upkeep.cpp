@@ -37,8 +37,8 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
 
   tend_at_ =
       std::min({now + beat_interval(), endpoint_ ? kNever : connect_at_, client_.deadline()});
-  // Calls may have ended, or lost their daemon. An alarm that has rung is the program's to reset.
-  if (wakers_.exposed() && now < wakers_.alarm()) reset_alarm(now);
+  // Calls may have ended, or lost their daemon. A timer that has rung is the program's to reset.
+  if (wakers_.exposed() && now < wakers_.timer_at()) reset_timer(now);
   return tend_at_;
 }
 

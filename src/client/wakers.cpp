@@ -54,8 +54,8 @@ int Wakers::expose() {
 
 void Wakers::acknowledge() { program_->wait(Time()); }
 
-void Wakers::set_alarm(Time time) {
-  if (std::exchange(alarm_, time) != time) timer_->set(time);
+void Wakers::set_timer(Time time) {
+  if (std::exchange(timer_at_, time) != time) timer_->set(time);
 }
 
 }  // namespace pset

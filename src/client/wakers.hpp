@@ -31,14 +31,14 @@ class Wakers {
   [[nodiscard]] bool exposed() const { return exposed_; }
   void acknowledge();
   // The kernel makes the descriptor readable at that time, so the program waits for no other thread
-  // to be given a core. This takes back an earlier alarm, even one that has rung.
-  void set_alarm(Time time);
-  [[nodiscard]] Time alarm() const { return alarm_; }
+  // to be given a core. This takes back an earlier time, even one that has come.
+  void set_timer(Time time);
+  [[nodiscard]] Time timer_at() const { return timer_at_; }
 
  private:
   Descriptor own_bell_;
   std::optional<Timer> timer_;
-  Time alarm_ = kNever;
+  Time timer_at_ = kNever;
   std::vector<int> bells_;
   std::optional<Poller> callers_;
   std::optional<Poller> program_;

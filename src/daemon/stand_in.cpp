@@ -5,7 +5,7 @@ namespace pset {
 StandIn::StandIn(uv_loop_t* loop, Duration grace)
     : loop_(loop),
       grace_(grace),
-      alarm_(Timer::create().value()),
+      timer_(Timer::create().value()),
       recall_(make_handle(loop, this, uv_async_init,
                           [](uv_async_t* recall) { uv_stop(recall->loop); })) {
   thread_ = std::thread(&StandIn::stand_by, this);
@@ -15,7 +15,7 @@ StandIn::~StandIn() {
   {
     const std::lock_guard lock(mutex_);
     state_ = State::kDismissed;
-    alarm_.set(Time());
+    timer_.set(Time());
   }
   thread_.join();
 }
@@ -24,9 +24,9 @@ void StandIn::cover(const std::function<void()>& work) {
   std::unique_lock lock(mutex_);
   state_ = State::kUnattended;
   lock.unlock();
-  alarm_.set(current_time() + grace_);
+  timer_.set(current_time() + grace_);
   work();
-  alarm_.set(kNever);
+  timer_.set(kNever);
 
   lock.lock();
   if (state_ == State::kStandingIn) {
@@ -39,7 +39,7 @@ void StandIn::cover(const std::function<void()>& work) {
 
 void StandIn::stand_by() {
   for (;;) {
-    alarm_.wait();
+    timer_.wait();
     std::unique_lock lock(mutex_);
     if (state_ == State::kDismissed) return;
     if (state_ != State::kUnattended) continue;

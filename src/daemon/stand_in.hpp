@@ -34,7 +34,7 @@ class StandIn {
 
   uv_loop_t* loop_;
   Duration grace_;
-  Timer alarm_;
+  Timer timer_;
   Handle recall_;
   std::mutex mutex_;
   std::condition_variable handed_back_;
