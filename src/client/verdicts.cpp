@@ -27,17 +27,17 @@ struct Outlook {
   const Replica& replica = session.replica;
 
   Verdict operator()(const JoinCall& /*call*/) const {
-    if (open.submission) return submissioned();
+    if (open.submission) return by_submission();
     if (session.closed || attachment.state != State::kObserving) return std::nullopt;
     return Answer{};
   }
-  Verdict operator()(const LeaveCall& /*call*/) const { return submissioned(); }
-  Verdict operator()(const EndCall& /*call*/) const { return submissioned(); }
+  Verdict operator()(const LeaveCall& /*call*/) const { return by_submission(); }
+  Verdict operator()(const EndCall& /*call*/) const { return by_submission(); }
   Verdict operator()(const OfferCall& /*call*/) const { return open.immediate; }
-  Verdict operator()(const CommitCall& /*call*/) const { return submissioned(); }
+  Verdict operator()(const CommitCall& /*call*/) const { return by_submission(); }
 
   Verdict operator()(const PublishCall& /*call*/) const {
-    Verdict verdict = submissioned();
+    Verdict verdict = by_submission();
     if (verdict && verdict->status == PSET_OK) verdict->view = replica.current();
     return verdict;
   }
@@ -112,7 +112,7 @@ struct Outlook {
   }
 
  private:
-  [[nodiscard]] Verdict submissioned() const {
+  [[nodiscard]] Verdict by_submission() const {
     const Submission& submission = *open.submission;
     if (submission.outcome) {
       if (*submission.outcome) return Answer{};
