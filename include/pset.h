@@ -270,7 +270,8 @@ typedef struct pset_member_info {
   uint32_t rank; /* in its launch */
   char contact[PSET_MAX_CONTACT + 1];
 } pset_member_info;
-/* Describes any process that has been in a set given to `process`. */
+/* Describes any process that has been in a set given to `process`. One that has departed may have
+ * an empty contact. */
 pset_status pset_describe(pset_process* process, uint32_t member, pset_member_info* info);
 
 #pragma GCC visibility pop

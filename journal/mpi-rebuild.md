@@ -95,6 +95,11 @@ be removing the group of another creation. I take the other to be an abandoned o
 It is not fixed. Skipping the destruction might avoid it, at the price of a leak in `mpirun`; at 2 in
 2,704 deaths, telling would take a much longer trial than these.
 
+**On starved cores the 15 s wait is still there.** The test of 16 deaths had two such waits once, beside seven other tests and a build, and none in 47
+further runs of it, up to twelve at a time. With 60 busy loops and six such jobs on 13 cores, two jobs stood still for 9 s. In both, pset's meeting had held; the
+dumps of one had the members inside Open MPI's creations and their barriers. I did not find out whether they were slow or hung, nor whether the shorter repair made this likelier. The
+test is unchanged, and runs by itself as it did before the others ran side by side.
+
 ## Losing a node
 
 I expected `mpirun` to end the job in every case, and looked for a setting to stop it. In the source of its
