@@ -53,7 +53,7 @@ deposes nobody.
 | A restarted daemon was evicted under 20% loss, with a process timeout of 1 s | 2 in 18,000 | It was ailing from its start, and four requests for admission were lost | It gets the 1.2 s that a stuck daemon gets. Under random loss this is rarer, not gone |
 | `pset recover` never ended | 1 in 18,000 | A candidate was made a relay of its own wave, dropped it, and so on in step with the operator's polls | It serves the arc |
 
-That code passed 30,000 of the same seeds; the last section has the final count.
+That code passed 30,000 of the same seeds; the last section has the later ones.
 
 ## A real firewall
 
@@ -117,9 +117,32 @@ Further seeds found two more holes. A candidate that was cut off with its witnes
 My first version of that moved the beginning again with every Beat slower than 25 ms, and no verdict came in a slow job; two seeds in 10,000 noticed. And a successor that had been away inherited a lapse that
 the node had since ended, so such counts now leave room for another outage.
 
-The final code fails 2 of 30,000 seeds, both by the wait for a silent daemon and with a process timeout of 1 s. In seed 13628 there is no election, and 20% loss probably hid the rest between two cuts. In 4523 the node answers the coordinator's last Beat, whose lapses are older than that answer, and is cut off again just as the successor
-starts. Dropping short lapses at each election would end it, but a relay that gets no entries is found only by adding them up over terms.
-
 The hour of hiccups ran on two busy cores, on the code before orphans called out. In its first 47 minutes it evicted one node, during the firewall and as two of its neighbours
 stalled, which fits that fault. Its 429 cuts of 0.5 s really lasted 0.54 s in the median, and evicted nobody. An earlier try was dropped after ten minutes: other work on the machine stalled `nft`, cuts lasted
 up to 2.3 s, and three nodes were evicted in a cut that had probably passed 0.6 s. The final code has had no such run, and `speed/firewall` last ran before the witnesses were fixed at five.
+
+## The last two seeds
+
+Seeds 4523 and 13628 of the 30,000 still evicted a live node, by the wait for a silent daemon and with a process timeout of 1 s. An unrelated change of timing then made all
+30,000 pass with both faults still there, so the traces are from an earlier build, and scripts in `overlap_test.cpp` are the evidence for the fixes. Both broke the promise: no cut was over 0.5 s.
+
+**4523: a lapse that had ended.** A Beat's lapses are reckoned before its replies, so they are a beat older than the Beat. The node's cut ended at 4.186 s. It answered the Beat of 4.274, which still
+told of its lapse, and the coordinator stalled. The next cut began at 4.686, and the successor at 4.745. The Beat was 470 ms old, so it seemed too young to have missed a rest.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Add a beat to the age | Every election after a stall then leaves room for another outage, and a frozen daemon outlives coordinators that keep stalling |
+| The coordinator sends a Beat as soon as a lapse ends | It may stall before that |
+| The first candidates ping all who have a lapse | A new link from each to every dead node, if the coordinator stalls just as half of the job dies |
+| **A daemon that the last Beat gave a lapse sends the first seven candidates a Pong, once Beats are 150 ms overdue** | Up to 56 small messages, only from one that came back just as Beats stopped |
+
+Only the last was built. Any Pong now drops its sender's lapse, and a stuck daemon sends none.
+
+**Wrong guess: it needs a short process timeout.** With the defaults, a cut of 0.5 s and a freeze of 4.8 s added up too. A sweep of phases and victims also found a second way, in 21 of 384 runs:
+the node itself wins the election, hands on its own lapse in its first Beat, and then freezes. A winner now drops its own, and none of the 384 fails.
+
+**13628: cuts that counted twice.** The guess had been that loss hid a rest. But the coordinator heard the node all through that rest, as *ailing*. It had gained no entry since 3.72 s, and of its 13 pulls
+eight fell into its own cuts and five were lost. Two cuts filled most of the 1.2 s that make a daemon stuck, and the second and third counted as silence too. Now a gap between Beats adds at most two beats to the 1.2 s.
+
+Loss can still defeat both rules, if it takes every Pong, or about eight pulls in a row. A successor that is not among the seven gets no Pong, and a restarted daemon's 1.2 s for its admission still include its cuts.
+No seed has shown any of these.

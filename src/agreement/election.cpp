@@ -1,5 +1,6 @@
 #include "agreement/election.hpp"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/hash.hpp"
@@ -13,6 +14,7 @@ constexpr uint32_t kHeirs = 7;  // the first three groups
 // Candidates stand in this order, round and round. Steps of the golden ratio put neighbours in the
 // host list, which share racks, far apart.
 constexpr uint32_t turn_of(NodeId node) { return node.value * 2654435769U; }
+constexpr uint32_t distance(NodeId from, NodeId to) { return turn_of(to) - turn_of(from) - 1; }
 
 Term next_term_of(NodeId seat, Term current) {
   return Term((current.value / kMaxNodes + 1) * kMaxNodes + seat.value);
@@ -115,13 +117,22 @@ bool Election::is_heir(NodeId coordinator, const Bitmap& late) const {
   return self && rank(*self, coordinator, late, kHeirs) < kHeirs;
 }
 
+std::vector<NodeId> Election::heirs(NodeId coordinator, const Bitmap& late) const {
+  std::vector<NodeId> able;
+  (log_.membership().audience() - late).for_each([&](NodeId node) { able.push_back(node); });
+  std::vector<NodeId> first(std::min<size_t>(able.size(), kHeirs));
+  const auto wait = [&](NodeId node) { return distance(coordinator, node); };
+  std::ranges::partial_sort_copy(able, first, {}, wait, wait);
+  return first;
+}
+
 uint32_t Election::rank(NodeId self, NodeId after, const Bitmap& late, uint32_t most) const {
   const Membership& membership = log_.membership();
-  const auto distance = [&](NodeId node) { return turn_of(node) - turn_of(after) - 1; };
   uint32_t ahead = 0;
   for (NodeId other; other.value < membership.latest().seats() && ahead < most;
        other = other.next()) {
-    if (distance(other) < distance(self) && membership.audience().test(other) && !late.test(other))
+    if (distance(after, other) < distance(after, self) && membership.audience().test(other) &&
+        !late.test(other))
       ++ahead;
   }
   return ahead;

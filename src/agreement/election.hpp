@@ -25,6 +25,7 @@ class Election {
   void stand(Time now, Questions& questions, std::optional<NodeId> deposes = {});
   // Whether it is among the first to stand if that coordinator fails.
   [[nodiscard]] bool is_heir(NodeId coordinator, const Bitmap& late) const;
+  [[nodiscard]] std::vector<NodeId> heirs(NodeId coordinator, const Bitmap& late) const;
   // That coordinator's kernel is silent, so the turns begin now. Elections evict nobody.
   void suspect(Time now, NodeId coordinator);
   [[nodiscard]] bool is_standing() const { return !std::holds_alternative<Waiting>(phase_); }

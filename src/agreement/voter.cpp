@@ -115,6 +115,9 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   if (beat.bulletin.turnout.standing >= majority_of(voters)) vouched_.reset();
 
   if (!first_beat_at_) first_beat_at_ = now;
+  // While no beats came, no pull could have been answered either.
+  const Duration gap = now - std::exchange(beat_at_, now);
+  progress_.at += std::max(gap - 2 * settings_.beat_interval(), Duration());
   const Index end = beat.log.last();
   const uint64_t lag = end.value - std::min(end, log_.matched()).value;
   if (progress_.term != beat.log.term || log_.matched() >= progress_.goal || lag < progress_.lag) {

@@ -44,7 +44,7 @@ class Voter {
  private:
   enum class Answer { kYes, kNo, kNotYet, kAbstain };
 
-  // When this daemon last gained on the coordinator's log.
+  // When this daemon last gained on the coordinator's log, put off by its time without beats.
   struct Progress {
     Term term;
     Index goal;  // the end of that log
@@ -78,6 +78,7 @@ class Voter {
       vouched_;  // while an operator vouches for it: all who answered the operator
   Progress progress_;
   std::optional<Time> first_beat_at_;
+  Time beat_at_{};
 };
 
 }  // namespace pset

@@ -62,6 +62,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  [&](const Pong& pong) {
                    relay_.receive_pong(now, from);
                    call_out_.pong(from, pong.has_beat);
+                   drop_lapse(from);
                  },
                  [&](const Upward& upward) { upstream_.receive(now, from, upward); },
                  [&](const Receipt& receipt) { upstream_.receive(now, receipt); },
@@ -188,8 +189,26 @@ void Node::Machine::look_out(Time now) {
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
+  if (now >= call_out_.deadline()) deny_lapse();
   for (const Address peer : call_out_.take_pings(now, bulletin_)) outbox_.send(peer, Ping{});
   if (const auto silent = lookout_.silent_coordinator(now)) election_.suspect(now, *silent);
+}
+
+// Beats have stopped, and the last one told of an outage of this daemon's that its reply has ended.
+// A successor would go on counting from there, and add the next outage to it.
+void Node::Machine::deny_lapse() {
+  const auto self = log_.membership().self();
+  if (!self || !voter_.contact() || voter_.is_stuck()) return;
+  if (std::ranges::count(bulletin_.lapses, *self, &Lapse::node) == 0) return;
+  for (const NodeId heir : election_.heirs(voter_.contact()->coordinator, bulletin_.late)) {
+    if (heir != *self) outbox_.send(log_.membership().latest().host(heir).address, Pong{});
+  }
+}
+
+void Node::Machine::drop_lapse(Address peer) {
+  if (bulletin_.lapses.empty()) return;
+  const auto seat = log_.membership().latest().seat_at(peer);
+  std::erase_if(bulletin_.lapses, [&](const Lapse& lapse) { return lapse.node == seat; });
 }
 
 // One pass over the parts. True if it gave them more to do.
@@ -234,6 +253,7 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
 
 void Node::Machine::take_office(Time now) {
   coordinator_.emplace(log_, applier_, patience_, now, wall_time());
+  drop_lapse(self_.address);
   // Counts from before a longer gap may be of another silence.
   if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);
   ++elections_won_;

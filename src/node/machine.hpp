@@ -43,6 +43,8 @@ class Node::Machine {
   void receive_wave(Time now, Address from, const Down& down);
   void follow_coordinator(Time now, Address from, const Wave& wave);
   void look_out(Time now);
+  void deny_lapse();
+  void drop_lapse(Address peer);
   void take_office(Time now);
   [[nodiscard]] bool in_touch() const { return in_touch(clock_.real()); }
   // The coordinator, if it has been heard so lately.

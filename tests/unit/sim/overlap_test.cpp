@@ -38,7 +38,7 @@ TEST(Overlap, WitnessesThatAreCutOffTogetherEvictNobodyAfterAnElection) {
     const Machine coordinator = stage.coordinator();
     const Machine victim = trial % 4 < 2 ? coordinator : stage.leaves().back();
     Machines island = stage.cluster.all_but({coordinator, victim});
-    std::ranges::rotate(island, island.begin() + trial / 4 % 6);
+    std::rotate(island.begin(), island.begin() + trial / 4 % 6, island.end());
     island.resize(4);
     const Network::CutId first = stage.cluster.isolate(island);
     stage.run_for(110ms);
@@ -71,6 +71,65 @@ TEST(Overlap, ACoordinatorDoesNotAddItsOwnCutToItsChilds) {
     stage.cluster.mend(second);
     stage.run_for(1s);
     ASSERT_EQ(live_processes(stage), 9);
+  }
+}
+
+// The victim is cut off, and rests for the ride-through. The coordinator's last beat still tells of
+// the cut, and then it stalls, with `others`. After its rest the victim is frozen for under 5 s.
+void rest_during_an_election(Stage& stage, Duration phase, Machine victim, Machines others) {
+  stage.attach_ranks(9);
+  stage.run_for(1s + phase);
+  others.push_back(stage.coordinator());
+  const Network::CutId cut = stage.cluster.isolate({victim});
+  stage.run_for(500ms);
+  stage.cluster.mend(cut);
+  stage.run_for(100ms);
+  for (const Machine machine : others) stage.daemon(machine).pause();
+  stage.run_for(400ms);
+  stage.daemon(victim).pause();
+  stage.run_for(100ms);
+  for (const Machine machine : others) stage.daemon(machine).resume();
+  stage.run_for(4700ms);
+  stage.daemon(victim).resume();
+  stage.run_for(300ms);
+  EXPECT_EQ(live_processes(stage), 9);
+}
+
+// If the first candidate stalls too, the successor's first beat comes after the rest.
+TEST(Overlap, ASuccessorDoesNotAddUpTwoOutagesAroundARest) {
+  for (uint32_t trial = 0; trial < 35; ++trial) {
+    Stage stage({.nodes = 9}, ocean_of(9));
+    const Machines followers = stage.cluster.all_but({stage.coordinator()});
+    rest_during_an_election(stage, trial / 7 * 20ms, followers.back(), {followers[trial % 7]});
+  }
+}
+
+TEST(Overlap, ASuccessorDoesNotHandOnItsOwnLapse) {
+  for (uint32_t trial = 0; trial < 40; ++trial) {
+    Stage stage({.nodes = 9}, ocean_of(9));
+    const Machines followers = stage.cluster.all_but({stage.coordinator()});
+    rest_during_an_election(stage, trial / 8 * 20ms, followers[trial % 8], {});
+  }
+}
+
+// The narrow path stands for the loss of the few pulls that the rests leave time for.
+TEST(Overlap, ADaemonsOwnCutsDoNotMakeItStuck) {
+  for (Duration phase{}; phase < 100ms; phase += 20ms) {
+    Stage stage({.nodes = 5, .settings = {.process_timeout = 1s}}, ocean_of(5));
+    stage.attach_ranks(5);
+    stage.run_for(1s + phase);
+    const Machine victim = stage.leaves().back();
+    stage.cluster.network().set_narrow(victim, true);
+    ASSERT_EQ(stage.publish(stage.observer(stage.coordinator()), create("ice")).status, PSET_OK);
+    stage.run_for(200ms);
+    for (const Duration length : {450ms, 350ms, 500ms}) {
+      const Network::CutId cut = stage.cluster.isolate({victim});
+      stage.run_for(length);
+      stage.cluster.mend(cut);
+      if (length == 500ms) stage.cluster.network().set_narrow(victim, false);
+      stage.run_for(500ms);
+    }
+    ASSERT_EQ(live_processes(stage), 5);
   }
 }
 
