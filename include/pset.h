@@ -271,7 +271,7 @@ typedef struct pset_member_info {
   char contact[PSET_MAX_CONTACT + 1];
 } pset_member_info;
 /* Describes any process that has been in a set given to `process`. One that has departed may have
- * an empty contact. */
+ * an empty contact, and the longest dead are forgotten once the records pass 512 MiB. */
 pset_status pset_describe(pset_process* process, uint32_t member, pset_member_info* info);
 
 #pragma GCC visibility pop

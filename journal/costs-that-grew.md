@@ -67,7 +67,8 @@ starts with the log up to the join before its own, and fetches the rest.
 | 5,000 join and attach | 0.63 to 0.70 s | 46 to 90 s |
 | 5,000 lose power, are repaired, and expire after 1 s | 1.15 to 1.57 s | 53 to 85 s |
 
-Simulated time has no CPU in it, so it shows only that the steps don't multiply.
+Simulated time has no CPU in it, so it shows only that the steps don't multiply. All seven replacements passed, with 80,128 seats and
+10,256,384 process ids, in 2,217 s of CPU and 4.6 GiB. At the end an idle leaf had 2,099 bytes a second, against 1,991 at 250 nodes, and the largest vote had 99 bytes.
 
 - The first run ended in "events multiply". Each step of a daemon left a dead alarm in the timeline. An alarm now reuses its events.
 - With joiners that fetched the whole log, one replacement took 376 s of CPU, and each would have taken longer.
