@@ -133,4 +133,4 @@ These tables stood in docs/performance.md at 1708c9d, which has their methods.
 | 'Latest', 40,000 readers | 37, 43 | 538, 816 | 187, 219 |
 | A silent leader (one round) | 922 | 1,156 | 10,761 |
 
-At 154711b `cabinet` took 1,284 ms, `reboot` 153 in the median, and `coordinator` 756.
+On the branch that became 154711b, `cabinet` took 1,284 ms, `reboot` 153 in the median, and `coordinator` 756.
