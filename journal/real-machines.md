@@ -155,3 +155,53 @@ process each, 160 processes and 49 repairs made up to 80 KB.
 Stopping all 2,550 daemons and 40,800 processes and starting them again on their disks took 7.6 s from
 the restart to the rebuild, and all 34 versions were read back. 140 daemons took 6.2 s, so most of that
 time does not depend on the size.
+
+## The second campaign
+
+We rehearsed on 24 machines, and then ran the day's main on 128 twice before the final runs. Both trials found faults that one machine had not shown.
+
+### The probes made the outage
+
+| Launches of the full job, 128 machines | Runs | With false evictions, or not started in 25 s |
+| --- | --- | --- |
+| `f5c6c0a`, which sends no probes | 1 | 0; it took 9.7 s |
+| `5b57cfd` to `05a9280`, and a draft | 4 | 1, with 32 false evictions. The others took 15 to 18 s |
+| `4c390d9`, whose witnesses probe sooner | 6 | **5**, with 65 to 1,394 false evictions in four of them |
+| With the probes bounded (a draft of `b94394a`) | 4 | 0; they took 11.5 to 14.5 s |
+
+Two more launches are left out, since our own scripts started some machines late.
+
+When 320 processes start on one core, that machine's 20 daemons answer late. Each of them then drew witnesses, each witness began 50 to 200
+connections a second, and new witnesses joined with every beat. The starved machine's counters, for each 2 s:
+
+| | A healthy machine | The starved one, as it went on |
+| --- | --- | --- |
+| Half-open connections | 0 | 708, 3,642, 15,049 |
+| TCP segments received | 4,000 | 16,000, 33,000, 104,000 |
+
+Its packets pass through a tunnel in user space, on that same core. So the probes starved the daemons for good, and then silenced the kernel,
+and all 20 nodes were evicted. The machine stayed wedged for 20 s after the verdict. On one machine a probe costs the prober, and the simulator charges
+for nothing, so neither could show it. [The cure](measuring-a-silence.md) bounds the witnesses, and leaves a kernel alone once it has answered.
+The busiest machine then got 30,000 segments in 2 s, where it had got up to 210,000.
+
+I first blamed the hosts, since the starved machines showed up to 8 s of stolen time and had touched much new memory. The old commit, on the same machines a minute
+later, ruled that out. I should have run it, and kept the daemons' logs, at the first false eviction, half an hour earlier.
+
+### The alarm made a dense repair slower
+
+A crash with an OS process for each rank and 2,000 reads a second, on 128 machines. Medians in ms, each row one alternating run:
+
+| pset at | pset | `f5c6c0a` | Floor |
+| --- | --- | --- | --- |
+| `5b57cfd`, before the alarm | 172 | 151 | 59 |
+| The first alarm, which waited 55 ms for arrivals | 184 | 155 | 62 |
+| `4c390d9`, where the wait grows with the set, and readers don't end it | 148 | 165 | 72 |
+
+What is left is CPU on the slowest machine. The decision came at 80 to 100 ms, and that machine then needed 40 to 50 ms to wake its 320 processes,
+where the floor's needed 15 to 20. [The roofline](roofline.md) has the counts.
+
+### The rig
+
+- The host took three of 256 machines away at the start of one run. pset replaced their ranks, but their records were lost with them.
+- The benchmark could not read a strided list of stragglers, which only the full size had made.
+- A start time that was fixed before the programs were copied had passed when they arrived. Machines now get it from the first one.
