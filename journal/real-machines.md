@@ -205,3 +205,11 @@ where the floor's needed 15 to 20. [The roofline](roofline.md) has the counts.
 - The host took three of 256 machines away at the start of one run. pset replaced their ranks, but their records were lost with them.
 - The benchmark could not read a strided list of stragglers, which only the full size had made.
 - A start time that was fixed before the programs were copied had passed when they arrived. Machines now get it from the first one.
+- It took three more between runs, two of them with a benchmark's file that had not yet been fetched. Those figures are merged from the other 127.
+- An interruption cost the quarter of an hour that growing to 1,000 machines needed, so that size was not run.
+
+### Still open
+
+- At peak reads with an OS process for each rank, a crash is no quicker than on `f5c6c0a`, and its worst rounds are slower. The cause was not found.
+- Under load a read for 'latest' takes several times a peer's. With 128 readers that never paused, pset served 3,000 a second, etcd 7,200 and ZooKeeper 9,900.
+- Four crashes beside slow disks took 3.1 s in both runs on 128 machines, and 0.49 s on 256. That is the longest hold for a burst, so it is the likely cause.

@@ -31,11 +31,11 @@ peer wakes each node three times and has no daemons, and pset has six wake-ups a
 ## A machine for each node: hops
 
 On the virtual machines that we can get, a hop takes about 1.5 ms, and a sync under 1 ms. Two levels make 12 hops, so 18 ms, of
-which the death's two are often one. The floor took 18 to 22 ms on 128 machines while no disk was slow, and pset 22.
+which the death's two are often one. In a trial on 128 machines the floor took 18 to 22 ms while no disk was slow, and pset 22.
 
 A peer needs a write, a notice, every node's write, another write and a notice. Each write is four hops and a sync at a follower, and two
 fewer at the leader: about 14 hops and three syncs, and then the queue of all nodes' writes at five servers. Both peers took 35 to 36 ms.
-So at 128 nodes the floor is again about half of a peer's time. The queue grows with the nodes and the tree with their logarithm, so
+So at 128 nodes the floor is again over half of a peer's time: 0.58 in [the final runs](../docs/real-machines.md). The queue grows with the nodes and the tree with their logarithm, so
 the lead is in large jobs.
 
 For a cluster fabric, with 20 µs a hop and 0.5 ms a sync, the same count gives under 2 ms at 2,500 nodes. A relay's 16 sends in a row
