@@ -119,3 +119,12 @@ Daemons now check a few blocks every 5 s: a wrong byte in an archive of 390 KB w
   node too soon, and lost the quorum of 4 with 2. It now waits for the line in `pset log`.
 - A late attach was given 10 s from the job's end, and on two busy cores Python took 8 s to start. The 10 s now count from the call, which took 0.35 s.
 - Ballast that was sent to a frozen daemon waited for it, so a sleeper's compactions never came.
+
+### Runs on the release
+
+All on one shared machine of 32 cores, with `large` on 16 of them. None failed, and `doctor.py --all` caught all 85 forgeries.
+
+| Commit | `all` | `large`, at 500 nodes |
+| --- | --- | --- |
+| 91441a1 | Seed 200; the two runs with offers by themselves | Seed 20, all twelve runs |
+| df9660c, after the last change to the detector | Seed 400 | Seed 60, runs 4 to 8 |
