@@ -127,4 +127,4 @@ All on one shared machine of 32 cores, with `large` on 16 of them. None failed, 
 | Commit | `all` | `large`, at 500 nodes |
 | --- | --- | --- |
 | 91441a1 | Seed 200; the two runs with offers by themselves | Seed 20, all twelve runs |
-| df9660c, after the last change to the detector | Seed 400 | Seed 60, runs 4 to 8 |
+| df9660c, after the last change to the detector | Seed 400 | Seed 60, runs 4 to 8 and 11 |
