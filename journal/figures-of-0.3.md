@@ -134,3 +134,6 @@ These tables stood in docs/performance.md at 1708c9d, which has their methods.
 | A silent leader (one round) | 922 | 1,156 | 10,761 |
 
 On the branch that became 154711b, `cabinet` took 1,284 ms, `reboot` 153 in the median, and `coordinator` 756.
+
+In `pset-sim --growth`, release 0.1.0 took 12.7, 14.0 and 14.4 simulated ms for a crash among 250, 2,500 and 10,000 daemons, with 135, 207 and 280
+messages at the busiest. About 8 ms of that was a timer for gathering arrivals.
