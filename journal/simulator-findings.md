@@ -58,6 +58,16 @@ the disks emptied is safe but can never recover, so a majority is also kept read
 once broke this itself (1 seed in 50,000): it wiped a joiner whose join was under way and a voter, two
 of the four seats to come. It now counts every node that may yet join.
 
+## Two slow elections that are not fixed
+
+Seeds 1 to 100,000 on da7b85c gave two failures, where the 10,000 or so that each change had been run on gave none.
+
+**63277** has three of five daemons connected, and n0 has the only best log. Its pre-vote goes through n1, which hands the arc with n4 in it to the unreachable n3.
+n1 looks for a replacement only after 0.4 to 0.5 s, and by then n0 has given up and sent its shortfall. For n0's next pre-vote n1 tries n3 again. The other
+two stand in between, and n0 refuses them. The trace shows this cycle; why n1 waits so long and goes back to n3 was not traced.
+
+**32242** has 199 daemons with a fan-out of 3, which elect 7.5 s after the heal. Its cause was not traced, and may be the same.
+
 ## Planted bugs
 
 All eight were caught with the fault generator as first written, within the first 400 seeds. The
