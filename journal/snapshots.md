@@ -89,6 +89,9 @@ their contacts and requests, and their crashes are forgotten once those can bar 
 
 ## Results
 
-[Limits](../docs/limits.md#what-age-costs) has the figures. The month has not been run at its full size of 100 nodes, 250 losses and 5,000,000 meetings, which needs a
+[Limits](../docs/limits.md#what-age-costs) has the figures. The month has not been finished at its full size of 100 nodes, 250 losses and 5,000,000 meetings, which needs a
 quiet machine for ten minutes or more. On 100 nodes, two minutes of it (12 losses and 120,000 meetings) took the median restart from 7 to 13 ms, the repair from 20 to 29 ms
 and the memory from 0.4 to 1.5 MiB, on a busy machine.
+
+One try at full size, on 32 quiet cores at 4259bfb, was ended after 570 s, before its halfway row. At a tenth of the way the median daemon had gone from 0.4 to 1.6 MiB, a repair from
+16.6 to 17.8 ms and a restart from 6.3 to 11.9 ms. It kept 21 cores busy and printed no times, so it is not known how long the whole would take.
