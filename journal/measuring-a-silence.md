@@ -146,3 +146,15 @@ eight fell into its own cuts and five were lost. Two cuts filled most of the 1.2
 
 Loss can still defeat both rules, if it takes every Pong, or about eight pulls in a row. A successor that is not among the seven gets no Pong, and a restarted daemon's 1.2 s for its admission still include its cuts.
 No seed has shown any of these.
+
+## The last hour of hiccups
+
+`scenarios/long/hiccups.toml` ran on the code of d92a12f, on three cores of a machine whose others were building and testing. It **failed**, with 304 false evictions, which are 19 nodes' processes.
+
+| At | What had happened | Reading |
+| --- | --- | --- |
+| 894 s | Two cuts of 0.5 s, of 16 nodes in all, really lasted 1.3 and 1.5 s | The rig's fault, and probably 16 of the 19 |
+| 1,259 s and 2,879 s | A pause of 0.3 s while half of the nodes dropped probes. In the first, a paused node went | Not explained |
+| 1,985 s | A daemon was killed, and started again after 0.2 s | Not explained |
+
+The daemons' logs were not read, so the last three may be starvation or faults of the detector.
