@@ -8,7 +8,7 @@ namespace pset {
 namespace {
 
 constexpr std::string_view kMagic = "pset";
-constexpr uint32_t kWireVersion = 7;
+constexpr uint32_t kWireVersion = 8;
 constexpr size_t kCodeBytes = sizeof(Key::bytes);
 
 // Offsets in a Hello.
