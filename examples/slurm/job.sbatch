@@ -30,6 +30,7 @@ daemon() {
 }
 
 epilog() { # after the daemon, however that ends
+  [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]] || return 0 # another user may have made it, or a link
   copy=$shared/saved.$SLURMD_NODENAME # a log and its archive go together, so one link picks both
   if is_keeper && [[ $PSET_DIR/log -nt $shared/log ]] && mkdir -p "$copy" &&
     find "$PSET_DIR" -maxdepth 1 -regex '.*/\(log\|archive\)' -exec cp -pt "$copy" {} + &&
@@ -49,8 +50,10 @@ case $role in launcher | daemon | epilog) "$role" "$@"; exit ;; esac
 
 restarts=${SLURM_RESTART_COUNT:-0}
 export PSET_JOB=$SLURM_JOB_ID.$restarts
-export PSET_DIR=/tmp/pset-$PSET_JOB shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
-mkdir -m 700 "$shared" "$PSET_DIR"
+export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
+mkdir -m 700 "$shared"
+PSET_DIR=$(mktemp -d "/tmp/pset-$PSET_JOB.XXXXXXXXXX") # a name that no other user can take first
+ln -s "$PSET_DIR" "$shared/local"
 for role in launcher daemon epilog; do install -m 700 "$0" "$shared/$role"; done
 [[ $1 != --mpi ]] || set -- "$2" --mpi=none --cpu-bind=none "$shared/launcher" "${@:3}"
 if [[ -d $1 ]]; then # the tasks of another launch are spares

@@ -83,7 +83,8 @@ class Job:
     def pset(self, command, *arguments, check=True):
         """As an operator would run it, on the job's first node."""
         return run("srun", "--jobid", self.id, "--overlap", "--nodes", 1, "--ntasks", 1,
-                   "pset", command, "--dir", f"/tmp/pset-{self.id}.0", *arguments, check=check)
+                   "pset", command, "--dir", self.folder / f"pset-{self.id}.0/local", *arguments,
+                   check=check)
 
     def await_status(self, pattern):
         eventually(lambda: "has begun" in self.output())
