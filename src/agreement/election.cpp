@@ -16,8 +16,15 @@ constexpr uint32_t kHeirs = 7;  // the first three groups
 constexpr uint32_t turn_of(NodeId node) { return node.value * 2654435769U; }
 constexpr uint32_t distance(NodeId from, NodeId to) { return turn_of(to) - turn_of(from) - 1; }
 
-Term next_term_of(NodeId seat, Term current) {
-  return Term((current.value / kMaxNodes + 1) * kMaxNodes + seat.value);
+// A round is one term for each seat.
+Term next_term_of(NodeId seat, Term current, uint64_t least_round) {
+  return Term(std::max(current.value / kMaxNodes + 1, least_round) * kMaxNodes + seat.value);
+}
+
+// These rise faster than elections can follow each other. A wild clock leaves half of the rounds.
+uint64_t round_at(Duration wall_time) {
+  return std::clamp<int64_t>(wall_time / std::chrono::milliseconds(10), 0,
+                             kMaxCounter / kMaxNodes / 2);
 }
 
 // The tally if all who still wait for their disks say yes, in good standing.
@@ -150,8 +157,7 @@ Vote Election::vote(Term term) const {
   return {term, log_.end(), log_.membership().latest().digest()};
 }
 
-void Election::call_vote(Time now, NodeId self, Questions& questions) {
-  const Term term = next_term_of(self, log_.term());
+void Election::call_vote(Time now, Term term, Questions& questions) {
   phase_ = Voting{term, now, now, now + timeout() / 2};
   questions.push_back({vote(term)});
 }
@@ -181,7 +187,8 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   }
 }
 
-bool Election::count(Time now, const Wave& wave, const Tally& tally, Questions& questions) {
+bool Election::count(Time now, Duration wall_time, const Wave& wave, const Tally& tally,
+                     Questions& questions) {
   const Membership& membership = log_.membership();
   const auto self = membership.self();
   if (self != wave.origin) return false;
@@ -191,7 +198,13 @@ bool Election::count(Time now, const Wave& wave, const Tally& tally, Questions& 
       Time(wave.started) >= pre_voting->since) {
     pre_voting->shortfall = membership.shortfall(tally);
     pre_voting->news_at = now;
-    if (membership.quorum(tally)) call_vote(now, *self, questions);
+    if (!membership.quorum(tally)) return false;
+    // Restarted disks may have forgotten terms. If those were used again, or stayed the higher
+    // ones, a log that holds lost commits would pass for this one, or for a better one. Any higher
+    // term is safe, so nothing else rests on the clock.
+    const bool remembers = membership.quorum({.standing = tally.standing});
+    call_vote(now, next_term_of(*self, log_.term(), remembers ? 0 : round_at(wall_time)),
+              questions);
     return false;
   }
 

@@ -32,7 +32,8 @@ class Election {
   // `late` daemons are passed over in the order.
   void tick(Time now, const Bitmap& late, Questions& questions);
   // Takes the tally so far of one of this daemon's waves. True if it is elected.
-  [[nodiscard]] bool count(Time now, const Wave& wave, const Tally& tally, Questions& questions);
+  [[nodiscard]] bool count(Time now, Duration wall_time, const Wave& wave, const Tally& tally,
+                           Questions& questions);
   [[nodiscard]] Time deadline() const;
 
  private:
@@ -62,7 +63,7 @@ class Election {
   void wait(Time now, NodeId after);
   void come_forward(Time now, const Bitmap& refused);
   void draw_patience(Time now);
-  void call_vote(Time now, NodeId self, Questions& questions);
+  void call_vote(Time now, Term term, Questions& questions);
   void ask_early(Time now, PreVoting& pre_voting, Questions& questions);
   // How many stand before this daemon, counting up to `most`.
   [[nodiscard]] uint32_t rank(NodeId self, NodeId after, const Bitmap& late, uint32_t most) const;

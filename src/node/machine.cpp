@@ -246,7 +246,7 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
     if (const auto confirmed = coordinator_->count(now, wave, tally, quorum)) {
       upstream_.answer({{wave.id.origin, confirmed->ticket}, confirmed->index});
     }
-  } else if (election_.count(now, wave, tally, questions_)) {
+  } else if (election_.count(now, wall_time(), wave, tally, questions_)) {
     take_office(now);
   }
 }
