@@ -31,6 +31,8 @@ void Client::disconnected(Time now, std::string reason) {
   gatherings_.clear();
   renewals_.clear();
   outbox_.clear();
+  early_ = {};  // only the next daemon can say that the job still has those entries
+  late_touch_.reset();
   fetching_ = false;
 }
 
@@ -102,7 +104,13 @@ void Client::learn(const News& news) {
   session_.announced = std::max(session_.announced, news.index);
   if (news.alarm) return hear(news);
   const Index next = session_.replica.index().next();
-  if (next > news.index || next.value + news.dropped < news.index.value) return;
+  if (next > news.index) return;
+  if (next.value + news.dropped < news.index.value) return early_.keep(news);
+  apply(news);
+  while (const std::optional<News> kept = early_.take_after(session_.replica.index())) apply(*kept);
+}
+
+void Client::apply(const News& news) {
   session_.replica.skip_through(news.index.previous());
   const Result<Batch> batch = decode<Batch>(news.batch);
   if (!batch) return shut({PSET_SYSTEM_ERROR, batch.error().message});
@@ -114,6 +122,9 @@ void Client::learn(const News& news) {
   session_.replica.finish_entry();
   session_.mark = news.mark;
   settle_alarm();
+  if (late_touch_ && late_touch_->index <= news.index) {
+    session_.in_touch_until = std::exchange(late_touch_, std::nullopt)->until;
+  }
   if (!session_.behind() && std::exchange(deferred_, false)) moved_ = true;
 }
 
@@ -125,7 +136,13 @@ void Client::observe(Index index, Time alive) {
 
 void Client::observe_touch(Time until) {
   if (session_.stage != Stage::kWelcomed || until == Time()) return;
-  session_.in_touch_until = session_.behind() ? std::min(session_.in_touch_until, until) : until;
+  if (!session_.behind()) {
+    session_.in_touch_until = until;
+    return;
+  }
+  session_.in_touch_until = std::min(session_.in_touch_until, until);
+  if (!late_touch_) late_touch_ = {session_.announced, until};
+  late_touch_->until = std::min(late_touch_->until, until);
 }
 
 void Client::apply(const Change& change) {

@@ -8,6 +8,7 @@
 #include <set>
 #include <utility>
 
+#include "client/early_news.hpp"
 #include "client/session.hpp"
 #include "directory/gatherings.hpp"
 
@@ -69,9 +70,16 @@ class Client {
   [[nodiscard]] const Session& session() const { return session_; }
 
  private:
+  // What the daemon's word is worth once the replica has all that the daemon had when it gave it.
+  struct LateTouch {
+    Index index;
+    Time until;
+  };
+
   // client.cpp
   void welcome(Time now, Welcome welcome);
   void farewell(const Farewell& farewell);
+  void apply(const News& news);
   void apply(const Change& change);
   void admit(const Attached& attached);
   void depart(const Departed& departed);
@@ -118,7 +126,9 @@ class Client {
   std::set<ProcessId> released_;                    // closed, though the log has them live
   std::set<SetName> renewals_;                      // asked of this daemon
   std::vector<ToDesk> outbox_;
+  EarlyNews early_;
   std::optional<News> untimely_alarm_;
+  std::optional<LateTouch> late_touch_;
   Index hurried_;  // the last entry that it has asked for
   bool fetching_ = false;
   bool moved_ = false;     // open calls may have a next step to take

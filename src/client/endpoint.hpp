@@ -29,6 +29,7 @@ class Endpoint {
   [[nodiscard]] Result<> send(const std::vector<ToDesk>& messages);
   [[nodiscard]] Result<> receive(const std::function<void(ToClient)>& take);
   [[nodiscard]] bool is_idle() const { return mailbox_->is_idle(); }
+  [[nodiscard]] bool is_amid_message() const { return mailbox_->is_amid_message(); }
   [[nodiscard]] bool hung_up() const;
   void beat() { mailbox_->beat(); }
 

@@ -22,6 +22,8 @@ Time deadline_after(Time now, int64_t timeout_ms) {
 DaemonLink::DaemonLink(std::filesystem::path directory, uint64_t seed, int keeper_bell)
     : directory_(std::move(directory)), keeper_bell_(keeper_bell), client_(seed), tether_(seed) {}
 
+DaemonLink::~DaemonLink() { leave_bells(); }
+
 void DaemonLink::attach(Member& member, AttachOptions options) {
   const Lock lock(mutex_);
   if (options.role != PSET_ROLE_OBSERVER && intent_ == Intent::kLook) {
@@ -222,11 +224,17 @@ Result<> DaemonLink::adopt_board() {
                             : BoardReader::open(file).map(
                                   [&](BoardReader&& board) { board_.emplace(std::move(board)); });
   job_ = client_.session().job.value;
+  if (client_.session().forewarning.alarm()) {
+    inherited_alarm_ = client_.session().replica.index().value;
+  }
   serving_ = adopted.has_value();
   // The job's process timeout, known only now, may call for faster heartbeats.
-  tend_at_ = Time();
-  ring_bell(keeper_bell_);
+  call_keeper();
   return adopted;
+}
+
+void DaemonLink::call_keeper() {
+  if (std::exchange(tend_at_, Time()) != Time()) ring_bell(keeper_bell_);
 }
 
 void DaemonLink::give_out(Time now) {
@@ -234,6 +242,8 @@ void DaemonLink::give_out(Time now) {
   if (endpoint_ && endpoint_->greeted()) {
     endpoint_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
   }
+  // The caller may go and compute.
+  if (!following_ && is_in_transit()) call_keeper();
   if (!client_.take_stirred()) return;
   ++changes_;
   wakers_.nudge();

@@ -2,7 +2,8 @@
 // one daemon share one link.
 //
 // Whichever thread calls in drives the client: it takes what the daemon has left in shared memory,
-// and sends what the client has to say. The keeper's thread does so too, now and then.
+// and sends what the client has to say. The keeper's thread does so too: now and then, and at each
+// of the daemon's bells while the client has to catch up or a long message is under way.
 #pragma once
 
 #include <atomic>
@@ -36,6 +37,7 @@ class DaemonLink {
  public:
   // `keeper_bell` calls for tend().
   DaemonLink(std::filesystem::path directory, uint64_t seed, int keeper_bell);
+  ~DaemonLink();
   [[nodiscard]] Result<> open() { return wakers_.open(); }
 
   // ---- For the program ----
@@ -64,7 +66,7 @@ class DaemonLink {
     if (serving_.load(std::memory_order_acquire)) {
       const uint64_t index = board_->applied().value;
       if (index == member.clear_at.load() && index == current_at.load() &&
-          index != board_->alarmed().value &&
+          index != board_->alarmed().value && index != inherited_alarm_.load() &&
           read_clock(CLOCK_MONOTONIC_COARSE) < board_->in_touch_until()) {
         return PSET_STATE_UNCHANGED;
       }
@@ -77,7 +79,8 @@ class DaemonLink {
 
   // ---- For the keeper ----
   // Connects, notices a lost daemon, and shows signs of life. `poller` watches the socket under
-  // this link's address, and `signalled` says that it fired. Returns when to call again.
+  // this link's address, at times the daemon's bells too, and must outlive the link. `signalled`
+  // says that it fired. Returns when to call again.
   [[nodiscard]] Time tend(Poller& poller, bool signalled);
   // Whether new attachments should get a new link.
   [[nodiscard]] bool is_spent();
@@ -102,11 +105,15 @@ class DaemonLink {
   void give_out(Time now);
   [[nodiscard]] Result<> adopt_board();
   void fail_for_good(const Error& error);
+  void call_keeper();
 
   // link_upkeep.cpp
   void connect(Time now, Poller& poller);
   void greet(Time now, Poller& poller);
   void disconnect(Time now, Poller& poller, const Error& error);
+  [[nodiscard]] bool is_in_transit() const;
+  void follow_bells(Poller& poller);
+  void leave_bells();
   void watch_for_second_job(Time now);
   void show_life(Time now);
   void notice_sleep(Time now);
@@ -117,6 +124,7 @@ class DaemonLink {
   const int keeper_bell_;
   std::atomic<bool> serving_ = false;  // board_ is that of a daemon that has welcomed the client
   std::atomic<uint64_t> job_ = 0;
+  std::atomic<uint64_t> inherited_alarm_ = 0;  // as the board's alarmed(), of an earlier daemon
   bool disowned_ = false;
 
   std::mutex mutex_;  // guards the rest
@@ -127,6 +135,7 @@ class DaemonLink {
   std::optional<Endpoint> endpoint_;  // only the keeper makes and ends it
   std::optional<BoardReader> board_;  // outlives its daemon, so that pset_describe still works
   std::set<Member*> manual_;          // those with a manual heartbeat
+  Poller* following_ = nullptr;       // the keeper's, while it hears the daemon's bells
   uint64_t changes_ = 0;              // of the client, by which a call may have finished
   Time tend_at_;
   Time beaten_;

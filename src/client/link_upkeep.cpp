@@ -20,6 +20,7 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
   const Lock lock(mutex_);
   const Time now = read_clock();
   if (!signalled && now < tend_at_) return tend_at_;
+  tend_at_ = Time();  // so that it does not call itself
 
   // Once the daemon is known to be gone, shared memory holds the last that it had to say.
   const bool lost = signalled && endpoint_ && endpoint_->greeted() && endpoint_->hung_up();
@@ -34,6 +35,7 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
   if (endpoint_ && !endpoint_->greeted()) greet(now, poller);
   show_life(now);
   give_out(now);
+  is_in_transit() ? follow_bells(poller) : leave_bells();
 
   tend_at_ =
       std::min({now + beat_interval(), endpoint_ ? kNever : connect_at_, client_.deadline()});
@@ -62,6 +64,32 @@ void DaemonLink::connect(Time now, Poller& poller) {
   }
   client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", *status});
   wakers_.nudge();
+}
+
+// The mailbox passes a little at each look, and a client that is behind makes no arrival and loses
+// touch. So it can't wait for the program's next call, or for the next heartbeat.
+bool DaemonLink::is_in_transit() const {
+  const Session& session = client_.session();
+  if (!endpoint_ || !endpoint_->greeted() || session.closed) return false;
+  return session.stage != Session::Stage::kWelcomed || session.behind() ||
+         endpoint_->is_amid_message();
+}
+
+// The daemon rings the common bell in place of many others. If the kernel has no room to watch one,
+// the next heartbeat tries again.
+void DaemonLink::follow_bells(Poller& poller) {
+  if (std::exchange(following_, &poller)) return;
+  const auto& files = endpoint_->files();
+  if (!poller.add(files.own_bell.get(), this) || !poller.add(files.common_bell.get(), this)) {
+    leave_bells();
+  }
+}
+
+// Otherwise every entry would wake one thread in each of the job's processes.
+void DaemonLink::leave_bells() {
+  if (!following_) return;
+  following_->remove(endpoint_->files().own_bell.get());
+  std::exchange(following_, nullptr)->remove(endpoint_->files().common_bell.get());
 }
 
 // A process can start before its daemon, and find another job's in the directory. If nothing tells
@@ -94,6 +122,7 @@ void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
   serving_ = false;
   client_.disconnected(now, error.message);
   if (endpoint_) {
+    leave_bells();
     wakers_.forget_bells();
     poller.remove(endpoint_->socket());
     endpoint_.reset();

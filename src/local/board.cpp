@@ -41,8 +41,9 @@ void BoardWriter::post(const News& news) {
   if (news.batch.size() <= kNewsBytes / 2) {
     std::string frame;
     append_frame(frame, news);
-    // A read-modify-write, so that the bytes can't be written before the reservation.
     const uint64_t start = board().reserved.fetch_add(frame.size());
+    // A reader that sees any of these bytes must also see the reservation.
+    std::atomic_thread_fence(std::memory_order_release);
     board().news.write(start, frame);
     board().written.store(start + frame.size());
   }

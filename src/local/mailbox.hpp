@@ -66,6 +66,9 @@ class Mailbox {
     return backlog() == 0 && incoming.written.load() == taken_ && incoming.full.load() == 0;
   }
 
+  // Whether some message is on its way in pieces, in either direction.
+  [[nodiscard]] bool is_amid_message() const { return backlog() > 0 || !received_.empty(); }
+
   // For the process, after send(): false if an earlier wake-up will cover it.
   [[nodiscard]] bool ring() { return shared().rung.exchange(1) == 0; }
   // For the daemon, before receive().

@@ -193,8 +193,9 @@ void MemberTable<Bytes>::make_room(const ProcessTable& processes) {
       append(live, list_contacts(live.members,
                                  [&](uint32_t place) { return contact_in(oldest, old, place); }));
     }
-    // A read-modify-write, so that the bytes can't be overwritten before it.
     oldest_.fetch_add(old.size());
+    // A reader that sees those bytes overwritten must also see that they had been given up.
+    std::atomic_thread_fence(std::memory_order_release);
   }
 }
 

@@ -9,7 +9,7 @@ target_link_libraries(test_api PRIVATE pset::pset pset_local pset_agreement pset
 target_include_directories(test_api PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(test_api PRIVATE PSETD="$<TARGET_FILE:psetd>")
 add_dependencies(test_api psetd)
-foreach(suite IN ITEMS Arguments Changes Daemons Deaths Meetings Reads Threads Touch Values)
+foreach(suite IN ITEMS Arguments Changes Computing Daemons Deaths Meetings Reads Threads Touch Values)
   add_test(NAME api.${suite} COMMAND test_api --gtest_filter=${suite}.*)
 endforeach()
 

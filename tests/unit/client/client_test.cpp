@@ -266,6 +266,42 @@ TEST_F(ClientTest, MissedEntriesPutItOutOfTouchOnlyIfTheyAreLongInComing) {
   EXPECT_EQ(client.advise(now + 1s, *members[0], held), PSET_STATE_OUT_OF_TOUCH);
 }
 
+TEST_F(ClientTest, EntriesFromBeyondAGapAreKeptSoThatOneFetchIsEnough) {
+  const News missed = entry(version(2));
+  client.learn(entry(version(3)));
+  EXPECT_EQ(sent<Fetch>().at(0).first, missed.index);
+  client.learn(entry(version(4)));
+  client.receive(now, Missed{{missed}});
+  EXPECT_TRUE(sent<Fetch>().empty());
+  EXPECT_EQ(client.check(*members[0], {"a", Version(4)}), PSET_STATE_UNCHANGED);
+  for (uint64_t epoch = 1; epoch <= 4; ++epoch) {
+    EXPECT_EQ(answer(start(WaitCall{})).view->epoch(), Epoch(epoch));
+  }
+}
+
+TEST_F(ClientTest, EntriesThatWereKeptGoWithTheirDaemon) {
+  const News missed = entry(version(2));
+  const News early = entry(version(3));
+  client.learn(early);
+  reconnect();
+  client.receive(now, Missed{{missed}});
+  EXPECT_EQ(sent<Fetch>().at(0).first, early.index);
+}
+
+TEST_F(ClientTest, OneThatIsAlwaysALittleBehindIsInTouch) {
+  News missed = entry({});
+  for (int step = 0; step < 10; ++step) {
+    client.observe(last, now);
+    client.observe_touch(now + 1500ms);
+    now += 400ms;
+    const News next = entry({});
+    client.observe(last, now);
+    client.receive(now, Missed{{std::exchange(missed, next)}});
+    EXPECT_EQ(client.advise(now, *members[0], {"a", Version(1)}), PSET_STATE_UNCHANGED);
+  }
+  EXPECT_EQ(client.advise(now + 1100ms, *members[0], {"a", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+}
+
 class ClientOutOfTouch : public ClientTest {
  protected:
   ClientOutOfTouch() {
