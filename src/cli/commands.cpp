@@ -1,5 +1,8 @@
 #include "cli/commands.hpp"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <cstdlib>
 #include <regex>
 #include <span>
@@ -19,7 +22,21 @@ std::filesystem::path chosen_directory(const std::string& flag) {
   throw Failure(PSET_BAD_ARGUMENT, "give --dir, since neither PSET_DIR nor HOME is set");
 }
 
+// Where anybody can make one, a stranger's link could turn a command on any of the user's folders.
+void refuse_strangers_link(const std::filesystem::path& dir) {
+  const std::filesystem::path name = absolute(dir.has_filename() ? dir : dir.parent_path());
+  struct stat link {};
+  struct stat above {};
+  if (::lstat(name.c_str(), &link) != 0 || ::stat(name.parent_path().c_str(), &above) != 0) return;
+  const bool strange = S_ISLNK(link.st_mode) && link.st_uid != ::geteuid() && link.st_uid != 0;
+  if (strange && (above.st_mode & S_IWOTH) != 0) {
+    throw Failure(PSET_BAD_ARGUMENT, "{} is a link that belongs to user {}; name a directory",
+                  dir.string(), link.st_uid);
+  }
+}
+
 std::filesystem::path checked(const std::filesystem::path& dir) {
+  refuse_strangers_link(dir);
   if (exists(dir) && !is_directory(dir)) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", dir.string());
   }

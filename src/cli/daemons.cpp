@@ -6,10 +6,13 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "base/own_folder.hpp"
 #include "cli/failure.hpp"
 #include "cli/output.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
+#include "storage/data_directory.hpp"
+#include "storage/stored_log.hpp"
 
 namespace pset::cli {
 namespace {
@@ -23,6 +26,19 @@ constexpr size_t kMostTried = 8;
 // After a restart nothing may have been applied yet.
 auto knowledge(const admin::Status& status) { return std::pair(status.applied, status.last); }
 
+// The note comes a moment after the end, and never if the disk is full. A copy of a log has no
+// lock, and is no daemon's directory.
+bool shows_an_end(const fs::path& dir) {
+  if (read_end_note(dir)) return true;
+  if (const auto status = admin::call(dir, admin::GetStatus{}, kQuickAnswer)) {
+    return status->ended.has_value();
+  }
+  if (read_end_note(dir)) return true;
+  if (!id_of(dir / kLockName)) return false;
+  const auto log = StoredLog::open_read_only(dir);
+  return log && (*log)->find_end((*log)->state().commit).value_or(std::nullopt);
+}
+
 }  // namespace
 
 fs::path node_directory(const fs::path& state, uint32_t node) {
@@ -35,14 +51,19 @@ std::vector<fs::path> daemon_directories(const fs::path& dir) {
   while (fs::is_directory(node_directory(dir, found.size()), unreadable)) {
     found.push_back(node_directory(dir, found.size()));
   }
-  if (found.empty()) found.push_back(dir);
+  if (found.empty() || read_log_header(dir)) return {dir};
   return found;
 }
 
 // A daemon holds its lock however long it is paused.
 bool has_daemon(const fs::path& dir) {
-  const Descriptor lock(::open((dir / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor lock(::open((dir / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
   return lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+void require_own_folder(const fs::path& dir) {
+  must(check_folders_above(dir));
+  must(open_own_folder(dir));
 }
 
 Result<> check_owner(const fs::path& dir) {
@@ -59,7 +80,7 @@ Result<> check_owner(const fs::path& dir) {
 void await_successor(const fs::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
   const auto in_doubt = [&] {
-    return read_end_note(dir) && check_job(dir, claim, Intent::kTakePart);
+    return check_job(dir, claim, Intent::kTakePart) && shows_an_end(dir);
   };
   patience = std::min(patience, kHandoverTime);
   if (patience == Duration::zero() || !in_doubt()) return;

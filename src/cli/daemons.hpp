@@ -23,6 +23,8 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 
 // Whether one is running in exactly this directory, even one that does not answer.
 [[nodiscard]] bool has_daemon(const std::filesystem::path& dir);
+// The command fails if another user could have put there what it would trust or overwrite.
+void require_own_folder(const std::filesystem::path& dir);
 // Fails with PSET_CONFLICT if the directory is another job's, whether or not a daemon is there.
 [[nodiscard]] Result<> check_owner(const std::filesystem::path& dir);
 

@@ -4,25 +4,26 @@
 #include <thread>
 
 #include "cli/daemons.hpp"
+#include "local/end_note.hpp"
 
 namespace pset::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-// The few that were written last: reading all of a large cluster's logs would take too long.
-std::vector<fs::path> newest_logs(const fs::path& dir) {
-  constexpr size_t kMost = 3;
-  std::vector<std::pair<fs::file_time_type, fs::path>> logs;
+// Those that have seen the end come first, and then those that were written last. In a copy the
+// files' times say nothing.
+std::vector<fs::path> likeliest_logs(const fs::path& dir) {
+  std::vector<std::tuple<bool, fs::file_time_type, fs::path>> logs;
   for (const fs::path& candidate : daemon_directories(dir)) {
     std::error_code missing;
-    logs.emplace_back(fs::last_write_time(candidate / "log", missing), candidate);
+    logs.emplace_back(fs::exists(candidate / kEndNoteName, missing),
+                      fs::last_write_time(candidate / "log", missing), candidate);
   }
   std::ranges::sort(logs, std::greater());
-  logs.resize(std::min(logs.size(), kMost));
   std::vector<fs::path> dirs;
   dirs.reserve(logs.size());
-  for (auto& [time, path] : logs) dirs.push_back(std::move(path));
+  for (auto& [ended, time, path] : logs) dirs.push_back(std::move(path));
   return dirs;
 }
 
@@ -62,13 +63,16 @@ JobLog::JobLog(const fs::path& dir) {
           status.disk_error.empty() ? "it is still being fetched or written" : status.disk_error));
     }
   } else {
-    for (const fs::path& candidate : newest_logs(dir)) {
+    std::optional<Error> first_error;
+    for (const fs::path& candidate : likeliest_logs(dir)) {
       auto log = StoredLog::open_read_only(candidate);
-      if (log_ && (!log || (*log)->state().commit <= last_)) continue;
-      log_ = must(std::move(log));
+      if (!log && !first_error) first_error = log.error();
+      if (!log || (log_ && (*log)->state().commit <= last_)) continue;
+      log_ = *std::move(log);
       last_ = log_->state().commit;
       if (end()) break;
     }
+    if (!log_) throw Failure(first_error.value());
   }
   last_ = std::min(last_, log_->state().last);
   if (!log_->damage().empty()) progress("showing the log up to its damage: " + log_->damage());
@@ -84,17 +88,7 @@ EntryPointer JobLog::entry(Index index) {
   return must(only_at(index, log_->recall(index.previous())));
 }
 
-std::optional<End> JobLog::end() {
-  // Only a late election or a daemon's admission can follow the end.
-  constexpr uint64_t kMostAfterEnd = 64;
-  const Index start(last_.value - std::min(last_.value, kMostAfterEnd));
-  for (auto next = after(start); next; next = after(next->index)) {
-    for (const Change& change : batch_of(*next->entry).changes) {
-      if (change.end) return change.end;
-    }
-  }
-  return std::nullopt;
-}
+std::optional<End> JobLog::end() { return must(log_->find_end(last_)); }
 
 Result<std::optional<End>> find_end(const fs::path& dir) {
   const Result<Daemon> daemon = find_daemon(dir);
@@ -102,7 +96,11 @@ Result<std::optional<End>> find_end(const fs::path& dir) {
   if (daemon && (daemon->status.in_touch || daemon->status.ended)) return daemon->status.ended;
   // In a local cluster, the daemon that answers may be one that missed the end.
   if (daemon && daemon->dir == dir) return std::nullopt;
-  for (const fs::path& candidate : newest_logs(dir)) {
+  // Callers ask again and again, and reading all of a large cluster's logs would take too long.
+  constexpr size_t kMostLogs = 3;
+  std::vector<fs::path> candidates = likeliest_logs(dir);
+  candidates.resize(std::min(candidates.size(), kMostLogs));
+  for (const fs::path& candidate : candidates) {
     if (!fs::exists(candidate / "log")) continue;
     if (std::optional<End> end = JobLog(candidate).end()) return end;
   }

@@ -26,6 +26,9 @@ admin::Init JobPlan::request() const {
   admin::Init init{.settings = settings, .patience = wait};
   init.settings.burst_limit = std::max(settings.burst_limit, settings.burst_quiet);
   must(init.settings.check());
+  if (wait > std::chrono::hours(24)) {
+    throw Failure(PSET_BAD_ARGUMENT, "the time to wait for hosts must be from 0 to 24h");
+  }
   if (!layout_file.empty()) {
     init.layout = must(parse_layout(must(read_text_file(layout_file)), layout_file));
   }

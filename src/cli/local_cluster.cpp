@@ -12,15 +12,25 @@
 #include <regex>
 
 #include "base/address.hpp"
+#include "base/own_folder.hpp"
 #include "cli/daemons.hpp"
 #include "cli/output.hpp"
+#include "local/job_note.hpp"
+#include "local/unix_socket.hpp"
+#include "storage/data_directory.hpp"
+#include "storage/stored_log.hpp"
 
 namespace pset::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kLockName = "cluster.lock";
+constexpr const char* kPrevious = "previous";
+// These exist from a start until it is confirmed. The first marks it, and the second was kPrevious.
+constexpr const char* kUnconfirmed = "cluster.starting";
+constexpr const char* kOlder = "previous.older";
+// What a start that failed has left.
+constexpr const char* kFailed = "previous.failed";
 
 // Says how far a step has come, if it takes long.
 class Countdown {
@@ -87,9 +97,10 @@ std::vector<fs::path> job_files(const fs::path& state) {
 // So that we never move or overwrite what is not ours.
 void require_no_foreign_files(const fs::path& state) {
   std::vector<fs::path> foreign = job_files(state);
-  for (const char* name : {"previous", admin::kSocketName}) {
+  for (const char* name : {kPrevious, kUnconfirmed, kOlder, kFailed, admin::kSocketName}) {
     if (fs::exists(state / name)) foreign.push_back(state / name);
   }
+  if (read_log_header(state)) foreign.push_back(state / log_format::kFileName);
   if (!foreign.empty()) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is in the way of a local cluster; choose another --dir",
                   foreign[0].string());
@@ -125,13 +136,15 @@ void ClusterPlan::add_flags(CLI::App& app) {
 }
 
 LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
+  must(check_folders_above(state_));
   const mode_t mask = umask(077);
   fs::create_directories(state_);
   umask(mask);
+  const Descriptor folder = must(open_own_folder(state_));
   if (!is_local_cluster(state_)) require_no_foreign_files(state_);
-  lock_ = Descriptor(open((state_ / kLockName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  lock_ = open_in(folder, kClusterLockName, O_RDWR | O_CREAT);
   if (!lock_) throw system_failure("write in " + state_.string());
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 || !running_daemons(state_).empty()) {
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 || is_running(state_)) {
     throw Failure(PSET_BAD_ARGUMENT,
                   "a cluster is already running in {}; end it with pset down, or choose another "
                   "--dir",
@@ -171,12 +184,20 @@ std::optional<uint32_t> LocalCluster::node_of(pid_t pid) const {
 }
 
 void LocalCluster::set_last_job_aside() const {
-  const std::vector<fs::path> files = job_files(state_);
-  if (files.empty()) return;
-  const fs::path previous = state_ / "previous";
-  fs::remove_all(previous);
-  fs::create_directory(previous, state_);
-  for (const fs::path& file : files) fs::rename(file, previous / file.filename());
+  fs::remove(state_ / kContestedName);
+  if (const std::vector<fs::path> files = job_files(state_); !files.empty()) {
+    const bool failed = fs::exists(state_ / kUnconfirmed);
+    const fs::path shelf = state_ / (failed ? kFailed : kPrevious);
+    fs::remove_all(state_ / (failed ? kFailed : kOlder));
+    if (fs::exists(shelf)) fs::rename(shelf, state_ / kOlder);
+    fs::create_directory(shelf, state_);
+    for (const fs::path& file : files) fs::rename(file, shelf / file.filename());
+  }
+  if (!std::ofstream(state_ / kUnconfirmed)) throw system_failure("write in " + state_.string());
+}
+
+void LocalCluster::confirm() const {
+  for (const char* name : {kUnconfirmed, kOlder, kFailed}) fs::remove_all(state_ / name);
 }
 
 void LocalCluster::await_daemons(Children& children, Duration patience, bool with_job) const {
@@ -202,7 +223,9 @@ void LocalCluster::await_daemons(Children& children, Duration patience, bool wit
   }
 }
 
-bool is_local_cluster(const fs::path& state) { return fs::exists(state / kLockName); }
+bool is_local_cluster(const fs::path& state) {
+  return fs::exists(state / kClusterLockName) && !read_log_header(state);
+}
 
 fs::path state_directory(const fs::path& dir) {
   const fs::path parent = dir.parent_path();
@@ -211,11 +234,22 @@ fs::path state_directory(const fs::path& dir) {
   return std::ranges::find(nodes, dir) == nodes.end() ? dir : parent;
 }
 
+bool is_running(const fs::path& state) {
+  return std::ranges::any_of(daemon_directories(state), has_daemon) ||
+         !running_daemons(state).empty();
+}
+
+// Only `pset up` and `pset run` write pid files. A socket names even a frozen daemon.
 std::vector<pid_t> running_daemons(const fs::path& state) {
   std::vector<pid_t> running;
   for (const fs::path& dir : daemon_directories(state)) {
     pid_t pid = 0;
-    if (std::ifstream(dir / "pid") >> pid && is_daemon_of(pid, dir)) running.push_back(pid);
+    if (!(std::ifstream(dir / "pid") >> pid && is_daemon_of(pid, dir))) {
+      pid = connect_at(dir, admin::kSocketName)
+                .and_then([](const Descriptor& socket) { return same_user_peer(socket.get()); })
+                .value_or(0);
+    }
+    if (pid > 0) running.push_back(pid);
   }
   return running;
 }

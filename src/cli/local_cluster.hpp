@@ -2,6 +2,7 @@
 //
 // Its state directory holds `hosts`, `key`, `cluster.lock`, and node<i>/ for each daemon, with
 // `pid` and `psetd.log` beside the daemon's own files. The job before is kept in previous/.
+// The one before that is deleted only once the new job has really begun.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -35,6 +36,8 @@ class LocalCluster {
   // Starts the daemons and begins the job. Returns once every daemon has it.
   JobId start(const ClusterPlan& plan, const admin::Init& init, Children& children,
               bool outlive_us);
+  // The job has got past its start, so it takes its place in the row of jobs that are kept.
+  void confirm() const;
   // The number of the node whose daemon this process is, if it is one.
   [[nodiscard]] std::optional<uint32_t> node_of(pid_t pid) const;
 
@@ -51,7 +54,9 @@ class LocalCluster {
 [[nodiscard]] bool is_local_cluster(const std::filesystem::path& state);
 // For the directory of a local cluster's daemon, the cluster's; for any other, itself.
 [[nodiscard]] std::filesystem::path state_directory(const std::filesystem::path& dir);
-// The cluster's daemons that are running now, frozen or not, by their pid files.
+// Whether any of the cluster's daemons is running now, frozen or not, whoever has started them.
+[[nodiscard]] bool is_running(const std::filesystem::path& state);
+// Those whose process ids can be found.
 [[nodiscard]] std::vector<pid_t> running_daemons(const std::filesystem::path& state);
 
 }  // namespace pset::cli

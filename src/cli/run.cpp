@@ -102,6 +102,7 @@ class Supervisor {
   void launch() {
     for (const Workload::Process& process : workload_.processes) {
       running_[children_.start(process.launch, process.pid_file)] = process.name;
+      if (running_.size() == 1) cluster_.confirm();
       children_.pause(Duration::zero());
     }
     launched_ = working_ = current_time();

@@ -16,6 +16,7 @@ int up(const Context& context, const ClusterPlan& plan) {
   Children daemons;
   try {
     const JobId job = cluster.start(plan, init, daemons, true);
+    cluster.confirm();
     daemons.release();
     context.out.say(
         {{"job", to_text(job)}, {"nodes", plan.nodes}, {"dir", state}},
@@ -29,7 +30,7 @@ int up(const Context& context, const ClusterPlan& plan) {
 
 bool await_exits(const std::filesystem::path& state, Duration limit) {
   const Time deadline = current_time() + limit;
-  while (!running_daemons(state).empty()) {
+  while (is_running(state)) {
     if (current_time() > deadline) return false;
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -55,6 +56,7 @@ int down(const Context& context, const NoOptions& /*options*/) {
                   "{} is not a directory of pset up or pset run; pset end ends any job",
                   state.string());
   }
+  require_own_folder(state);
   must(check_owner(state));
   const size_t running = running_daemons(state).size();
   signal_daemons(state, SIGCONT);

@@ -44,6 +44,7 @@ std::string hindrance_in(const admin::Status& status) {
 
 // Every log of a local cluster is at hand.
 Sight look_at_cluster(const fs::path& dir) {
+  must(check_uncontested(dir, JobClaim::from_environment()));
   const Result<std::optional<End>> end = find_end(dir);
   if (end && *end) return {*end};
   std::this_thread::sleep_for(kLookInterval);
@@ -93,7 +94,14 @@ class NodeWatch {
   Result<> check_directory() {
     const Result<JobNote> note = read_job_note(dir_);
     if (note_ && note && note->identity != note_->identity) {
-      return fail(PSET_CONFLICT, "another job has taken {}", dir_.string());
+      if (current_time() >= sure_at_) {
+        return fail(PSET_CONFLICT, "another job has taken {}", dir_.string());
+      }
+      note_.reset();
+      remote_.reset();
+      peers_.clear();
+      job_ = {};
+      known_ = {};
     }
     if (note_) return {};
     return check_job(dir_, JobClaim::from_environment(), Intent::kTakePart).map([&] {
@@ -104,6 +112,7 @@ class NodeWatch {
   void learn_from(const admin::Status& status) {
     if (status.job == JobId()) return;
     job_ = status.job;
+    sure_at_ = Time();
     // The remote log must not miss the entries that add seats.
     if (status.roster_size != std::exchange(voters_, status.roster_size)) peers_.clear();
     for (const admin::Seat& seat : status.roster) {
@@ -150,6 +159,8 @@ class NodeWatch {
 
   fs::path dir_;
   std::optional<JobNote> note_;
+  // Until then the note may be an earlier job's, unless its daemon has answered.
+  Time sure_at_ = current_time() + kHandoverTime;
   JobId job_;
   uint32_t voters_ = 0;
   std::vector<Address> peers_;
@@ -162,6 +173,7 @@ int wait(const Context& context, const WaitOptions& options) {
   if (!fs::is_directory(context.dir)) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", context.dir.string());
   }
+  require_own_folder(context.dir);
   const bool cluster = daemon_directories(context.dir)[0] != context.dir;
   if (!cluster) await_successor(context.dir, options.patience);
   NodeWatch node(context.dir);

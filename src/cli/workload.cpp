@@ -29,6 +29,7 @@ launch::Variables one_machine_variables(uint32_t ranks) {
 Workload ranks_for(const Venue& venue, const Layout& layout, uint32_t spares,
                    const std::vector<std::string>& program) {
   if (program.empty()) throw Failure(PSET_BAD_ARGUMENT, "program is required; see pset run --help");
+  must(launch::find_program(program[0]));
   std::set<uint32_t> all;
   std::set<uint32_t> needed;  // those whose sets can't shrink
   for (const LayoutSet& set : layout.sets) {

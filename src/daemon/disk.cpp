@@ -1,5 +1,7 @@
 #include "daemon/disk.hpp"
 
+#include <future>
+
 #include "local/unix_socket.hpp"
 #include "wire/key.hpp"
 
@@ -17,7 +19,7 @@ Result<std::unique_ptr<Disk>> Disk::open(uv_loop_t* loop,
                                          const std::shared_ptr<const DaemonOptions>& options,
                                          DirectoryLock lock, Logger& logger, Owner& owner) {
   auto shared = std::make_shared<Shared>(Shared{.folder = {options, std::move(lock)}});
-  return LogKeeper::open({options->dir, options->self.address, random_id()},
+  return LogKeeper::open({options->dir, options->self.address, random_id(), {}, options->job},
                          [&folder = shared->folder] { return folder.claim(); })
       .map([&](std::unique_ptr<LogKeeper> log) {
         shared->log = std::move(log);
@@ -39,14 +41,32 @@ Disk::~Disk() {
   if (!busy_) shared_->folder.remove_sockets();
 }
 
-void Disk::begin() {
+// The node takes what it has read for durable, so it may have no vote until that is so.
+void Disk::begin(Duration patience) {
   log().stop_waiting();
-  report(log().settle(), false);
+  busy_ = true;
+  const auto done = std::make_shared<std::promise<void>>();
+  const auto late = std::make_shared<bool>(false);
+  const std::future<void> begun = done->get_future();
+  worker_.ask(
+      [shared = shared_, done] {
+        shared->log->begin();
+        done->set_value();
+        return true;
+      },
+      [this, late](bool) {
+        if (*late) end_chore({});
+      });
+  *late = begun.wait_for(patience) != std::future_status::ready;
+  if (*late) {
+    owner_.on_disk_failed({PSET_TIMED_OUT, "the disk hangs, or is slow to sync the log"}, false);
+  } else {
+    end_chore({});
+  }
   inspect_at_ = current_time() + kInspectionInterval;
 }
 
 void Disk::keep_socket(std::string_view name, OnSocket on_socket) {
-  PSET_ASSERT(!busy_);
   shared_->folder.adopt_socket(name);
   on_sockets_.emplace(name, std::move(on_socket));
 }
@@ -61,6 +81,12 @@ Result<> Disk::make_socket(std::string_view name, const OnSocket& on_socket) {
 void Disk::start(Write write) {
   PSET_ASSERT(!waiting_);
   waiting_ = std::move(write);
+  if (!busy_) run_chore();
+}
+
+void Disk::record_end(int32_t job_status) {
+  if (std::exchange(end_, job_status)) return;
+  end_is_due_ = true;
   if (!busy_) run_chore();
 }
 
@@ -105,7 +131,10 @@ void Disk::run_chore() {
   busy_ = true;
   log().prepare();
   shared_->write = std::exchange(waiting_, std::nullopt);
-  const auto chore = [shared = shared_, looks_around] {
+  const bool ends = std::exchange(end_is_due_, false);
+  if (end_) shared_->folder.set_end(*end_);
+  const auto chore = [shared = shared_, looks_around, ends] {
+    if (ends) std::ignore = shared->folder.claim();
     shared->write ? shared->log->write(*shared->write) : shared->log->inspect();
     if (looks_around) shared->log->scrub();
     return looks_around ? shared->folder.restore(shared->sockets) : Result<>();
@@ -141,7 +170,7 @@ void Disk::end_chore(const Result<>& restored) {
   // What has happened to the log may have happened to the rest.
   if (!settled.note.empty() && inspect_at_ != kNever) inspect_at_ = Time();
   report(settled, std::exchange(shared_->write, std::nullopt).has_value());
-  if (waiting_) run_chore();
+  if (!busy_ && (waiting_ || end_is_due_)) run_chore();
 }
 
 void Disk::report(const LogKeeper::Settlement& settled, bool wrote) {

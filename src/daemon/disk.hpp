@@ -37,8 +37,9 @@ class Disk {
 
   // ---- Before the loop runs ----
   [[nodiscard]] LogKeeper& log() { return *shared_->log; }
-  // Ends the reads that wait, and tells the owner if the log could not be opened for writing.
-  void begin();
+  // Ends the reads that wait, and makes the log durable. If that fails, or takes longer than
+  // `patience`, it tells the owner.
+  void begin(Duration patience);
   // For a socket that has been made in the directory. `on_socket` gets any that replaces it.
   void keep_socket(std::string_view name, OnSocket on_socket);
   // The same for one that is still to be made.
@@ -46,6 +47,8 @@ class Disk {
 
   // One at a time.
   void start(Write write);
+  // Leaves a note of the job's end, as a chore.
+  void record_end(int32_t job_status);
   // One at a time, beside the chores. It only reads.
   void compact(const CompactionOrder& order);
   // Call it before each poll, and no later than deadline().
@@ -87,6 +90,8 @@ class Disk {
   std::function<Result<>()> quick_chore_;
   std::map<std::string, OnSocket> on_sockets_;
   std::optional<Write> waiting_;  // for an inspection to end
+  std::optional<int32_t> end_;
+  bool end_is_due_ = false;
   Time inspect_at_{};
   bool busy_ = false;
   bool failed_ = false;  // the last chore did

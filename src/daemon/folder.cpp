@@ -7,6 +7,7 @@
 #include <ctime>
 
 #include "daemon/handover.hpp"
+#include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "local/tether.hpp"
 #include "local/unix_socket.hpp"
@@ -19,12 +20,15 @@ constexpr time_t kMarkIntervalSeconds = 3600;
 
 }  // namespace
 
+// restore() reports a note that can't be written. It must not cost the vote.
 Result<> Folder::claim() {
-  return lock_.renew().and_then([&] { return keep_note(); });
+  return lock_.renew().map([&] { std::ignore = keep_notes(); });
 }
 
-Result<> Folder::keep_note() const {
-  return id_of(options_->dir / kJobNoteName) ? Result<>() : leave_note(*options_);
+Result<> Folder::keep_notes() const {
+  const bool due = end_ && read_end_note(path()) != end_;
+  const Result<> ended = due ? leave_end_note(lock_.directory(), *end_) : Result<>();
+  return leave_note(*options_, lock_).and_then([&] { return ended; });
 }
 
 // Cleaners go by age, and not all respect a lock. An access time in the future keeps them off at no
@@ -74,7 +78,7 @@ Result<> Folder::remake(std::vector<NewSocket>& made) {
     socket.id = id_of(options_->dir / socket.name);
     made.push_back({socket.name, std::move(*listener)});
   }
-  return keep_note();
+  return keep_notes();
 }
 
 void Folder::remove_sockets() {

@@ -1,4 +1,4 @@
-// What a running daemon has in its directory besides the log: the lock, the job's note and its
+// What a running daemon has in its directory besides the log: the lock, the job's notes and its
 // sockets. Cleaners and epilogs remove such things, so it makes them anew. Every call can block.
 #pragma once
 
@@ -23,8 +23,10 @@ class Folder {
       : options_(std::move(options)), lock_(std::move(lock)) {}
 
   [[nodiscard]] const std::filesystem::path& path() const { return options_->dir; }
-  // Makes the directory, its lock and the note, where they are missing.
+  // Makes the directory and its lock where they are missing, and the notes if it can.
   [[nodiscard]] Result<> claim();
+  // The next claim() or restore() leaves a note of it.
+  void set_end(int32_t job_status) { end_ = job_status; }
   // Takes charge of a socket's file that this daemon has just made.
   void adopt_socket(std::string_view name);
   // Claims the directory, shows cleaners that its files are in use, and adds to `made` a listener
@@ -47,12 +49,13 @@ class Folder {
   [[nodiscard]] std::optional<Stamp> stamp() const;
   [[nodiscard]] Result<> remake(std::vector<NewSocket>& made);
   void mark_as_used();
-  [[nodiscard]] Result<> keep_note() const;
+  [[nodiscard]] Result<> keep_notes() const;
   [[nodiscard]] bool is_in_place(const Socket& socket) const;
 
   std::shared_ptr<const DaemonOptions> options_;
   DirectoryLock lock_;
   std::vector<Socket> sockets_;
+  std::optional<int32_t> end_;
   std::optional<Stamp> seen_;
   bool settled_ = false;
   time_t mark_at_ = 0;

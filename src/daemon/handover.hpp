@@ -1,14 +1,9 @@
 // Taking over a directory and a port that an earlier job may have left, or may be leaving.
 #pragma once
 
-#include <filesystem>
-#include <optional>
-#include <vector>
-
 #include "daemon/logger.hpp"
 #include "daemon/options.hpp"
 #include "storage/data_directory.hpp"
-#include "wire/hosts.hpp"
 
 namespace pset {
 
@@ -18,10 +13,6 @@ namespace pset {
 [[nodiscard]] Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger);
 
 // Writes DIR/job, unless it is there and right. take_over() does this too.
-[[nodiscard]] Result<> leave_note(const DaemonOptions& options);
-
-// The first roster, with its addresses, if `dir` holds this job's log.
-[[nodiscard]] std::optional<std::vector<Host>> recall_hosts(const std::filesystem::path& dir,
-                                                            const JobIdentity& job);
+[[nodiscard]] Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock);
 
 }  // namespace pset

@@ -2,7 +2,6 @@
 
 #include "base/address.hpp"
 #include "fence/parcel.hpp"
-#include "local/end_note.hpp"
 #include "local/greeting.hpp"
 
 namespace pset {
@@ -13,6 +12,7 @@ namespace {
 constexpr int kMaxFlushesPerStep = 4;
 // It goes out at once, so that a relay's copies for its children take turns in the same memory.
 constexpr size_t kLargeMessageBytes = 16 << 10;
+constexpr Duration kStartPatience = std::chrono::seconds(1);
 
 NodeConfig make_config(const DaemonOptions& options) {
   const auto wall = std::chrono::system_clock::now().time_since_epoch();
@@ -51,7 +51,8 @@ Result<> Life::read_log(DirectoryLock lock) {
         const Recovered stored = disk_->log().state();
         node_.emplace(make_config(*around_.options), stored, disk_->log(), current_time());
         operations_.emplace(*node_);
-        disk_->begin();
+        // Its processes must find it again well within their timeout.
+        disk_->begin(std::min(kStartPatience, node_->settings().process_timeout / 4));
         around_.logger.say(fmt::format("listening on {}, with {} entries in the log",
                                        to_string(around_.options->self.address),
                                        stored.last.value));
@@ -92,6 +93,7 @@ void Life::flush_node(Time now) {
 
   send(now, effects.sends);
   if (effects.write) disk_->start(*effects.write);
+  if (const std::optional<End>& end = node_->directory().ended()) disk_->record_end(end->status);
   if (effects.compact) disk_->compact(*effects.compact);
   local_->after_flush(now, effects);
   prober_.tick(now);
@@ -135,9 +137,6 @@ std::vector<Memory> Life::hot_memory() const {
 
 void Life::halt() {
   if (std::exchange(halted_, true)) return;
-  if (const std::optional<End>& end = node_->directory().ended()) {
-    leave_end_note(around_.options->dir, end->status);
-  }
   operations_->abandon();
   disk_->halt();
   local_.reset();

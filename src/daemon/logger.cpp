@@ -78,7 +78,13 @@ Logger::Logger(int output) : backlog_(std::make_shared<Backlog>()) { backlog_->o
 
 Logger::~Logger() {
   std::unique_lock lock(backlog_->mutex);
-  backlog_->emptied.wait_for(lock, kLastWordsTime, [&] { return !backlog_->has_thread; });
+  if (backlog_->has_thread) {
+    backlog_->emptied.wait_for(lock, kLastWordsTime, [&] { return !backlog_->has_thread; });
+    return;
+  }
+  // Any lines that are left have found no thread.
+  lock.unlock();
+  backlog_->drain();
 }
 
 void Logger::say(std::string_view text) {

@@ -93,7 +93,7 @@ int serve(DaemonOptions options) {
 }  // namespace
 }  // namespace pset
 
-int main(int count, char** arguments) {
+int main(int count, char** arguments) try {
   using namespace pset;
   prepare_process();
   auto parsed = parse_daemon_options({arguments, static_cast<size_t>(count)});
@@ -101,4 +101,9 @@ int main(int count, char** arguments) {
   if (auto* options = std::get_if<DaemonOptions>(&*parsed)) return serve(std::move(*options));
   fmt::print("{}", std::get<Printout>(*parsed).text);
   return 0;
+} catch (const std::system_error& shortage) {
+  return pset::report(pset::fail(
+      PSET_SYSTEM_ERROR, "the system has refused it a thread or a file: {}", shortage.what()));
+} catch (const std::bad_alloc&) {
+  return pset::report(pset::fail(PSET_SYSTEM_ERROR, "it is out of memory"));
 }

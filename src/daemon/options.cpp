@@ -3,7 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
-#include "daemon/handover.hpp"
+#include "daemon/shelves.hpp"
+#include "storage/stored_log.hpp"
 #include "wire/resolver.hpp"
 
 namespace pset {
@@ -92,11 +93,15 @@ Result<ListedHost> read_listen(const Flags& flags, uint16_t port) {
   });
 }
 
-// The listed host of that name or that address, or else a new one.
-Result<Host> locate_self(ListedHost self, const HostList& list, const std::vector<Host>& hosts) {
+// The listed host of that name or that address, or else a new one. A listed host may have come back
+// with a new address, and that of the `last` log in this directory then differs from the first
+// roster's.
+Result<Host> locate_self(ListedHost self, const HostList& list, const std::vector<Host>& hosts,
+                         const std::optional<log_format::FileHeader>& last) {
   const size_t at = std::ranges::find_if(list, std::bind_front(same_place, self)) - list.begin();
   if (at < list.size()) {
-    if (!is_unknown(hosts[at].address)) return hosts[at];
+    const Address first = hosts[at].address;
+    if (!is_unknown(first) && (!last || last->owner == first)) return hosts[at];
     self = list[at];
   }
   return resolve(self, hosts).map([&](Address address) {
@@ -125,8 +130,9 @@ Result<> check_self(const Host& self, const std::vector<Host>& hosts) {
 
 Result<Host> describe_self(const Flags& flags, uint16_t port, const HostList& list,
                            const std::vector<Host>& hosts) {
+  const std::optional<log_format::FileHeader> last = read_log_header(flags.dir);
   return read_listen(flags, port)
-      .and_then([&](const ListedHost& self) { return locate_self(self, list, hosts); })
+      .and_then([&](const ListedHost& self) { return locate_self(self, list, hosts, last); })
       .and_then([&](Host self) {
         self.name = flags.name.value_or(self.name);
         self.rack = flags.rack.value_or(self.rack);

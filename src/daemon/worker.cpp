@@ -22,6 +22,7 @@ Worker::Worker(uv_loop_t* loop)
         static_cast<Worker*>(bell->data)->give_answers();
       })) {
   queues_->bell = &bell_->async;
+  std::thread([queues = queues_] { work(*queues); }).detach();
 }
 
 Worker::~Worker() {
@@ -36,7 +37,6 @@ void Worker::run(std::function<void()> job) {
     queues_->jobs.push_back(std::move(job));
   }
   queues_->filled.notify_one();
-  if (!std::exchange(started_, true)) std::thread([queues = queues_] { work(*queues); }).detach();
 }
 
 void Worker::work(Queues& queues) {

@@ -1,5 +1,5 @@
-// Runs work that may block, in order, on a thread of its own. The thread starts with the first job,
-// and nobody ever waits for it, so a job must own all that it uses.
+// Runs work that may block, in order, on a thread of its own. The thread starts at once, since
+// the user may have none left later. Nobody ever waits for it, so a job must own all that it uses.
 #pragma once
 
 #include <functional>
@@ -34,7 +34,6 @@ class Worker {
 
   std::shared_ptr<Queues> queues_;
   Handle bell_;
-  bool started_ = false;
 };
 
 }  // namespace pset

@@ -7,15 +7,18 @@
 #include <optional>
 #include <string_view>
 
+#include "base/descriptor.hpp"
+
 namespace pset {
 
 constexpr std::string_view kEndNoteName = "ended";
 
-// A failure is ignored: late processes then wait until their deadlines.
-void leave_end_note(const std::filesystem::path& dir, int32_t job_status);
+// `folder` is the daemon's. Without the note, late processes wait until their deadlines.
+[[nodiscard]] Result<> leave_end_note(const Descriptor& folder, int32_t job_status);
 // A starting daemon calls this before it opens or makes its log.
 void remove_end_note(const std::filesystem::path& dir);
 // The job's status. A note without a log is void, since that directory is free for a new job.
+// So is one in another user's directory.
 [[nodiscard]] std::optional<int32_t> read_end_note(const std::filesystem::path& dir);
 
 }  // namespace pset

@@ -1,10 +1,13 @@
 #include "local/job_note.hpp"
 
+#include <fcntl.h>
+
+#include <cstdio>
 #include <fstream>
-#include <sstream>
 
 #include "base/fixed.hpp"
 #include "base/hash.hpp"
+#include "base/own_folder.hpp"
 #include "local/unix_socket.hpp"
 
 namespace pset {
@@ -40,14 +43,17 @@ std::string format_job_note(const JobNote& note) {
 
 Result<JobNote> read_job_note(const fs::path& dir) {
   const fs::path path = dir / kJobNoteName;
-  std::ifstream file(path, std::ios::binary);
-  if (!file) return fail(PSET_NOT_FOUND, "cannot read {}", path.string());
-  std::ostringstream content;
-  content << file.rdbuf();
-  const std::string_view bytes = content.view();
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file) {
+    const pset_status status = errno == ENOENT ? PSET_NOT_FOUND : PSET_SYSTEM_ERROR;
+    return fail_errno("read " + path.string(), status);
+  }
+  const Result<std::string> content = read_small_file(file, path.string());
+  if (!content) return tl::unexpected(content.error());
+  const std::string_view bytes = *content;
   if (bytes.size() < kChecksumBytes ||
       load_fixed<uint64_t>(bytes, 0) != hash_bytes(bytes.substr(kChecksumBytes))) {
-    return fail(PSET_SYSTEM_ERROR, "{} is damaged", path.string());
+    return fail(PSET_NOT_FOUND, "{} is damaged", path.string());
   }
   return decode<JobNote>(bytes.substr(kChecksumBytes));
 }
@@ -59,7 +65,10 @@ Result<> check_job(const fs::path& dir, const JobClaim& caller, Intent intent) {
                 dir.string(), describe_job(name), describe_job(caller.name()),
                 name.empty() ? "unset PSET_JOB" : fmt::format("set PSET_JOB={:?}", name));
   }
-  return intent == Intent::kTakePart ? check_uncontested(dir, caller) : Result<>();
+  if (intent == Intent::kLook) return {};
+  const Result<Descriptor> folder = open_own_folder(dir);
+  if (!folder && folder.error().status != PSET_NOT_FOUND) return tl::unexpected(folder.error());
+  return check_uncontested(dir, caller);
 }
 
 Result<> check_uncontested(const fs::path& dir, const JobClaim& caller) {
@@ -72,7 +81,10 @@ Result<> check_uncontested(const fs::path& dir, const JobClaim& caller) {
 
 void contest(const fs::path& dir, const JobClaim& caller) {
   if (!check_job(dir, caller, Intent::kTakePart)) return;
-  std::ofstream(dir / kContestedName, std::ios::app) << caller.name() << '\n';
+  const Result<Descriptor> folder = open_own_folder(dir);
+  if (!folder) return;
+  const Descriptor names = open_in(*folder, kContestedName, O_WRONLY | O_CREAT | O_APPEND);
+  if (names) ::dprintf(names.get(), "%s\n", caller.name().c_str());
 }
 
 Result<Descriptor> connect_to_job(const fs::path& dir, std::string_view socket,

@@ -1,5 +1,5 @@
 // DIR/job says which job a daemon's directory serves, so that other jobs' processes and commands
-// keep out of it.
+// keep out of it. It is a copy for them: the log itself says whose it is.
 #pragma once
 
 #include <filesystem>
@@ -32,14 +32,15 @@ struct JobNote {
 
 // The file's bytes.
 [[nodiscard]] std::string format_job_note(const JobNote& note);
-// Fails with PSET_NOT_FOUND if there is none, and otherwise if it is damaged.
+// Fails with PSET_NOT_FOUND if there is none or it is damaged, and otherwise if it can't be read.
 [[nodiscard]] Result<JobNote> read_job_note(const std::filesystem::path& dir);
 
 enum class Intent : uint8_t { kLook, kTakePart };
 
 // Fails with PSET_CONFLICT if the caller is of another job than the directory. A caller that gives
 // no name, as in an operator's shell, is let in. But once another job has tried to use the
-// directory, callers that could be that job's may only look.
+// directory, callers that could be that job's may only look. So may all in another user's
+// directory, or it fails with PSET_BAD_ARGUMENT.
 [[nodiscard]] Result<> check_job(const std::filesystem::path& dir, const JobClaim& caller,
                                  Intent intent);
 

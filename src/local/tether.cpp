@@ -10,11 +10,10 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "base/own_folder.hpp"
 
 namespace pset {
 namespace {
-
-constexpr mode_t kMode = S_IRUSR | S_IWUSR;
 
 struct Tie {
   RequestId attachment;
@@ -56,10 +55,11 @@ std::optional<bool> is_locked(const Descriptor& file, TetherId tether) {
 Tether::Tether(uint64_t seed) : id_((hash_number(seed) >> 2) + 1) {}
 
 void Tether::fasten(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kTetherFile;
+  const Result<Descriptor> folder = open_own_folder(directory);
+  if (!folder) return;
   // On a frozen file system O_CREAT blocks even if the file is there.
-  Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) file = Descriptor(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, kMode));
+  Descriptor file = open_in(*folder, kTetherFile, O_RDONLY);
+  if (!file) file = open_in(*folder, kTetherFile, O_RDONLY | O_CREAT);
   const std::optional<uint64_t> identity = identity_of(file);
   if (!identity || files_.contains(*identity)) return;
   const struct flock lock = lock_on(id_, F_RDLCK);
@@ -68,7 +68,9 @@ void Tether::fasten(const std::filesystem::path& directory) {
 
 Result<TetherBook> TetherBook::open(const std::filesystem::path& directory) {
   const std::string path = directory / kTetherFile;
-  Descriptor file(::open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, kMode));
+  const Result<Descriptor> folder = open_own_folder(directory);
+  if (!folder) return tl::unexpected(folder.error());
+  Descriptor file = open_in(*folder, kTetherFile, O_RDWR | O_APPEND | O_CREAT);
   if (!file) return fail_errno("open " + path);
   const std::optional<uint64_t> identity = identity_of(file);
   utsname host{};

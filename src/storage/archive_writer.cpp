@@ -9,24 +9,38 @@ namespace {
 constexpr size_t kBlockBytes = 8 << 10;
 constexpr size_t kUsualEntryBytes = 32;  // besides its batch
 
-// It may be all that is left of a log that was deleted.
-bool is_of_another_log(const std::filesystem::path& path, uint64_t salt) {
-  Result<FileWindow> file = FileWindow::open(path);
-  if (file && file->size() == 0) return false;
-  const Result<std::string_view> header =
-      file ? file->view(0, log_format::kRecordHeaderBytes) : tl::unexpected(file.error());
-  return !header || !log_format::record_size({salt, 0}, *header);
-}
-
 }  // namespace
 
-Result<ArchiveWriter> ArchiveWriter::open(const std::filesystem::path& dir, uint64_t salt,
-                                          log_format::Base base) {
+bool is_archive_of(const std::filesystem::path& path, uint64_t salt) {
+  Result<FileWindow> file = FileWindow::open(path);
+  if (!file) return false;
+  const Result<std::string_view> header = file->view(0, log_format::kRecordHeaderBytes);
+  return header && log_format::record_size({salt, 0}, *header);
+}
+
+// What is there may be all that is left of a log that was deleted.
+Result<ArchiveWriter> ArchiveWriter::create(const std::filesystem::path& dir, uint64_t salt) {
   const std::filesystem::path path = dir / log_format::kArchiveName;
+  std::error_code unknown;
+  const bool spare = std::filesystem::file_size(path, unknown) == 0 || is_archive_of(path, salt);
+  return (spare ? Result<>() : move_aside(path))
+      .and_then([&] { return make_file(path); })
+      .and_then([&](const Descriptor& file) { return open(dir, file, salt, {}); });
+}
+
+Result<ArchiveWriter> ArchiveWriter::open(const std::filesystem::path& dir,
+                                          const Descriptor& reader, uint64_t salt,
+                                          log_format::Base base) {
   const uint64_t size = base.blocks.empty() ? 0 : base.blocks.back().offset;
-  return (size == 0 && is_of_another_log(path, salt) ? move_aside(path) : Result<>())
-      .and_then([&] { return HeldFile::open(path, size, size); })
+  return HeldFile::open(dir / log_format::kArchiveName, reader, size, size)
       .map([&](HeldFile&& file) { return ArchiveWriter(std::move(file), salt, std::move(base)); });
+}
+
+// The end moves first, or a failure would leave a sound file that looks cut short.
+Result<> ArchiveWriter::rewind() {
+  written_ = base_;
+  file_.return_to(base_mark_);
+  return file_.cut_back();
 }
 
 Result<> ArchiveWriter::append(const Stretch& stretch) {

@@ -8,13 +8,22 @@
 
 namespace pset {
 
+// Whether the file begins like the archive of a log with that salt.
+[[nodiscard]] bool is_archive_of(const std::filesystem::path& path, uint64_t salt);
+
 class ArchiveWriter {
  public:
+  // For a log that has no archive yet. Another log's is kept under a new name.
+  [[nodiscard]] static Result<ArchiveWriter> create(const std::filesystem::path& dir,
+                                                    uint64_t salt);
   // `base` and `salt` are the log's. It cuts off what the file has beyond that base.
-  [[nodiscard]] static Result<ArchiveWriter> open(const std::filesystem::path& dir, uint64_t salt,
+  [[nodiscard]] static Result<ArchiveWriter> open(const std::filesystem::path& dir,
+                                                  const Descriptor& reader, uint64_t salt,
                                                   log_format::Base base);
 
-  // The stretch must follow written(). After a failure, open the archive anew.
+  // Goes back to the base with which it was opened.
+  [[nodiscard]] Result<> rewind();
+  // The stretch must follow written(). After a failure, rewind.
   [[nodiscard]] Result<> append(const Stretch& stretch);
   // What is durable, as the base of a log.
   [[nodiscard]] const log_format::Base& written() const { return written_; }
@@ -23,10 +32,16 @@ class ArchiveWriter {
 
  private:
   ArchiveWriter(HeldFile file, uint64_t salt, log_format::Base written)
-      : file_(std::move(file)), salt_(salt), written_(std::move(written)) {}
+      : file_(std::move(file)),
+        salt_(salt),
+        base_(written),
+        base_mark_(file_.mark()),
+        written_(std::move(written)) {}
 
   HeldFile file_;
   uint64_t salt_;
+  log_format::Base base_;
+  HeldFile::Mark base_mark_;
   log_format::Base written_;
 };
 

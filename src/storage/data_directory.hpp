@@ -12,6 +12,8 @@
 namespace pset {
 
 constexpr std::string_view kLockName = "lock";
+// Marks the directory of a whole local cluster.
+constexpr std::string_view kClusterLockName = "cluster.lock";
 
 // A device and an inode. No other file can get them while this one is open.
 using FileId = std::pair<dev_t, ino_t>;
@@ -31,9 +33,12 @@ class DirectoryLock {
   // PSET_BAD_ARGUMENT if another user owns the directory or can write to it, or any user can
   // replace it.
   [[nodiscard]] Result<> renew();
+  // The one that was locked last.
+  [[nodiscard]] const Descriptor& directory() const { return directory_; }
 
  private:
   std::filesystem::path dir_;
+  std::filesystem::path target_;  // the same without links
   Descriptor directory_;  // this lock can't be deleted by itself, and /tmp's cleaner respects it
   Descriptor file_;       // this one reaches other hosts, on a shared file system
 };

@@ -17,87 +17,109 @@ constexpr uint64_t kLongestRecordGivenRoom = 4 << 10;
 fs::path log_path(const fs::path& dir) { return dir / log_format::kFileName; }
 fs::path draft_path(const fs::path& dir) { return draft_of(log_path(dir)); }
 
-Result<> copy_to_draft(const fs::path& dir) {
-  const fs::path path = dir / log_format::kFileName;
-  std::error_code error;
-  fs::copy_file(path, draft_path(dir), fs::copy_options::overwrite_existing, error);
-  if (error) return fail(PSET_SYSTEM_ERROR, "cannot copy {}: {}", path.string(), error.message());
-  return {};
+using Opened = Result<std::unique_ptr<StoredLog>>;
+
+// Gives the draft its last bytes, from `offset` on, and makes it the log.
+Opened install(const fs::path& dir, const Descriptor& draft, uint64_t offset, std::string_view tail,
+               const Descriptor* archive) {
+  if (::ftruncate(draft.get(), offset) != 0) return fail_errno("write " + draft_path(dir).string());
+  return write_durably(draft, draft_path(dir), offset, tail)
+      .and_then([&] { return rename_draft(log_path(dir)); })
+      .and_then([&] { return StoredLog::open_files(dir, draft, archive); });
 }
 
-Result<> install_draft(const fs::path& dir, uint64_t offset, std::string_view tail) {
-  return replace_tail(draft_path(dir), offset, tail).and_then([&](const Descriptor&) {
-    return rename_draft(log_path(dir));
+Opened install(const fs::path& dir, std::string_view bytes, const Descriptor* archive) {
+  return make_file(draft_path(dir)).and_then([&](const Descriptor& draft) {
+    return install(dir, draft, 0, bytes, archive);
   });
 }
 
-// Older records are valid as they are. The header keeps older releases from misreading new ones.
-Result<> renew_header(const fs::path& dir, const log_format::FileHeader& old) {
-  const fs::path draft = draft_path(dir);
-  return copy_to_draft(dir)
-      .and_then([&]() -> Result<> {
-        const Descriptor file = open_to_write(draft);
-        if (!file) return fail_errno("write " + draft.string());
-        return write_durably(file, draft, 0, log_format::make_file_header({old.owner, old.salt}));
-      })
-      .and_then([&] { return rename_draft(log_path(dir)); });
+Opened create(const DurableLog::Options& options) {
+  return install(options.dir, log_format::make_file_header({options.owner, options.salt}), nullptr);
 }
 
-Result<> create(const DurableLog::Options& options) {
-  return install_draft(options.dir, 0, log_format::make_file_header({options.owner, options.salt}));
+// Replaces the log by a copy of its intact part. Older records are valid as they are, and the new
+// header keeps older releases from misreading new ones.
+Opened renew(const DurableLog::Options& options, const StoredLog& old) {
+  const log_format::FileHeader& header = old.header().value();
+  const Recovered& state = old.state();
+  const bool restates = !old.damage().empty() || (options.job && !old.job() && old.has_records());
+  const Write restated{state.term, state.readable, state.commit, state.last.next()};
+  const std::string tail =
+      restates ? log_format::make_record(old.end(), restated, options.job).bytes : "";
+  const fs::path& dir = options.dir;
+  return copy_to_draft(old.file().descriptor(), log_path(dir))
+      .and_then([&](const Descriptor& draft) {
+        return write_at(draft, draft_path(dir), 0,
+                        log_format::make_file_header({header.owner, header.salt}))
+            .and_then([&] {
+              return install(dir, draft, restates ? old.end().offset : old.intact_size(), tail,
+                             old.archive_descriptor());
+            });
+      });
 }
 
-Write restating(const Recovered& state) {
-  return {state.term, state.readable, state.commit, state.last.next()};
+// `note` is what it did, for a person.
+Opened repair(const DurableLog::Options& options, const StoredLog& damaged, std::string& note) {
+  const fs::path path = log_path(options.dir);
+  const Result<fs::path> aside = keep_aside(path);
+  if (!aside) return tl::unexpected(aside.error());
+  Opened log = damaged.header() ? renew(options, damaged) : create(options);
+  if (log && damaged.state().base == Index()) {
+    const Result<> moved = move_aside(options.dir / log_format::kArchiveName);
+    if (!moved) return tl::unexpected(moved.error());
+  }
+  note = fmt::format("{}: {}; kept the file as {} and went on with its first {} entries",
+                     path.string(), damaged.damage(), aside->string(), damaged.state().last.value);
+  return log;
 }
 
-Result<> install_intact_part(const fs::path& dir, const StoredLog& damaged) {
-  return copy_to_draft(dir).and_then([&] {
-    return install_draft(dir, damaged.end().offset,
-                         log_format::make_record(damaged.end(), restating(damaged.state())).bytes);
-  });
+// When a sync fails, Linux marks the pages as clean. They read well for as long as they are cached,
+// and later syncs pass over them. That may have befallen the last record, and the room after it.
+Result<> write_tail_again(const fs::path& dir, const StoredLog& log) {
+  const std::string room(log.intact_size() - log.end().offset, log_format::kRoomByte);
+  return reopen_to_write(log.file().descriptor(), log_path(dir))
+      .and_then([&](const Descriptor& file) {
+        return write_at(file, log_path(dir), log.end().offset - log.last_record().size(),
+                        log.last_record() + room);
+      });
 }
 
-// Returns what it did, for a person.
-Result<std::string> repair(const DurableLog::Options& options, const StoredLog& damaged) {
-  const fs::path path = options.dir / log_format::kFileName;
-  return keep_aside(path).and_then([&](const fs::path& aside) {
-    return (damaged.header() ? install_intact_part(options.dir, damaged) : create(options))
-        .and_then([&] {
-          const bool orphaned = damaged.state().base == Index();
-          return orphaned ? move_aside(options.dir / log_format::kArchiveName) : Result<>();
-        })
-        .map([&] {
-          return fmt::format("{}: {}; kept the file as {} and went on with its first {} entries",
-                             path.string(), damaged.damage(), aside.string(),
-                             damaged.state().last.value);
-        });
+// The last record may have left the cache since it was read.
+Opened read_again(const fs::path& dir, const StoredLog& known) {
+  return write_tail_again(dir, known).and_then([&] {
+    return StoredLog::open_files(dir, known.file().descriptor(), known.archive_descriptor());
   });
 }
 
 // Reads the log, after making, repairing or upgrading the file if need be.
-Result<std::unique_ptr<StoredLog>> recover(const DurableLog::Options& options, std::string& note) {
-  const auto reread = [&] { return StoredLog::open_read_only(options.dir); };
-  auto found = DurableLog::find(options);
-  if (!found) {
-    if (found.error().status != PSET_NOT_FOUND) return found;
-    return create(options).and_then(reread);
-  }
+Opened recover(const DurableLog::Options& options, const StoredLog* known, std::string& note) {
+  Opened found = known != nullptr ? read_again(options.dir, *known) : DurableLog::find(options);
+  if (!found) return found.error().status == PSET_NOT_FOUND ? create(options) : std::move(found);
   const StoredLog& log = **found;
   const std::optional<log_format::FileHeader>& header = log.header();
-  if (log.damage().empty()) {
-    if (!header || header->owner != options.owner) return create(options).and_then(reread);
-    if (header->version == log_format::kVersion && !header->mended) return found;
-    if (header->mended && note.empty()) {
-      note =
-          fmt::format("mended the header of the log in {}; nothing was lost", options.dir.string());
-    }
-    return renew_header(options.dir, *header).and_then(reread);
+  if (!log.damage().empty()) {
+    // A repair keeps the file by its name, which must be the one that it reads.
+    return known != nullptr ? recover(options, nullptr, note) : repair(options, log, note);
   }
-  return repair(options, log).and_then([&](std::string done) {
-    note = std::move(done);
-    return recover(options, note);
-  });
+  if (header && header->owner == options.owner && header->version == log_format::kVersion &&
+      !header->mended) {
+    return (known != nullptr ? Result<>() : write_tail_again(options.dir, log)).map([&] {
+      return *std::move(found);
+    });
+  }
+  // The name may lead to an earlier attempt's copy, or to what must not be overwritten.
+  const std::optional<log_format::FileHeader> named = read_log_header(options.dir);
+  if (header && !(named && named->salt == header->salt) && id_of(log_path(options.dir))) {
+    if (const auto kept = keep_aside(log_path(options.dir)); !kept)
+      return tl::unexpected(kept.error());
+  }
+  if (!header || header->owner != options.owner) return create(options);
+  if (header->mended) {
+    note =
+        fmt::format("mended the header of the log in {}; nothing was lost", options.dir.string());
+  }
+  return renew(options, log);
 }
 
 }  // namespace
@@ -105,11 +127,14 @@ Result<std::unique_ptr<StoredLog>> recover(const DurableLog::Options& options, s
 Result<std::unique_ptr<StoredLog>> DurableLog::find(const Options& options) {
   auto found = StoredLog::open_read_only(options.dir);
   if (!found) return found;
-  const std::optional<log_format::FileHeader>& header = (*found)->header();
-  const bool has_records = (*found)->end().offset > log_format::kFileHeaderBytes;
-  if (!header || header->owner == options.owner || !has_records) return found;
+  const StoredLog& log = **found;
+  if (options.job && log.job() && log.job() != options.job) {
+    return fail(PSET_BAD_ARGUMENT, "the log in {} is of {}, with another name or host list",
+                options.dir.string(), describe_job(log.job()->name));
+  }
+  if (!log.header() || log.header()->owner == options.owner || !log.has_records()) return found;
   return fail(PSET_BAD_ARGUMENT, "{} belongs to the daemon at {}, not to one at {}",
-              options.dir.string(), to_string(header->owner), to_string(options.owner));
+              options.dir.string(), to_string(log.header()->owner), to_string(options.owner));
 }
 
 Result<> DurableLog::set_aside(const fs::path& dir) {
@@ -118,27 +143,45 @@ Result<> DurableLog::set_aside(const fs::path& dir) {
   });
 }
 
-Result<std::unique_ptr<DurableLog>> DurableLog::open(const Options& options) {
-  const fs::path path = log_path(options.dir);
+Result<std::unique_ptr<DurableLog>> DurableLog::open(const Options& options,
+                                                     const StoredLog* known) {
   std::string note;
-  auto stored = recover(options, note);
+  Opened stored = recover(options, known, note);
   ::unlink(draft_path(options.dir).c_str());  // it may be what has filled the disk
   if (!stored) return tl::unexpected(stored.error());
+  auto log = hold(options, *std::move(stored));
+  if (log) (*log)->repair_note_ = std::move(note);
+  return log;
+}
 
-  Result<HeldFile> file = HeldFile::open(path, (*stored)->intact_size(), (*stored)->end().offset);
+Result<std::unique_ptr<DurableLog>> DurableLog::hold(const Options& options,
+                                                     std::unique_ptr<StoredLog> stored) {
+  const fs::path path = log_path(options.dir);
+  if (!stored->damage().empty() || !stored->header()) {
+    return fail(PSET_SYSTEM_ERROR, "{} was changed while it was being made", path.string());
+  }
+  stored->forget_last_record();
+  Result<HeldFile> file = HeldFile::open(path, stored->file().descriptor(), stored->intact_size(),
+                                         stored->end().offset);
   if (!file) return tl::unexpected(file.error());
-  std::unique_ptr<DurableLog> log(new DurableLog(*std::move(file), std::move(*stored)));
-  log->repair_note_ = std::move(note);
-  log->makes_room_ = options.makes_room.value_or(!is_in_memory(path));
+  std::unique_ptr<DurableLog> log(new DurableLog(options, *std::move(file), std::move(stored)));
+  log->makes_room_ = options.makes_room.value_or(!is_in_memory(options.dir));
   log->room_end_ = log->stored_->intact_size();
-  if (!log->stored_->archive()) return log;
-  return log->open_archive().map([&] { return std::move(log); });
+  const std::optional<StoredArchive>& archive = log->stored_->archive();
+  if (!archive) return log;
+  return ArchiveWriter::open(options.dir, archive->file().descriptor(), log->stored_->end().salt,
+                             {log->stored_->state().base, archive->blocks()})
+      .map([&](ArchiveWriter&& writer) {
+        log->archive_ = std::move(writer);
+        return std::move(log);
+      });
 }
 
 // ---- Appending ----
 
 void DurableLog::prepare(const Write& write) {
-  prepared_ = log_format::make_record(stored_->end(), write);
+  prepared_ =
+      log_format::make_record(stored_->end(), write, stored_->job() ? std::nullopt : options_.job);
   PSET_ASSERT(stored_->fits(prepared_.record));
 }
 
@@ -190,23 +233,20 @@ Result<> DurableLog::append(const Write& write) {
 
 // ---- Compacting ----
 
-Result<> DurableLog::open_archive() {
-  log_format::Base base{stored_->state().base};
-  if (stored_->archive()) base.blocks = stored_->archive()->blocks();
-  return ArchiveWriter::open(dir(), stored_->end().salt, std::move(base))
-      .map([&](ArchiveWriter&& archive) { archive_ = std::move(archive); });
-}
-
 Result<> DurableLog::add_to_archive(const Stretch& stretch) {
-  return (stretch.after == stored_->state().base ? open_archive() : Result<>()).and_then([&] {
-    PSET_ASSERT(archive_);
+  if (!archive_) {
+    Result<ArchiveWriter> made = ArchiveWriter::create(options_.dir, stored_->end().salt);
+    if (!made) return tl::unexpected(made.error());
+    archive_ = *std::move(made);
+  }
+  return (stretch.after == stored_->state().base ? archive_->rewind() : Result<>()).and_then([&] {
     return archive_->append(stretch);
   });
 }
 
 // The entries have a record of their own even if there are none. As the file's last record, a
 // damaged snapshot would pass for a torn write.
-Result<> DurableLog::rebase(Write write) const {
+Result<std::unique_ptr<DurableLog>> DurableLog::rebase(Write write) const {
   const log_format::Base& base = archive_.value().written();
   PSET_ASSERT(write.snapshot->front().index == base.index && write.first > base.index);
   const std::unique_ptr<StoredLog> old = stored_->clone();
@@ -222,12 +262,13 @@ Result<> DurableLog::rebase(Write write) const {
 
   const log_format::FileHeader& header = stored_->header().value();
   std::string bytes = log_format::make_file_header({header.owner, header.salt});
-  bytes +=
-      log_format::make_base_record({header.salt, bytes.size()}, write.term, base, *write.snapshot);
+  bytes += log_format::make_base_record({header.salt, bytes.size()}, write.term, base,
+                                        *write.snapshot, options_.job);
   bytes += log_format::make_record({header.salt, bytes.size()}, write).bytes;
-  Result<> installed = install_draft(dir(), 0, bytes);
-  if (!installed) ::unlink(draft_path(dir()).c_str());
-  return installed;
+  Opened installed = install(options_.dir, bytes, &archive_->file().descriptor());
+  if (installed) return hold(options_, *std::move(installed));
+  ::unlink(draft_path(options_.dir).c_str());
+  return tl::unexpected(installed.error());
 }
 
 // ---- What others do to the files ----
@@ -244,9 +285,7 @@ bool DurableLog::is_in_place() const {
 
 // The archive comes first, since a log that lacks it is damaged.
 Result<> DurableLog::put_back() {
-  std::optional<StoredArchive>& read = stored_->archive();
-  return (archive_ ? archive_->file().put_back(read ? &read->file().descriptor() : nullptr)
-                   : Result<>())
+  return (archive_ ? archive_->file().put_back(stored_->archive_descriptor()) : Result<>())
       .and_then([&] { return file_.put_back(&stored_->file().descriptor()); });
 }
 

@@ -18,12 +18,16 @@ class DurableLog {
     // Whether to write room ahead of the records, which makes a sync cheaper on a journalling file
     // system. By default it does, unless the file system is in memory.
     std::optional<bool> makes_room;
+    // The log is marked as this job's, and one that is marked as another's is refused.
+    std::optional<JobIdentity> job;
   };
 
   // Makes the file if it is missing, and cuts a torn tail. A damaged file is kept under another
   // name, and its intact beginning becomes a log that is not `readable`. All that the log then
-  // holds is durable.
-  [[nodiscard]] static Result<std::unique_ptr<DurableLog>> open(const Options& options);
+  // holds is durable. If an undamaged log is `known` from find(), it goes on with those files, even
+  // if they have lost their names; another thread may read that log meanwhile.
+  [[nodiscard]] static Result<std::unique_ptr<DurableLog>> open(const Options& options,
+                                                                const StoredLog* known = nullptr);
   // What open() would begin with, or why it would refuse the file. It changes nothing.
   [[nodiscard]] static Result<std::unique_ptr<StoredLog>> find(const Options& options);
   // Gives whatever is in the files' places a name of its own, as open() does with a damaged log.
@@ -45,23 +49,25 @@ class DurableLog {
   // ---- These too may run on that thread, also between sync() and finish() ----
   // As a Write's `archive`, which comes before the rest of it.
   [[nodiscard]] Result<> add_to_archive(const Stretch& stretch);
-  // In place of an append, for a write with a snapshot: a new file takes the log's place. open()
-  // makes that durable, and put_back() undoes it. Fails with PSET_CONFLICT if this file is damaged.
-  [[nodiscard]] Result<> rebase(Write write) const;
+  // In place of an append, for a write with a snapshot: a new log takes this one's place, durably.
+  // put_back() undoes that. Fails with PSET_CONFLICT if this file is damaged.
+  [[nodiscard]] Result<std::unique_ptr<DurableLog>> rebase(Write write) const;
   // As HeldFile's, for both files.
   [[nodiscard]] Result<bool> is_intact() const;
   [[nodiscard]] bool is_in_place() const;
   [[nodiscard]] Result<> put_back();
+  [[nodiscard]] Result<> try_writing() const { return file_.try_writing(); }
 
  private:
-  DurableLog(HeldFile file, std::unique_ptr<StoredLog> stored)
-      : file_(std::move(file)), stored_(std::move(stored)) {}
+  DurableLog(Options options, HeldFile file, std::unique_ptr<StoredLog> stored)
+      : options_(std::move(options)), file_(std::move(file)), stored_(std::move(stored)) {}
 
-  [[nodiscard]] std::filesystem::path dir() const { return file_.path().parent_path(); }
-  [[nodiscard]] Result<> open_archive();
+  [[nodiscard]] static Result<std::unique_ptr<DurableLog>> hold(const Options& options,
+                                                                std::unique_ptr<StoredLog> stored);
   [[nodiscard]] Result<> make_room();
   [[nodiscard]] Result<> undo();
 
+  Options options_;
   HeldFile file_;
   std::optional<ArchiveWriter> archive_;
   std::unique_ptr<StoredLog> stored_;

@@ -29,6 +29,13 @@ Result<FileWindow> FileWindow::open(const std::filesystem::path& path) {
   return FileWindow(std::move(file), facts.st_size);
 }
 
+Result<FileWindow> FileWindow::open(const Descriptor& file) {
+  Descriptor copy(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
+  struct stat facts {};
+  if (!copy || ::fstat(copy.get(), &facts) != 0) return fail_errno("read the log");
+  return FileWindow(std::move(copy), facts.st_size);
+}
+
 void FileWindow::stop_waiting() {
   waits_ = false;
   spare_access_time(file_);
@@ -69,12 +76,24 @@ void FileWindow::trim() {
   if (buffer_.capacity() > 2 * kReadAheadBytes) std::string().swap(buffer_);
 }
 
-Result<bool> FileWindow::fetch(ByteRange range) const {
-  std::string bytes(range.length + kFetchAheadBytes, '\0');
-  if (::pread(file_.get(), bytes.data(), bytes.size(), range.offset) < 0)
-    return fail_errno("read the log");
+// A read stops short before a bad page, and only the next one fails.
+Result<std::string> FileWindow::read_afresh(ByteRange range) const {
+  std::string bytes(range.length, '\0');
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        ::pread(file_.get(), &bytes[done], bytes.size() - done, range.offset + done);
+    if (count < 0) return fail_errno("read the log");
+    if (count == 0) bytes.resize(done);
+    done += count;
+  }
+  return bytes;
+}
+
+bool FileWindow::read_ahead_of(ByteRange range) const {
+  std::string bytes(std::max(range.length, kFetchAheadBytes), '\0');
+  std::ignore = ::pread(file_.get(), bytes.data(), kFetchAheadBytes, range.offset + range.length);
   const iovec wanted{bytes.data(), range.length};
-  return ::preadv2(file_.get(), &wanted, 1, range.offset, RWF_NOWAIT) >= 0;
+  return ::preadv2(file_.get(), &wanted, 1, range.offset, RWF_NOWAIT) > 0;
 }
 
 Result<> FileWindow::fill(uint64_t offset, uint64_t length) {
@@ -84,7 +103,8 @@ Result<> FileWindow::fill(uint64_t offset, uint64_t length) {
     const iovec rest{&buffer_[done], length - done};
     const ssize_t count = ::preadv2(file_.get(), &rest, 1, offset + done, waits_ ? 0 : read_flags_);
     if (count < 0 && errno == EOPNOTSUPP && std::exchange(read_flags_, 0) != 0) continue;
-    if (count < 0 && !waits_) {
+    // Linux 5.9 and 5.10 return 0 for a miss, so only a read that waits can tell the end.
+    if (count <= 0 && !waits_) {
       missed_ = {offset, length};
       return fail(PSET_PENDING, "it is not in memory");
     }

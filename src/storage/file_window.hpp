@@ -26,6 +26,9 @@ class FileWindow {
   // Fails with PSET_NOT_FOUND if there is no such file.
   [[nodiscard]] static Result<FileWindow> open(const std::filesystem::path& path);
 
+  // Another window on a file that is open, whatever has become of its name.
+  [[nodiscard]] static Result<FileWindow> open(const Descriptor& file);
+
   // Only the first size() bytes are ever read, and they must not change.
   [[nodiscard]] uint64_t size() const { return size_; }
   void resize(uint64_t size);
@@ -38,8 +41,9 @@ class FileWindow {
   // Gives back the memory that a long view took.
   void trim();
 
-  // From now on a view that would wait for the disk, or that the disk fails, fails with
-  // PSET_PENDING. Where the file system can't tell, as on tmpfs and NFS, it reads as before.
+  // From now on a view that would wait for the disk, that the disk fails, or that falls short,
+  // fails with PSET_PENDING. Where the file system can't tell, as on tmpfs and NFS, it reads as
+  // before.
   void stop_waiting();
   // For a file system that has no cache to ask.
   void do_without_cache() { read_flags_ = 0; }
@@ -47,9 +51,11 @@ class FileWindow {
   [[nodiscard]] ByteRange missed() const { return missed_; }
 
   // ---- For any thread ----
-  // Brings the range, and some of what follows it, into the kernel's cache. False if that did not
-  // help.
-  [[nodiscard]] Result<bool> fetch(ByteRange range) const;
+  // Waits for the disk. Fewer bytes only if the file ends sooner.
+  [[nodiscard]] Result<std::string> read_afresh(ByteRange range) const;
+  // Brings some of what follows a range that has just been read into the kernel's cache. False if
+  // the range itself is not there.
+  [[nodiscard]] bool read_ahead_of(ByteRange range) const;
   [[nodiscard]] const Descriptor& descriptor() const { return file_; }
 
  private:

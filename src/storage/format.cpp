@@ -113,8 +113,8 @@ bool Base::valid() const {
   return !blocks.empty() && before.last <= index && index.value < kMaxCounter;
 }
 
-EncodedRecord make_record(Place place, const Write& write) {
-  Record record{write.term, write.readable, write.commit, write.first};
+EncodedRecord make_record(Place place, const Write& write, std::optional<JobIdentity> job) {
+  Record record{write.term, write.readable, write.commit, write.first, {}, std::move(job)};
   std::string bytes(kRecordHeaderBytes, '\0');
   append_piece(bytes, record);
   for (const EntryPointer& entry : write.entries) {
@@ -125,9 +125,10 @@ EncodedRecord make_record(Place place, const Write& write) {
 }
 
 // It is not readable by itself: the entries that earned that may be in the next record.
-std::string make_base_record(Place place, Term term, Base base, const SnapshotParts& snapshot) {
+std::string make_base_record(Place place, Term term, Base base, const SnapshotParts& snapshot,
+                             std::optional<JobIdentity> job) {
   std::string bytes(kRecordHeaderBytes, '\0');
-  append_piece(bytes, Record{.term = term, .base = std::move(base)});
+  append_piece(bytes, Record{.term = term, .base = std::move(base), .job = std::move(job)});
   for (const SnapshotPart& part : snapshot) append_piece(bytes, part);
   return sealed(place, std::move(bytes));
 }

@@ -7,12 +7,13 @@
 #include <vector>
 
 #include "agreement/log_io.hpp"
+#include "base/job_identity.hpp"
 
 namespace pset::log_format {
 
 constexpr const char* kFileName = "log";
 constexpr const char* kArchiveName = "archive";
-constexpr uint32_t kVersion = 4;
+constexpr uint32_t kVersion = 5;
 constexpr size_t kFileHeaderBytes = 36;
 constexpr size_t kRecordHeaderBytes = 16;
 constexpr size_t kPieceHeaderBytes = 8;
@@ -64,8 +65,9 @@ struct Record {
   Index commit;
   Index first;
   std::optional<Base> base;             // if so, the pieces are its snapshot's parts
+  std::optional<JobIdentity> job;       // whose log this is; one record of a file says so
   std::vector<uint64_t> piece_offsets;  // in the file
-  PSET_FIELDS(term, readable, commit, first, base)
+  PSET_FIELDS(term, readable, commit, first, base, job)
 };
 
 struct EncodedRecord {
@@ -73,9 +75,11 @@ struct EncodedRecord {
   std::string bytes;
 };
 
-[[nodiscard]] EncodedRecord make_record(Place place, const Write& write);
+[[nodiscard]] EncodedRecord make_record(Place place, const Write& write,
+                                        std::optional<JobIdentity> job = std::nullopt);
 [[nodiscard]] std::string make_base_record(Place place, Term term, Base base,
-                                           const SnapshotParts& snapshot);
+                                           const SnapshotParts& snapshot,
+                                           std::optional<JobIdentity> job = std::nullopt);
 // The whole record's size, if these kRecordHeaderBytes are an intact header.
 [[nodiscard]] std::optional<uint64_t> record_size(Place place, std::string_view header);
 // Whether a write into room, cut short or missing its first sector, explains this bad header.

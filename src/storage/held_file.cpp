@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/sendfile.h>
+#include <sys/stat.h>
 
 #include <climits>
 
@@ -15,43 +16,53 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kEndingBytes = 64;
 
-Result<Descriptor> copy_durably(const Descriptor& from, const fs::path& path) {
-  Descriptor copy = open_to_write(path, O_TRUNC);
-  if (!copy) return fail_errno("write " + path.string());
-  off_t offset = 0;
-  while (const ssize_t count = ::sendfile(copy.get(), from.get(), &offset, INT_MAX)) {
-    if (count < 0) return fail_errno("write " + path.string());
-  }
-  return write_durably(copy, path, offset, {}).map([&] { return std::move(copy); });
-}
-
 }  // namespace
 
-Descriptor open_to_write(const fs::path& path, int flags) {
-  Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | flags, S_IRUSR | S_IWUSR));
-  if (file) spare_access_time(file);
-  return file;
-}
-
-Result<> write_durably(const Descriptor& file, const fs::path& path, uint64_t offset,
-                       std::string_view bytes) {
+Result<> write_at(const Descriptor& file, const fs::path& path, uint64_t offset,
+                  std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t count = ::pwrite(file.get(), bytes.data(), bytes.size(), offset);
     if (count < 0) return fail_errno("write " + path.string());
     bytes.remove_prefix(count);
     offset += count;
   }
+  return {};
+}
+
+Result<> write_durably(const Descriptor& file, const fs::path& path, uint64_t offset,
+                       std::string_view bytes) {
+  if (Result<> written = write_at(file, path, offset, bytes); !written) return written;
   if (::fdatasync(file.get()) != 0) return fail_errno("sync " + path.string());
   return {};
 }
 
-Result<Descriptor> replace_tail(const fs::path& path, uint64_t offset, std::string_view bytes) {
-  Descriptor file = open_to_write(path);
-  if (!file || ::ftruncate(file.get(), offset) != 0) return fail_errno("write " + path.string());
-  return write_durably(file, path, offset, bytes).map([&] { return std::move(file); });
+Result<Descriptor> reopen_to_write(const Descriptor& reader, const fs::path& path) {
+  const std::string open_file = fmt::format("/proc/self/fd/{}", reader.get());
+  Descriptor file(::open(open_file.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return fail_errno("write " + path.string());
+  spare_access_time(file);
+  return file;
+}
+
+Result<Descriptor> make_file(const fs::path& path) {
+  ::unlink(path.c_str());
+  Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file) return fail_errno("write " + path.string());
+  spare_access_time(file);
+  return file;
 }
 
 fs::path draft_of(const fs::path& path) { return path.string() + ".new"; }
+
+Result<Descriptor> copy_to_draft(const Descriptor& from, const fs::path& path) {
+  Result<Descriptor> copy = make_file(draft_of(path));
+  if (!copy) return copy;
+  off_t offset = 0;
+  while (const ssize_t count = ::sendfile(copy->get(), from.get(), &offset, INT_MAX)) {
+    if (count < 0) return fail_errno("write " + draft_of(path).string());
+  }
+  return copy;
+}
 
 Result<> rename_draft(const fs::path& path) {
   const fs::path draft = draft_of(path);
@@ -81,42 +92,53 @@ Result<> move_aside(const fs::path& path) {
 }
 
 // Even an intact file is synced, and its name: its last writer may have died before doing so.
-Result<HeldFile> HeldFile::open(fs::path path, uint64_t size, uint64_t end) {
-  Result<Descriptor> file = replace_tail(path, size, {});
+Result<HeldFile> HeldFile::open(fs::path path, const Descriptor& reader, uint64_t size,
+                                uint64_t end) {
+  Result<Descriptor> file = reopen_to_write(reader, path);
   if (!file) return tl::unexpected(file.error());
-  if (Result<> named = sync_directory(path.parent_path()); !named) {
-    return tl::unexpected(named.error());
+  struct stat facts {};
+  if (::fstat(file->get(), &facts) != 0) return fail_errno("examine " + path.string());
+  if (std::cmp_less(facts.st_size, size)) {
+    return fail(PSET_SYSTEM_ERROR, "{} was cut short while it was being opened", path.string());
   }
+  if (::ftruncate(file->get(), size) != 0) return fail_errno("write " + path.string());
   HeldFile held(std::move(path), *std::move(file), end);
-  return held.read_ending(std::min(end, kEndingBytes)).map([&](std::string ending) {
-    held.ending_ = std::move(ending);
-    return std::move(held);
-  });
+  return held.read_ending(std::min(end, kEndingBytes))
+      .and_then([&](std::string ending) {
+        held.mark_.ending = std::move(ending);
+        return held.write(size, {});
+      })
+      .and_then([&] {
+        held.named_ = leads_to(held.path_, held.file_);  // or else it is left to put_back()
+        return held.named_ ? sync_directory(held.path_.parent_path()) : Result<>();
+      })
+      .map([&] { return std::move(held); });
 }
 
 Result<> HeldFile::cut_back() const {
-  if (::ftruncate(file_.get(), end_) != 0) return fail_errno("cut back " + path_.string());
+  if (::ftruncate(file_.get(), mark_.end) != 0) return fail_errno("cut back " + path_.string());
   return {};
 }
 
 void HeldFile::extend(std::string_view bytes) {
-  end_ += bytes.size();
-  if (!bytes.empty()) ending_ = bytes.substr(bytes.size() - std::min(bytes.size(), kEndingBytes));
+  mark_.end += bytes.size();
+  if (!bytes.empty())
+    mark_.ending = bytes.substr(bytes.size() - std::min(bytes.size(), kEndingBytes));
 }
 
 // An error may pass, and must not cost the file. But NFS says ESTALE of one that another host
 // deleted.
 Result<std::string> HeldFile::read_ending(uint64_t length) const {
   std::string bytes(length, '\0');
-  const ssize_t count = ::pread(file_.get(), bytes.data(), length, end_ - length);
+  const ssize_t count = ::pread(file_.get(), bytes.data(), length, mark_.end - length);
   if (count < 0 && errno != ESTALE) return fail_errno("read " + path_.string());
   bytes.resize(std::max<ssize_t>(count, 0));
   return bytes;
 }
 
 Result<bool> HeldFile::is_intact() const {
-  return read_ending(ending_.size()).map([&](const std::string& bytes) {
-    return bytes == ending_;
+  return read_ending(mark_.ending.size()).map([&](const std::string& bytes) {
+    return bytes == mark_.ending;
   });
 }
 
@@ -124,13 +146,18 @@ bool HeldFile::is_in_place() const { return named_ && leads_to(path_, file_); }
 
 Result<> HeldFile::put_back(const Descriptor* reader) {
   if (!leads_to(path_, file_)) {
-    Result<> copied = copy_durably(file_, draft_of(path_)).and_then([&](Descriptor copy) {
-      return move_aside(path_).and_then([&] { return rename_draft(path_); }).map([&] {
-        // The bytes are the same, so a read on another thread may find either file.
-        for (const Descriptor* old : {&std::as_const(file_), reader}) {
-          PSET_ASSERT(old == nullptr || ::dup3(copy.get(), old->get(), O_CLOEXEC) >= 0);
-        }
-      });
+    Result<> copied = copy_to_draft(file_, path_).and_then([&](const Descriptor& copy) {
+      return write_durably(copy, draft_of(path_), 0, {})
+          // What is there keeps its name until the rename, so that a kill leaves one of the two.
+          .and_then(
+              [&] { return id_of(path_) ? keep_aside(path_).map([](auto&&) {}) : Result<>(); })
+          .and_then([&] { return rename_draft(path_); })
+          .map([&] {
+            // The bytes are the same, so a read on another thread may find either file.
+            for (const Descriptor* old : {&std::as_const(file_), reader}) {
+              PSET_ASSERT(old == nullptr || ::dup3(copy.get(), old->get(), O_CLOEXEC) >= 0);
+            }
+          });
     });
     if (!copied) {
       ::unlink(draft_of(path_).c_str());

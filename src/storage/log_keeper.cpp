@@ -1,11 +1,10 @@
 #include "storage/log_keeper.hpp"
 
-#include <unistd.h>
-
 namespace pset {
 namespace {
 
-constexpr size_t kBlocksInAScrub = 8;
+// Writes are tried twice a second. A fault that passes must not cost the log.
+constexpr unsigned kRefusalsOfABadSector = 20;
 
 bool is_same_log(const StoredLog* known, const StoredLog& found) {
   const Index last = known != nullptr ? known->state().last : Index();
@@ -17,15 +16,9 @@ bool is_same_log(const StoredLog* known, const StoredLog& found) {
 Result<std::unique_ptr<LogKeeper>> LogKeeper::open(DurableLog::Options options,
                                                    ClaimDirectory claim) {
   std::unique_ptr<LogKeeper> keeper(new LogKeeper(std::move(options), std::move(claim)));
-  auto log = keeper->claim_().and_then([&] { return DurableLog::open(keeper->options_); });
-  if (log) {
-    keeper->chore_.settlement.note = (*log)->repair_note();
-    keeper->log_ = std::move(*log);
-    return keeper;
-  }
-  keeper->chore_.settlement.failure = log.error();
   auto found = DurableLog::find(keeper->options_);
   if (!found && found.error().status != PSET_NOT_FOUND) return tl::unexpected(found.error());
+  keeper->found_sound_ = found && (*found)->damage().empty() && (*found)->header();
   if (found) keeper->unopened_ = std::move(*found);
   return keeper;
 }
@@ -74,12 +67,16 @@ void LogKeeper::prepare() {
   chore_.spoiled = std::exchange(spoiled_, std::nullopt);
 }
 
+void LogKeeper::begin() {
+  if (const Result<> opened = reopen(); !opened) chore_.settlement.failure = opened.error();
+}
+
 void LogKeeper::write(const Write& write) {
   discarded_.clear();
   // A retry must not write to a file that has moved away, and may be another daemon's by now.
   if (failing_ || chore_.fetch || chore_.spoiled) inspect();
   if (chore_.settlement.failure) return;
-  const Result<> written = (log_ ? Result<>() : reopen()).and_then([&] {
+  const Result<> written = (log_ ? settle_doubt() : reopen()).and_then([&] {
     return store(log_ ? *log_ : *chore_.opened, write);
   });
   chore_.wrote = written.has_value();
@@ -88,7 +85,7 @@ void LogKeeper::write(const Write& write) {
 
 Result<> LogKeeper::store(DurableLog& log, const Write& write) {
   if (write.archive) {
-    // These go by the files' names, which must lead to the open files.
+    // New files are made by name, so the directory must be this daemon's.
     Result<> added = secure(log).and_then([&] { return log.add_to_archive(*write.archive); });
     if (!added) return added;
   }
@@ -99,48 +96,55 @@ Result<> LogKeeper::store(DurableLog& log, const Write& write) {
 
 // After a failure the old file is still open, and the next chore puts it back.
 Result<> LogKeeper::rebase(DurableLog& log, const Write& write) {
-  if (Result<> renamed = log.rebase(write); !renamed) {
-    return renamed.error().status == PSET_CONFLICT ? lose(renamed.error().message) : renamed;
+  auto fresh = log.rebase(write);
+  if (!fresh && fresh.error().status == PSET_CONFLICT) return lose(fresh.error().message);
+  if (!fresh) return tl::unexpected(fresh.error());
+  const Recovered& state = (*fresh)->stored().state();
+  if (state.base != write.archive->through ||
+      state.last.value != write.first.previous().value + write.entries.size()) {
+    return fail(PSET_SYSTEM_ERROR, "the log in {} was changed while it was being compacted",
+                options_.dir.string());
   }
-  return DurableLog::open(options_).and_then([&](std::unique_ptr<DurableLog> fresh) -> Result<> {
-    const Recovered& state = fresh->stored().state();
-    if (state.base != write.archive->through ||
-        state.last.value != write.first.previous().value + write.entries.size()) {
-      return fail(PSET_SYSTEM_ERROR, "the log in {} was changed while it was being compacted",
-                  options_.dir.string());
-    }
-    chore_.opened = std::move(fresh);
-    return {};
-  });
+  return secure(**fresh).map([&] { chore_.opened = *std::move(fresh); });
 }
 
 void LogKeeper::inspect() {
   discarded_.clear();
   Result<> sound = chore_.spoiled ? lose(*chore_.spoiled) : Result<>();
   if (sound && log_) sound = secure(*log_);
-  if (sound && chore_.fetch) {
-    const auto& [file, range] = *chore_.fetch;
-    sound = file->fetch(range).map([&](bool cached) { chore_.uncached = !cached; });
+  if (sound && chore_.fetch && !doubted_) {
+    sound = fetch(*chore_.fetch).map([&] {
+      chore_.uncached = !chore_.fetch->file->read_ahead_of(chore_.fetch->range);
+    });
   }
   if (!sound) chore_.settlement.failure = sound.error();
 }
 
-// A read that fails or falls short shows nothing here.
-void LogKeeper::scrub() {
-  if (!log_ || chore_.opened || chore_.settlement.failure || !stored()->archive()) return;
-  StoredArchive& archive = stored()->archive().value();
-  const std::vector<log_format::BlockEnd>& blocks = archive.blocks();
-  for (size_t done = 0; done < std::min(kBlocksInAScrub, blocks.size()); ++done) {
-    const size_t block = scrubbed_++ % blocks.size();
-    const uint64_t start = block == 0 ? 0 : blocks[block - 1].offset;
-    std::string bytes(blocks[block].offset - start, '\0');
-    const ssize_t count =
-        ::pread(archive.file().descriptor().get(), bytes.data(), bytes.size(), start);
-    if (count == std::ssize(bytes) &&
-        !log_format::parse_block({stored()->end().salt, start}, bytes)) {
-      chore_.damage = fmt::format("the archive's block at byte {} is damaged", start);
-    }
+Result<> LogKeeper::fetch(const Miss& miss) {
+  const Result<std::string> bytes = miss.file->read_afresh(miss.range);
+  if (bytes) return bytes->size() == miss.range.length ? Result<>() : lose("it was cut short");
+  if (log_) doubted_ = miss;
+  return tl::unexpected(bytes.error());
+}
+
+// The daemon has no vote while a part of its files can't be read. If that lasts, and the disk takes
+// writes all the while, then the part is lost.
+Result<> LogKeeper::settle_doubt() {
+  if (!doubted_) return {};
+  if (Result<> writable = log_->try_writing(); !writable) {
+    refusals_ = 0;
+    return writable;
   }
+  Result<> fetched = fetch(*std::exchange(doubted_, std::nullopt));
+  refusals_ = doubted_ ? refusals_ + 1 : 0;
+  return refusals_ < kRefusalsOfABadSector ? fetched : lose(fetched.error().message);
+}
+
+void LogKeeper::scrub() {
+  if (!log_ || chore_.opened || chore_.settlement.failure || doubted_) return;
+  Scrubber::Finding found = scrubber_.check_next(*stored());
+  chore_.damage = std::move(found.damage);
+  if (found.unreadable != nullptr) chore_.unread = {found.unreadable, found.range};
 }
 
 Result<> LogKeeper::reopen() {
@@ -149,11 +153,11 @@ Result<> LogKeeper::reopen() {
     if (Result<> moved = DurableLog::set_aside(options_.dir); !moved) return moved;
     must_set_aside_ = false;
   }
-  return DurableLog::open(options_).and_then([&](std::unique_ptr<DurableLog> log) {
-    if (!is_same_log(unopened_.get(), log->stored())) return lose("it was replaced");
-    chore_.opened = std::move(log);
-    return Result<>();
-  });
+  return DurableLog::open(options_, found_sound_ ? unopened_.get() : nullptr)
+      .and_then([&](std::unique_ptr<DurableLog> log) {
+        if (!is_same_log(unopened_.get(), log->stored())) return lose("it was replaced");
+        return secure(*log).map([&] { chore_.opened = std::move(log); });
+      });
 }
 
 Result<> LogKeeper::secure(DurableLog& log) {
@@ -177,6 +181,12 @@ Result<> LogKeeper::lose(std::string_view cause) {
 LogKeeper::Settlement LogKeeper::settle() {
   Chore chore = std::exchange(chore_, {});
   if (chore.uncached) chore.fetch->file->do_without_cache();
+  if (chore.unread) missed_ = chore.unread;
+  if (chore.opened || chore.settlement.lost) {
+    scrubber_.begin_new_log();
+    doubted_.reset();
+    refusals_ = 0;
+  }
   if (chore.opened) {
     if (chore.settlement.note.empty()) chore.settlement.note = chore.opened->repair_note();
     discarded_.emplace_back(std::exchange(log_, std::move(chore.opened)));

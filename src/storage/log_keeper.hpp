@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "storage/durable_log.hpp"
+#include "storage/scrubber.hpp"
 
 namespace pset {
 
@@ -21,7 +22,8 @@ class LogKeeper final : public LogReader {
     std::string note;              // what was done about damage or a missing file, for a person
   };
 
-  // Fails only if the log can't be read, or is another daemon's. Call settle() next.
+  // Only reads. Fails if the log can't be read, or is another daemon's. What it holds is not known
+  // to be durable before begin() or a write has succeeded.
   [[nodiscard]] static Result<std::unique_ptr<LogKeeper>> open(DurableLog::Options options,
                                                                ClaimDirectory claim);
 
@@ -41,12 +43,14 @@ class LogKeeper final : public LogReader {
   [[nodiscard]] bool wants_inspection() const { return missed_ || spoiled_; }
 
   // ---- Chores ----
+  // Makes, repairs or upgrades the files, and makes them durable.
+  void begin();
   // It is durable if the log's path leads to a synced file with it, and with all that came before.
   void write(const Write& write);
   // Does without a write what that would do about a missing or altered file.
   void inspect();
-  // After either: checks the next few blocks of the archive, which a start does not read. Damage is
-  // left to the next chore.
+  // After either: checks the next part of the log and of the archive. Damage is left to the next
+  // chore.
   void scrub();
 
   // Before a chore: hands it what read() has found.
@@ -69,6 +73,8 @@ class LogKeeper final : public LogReader {
   [[nodiscard]] Result<> store(DurableLog& log, const Write& write);
   [[nodiscard]] Result<> rebase(DurableLog& log, const Write& write);
   [[nodiscard]] Result<> secure(DurableLog& log);
+  [[nodiscard]] Result<> fetch(const Miss& miss);
+  [[nodiscard]] Result<> settle_doubt();
   [[nodiscard]] Result<> lose(std::string_view cause);
 
   DurableLog::Options options_;
@@ -77,6 +83,7 @@ class LogKeeper final : public LogReader {
   // ---- Changed only between chores ----
   std::unique_ptr<DurableLog> log_;
   std::unique_ptr<StoredLog> unopened_;  // what there is to read, until it can be written
+  bool found_sound_ = false;             // unopened_ was, before the owner read from it
   bool waits_ = true;
 
   // ---- The owner's ----
@@ -89,13 +96,16 @@ class LogKeeper final : public LogReader {
     std::optional<std::string> spoiled;
     std::unique_ptr<DurableLog> opened;
     std::optional<std::string> damage;
+    std::optional<Miss> unread;  // by the scrub
     bool uncached = false;
     bool wrote = false;
     bool appended = false;
     Settlement settlement;
   };
   Chore chore_;
-  uint64_t scrubbed_ = options_.salt;  // counts blocks, from anywhere, since starts may be frequent
+  Scrubber scrubber_{options_.salt};
+  std::optional<Miss> doubted_;  // a read of it has failed
+  unsigned refusals_ = 0;        // since then, while the disk took writes
   bool failing_ = false;
   bool must_set_aside_ = false;
   // Closing a deleted file can block, so the next chore does it.

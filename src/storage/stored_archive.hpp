@@ -19,6 +19,7 @@ class StoredArchive {
   [[nodiscard]] Result<IndexedEntry> read(Index after);
 
   [[nodiscard]] FileWindow& file() { return file_; }
+  [[nodiscard]] const FileWindow& file() const { return file_; }
   [[nodiscard]] const std::vector<log_format::BlockEnd>& blocks() const { return blocks_; }
 
  private:

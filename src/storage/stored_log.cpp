@@ -7,16 +7,33 @@ namespace pset {
 using log_format::kRecordHeaderBytes;
 using log_format::Record;
 
+std::optional<log_format::FileHeader> read_log_header(const std::filesystem::path& dir) {
+  return FileWindow::open(dir / log_format::kFileName)
+      .and_then([](const FileWindow& file) {
+        return file.read_afresh({0, log_format::kFileHeaderBytes});
+      })
+      .and_then(log_format::parse_file_header)
+      .value_or(std::nullopt);
+}
+
 Result<std::unique_ptr<StoredLog>> StoredLog::open_read_only(const std::filesystem::path& dir) {
+  return FileWindow::open(dir / log_format::kFileName).and_then([&](const FileWindow& file) {
+    return open_files(dir, file.descriptor(), nullptr);
+  });
+}
+
+Result<std::unique_ptr<StoredLog>> StoredLog::open_files(const std::filesystem::path& dir,
+                                                         const Descriptor& log_file,
+                                                         const Descriptor* archive) {
   const std::string path = dir / log_format::kFileName;
-  Result<FileWindow> file = FileWindow::open(path);
+  Result<FileWindow> file = FileWindow::open(log_file);
   if (!file) return tl::unexpected(file.error());
 
   std::unique_ptr<StoredLog> log(new StoredLog(*std::move(file)));
   if (const Result<> replayed = log->replay(); !replayed) {
     return fail(replayed.error().status, "{}: {}", path, replayed.error().message);
   }
-  if (const Result<> opened = log->open_archive(dir); !opened)
+  if (const Result<> opened = log->open_archive(dir, archive); !opened)
     return tl::unexpected(opened.error());
   if (!log->damage_.empty()) log->state_.readable = false;
   log->file_.resize(log->end_.offset);
@@ -25,9 +42,10 @@ Result<std::unique_ptr<StoredLog>> StoredLog::open_read_only(const std::filesyst
 }
 
 // Without its archive a snapshot is as good as damaged: it would pass for one that has a history.
-Result<> StoredLog::open_archive(const std::filesystem::path& dir) {
+Result<> StoredLog::open_archive(const std::filesystem::path& dir, const Descriptor* open) {
   if (state_.base == Index()) return {};
-  Result<FileWindow> file = FileWindow::open(dir / log_format::kArchiveName);
+  Result<FileWindow> file =
+      open != nullptr ? FileWindow::open(*open) : FileWindow::open(dir / log_format::kArchiveName);
   if (!file && file.error().status != PSET_NOT_FOUND) return tl::unexpected(file.error());
   if (file) archive_.emplace(*std::move(file), end_.salt, std::move(blocks_));
   const Result<bool> whole = archive_ ? archive_->has_its_end() : false;
@@ -36,6 +54,7 @@ Result<> StoredLog::open_archive(const std::filesystem::path& dir) {
 
   damage_ = "its archive is missing, cut short or damaged";
   archive_.reset();
+  last_record_.clear();
   snapshot_parts_.clear();
   entries_.truncate(0);
   state_ = {state_.term};
@@ -81,6 +100,7 @@ Result<> StoredLog::replay_records(uint64_t written) {
       damaged_if(record || end_.offset + *size < written);
       break;
     }
+    last_record_ = *bytes;
     apply(*record, *size);
   }
   return {};
@@ -125,6 +145,7 @@ void StoredLog::extend(const Record& record, uint64_t size) {
 
 void StoredLog::apply(const Record& record, uint64_t size) {
   const Index base = record.base ? record.base->index : state_.base;
+  if (record.job) job_ = record.job;
   if (record.base) {
     blocks_ = record.base->blocks;
     snapshot_parts_ = record.piece_offsets;
@@ -185,6 +206,22 @@ Result<IndexedEntry> StoredLog::recall(Index after) {
   if (archived || archived.error().status != PSET_NOT_FOUND) return archived;
   const Index next = std::max(after, state_.base).next();
   return read(next).map([&](EntryPointer entry) { return IndexedEntry{next, std::move(entry)}; });
+}
+
+Result<std::optional<End>> StoredLog::find_end(Index through) {
+  // Only a late election or a daemon's admission can follow the end.
+  constexpr uint64_t kMostAfterEnd = 64;
+  for (Index after(through.value - std::min(through.value, kMostAfterEnd));;) {
+    const Result<IndexedEntry> next = recall(after);
+    if (next ? next->index > through : next.error().status == PSET_NOT_FOUND) return std::nullopt;
+    const Result<Batch> batch =
+        next.and_then([](const IndexedEntry& kept) { return decode<Batch>(kept.entry->batch); });
+    if (!batch) return tl::unexpected(batch.error());
+    for (const Change& change : batch->changes) {
+      if (change.end) return change.end;
+    }
+    after = next->index;
+  }
 }
 
 Result<IndexedEntry> StoredLog::read_archive(Index after) {

@@ -4,12 +4,17 @@
 #include <filesystem>
 #include <memory>
 
+#include "directory/change.hpp"
 #include "storage/file_window.hpp"
 #include "storage/format.hpp"
 #include "storage/offset_table.hpp"
 #include "storage/stored_archive.hpp"
 
 namespace pset {
+
+// Reads no more of DIR/log than that. Nothing if it is missing, damaged or of a later format.
+[[nodiscard]] std::optional<log_format::FileHeader> read_log_header(
+    const std::filesystem::path& dir);
 
 class StoredLog : public LogReader {
  public:
@@ -18,6 +23,13 @@ class StoredLog : public LogReader {
   [[nodiscard]] static Result<std::unique_ptr<StoredLog>> open_read_only(
       const std::filesystem::path& dir);
 
+  // The same for files that are open. If `archive` is null, one is sought in `dir`.
+  [[nodiscard]] static Result<std::unique_ptr<StoredLog>> open_files(
+      const std::filesystem::path& dir, const Descriptor& log_file, const Descriptor* archive);
+
+  // Whose it is. Logs of formats 1 to 4 don't say, nor does one without a record.
+  [[nodiscard]] const std::optional<JobIdentity>& job() const { return job_; }
+  [[nodiscard]] bool has_records() const { return end_.offset > log_format::kFileHeaderBytes; }
   // Only entries through `commit` are known to be committed. It can lag a running daemon's.
   [[nodiscard]] const Recovered& state() const { return state_; }
   // Empty, or where and how the file is damaged. A torn tail is no damage. Reads may find more.
@@ -30,8 +42,19 @@ class StoredLog : public LogReader {
   [[nodiscard]] Result<IndexedEntry> read_archive(Index after) override;
   [[nodiscard]] Result<SnapshotPart> read_snapshot(uint32_t part) override;
 
+  // The job's end, if it is among the entries up to `through`.
+  [[nodiscard]] Result<std::optional<End>> find_end(Index through);
+
   // ---- For the log's writer ----
   [[nodiscard]] FileWindow& file() { return file_; }
+  [[nodiscard]] const FileWindow& file() const { return file_; }
+  // Null before the first compaction.
+  [[nodiscard]] const Descriptor* archive_descriptor() const {
+    return archive_ ? &archive_->file().descriptor() : nullptr;
+  }
+  // The bytes before end(), as they were when it was opened. Only they may not be durable.
+  [[nodiscard]] const std::string& last_record() const { return last_record_; }
+  void forget_last_record() { std::string().swap(last_record_); }
   // Nothing before the first compaction.
   [[nodiscard]] std::optional<StoredArchive>& archive() { return archive_; }
   // A reader of the snapshot and the entries as they are now, for another thread. It waits for the
@@ -57,7 +80,7 @@ class StoredLog : public LogReader {
   [[nodiscard]] Result<bool> bad_header_is_damage(uint64_t written);
   [[nodiscard]] Result<bool> later_record_exists(uint64_t written);
   [[nodiscard]] Result<std::optional<uint64_t>> record_size_at(uint64_t offset);
-  [[nodiscard]] Result<> open_archive(const std::filesystem::path& dir);
+  [[nodiscard]] Result<> open_archive(const std::filesystem::path& dir, const Descriptor* open);
   template <class T>
   [[nodiscard]] Result<T> read_piece(uint64_t offset, std::string_view what, uint64_t number);
   void apply(const log_format::Record& record, uint64_t size);
@@ -66,6 +89,8 @@ class StoredLog : public LogReader {
   std::optional<log_format::FileHeader> header_;
   log_format::Place end_;
   uint64_t intact_size_ = 0;
+  std::string last_record_;
+  std::optional<JobIdentity> job_;
   Recovered state_;
   OffsetTable entries_;  // after the base
   std::vector<uint64_t> snapshot_parts_;

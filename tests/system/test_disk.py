@@ -151,13 +151,16 @@ def address_of(job, node):
     return host, int(port)
 
 
-def test_the_port_answers_while_the_log_is_being_opened(job):
-    job.up(3, LAYOUT).kill_daemon(2)
+def test_a_daemon_starts_without_a_vote_while_its_log_cannot_be_synced(job):
+    job.begin().kill_daemon(2)
     assert not probe(address_of(job, 2))
     with ThreadPoolExecutor() as pool, job.fault("hung", 2):
         pool.submit(job.restart_daemon, 2)
         eventually(lambda: probe(address_of(job, 2)))
-        assert "error" in job.status(2)
+        eventually(lambda: job.status(2).get("disk_error"))
+        assert not job.status(2)["good_standing"]
+        job.create("ice", node=2)
+    eventually(lambda: job.status(2)["good_standing"] and job.has_stored(2, "ice"))
 
 
 def test_a_stopped_daemons_port_answers_more_probes_than_its_backlog_holds(job):

@@ -16,7 +16,8 @@ class Upgrade : public testing::Test {
     std::filesystem::copy(std::filesystem::path(__FILE__).replace_filename(file),
                           dir_.path() / "log");
     start(owner);
-    EXPECT_EQ(log_->stored().header().value_or(log_format::FileHeader{.version = 0}).version, 4);
+    EXPECT_EQ(log_->stored().header().value_or(log_format::FileHeader{.version = 0}).version,
+              log_format::kVersion);
     const std::string before = all_that_it_knows();
     compact_all_but_the_last_entry();
     start(owner);
@@ -87,6 +88,18 @@ TEST_F(Upgrade, FromFormat3) {
   EXPECT_EQ(directory.view().all_meetings("ocean"), 100);
   EXPECT_EQ(directory.committed_value("ocean"), 39);
   EXPECT_EQ(directory.processes().departure(ProcessId(2)), Cause::kCrashed);
+}
+
+// By psetd at commit 2d1fe0e, in a job of one node that had compacted once. It must never be
+// remade.
+TEST_F(Upgrade, FromFormat4) {
+  std::filesystem::copy(std::filesystem::path(__FILE__).replace_filename("format_4_archive.bin"),
+                        dir_.path() / "archive");
+  replay("format_4_log.bin", make_address(0x7f4d1701, 17738));
+  const Directory& directory = node_->directory();
+  EXPECT_EQ(directory.view().last_version("ice0"), Version(1));
+  EXPECT_EQ(directory.view().last_version("land"), Version(1));
+  EXPECT_EQ(directory.committed_value("ocean"), 42);
 }
 
 }  // namespace

@@ -125,6 +125,7 @@ class Compacting : public testing::Test {
   LogKeeper::Settlement start() {
     keeper_ = must(LogKeeper::open({dir_, kOwner, ++salt_}, [this] { return lock_.renew(); }));
     keeper_->stop_waiting();
+    keeper_->begin();
     return keeper_->settle();
   }
 

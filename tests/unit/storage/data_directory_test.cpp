@@ -55,6 +55,27 @@ TEST_F(DataDirectory, IsRefusedAndLeftEmptyIfOthersCanWriteToIt) {
   EXPECT_TRUE(fs::is_empty(dir_));
   fs::permissions(dir_, fs::perms(0755));
   must(lock_directory(dir_));
+  EXPECT_EQ(fs::status(dir_).permissions(), fs::perms::owner_all);  // or any reader could lock it
+}
+
+TEST_F(DataDirectory, IsMadeAgainWhereItsLinkLed) {
+  fs::create_directories(dir_);
+  fs::permissions(dir_, fs::perms::owner_all);
+  fs::create_directory_symlink(dir_, scratch_.path() / "link");
+  DirectoryLock lock = must(lock_directory(scratch_.path() / "link"));
+  fs::remove_all(dir_.parent_path());
+  must(lock.renew());
+  EXPECT_ERROR(lock_directory(dir_), "another daemon");
+}
+
+TEST_F(DataDirectory, IsMadeInAFolderThatMayNotBeListed) {
+  fs::permissions(scratch_.path(), fs::perms(01333));
+  const bool root = ::geteuid() == 0;
+  ASSERT_TRUE(!root || ::seteuid(4242) == 0);
+  const Result<DirectoryLock> lock = lock_directory(dir_);
+  ASSERT_TRUE(!root || ::seteuid(0) == 0);
+  fs::permissions(scratch_.path(), fs::perms::owner_all);
+  EXPECT_TRUE(lock) << lock.error().message;
 }
 
 TEST_F(DataDirectory, IsRefusedIfAnyUserCanReplaceItOrAFolderAboveIt) {

@@ -19,6 +19,7 @@ class KeptLog : public testing::TestWithParam<bool> {
     keeper_ = must(
         LogKeeper::open({dir_, kOwner, ++salt_, GetParam()}, [this] { return lock_.renew(); }));
     keeper_->stop_waiting();
+    keeper_->begin();
     return keeper_->settle();
   }
 
@@ -136,14 +137,21 @@ TEST_P(KeptLog, OpensOnADiskThatTakesNoWrites) {
   }
 }
 
-TEST_P(KeptLog, ALogThatChangesBeforeItCanBeWrittenIsLost) {
+TEST_P(KeptLog, ALogThatChangesBeforeItCanBeWrittenIsPutBackOrElseLost) {
+  const auto start_on_a_bad_disk = [&] {
+    syncs_fail = true;
+    start();
+    syncs_fail = false;
+  };
   start();
   write(1, {"a"});
-  syncs_fail = true;
-  start();
-  syncs_fail = false;
+  start_on_a_bad_disk();
   fs::remove(dir_ / "log");
-  EXPECT_TRUE(write(2, {"b"}).lost);
+  EXPECT_FALSE(write(2, {"b"}).failure);
+  EXPECT_EQ(found(), (Batches{"a", "b"}));
+  start_on_a_bad_disk();
+  scratch_.write("node/log", "");
+  EXPECT_TRUE(write(3, {"c"}).lost);
 }
 
 TEST_P(KeptLog, AReadThatMissesTheCacheIsLeftToAChore) {

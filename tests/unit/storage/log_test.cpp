@@ -71,7 +71,7 @@ TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
   must(log->append(write_of(19, {batches.emplace_back("later")})));
   EXPECT_EQ(contents(must(open(owner))->stored()), batches);
   const std::string upgraded = dir_.read("log");
-  EXPECT_EQ(upgraded[8], 4);
+  EXPECT_EQ(upgraded[8], log_format::kVersion);
   const size_t header = log_format::kFileHeaderBytes;
   EXPECT_TRUE(upgraded.substr(header).starts_with(released.substr(header)));
 }
@@ -214,12 +214,12 @@ TEST_F(Log, GarbageInTheVersionIsNoNewerFormat) {
 TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   fill({"a"});
   const std::string records = dir_.read("log").substr(kFileHeaderBytes);
-  const std::string newer = log_format::make_file_header({kOwner, salt_, 5});
+  const std::string newer = log_format::make_file_header({kOwner, salt_, log_format::kVersion + 1});
   std::string flipped = newer;
-  flipped[8] = 4;  // one bit
+  flipped[8] ^= 2;  // one bit, to a version that exists
   for (const std::string& header : {newer, flipped, newer.substr(0, 12) + "another layout"}) {
     dir_.write("log", header + records);
-    EXPECT_ERROR(open(), "format version 5");
+    EXPECT_ERROR(open(), "format version 6");
     EXPECT_EQ(dir_.read("log"), header + records);
   }
 }

@@ -1,0 +1,261 @@
+#include "daemon/shelves.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "local/end_note.hpp"
+#include "local/job_note.hpp"
+#include "local/tether.hpp"
+#include "storage/archive_writer.hpp"
+#include "storage/data_directory.hpp"
+#include "storage/stored_log.hpp"
+#include "wire/hosts.hpp"
+
+namespace pset {
+namespace {
+
+namespace fs = std::filesystem;
+using log_format::kArchiveName;
+using log_format::kFileName;
+
+constexpr uint32_t kFirstFormatWithNames = 3;
+constexpr uint32_t kFirstFormatThatNamesItsJob = 5;
+// The shelf of a log whose job is not known.
+constexpr std::string_view kUnknown = "unknown";
+
+// An error must not pass for a missing file.
+Result<bool> is_there(const fs::path& path) {
+  if (id_of(path)) return true;
+  if (errno == ENOENT) return false;
+  return fail_errno("examine " + path.string());
+}
+
+Result<> move(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) == 0) return {};
+  return fail_errno(fmt::format("move {} to {}", from.string(), to.string()));
+}
+
+// ---- Whose log it is ----
+
+// As the log says, or else the note. Old logs can be long, and are not read for this.
+Result<std::optional<JobIdentity>> recorded_owner(const fs::path& dir) {
+  const std::optional<log_format::FileHeader> header = read_log_header(dir);
+  if (!header || header->version >= kFirstFormatThatNamesItsJob) {
+    const auto log = StoredLog::open_read_only(dir);
+    if (log && (*log)->job()) return (*log)->job();
+    if (!log && log.error().status == PSET_SYSTEM_ERROR) return tl::unexpected(log.error());
+  }
+  const Result<JobNote> note = read_job_note(dir);
+  if (note) return note->identity;
+  if (note.error().status == PSET_NOT_FOUND || !header) return std::nullopt;
+  return tl::unexpected(note.error());
+}
+
+std::optional<std::vector<Host>> first_roster(StoredLog& log) {
+  if (log.state().last == Index()) return std::nullopt;
+  const Result<EntryPointer> first = only_at(Index(1), log.recall(Index()));
+  if (!first || !(*first)->roster) return std::nullopt;
+  std::vector<Host> hosts;
+  for (const NewSeat& seat : (*first)->roster->added) hosts.push_back(seat.host);
+  return hosts;
+}
+
+// Of the list that began the roster, had it been written with names or with addresses.
+uint64_t digest_as_listed(const std::vector<Host>& roster, bool by_name) {
+  HostList list;
+  for (const Host& host : roster) {
+    const std::string name = host.name.substr(0, host.name.find(':'));
+    list.push_back({.host = by_name ? name : ip_to_string(ip_of(host.address)),
+                    .port = port_of(host.address)});
+  }
+  return digest_of(list);
+}
+
+bool shows_an_end(StoredLog& log) {
+  return log.find_end(log.state().commit).value_or(std::nullopt).has_value();
+}
+
+// For a log whose owner is recorded nowhere. Its hosts and ports are all that there is to go by,
+// and a named job's port follows from its name, unless one was given. A new job must not inherit an
+// end.
+Result<bool> may_be_of(const fs::path& dir, const JobIdentity& job) {
+  const auto log = StoredLog::open_read_only(dir);
+  if (!log && log.error().status == PSET_SYSTEM_ERROR) return tl::unexpected(log.error());
+  const auto roster = log ? first_roster(**log) : std::nullopt;
+  if (!roster) return true;
+  if (digest_as_listed(*roster, false) != job.hosts &&
+      digest_as_listed(*roster, true) != job.hosts) {
+    return false;
+  }
+  return job.name.empty() ||
+         ((*log)->header().value().version >= kFirstFormatWithNames && !shows_an_end(**log));
+}
+
+Result<bool> is_of(const fs::path& dir, const std::optional<JobIdentity>& owner,
+                   const JobIdentity& job) {
+  return owner ? Result<bool>(*owner == job) : may_be_of(dir, job);
+}
+
+// ---- Shelves ----
+
+fs::path shelf_for(const fs::path& dir, const std::optional<JobIdentity>& job) {
+  if (!job) return dir / kEarlierName / kUnknown;
+  return dir / kEarlierName / fmt::format("{:016x}", hash_bytes(job->name, job->hosts));
+}
+
+std::vector<fs::path> all_shelves(const fs::path& dir) {
+  std::vector<fs::path> shelves;
+  std::error_code error;
+  for (fs::directory_iterator shelf(dir / kEarlierName, error); shelf != fs::directory_iterator();
+       shelf.increment(error)) {
+    shelves.push_back(*shelf);
+  }
+  std::ranges::sort(shelves);
+  return shelves;
+}
+
+// Gives a shelf that is in use a number, which frees its name.
+Result<> vacate(const fs::path& shelf) {
+  return is_there(shelf / kFileName).and_then([&](bool in_use) -> Result<> {
+    if (!in_use) return {};
+    for (unsigned number = 1;; ++number) {
+      const fs::path free = fmt::format("{}.{}", shelf.string(), number);
+      if (!id_of(free)) return move(shelf, free);
+    }
+  });
+}
+
+Result<> share_archive(const fs::path& from, const fs::path& to) {
+  const fs::path source = from / kArchiveName;
+  const fs::path target = to / kArchiveName;
+  return is_there(source).and_then([&](bool there) -> Result<> {
+    if (!there) return {};
+    if (id_of(source) != id_of(target)) {
+      if (Result<> kept = move_aside(target); !kept) return kept;
+      if (::link(source.c_str(), target.c_str()) != 0) return fail_errno("make " + target.string());
+    }
+    return sync_directory(to);
+  });
+}
+
+// The log goes last. Until it has, the next start finds the same work to do. Its archive is in both
+// places meanwhile. `to` must have no log.
+Result<> move_job(const fs::path& from, const fs::path& to) {
+  std::error_code error;
+  fs::create_directories(to, error);
+  if (error) return fail(PSET_SYSTEM_ERROR, "cannot make {}: {}", to.string(), error.message());
+  Result<> moved = share_archive(from, to);
+  for (const std::string_view name : {kTetherFile, kEndNoteName, std::string_view(kFileName)}) {
+    moved = moved.and_then([&] { return is_there(from / name); }).and_then([&](bool there) {
+      return there ? move(from / name, to / name) : Result<>();
+    });
+  }
+  return moved.and_then([&] { return sync_directory(to); })
+      .and_then([&] { return sync_directory(to.parent_path()); })
+      .and_then([&] { return sync_directory(from); })
+      .map([&] { ::unlink((from / kArchiveName).c_str()); });
+}
+
+// Release 0.2.0 shelves a log without its archive, and a kill can leave a second name of one.
+Result<> return_stray_archive(const fs::path& dir) {
+  const auto belongs_in = [&](const fs::path& place) {
+    const std::optional<log_format::FileHeader> header = read_log_header(place);
+    return header && is_archive_of(dir / kArchiveName, header->salt);
+  };
+  if (!id_of(dir / kArchiveName) || belongs_in(dir)) return {};
+  for (const fs::path& shelf : all_shelves(dir)) {
+    const std::optional<FileId> own = id_of(shelf / kArchiveName);
+    if (!belongs_in(shelf) || (own && own != id_of(dir / kArchiveName))) continue;
+    return share_archive(dir, shelf).map([&] { ::unlink((dir / kArchiveName).c_str()); });
+  }
+  return {};
+}
+
+// It has only its header, and says nothing.
+bool is_blank(const fs::path& dir) {
+  std::error_code unknown;
+  return fs::file_size(dir / kFileName, unknown) == log_format::kFileHeaderBytes &&
+         read_log_header(dir);
+}
+
+Result<> set_aside(const fs::path& dir, const std::optional<JobIdentity>& owner, Logger& logger) {
+  const fs::path shelf = shelf_for(dir, owner);
+  return is_there(dir / kFileName).and_then([&](bool there) -> Result<> {
+    if (!there) return {};
+    return vacate(shelf).and_then([&] { return move_job(dir, shelf); }).map([&] {
+      logger.say(fmt::format(
+          "the log here was of {}, with another name or host list; it is now in {}, and comes back "
+          "if a daemon is started here with that job's --job and hosts",
+          owner ? describe_job(owner->name) : "an older release's job", shelf.string()));
+    });
+  });
+}
+
+Result<std::optional<fs::path>> find_shelf(const fs::path& dir, const JobIdentity& job) {
+  const fs::path own = shelf_for(dir, job);
+  const Result<bool> shelved = is_there(own / kFileName);
+  if (!shelved) return tl::unexpected(shelved.error());
+  if (*shelved) return own;
+  for (const fs::path& shelf : all_shelves(dir)) {
+    if (!shelf.filename().string().starts_with(kUnknown) || !read_log_header(shelf)) continue;
+    const Result<bool> fits = may_be_of(shelf, job);
+    if (!fits) return tl::unexpected(fits.error());
+    if (*fits) return shelf;
+  }
+  return std::nullopt;
+}
+
+Result<> bring_back(const fs::path& dir, const JobIdentity& job, Logger& logger) {
+  const Result<bool> has_log = is_there(dir / kFileName);
+  if (!has_log || *has_log) return has_log.map([](bool) {});
+  remove_end_note(dir);  // one that has lost its log says nothing of the next
+  return find_shelf(dir, job).and_then([&](const std::optional<fs::path>& shelf) -> Result<> {
+    if (!shelf) return {};
+    return move_job(*shelf, dir).map([&] {
+      ::rmdir(shelf->c_str());
+      logger.say(fmt::format("took this job's log back from {}", shelf->string()));
+    });
+  });
+}
+
+}  // namespace
+
+Result<> clear_for(const fs::path& dir, const JobIdentity& job, Logger& logger) {
+  const Result<std::optional<JobIdentity>> owner = recorded_owner(dir);
+  const Result<bool> ours =
+      owner.and_then([&](const auto& known) { return is_of(dir, known, job); });
+  if (!ours) return tl::unexpected(ours.error());
+  if (is_blank(dir)) ::unlink((dir / kFileName).c_str());
+  if (Result<> returned = return_stray_archive(dir); !returned) return returned;
+  if (!*ours) {
+    if (Result<> cleared = set_aside(dir, *owner, logger); !cleared) return cleared;
+    ::unlink((dir / kContestedName).c_str());
+  } else if (!*owner && id_of(dir / kFileName)) {
+    logger.say(
+        "nothing here says whose log this is; it fits this job's hosts, so it is taken as "
+        "this job's");
+  }
+  if (const Result<JobNote> note = read_job_note(dir); note && note->identity != job) {
+    ::unlink((dir / kJobNoteName).c_str());
+  }
+  return bring_back(dir, job, logger);
+}
+
+bool holds_an_end(const fs::path& dir) {
+  if (read_end_note(dir)) return true;
+  // An older release has left the note if it could, and its log can be long.
+  const std::optional<log_format::FileHeader> header = read_log_header(dir);
+  if (!header || header->version < kFirstFormatThatNamesItsJob) return false;
+  const auto log = StoredLog::open_read_only(dir);
+  return log && shows_an_end(**log);
+}
+
+std::optional<std::vector<Host>> recall_hosts(const fs::path& dir, const JobIdentity& job) {
+  const Result<bool> ours =
+      recorded_owner(dir).and_then([&](const auto& owner) { return is_of(dir, owner, job); });
+  if (!ours.value_or(false)) return std::nullopt;
+  const auto log = StoredLog::open_read_only(dir);
+  return log ? first_roster(**log) : std::nullopt;
+}
+
+}  // namespace pset

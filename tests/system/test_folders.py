@@ -1,0 +1,202 @@
+"""Whose log a folder holds, whether its job has ended, and who else may have touched it."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from by_hand import ONE_RANK, Job
+from harness import PATIENCE_S, eventually, is_running, run_pset
+
+STRANGER = 61235
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
+
+
+@pytest.fixture
+def site(make_cluster):
+    return make_cluster()
+
+
+def come_back(job, *flags):
+    job.start(1, *flags)
+    eventually(lambda: job.status(1).get("good_standing") or not job.status(1)["job"])
+    assert job.status(1)["job"] == job.id
+
+
+@pytest.mark.parametrize("note", [None, b""])
+def test_the_log_alone_says_whose_it_is(site, note):
+    def spoil_note():
+        (first.dir(1) / "job").unlink()
+        if note is not None:
+            (first.dir(1) / "job").write_bytes(note)
+
+    unnamed = Job(site, [1]).begin()
+    unnamed.kill(1)
+    first = Job(site, [1], PSET_JOB="tide").begin("--port=7738")
+    first.kill(1)
+    spoil_note()
+    come_back(first, "--port=7738")
+    first.kill(1)
+    spoil_note()
+    second = Job(site, [1], PSET_JOB="ebb").begin("--port=7738")
+    second.kill(1)
+    come_back(first, "--port=7738")
+    first.kill(1)
+    come_back(unnamed)
+
+
+def test_a_second_log_of_one_identity_does_not_replace_the_first(site):
+    jobs = []
+    for _ in range(2):
+        shelves = site.folder / "n1/earlier"
+        if jobs:  # as if the shelves came from a backup
+            shelves.rename(site.folder / "backup")
+        jobs.append(Job(site, [1], PSET_JOB="tide").begin())
+        jobs[-1].kill(1)
+        if len(jobs) == 2:
+            shutil.copytree(site.folder / "backup", shelves, dirs_exist_ok=True)
+        Job(site, [1], PSET_JOB="ebb").start(1).kill()
+    logs = "".join(run_pset("log", "--dir", shelf).stdout for shelf in shelves.iterdir())
+    assert all(job.id in logs for job in jobs)
+
+
+def test_a_note_that_does_not_read_is_written_again(site):
+    job = Job(site, [1], PSET_JOB="tide").begin()
+    (job.dir(1) / "empty").touch()
+    (job.dir(1) / "empty").rename(job.dir(1) / "job")
+    eventually(lambda: b"tide" in (job.dir(1) / "job").read_bytes())
+
+
+@pytest.mark.parametrize("killed", [False, True])
+def test_wait_does_not_take_an_end_that_has_just_come_for_the_next_jobs(site, killed):
+    first = Job(site, [1]).begin("--job=first")
+    assert first.pset(1, "end").returncode == 0
+    if killed:
+        eventually(lambda: "ended with status 0" in first.pset(1, "log").stdout)
+        time.sleep(0.2)
+        first.kill(1)
+    second = Job(site, [1])
+    wait = second.start_pset(1, "wait")
+    assert "waiting" in wait.stderr.readline()
+    second.begin("--job=second")
+    assert second.pset(1, "end", "--status=7").returncode == 0
+    assert wait.wait(PATIENCE_S) == 7
+
+
+def test_wait_follows_the_job_whose_daemon_takes_an_idle_folder(site):
+    Job(site, [1]).begin("--job=first").kill(1)
+    second = Job(site, [1])
+    wait = second.start_pset(1, "wait", "--patience=20s")
+    time.sleep(0.3)
+    second.begin("--job=second")
+    assert second.pset(1, "end", "--status=7").returncode == 0
+    assert wait.wait(PATIENCE_S) == 7
+
+
+def test_a_daemon_refuses_a_whole_clusters_folder(site):
+    site.up(1).json("down")
+    job = Job(site, [1])
+    job.dir = lambda node: site.dir
+    assert job.spawn(1).wait(PATIENCE_S) == 2 and "whole cluster's" in job.messages(1)
+    assert site.pset("wait").returncode == 1
+    site.up(1).json("down")
+    assert site.pset("wait").returncode == 0
+
+
+def test_a_start_that_fails_deletes_no_jobs_log(site):
+    for name in "older", "newer":
+        site.up(1).json("publish", "create", name, "none")
+        site.json("down")
+    script = site.folder / "script"
+    script.write_text("#!/no/such/interpreter\n")
+    script.chmod(0o700)
+    run = ["run", "--nodes=1", "--layout", site.layout(ONE_RANK), "--"]
+
+    def has(folder, name):
+        return run_pset("get", "--dir", site.dir / folder, f"{name}@1").returncode == 0
+
+    for words in [*run, "./typo"], ["up", "--wait=48h"]:
+        assert site.pset(*words).returncode == 2
+        assert has(".", "newer") and has("previous", "older")
+    for _ in range(3):  # only the attempt shows this mistake
+        assert site.pset(*run, script).returncode == 2
+        assert has("previous", "newer") and has("previous.older", "older")
+    site.up(1)
+    assert has("previous", "newer")
+    assert [path.name for path in site.dir.glob("previous*")] == ["previous"]
+
+
+def test_up_and_down_know_daemons_that_were_restarted_by_hand(site):
+    site.up(1)
+    pid = site.daemon_pid(0)
+    with open(f"/proc/{pid}/cmdline") as words:
+        command = words.read().split("\0")[:-1]
+    site.kill_daemon(0)
+    daemon = site.start(command, stderr=subprocess.DEVNULL)
+    eventually(lambda: site.status().get("good_standing"))
+    assert site.pset("up").returncode == 2
+    daemon.send_signal(signal.SIGSTOP)
+    assert site.json("down")["stopped"] == 1 and not is_running(daemon.pid)
+
+
+@pytest.mark.parametrize("ends", [False, True])
+def test_a_copy_of_a_cluster_shows_the_log_that_goes_furthest(site, ends):
+    site.up(7)
+    for node in 4, 5, 6:
+        site.kill_daemon(node)
+    eventually(lambda: site.pset("publish", "create", "late", "none").returncode == 0
+               or site.version("late"))
+    if ends:
+        site.json("down")
+    else:
+        eventually(lambda: site.version("late", 0))
+        os.kill(site.daemon_pid(0), signal.SIGTERM)
+        eventually(lambda: not is_running(site.daemon_pid(0)))
+        for node in 1, 2, 3:
+            site.kill_daemon(node)
+    for node in 4, 5, 6:
+        os.utime(site.node(node) / "log", (time.time() + 60,) * 2)
+    assert "late@1" in site.pset("log").stdout
+
+
+@needs_root
+def test_a_daemon_writes_nothing_in_a_strangers_folder_that_has_replaced_its_own(site):
+    job = Job(site, [1, 2, 3]).begin()
+    precious, planted = site.folder / "precious", site.folder / "planted"
+    precious.write_text("precious")
+    planted.mkdir()
+    for name in "ended", "ended.new", "tethers":
+        (planted / name).symlink_to(precious)
+    os.chown(planted, STRANGER, STRANGER)
+    job.daemons[3].send_signal(signal.SIGSTOP)
+    job.dir(3).rename(site.folder / "gone")
+    planted.rename(job.dir(3))
+    job.daemons[3].send_signal(signal.SIGCONT)
+    eventually(lambda: job.pset(1, "end").returncode == 0)
+    job.daemons[3].wait(PATIENCE_S)
+    assert precious.read_text() == "precious"
+
+
+@needs_root
+@pytest.mark.parametrize("as_link", [False, True])
+def test_commands_neither_trust_nor_write_a_strangers_folder(site, as_link):
+    site.up(1).json("down")
+    folder = site.dir
+    if as_link:
+        site.folder.chmod(0o1777)
+        folder = site.folder / "link"
+        folder.symlink_to(site.dir)
+    else:
+        os.chown(site.node(0), STRANGER, STRANGER)
+    os.lchown(folder, STRANGER, STRANGER)
+    for words in ["wait"], ["up"], ["down"], ["run", "--layout", site.layout(), "--", "true"]:
+        done = run_pset(words[0], "--dir", folder, *words[1:])
+        assert done.returncode == 2 and f"belongs to user {STRANGER}" in done.stderr
+    if not as_link:
+        assert "ended with status 0" in site.pset("log").stdout
+        attach = [sys.executable, "-c", "import pset; pset.attach(timeout=0.2)"]
+        rank = site.start_rank(0, 0, attach, stderr=subprocess.PIPE)
+        assert "Unreachable" in rank.communicate(timeout=PATIENCE_S)[1]  # and not "Ended"
