@@ -63,7 +63,9 @@ struct RosterChange {
   Bitmap absent;    // become absent
   Bitmap returned;  // are no longer absent, and have not restarted
   Bitmap expired;   // are retired by the job itself
-  PSET_FIELDS(added, retired, admitted, absent, returned, expired)
+  // The retired use up later joins too. Entries from before log format 5 lack it.
+  bool on_credit = false;
+  PSET_FIELDS(added, retired, admitted, absent, returned, expired, on_credit)
 };
 
 struct Genesis {

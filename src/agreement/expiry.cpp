@@ -26,6 +26,7 @@ void Expiry::beat(Time now, const Roster& roster, const Bitmap& standing) {
 Bitmap Expiry::due(const Roster& roster, const std::function<bool(NodeId)>& eligible) const {
   Bitmap seats;
   uint32_t room = roster.surplus();
+  if (room == 0) return seats;
   for (const Lapse& silence : silent_at_least(settings_.retire_after, roster)) {
     if (room == 0) break;
     if (!eligible(silence.node)) continue;
@@ -41,10 +42,9 @@ std::vector<Lapse> Expiry::longest(const Roster& roster) const {
   return silences;
 }
 
-// The longest first; none if no seat could expire.
+// The longest first.
 std::vector<Lapse> Expiry::silent_at_least(Duration least, const Roster& roster) const {
   std::vector<Lapse> silences;
-  if (roster.surplus() == 0) return silences;
   for (const auto& [node, length] : silent_for_) {
     if (length >= least && roster.voters().test(node) && !heard_.test(node)) {
       silences.push_back({node, length});

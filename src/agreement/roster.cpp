@@ -16,7 +16,7 @@ uint64_t share_of_digest(NodeId seat, Incarnation incarnation) {
 Roster Roster::changed(const RosterChange& change) const {
   Roster next = *this;
   next.add(change.added);
-  if (seats() > 0) next.surplus_ += next.seats() - seats();
+  if (seats() > 0) next.balance_ += next.seats() - seats();
   next.remove(change);
   next.absent_.merge(change.absent);
   next.absent_ = (next.absent_ - change.returned) & next.voters_;
@@ -62,7 +62,8 @@ void Roster::remove(const RosterChange& change) {
     voters_.clear(node);
     expired_.clear(node);
   }
-  surplus_ -= std::min(surplus_, before - voters_.count());
+  const uint32_t gone = before - voters_.count();
+  balance_ -= change.on_credit ? gone : std::min(surplus(), gone);
 }
 
 void Roster::admit(const std::vector<Admission>& admitted) {
@@ -93,7 +94,8 @@ bool Roster::Encoded::valid() const {
 }
 
 Roster::Encoded Roster::encoded() const {
-  Encoded encoded{{}, voters_, absent_, expired_, surplus_};
+  Encoded encoded{{},       voters_,   absent_,
+                  expired_, surplus(), static_cast<uint32_t>(surplus() - balance_)};
   encoded.seats.reserve(seats());
   for (NodeId seat; seat.value < seats(); seat = seat.next()) {
     encoded.seats.push_back({host(seat), incarnation(seat)});
@@ -107,7 +109,7 @@ Roster Roster::decoded(Encoded encoded) {
   roster.voters_ = std::move(encoded.voters);
   roster.absent_ = std::move(encoded.absent);
   roster.expired_ = std::move(encoded.expired);
-  roster.surplus_ = encoded.surplus;
+  roster.balance_ = int64_t{encoded.surplus} - encoded.deficit;
   return roster;
 }
 

@@ -1,6 +1,7 @@
 // Who votes. A value: each change makes a new one, and copies share the lists of seats.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -21,9 +22,10 @@ class Roster {
     Bitmap absent;
     Bitmap expired;
     uint32_t surplus = 0;
+    uint32_t deficit = 0;
 
     [[nodiscard]] bool valid() const;
-    PSET_FIELDS(seats, voters, absent, expired, surplus)
+    PSET_FIELDS(seats, voters, absent, expired, surplus, deficit)
   };
 
   // What it says of seats that don't vote is ignored, except that an expired one can be retired.
@@ -41,8 +43,10 @@ class Roster {
   [[nodiscard]] bool is_retired(NodeId node) const {
     return !voters_.test(node) && !expired_.test(node);
   }
-  // How many seats may expire: one for each that has joined, less those that have gone since.
-  [[nodiscard]] uint32_t surplus() const { return surplus_; }
+  // How many seats may expire: one for each that has joined, less those that have gone.
+  [[nodiscard]] uint32_t surplus() const {
+    return static_cast<uint32_t>(std::max<int64_t>(balance_, 0));
+  }
 
   // Seats ever given out; they are numbered from 0, and no number is given twice.
   [[nodiscard]] uint32_t seats() const { return static_cast<uint32_t>(incarnations_->size()); }
@@ -71,7 +75,7 @@ class Roster {
   Bitmap voters_;
   Bitmap absent_;
   Bitmap expired_;
-  uint32_t surplus_ = 0;
+  int64_t balance_ = 0;  // joined less gone
   RosterDigest digest_;
 };
 

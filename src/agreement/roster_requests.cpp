@@ -1,6 +1,7 @@
 #include "agreement/roster_requests.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "agreement/quorum.hpp"
 #include "base/lists.hpp"
@@ -45,18 +46,22 @@ Bitmap plan_absences(const Roster& roster, const Hearing& hearing) {
 }
 
 std::vector<NodeId> plan_retirements(const Roster& roster, const RosterRequests& requests,
-                                     const Bitmap& standing) {
-  std::vector<NodeId> retired;
-  Bitmap voters = roster.voters();
-  for (const NodeId node : requests.retire) {
-    const NodeId newest = roster.seat_at(roster.host(node).address).value_or(node);
-    for (const NodeId seat : {node, newest}) {
-      voters.clear(seat);
-      add_once(retired, seat);
+                                     const Hearing& hearing) {
+  std::vector<NodeId> granted;
+  for (const Retirement& request : requests.retire) {
+    std::vector<NodeId> retired = granted;
+    for (const NodeId node : request.nodes) {
+      add_once(retired, node);
+      const NodeId newest = roster.seat_at(roster.host(node).address).value_or(node);
+      if (roster.host(newest).name == roster.host(node).name) add_once(retired, newest);
+    }
+    Bitmap voters = roster.voters();
+    for (const NodeId seat : retired) voters.clear(seat);
+    if (is_majority(hearing.standing, voters) && (request.forced || hearing.can_spare(retired))) {
+      granted = std::move(retired);
     }
   }
-  if (!is_majority(standing, voters)) retired.clear();
-  return retired;
+  return granted;
 }
 
 std::vector<NewSeat> plan_joins(const Roster& roster, const RosterRequests& requests,
@@ -78,7 +83,8 @@ std::vector<NewSeat> plan_joins(const Roster& roster, const RosterRequests& requ
 // Operators come first. Expiries come before joins, for which they make room.
 std::optional<RosterChange> plan_resize(const Roster& roster, const RosterRequests& requests,
                                         const Hearing& hearing) {
-  RosterChange change{.retired = plan_retirements(roster, requests, hearing.standing)};
+  RosterChange change{.retired = plan_retirements(roster, requests, hearing)};
+  change.on_credit = !change.retired.empty();
   if (!change.retired.empty()) return change;
   if (is_majority(hearing.standing, roster.voters())) change.expired = hearing.expiring;
   if (!change.expired.empty()) return change;
@@ -96,16 +102,23 @@ void RosterRequests::merge(const RosterRequests& other) {
 }
 
 void RosterQueue::add(Time now, const RosterRequests& requests) {
+  const size_t before = waiting_.retire.size();
   waiting_.merge(requests);
-  if (!requests.retire.empty()) retirements_lapse_ = now + kRetirementLapses;
+  for (Retirement& fresh : std::span(waiting_.retire).subspan(before)) {
+    fresh.lapses = now + kRetirementLapses;
+  }
 }
 
 void RosterQueue::drop_settled(Time now, const Roster& roster) {
   const auto moot = [&](const auto& request) { return is_moot(roster, request); };
   std::erase_if(waiting_.admit, moot);
   std::erase_if(waiting_.join, moot);
-  std::erase_if(waiting_.retire,
-                [&](NodeId node) { return now >= retirements_lapse_ || roster.is_retired(node); });
+  for (Retirement& request : waiting_.retire) {
+    std::erase_if(request.nodes, [&](NodeId node) { return roster.is_retired(node); });
+  }
+  std::erase_if(waiting_.retire, [&](const Retirement& request) {
+    return request.nodes.empty() || now >= request.lapses;
+  });
 }
 
 Bitmap RosterQueue::applicants(const Roster& roster) const {

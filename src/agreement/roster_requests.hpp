@@ -1,6 +1,7 @@
 // What daemons and operators ask of the roster, and how the coordinator makes one change of it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -21,10 +22,18 @@ struct JoinRequest {
   PSET_FIELDS(seat, seats_known, expired)
 };
 
+// One command's. It is granted whole or not at all.
+struct Retirement {
+  std::vector<NodeId> nodes;
+  bool forced = true;  // even if that leaves a rank vacant or a set empty
+  Time lapses{};       // the coordinator fills this in
+  PSET_FIELDS(nodes, forced)
+};
+
 struct RosterRequests {
   std::vector<AdmitRequest> admit;
   std::vector<JoinRequest> join;
-  std::vector<NodeId> retire;
+  std::vector<Retirement> retire;
 
   [[nodiscard]] size_t size() const { return admit.size() + join.size() + retire.size(); }
   void merge(const RosterRequests& other);
@@ -37,6 +46,8 @@ struct Hearing {
   const Bitmap& missing;   // have given no vote for the node timeout
   const Bitmap& gone;      // for much longer
   Bitmap expiring = {};    // see Expiry::due()
+  // Whether the sets can do without these nodes' processes.
+  std::function<bool(const std::vector<NodeId>&)> can_spare = {};
 };
 
 // The coordinator's side. Each request is sent once, so it waits here until it is done or moot.
@@ -57,7 +68,6 @@ class RosterQueue {
 
  private:
   RosterRequests waiting_;
-  Time retirements_lapse_{};
   bool resizing_is_next_ = false;
 };
 

@@ -32,6 +32,20 @@ std::map<uint32_t, Way> ways_in(const Change& change, const Members& old, const 
   return ways;
 }
 
+// A publish may give a rank to any process. Members that only close up behind a removal stay.
+void add_published(const SetChange& changed, const Members& old, const Set& set,
+                   const Directory& directory, std::map<uint32_t, Way>& ways) {
+  for (const Splice& splice : changed.splices) {
+    const uint64_t end = splice.rank + length(splice.inserted);
+    for (uint32_t rank = splice.rank; rank < end; ++rank) {
+      const ProcessId member = set.members.at(rank);
+      if (member == ProcessId() || member == old.at(rank)) continue;
+      if (set.members.size() != old.size() && old.rank_of(member)) continue;
+      ways[rank] = {node_of(old.at(rank), directory), node_of(member, directory)};
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Move> moves_of(const Change& change, const View& before, const Directory& after) {
@@ -41,7 +55,9 @@ std::vector<Move> moves_of(const Change& change, const View& before, const Direc
     const SetPointer set = after.view().find(changed.set.name);
     if (!old || !set || !set->parents.empty()) continue;
     std::map<Way, size_t> places;
-    for (const auto& [rank, way] : ways_in(change, old->members, *set, after)) {
+    std::map<uint32_t, Way> ways = ways_in(change, old->members, *set, after);
+    if (change.departed.empty()) add_published(changed, old->members, *set, after, ways);
+    for (const auto& [rank, way] : ways) {
       const auto [place, is_new] = places.try_emplace(way, moves.size());
       const bool dropped = !way.second && set->repair == PSET_REPAIR_SHRINK;
       if (is_new) moves.push_back({set->id.name, {}, way.first, way.second, dropped});

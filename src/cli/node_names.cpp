@@ -23,9 +23,13 @@ class Names {
       const std::string address = to_string(host.address);
       const std::string machine = without_port(host.name);
       const bool literal = machine == without_port(address);
-      for (const std::string& name : {host.name, address, without_port(address), machine,
-                                      fmt::format("{}:{}", machine, port_of(host.address)),
-                                      literal ? machine : machine.substr(0, machine.find('.'))}) {
+      std::vector names{host.name, machine,
+                        literal ? machine : machine.substr(0, machine.find('.'))};
+      if (!is_unknown(host.address)) {
+        names.insert(names.end(), {address, without_port(address),
+                                   fmt::format("{}:{}", machine, port_of(host.address))});
+      }
+      for (const std::string& name : names) {
         Seats& seats = seats_[name];
         if (seats.empty() || seats.back() != node) seats.push_back(node);
       }
@@ -75,15 +79,16 @@ class Names {
                   number, roster_[number].host.name, present.value);
   }
 
-  // The seat itself, unless it is retired and its host is back under that name or address.
+  // The seat itself, unless it is retired and its host is back under that name. Its address may be
+  // another host's by now.
   [[nodiscard]] NodeId successor(NodeId node) const {
-    const Host& host = roster_[node.value].host;
-    const bool retired = roster_[node.value].retired;
-    for (const std::string& name : {host.name, to_string(host.address)}) {
-      const Seats present = unretired(seats_.at(name));
-      if (retired && !present.empty() && present.back() > node) return present.back();
+    const admin::Seat& seat = roster_[node.value];
+    if (!seat.retired) return node;
+    NodeId newest = node;
+    for (const NodeId other : unretired(seats_.at(seat.host.name))) {
+      if (roster_[other.value].host.name == seat.host.name) newest = std::max(newest, other);
     }
-    return node;
+    return newest;
   }
 
   [[nodiscard]] NodeId seat_named(const std::string& name) const {

@@ -88,10 +88,6 @@ std::string reason_for(const Move& move, const Reserves& reserves) {
   return "";
 }
 
-bool moves_ranks(const Change& change) {
-  return !change.departed.empty() || !change.enlisted.empty();
-}
-
 // For an epoch with no departure and no publish.
 const char* explain_unasked(const Change& change) {
   const auto is_first = [](const SetChange& set) { return set.set.version == Version(1); };
@@ -135,7 +131,7 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
     };
     tell(apply_to_roster(*entry), nullptr);
     for (const Change& change : JobLog::batch_of(*entry).changes) {
-      before_ = moves_ranks(change) ? directory_.view() : View();
+      before_ = change.sets.empty() ? View() : directory_.view();
       must(directory_.apply(index, entry->time, change));
       for (WorldEnd& end : worlds_.advance(entry->time, change, directory_)) {
         tell({event_for(std::move(end))}, nullptr);
@@ -207,7 +203,7 @@ Bitmap Replay::nodes_leaving(const Change& change) const {
 }
 
 std::vector<Move> Replay::moves_in(const Event& event) const {
-  if (event.kind != EventKind::kVersion || !moves_ranks(*event.change)) return {};
+  if (event.kind != EventKind::kVersion) return {};
   return moves_of(*event.change, before_, directory_);
 }
 

@@ -114,7 +114,8 @@ class NodeWatch {
     job_ = status.job;
     sure_at_ = Time();
     // The remote log must not miss the entries that add seats.
-    if (status.roster_size != std::exchange(voters_, status.roster_size)) peers_.clear();
+    const std::pair sizes(status.roster_size, status.seats);
+    if (sizes != std::exchange(sizes_, sizes)) peers_.clear();
     for (const admin::Seat& seat : status.roster) {
       if (!seat.retired) peers_.push_back(seat.host.address);
     }
@@ -162,7 +163,7 @@ class NodeWatch {
   // Until then the note may be an earlier job's, unless its daemon has answered.
   Time sure_at_ = current_time() + kHandoverTime;
   JobId job_;
-  uint32_t voters_ = 0;
+  std::pair<uint32_t, uint32_t> sizes_;  // voters and seats: no two rosters have both alike
   std::vector<Address> peers_;
   Index known_;  // no entry up to it ends the job
   LogStamp log_stamp_;

@@ -151,9 +151,11 @@ std::string name_asker(const std::string& by, const std::string& host) {
 }
 
 std::string why_vacant(const VacantRanks& vacant) {
-  const bool waits = vacant.why == Unfilled::kCrashes;
-  return fmt::format("{}{}", to_string(vacant.why),
-                     waits ? ", and takes no spare until " + format_time(vacant.until) : "");
+  const std::string why(to_string(vacant.why));
+  if (vacant.why != Unfilled::kCrashes && vacant.why != Unfilled::kCrashesThere) return why;
+  return fmt::format("{}, and takes {} until {}", why,
+                     vacant.why == Unfilled::kCrashes ? "no spare" : "only a spare on another node",
+                     format_time(vacant.until));
 }
 
 std::string explain_vacancy(const VacantRanks& vacant) {

@@ -21,7 +21,8 @@ NodeConfig make_config(const DaemonOptions& options) {
       .hosts = options.hosts,
       .incarnation = Incarnation(random_id()),
       .wall_offset = std::chrono::duration_cast<Duration>(wall) - current_time().time_since_epoch(),
-      .contacts = options.contacts};
+      .contacts = options.contacts,
+      .reinstate = options.reinstate};
 }
 
 }  // namespace

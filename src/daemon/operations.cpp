@@ -36,8 +36,13 @@ Result<> check_seat(const Roster& roster, NodeId node) {
   if (roster.voters().test(node)) return {};
   const NodeId newest = roster.seat_at(roster.host(node).address).value_or(node);
   if (!roster.voters().test(newest)) return {};
+  const std::string& name = roster.host(node).name;
+  if (roster.host(newest).name != name) {
+    return fail(PSET_BAD_ARGUMENT, "node {} ({}) is retired, and node {} ({}) has its address now",
+                node.value, name, newest.value, roster.host(newest).name);
+  }
   return fail(PSET_BAD_ARGUMENT, "node {} is retired, and {} has joined again as node {}",
-              node.value, roster.host(node).name, newest.value);
+              node.value, name, newest.value);
 }
 
 Result<> check_seats(const Roster& roster, const Bitmap& nodes) {
@@ -48,18 +53,22 @@ Result<> check_seats(const Roster& roster, const Bitmap& nodes) {
   return checked;
 }
 
-Result<> check_retirement(const Node& node, const admin::Retire& retire) {
+Result<> check_retirement(const Node& node, Time now, const admin::Retire& retire) {
   Bitmap leaving;
   for (const NodeId seat : retire.nodes) {
     if (Result<> known = check_seat(node.roster(), seat); !known) return known;
     leaving.set(seat);
   }
-  if ((node.roster().voters() - leaving).empty()) {
-    return fail(PSET_BAD_ARGUMENT, "at least one node must stay in the job");
+  const Bitmap staying = node.roster().voters() - leaving;
+  if (staying.empty()) return fail(PSET_BAD_ARGUMENT, "at least one node must stay in the job");
+  const Bitmap late = node.status(now).late;
+  if (!is_majority(staying - late, staying)) {
+    return fail(PSET_NO_QUORUM, "that would leave no majority: {} of the other {} nodes answer",
+                (staying - late).count(), staying.count());
   }
   if (retire.forced) return {};
   const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
-  return check_drain(leaving, node.directory(), std::chrono::floor<Duration>(wall_time));
+  return check_drain(leaving, node.directory(), std::chrono::floor<Duration>(wall_time), late);
 }
 
 }  // namespace
@@ -114,7 +123,8 @@ void Operations::send(Time now, Pending& pending) {
     request->base = node_.applied();
     node_.submit(now, *request);
   } else {
-    node_.retire(now, std::get<admin::Retire>(pending.action).nodes);
+    const auto& [nodes, forced] = std::get<admin::Retire>(pending.action);
+    node_.retire(now, nodes, forced);
   }
 }
 
@@ -135,7 +145,7 @@ std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Ef
     // The snapshot may have passed over its outcome, so a repeat could apply it twice.
     if (effects.restored) return unanswered(pending);
   } else if (effects.confirmed && *effects.confirmed >= pending.ticket) {
-    if (Result<> checked = check(pending.action); !checked) return checked;
+    if (Result<> checked = check(now, pending.action); !checked) return checked;
     pending.approved = true;
   }
   if (node_.directory().ended()) return fail(PSET_ENDED, "the job has ended");
@@ -143,9 +153,9 @@ std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Ef
   return std::nullopt;
 }
 
-Result<> Operations::check(const Action& action) const {
+Result<> Operations::check(Time now, const Action& action) const {
   if (const auto* retire = std::get_if<admin::Retire>(&action)) {
-    return check_retirement(node_, *retire);
+    return check_retirement(node_, now, *retire);
   }
   const auto& asked = std::get<Request>(action).action;
   if (const auto* drain = std::get_if<Drain>(&asked)) {

@@ -45,7 +45,7 @@ class Operations {
   void enqueue(Time now, Action action, Answer answer);
   [[nodiscard]] bool is_due(const Pending& pending) const;
   void send(Time now, Pending& pending);
-  [[nodiscard]] Result<> check(const Action& action) const;
+  [[nodiscard]] Result<> check(Time now, const Action& action) const;
   [[nodiscard]] std::optional<Result<>> advance(Time now, Pending& pending, const Effects& effects);
   [[nodiscard]] std::optional<Result<>> outcome(const Action& action, const Effects& effects) const;
   [[nodiscard]] Result<> unanswered(const Pending& pending) const;

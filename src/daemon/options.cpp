@@ -23,6 +23,7 @@ struct Flags {
   std::optional<std::string> name;
   std::optional<std::string> rack;
   std::optional<std::string> metrics;
+  bool reinstate = false;
 };
 
 void declare(CLI::App& app, Flags& flags) {
@@ -50,6 +51,8 @@ void declare(CLI::App& app, Flags& flags) {
          "A hosts file with this node's rack and address, if it joins a running job");
   option("--via", flags.via, "LIST",
          "Nodes that have joined the job, to find it through if its first hosts have gone");
+  app.add_flag("--reinstate", flags.reinstate,
+               "With an empty directory, join even if `pset retire` has taken this node out");
   option("--metrics", flags.metrics, "HOST:PORT", "Serve Prometheus metrics there");
   app.set_version_flag("--version", "psetd " PSET_RELEASE);
   app.footer(
@@ -202,7 +205,8 @@ Result<> interpret_key(const Flags& flags, DaemonOptions& options) {
 }
 
 Result<DaemonOptions> interpret(const Flags& flags) {
-  DaemonOptions options{.dir = flags.dir, .claim = JobClaim::from_environment()};
+  DaemonOptions options{
+      .dir = flags.dir, .reinstate = flags.reinstate, .claim = JobClaim::from_environment()};
   options.job.name = flags.job.value_or(options.claim.name());
   return check_job_name(options.job.name)
       .and_then([&] { return interpret_hosts(flags, options); })

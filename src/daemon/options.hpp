@@ -18,6 +18,7 @@ struct DaemonOptions {
   Host self;
   std::vector<Host> hosts;
   std::vector<Address> contacts;
+  bool reinstate = false;
   Key key;
   std::optional<Address> metrics;
   std::filesystem::path key_file;  // absolute

@@ -56,6 +56,7 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   add_directory(status, node.directory());
   status.settings = node.settings();
   status.roster_size = node.roster().voters().count();
+  status.seats = node.roster().seats();
   // The last count may be from before a retirement.
   status.late = status.late & node.roster().voters();
   status.absent = node.roster().absent();

@@ -242,7 +242,8 @@ void Desk::dismiss_all(const Error& reason) {
 
 void Desk::tell_stuck() {
   if (meetings_.empty() || node_.stuck_meetings().empty()) return;
-  const Stuck stuck{node_.stuck_meetings()};
+  const Stuck stuck{meetings_.stuck()};
+  if (stuck.meetings.empty()) return;
   std::string bytes = encode(stuck);
   if (bytes == told_stuck_) return;
   told_stuck_ = std::move(bytes);

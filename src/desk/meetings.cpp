@@ -27,6 +27,20 @@ void DeskMeetings::prune() {
   std::erase_if(renewals_, [&](const SetName& set) { return !is_current(set); });
 }
 
+std::vector<StuckMeeting> DeskMeetings::stuck() {
+  const auto is_awaited = [&](const StuckMeeting& one) {
+    return gatherings_.has(one.set, one.meeting);
+  };
+  std::erase_if(stuck_, [&](const auto& kept) { return !is_awaited(kept.second); });
+  for (const StuckMeeting& one : node_.stuck_meetings()) {
+    if (is_awaited(one)) stuck_[one.set.name] = one;
+  }
+  std::vector<StuckMeeting> all;
+  all.reserve(stuck_.size());
+  for (const auto& [name, one] : stuck_) all.push_back(one);
+  return all;
+}
+
 void DeskMeetings::flush(Time now, const std::set<ProcessId>& locals) {
   if (std::exchange(spell_, node_.spell()) != node_.spell()) {
     gatherings_.repeat(now);

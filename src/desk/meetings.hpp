@@ -22,6 +22,9 @@ class DeskMeetings {
   void flush(Time now, const std::set<ProcessId>& locals);
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool empty() const { return gatherings_.empty(); }
+  // The coordinator's last word on each meeting that somebody here waits at. One beat may not tell
+  // of all.
+  [[nodiscard]] std::vector<StuckMeeting> stuck();
 
  private:
   void send_offers(Time now, const std::set<ProcessId>& locals);
@@ -31,6 +34,7 @@ class DeskMeetings {
 
   Node& node_;
   Gatherings gatherings_;
+  std::map<std::string, StuckMeeting> stuck_;
   std::set<SetName> renewals_;
   std::map<ProcessId, std::string> offers_;
   std::set<ProcessId> unsent_offers_;

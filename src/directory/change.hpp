@@ -89,6 +89,16 @@ struct Shared {
   PSET_FIELDS(value, processes)
 };
 
+// The values of the names that this change deletes stay. Entries from before log format 5 lack it.
+struct ValuesStay {};
+
+// A set has lost its last members, who were of this family.
+struct Emptied {
+  std::string name;
+  Family family;
+  PSET_FIELDS(name, family)
+};
+
 // Its parts take effect together. It is a new epoch if it has any `sets`.
 struct Change {
   std::optional<Layout> layout;  // in the job's first entry
@@ -106,8 +116,10 @@ struct Change {
   std::vector<Shared<BootId>> boots;
   std::vector<Shared<Family>> families;
   std::optional<NodeId> origin;  // of the request that it carries out, if no process made that
+  std::optional<ValuesStay> values_stay;
+  std::vector<Emptied> emptied;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
-              kept, boots, families, origin)
+              kept, boots, families, origin, values_stay, emptied)
 };
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.

@@ -96,7 +96,9 @@ Result<> Directory::apply_sets(const Change& change, Index index) {
   if (Result<> done = view_.apply(index, change); !done) return done;
   for (const SetChange& made : change.sets) {
     if (!made.deleted) history_.record(made.set, index);
+    last_families_.erase(made.set.name);
   }
+  for (const auto& [name, family] : change.emptied) last_families_[name] = family;
   if (change.sets.empty() || layout_.sets.empty()) return {};
   for (; layout_sets_made_ < layout_.sets.size(); ++layout_sets_made_) {
     if (view_.last_version(layout_.sets[layout_sets_made_].name) == Version()) return {};
@@ -108,7 +110,7 @@ Result<> Directory::apply_sets(const Change& change, Index index) {
 
 void Directory::apply_values(const Change& change) {
   for (const SetChange& set : change.sets) {
-    if (set.deleted) values_.erase(set.set.name);
+    if (set.deleted && !change.values_stay) values_.erase(set.set.name);
   }
   for (const Met& met : change.met) {
     if (met.value != PSET_NO_VALUE) values_[met.set.name].last = met.value;
@@ -147,6 +149,11 @@ std::optional<int64_t> Directory::committed_value(const SetName& set) const {
   const auto found = values_.find(set.name);
   const bool same = found != values_.end() && found->second.committed_in == set.version;
   return same ? found->second.committed : std::nullopt;
+}
+
+std::optional<Family> Directory::last_family(const std::string& name) const {
+  const auto found = last_families_.find(name);
+  return found == last_families_.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::optional<ProcessRecord> Directory::process(ProcessId id) const { return processes_.find(id); }

@@ -28,6 +28,8 @@ class Directory {
   [[nodiscard]] bool has_died_out(Family family) const {
     return family != Family() && !family_sizes_.contains(family);
   }
+  // Of a set that has no member left: the family of its last ones, if they had one in common.
+  [[nodiscard]] std::optional<Family> last_family(const std::string& name) const;
   [[nodiscard]] std::vector<ProcessId> live_processes_on(NodeId node) const;
   [[nodiscard]] bool has_live_processes(NodeId node) const;
   // Spares included.
@@ -39,8 +41,8 @@ class Directory {
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
-  // The last value that a meeting on this name agreed on, or that was kept for it, since the name
-  // was last deleted; PSET_NO_VALUE if there is none.
+  // The last value that a meeting on this name agreed on, or that was kept for it, whether or not
+  // its set has been deleted since; PSET_NO_VALUE if there is none.
   [[nodiscard]] int64_t kept_value(const std::string& name) const;
   // The same, but only from a Keep, whatever meetings have agreed on since.
   [[nodiscard]] std::optional<int64_t> committed_value(const std::string& name) const;
@@ -105,12 +107,13 @@ class Directory {
   Bitmap drained_;
   std::optional<End> ended_;
   std::vector<std::string> layout_names_;
+  std::map<std::string, Family> last_families_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
   PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
-                  last_outcome_, last_hold_, held_, drained_, ended_, layout_names_)
+                  last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, last_families_)
 };
 
 }  // namespace pset

@@ -6,7 +6,7 @@
 namespace pset {
 
 bool CrashBar::allows(NodeId node) const {
-  return tried.size() < kMaxCrashes && std::ranges::count(tried, node) == 0;
+  return !allows_none() && std::ranges::count(tried, node) == 0;
 }
 
 void FaultMemory::departed(ProcessId process, const ProcessRecord& record, Cause cause,

@@ -19,6 +19,7 @@ struct CrashBar {
   Duration until;  // when it loosens
 
   [[nodiscard]] bool allows(NodeId node) const;
+  [[nodiscard]] bool allows_none() const { return tried.size() == kMaxCrashes; }
 };
 
 // Why a node's spares are not the first choice. The least goes first.

@@ -22,6 +22,9 @@ class Gatherings {
   void prune(const View& view, Index applied);
   void clear() { open_.clear(); }
   [[nodiscard]] bool empty() const { return open_.empty(); }
+  [[nodiscard]] bool has(const SetName& set, uint64_t meeting) const {
+    return open_.contains({set, meeting});
+  }
 
   // The arrivals that have grown and should go out now. `locals` are those who might yet be added.
   // `alarm` may be null.

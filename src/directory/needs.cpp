@@ -1,19 +1,138 @@
 #include "directory/needs.hpp"
 
+#include <algorithm>
+#include <set>
+#include <utility>
+
 namespace pset {
+namespace {
+
+bool is_awaited(const Directory& directory, const LayoutSet& set) {
+  return directory.view().last_version(set.name) == Version();
+}
+
+std::set<Family> families_among(const Directory& directory, const Slots& slots) {
+  std::set<Family> families;
+  for (const Slot slot : slots) {
+    if (directory.process(owner(slot))) families.insert(directory.family_of(owner(slot)));
+    if (families.size() > 1) break;
+  }
+  return families;
+}
+
+std::optional<Family> only_one(const std::set<Family>& families) {
+  return families.size() == 1 ? std::optional(*families.begin()) : std::nullopt;
+}
+
+}  // namespace
 
 Kind kind_of(const Directory& directory, ProcessId process) {
   return {directory.process(process).value_or(ProcessRecord()).label.launch,
           directory.family_of(process)};
 }
 
-Need need_of(const Directory& directory, ProcessId member, bool same_launch) {
-  const auto [launch, family] = kind_of(directory, member);
-  Need need;
-  if (same_launch) need.launch = launch;
-  need.some_family = directory.has_died_out(family);
-  if (!need.some_family && directory.process(member)) need.family = family;
-  return need;
+Slots first_list(const Directory& directory, const LayoutSet& set) {
+  Slots slots = expand(set.ranks);
+  for (Slot& slot : slots) {
+    const ProcessId first = id_of_rank(slot);
+    slot = (set.repair == PSET_REPAIR_SHRINK ? first : directory.heir(first)).value;
+  }
+  return slots;
+}
+
+std::optional<Family> common_family(const Directory& directory, const Slots& slots) {
+  return only_one(families_among(directory, slots));
+}
+
+Needs::Needs(const Directory& directory) : directory_(directory) {}
+
+void Needs::note(ProcessId member, std::string_view set, pset_repair repair) {
+  if (repair == PSET_REPAIR_REPLACE_LAUNCH) bound_.insert(member);
+  if (directory_.process(member)) return;
+  if (const auto family = family_in(set)) adopted_.try_emplace(member, *family);
+}
+
+Need Needs::in_place_of(ProcessId member) {
+  if (!std::exchange(knows_awaited_, true)) {
+    for (const LayoutSet& set : directory_.layout().sets) {
+      if (set.repair != PSET_REPAIR_REPLACE_LAUNCH || !is_awaited(directory_, set)) continue;
+      for (const Slot slot : first_list(directory_, set)) bound_.insert(owner(slot));
+    }
+  }
+  const Kind kind = kind_of(directory_, member);
+  const auto launch = bound_.contains(member) ? std::optional(kind.launch) : std::nullopt;
+  if (directory_.process(member)) return need(kind.family, launch);
+  const auto adopted = adopted_.find(member);
+  return need(adopted == adopted_.end() ? std::nullopt : std::optional(adopted->second), launch);
+}
+
+Need Needs::beside(ProcessId member, std::string_view set, pset_repair repair) {
+  const Kind kind = kind_of(directory_, member);
+  return need(directory_.process(member) ? kind.family : family_in(set),
+              repair == PSET_REPAIR_REPLACE_LAUNCH ? std::optional(kind.launch) : std::nullopt);
+}
+
+Need Needs::of_newcomer(std::string_view set) { return need(family_in(set), std::nullopt); }
+
+Need Needs::need(std::optional<Family> family, std::optional<uint32_t> launch) const {
+  const bool died_out = family && directory_.has_died_out(*family);
+  return {launch, died_out ? std::nullopt : family, died_out};
+}
+
+std::map<std::string_view, Needs::Relations>& Needs::relations() {
+  if (relations_) return *relations_;
+  auto& all = relations_.emplace();
+  directory_.view().for_each([&](const SetPointer& set) {
+    for (const std::string& parent : set->parents) all[parent].followers.push_back(set->id.name);
+  });
+  for (const LayoutSet& set : directory_.layout().sets) {
+    if (!is_awaited(directory_, set)) continue;
+    all[set.name].awaited = &set;
+    for (const std::string& parent : set.parents) all[parent].followers.push_back(set.name);
+  }
+  return all;
+}
+
+// It recurses no deeper than kMaxUnions, and only into unions that have yet to be made.
+Needs::Kinship Needs::kinship_within(std::string_view set) {
+  if (const auto known = kinships_.find(set); known != kinships_.end()) return known->second;
+  std::set<Family> families;
+  bool mixed = false;
+  if (const auto last = directory_.last_family(std::string(set))) {
+    families.insert(*last);
+  } else if (const SetPointer current = directory_.view().find(set)) {
+    families = families_among(directory_, current->members.slots());
+  } else if (const auto found = relations().find(set);
+             found != relations().end() && found->second.awaited != nullptr) {
+    families = families_among(directory_, first_list(directory_, *found->second.awaited));
+    for (const std::string& parent : found->second.awaited->parents) {
+      const Kinship part = kinship_within(parent);
+      if (part.family) families.insert(*part.family);
+      mixed = mixed || (part.known && !part.family);
+    }
+  }
+  return kinships_[std::string(set)] = {mixed || !families.empty(),
+                                        mixed ? std::nullopt : only_one(families)};
+}
+
+std::optional<Family> Needs::family_in(std::string_view set) {
+  std::set<std::string_view> seen{set};
+  for (std::vector nearest{set}; !nearest.empty();) {
+    bool known = false;
+    for (const std::string_view name : nearest) {
+      const Kinship kinship = kinship_within(name);
+      if (kinship.family) return kinship.family;
+      known = known || kinship.known;
+    }
+    if (known) break;
+    for (const std::string_view name : std::exchange(nearest, {})) {
+      const auto found = relations().find(name);
+      if (found == relations().end()) continue;
+      std::ranges::copy_if(found->second.followers, std::back_inserter(nearest),
+                           [&](std::string_view follower) { return seen.insert(follower).second; });
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace pset

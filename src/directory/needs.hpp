@@ -3,8 +3,12 @@
 
 #include <map>
 #include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
 
 #include "directory/directory.hpp"
+#include "directory/id_set.hpp"
 
 namespace pset {
 
@@ -35,8 +39,56 @@ struct Need {
   }
 };
 
-// To work beside `member`, or in its place. A rank that never came is of launch 0, and of no family
-// in particular. The ranks of a family that has died out are left to the next family.
-[[nodiscard]] Need need_of(const Directory& directory, ProcessId member, bool same_launch);
+// The id that the first process to attach as one of the layout's ranks gets.
+[[nodiscard]] inline ProcessId id_of_rank(uint32_t rank) { return ProcessId(rank + 1); }
+
+// The first list of a layout's set that is not a union, with its dead and its missing still in it.
+// A rank that died and was replaced in an earlier set goes to the same spare here.
+[[nodiscard]] Slots first_list(const Directory& directory, const LayoutSet& set);
+
+// The family of all of these that have attached; nothing if none has, or they differ.
+[[nodiscard]] std::optional<Family> common_family(const Directory& directory, const Slots& slots);
+
+// The one test of which spare may go where, for repairs, publishes, drains and `pset status`.
+//
+// The ranks of a family that has died out are left to the next family. A rank that never came is of
+// launch 0, and of the family of its set: that of the set's members, or of its last ones, or of the
+// nearest union that follows it. Where those are of several families, any will do.
+class Needs {
+ public:
+  // `directory` must outlive it, and not change meanwhile.
+  explicit Needs(const Directory& directory);
+
+  // `member` has, or had, a rank in this set, which takes spares.
+  void note(ProcessId member, std::string_view set, pset_repair repair);
+  // One spare takes all of a member's ranks, so the strictest of the noted sets counts, and of the
+  // layout's sets that have yet to be made.
+  [[nodiscard]] Need in_place_of(ProcessId member);
+  [[nodiscard]] Need beside(ProcessId member, std::string_view set, pset_repair repair);
+  // To join a set that has no member.
+  [[nodiscard]] Need of_newcomer(std::string_view set);
+
+ private:
+  struct Relations {
+    const LayoutSet* awaited = nullptr;  // if the set has yet to be made
+    std::vector<std::string_view> followers;
+  };
+  struct Kinship {
+    bool known = false;            // some member has attached
+    std::optional<Family> family;  // unless they differ
+  };
+
+  [[nodiscard]] Need need(std::optional<Family> family, std::optional<uint32_t> launch) const;
+  [[nodiscard]] std::map<std::string_view, Relations>& relations();
+  [[nodiscard]] Kinship kinship_within(std::string_view set);
+  [[nodiscard]] std::optional<Family> family_in(std::string_view set);
+
+  const Directory& directory_;
+  IdSet bound_;  // to their launch
+  bool knows_awaited_ = false;
+  std::map<ProcessId, Family> adopted_;  // by ranks that never came
+  std::optional<std::map<std::string_view, Relations>> relations_;
+  std::map<std::string, Kinship, std::less<>> kinships_;
+};
 
 }  // namespace pset

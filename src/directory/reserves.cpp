@@ -17,14 +17,15 @@ bool takes_spares(const Set& set) {
 class Survey {
  public:
   Survey(const Directory& directory, Duration wall_time)
-      : directory_(directory), wall_time_(wall_time) {
+      : directory_(directory), wall_time_(wall_time), needs_(directory) {
     directory.view().for_each([&](const SetPointer& set) {
       if (takes_spares(*set)) sets_.push_back(set);
     });
     for (const SetPointer& set : sets_) {
-      if (set->repair != PSET_REPAIR_REPLACE_LAUNCH) continue;
-      set->members.tree().for_each_slot(
-          [&](uint32_t /*rank*/, Slot slot) { bound_.insert(owner(slot)); });
+      if (set->repair != PSET_REPAIR_REPLACE_LAUNCH && set->members.vacancies() == 0) continue;
+      set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
+        needs_.note(owner(slot), set->id.name, set->repair);
+      });
     }
   }
 
@@ -41,19 +42,27 @@ class Survey {
   struct Stock {
     std::map<NodeId, uint32_t> counts;
     bool wanted = false;
+    bool related = false;  // it would be wanted if it were of another launch
   };
 
-  // One spare takes all of a process's ranks, so the strictest of its sets counts.
-  [[nodiscard]] Need need_for(ProcessId member) const {
-    return need_of(directory_, member, bound_.contains(member));
+  [[nodiscard]] static Need of_any_launch(Need need) {
+    need.launch.reset();
+    return need;
   }
 
-  [[nodiscard]] std::set<Need> all_needs() const {
+  [[nodiscard]] bool can_meet(const Need& need) {
+    const auto [known, fresh] = can_meet_.try_emplace(need, false);
+    bool& met = known->second;
+    if (fresh) need.for_each_match(stock_, [&](Stock& /*one*/) { met = true; });
+    return met;
+  }
+
+  [[nodiscard]] std::set<Need> all_needs() {
     std::set<Need> needs;
     IdSet seen;
     for (const SetPointer& set : sets_) {
       set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
-        if (seen.insert(owner(slot))) needs.insert(need_for(owner(slot)));
+        if (seen.insert(owner(slot))) needs.insert(needs_.in_place_of(owner(slot)));
       });
     }
     return needs;
@@ -79,15 +88,17 @@ class Survey {
       }
     }
     const std::set<Need> needs = all_needs();
-    for (const Need& need : needs)
+    for (const Need& need : needs) {
       need.for_each_match(stock_, [](Stock& one) { one.wanted = true; });
+      of_any_launch(need).for_each_match(stock_, [](Stock& one) { one.related = true; });
+    }
     for (const auto& [kind, stock] : stock_) {
       for (const auto& [node, count] : stock.counts) {
         // While no set takes spares, a publish can use any.
         if (stock.wanted || needs.empty()) {
           reserves_.usable += count;
         } else {
-          note(Unusable::kOtherLaunch, node, count);
+          note(stock.related ? Unusable::kOtherLaunch : Unusable::kOtherFamily, node, count);
         }
       }
     }
@@ -96,14 +107,12 @@ class Survey {
 
   [[nodiscard]] Unfilled why_vacant(ProcessId former, const std::optional<CrashBar>& bar) {
     if (directory_.processes().departure(former) == Cause::kLeft) return Unfilled::kLeft;
-    if (bar) return Unfilled::kCrashes;
+    if (bar) return bar->allows_none() ? Unfilled::kCrashes : Unfilled::kCrashesThere;
     if (directory_.spare_count() == 0) return Unfilled::kNoSpare;
     if (stock_.empty()) return Unfilled::kSparesUnusable;
-    const auto [known, fresh] = reasons_.try_emplace(need_for(former), Unfilled::kOtherLaunch);
-    Unfilled& why = known->second;
-    if (fresh)
-      known->first.for_each_match(stock_, [&](Stock& /*one*/) { why = Unfilled::kPending; });
-    return why;
+    const Need need = needs_.in_place_of(former);
+    if (can_meet(need)) return Unfilled::kPending;
+    return can_meet(of_any_launch(need)) ? Unfilled::kOtherLaunch : Unfilled::kOtherFamily;
   }
 
   void explain_vacancies(const Set& set) {
@@ -113,7 +122,7 @@ class Survey {
       const std::optional<CrashBar> bar = directory_.faults().bar(owner(slot), wall_time_);
       const Unfilled why = why_vacant(owner(slot), bar);
       VacantRanks& group = groups.try_emplace(why, VacantRanks{set.id, {}, why}).first->second;
-      if (bar && why == Unfilled::kCrashes) {
+      if (bar && why != Unfilled::kLeft) {
         group.until = group.ranks.empty() ? bar->until : std::min(group.until, bar->until);
       }
       append(group.ranks, rank);
@@ -123,10 +132,10 @@ class Survey {
 
   const Directory& directory_;
   Duration wall_time_;
+  Needs needs_;
   std::vector<SetPointer> sets_;  // that take spares
-  IdSet bound_;                   // to their launch
   std::map<Kind, Stock> stock_;   // of spares on nodes that can be used
-  std::map<Need, Unfilled> reasons_;
+  std::map<Need, bool> can_meet_;
   Reserves reserves_;
 };
 
@@ -144,6 +153,8 @@ std::string_view to_string(Unusable why) {
       return "on silent nodes";
     case Unusable::kOtherLaunch:
       return "of another launch than the ranks need";
+    case Unusable::kOtherFamily:
+      return "of another family than the ranks need";
   }
   return "unusable for an unknown reason";
 }
@@ -158,6 +169,10 @@ std::string_view to_string(Unfilled why) {
       return "no usable spare is of the same launch";
     case Unfilled::kCrashes:
       return "it has crashed too often";
+    case Unfilled::kOtherFamily:
+      return "no usable spare is of the same family";
+    case Unfilled::kCrashesThere:
+      return "it has crashed too often where it has run";
     case Unfilled::kLeft:
       return "its process left, so only a publish fills it";
     case Unfilled::kPending:

@@ -11,7 +11,8 @@ namespace pset {
 enum class Unusable : uint8_t {
   kDrainedNode,
   kSilentNode,
-  kOtherLaunch  // every rank that a spare could take needs another launch or family
+  kOtherLaunch,  // every rank of their family needs another launch
+  kOtherFamily   // no rank is of their family
 };
 
 struct UnusableSpares {
@@ -24,10 +25,12 @@ struct UnusableSpares {
 enum class Unfilled : uint8_t {
   kNoSpare,
   kSparesUnusable,  // those that are left are on drained or silent nodes
-  kOtherLaunch,     // the usable ones are all of another launch or family
-  kCrashes,         // it has crashed too often
+  kOtherLaunch,     // the usable ones of its family are all of another launch
+  kCrashes,         // it has crashed too often, on too many nodes
   kLeft,            // its holder left for good; only a publish fills it
-  kPending          // a spare is there, and the next repair will use it
+  kPending,         // a spare is there, and the next repair will use it
+  kOtherFamily,     // the usable spares are all of another
+  kCrashesThere     // it has crashed too often, and takes a spare only where it has not
 };
 
 // Vacant ranks of one set that is not a union.
@@ -35,7 +38,7 @@ struct VacantRanks {
   SetName set;
   Runs ranks;
   Unfilled why = Unfilled::kNoSpare;
-  Duration until{};  // with kCrashes: when the first may be filled again, since the Unix epoch
+  Duration until{};  // for crashes: when the first one's bar loosens, since the Unix epoch
   PSET_FIELDS(set, ranks, why, until)
 };
 

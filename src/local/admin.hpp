@@ -101,6 +101,7 @@ struct Status {
   // ---- As committed ----
   Settings settings;
   uint32_t roster_size = 0;  // seats that vote; before `pset init`, the host list's length
+  uint32_t seats = 0;        // ever given out
   std::vector<Seat> roster;  // by NodeId, retired seats too; only if asked for
   Bitmap absent;
   Epoch epoch;
@@ -116,7 +117,7 @@ struct Status {
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
-              ended, awaited, absent, reserves, vacant_ranks, emptied, listed)
+              ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats)
 };
 
 [[nodiscard]] inline bool is_emptied(const Set& set) {

@@ -117,11 +117,11 @@ void Coordinator::propose(Time now, Duration wall_time) {
 
   const bool turn =
       !planner_->has_deaths() && scheduler_.take_turn(now, now >= planner_->deadline());
-  auto roster = turn || has_many_applicants() ? plan_roster() : nullptr;
+  const Duration time = next_entry_.time(wall_time);
+  auto roster = turn || has_many_applicants() ? plan_roster(time) : nullptr;
   const bool bulk = turn && (roster || planner_->has_bulk());
   const size_t changes = planner_->waiting_changes();
   const Index index = log_.last().next();
-  const Duration time = next_entry_.time(wall_time);
   std::optional<Alarm> alarm = next_entry_.add(
       now + longest_wait_for_arrivals(), index, time,
       planner_->plan({index, now, time, silence.late(), turn ? scheduler_.epochs() : 0}));
@@ -146,16 +146,22 @@ Duration Coordinator::longest_wait_for_arrivals() const {
 }
 
 // A seat expires only after its processes have gone by the detector's verdict.
-std::shared_ptr<const RosterChange> Coordinator::plan_roster() {
+std::shared_ptr<const RosterChange> Coordinator::plan_roster(Duration wall_time) {
   const Roster& roster = log_.membership().committed();
   const Directory& directory = applier_.directory();
   const Silence& silence = judge_.silence();
   Bitmap expiring = expiry_.due(roster, [&](NodeId node) {
     return !directory.held() && silence.missing().test(node) && !directory.has_live_processes(node);
   });
-  auto change = roster_queue_.plan(
-      roster, {silence.standing(), silence.missing(), silence.gone(), std::move(expiring)});
-  if (change) keep_drained(*change);
+  const auto can_spare = [&](const std::vector<NodeId>& nodes) {
+    return planner_->can_spare(nodes, wall_time, silence.late());
+  };
+  auto change = roster_queue_.plan(roster, {silence.standing(), silence.missing(), silence.gone(),
+                                            std::move(expiring), can_spare});
+  if (!change) return change;
+  keep_drained(*change);
+  // In the same entry, so that nothing else takes the spares that were counted on.
+  for (const NodeId node : change->retired) planner_->evict_node(node, Cause::kNodeRetired);
   return change;
 }
 

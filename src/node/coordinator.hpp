@@ -46,7 +46,7 @@ class Coordinator {
   [[nodiscard]] bool has_many_applicants() const;
   void release_deaths(Time now);
   void evict_retired();
-  [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster();
+  [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster(Duration wall_time);
   void keep_drained(const RosterChange& change);
   [[nodiscard]] Bulletin bulletin(Time now, bool routine);
   [[nodiscard]] bool can_propose() const {

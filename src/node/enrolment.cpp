@@ -13,17 +13,20 @@ constexpr Duration kFarewell = 1500ms;
 
 }  // namespace
 
-Enrolment::Enrolment(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self,
-                     bool had_past)
-    : log_(log),
-      catch_up_(catch_up),
-      upstream_(upstream),
-      self_(std::move(self)),
-      had_past_(had_past) {}
+Enrolment::Enrolment(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self, Start start)
+    : log_(log), catch_up_(catch_up), upstream_(upstream), self_(std::move(self)), start_(start) {}
 
-// An empty daemon at a retired address is not: it is a repaired node, and joins anew.
+// One with an empty or damaged disk must catch up first: its host may have had a later seat.
 bool Enrolment::is_retired() const {
-  return log_.membership().retired() && (had_past_ || log_.membership().admitted());
+  return log_.membership().retired() &&
+         (start_.had_past || kept_out_ || log_.membership().admitted());
+}
+
+// Than the one that last had a seat at this address.
+bool Enrolment::is_other_host() const {
+  const Roster& roster = log_.membership().latest();
+  const std::optional<NodeId> last = roster.seat_at(self_.address);
+  return !start_.listed && last && roster.host(*last).name != self_.name;
 }
 
 void Enrolment::ask_for_seat(Time now, bool in_touch) {
@@ -42,7 +45,9 @@ void Enrolment::ask_for_seat(Time now, bool in_touch) {
     ask(now, {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}});
   } else {
     const auto sponsor = catch_up_.caught_up_with(now);
-    if (!sponsor || is_retired()) return;
+    if (!sponsor) return;
+    kept_out_ = membership.retired() && !start_.reinstate && !is_other_host();
+    if (is_retired()) return;
     // No wave comes here, so only the log tells of a new term.
     upstream_.follow(now, *sponsor, std::max(log_.end().term, upstream_.term()));
     ask(now, {.join = {{{self_, incarnation}, roster.seats(), membership.expired()}}});

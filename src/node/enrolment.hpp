@@ -11,8 +11,13 @@ namespace pset {
 
 class Enrolment {
  public:
-  // `had_past`: the disk was readable at the start.
-  Enrolment(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self, bool had_past);
+  struct Start {
+    bool had_past = false;   // the disk was readable
+    bool reinstate = false;  // see NodeConfig
+    bool listed = false;     // the first host list has its address
+  };
+
+  Enrolment(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self, Start start);
 
   void ask_for_seat(Time now, bool in_touch);
   // Why the daemon must exit now, if it must.
@@ -21,13 +26,15 @@ class Enrolment {
 
  private:
   [[nodiscard]] bool is_retired() const;
+  [[nodiscard]] bool is_other_host() const;
   void ask(Time now, const RosterRequests& request);
 
   Log& log_;
   const CatchUp& catch_up_;
   Upstream& upstream_;
   Host self_;
-  bool had_past_;
+  Start start_;
+  bool kept_out_ = false;  // it has seen all of the log, and its host is retired there
   std::pair<Spell, std::string> asked_;  // the last request, encoded
   std::optional<NodeId> seat_;           // the last that it has had
   Time stop_at_ = kNever;

@@ -27,7 +27,9 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       applier_(log_, std::move(config.directory)),
       compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
-      enrolment_(log_, catch_up_, upstream_, self_, recovered.readable),
+      enrolment_(log_, catch_up_, upstream_, self_,
+                 {recovered.readable, config.reinstate,
+                  std::ranges::count(config.hosts, self_.address, &Host::address) != 0}),
       lookout_(log_.membership(), patience_, applier_.directory(), tree_),
       call_out_(log_.membership(), patience_) {}
 

@@ -74,8 +74,8 @@ Result<> Node::init(Time now, const Genesis& genesis, const Layout& layout, Dura
   return machine_->init(genesis, layout, patience);
 }
 
-void Node::retire(Time now, const std::vector<NodeId>& nodes) {
-  machine_->upstream_.add(machine_->enter(now), {.roster = {.retire = nodes}});
+void Node::retire(Time now, const std::vector<NodeId>& nodes, bool forced) {
+  machine_->upstream_.add(machine_->enter(now), {.roster = {.retire = {{nodes, forced}}}});
 }
 
 void Node::told_dead(Time now, const Bitmap& nodes) {

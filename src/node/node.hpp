@@ -35,6 +35,8 @@ struct NodeConfig {
   CompactionPolicy compaction;
   // More daemons to ask for the job, since all that `hosts` and the log name may have gone.
   std::vector<Address> contacts = {};
+  // With no log of its own, it joins even if an operator has retired this host.
+  bool reinstate = false;
   // For simulations too large for a copy in each daemon. Those that share a directory may find it
   // ahead of their own logs, get each batch only if they are the first, and must take no snapshots.
   std::shared_ptr<AppliedDirectory> directory = nullptr;
@@ -135,8 +137,9 @@ class Node {
   // majority. status().init tells its fate.
   [[nodiscard]] Result<> init(Time now, const Genesis& genesis, const Layout& layout,
                               Duration patience);
-  // Sent like submit(), and done when roster() lacks the seats.
-  void retire(Time now, const std::vector<NodeId>& nodes);
+  // Sent like submit(), and done when roster() lacks the seats. Unless it is forced, it is dropped
+  // if it would leave a rank vacant or a set empty.
+  void retire(Time now, const std::vector<NodeId>& nodes, bool forced = true);
   // They are known to be dead. If one is the coordinator, the election need not wait for its
   // silence.
   void told_dead(Time now, const Bitmap& nodes);

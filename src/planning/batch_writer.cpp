@@ -52,6 +52,8 @@ void merge(Change& change, Change& part) {
   if (part.drain) change.drain = part.drain;
   if (part.kept) change.kept = std::move(part.kept);
   if (part.origin) change.origin = part.origin;
+  if (part.values_stay) change.values_stay = part.values_stay;
+  move_onto(change.emptied, part.emptied);
   if (part.author != ProcessId()) change.author = part.author;
 }
 

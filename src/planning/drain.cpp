@@ -1,8 +1,34 @@
 #include "planning/drain.hpp"
 
+#include <set>
+#include <string>
+
 #include "planning/repair.hpp"
 
 namespace pset {
+namespace {
+
+struct Harm {
+  size_t vacant = 0;
+  std::set<std::string> empty;
+};
+
+Harm rehearse(const Bitmap& nodes, const Directory& directory, const Startup& startup,
+              SparePicker spares, Duration wall_time, Effort& spent) {
+  IdSet leaving;
+  for (const ProcessId member : members_on(nodes, directory)) leaving.insert(member);
+  spares.bar(nodes);
+  spares.bar_late_nodes();
+  Draft draft(directory.view(), spent);
+  startup.rehearse(draft);
+  Harm harm{Repair(directory, draft, leaving).run(spares, wall_time).unfilled};
+  for (const auto& [name, set] : draft.working()) {
+    if (set.slots.empty()) harm.empty.insert(name);
+  }
+  return harm;
+}
+
+}  // namespace
 
 std::vector<ProcessId> members_on(const Bitmap& nodes, const Directory& directory) {
   std::vector<ProcessId> members;
@@ -15,26 +41,24 @@ std::vector<ProcessId> members_on(const Bitmap& nodes, const Directory& director
 }
 
 Result<> check_drain(const Bitmap& nodes, const Directory& directory, const Startup& startup,
-                     SparePicker spares, Duration wall_time, Effort& spent) {
-  IdSet leaving;
-  for (const ProcessId member : members_on(nodes, directory)) leaving.insert(member);
-  spares.bar(nodes);
-  Draft draft(directory.view(), spent);
-  const size_t unfilled =
-      Repair(directory, draft, leaving).run(spares, startup, wall_time).unfilled;
-  if (unfilled > 0) {
+                     const SparePicker& spares, Duration wall_time, Effort& spent) {
+  const Harm after = rehearse(nodes, directory, startup, spares, wall_time, spent);
+  if (after.vacant == 0 && after.empty.empty()) return {};
+  const Harm anyway = rehearse({}, directory, startup, spares, wall_time, spent);
+  if (after.vacant > anyway.vacant) {
+    const size_t vacant = after.vacant - anyway.vacant;
     return fail(PSET_CONFLICT, "that would leave {} {} vacant: too few usable spares are left",
-                unfilled, unfilled == 1 ? "rank" : "ranks");
+                vacant, vacant == 1 ? "rank" : "ranks");
   }
-  for (const auto& [name, set] : draft.working()) {
-    if (set.slots.empty()) return fail(PSET_CONFLICT, "that would leave {} empty", name);
+  for (const std::string& name : after.empty) {
+    if (!anyway.empty.contains(name)) return fail(PSET_CONFLICT, "that would leave {} empty", name);
   }
   return {};
 }
 
-Result<> check_drain(const Bitmap& nodes, const Directory& directory, Duration wall_time) {
+Result<> check_drain(const Bitmap& nodes, const Directory& directory, Duration wall_time,
+                     const Bitmap& late) {
   std::vector<ProcessId> pool = directory.processes().spares();
-  const Bitmap late;
   Effort spent = 0;
   return check_drain(nodes, directory, Startup(directory), {pool, directory, late, wall_time},
                      wall_time, spent);

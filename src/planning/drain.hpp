@@ -9,12 +9,13 @@ namespace pset {
 // Those who must make way.
 [[nodiscard]] std::vector<ProcessId> members_on(const Bitmap& nodes, const Directory& directory);
 
-// Rehearses the repair. Fails if it would leave one of their ranks vacant, or a set empty.
+// Rehearses the repair, without the spares of late nodes. Fails if more ranks would be vacant for
+// it, or a set empty, among the sets that exist and those that wait for their ranks.
 [[nodiscard]] Result<> check_drain(const Bitmap& nodes, const Directory& directory,
-                                   const Startup& startup, SparePicker spares, Duration wall_time,
-                                   Effort& spent);
+                                   const Startup& startup, const SparePicker& spares,
+                                   Duration wall_time, Effort& spent);
 // The same, away from the coordinator.
 [[nodiscard]] Result<> check_drain(const Bitmap& nodes, const Directory& directory,
-                                   Duration wall_time);
+                                   Duration wall_time, const Bitmap& late = {});
 
 }  // namespace pset

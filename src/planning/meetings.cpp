@@ -1,6 +1,7 @@
 #include "planning/meetings.hpp"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "directory/offer.hpp"
@@ -9,7 +10,9 @@ namespace pset {
 namespace {
 
 constexpr std::chrono::milliseconds kStuckAfter{200};
-constexpr size_t kMaxStuckMeetings = 4;
+// A beat tells of the oldest stuck meetings, and of so many others, which take turns.
+constexpr size_t kOldestStuck = 4;
+constexpr size_t kOtherStuck = 28;
 constexpr size_t kMaxMissingRuns = 32;
 
 }  // namespace
@@ -143,17 +146,21 @@ Meetings::Overdue Meetings::take_overdue(Time now) {
   return overdue;
 }
 
-std::vector<StuckMeeting> Meetings::stuck(Time now) const {
+std::vector<StuckMeeting> Meetings::stuck(Time now) {
   std::vector<const Open*> old;
   for (const auto& [name, open] : open_) {
     if (open.missing > 0 && open.opened < now - kStuckAfter) old.push_back(&open);
   }
   std::ranges::stable_sort(old, {}, &Open::opened);
-  std::vector<StuckMeeting> oldest;
-  for (size_t position = 0; position < std::min(old.size(), kMaxStuckMeetings); ++position) {
-    oldest.push_back(old[position]->describe());
+  if (old.size() > kOldestStuck + kOtherStuck) {
+    const std::span others = std::span(old).subspan(kOldestStuck);
+    stuck_turn_ = (stuck_turn_ + kOtherStuck) % others.size();
+    std::ranges::rotate(others, others.subspan(stuck_turn_).begin());
+    old.resize(kOldestStuck + kOtherStuck);
   }
-  return oldest;
+  std::vector<StuckMeeting> told(old.size());
+  std::ranges::transform(old, told.begin(), &Open::describe);
+  return told;
 }
 
 }  // namespace pset

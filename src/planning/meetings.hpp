@@ -36,7 +36,7 @@ class Meetings {
   [[nodiscard]] bool any_complete() const { return !complete_.empty() || !unredeemed_.empty(); }
   // Closes the meetings to which everyone has come.
   [[nodiscard]] std::vector<Met> take_complete();
-  [[nodiscard]] std::vector<StuckMeeting> stuck(Time now) const;
+  [[nodiscard]] std::vector<StuckMeeting> stuck(Time now);
 
   // No meeting is overdue before this.
   [[nodiscard]] Time deadline() const { return deadline_; }
@@ -67,6 +67,7 @@ class Meetings {
 
   Duration limit_;
   Time deadline_ = kNever;
+  size_t stuck_turn_ = 0;
   std::map<std::string, Open> open_;
   std::map<std::string, IdSet> offers_;
   std::set<std::string> unredeemed_;

@@ -43,9 +43,9 @@ void OpenBatch::settle() {
     Draft draft(directory_.view(), spent_);
     state_.startup.make_ready_sets(draft);
     SparePicker spares = spare_picker();
+    if (std::exchange(shuns_late_, false)) spares.bar_late_nodes();
     const IdSet departed = std::exchange(departed_, {});
-    Repair::Verdict verdict =
-        Repair(directory_, draft, departed).run(spares, state_.startup, moment_.wall_time);
+    Repair::Verdict verdict = Repair(directory_, draft, departed).run(spares, moment_.wall_time);
     draft.follow_unions();
     if (!draft.working().empty()) {
       add_epoch({.sets = draft.finish(), .enlisted = std::move(verdict.enlisted)});
@@ -91,7 +91,18 @@ Time OpenBatch::give_up_on_missing_ranks() {
 }
 
 void OpenBatch::add_epoch(Change change) {
-  for (const SetChange& changed : change.sets) state_.meetings.cancel(changed.set.name);
+  static const uint64_t kEmptyDigest = digest_of({});
+  for (const SetChange& changed : change.sets) {
+    const std::string& name = changed.set.name;
+    state_.meetings.cancel(name);
+    if (changed.deleted || changed.digest != kEmptyDigest) continue;
+    const SetPointer before = directory_.view().find(name);
+    if (!before || !before->parents.empty()) continue;
+    const std::optional<Family> family = before->members.size() == 0
+                                             ? directory_.last_family(name)
+                                             : common_family(directory_, before->members.slots());
+    if (family) change.emptied.push_back({name, *family});
+  }
   writer_.add(std::move(change));
 }
 

@@ -24,6 +24,8 @@ class OpenBatch {
   void depart(ProcessId process, Cause cause);
   // The open change may call for an epoch.
   void unsettle() { unsettled_ = true; }
+  // That epoch is by choice, so it gives no rank to a spare that may be dead.
+  void shun_late_nodes() { shuns_late_ = true; }
   // Closes the open change, with the epoch that its comings and goings call for.
   void settle();
   // The same, but an epoch that would only fill some of the vacancies may be left for later.
@@ -40,6 +42,7 @@ class OpenBatch {
   const Planner::Moment& moment_;
   BatchWriter writer_;
   bool unsettled_;
+  bool shuns_late_ = false;
   IdSet departed_;  // in the open change
   size_t departures_ = 0;
   Effort spent_ = 0;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "planning/draft.hpp"
+#include "planning/drain.hpp"
 #include "planning/serve.hpp"
 
 namespace pset {
@@ -141,6 +142,13 @@ void Planner::evict_node(NodeId node, Cause cause) {
   for (const ProcessId process : state_->give_up_on(node)) evict({process, cause});
 }
 
+bool Planner::can_spare(const std::vector<NodeId>& nodes, Duration wall_time,
+                        const Bitmap& late) const {
+  Bitmap leaving;
+  for (const NodeId node : nodes) leaving.set(node);
+  return !has_deaths() && check_drain(leaving, state_->ahead, wall_time, late);
+}
+
 Batch Planner::plan(const Moment& moment) {
   const bool bulk = moment.epochs != 0 && has_bulk();
   if (!bulk && moment.now < deadline()) return {};
@@ -155,8 +163,6 @@ bool Planner::has_bulk() const { return state_->has_bulk(); }
 
 size_t Planner::waiting_changes() const { return state_->inbox.size(Urgency::kChange); }
 
-std::vector<StuckMeeting> Planner::stuck_meetings(Time now) const {
-  return state_->meetings.stuck(now);
-}
+std::vector<StuckMeeting> Planner::stuck_meetings(Time now) { return state_->meetings.stuck(now); }
 
 }  // namespace pset

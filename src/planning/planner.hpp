@@ -34,6 +34,9 @@ class Planner {
   // Deaths given between two plans go out as one epoch, before anything else.
   void evict(const Death& death);
   void evict_node(NodeId node, Cause cause);
+  // Whether evicting these nodes now would pass check_drain(). Never while deaths wait.
+  [[nodiscard]] bool can_spare(const std::vector<NodeId>& nodes, Duration wall_time,
+                               const Bitmap& late) const;
 
   struct Moment {
     Index index;  // of the entry that will hold the batch
@@ -55,8 +58,8 @@ class Planner {
   [[nodiscard]] bool has_bulk() const;
   [[nodiscard]] size_t waiting_changes() const;
 
-  // The few oldest meetings that have been open for over 200 ms.
-  [[nodiscard]] std::vector<StuckMeeting> stuck_meetings(Time now) const;
+  // Meetings that have been open for over 200 ms: the oldest, and a few dozen others in turn.
+  [[nodiscard]] std::vector<StuckMeeting> stuck_meetings(Time now);
 
  private:
   std::unique_ptr<PlannerState> state_;

@@ -35,6 +35,8 @@ bool PlannerState::has_bulk() const {
   return inbox.size(Urgency::kComingOrGoing) + inbox.size(Urgency::kChange) != 0;
 }
 
+bool PlannerState::has_vacancy() const { return most_vacancies(ahead.view()) != 0; }
+
 size_t PlannerState::unfilled(size_t more_vacancies) const {
   const size_t vacancies = most_vacancies(ahead.view()) + more_vacancies;
   return vacancies - std::min<size_t>(vacancies, ahead.spare_count());

@@ -16,6 +16,7 @@ struct PlannerState {
 
   [[nodiscard]] Time urgent_at();
   [[nodiscard]] bool has_bulk() const;
+  [[nodiscard]] bool has_vacancy() const;
   // The ranks of one set that no spare is left for.
   [[nodiscard]] size_t unfilled(size_t more_vacancies = 0) const;
   // Whether the attaches that wait are all that the job lacks, or enough of those for a round.

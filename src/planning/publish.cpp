@@ -33,6 +33,7 @@ class Publisher {
       : directory_(directory),
         startup_(startup),
         spares_(spares),
+        needs_(directory),
         draft_(directory.view(), spent, kMaxEffort) {}
 
   Result<Change> run(const std::vector<Edit>& edits) && {
@@ -181,6 +182,7 @@ class Publisher {
     if (const std::string* child = startup_.union_awaiting(name)) return refuse(*child);
     if (const auto child = draft_.follower(name)) return refuse(*child);
     draft_.erase(name);
+    change_.values_stay.emplace();
     return {};
   }
 
@@ -188,7 +190,7 @@ class Publisher {
     Draft::Working& set = draft_.edit(edit.set.name);
     const size_t first = set.slots.size();
     for_each_number(edit.members, [&](uint32_t member) { set.slots.push_back(member); });
-    return pick_spares(edit, std::span(set.slots).subspan(first), need_in(set));
+    return pick_spares(edit, std::span(set.slots).subspan(first), need_in(edit.set.name, set));
   }
 
   Result<> replace(const Edit& edit) {
@@ -201,7 +203,7 @@ class Publisher {
       return fail(PSET_BAD_ARGUMENT, "{} has no rank {}: its size is {}", edit.set.name, edit.rank,
                   set.slots.size());
     }
-    const std::optional<Need> need = need_in(set);
+    const std::optional<Need> need = need_in(edit.set.name, set);
     set.slots[edit.rank] = edit.members.front().first;
     return pick_spares(edit, std::span(set.slots).subspan(edit.rank, 1), need);
   }
@@ -221,23 +223,25 @@ class Publisher {
   }
 
   // A set's spares must go with its first known member, if it has one.
-  [[nodiscard]] std::optional<Need> need_in(const Draft::Working& set) const {
+  [[nodiscard]] std::optional<Need> need_in(const std::string& name, const Draft::Working& set) {
     const auto known =
         std::ranges::find_if(set.slots, [](Slot slot) { return slot != PSET_ANY_SPARE; });
     if (known == set.slots.end()) return std::nullopt;
-    return need_of(directory_, owner(*known), set.repair == PSET_REPAIR_REPLACE_LAUNCH);
+    return needs_.beside(owner(*known), name, set.repair);
   }
 
   Result<> pick_spares(const Edit& edit, std::span<Slot> slots, std::optional<Need> need) {
+    const bool is_new = draft_.was_created(edit.set.name);
+    const Need first_need = need || is_new ? Need() : needs_.of_newcomer(edit.set.name);
     auto next = slots.begin();
     for (size_t wanted = std::ranges::count(slots, PSET_ANY_SPARE); wanted > 0;) {
       const std::vector<ProcessId> spares =
-          spares_.take({need.value_or(Need()), need ? wanted : 1});
+          spares_.take({need.value_or(first_need), need ? wanted : 1});
       if (spares.empty()) {
         return fail(PSET_CONFLICT, "too few spares are left for {}{}", edit.set.name,
                     directory_.spare_count() < change_.enlisted.size() + wanted
                         ? ""
-                        : "; some are on drained nodes, or of another launch");
+                        : "; some are on drained nodes, or of another launch or family");
       }
       for (const ProcessId spare : spares) {
         next = std::find(next, slots.end(), PSET_ANY_SPARE);
@@ -245,7 +249,7 @@ class Publisher {
         change_.enlisted.push_back({spare});
       }
       wanted -= spares.size();
-      if (!need) need = need_in(draft_.edit(edit.set.name));
+      if (!need) need = need_in(edit.set.name, draft_.edit(edit.set.name));
     }
     return {};
   }
@@ -324,6 +328,7 @@ class Publisher {
   const Directory& directory_;
   const Startup& startup_;
   SparePicker& spares_;
+  Needs needs_;
   Draft draft_;
   std::unordered_set<std::string_view> to_create_;
   Change change_;

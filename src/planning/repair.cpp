@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <tuple>
+#include <utility>
 
 namespace pset {
 
 Repair::Repair(const Directory& directory, Draft& draft, const IdSet& departed)
-    : directory_(directory), draft_(draft), departed_(departed) {
+    : directory_(directory), draft_(draft), departed_(departed), needs_(directory) {
   draft.spend(draft.view().name_count() * kVisitEffort);
   draft.view().for_each([&](const SetPointer& set) { inspect(*set); });
   for (const auto& [name, created] : draft.working()) inspect(name, created);
@@ -29,7 +30,9 @@ void Repair::inspect(std::string_view name, const Draft::Working& created) {
   Damage damage{name, created.repair};
   for (uint32_t rank = 0; rank < created.slots.size(); ++rank) {
     const Slot slot = created.slots[rank];
-    if (!directory_.processes().is_live(holder(slot))) damage.holes.emplace_back(rank, slot);
+    const bool hole =
+        !directory_.processes().is_live(holder(slot)) || departed_.contains(holder(slot));
+    if (hole) damage.holes.emplace_back(rank, slot);
   }
   note(std::move(damage));
 }
@@ -42,10 +45,10 @@ void Repair::note(Damage damage) {
   if (damage.holes.empty()) return;
   if (damage.repair != PSET_REPAIR_SHRINK) {
     for (const auto& [rank, slot] : damage.holes) {
-      Place& place = places_[owner(slot)];
-      if (place.filling == 0) formers_.push_back(owner(slot));
-      place.filling = vacancy_of(owner(slot));
-      place.same_launch = place.same_launch || damage.repair == PSET_REPAIR_REPLACE_LAUNCH;
+      Slot& filling = fillings_[owner(slot)];
+      if (filling == 0) formers_.push_back(owner(slot));
+      filling = vacancy_of(owner(slot));
+      needs_.note(owner(slot), damage.name, damage.repair);
     }
   }
   damage_.push_back(std::move(damage));
@@ -53,15 +56,15 @@ void Repair::note(Damage damage) {
 
 // Places that only some spares can take choose first, and then the largest groups, before single
 // places break up the nodes that they need.
-std::vector<Repair::Group> Repair::group_places(const IdSet& bound, Duration wall_time) {
+std::vector<Repair::Group> Repair::group_places(Duration wall_time) {
   std::vector<Group> groups;
   std::map<std::pair<Need, std::optional<NodeId>>, size_t> positions;
   const bool by_node = formers_.size() <= kMaxPlacedByNode;
   std::ranges::sort(formers_);
   for (const ProcessId former : formers_) {
     if (has_left(former)) continue;
-    Order order{need_of(directory_, former, places_[former].same_launch || bound.contains(former)),
-                0, std::nullopt, directory_.faults().bar(former, wall_time)};
+    Order order{needs_.in_place_of(former), 0, std::nullopt,
+                directory_.faults().bar(former, wall_time)};
     if (const auto record = directory_.process(former); record && by_node)
       order.home = record->node;
     size_t position = groups.size();
@@ -78,14 +81,37 @@ std::vector<Repair::Group> Repair::group_places(const IdSet& bound, Duration wal
   return groups;
 }
 
-void Repair::fill(const Group& group, SparePicker& spares) {
-  const std::vector<ProcessId> taken = spares.take(group.order);
+// A node whose places differ in their needs has several groups. The first of them picks a node that
+// could take all, but each waits for its turn, so as not to use up what a stricter one needs.
+void Repair::fill(const std::vector<Group>& groups, SparePicker& spares) {
+  struct Household {
+    std::vector<Order> orders;
+    std::optional<NodeId> node;
+  };
+  std::map<std::optional<NodeId>, Household> households;
+  const auto is_loner = [](const Order& order) { return !order.home || order.bar; };
+  for (const Group& group : groups) {
+    if (!is_loner(group.order)) households[group.order.home].orders.push_back(group.order);
+  }
+  for (const Group& group : groups) {
+    if (is_loner(group.order)) {
+      fill(group, std::nullopt, spares);
+      continue;
+    }
+    auto& [orders, node] = households[group.order.home];
+    if (orders.size() > 1) node = spares.node_for_all(std::exchange(orders, {}));
+    fill(group, node, spares);
+  }
+}
+
+void Repair::fill(const Group& group, std::optional<NodeId> node, SparePicker& spares) {
+  const std::vector<ProcessId> taken = spares.take(group.order, node);
   for (size_t position = 0; position < group.formers.size(); ++position) {
     const ProcessId former = group.formers[position];
     if (position < taken.size()) {
-      places_[former].filling = taken[position].value;
+      fillings_[former] = taken[position].value;
       append(verdict_.enlisted, taken[position], former);
-    } else if (departed_.contains(former)) {
+    } else {
       ++verdict_.unfilled;
     }
   }
@@ -103,16 +129,15 @@ void Repair::mend(const Damage& damage) {
   }
   Slots* slots = nullptr;  // a set that is not edited gets no new version
   for (const auto& [rank, slot] : damage.holes) {
-    const Slot filling = places_.get(owner(slot)).filling;
+    const Slot filling = fillings_.get(owner(slot));
     if (filling == slot) continue;
     if (slots == nullptr) slots = &draft_.edit(damage.name).slots;
     (*slots)[rank] = filling;
   }
 }
 
-Repair::Verdict Repair::run(SparePicker& spares, const Startup& startup, Duration wall_time) && {
-  const IdSet bound = formers_.empty() ? IdSet() : startup.bound_to_launch();
-  for (const Group& group : group_places(bound, wall_time)) fill(group, spares);
+Repair::Verdict Repair::run(SparePicker& spares, Duration wall_time) && {
+  fill(group_places(wall_time), spares);
   for (const Damage& damage : damage_) mend(damage);
   return std::move(verdict_);
 }

@@ -7,7 +7,6 @@
 #include "directory/id_table.hpp"
 #include "planning/draft.hpp"
 #include "planning/spares.hpp"
-#include "planning/startup.hpp"
 
 namespace pset {
 
@@ -16,7 +15,7 @@ class Repair {
  public:
   struct Verdict {
     std::vector<Enlisted> enlisted;
-    size_t unfilled = 0;  // of those who have just departed, and need a spare
+    size_t unfilled = 0;  // places that need a spare, and got none
     // The wall time at which a rank that has crashed too often may be filled again.
     std::optional<Duration> next_chance;
   };
@@ -25,7 +24,7 @@ class Repair {
   // created sets, with any of the dead in them, but has edited none. All must outlive this.
   Repair(const Directory& directory, Draft& draft, const IdSet& departed);
 
-  [[nodiscard]] Verdict run(SparePicker& spares, const Startup& startup, Duration wall_time) &&;
+  [[nodiscard]] Verdict run(SparePicker& spares, Duration wall_time) &&;
 
  private:
   // A set's ranks that are vacant or held by the dead.
@@ -34,12 +33,6 @@ class Repair {
     pset_repair repair;
     std::vector<std::pair<uint32_t, Slot>> holes;
   };
-  // All the ranks that one process held in sets that replace.
-  struct Place {
-    bool same_launch = false;
-    Slot filling = 0;  // 0 if there is no such place
-  };
-
   struct Group {
     Order order;
     std::vector<ProcessId> formers;  // rising
@@ -50,16 +43,19 @@ class Repair {
   // Its ranks are given up for good, and use no spare.
   [[nodiscard]] bool has_left(ProcessId process) const;
   void note(Damage damage);
-  [[nodiscard]] std::vector<Group> group_places(const IdSet& bound, Duration wall_time);
-  void fill(const Group& group, SparePicker& spares);
+  [[nodiscard]] std::vector<Group> group_places(Duration wall_time);
+  void fill(const std::vector<Group>& groups, SparePicker& spares);
+  void fill(const Group& group, std::optional<NodeId> node, SparePicker& spares);
   void mend(const Damage& damage);
 
   const Directory& directory_;
   Draft& draft_;
   const IdSet& departed_;
   std::vector<Damage> damage_;
+  Needs needs_;
+  // A place is all the ranks that one process held in sets that replace.
   std::vector<ProcessId> formers_;  // who held the places
-  IdTable<Place> places_;
+  IdTable<Slot> fillings_;          // 0 if there is no such place
   Verdict verdict_;
 };
 

@@ -30,6 +30,12 @@ class Server {
     Change answer{.outcomes = {std::move(outcome)}};
     if (done && request.author == ProcessId()) answer.origin = request.node;
     batch_.writer().add(std::move(answer));
+    // It may have lifted what kept a spare from a vacancy. Filling that is an epoch of its own.
+    if (done && std::holds_alternative<Publish>(request.action) && directory_.spare_count() != 0 &&
+        state_.has_vacancy()) {
+      batch_.writer().close();
+      batch_.unsettle();
+    }
   }
 
  private:
@@ -96,6 +102,7 @@ class Server {
       Result<> harmless = check_drain(drain.nodes(), directory_, state_.startup,
                                       batch_.spare_picker(), moment_.wall_time, batch_.spent());
       if (!harmless) return harmless;
+      batch_.shun_late_nodes();
     }
     batch_.writer().add({.drain = drain});
     batch_.unsettle();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 
 namespace pset {
 
@@ -45,23 +46,63 @@ SparePicker::Market& SparePicker::market_for(const Need& need) {
   return market;
 }
 
-std::optional<NodeId> SparePicker::choose(const Market& market, const Order& order,
-                                          size_t count) const {
+bool SparePicker::wants_idle_node(std::optional<NodeId> home, size_t count) const {
+  if (!home) return count > 1;
+  return barred_.test(*home) || !directory_.has_live_processes(*home);
+}
+
+bool SparePicker::can_meet(NodeId node, const std::vector<Order>& orders) {
+  std::set<ProcessId> used;
+  return std::ranges::all_of(orders, [&](const Order& order) {
+    const Market& market = market_for(order.need);
+    const auto lot = market.lots.find(node);
+    if (lot == market.lots.end() || market.offers.empty() ||
+        lot->second.offer.doubt > market.offers.begin()->doubt) {
+      return false;
+    }
+    size_t lacking = order.count;
+    for (const ProcessId spare : lot->second.spares) {
+      if (lacking > 0 && !taken_.contains(spare) && used.insert(spare).second) --lacking;
+    }
+    return lacking == 0;
+  });
+}
+
+std::optional<NodeId> SparePicker::node_for_all(const std::vector<Order>& orders) {
+  const std::optional<NodeId> home = orders.front().home;
+  size_t count = 0;
+  for (const Order& order : orders) count += order.count;
+  const bool rather_idle = wants_idle_node(home, count);
+  const auto badness = [&](const Offer& offer) {
+    return std::tuple(offer.node != home, offer.idle != rather_idle, spares_on_[offer.node.value]);
+  };
+  const Offer* best = nullptr;
+  for (const Offer& offer : market_for(orders.front().need).offers) {
+    if (spares_on_[offer.node.value] < count) continue;
+    if ((best == nullptr || badness(offer) < badness(*best)) && can_meet(offer.node, orders)) {
+      best = &offer;
+    }
+  }
+  return best != nullptr ? std::optional(best->node) : std::nullopt;
+}
+
+std::optional<NodeId> SparePicker::choose(const Market& market, const Order& order, size_t count,
+                                          std::optional<NodeId> wished) const {
   const std::set<Offer>& offers = market.offers;
   const auto allowed = [&](const Offer& one) { return !order.bar || order.bar->allows(one.node); };
-  if (order.bar && order.bar->tried.size() == kMaxCrashes) return std::nullopt;
+  if (order.bar && order.bar->allows_none()) return std::nullopt;
   const auto first = std::ranges::find_if(offers, allowed);
   if (first == offers.end()) return std::nullopt;
   if (order.bar) return first->node;
 
   const Doubt doubt = first->doubt;
-  const bool lost = !order.home || is_idle(*order.home);
-  if (const auto home = lost ? market.lots.end() : market.lots.find(*order.home);
-      home != market.lots.end()) {
-    const Offer& offer = home->second.offer;
+  for (const std::optional<NodeId> node : {wished, order.home}) {
+    const auto lot = node ? market.lots.find(*node) : market.lots.end();
+    if (lot == market.lots.end()) continue;
+    const Offer& offer = lot->second.offer;
     if (offer.doubt == doubt && offer.count >= count) return offer.node;
   }
-  const bool rather_idle = lost && count > 1;
+  const bool rather_idle = wants_idle_node(order.home, count);
   const Offer* largest = &*first;
   for (const bool idle : {rather_idle, !rather_idle}) {
     const auto is_alike = [&](const Offer& one) { return one.doubt == doubt && one.idle == idle; };
@@ -76,11 +117,11 @@ std::optional<NodeId> SparePicker::choose(const Market& market, const Order& ord
   return largest->node;
 }
 
-std::vector<ProcessId> SparePicker::take(const Order& order) {
+std::vector<ProcessId> SparePicker::take(const Order& order, std::optional<NodeId> wished) {
   Market& market = market_for(order.need);
   std::vector<ProcessId> taken;
   while (taken.size() < order.count) {
-    const std::optional<NodeId> node = choose(market, order, order.count - taken.size());
+    const std::optional<NodeId> node = choose(market, order, order.count - taken.size(), wished);
     if (!node) break;
     auto& [offer, spares] = market.lots.at(*node);
     market.offers.erase(offer);

@@ -34,11 +34,15 @@ class SparePicker {
         wall_time_(wall_time),
         barred_(directory.drained()) {}
 
-  // Before any is taken.
+  // These two come before any is taken.
   void bar(const Bitmap& nodes) { barred_.merge(nodes); }
+  void bar_late_nodes() { bar(late_); }
 
-  // Fewer than were ordered if no more are left.
-  [[nodiscard]] std::vector<ProcessId> take(const Order& order);
+  // Fewer than were ordered if no more are left. They come from `wished` if that still has enough.
+  [[nodiscard]] std::vector<ProcessId> take(const Order& order,
+                                            std::optional<NodeId> wished = std::nullopt);
+  // The best node that could meet all of these orders, which have one home. It takes nothing.
+  [[nodiscard]] std::optional<NodeId> node_for_all(const std::vector<Order>& orders);
   // Takes a given spare. False if it has been taken.
   bool reserve(ProcessId spare) { return taken_.insert(spare); }
 
@@ -65,8 +69,10 @@ class SparePicker {
   [[nodiscard]] Market& market_for(const Need& need);
   [[nodiscard]] NodeId node_of(ProcessId spare) const;
   [[nodiscard]] bool is_idle(NodeId node) const;
-  [[nodiscard]] std::optional<NodeId> choose(const Market& market, const Order& order,
-                                             size_t count) const;
+  [[nodiscard]] bool wants_idle_node(std::optional<NodeId> home, size_t count) const;
+  [[nodiscard]] bool can_meet(NodeId node, const std::vector<Order>& orders);
+  [[nodiscard]] std::optional<NodeId> choose(const Market& market, const Order& order, size_t count,
+                                             std::optional<NodeId> wished) const;
 
   std::vector<ProcessId>& pool_;
   const Directory& directory_;

@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
+#include "directory/needs.hpp"
+
 namespace pset {
-namespace {
-
-ProcessId id_of_rank(uint32_t rank) { return ProcessId(rank + 1); }
-
-}  // namespace
 
 Startup::Startup(const Directory& directory) : directory_(directory) {
   const Layout& layout = directory.layout();
@@ -83,21 +80,11 @@ bool Startup::is_ready(Waiting& waiting, const Draft& draft) const {
   return std::ranges::all_of(set.parents, [&](const auto& parent) { return draft.exists(parent); });
 }
 
-// A rank that died and was replaced in an earlier set goes to the same spare here.
-Slots Startup::first_list(const LayoutSet& set) const {
-  Slots slots = expand(set.ranks);
-  for (Slot& slot : slots) {
-    const ProcessId first = id_of_rank(slot);
-    slot = (set.repair == PSET_REPAIR_SHRINK ? first : directory_.heir(first)).value;
-  }
-  return slots;
-}
-
 void Startup::make_ready_sets(Draft& draft) {
   for (Waiting& waiting : waiting_) {
     const LayoutSet& set = waiting.set;
     if (!is_ready(waiting, draft)) continue;
-    draft.create(set.name, first_list(set), set.repair, set.parents);
+    draft.create(set.name, first_list(directory_, set), set.repair, set.parents);
   }
   if (draft.working().empty()) return;
   std::erase_if(waiting_, [&](const Waiting& made) { return draft.was_created(made.set.name); });
@@ -109,13 +96,17 @@ const std::string* Startup::union_awaiting(const std::string& parent) const {
   return found == awaiting_unions_.end() ? nullptr : &waiting_[found->second].set.name;
 }
 
-IdSet Startup::bound_to_launch() const {
-  IdSet bound;
+void Startup::rehearse(Draft& draft) const {
   for (const Waiting& waiting : waiting_) {
-    if (waiting.set.repair != PSET_REPAIR_REPLACE_LAUNCH) continue;
-    for (const Slot slot : first_list(waiting.set)) bound.insert(owner(slot));
+    const LayoutSet& set = waiting.set;
+    if (!set.parents.empty()) continue;
+    Slots slots = first_list(directory_, set);
+    const auto to_come = [&](Slot slot) { return directory_.processes().is_unused(owner(slot)); };
+    const bool lacks_some = std::erase_if(slots, to_come) != 0;
+    // Those who have yet to come keep it from being empty.
+    if (lacks_some && set.repair == PSET_REPAIR_SHRINK) continue;
+    if (!slots.empty()) draft.create(set.name, std::move(slots), set.repair);
   }
-  return bound;
 }
 
 }  // namespace pset

@@ -31,8 +31,8 @@ class Startup {
   [[nodiscard]] bool awaits(const std::string& name) const { return awaited_.contains(name); }
   // A union that has yet to be made from `parent`; null if there is none.
   [[nodiscard]] const std::string* union_awaiting(const std::string& parent) const;
-  // The processes that will be in a set that takes only spares of its own launch.
-  [[nodiscard]] IdSet bound_to_launch() const;
+  // For a draft that is thrown away: creates the sets that wait, from the ranks that have come.
+  void rehearse(Draft& draft) const;
 
  private:
   struct Waiting {
@@ -43,7 +43,6 @@ class Startup {
 
   void index_waiting();
   [[nodiscard]] bool is_ready(Waiting& waiting, const Draft& draft) const;
-  [[nodiscard]] Slots first_list(const LayoutSet& set) const;
 
   const Directory& directory_;
   IdSet spares_;

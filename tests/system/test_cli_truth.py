@@ -60,6 +60,11 @@ def test_spares_on_a_drained_node_are_not_counted_as_left(job):
     assert "on drained nodes" in job.pset("status").stdout
 
 
+def test_the_log_tells_where_a_publish_moved_a_rank(job):
+    job.json("publish", "replace", "ocean", 0, "atmosphere/1")
+    assert f"ocean rank 0 moved from {host(job, 0)} to {host(job, 2)}" in job.pset("log").stdout
+
+
 def test_drain_and_retire_refuse_to_stop_the_job(job):
     for words in ("drain 0", "drain 1-2", "retire 0"):
         refused = job.pset(*words.split())

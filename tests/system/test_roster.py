@@ -1,10 +1,12 @@
 """The roster looks after itself: real daemons are lost and replaced, and nobody gives a command."""
 
+import shutil
 import signal
+import time
 
 import pytest
 from by_hand import Job, host
-from harness import eventually
+from harness import PATIENCE_S, eventually
 
 QUICK = ("--retire-after", "1s", "--node-timeout", "400ms")
 
@@ -61,3 +63,36 @@ def test_a_node_that_an_operator_retired_after_the_job_did_stays_out(trio):
 def test_a_list_of_nodes_to_ask_is_checked(trio):
     assert trio.spawn(4, "--via", "n[3-").wait(60) == 2
     assert "--via" in trio.messages(4)
+
+
+def test_a_retired_node_with_an_empty_folder_stays_out_until_it_is_reinstated(trio):
+    assert trio.pset(1, "retire", host(3)).returncode == 0
+    assert trio.daemons[3].wait(PATIENCE_S) == 1
+    shutil.rmtree(trio.dir(3))
+    assert trio.spawn(3).wait(PATIENCE_S) == 1
+    shutil.rmtree(trio.dir(3))
+    trio.start(3, "--reinstate")
+    trio.await_standing(3)
+
+
+def test_a_retirement_that_would_leave_no_majority_is_refused(trio):
+    trio.kill(3)
+    eventually(lambda: trio.status(1).get("stragglers") == "2")
+    refused = trio.pset(1, "retire", "--force", host(2))
+    assert refused.returncode == 3 and "would leave no majority" in refused.stderr
+
+
+def test_wait_follows_a_roster_whose_size_stays_the_same(trio):
+    waiter = trio.start_pset(1, "wait", "--patience=1500ms")
+    time.sleep(1)
+    waiter.send_signal(signal.SIGSTOP)
+    for new in (4, 5):
+        add(trio, new, via=1)
+        trio.kill(new - 2)
+        await_retired(trio, 1, "1" if new == 4 else "1-2")
+    waiter.send_signal(signal.SIGCONT)
+    time.sleep(2)
+    trio.kill(1)
+    time.sleep(3)
+    eventually(lambda: trio.pset(4, "end", "--status=7").returncode == 0)
+    assert waiter.wait(PATIENCE_S) == 7, waiter.stderr.read()

@@ -37,6 +37,10 @@ inline EntryPointer genesis(uint32_t size, uint32_t fanout = 16) {
       Entry{.genesis = Genesis{kJob, {.fanout = fanout}}, .roster = roster});
 }
 
+inline Roster roster_of(uint32_t size) { return Roster().changed(*genesis(size)->roster); }
+
+inline Bitmap first_seats(uint32_t count) { return roster_of(count).voters(); }
+
 class MemoryDisk : public LogReader {
  public:
   Result<EntryPointer> read(Index index) override { return entries_.at(index.value - 1); }

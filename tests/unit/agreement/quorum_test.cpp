@@ -9,10 +9,6 @@
 namespace pset::test {
 namespace {
 
-Roster roster_of(uint32_t size) { return Roster().changed(*genesis(size)->roster); }
-
-Bitmap first_seats(uint32_t count) { return roster_of(count).voters(); }
-
 auto plan_change(const Roster& roster, const RosterRequests& requests, const Hearing& hearing) {
   RosterQueue queue;
   queue.add(kStart, requests);
@@ -127,8 +123,8 @@ TEST(RosterChanges, ADelayedAdmissionCannotPushOutALaterIncarnation) {
 TEST(RosterChanges, NoChangeLeavesTheLivingWithoutAMajority) {
   const Roster roster = roster_of(5);
   const Bitmap living = seats({0, 1, 2});
-  EXPECT_EQ(plan(roster, {.retire = {NodeId(0)}}, living), nullptr);
-  EXPECT_NE(plan(roster, {.retire = {NodeId(4)}}, living), nullptr);
+  EXPECT_EQ(plan(roster, {.retire = {{{NodeId(0)}}}}, living), nullptr);
+  EXPECT_NE(plan(roster, {.retire = {{{NodeId(4)}}}}, living), nullptr);
   RosterRequests joins;
   for (uint32_t seat = 5; seat < 15; ++seat) joins.join.push_back({new_seat(seat), 5});
   EXPECT_EQ(plan(roster, joins, roster.voters())->added.size(), 4U);

@@ -55,11 +55,23 @@ TEST(NodeNames, AHostThatJoinedAgainMeansItsPresentSeatAndItsOldNumberIsRefused)
   const std::vector roster{seat("a", 1, 7, true), seat("b", 2, 7, true), seat("c", 3, 7, true),
                            seat("a", 9, 7), seat("10.0.0.2", 2, 7)};
   EXPECT_EQ(meaning(roster, "a"), "3");
-  EXPECT_EQ(meaning(roster, "b"), "4");
   EXPECT_THAT(meaning(roster, "0"), HasSubstr("joined again as node 3"));
-  EXPECT_THAT(meaning(roster, "1-2"), HasSubstr("joined again as node 4"));
+  EXPECT_THAT(meaning(roster, "0-1"), HasSubstr("joined again as node 3"));
   EXPECT_EQ(meaning(roster, "2"), "2");
   EXPECT_EQ(meaning(roster, "c"), "2");
+}
+
+TEST(NodeNames, ARetiredHostIsNotTheOneThatHasItsAddressNow) {
+  const std::vector roster{seat("a", 1, 7, true), seat("b", 1, 7)};
+  EXPECT_EQ(meaning(roster, "a"), "0");
+  EXPECT_EQ(meaning(roster, "10.0.0.1"), "1");
+}
+
+TEST(NodeNames, HostsWithoutAnAddressHaveNothingInCommon) {
+  const std::vector<admin::Seat> roster{{{unknown_address(0), "a"}, true},
+                                        {{unknown_address(1), "b"}, false}};
+  EXPECT_EQ(meaning(roster, "a"), "0");
+  EXPECT_EQ(meaning(roster, "0"), "0");
 }
 
 TEST(NodeNames, ANumberThatMayBeANameIsRefused) {

@@ -9,30 +9,61 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(Enrolment, AnEmptiedDaemonThatObserversStillServeGoesOnAskingForASeat) {
+struct Fate {
+  Time last_request{};  // for a seat
+  std::optional<Error> stop;
+};
+
+// Five seconds of an emptied daemon at the address of seat 2, which is retired. Observers still
+// serve it, every pull is answered, and every request for a seat is lost.
+Fate fate_of(NodeConfig config) {
   MemoryDisk disk;
-  const Host self = new_seat(2).host;
-  Node node({self, {new_seat(0).host, self}, Incarnation(9)}, {}, disk, kStart);
-  const Segment log{
-      Term(1), {}, {genesis(3), entry(1, RosterChange{.retired = {NodeId(2)}})}, Index(2)};
-  const Beat beat{{Term(1), {Term(1), Index(2)}, {}, Index(2)}};
+  config.incarnation = Incarnation(9);
+  Node node(std::move(config), {}, disk, kStart);
+  auto recorded = std::make_shared<const Entry>(Entry{.term = Term(1), .committed = Index(2)});
+  const Segment log{Term(1),
+                    {},
+                    {genesis(3), entry(1, RosterChange{.retired = {NodeId(2)}}), recorded},
+                    Index(3)};
+  const Beat beat{{Term(1), {Term(1), Index(3)}, {}, Index(3)}};
   node.receive(kStart, address_of(0), {kJob, Pulled{log}});
 
-  // Every pull is answered, and every request for a seat is lost.
-  Time last_request{};
+  Fate fate;
   uint64_t beats = 0;
-  for (Time now = kStart; now < kStart + 5s; now += 100ms) {
+  for (Time now = kStart; now < kStart + 5s && !fate.stop; now += 100ms) {
     const Wave wave{{first_incarnation_of(0), ++beats}, kJob, NodeId(0), {}, beat};
     node.receive(now, address_of(1), {kJob, Down{std::make_shared<const Wave>(wave)}});
-    for (const Send& send : node.flush(now).sends) {
+    const Effects effects = node.flush(now);
+    for (const Send& send : effects.sends) {
       if (std::holds_alternative<Pull>(send.message.body)) {
         node.receive(now, send.to, {kJob, Pulled{beat.log}});
       }
       const auto* upward = std::get_if<Upward>(&send.message.body);
-      if (upward && !upward->roster.join.empty()) last_request = now;
+      if (upward && !upward->roster.join.empty()) fate.last_request = now;
     }
+    fate.stop = effects.stop;
   }
-  EXPECT_GT(last_request, kStart + 4s);
+  return fate;
+}
+
+TEST(Enrolment, AnEmptiedDaemonThatObserversStillServeGoesOnAskingForASeat) {
+  const Host self = new_seat(2).host;
+  const Fate fate = fate_of({.self = self, .hosts = {new_seat(0).host, self}, .reinstate = true});
+  EXPECT_GT(fate.last_request, kStart + 4s);
+}
+
+TEST(Enrolment, ARetiredHostStaysOutWithAnEmptyDisk) {
+  const Host self = new_seat(2).host;
+  for (const bool listed : {true, false}) {
+    const Fate fate = fate_of({self, {new_seat(0).host, listed ? self : new_seat(1).host}});
+    EXPECT_EQ(fate.last_request, Time());
+    EXPECT_EQ(fate.stop.value_or(Error()).status, PSET_EVICTED);
+  }
+}
+
+TEST(Enrolment, AnotherHostJoinsAtARetiredOnesAddress) {
+  const Fate fate = fate_of({{address_of(2), "another"}, {new_seat(0).host}});
+  EXPECT_GT(fate.last_request, kStart + 4s);
 }
 
 }  // namespace

@@ -54,12 +54,25 @@ TEST_F(KeptValue, NeverGoesDownWithinAVersion) {
   EXPECT_EQ(meet("ocean"), 4);
 }
 
-TEST_F(KeptValue, GoesWithItsSet) {
+TEST_F(KeptValue, StaysWithTheNameWhenItsSetIsDeleted) {
   ASSERT_THAT(job.publish({create("task", {1})}), IsOk());
+  ASSERT_THAT(job.ask(Keep{at("task", 1), 2}), IsOk());
   EXPECT_EQ(meet("task", 3), 3);
   ASSERT_THAT(job.publish({edit(EditKind::kDelete, at("task", 1))}), IsOk());
+  job.elect();
   ASSERT_THAT(job.publish({create("task", {2})}), IsOk());
-  EXPECT_EQ(meet("task"), PSET_NO_VALUE);
+  EXPECT_EQ(meet("task"), 3);
+  EXPECT_EQ(job.met.at(0).committed, 2);
+  EXPECT_THAT(job.ask(Keep{at("task", 2), 1}), IsOk());
+}
+
+// Its snapshots lack the value, and a daemon that replays the log must agree with them.
+TEST_F(KeptValue, GoesWithASetThatAnEarlierReleaseDeleted) {
+  ASSERT_THAT(job.publish({create("task", {1})}), IsOk());
+  ASSERT_THAT(job.ask(Keep{at("task", 1), 2}), IsOk());
+  const Change deletion{.sets = {{.set = at("task", 1), .deleted = true}}};
+  ASSERT_TRUE(job.directory.apply(job.applied().next(), job.wall_time(), deletion));
+  EXPECT_EQ(job.directory.kept_value("task"), PSET_NO_VALUE);
 }
 
 }  // namespace

@@ -68,5 +68,23 @@ TEST(Meeting, WithAVacantRankIsStuckAndSaysWhy) {
   EXPECT_FALSE(job.step());
 }
 
+TEST(Meeting, EveryStuckOneIsToldOfInTurnAndTheOldestAlways) {
+  Job job(kCoupled, 6);
+  for (int number = 0; number < 100; ++number) {
+    const std::string name = fmt::format("task{}", number);
+    ASSERT_THAT(job.publish({create(name, {1, 2})}), IsOk());
+    job.arrive(at(name, 1), 1, {1});
+    job.pass(1ms);
+  }
+  std::set<std::string> told;
+  for (int beats = 0; beats < 4; ++beats) {
+    const std::vector<StuckMeeting> stuck = job.planner->stuck_meetings(job.now + 1s);
+    EXPECT_EQ(stuck.at(0).set.name, "task0");
+    EXPECT_LE(stuck.size(), 32);
+    for (const StuckMeeting& one : stuck) told.insert(one.set.name);
+  }
+  EXPECT_EQ(told.size(), 100);
+}
+
 }  // namespace
 }  // namespace pset::test

@@ -84,6 +84,29 @@ TEST_F(Placement, ARankStaysOnItsNodeIfThatHasASpare) {
   EXPECT_THAT(nodes_of({5}), Each(1));
 }
 
+TEST(NodeWithOneMember, KeepsItsRankAfterACrashAndHandsItToAnIdleNodeWhenLost) {
+  for (const bool lost : {false, true}) {
+    Job job(R"(set = [{name = "world", ranks = "0-1"}])", 2);
+    job.attach({.spare = true}, 0);
+    const uint32_t at_home = job.attach({.spare = true}, 1);
+    const uint32_t on_idle_node = job.attach({.spare = true}, 2);
+    job.kill(lost ? Ids{2, at_home} : Ids{2}, lost ? Cause::kNodeSilent : Cause::kCrashed);
+    EXPECT_THAT(ids_of(*job.view().find("world")), ElementsAre(1, lost ? on_idle_node : at_home));
+  }
+}
+
+TEST(NodeWithRanksOfTwoNeeds, MovesWhole) {
+  Job job(R"(set = [{name = "ocean", ranks = "0-1"},
+                    {name = "coupler", ranks = "2-3", same_launch = true}])");
+  uint32_t rank = 0;
+  for (const uint32_t node : {1, 1, 1, 1, 2, 2, 0, 0, 0, 0, 3, 3}) {
+    job.attach({.label = {0, rank++}}, node);
+  }
+  job.kill({1, 2, 3, 4}, Cause::kNodeSilent);
+  EXPECT_THAT(ids_of(*job.view().find("coupler")), ElementsAre(7, 8));
+  EXPECT_THAT(ids_of(*job.view().find("ocean")), ElementsAre(9, 10));
+}
+
 TEST_F(Placement, ALostNodeIsSplitOverFewNodesIfNoneHasRoom) {
   add_spares({3, 4}, 1);
   add_spares({5}, 3);
@@ -146,6 +169,48 @@ TEST_F(Placement, ADrainThatWouldLeaveRanksVacantChangesNothing) {
   EXPECT_EQ(job.directory.drained(), both.nodes());
 }
 
+TEST_F(Placement, ADrainTakesNoSpareFromASilentNode) {
+  add_spares({3}, 4);
+  job.late.set(NodeId(3));
+  EXPECT_THAT(job.ask(Drain{NodeId(1)}), IsRefused(PSET_CONFLICT, "leave 4 ranks vacant"));
+  // Not even where the other choice is a node on which a spare has failed.
+  add_spares({4}, 6);
+  crash(0);
+  const uint32_t failed = holder_of(0);
+  job.late.clear(NodeId(3));
+  add_spares({5}, 1);
+  job.kill({failed});
+  job.late.set(NodeId(3));
+  EXPECT_THAT(job.ask(Drain{NodeId(1)}), IsOk());
+  EXPECT_THAT(nodes_of({4, 5, 6, 7}), Each(4));
+}
+
+TEST(Drain, CountsTheSetsThatStillWaitForARank) {
+  Job job(R"(set = [{name = "world", ranks = "0-2"},
+                    {name = "pool", ranks = "3-4", on_failure = "shrink"}])",
+          2);
+  EXPECT_THAT(job.ask(Drain{NodeId(1)}), IsRefused(PSET_CONFLICT, "leave 1 rank vacant"));
+  job.attach_rank(3);
+  EXPECT_THAT(job.ask(Drain{NodeId(3)}), IsOk());
+  job.attach({.spare = true}, 9);
+  EXPECT_THAT(job.ask(Drain{NodeId(1)}), IsOk());
+  EXPECT_THAT(job.ask(Drain{NodeId(9)}), IsRefused(PSET_CONFLICT, "leave 1 rank vacant"));
+  job.attach_rank(2);
+  job.pass(5s);
+  EXPECT_EQ(job.view().find("world")->members.vacancies(), 0);
+}
+
+TEST(Vacancy, IsFilledOnceAPublishHasLiftedWhatKeptASpareOut) {
+  Job job(R"(set = [{name = "ocean", ranks = "0-1"},
+                    {name = "mpi", ranks = "1", same_launch = true}])",
+          2);
+  const uint32_t spare = job.attach({.label = {1, 0}}, 5);
+  job.kill({2});
+  job.pass(5s);
+  ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("mpi"))}), IsOk());
+  EXPECT_THAT(ids_of(*job.view().find("ocean")), ElementsAre(1, spare));
+}
+
 TEST(Drain, IsRefusedIfASetWouldShrinkToNothing) {
   Job job(R"(set = [{name = "pool", ranks = "0-1", on_failure = "shrink"}])", 2);
   EXPECT_THAT(job.ask(Drain{NodeId(0)}), IsOk());
@@ -194,7 +259,8 @@ TEST_F(Families, AForeignSpareTakesNoRank) {
               IsRefused(PSET_CONFLICT, "of another launch"));
   const Reserves reserves = survey_reserves(job.directory, job.wall_time());
   EXPECT_EQ(reserves.usable, 0);
-  EXPECT_EQ(reserves.vacant.at(0).why, Unfilled::kOtherLaunch);
+  EXPECT_EQ(to_string(reserves.vacant.at(0).why), "no usable spare is of the same family");
+  EXPECT_EQ(to_string(reserves.unusable.at(0).why), "of another family than the ranks need");
 }
 
 TEST_F(Families, TheNextFamilyTakesOverOnceTheLastHasDiedOut) {
@@ -204,6 +270,46 @@ TEST_F(Families, TheNextFamilyTakesOverOnceTheLastHasDiedOut) {
   EXPECT_THAT(nodes_of({0, 10}), Each(kVacant));
   job.kill({12});
   EXPECT_THAT(nodes_of(expand({{0, 12}})), Each(4));
+}
+
+// Ranks 0 and 1 are of one family, and rank 2 of none. The spare of none has the lower id.
+class TwoFamilies : public testing::Test {
+ protected:
+  void begin(const std::string& sets, const Ids& ranks) {
+    job.emplace(R"(startup_limit = "5s"
+                   set = [{name = "io", ranks = "2"}, )" +
+                sets + "]");
+    job->attach_rank(2);
+    job->attach({.spare = true}, 2);
+    for (const uint32_t rank : ranks) job->attach({.label = {0, rank}, .family = kOwn}, rank);
+    own_spare = job->attach({.spare = true, .family = kOwn}, 3);
+    job->pass(10s);
+  }
+  Ids members(const std::string& name) { return ids_of(*job->view().find(name)); }
+
+  static constexpr Family kOwn{11};
+  std::optional<Job> job;
+  uint32_t own_spare = 0;
+};
+
+TEST_F(TwoFamilies, ARankThatNeverCameIsOfItsSetsFamily) {
+  begin(R"({name = "world", ranks = "0-1"})", {1});
+  EXPECT_THAT(members("world"), ElementsAre(own_spare, 2));
+}
+
+TEST_F(TwoFamilies, ASetOfWhichNoRankCameIsOfItsUnionsFamily) {
+  begin(R"({name = "ocean", ranks = "0"}, {name = "ice", ranks = "1"},
+           {name = "world", union = ["ocean", "ice"]})",
+        {0});
+  EXPECT_THAT(members("world"), ElementsAre(1, own_spare));
+}
+
+TEST_F(TwoFamilies, AnEmptiedSetIsOfItsLastMembersFamily) {
+  begin(R"({name = "diag", ranks = "0-1", on_failure = "shrink"})", {0, 1});
+  job->kill({1, 2});
+  job->elect();
+  ASSERT_THAT(job->publish({edit(EditKind::kAdd, job->current("diag"), {PSET_ANY_SPARE})}), IsOk());
+  EXPECT_THAT(members("diag"), ElementsAre(own_spare));
 }
 
 std::vector<std::string> describe(const Reserves& reserves) {
@@ -242,6 +348,26 @@ TEST(Reserves, CountOnlySparesThatCanBeUsedAndExplainVacancies) {
                                     "mpi 0: no usable spare is of the same launch", left));
   job.kill({5, 7});
   EXPECT_THAT(survey(), ElementsAre("0 usable", "mpi 0: no spare is left", left));
+}
+
+TEST(Reserves, KnowOfTheLaunchThatASetWhichStillWaitsWillNeed) {
+  Job job(R"(set = [{name = "ocean", ranks = "0"},
+                    {name = "mpi", ranks = "0-1", same_launch = true}])",
+          1);
+  job.attach({.label = {1, 0}}, 5);
+  job.kill({1});
+  EXPECT_THAT(describe(survey_reserves(job.directory, job.wall_time())),
+              testing::Contains("ocean 0: no usable spare is of the same launch"));
+}
+
+TEST(Reserves, SayThatARankWhichKeepsCrashingOnOneNodeTakesASpareOnAnother) {
+  Job job(R"(set = [{name = "ocean", ranks = "0"}])", 1);
+  for (int crashes = 0; crashes < 5; ++crashes) {
+    job.attach({.spare = true}, 0);
+    job.kill(ids_of(*job.view().find("ocean")));
+  }
+  EXPECT_THAT(describe(survey_reserves(job.directory, job.wall_time())),
+              ElementsAre("1 usable", "ocean 0: it has crashed too often where it has run"));
 }
 
 TEST(Reserves, SayWhenARankThatKeepsCrashingIsFilledAgain) {
