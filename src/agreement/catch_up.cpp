@@ -14,9 +14,21 @@ constexpr size_t kMaxWaiters = 256;
 // A seated daemon asks the same few peers over and over, so that a long cut opens few links.
 constexpr uint32_t kUsualPeers = 12;
 
-bool is_for_disk(const Pull& pull) { return pull.refill || pull.archive; }
+Topic::Kind kind_of(const Pull& pull) {
+  if (pull.loan) return Topic::Kind::kLoan;
+  return pull.refill || pull.archive ? Topic::Kind::kRefill : Topic::Kind::kEntries;
+}
 
 }  // namespace
+
+std::optional<Topic> Pulled::topic() const {
+  using enum Topic::Kind;
+  if (part) return Topic{kSnapshot, part->number};
+  if (archive) return Topic{loan ? kLoan : kRefill, archive->after.value};
+  if (refill) return Topic{kRefill, log.after.index.value};
+  if (log.entries.empty() && !unmatched) return std::nullopt;
+  return Topic{kEntries, log.after.index.next().value};
+}
 
 CatchUp::CatchUp(Log& log, const Settings& settings, Address self, Time now,
                  std::vector<Address> contacts)
@@ -44,10 +56,14 @@ void CatchUp::want(Time now, Address source, Index last, Index commit) {
 
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   if (pulled.part) return receive_part(now, from, pulled.log.term, *pulled.part);
+  if (pulled.loan && pulled.archive) {
+    const bool useful = log_.voteless() && log_.loans().add(*pulled.archive);
+    if (useful) loan_ = {from, loan_.turn, now};
+    return;
+  }
   if (pulled.refill || pulled.archive) {
     if (!(pulled.archive ? log_.add_to_archive(*pulled.archive) : log_.refill(pulled.log))) return;
-    refiller_ = from;
-    refill_at_ = now;
+    refill_ = {from, refill_.turn, now};
     return;
   }
   const auto before = std::pair(log_.matched(), log_.commit());
@@ -76,10 +92,23 @@ void CatchUp::receive_part(Time now, Address from, Term term, const SnapshotPart
   const auto before = std::pair(log_.commit(), log_.rebase().target());
   log_.install(term, *std::move(parts));
   if (before == std::pair(log_.commit(), log_.rebase().target())) return;
-  source_ = refiller_ = from;
-  pull_at_ = refill_at_ = now;
+  source_ = refill_.server = loan_.server = from;
+  pull_at_ = refill_.due = now;
   more_ = true;
   attempts_ = 0;
+}
+
+void CatchUp::arriving(Time now, Address from, Topic topic) {
+  using enum Topic::Kind;
+  const Time until = now + settings_.election_timeout;
+  if (topic.kind == kEntries && Index(topic.number) == log_.matched().next()) log_.expect_next(now);
+  if (topic.kind == kRefill) refill_.due = until;
+  if (topic.kind == kLoan) loan_.due = until;
+  if (topic.kind == kSnapshot && snapshot_.awaits(from, topic.number)) {
+    snapshot_.wait_until(until);
+    refill_.due = until;
+    if (log_.empty() || behind() || !disk_waits()) log_.expect_next(now);
+  }
 }
 
 std::optional<Address> CatchUp::caught_up_with(Time now) const {
@@ -109,25 +138,42 @@ uint32_t CatchUp::longest_pause() const {
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
+  if (snapshot_.index() != Index() && !log_.needs_snapshot(snapshot_.index())) snapshot_ = {};
   if (const auto ask = snapshot_.take_ask(now, 2 * settings_.beat_interval())) {
     return std::pair(ask->first, Pull{.part = ask->second});
   }
-  if (snapshot_.is_under_way()) return std::nullopt;
-  const auto news = pull_news(now, in_touch);
-  return news ? news : pull_refill(now);
+  if (!snapshot_.is_under_way()) {
+    if (const auto news = pull_news(now, in_touch)) return news;
+    if (const auto refill = pull_refill(now)) return refill;
+  }
+  return pull_loan(now);
 }
 
 Time CatchUp::deadline() const {
-  if (snapshot_.is_under_way()) return snapshot_.deadline();
-  return std::min(pull_at_, disk_waits() ? refill_at_ : kNever);
+  const Time loan = log_.loans().has_wants() ? loan_.due : kNever;
+  if (snapshot_.is_under_way()) return std::min(loan, snapshot_.deadline());
+  return std::min(
+      {loan, std::max(pull_at_, log_.expected_until()), disk_waits() ? refill_.due : kNever});
 }
 
 bool CatchUp::disk_waits() const { return log_.wants_refill() || log_.rebase().wanted_after(); }
 
+std::optional<Address> CatchUp::begin(Time now, Errand& errand) {
+  errand.due = now + 2 * settings_.beat_interval();
+  return errand.server ? std::exchange(errand.server, std::nullopt) : next_peer(errand.turn);
+}
+
+std::optional<std::pair<Address, Pull>> CatchUp::pull_loan(Time now) {
+  const auto want = now < loan_.due ? std::nullopt : log_.loans().take_want();
+  const auto peer = want ? begin(now, loan_) : std::nullopt;
+  if (!want || !peer) return std::nullopt;
+  return std::pair(
+      *peer, Pull{.after = want->after, .archive = log_.position(want->through), .loan = true});
+}
+
 std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
-  if (!disk_waits() || now < refill_at_) return std::nullopt;
-  refill_at_ = now + 2 * settings_.beat_interval();
-  const auto peer = refiller_ ? std::exchange(refiller_, std::nullopt) : next_peer(refill_turn_);
+  if (!disk_waits() || now < refill_.due) return std::nullopt;
+  const auto peer = begin(now, refill_);
   if (!peer) return std::nullopt;
   if (const std::optional<Index> after = log_.rebase().wanted_after()) {
     return std::pair(*peer,
@@ -142,7 +188,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
     attempts_ = 0;
     return std::nullopt;
   }
-  if (now < pull_at_) return std::nullopt;
+  if (now < std::max(pull_at_, log_.expected_until())) return std::nullopt;
 
   const Duration interval = 2 * settings_.beat_interval();
   const bool seated = !log_.empty() && log_.membership().self();
@@ -156,9 +202,9 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
 }
 
 void CatchUp::serve(Time now, Address from, const Pull& pull) {
-  // A peer may wait for news and for what its disk lacks at the same time.
+  // A peer may wait for news, for what its disk lacks and for a loan at the same time.
   std::erase_if(waiters_, [&](const Waiter& waiter) {
-    return waiter.peer == from && is_for_disk(waiter.pull) == is_for_disk(pull);
+    return waiter.peer == from && kind_of(waiter.pull) == kind_of(pull);
   });
   if (waiters_.size() < kMaxWaiters) {
     waiters_.push_back({from, pull, now + 2 * settings_.beat_interval()});
@@ -180,7 +226,7 @@ std::vector<std::pair<Address, Pulled>> CatchUp::take_replies(Time now) {
 // A reply without entries waits in any case if the first may be on its way from the disk.
 std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
   if (pull.part) return answer_with_part(*pull.part);
-  if (pull.archive) return answer_with_archive(pull.after, *pull.archive);
+  if (pull.archive) return answer_with_archive(pull, *pull.archive);
   if (pull.refill) {
     if (is_compacted(pull.after)) return answer_with_part({});
     Segment wanted = read(std::min(pull.after, log_.last()), log_.last());
@@ -217,9 +263,9 @@ std::optional<Pulled> CatchUp::answer_with_part(PartWanted wanted) {
 
 // A log that has the last entry has the same ones before it, whether or not it knows that they are
 // committed. It may be the only one left that has them.
-std::optional<Pulled> CatchUp::answer_with_archive(Index after, LogPosition through) {
+std::optional<Pulled> CatchUp::answer_with_archive(const Pull& pull, LogPosition through) {
   if (through.index > log_.last() || log_.position(through.index) != through) return std::nullopt;
-  Stretch stretch{after, after};
+  Stretch stretch{pull.after, pull.after};
   for (size_t bytes = 0; stretch.through < through.index && bytes < kReplyBytes &&
                          stretch.entries.size() < kReplyEntries;) {
     Result<IndexedEntry> next = log_.recall(stretch.through);
@@ -229,8 +275,8 @@ std::optional<Pulled> CatchUp::answer_with_archive(Index after, LogPosition thro
     bytes += next->entry->batch.size();
     stretch.entries.push_back(*std::move(next));
   }
-  if (stretch.through == after) return std::nullopt;
-  return Pulled{.log = {log_.term()}, .archive = std::move(stretch)};
+  if (stretch.through == pull.after) return std::nullopt;
+  return Pulled{.log = {log_.term()}, .archive = std::move(stretch), .loan = pull.loan};
 }
 
 Segment CatchUp::read(Index after, Index through) {

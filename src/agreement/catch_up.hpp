@@ -1,6 +1,6 @@
 // Fetches from any peer what the log lacks, and what its disk lacks and memory has dropped. Serves
 // peers that do the same. Entries that a peer has compacted come as its snapshot, and later as
-// stretches of its archive.
+// stretches of its archive. It also borrows the history that this node's readers wait for.
 #pragma once
 
 #include <optional>
@@ -9,6 +9,7 @@
 
 #include "agreement/log.hpp"
 #include "agreement/snapshot_fetch.hpp"
+#include "agreement/topic.hpp"
 
 namespace pset {
 
@@ -20,8 +21,9 @@ struct Pull {
   bool refill = false;  // for entries that its sender knows by their terms, committed or not
   std::optional<PartWanted> part;      // in place of entries
   std::optional<LogPosition> archive;  // for the archive from `after` to this committed entry
+  bool loan = false;                   // that archive is for readers, not for the disk
   [[nodiscard]] bool valid() const { return commit <= after && term.value < kMaxCounter; }
-  PSET_FIELDS(after, commit, term, seatless, refill, part, archive)
+  PSET_FIELDS(after, commit, term, seatless, refill, part, archive, loan)
 };
 
 struct Pulled {
@@ -32,7 +34,11 @@ struct Pulled {
   // With either of these, `log` has only the sender's term.
   std::optional<SnapshotPart> part;
   std::optional<Stretch> archive;
-  PSET_FIELDS(log, more, unmatched, refill, part, archive)
+  bool loan = false;  // `archive` answers such a pull
+
+  // Nothing if it is sure to be short.
+  [[nodiscard]] std::optional<Topic> topic() const;
+  PSET_FIELDS(log, more, unmatched, refill, part, archive, loan)
 };
 
 class CatchUp {
@@ -47,6 +53,8 @@ class CatchUp {
   // usual peers may have been retired with it.
   void suggest(Address peer) { source_ = source_.value_or(peer); }
   void receive(Time now, Address from, const Pulled& pulled);
+  // Part of a long message has come. What it brings is not pulled meanwhile.
+  void arriving(Time now, Address from, Topic topic);
   // A daemon that hears no coordinator also pulls now and then, to find the job, or its own end.
   [[nodiscard]] std::optional<std::pair<Address, Pull>> take_pull(Time now, bool in_touch);
   // A peer that has lately sent all that it had.
@@ -65,7 +73,16 @@ class CatchUp {
     Time until;
   };
 
+  // Pulls of one kind, which go to one peer for as long as it answers.
+  struct Errand {
+    std::optional<Address> server;  // it answered the last one
+    uint32_t turn = 0;  // its own, or each kind of pull could get every other peer for ever
+    Time due{};
+  };
+
   [[nodiscard]] bool behind() const;
+  [[nodiscard]] std::optional<Address> begin(Time now, Errand& errand);
+  [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_loan(Time now);
   [[nodiscard]] bool disk_waits() const;
   void receive_part(Time now, Address from, Term term, const SnapshotPart& part);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_news(Time now, bool in_touch);
@@ -76,7 +93,7 @@ class CatchUp {
   [[nodiscard]] std::optional<Pulled> answer(const Pull& pull, bool overdue);
   [[nodiscard]] bool is_compacted(Index after);
   [[nodiscard]] std::optional<Pulled> answer_with_part(PartWanted wanted);
-  [[nodiscard]] std::optional<Pulled> answer_with_archive(Index after, LogPosition through);
+  [[nodiscard]] std::optional<Pulled> answer_with_archive(const Pull& pull, LogPosition through);
   [[nodiscard]] Segment read(Index after, Index through);
 
   Log& log_;
@@ -93,9 +110,8 @@ class CatchUp {
   uint32_t turn_ = 0;
   Address caught_up_with_;
   Time caught_up_until_{};
-  std::optional<Address> refiller_;  // it served the last refill
-  uint32_t refill_turn_ = 0;  // its own, or each kind of pull could get every other peer for ever
-  Time refill_at_{};
+  Errand refill_;
+  Errand loan_;
   SnapshotFetch snapshot_;
   std::vector<Waiter> waiters_;
 };

@@ -76,7 +76,7 @@ void Election::heard(Time now, const Wave& wave) {
   if ((segment && segment->term >= log_.term()) ||
       (vote && vote->term >= log_.term() && vote->last >= log_.end())) {
     after_ = wave.origin;
-    postpone(now);
+    postpone(segment ? now + patience_.for_work() : now);
   } else if (pre_vote && pre_vote->last >= log_.end() && std::holds_alternative<Waiting>(phase_)) {
     wait(now, wave.origin);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {

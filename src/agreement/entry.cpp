@@ -25,4 +25,10 @@ Result<> Settings::check() const {
   return {};
 }
 
+size_t weight_of(const Entry& entry) {
+  const size_t seats =
+      entry.roster ? entry.roster->added.size() + entry.roster->admitted.size() : 0;
+  return sizeof entry + entry.batch.size() + seats * sizeof(NewSeat);
+}
+
 }  // namespace pset

@@ -85,4 +85,7 @@ struct Entry {
 };
 using EntryPointer = std::shared_ptr<const Entry>;
 
+// Roughly what it takes in memory.
+[[nodiscard]] size_t weight_of(const Entry& entry);
+
 }  // namespace pset

@@ -10,13 +10,6 @@ constexpr size_t kTailBytes = size_t{256} * 1024;
 constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
-// Roughly what it takes in memory.
-size_t weight_of(const Entry& entry) {
-  const size_t seats =
-      entry.roster ? entry.roster->added.size() + entry.roster->admitted.size() : 0;
-  return sizeof entry + entry.batch.size() + seats * sizeof(NewSeat);
-}
-
 }  // namespace
 
 Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, size_t unwritten_bytes)
@@ -84,6 +77,16 @@ Result<IndexedEntry> Log::recall(Index after) {
   return read(after.next()).map([&](EntryPointer entry) {
     return IndexedEntry{after.next(), std::move(entry)};
   });
+}
+
+Result<IndexedEntry> Log::recall_or_borrow(Index after, Index through) {
+  Result<IndexedEntry> own = recall(after);
+  if (own || own.error().status != PSET_PENDING || !voteless_) return own;
+  const Index end = std::min({through, commit_, tail_first().previous()});
+  if (end <= after) return own;
+  Result<IndexedEntry> lent = loans_.find({after, end});
+  if (lent || lent.error().status != PSET_NOT_FOUND || end == through) return lent;
+  return recall(end);
 }
 
 Index Log::recorded_commit(Index index) {
@@ -328,6 +331,7 @@ void Log::write_finished() {
   durable_readable_ = handed_readable_;
   refill_.clear();
   if (handed_all_ && !overdue_) voteless_ = lacks_history_ = false;
+  if (!voteless_) loans_ = {};
   trim_tail();
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "agreement/loans.hpp"
 #include "agreement/membership.hpp"
 #include "agreement/rebase.hpp"
 #include "agreement/wave.hpp"
@@ -39,6 +40,10 @@ class Log {
   // The next entry after `after` that is still kept, here or in the archive, where it may lack
   // meetings. It can fail with PSET_PENDING, and with PSET_NOT_FOUND at the log's end.
   [[nodiscard]] Result<IndexedEntry> recall(Index after);
+  // The same for this node's own readers, who must not wait for a disk that has lost its vote: the
+  // history is then borrowed from peers. It need not look beyond `through`.
+  [[nodiscard]] Result<IndexedEntry> recall_or_borrow(Index after, Index through);
+  [[nodiscard]] Loans& loans() { return loans_; }
   // Of the snapshot on the disk.
   [[nodiscard]] Result<SnapshotPart> read_snapshot(uint32_t part) {
     return disk_.read_snapshot(part);
@@ -57,6 +62,15 @@ class Log {
   // For a daemon without a seat: takes entries that a peer holds but can't vouch for. A candidate
   // whose log adds this daemon may need its vote, and until then it has nothing to lose.
   void speculate(const Segment& segment);
+  // The entry after matched() is on its way, here or further up the tree. Unless it comes, or that
+  // is said again, it is expected for one election timeout.
+  void expect_next(Time now) {
+    expected_ = matched_.next();
+    expected_until_ = now + genesis_.settings.election_timeout;
+  }
+  [[nodiscard]] Time expected_until() const {
+    return matched_ < expected_ ? expected_until_ : Time();
+  }
   // Whether a peer's snapshot at this index has what the log or its disk lacks.
   [[nodiscard]] bool needs_snapshot(Index index) const;
   // Takes one from a peer that is in `term`, and adopts that term.
@@ -120,6 +134,8 @@ class Log {
   Index last_;
   Index commit_;
   Index matched_;
+  Index expected_;
+  Time expected_until_{};
   bool readable_;
   bool voteless_ = false;
   bool lacks_history_ = false;
@@ -129,6 +145,7 @@ class Log {
   size_t unwritten_bytes_;
   Index applied_;
   std::vector<EntryPointer> refill_;  // follows durable_
+  Loans loans_;
   SnapshotPointer unapplied_;
   std::optional<Error> failure_;
 

@@ -7,7 +7,7 @@ namespace pset {
 
 void Patience::tick(Time now) {
   const Duration elapsed = now - std::exchange(ticked_at_, now);
-  for (Delay* delay : {&seen_.reply, &seen_.outage, &stall_}) {
+  for (Delay* delay : {&seen_.reply, &seen_.outage, &stall_, &overrun_}) {
     delay->lasts -= elapsed;
     if (delay->lasts <= Duration()) *delay = {};
   }
@@ -17,6 +17,12 @@ void Patience::tick(Time now) {
 void Patience::note(Delay& longest, Delay seen) {
   const bool renews = 4 * seen.length >= 3 * longest.length && seen.lasts > longest.lasts;
   if (renews || seen.length > longest.length) longest = seen;
+}
+
+// It must outlast the successor's turn at the same work.
+void Patience::note_overrun(Duration length) {
+  length = std::min<Duration>(length, std::chrono::minutes(1));
+  note(overrun_, {length, Delay::kRemembered + 2 * length});
 }
 
 void Patience::adopt(const Delays& told) {

@@ -40,6 +40,8 @@ class Patience {
   // This daemon was stalled. That may be all of them, but it is no reason for others to wait for
   // it.
   void note_stall(Duration length) { note(stall_, {length, Delay::kRemembered}); }
+  // A coordinator has worked for so long at a stretch.
+  void note_overrun(Duration length);
   void adopt(const Delays& told);
   [[nodiscard]] const Delays& seen() const { return seen_; }
 
@@ -47,6 +49,8 @@ class Patience {
   [[nodiscard]] Duration for_reply() const;
   // For a coordinator or a candidate: the election timeout, to two and a half.
   [[nodiscard]] Duration for_election() const;
+  // What a coordinator whose kernel answers is given beyond that: mostly nothing.
+  [[nodiscard]] Duration for_work() const { return 2 * overrun_.length; }
   // For a kernel that answers no probe: the ride-through, to three node timeouts.
   [[nodiscard]] Duration for_kernel() const;
   [[nodiscard]] static Duration longest_for_kernel(const Settings& settings) {
@@ -61,6 +65,7 @@ class Patience {
   const Settings& settings_;
   Delays seen_;
   Delay stall_;
+  Delay overrun_;
   Time ticked_at_{};
 };
 

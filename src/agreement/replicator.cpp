@@ -123,7 +123,9 @@ void Replicator::tick_round(Time now, Questions& questions) {
   announced_ = log_.commit();
 }
 
-Time Replicator::step_down_due() const { return quorum_at_ + 3 * patience_.for_election() / 2; }
+Time Replicator::step_down_due() const {
+  return quorum_at_ + 3 * patience_.for_election() / 2 + patience_.for_work();
+}
 
 // One that has retired itself first tells the others so.
 bool Replicator::must_step_down(Time now) const {

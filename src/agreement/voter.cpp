@@ -121,8 +121,10 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   const Index end = beat.log.last();
   const uint64_t lag = end.value - std::min(end, log_.matched()).value;
   if (progress_.term != beat.log.term || log_.matched() >= progress_.goal || lag < progress_.lag) {
-    progress_ = {beat.log.term, end, lag, now};
+    progress_ = {beat.log.term, end, lag, now, log_.matched()};
   }
+  // One message alone is waited for, or a link that is slower than the log would pass for sound.
+  if (now < log_.expected_until() && log_.matched() == progress_.matched) progress_.at = now;
   progress_.stuck = is_long_ago(now, progress_.at);
   return log_.matched() >= beat.roster_index && !progress_.stuck ? Answer::kYes : Answer::kAbstain;
 }
@@ -169,7 +171,8 @@ bool Voter::loyal(Time now, const Wave& challenge) const {
   const auto* pre_vote = std::get_if<PreVote>(&challenge.question);
   if (pre_vote && pre_vote->deposes == contact_->coordinator) return false;
   const Duration missed_beat = settings_.beat_interval() + settings_.doubt_delay() / 4;
-  const bool early = pre_vote && pre_vote->early;
+  // A long entry on its way makes beats late.
+  const bool early = pre_vote && pre_vote->early && now >= log_.expected_until();
   // A term without an entry has a candidate already, whom this one has failed to hear.
   if (early && log_.term() > log_.end().term) return true;
   return now < contact_->at + (early ? missed_beat : settings_.election_timeout * 3 / 4);
@@ -179,7 +182,7 @@ bool Voter::worth_relaying(Time now, const Wave& wave) const {
   if (const Segment* segment = wave.segment()) return segment->term >= log_.term();
   if (const auto* vote = std::get_if<Vote>(&wave.question)) return vote->term >= log_.term();
   if (std::holds_alternative<Census>(wave.question)) return log_.empty();
-  return !loyal(now, wave);
+  return std::holds_alternative<Overrun>(wave.question) || !loyal(now, wave);
 }
 
 }  // namespace pset

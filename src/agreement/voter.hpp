@@ -50,6 +50,7 @@ class Voter {
     Index goal;  // the end of that log
     uint64_t lag = 0;
     Time at;
+    Index matched;  // at that time
     bool stuck = false;
   };
 

@@ -17,7 +17,7 @@ bool Segment::valid() const {
 
 bool Wave::wants_reply() const {
   return !std::holds_alternative<Decision>(question) &&
-         !std::holds_alternative<Shortfall>(question);
+         !std::holds_alternative<Shortfall>(question) && !std::holds_alternative<Overrun>(question);
 }
 
 size_t Wave::kind() const {

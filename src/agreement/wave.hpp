@@ -133,7 +133,17 @@ struct Vouch {
   PSET_FIELDS(seats, incarnations)
 };
 
-using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall, Vouch>;
+// A coordinator's own work, such as the plan of a huge repair, has kept it from sending beats. It
+// may have been deposed for that, and its successor will have the same work.
+struct Overrun {
+  Duration length{};
+
+  [[nodiscard]] bool valid() const { return length >= Duration(); }
+  PSET_FIELDS(length)
+};
+
+using Question =
+    std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall, Vouch, Overrun>;
 // A wave that needs only a quorum can leave part of the roster asleep.
 enum class Reach { kEveryone, kMajority };
 

@@ -10,8 +10,6 @@ namespace {
 // The node hears at once of links that its sends found broken. The limit keeps a long chain of such
 // news from starving the sockets.
 constexpr int kMaxFlushesPerStep = 4;
-// It goes out at once, so that a relay's copies for its children take turns in the same memory.
-constexpr size_t kLargeMessageBytes = 16 << 10;
 constexpr Duration kStartPatience = std::chrono::seconds(1);
 
 NodeConfig make_config(const DaemonOptions& options) {
@@ -80,6 +78,7 @@ void Life::step(Time now) {
     fences_->step(now, *transport_);
     disk_->tick(now);
     watch_vote(now);
+    watch_work(now);
     return;
   }
   transport_->flush(now);
@@ -109,14 +108,25 @@ void Life::flush_node(Time now) {
   }
 }
 
+// Beats and their slack take up the other half of the election timeout.
+void Life::watch_work(Time began) {
+  const Time now = current_time();
+  const Duration spare = node_->settings().election_timeout / 2;
+  if (!meter_.overran(began, now, spare / 2) || now - began < spare) return;
+  node_->overran(now - began);
+  news_ = true;
+}
+
 void Life::send(Time now, const std::vector<Send>& sends) {
   for (const auto& [to, message] : sends) {
     encode_to(body_, message);
-    if (body_.size() <= kMaxFrameBytes) {
-      transport_->send(now, to, body_);
-      if (body_.size() > kLargeMessageBytes) transport_->flush(now);
+    const std::optional<Topic> topic = topic_of(message);
+    if (body_.size() > (topic ? kMaxFreightBytes : kMaxFrameBytes)) {
+      around_.logger.complain(now, "dropped a message to " + to_string(to), "it is too long");
+    } else if (topic) {
+      transport_->send_freight(now, to, topic->packed(), body_);
     } else {
-      around_.logger.complain(now, "dropped a message to " + to_string(to), "it is over 64 MiB");
+      transport_->send(now, to, body_);
     }
     recycle(body_);
   }
@@ -152,6 +162,10 @@ void Life::on_message(Time now, Address from, std::string_view body) {
   const Result<Message> message = decode<Message>(body);
   if (message) return node_->receive(now, from, *message);
   around_.logger.complain(now, "ignored a message from " + to_string(from), "it is malformed");
+}
+
+void Life::on_arriving(Time now, Address from, uint64_t topic) {
+  if (!halted_) node_->arriving(now, from, Topic::unpacked(topic));
 }
 
 void Life::on_link_lost(Time now, Address peer) {

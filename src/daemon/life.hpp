@@ -6,6 +6,7 @@
 #include "daemon/heap_trimmer.hpp"
 #include "daemon/local_server.hpp"
 #include "daemon/operations.hpp"
+#include "daemon/overrun_meter.hpp"
 #include "wire/prober.hpp"
 #include "wire/transport.hpp"
 
@@ -52,6 +53,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   [[nodiscard]] Result<> serve_processes();
 
   void on_message(Time now, Address from, std::string_view body) override;
+  void on_arriving(Time now, Address from, uint64_t topic) override;
   void on_link_lost(Time now, Address peer) override;
   void on_bad_input(Address from, const Error& error) override;
   void on_probed(const Prober::Answer& answer);
@@ -61,6 +63,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
 
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);
+  void watch_work(Time began);
   void watch_vote(Time now);
   void note_disk_error(Time now, std::string cause);
 
@@ -73,6 +76,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   std::unique_ptr<LocalServer> local_;
   std::optional<FenceServer> fences_;
   HeapTrimmer heap_;
+  OverrunMeter meter_;
   std::string body_;  // of the message being sent
   std::string disk_error_;
   std::optional<Error> verdict_;

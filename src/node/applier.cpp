@@ -59,9 +59,9 @@ Result<> Applier::advance(Effects& effects) {
 
 Result<SetPointer> Applier::history(const SetName& set) {
   return directory().history(set, [&](Index index) {
-    return only_at(index, log_.recall(index.previous())).and_then([&](const EntryPointer& entry) {
-      return decode_versions_of(set.name, entry->batch);
-    });
+    return only_at(index, log_.recall_or_borrow(index.previous(), index))
+        .and_then(
+            [&](const EntryPointer& entry) { return decode_versions_of(set.name, entry->batch); });
   });
 }
 

@@ -76,9 +76,32 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
              message.body);
 }
 
+void Node::Machine::arriving(Time now, Address from, Topic topic) {
+  lookout_.heard(now, from);
+  catch_up_.arriving(now, from, topic);
+}
+
+void Node::Machine::overran(Duration length) {
+  if (!coordinator_) return;
+  patience_.note_overrun(length);
+  questions_.push_back({Overrun{length}});
+}
+
+// Readers ask between flushes.
+void Node::Machine::hasten_loans() {
+  if (!log_.loans().has_wants()) return;
+  clock_.expect(std::min(clock_.due(), clock_.to_real(catch_up_.deadline())));
+}
+
 void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   const Wave& wave = *down.wave;
   if (down.receipt) upstream_.receive(now, *down.receipt);
+  // Once the entry is committed, others have it, and a slow relay is not worth waiting for.
+  if (const Segment* segment = wave.segment(); segment && down.entry_follows) {
+    const bool lacks_only_that =
+        segment->commit <= log_.matched() && log_.matched() < segment->last();
+    if (segment->term == log_.term() && lacks_only_that) log_.expect_next(now);
+  }
   // A relay that gets no entries keeps them from all below it. In silence it is replaced.
   const bool as_relay = down.arc.end - down.arc.begin > 1;
   if (as_relay && voter_.is_stuck() && wave.segment() && wave.segment()->term == log_.term())
@@ -92,6 +115,8 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
     follow_coordinator(now, from, wave);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
     if (!in_touch()) last_count_ = *shortfall;
+  } else if (const auto* overrun = std::get_if<Overrun>(&wave.question)) {
+    patience_.note_overrun(overrun->length);
   }
   election_.heard(now, wave);  // last, since a Beat may have lengthened the patience
 }
@@ -193,7 +218,9 @@ void Node::Machine::look_out(Time now) {
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
   if (now >= call_out_.deadline()) deny_lapse();
   for (const Address peer : call_out_.take_pings(now, bulletin_)) outbox_.send(peer, Ping{});
-  if (const auto silent = lookout_.silent_coordinator(now)) election_.suspect(now, *silent);
+  // Answers to probes wait in the same queue as a long entry.
+  const auto silent = lookout_.silent_coordinator(now);
+  if (silent && now >= log_.expected_until()) election_.suspect(now, *silent);
 }
 
 // Beats have stopped, and the last one told of an outage of this daemon's that its reply has ended.

@@ -27,6 +27,9 @@ class Node::Machine {
   // The daemon runs at the time `real`. Returns its running time, which all the parts go by.
   Time enter(Time real);
   void receive(Time now, Address from, const Message& message);
+  void arriving(Time now, Address from, Topic topic);
+  void overran(Duration length);
+  void hasten_loans();
   void link_lost(Time now, Address peer);
   [[nodiscard]] Result<> init(const Genesis& genesis, const Layout& layout, Duration wait);
   void told_dead(Time now, const Bitmap& nodes);

@@ -59,6 +59,7 @@ std::string text(const Question& question) {
                           return (asked.alarm ? "alarm " : "decision ") + text(asked.log);
                         },
                         [](const Shortfall&) -> std::string { return "shortfall"; },
+                        [](const Overrun&) -> std::string { return "overrun"; },
                         [](const Vouch& asked) { return "vouch " + text(asked.seats); },
                     },
                     question);

@@ -13,6 +13,12 @@ void Node::receive(Time now, Address from, const Message& message) {
   machine_->receive(machine_->enter(now), from, message);
 }
 
+void Node::arriving(Time now, Address from, Topic topic) {
+  machine_->arriving(machine_->enter(now), from, topic);
+}
+
+void Node::overran(Duration length) { machine_->overran(length); }
+
 void Node::link_lost(Time now, Address peer) { machine_->link_lost(machine_->enter(now), peer); }
 
 // A refusal is as good as silence: the daemon is gone, though it may come back.
@@ -105,16 +111,24 @@ bool Node::is_replaying() const { return machine_->applier_.behind(); }
 
 Result<EntryPointer> Node::entry(Index index) {
   if (index > applied()) return fail(PSET_NOT_YET, "entry {} is not applied yet", index.value);
-  return only_at(index, entry_after(index.previous()));
+  if (index == Index()) return fail(PSET_NOT_FOUND, "entries count from 1");
+  const Result<IndexedEntry> found = machine_->log_.recall_or_borrow(index.previous(), index);
+  machine_->hasten_loans();
+  return only_at(index, found);
 }
 
 Result<IndexedEntry> Node::entry_after(Index after) {
-  Result<IndexedEntry> next = machine_->log_.recall(after);
+  Result<IndexedEntry> next = machine_->log_.recall_or_borrow(after, applied());
+  machine_->hasten_loans();
   if (after < applied() && (!next || next->index <= applied())) return next;
   return fail(PSET_NOT_FOUND, "no entry after {} is applied yet", after.value);
 }
 
-Result<SetPointer> Node::history(const SetName& set) { return machine_->applier_.history(set); }
+Result<SetPointer> Node::history(const SetName& set) {
+  Result<SetPointer> found = machine_->applier_.history(set);
+  machine_->hasten_loans();
+  return found;
+}
 
 const Roster& Node::roster() const { return machine_->log_.membership().committed(); }
 

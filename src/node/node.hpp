@@ -108,6 +108,8 @@ class Node {
 
   // ---- From the network and the disk ----
   void receive(Time now, Address from, const Message& message);
+  // Part of a message with this topic_of() has come.
+  void arriving(Time now, Address from, Topic topic);
   // A hint that messages to or from `peer` may have been lost: a link broke or could not be made.
   void link_lost(Time now, Address peer);
   void probed(Time now, Address peer, Probed answer);
@@ -148,6 +150,8 @@ class Node {
   void force_recovery(Time now);
 
   [[nodiscard]] Effects flush(Time now);
+  // The last flush and its effects took this long, by their own work. Flush again at once.
+  void overran(Duration length);
   [[nodiscard]] Time deadline() const;
   // What nearly every flush reads.
   [[nodiscard]] Memory hot_memory() const;
@@ -164,8 +168,9 @@ class Node {
   [[nodiscard]] bool voteless() const;
   // It is voteless only because it has yet to fetch the history before a peer's snapshot.
   [[nodiscard]] bool lacks_history() const;
-  // An applied entry, from memory or the disk; PSET_NOT_FOUND if compaction has dropped it. An old
-  // one may lack meetings. These three can fail with PSET_PENDING: ask again after a later flush.
+  // An applied entry, from memory, the disk or a peer; PSET_NOT_FOUND if compaction has dropped it.
+  // An old one may lack meetings. These three can fail with PSET_PENDING: ask again after a later
+  // flush.
   [[nodiscard]] Result<EntryPointer> entry(Index index);
   // The next such entry that is kept; PSET_NOT_FOUND if there is none.
   [[nodiscard]] Result<IndexedEntry> entry_after(Index after);

@@ -45,8 +45,9 @@ struct Down {
   WavePointer wave;
   Arc arc;
   std::optional<Receipt> receipt;
+  bool entry_follows = false;  // the sender's next entry is on its way to it
   [[nodiscard]] bool valid() const { return wave != nullptr; }
-  PSET_FIELDS(wave, arc, receipt)
+  PSET_FIELDS(wave, arc, receipt, entry_follows)
 };
 
 struct Up {
@@ -113,6 +114,9 @@ struct Message {
   PSET_FIELDS(job, body)
 };
 
+// Nothing if the message must not wait behind long ones.
+[[nodiscard]] std::optional<Topic> topic_of(const Message& message);
+
 struct Send {
   Address to;
   Message message;
@@ -123,7 +127,7 @@ class Outbox {
  public:
   void send(Address to, Body body) { sends_.push_back({to, {JobId(), std::move(body)}}); }
 
-  // A wave that is about to go there, or null.
+  // A wave that is about to go there and will not be long in coming, or null.
   [[nodiscard]] Down* find_down(Address to);
 
   [[nodiscard]] std::vector<Send> take(JobId job) {

@@ -107,7 +107,7 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
 }
 
 void Relay::send_down(Time now, Passage& passage, const Child& child) {
-  outbox_.send(child.address, Down{passage.wave, child.arc});
+  outbox_.send(child.address, Down{passage.wave, child.arc, {}, now < log_.expected_until()});
   if (!passage.wave->wants_reply()) return;
   tree_.await(now, child.arc, std::holds_alternative<Beat>(passage.wave->question));
   std::erase_if(passage.awaited, [&](const Child& other) { return other.arc == child.arc; });

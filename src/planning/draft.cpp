@@ -8,6 +8,12 @@
 #include "planning/diff.hpp"
 
 namespace pset {
+namespace {
+
+// Fewer are short enough in any case.
+constexpr size_t kManySplices = 256;
+
+}  // namespace
 
 const Draft::Working* Draft::find(std::string_view name) const {
   const auto found = working_.find(name);
@@ -154,7 +160,7 @@ Slots Draft::merge(const std::vector<std::string>& parents, size_t expected_size
   return merged;
 }
 
-SetChange Draft::describe(const std::string& name, Working set) const {
+SetChange Draft::describe(const std::string& name, Working set) {
   SetChange change{.set = {name, view_.last_version(name)},
                    .deleted = set.deleted,
                    .previous = view_.last_index(name),
@@ -166,6 +172,13 @@ SetChange Draft::describe(const std::string& name, Working set) const {
   change.whole =
       set.created || is_due_whole(change.set.version, before->members.tree().run_count());
   change.splices = diff(change.whole ? Slots() : before->members.slots(), set.slots);
+  spend(change.splices.size() * kSpliceEffort);
+  // So no repair takes more of an entry than the lists themselves, which kMaxTotalRanks bounds.
+  if (change.splices.size() >= kManySplices) {
+    std::vector<Splice> list = diff({}, set.slots);
+    change.whole = encode(SetChange{.splices = list}).size() < encode(change).size();
+    if (change.whole) change.splices = std::move(list);
+  }
   if (!change.whole) change.excerpt = excerpt_for(change, before->members, set.slots);
   if (change.whole || (change.excerpt && change.excerpt->rank == 0)) {
     change.parents = std::move(set.parents);
@@ -180,7 +193,6 @@ std::vector<SetChange> Draft::finish() {
     if (exhausted()) break;
     if (set.deleted && !view_.find(name)) continue;
     changes.push_back(describe(name, std::move(set)));
-    spend(changes.back().splices.size() * kSpliceEffort);
   }
   return changes;
 }

@@ -73,7 +73,7 @@ class Draft {
   [[nodiscard]] const Working* find(std::string_view name) const;
   void follow(std::string_view name, Names& stale);
   [[nodiscard]] Slots merge(const std::vector<std::string>& parents, size_t expected_size);
-  [[nodiscard]] SetChange describe(const std::string& name, Working set) const;
+  [[nodiscard]] SetChange describe(const std::string& name, Working set);
 
   const View& view_;
   WorkingSets working_;

@@ -38,8 +38,8 @@ Result<> Channel::consume(std::string_view& input, Listener& listener) {
   }
 }
 
-void Channel::send(std::string_view body) {
-  send_header(body.size(), digester_(body));
+void Channel::send(std::string_view body, bool is_piece) {
+  std::get<Frames>(phase_).writer.append_header(output_, body.size(), digester_(body), is_piece);
   output_ += body;
 }
 

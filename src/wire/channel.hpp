@@ -25,7 +25,7 @@ class Channel {
   // Takes any bytes, split anywhere. After a failure, send what output() holds and close.
   [[nodiscard]] Result<> receive(std::string_view bytes, Listener& listener);
   // Once established.
-  void send(std::string_view body);
+  void send(std::string_view body, bool is_piece = false);
   // The same, but the caller must put the body behind output().
   void send_header(size_t size, const Digest& digest);
 

@@ -16,13 +16,14 @@ constexpr size_t kMaxFrameBytes = size_t{64} << 20;  // of a body
 struct Frame {
   std::string_view body;
   Digest digest;
+  bool is_piece = false;  // of a longer message: see freight.hpp
 };
 
 class FrameWriter {
  public:
   explicit FrameWriter(const Key& key) : key_(key) {}
   // The body must follow.
-  void append_header(std::string& output, size_t size, const Digest& digest);
+  void append_header(std::string& output, size_t size, const Digest& digest, bool is_piece = false);
 
  private:
   Key key_;

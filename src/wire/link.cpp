@@ -1,6 +1,9 @@
 #include "wire/link.hpp"
 
+#include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include "wire/sodium.hpp"
 
@@ -98,6 +101,14 @@ void Link::send(const FileMessage& message, Time now) {
   if (const int error = write(channel_.output(), message.rest); error != 0) on_error(error);
 }
 
+void Link::send(const Piece& piece, Time now) {
+  std::string body;
+  piece.append_to(body);
+  channel_.send(body, true);
+  active_ = now;
+  flush();
+}
+
 void Link::flush() {
   if (phase_ == Phase::kConnecting || ended() || channel_.output().empty()) return;
   if (const int error = write(channel_.output()); error != 0) on_error(error);
@@ -109,6 +120,18 @@ bool Link::stalled() const {
   socklen_t size = sizeof facts;
   ::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &facts, &size);
   return facts.tcpi_retransmits > 0;
+}
+
+Link::Outflow Link::outflow() const {
+  int unacknowledged = 0;
+  int unsent = 0;
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  ::ioctl(descriptor(), SIOCOUTQ, &unacknowledged);
+  ::ioctl(descriptor(), SIOCOUTQNSD, &unsent);
+  ::getsockopt(descriptor(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return {backlog_bytes() + unacknowledged, backlog_bytes() + unsent,
+          memory[SK_MEMINFO_WMEM_ALLOC]};
 }
 
 Time Link::deadline() const {
@@ -132,6 +155,7 @@ void Link::tick(Time now) {
   if (phase_ == Phase::kOpen) {
     phase_ = Phase::kLeaving;
     send(kGoodbye, now);
+    owner_.on_leaving(*this);
   } else if (phase_ == Phase::kHandshaking && now < started_ + times_.handshake) {
     Handshake::nudge(channel_.output());
     active_ = now;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/channel.hpp"
+#include "wire/freight.hpp"
 #include "wire/stream.hpp"
 
 namespace pset {
@@ -34,6 +35,13 @@ class Link final : private Stream, private Channel::Listener {
     kRefused      // the peer, or its kernel, turned it down
   };
 
+  // Where the bytes are that it has been given.
+  struct Outflow {
+    size_t unacknowledged = 0;  // all that the peer's kernel may lack
+    size_t unsent = 0;          // of those, what TCP has yet to send
+    size_t queued = 0;          // what it has sent, and is still in this node's own queue
+  };
+
   // It may be called from any of the link's methods, and must not destroy the link there.
   class Owner {
    public:
@@ -42,6 +50,8 @@ class Link final : private Stream, private Channel::Listener {
     virtual void on_message(Link& link, const Frame& frame, Time now) = 0;
     // Garbage or a wrong key. on_ended() follows.
     virtual void on_bad_input(Address from, const Error& error) = 0;
+    // It is no longer open, but may still bring messages.
+    virtual void on_leaving(Link& link) = 0;
     virtual void on_ended(Link& link, Ending ending) = 0;
     // The link has output to flush, or an earlier deadline.
     virtual void on_changed(Link& link) = 0;
@@ -55,8 +65,9 @@ class Link final : private Stream, private Channel::Listener {
 
   // While open(). An empty body is reserved.
   void send(std::string_view body, Time now);
-  // It flushes too.
+  // These two flush too.
   void send(const FileMessage& message, Time now);
+  void send(const Piece& piece, Time now);
   void flush();
   // Call it no later than deadline().
   void tick(Time now);
@@ -72,6 +83,7 @@ class Link final : private Stream, private Channel::Listener {
   // It waits for the peer's kernel: for a connection, or for TCP's next retry after one that
   // failed.
   [[nodiscard]] bool stalled() const;
+  [[nodiscard]] Outflow outflow() const;
   [[nodiscard]] Time started() const { return started_; }
   [[nodiscard]] Time established() const { return established_; }
   [[nodiscard]] size_t backlog_bytes() const {

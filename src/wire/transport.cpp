@@ -11,7 +11,12 @@ namespace pset {
 
 Transport::Transport(uv_loop_t* loop, const Identity& self, Receiver& receiver,
                      TransportCounters& counters, const TransportLimits& limits)
-    : loop_(loop), self_(self), receiver_(receiver), counters_(counters), limits_(limits) {}
+    : loop_(loop),
+      self_(self),
+      receiver_(receiver),
+      counters_(counters),
+      limits_(limits),
+      pacer_(current_time().time_since_epoch().count() << 16) {}
 
 Transport::~Transport() { counters_.peers = 0; }
 
@@ -35,7 +40,10 @@ Result<std::unique_ptr<Transport>> Transport::open(uv_loop_t* loop, const Identi
 
 bool Transport::admit(Address to, const Peer& peer, size_t size) {
   PSET_ASSERT(size > 0 && size <= kMaxFrameBytes);
-  const size_t backlog = peer.reachable() ? peer.current->backlog_bytes() : peer.waiting_bytes;
+  return admit(to, peer.reachable() ? peer.current->backlog_bytes() : peer.waiting_bytes, size);
+}
+
+bool Transport::admit(Address to, size_t backlog, size_t size) {
   if (backlog > limits_.backlog_bytes) {
     note_loss(to);
     return false;
@@ -63,8 +71,32 @@ void Transport::send(Time now, Address to, std::string_view body) {
   dial_if_due(now, to, peer);
 }
 
+void Transport::send_freight(Time now, Address to, uint64_t topic, std::string_view body) {
+  const Freight* ahead = pacer_.find(to);
+  const size_t backlog = ahead != nullptr ? ahead->unsent_bytes() : 0;
+  if (body.size() <= Pacer::kLeastPieceBytes) {
+    if (backlog == 0) return send(now, to, body);
+  } else if (ahead != nullptr && ahead->has(topic)) {
+    return;
+  }
+  if (!admit(to, backlog, body.size())) return;
+  Peer& peer = peers_[to];
+  pacer_.add(now, to, peer.reachable() ? peer.current : nullptr, topic, body);
+  dial_if_due(now, to, peer);
+}
+
+bool Transport::needs_link(Address address, const Peer& peer) const {
+  return !peer.waiting.empty() || (!peer.reachable() && pacer_.find(address) != nullptr);
+}
+
+void Transport::set_current(Address address, Peer& peer, Link* link) {
+  peer.current = link;
+  pacer_.move(address, link);
+  if (needs_link(address, peer)) tick_by(Time());
+}
+
 void Transport::dial_if_due(Time now, Address address, Peer& peer) {
-  if (peer.dialing != nullptr || peer.waiting.empty()) return;
+  if (peer.dialing != nullptr || !needs_link(address, peer)) return;
   if (now < peer.hold_until) return tick_by(peer.hold_until);
   dial(now, address, peer);
 }
@@ -82,7 +114,7 @@ void Transport::path_works(Time now, Address address, Time asked) {
   const Link* link = peer.dialing != nullptr ? peer.dialing : peer.current;
   // A dial that began after the probe has had no time to be answered.
   if (link != nullptr && (link->started() >= asked || !link->stalled())) return;
-  if (link == nullptr && peer.waiting.empty()) return;
+  if (link == nullptr && !needs_link(address, peer)) return;
   // An open link stays until the new one takes over, and may yet deliver what it holds.
   if (peer.dialing != nullptr) peer.dialing->end(Link::Ending::kIdle);
   dial(now, address, peer);
@@ -92,6 +124,7 @@ void Transport::flush(Time now) {
   if (now >= next_tick_) tick(now);
   for (Link* link : unflushed_) link->flush();
   unflushed_.clear();
+  pacer_.flush(now);
   if (std::exchange(any_ended_, false)) links_.remove_if(std::mem_fn(&Link::ended));
 
   const std::vector<Address> lost = std::exchange(lost_, {});
@@ -105,18 +138,26 @@ void Transport::tick(Time now) {
     link.tick(now);
     tick_by(link.deadline());
   }
-  for (auto& [address, peer] : peers_) dial_if_due(now, address, peer);
+  for (auto& [address, peer] : peers_) {
+    dial_if_due(now, address, peer);
+    if (now < peer.assembly_until) {
+      tick_by(peer.assembly_until);
+    } else {
+      peer.assembly = {};
+    }
+  }
   std::erase_if(peers_, [&](const auto& known) {
     const Peer& peer = known.second;
-    return peer.links == 0 && !peer.dialing && peer.waiting.empty() && now >= peer.hold_until;
+    return peer.links == 0 && !peer.dialing && !needs_link(known.first, peer) &&
+           now >= std::max(peer.hold_until, peer.assembly_until);
   });
 }
 
 bool Transport::drained() const {
-  return std::ranges::all_of(peers_, [](const auto& known) {
-    const Peer& peer = known.second;
-    return peer.waiting.empty() && (!peer.reachable() || peer.current->backlog_bytes() == 0);
-  });
+  return pacer_.drained() && std::ranges::all_of(peers_, [](const auto& known) {
+           const Peer& peer = known.second;
+           return peer.waiting.empty() && (!peer.reachable() || peer.current->backlog_bytes() == 0);
+         });
 }
 
 void Transport::note_loss(Address peer) { add_once(lost_, peer); }
@@ -149,7 +190,7 @@ void Transport::on_established(Link& link) {
     --strangers_;
   }
   if (peer.links++ == 0) counters_.peak_peers = std::max(counters_.peak_peers, ++counters_.peers);
-  if (!peer.reachable() || supersedes(link, *peer.current)) peer.current = &link;
+  if (!peer.reachable() || supersedes(link, *peer.current)) set_current(link.peer(), peer, &link);
   for (const std::string& body : std::exchange(peer.waiting, {})) {
     peer.current->send(body, link.established());
   }
@@ -165,10 +206,33 @@ bool Transport::supersedes(const Link& fresh, const Link& current) const {
 }
 
 void Transport::on_message(Link& link, const Frame& frame, Time now) {
+  if (frame.is_piece) return assemble(now, link, frame.body);
+  deliver(now, link.peer(), frame.body, frame.digest);
+}
+
+void Transport::assemble(Time now, Link& link, std::string_view body) {
+  const Result<Piece> piece = Piece::read(body);
+  if (!piece) return on_bad_input(link.peer(), piece.error());
+  Peer& peer = peers_.at(link.peer());
+  if (!peer.assembly.add(*piece)) return;
+  peer.assembly_until = now + limits_.times.handshake;
+  tick_by(peer.assembly_until);
+  if (const std::optional<std::string> whole = peer.assembly.take()) {
+    return deliver(now, link.peer(), *whole, {});
+  }
+  receiver_.on_arriving(now, link.peer(), piece->topic);
+}
+
+void Transport::deliver(Time now, Address from, std::string_view body, const Digest& digest) {
   ++counters_.messages_received;
-  counters_.bytes_received += frame.body.size();
-  digest_ = frame.digest;
-  receiver_.on_message(now, link.peer(), frame.body);
+  counters_.bytes_received += body.size();
+  digest_ = digest;
+  receiver_.on_message(now, from, body);
+}
+
+void Transport::on_leaving(Link& link) {
+  Peer& peer = peers_.at(link.peer());
+  if (peer.current == &link) set_current(link.peer(), peer, nullptr);
 }
 
 void Transport::on_bad_input(Address from, const Error& error) {
@@ -185,13 +249,14 @@ void Transport::on_ended(Link& link, Link::Ending ending) {
   Peer& peer = peers_.at(link.peer());
   if (link.authenticated()) {
     if (--peer.links == 0) --counters_.peers;
-    if (peer.current == &link) peer.current = nullptr;
+    if (peer.current == &link) set_current(link.peer(), peer, nullptr);
     if (ending == Link::Ending::kBroken) note_loss(link.peer());
     return;
   }
   peer.dialing = nullptr;
   if (peer.reachable() || ending == Link::Ending::kIdle) return;
   if (ending == Link::Ending::kRefused) peer.hold_until = current_time() + limits_.times.hold_down;
+  pacer_.drop(link.peer());
   peer.waiting.clear();
   peer.waiting_bytes = 0;
   note_loss(link.peer());

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "wire/counters.hpp"
-#include "wire/link.hpp"
+#include "wire/pacer.hpp"
 
 namespace pset {
 
@@ -25,6 +25,8 @@ class Transport final : private Link::Owner {
     virtual ~Receiver() = default;
     // `body` is valid during the call.
     virtual void on_message(Time now, Address from, std::string_view body) = 0;
+    // Part of a message from send_freight() has come, and the rest has not.
+    virtual void on_arriving(Time /*now*/, Address /*from*/, uint64_t /*topic*/) {}
     // A link broke or could not be made, or a message was dropped. Called from flush().
     virtual void on_link_lost(Time now, Address peer) = 0;
     virtual void on_bad_input(Address from, const Error& error) = 0;
@@ -43,8 +45,11 @@ class Transport final : private Link::Owner {
   void send(Time now, Address to, std::string_view body);
   // The same, but on an open link it goes out at once, and the file's bytes are not read.
   void send(Time now, Address to, const FileMessage& message);
+  // For a message that may be long: up to kMaxFreightBytes. Those of send() can overtake it, but no
+  // other freight. A long one is dropped if one with the same topic is still on its way there.
+  void send_freight(Time now, Address to, uint64_t topic, std::string_view body);
   [[nodiscard]] const Digester& digester() const { return digester_; }
-  // Of the message that on_message() is being given.
+  // Of the message that on_message() is being given, unless that was freight.
   [[nodiscard]] const Digest& digest() const { return digest_; }
   // The peer's kernel has answered a probe that was sent at `asked`. So a cut is over, and a link
   // or a dial that it has stalled is not worth waiting for.
@@ -52,7 +57,7 @@ class Transport final : private Link::Owner {
   // Runs timers, writes once to each link that has output, and reports losses. Call it before each
   // poll, and no later than deadline().
   void flush(Time now);
-  [[nodiscard]] Time deadline() const { return next_tick_; }
+  [[nodiscard]] Time deadline() const { return std::min(next_tick_, pacer_.deadline()); }
   // Whether all that was sent has been handed to the kernel, or given up.
   [[nodiscard]] bool drained() const;
 
@@ -64,6 +69,8 @@ class Transport final : private Link::Owner {
     std::vector<std::string> waiting;  // for a link
     size_t waiting_bytes = 0;
     Time hold_until;
+    Assembly assembly;
+    Time assembly_until;  // it outlives a link, for the next one's sake
 
     [[nodiscard]] bool reachable() const { return current != nullptr && current->open(); }
   };
@@ -74,10 +81,16 @@ class Transport final : private Link::Owner {
   void on_established(Link& link) override;
   void on_message(Link& link, const Frame& frame, Time now) override;
   void on_bad_input(Address from, const Error& error) override;
+  void on_leaving(Link& link) override;
   void on_ended(Link& link, Link::Ending ending) override;
   void on_changed(Link& link) override;
 
   [[nodiscard]] bool admit(Address to, const Peer& peer, size_t size);
+  [[nodiscard]] bool admit(Address to, size_t backlog, size_t size);
+  [[nodiscard]] bool needs_link(Address address, const Peer& peer) const;
+  void set_current(Address address, Peer& peer, Link* link);
+  void assemble(Time now, Link& link, std::string_view body);
+  void deliver(Time now, Address from, std::string_view body, const Digest& digest);
   void answer();
   void evict_stranger();
   void dial_if_due(Time now, Address address, Peer& peer);
@@ -97,6 +110,7 @@ class Transport final : private Link::Owner {
   Handle listener_;
   std::list<Link> links_;  // oldest first
   std::unordered_map<Address, Peer> peers_;
+  Pacer pacer_;
   std::vector<Link*> unflushed_;
   std::vector<Address> lost_;
   size_t strangers_ = 0;

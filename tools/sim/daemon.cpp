@@ -43,6 +43,8 @@ Daemon::Daemon(Cluster& cluster, Machine machine, Host host)
       host_(std::move(host)),
       clock_(cluster.random().between(1s, 1000h)),
       alarm_(timeline_, [this] { step(); }),
+      link_(timeline_, {std::bind_front(&Daemon::transmit_piece, this),
+                        std::bind_front(&Daemon::transmit, this)}),
       sync_time_(cluster.shape().sync_time) {}
 
 Time Daemon::now() const { return clock_.read(timeline_.now()); }
@@ -86,6 +88,7 @@ void Daemon::crash(Exit how) {
   incarnation_ = Incarnation();
   paused_ = false;
   backlog_.clear();
+  link_.clear();
   reset_links();
   cluster_.reach_changed();
 }
@@ -231,21 +234,35 @@ void Daemon::send(Send send) {
             describe(send.message));
     send.message = std::move(*decoded);
   }
-  const auto transmit = [&](Message message) {
-    Network& network = cluster_.network();
-    const bool fits =
-        !(network.is_narrow(peer) || network.is_narrow(machine_)) || !carries_entries(message);
-    const std::optional<Duration> delay = fits ? network.delay(machine_, peer) : std::nullopt;
-    if (timeline_.tracing()) {
-      timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");
-    }
-    if (!delay) return;
-    timeline_.after(*delay, [this, peer, message = std::move(message)] {
-      cluster_.daemon(peer).deliver(machine_, message);
+  while (cluster_.network().repeats()) link_.send(peer, send.message);
+  link_.send(peer, std::move(send.message));
+}
+
+void Daemon::transmit(Machine peer, Message message) {
+  Network& network = cluster_.network();
+  const bool fits =
+      !(network.is_narrow(peer) || network.is_narrow(machine_)) || !carries_entries(message);
+  const std::optional<Duration> delay = fits ? network.delay(machine_, peer) : std::nullopt;
+  if (timeline_.tracing()) {
+    timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");
+  }
+  if (!delay) return;
+  timeline_.after(*delay, [this, peer, message = std::move(message)] {
+    cluster_.daemon(peer).deliver(machine_, message);
+  });
+}
+
+void Daemon::transmit_piece(Machine peer, Topic topic) {
+  Network& network = cluster_.network();
+  if (network.is_narrow(peer) || network.is_narrow(machine_)) return;
+  const std::optional<Duration> delay = network.delay(machine_, peer);
+  if (!delay) return;
+  timeline_.after(*delay, [this, topic, &receiver = cluster_.daemon(peer)] {
+    if (!cluster_.network().passes(machine_, receiver.machine())) return;
+    receiver.post([this, topic, &receiver] {
+      receiver.node().arriving(receiver.now(), address_of(machine_), topic);
     });
-  };
-  while (cluster_.network().repeats()) transmit(send.message);
-  transmit(std::move(send.message));
+  });
 }
 
 void Daemon::deliver(Machine from, const Message& message) {

@@ -9,6 +9,7 @@
 #include "sim/disk.hpp"
 #include "sim/local_links.hpp"
 #include "sim/network.hpp"
+#include "sim/slow_link.hpp"
 
 namespace pset::sim {
 
@@ -84,6 +85,7 @@ class Daemon : private LogReader {
   [[nodiscard]] NodeStatus status() const { return node_->status(now()); }
   [[nodiscard]] BootId boot() const;
   [[nodiscard]] Port port() const { return port_; }
+  [[nodiscard]] SlowLink& link() { return link_; }
   [[nodiscard]] Disk& disk() { return disk_; }
   [[nodiscard]] const Clock& clock() const { return clock_; }
   [[nodiscard]] Time now() const;  // by this machine's clock
@@ -104,6 +106,8 @@ class Daemon : private LogReader {
   void step();
   void check_progress(Time deadline);
   void send(Send send);
+  void transmit(Machine peer, Message message);
+  void transmit_piece(Machine peer, Topic topic);
   void deliver(Machine from, const Message& message);
   void probe(Machine peer);
   [[nodiscard]] std::optional<Probed> answer_probe() const;
@@ -122,6 +126,7 @@ class Daemon : private LogReader {
   Clock clock_;
   Disk disk_;
   Alarm alarm_;
+  SlowLink link_;
   Duration sync_time_;
   bool disk_full_ = false;
   bool disk_hung_ = false;

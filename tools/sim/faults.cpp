@@ -15,6 +15,7 @@ const Faults::Kind Faults::kKinds[] = {
     {"cut briefly", &Faults::blink_links, true},
     {"lose a fifth", &Faults::lose_a_fifth, true},
     {"lie to probes", &Faults::lie_to_probes, true},
+    {"limit the rate", &Faults::limit_rate, true},
     {"narrow the path", &Faults::narrow_path, true},
     {"pause", &Faults::pause, true},
     {"reset links", &Faults::reset_links, true},
@@ -91,6 +92,7 @@ void Faults::calm(const Machines& machines) {
   for (const Machine machine : machines) {
     Daemon& daemon = cluster_.daemon(machine);
     daemon.set_sync_time(cluster_.shape().sync_time);
+    daemon.link().set_rate(0);
     daemon.set_disk_full(false);
     daemon.set_disk_hung(false);
     daemon.skew_clock(Clock::kTrueRate, 0s);

@@ -85,6 +85,17 @@ void Faults::lose_a_fifth(const Machines& /*victims*/) {
   weather_for_a_while({.loss = 0.2, .jitter = random_.spread(10us, 5ms)});
 }
 
+// Entries have some hundred bytes, so a round then takes from milliseconds to a second.
+void Faults::limit_rate(const Machines& victims) {
+  const size_t rate = random_.pick({5'000, 20'000, 100'000});
+  const Duration length = draw_length();
+  for (const Machine machine : random_.chance(0.5) ? cluster_.all_but({}) : victims) {
+    SlowLink& link = cluster_.daemon(machine).link();
+    link.set_rate(rate);
+    later(length, [&link] { link.set_rate(0); });
+  }
+}
+
 // Most lies last for good, as a site's firewall does.
 void Faults::lie_to_probes(const Machines& victims) {
   const Port port = random_.pick(kLyingPorts);

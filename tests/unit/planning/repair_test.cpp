@@ -54,6 +54,18 @@ TEST(Repair, FillsOneProcesssVacanciesTogetherUnderANewCoordinator) {
   EXPECT_EQ(job.show("coupled"), "coupled@3: 1 2 3 7 0 6");
 }
 
+TEST(Repair, LogsAListWholeIfThatIsShorterThanItsSplices) {
+  Job job(R"(set = [{name = "all", ranks = "0-3999"}])", 4000);
+  Ids even;
+  for (uint32_t id = 2; id <= 4000; id += 2) even.push_back(id);
+  job.kill(even);
+  const SetChange repair = job.batch(job.applied()).changes.back().sets.at(0);
+  EXPECT_LT(encode(repair).size(), 6 * 4000);
+  EXPECT_TRUE(repair.whole);
+  EXPECT_EQ(ids_of(*job.history(at("all", 1)).value()).at(1), 2);
+  EXPECT_EQ(ids_of(*job.view().find("all")).at(1), 0);
+}
+
 TEST(Repair, IgnoresADeathThatIsReportedAgain) {
   Job job(kCoupled, 9);
   job.planner->evict({ProcessId(2)});

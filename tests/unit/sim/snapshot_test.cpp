@@ -116,6 +116,29 @@ TEST(Snapshots, EveryVersionOutlivesEveryFirstNode) {
   }
 }
 
+TEST(Snapshots, AFullDiskThatMissesOneHoldsUpNeitherMeetingsNorOldVersions) {
+  Stage stage(compacting(3), two_sets());
+  const Machine coordinator = stage.coordinator();
+  Daemon& full = stage.daemon(stage.leaves().at(0));
+  Process& stranded = stage.attach(full.machine(), 0);
+  Process& other = stage.attach(coordinator, 1);
+  Process& air = stage.attach(coordinator, 2);
+  full.set_disk_full(true);
+  const auto cut = stage.cluster.isolate({full.machine()});
+  ASSERT_EQ(stage.publish(air, create("ice")).status, PSET_OK);
+  ASSERT_EQ(stage.publish(air, change({EditKind::kDelete, {"ice", Version(1)}})).status, PSET_OK);
+  for (int turn = 0; turn < 60; ++turn) stage.call(air, RebuildCall{"air"});
+  ASSERT_GT(stage.daemon(coordinator).disk().state().base, full.status().last.next());
+  stage.cluster.mend(cut);
+
+  const Pending met = stage.start(stranded, RebuildCall{"ocean"});
+  EXPECT_EQ(stage.call(other, RebuildCall{"ocean"}).status, PSET_OK);
+  EXPECT_EQ(stage.finish(met).status, PSET_OK);
+  Process& reader = stage.observer(full.machine());
+  EXPECT_EQ(stage.call(reader, LookupCall{{"ice", Version(1)}, true}).status, PSET_OK);
+  EXPECT_TRUE(full.node().voteless());
+}
+
 TEST(Snapshots, AnEmptiedDiskHasTheViewFirstAndItsVoteOnlyWithTheHistory) {
   Stage stage(compacting(3), two_sets());
   Process& air = *stage.attach_ranks(3)[2];

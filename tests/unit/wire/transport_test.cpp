@@ -110,6 +110,24 @@ TEST_F(Transports, TheLargestMessageGetsThrough) {
   EXPECT_THAT(a_.lost, IsEmpty());
 }
 
+TEST_F(Transports, ShortMessagesPassFreightAndNoSecondCopyIsQueued) {
+  TransportLimits roomy = patient();
+  roomy.backlog_bytes = kMaxFreightBytes;
+  start(a_, roomy);
+  deliver(a_, b_, "open");
+  const std::string long_one(kMaxFrameBytes + 1, 'x');
+  for (int copy = 0; copy < 2; ++copy) {
+    a_.transport->send_freight(current_time(), b_.address, 1, long_one);
+    a_.transport->flush(current_time());
+  }
+  a_.transport->send_freight(current_time(), b_.address, 2, "next");
+  a_.send(b_, "beat");
+  run_until([&] { return b_.got.back() == "next"; });
+  ASSERT_EQ(b_.got.size(), 4);
+  EXPECT_EQ(b_.got[1], "beat");
+  EXPECT_TRUE(b_.got[2] == long_one);
+}
+
 // The first finds no link, and the last ones find the socket full.
 TEST_F(Transports, MessagesFromAFileKeepTheirPlaceAmongOthers) {
   std::string bytes;

@@ -1,0 +1,110 @@
+#include "wire/pacer.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMostPieceBytes = size_t{64} << 10;
+// A message begins at once, with so much, to let its receiver know that it is coming.
+constexpr size_t kHeraldBytes = 256;
+// In this node's own queue, over all links. That is 26 ms at 10 Mbit/s.
+constexpr size_t kMostQueuedBytes = size_t{32} << 10;
+// What has not left by then is in no common queue: it waits for a dead neighbour's address.
+constexpr Duration kLongestQueue = 200ms;
+// Pieces double while they leave within the first time, and halve if they take the second.
+constexpr Duration kQuick = 2ms;
+constexpr Duration kSlow = 10ms;
+// No event tells when a queue has room, so it is looked at, ever less often while it has none.
+constexpr Duration kLeastPause = 100us;
+constexpr Duration kLongestPause = 8ms;
+constexpr Duration kConfirmationPause = 50ms;
+
+}  // namespace
+
+void Pacer::add(Time now, Address peer, Link* link, uint64_t topic, std::string_view body) {
+  auto route = std::ranges::find(routes_, peer, &Route::peer);
+  if (route == routes_.end()) route = routes_.insert(routes_.begin(), {peer, link});
+  route->freight.add(next_message_++, topic, body);
+  due_ = now;
+}
+
+const Freight* Pacer::find(Address peer) const {
+  const auto route = std::ranges::find(routes_, peer, &Route::peer);
+  return route == routes_.end() || route->freight.empty() ? nullptr : &route->freight;
+}
+
+void Pacer::move(Address peer, Link* link) {
+  const auto route = std::ranges::find(routes_, peer, &Route::peer);
+  if (route == routes_.end() || std::exchange(route->link, link) == link) return;
+  route->freight.rewind();
+  route->outflow = {};
+  due_ = Time();
+}
+
+void Pacer::drop(Address peer) {
+  routes_.remove_if([&](const Route& route) { return route.peer == peer; });
+}
+
+bool Pacer::drained() const {
+  return std::ranges::all_of(routes_,
+                             [](const Route& route) { return route.freight.unsent_bytes() == 0; });
+}
+
+void Pacer::look_at(Route& route) {
+  if (route.link == nullptr) return;
+  route.outflow = route.link->outflow();
+  route.freight.confirm(route.outflow.unacknowledged);
+}
+
+bool Pacer::has_room(Time now) const {
+  size_t queued = 0;
+  for (const Route& route : routes_) {
+    if (now < route.written_at + kLongestQueue) queued += route.outflow.queued;
+  }
+  return queued < kMostQueuedBytes;
+}
+
+bool Pacer::send_piece(Time now, Route& route) {
+  const bool gone = route.outflow.unsent == 0 && route.outflow.queued < kLeastPieceBytes;
+  // A fast link is given one piece ahead, so that it need not wait for the next look.
+  const bool ahead =
+      route.piece_bytes == kMostPieceBytes && route.outflow.unsent <= kMostPieceBytes;
+  if (!gone && !ahead) return false;
+  size_t bytes = kHeraldBytes;
+  const bool room = has_room(now);
+  if (room) {
+    if (gone && now < route.written_at + kQuick) route.piece_bytes *= 2;
+    if (route.written_at != Time() && now > route.written_at + kSlow) route.piece_bytes /= 2;
+    bytes = route.piece_bytes = std::clamp(route.piece_bytes, kLeastPieceBytes, kMostPieceBytes);
+    route.written_at = now;
+  } else if (!route.freight.is_between_messages()) {
+    return false;
+  }
+  route.link->send(route.freight.take(bytes), now);
+  look_at(route);
+  return room;
+}
+
+void Pacer::flush(Time now) {
+  if (now < due_) return;
+  std::ranges::for_each(routes_, look_at);
+  bool progress = false;
+  for (bool again = true; std::exchange(again, false);) {
+    auto route = routes_.begin();
+    for (size_t left = routes_.size(); left > 0; --left) {
+      const auto visited = route++;
+      if (!visited->has_work() || !send_piece(now, *visited)) continue;
+      routes_.splice(routes_.end(), routes_, visited);
+      progress = again = true;
+    }
+  }
+  routes_.remove_if([](const Route& route) { return route.freight.empty(); });
+  pause_ = std::clamp(progress ? Duration() : 2 * pause_, kLeastPause, kLongestPause);
+  const bool working = std::ranges::any_of(routes_, &Route::has_work);
+  due_ = routes_.empty() ? kNever : now + (working ? pause_ : kConfirmationPause);
+}
+
+}  // namespace pset

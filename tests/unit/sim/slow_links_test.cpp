@@ -1,0 +1,78 @@
+// Entries that take longer to send, or to plan, than the election timeout.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+// About 70 bytes of the entry for each.
+PublishCall many_sets(const std::string& prefix, int count) {
+  Publish publish;
+  for (int number = 0; number < count; ++number) {
+    publish.edits.push_back({.set = {fmt::format("{}-{:030}", prefix, number)}});
+  }
+  return {std::make_shared<Submission>(std::move(publish))};
+}
+
+size_t bytes_sent(Stage& stage) {
+  size_t bytes = 0;
+  for (Daemon& daemon : stage.cluster.daemons()) bytes += daemon.link().bytes();
+  return bytes;
+}
+
+// Each level of the tree takes over 2 s, and most daemons hear of the entry long before it comes.
+TEST(SlowLinks, ALongEntryDeposesNobodyAndIsNotSentOverAndOver) {
+  constexpr uint32_t kNodes = 60;
+  Stage stage({.nodes = kNodes, .settings = {.fanout = 4}}, ocean_of(kNodes));
+  stage.attach_ranks(kNodes);
+  Process& author = stage.observer(stage.coordinator());
+  const Term term = stage.daemon(0).status().term;
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(30'000);
+
+  const Pending pending = stage.start(author, many_sets("s", 300));
+  ASSERT_TRUE(stage.eventually([&] { return pending->has_value(); }, 60s));
+  EXPECT_EQ(stage.finish(pending).status, PSET_OK);
+  const Index index = stage.cluster.ledger().last();
+  stage.run_for(20s);
+  stage.settle();
+  EXPECT_EQ(stage.daemon(0).status().term, term);
+  EXPECT_EQ(stage.version("ocean"), 1);
+  const size_t entry_bytes = stage.daemon(0).node().entry(index).value()->batch.size();
+  EXPECT_LT(bytes_sent(stage), 2 * kNodes * entry_bytes);
+}
+
+TEST(SlowLinks, JoinersGetASnapshotWhosePartsEachTakeSeconds) {
+  Stage stage({.nodes = 3,
+               .compaction = {.period_bytes = 200, .snapshot_share = SIZE_MAX, .part_bytes = 4000}},
+              ocean_of(1));
+  Process& author = stage.observer(0);
+  for (const char* prefix : {"a", "b", "c"}) {
+    ASSERT_EQ(stage.publish(author, many_sets(prefix, 100)).status, PSET_OK);
+    stage.run_for(2s);
+  }
+  ASSERT_GT(stage.daemon(0).disk().state().base, Index());
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(10'000);
+  for (int joiners = 0; joiners < 12; ++joiners) stage.cluster.add_machine().start();
+  EXPECT_TRUE(stage.eventually([&] { return stage.cluster.voters().size() == 15; }, 120s));
+}
+
+TEST(Overruns, ASuccessorIsGivenTheTimeThatTheWorkTookItsPredecessor) {
+  Stage stage(5);
+  const auto work = [&] {
+    Daemon& planner = stage.daemon(stage.coordinator());
+    planner.pause();
+    stage.run_for(1500ms);
+    planner.node().overran(1500ms);
+    planner.resume();
+    stage.run_for(300ms);
+    return stage.coordinator() == planner.machine();
+  };
+  EXPECT_FALSE(work());
+  EXPECT_TRUE(work());
+
+  const Machine dead = stage.coordinator();
+  stage.power_off(dead);
+  EXPECT_TRUE(stage.eventually([&] { return stage.cluster.coordinator().has_value(); }, 400ms));
+}
+
+}  // namespace
+}  // namespace pset::sim
