@@ -66,8 +66,9 @@ struct Bulletin {
   std::vector<Lapse> lapses;    // for its successor
   Duration backlog{};           // about how long a new change would wait behind others
   std::vector<Lapse> silences;  // for its successor: see Expiry::longest()
+  bool all_told = false;        // the job has ended, and no seat has yet to hear of that
 
-  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences)
+  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

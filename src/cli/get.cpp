@@ -65,7 +65,8 @@ Listing read_log(const std::filesystem::path& dir, const SetName& name) {
 // A log can't say what is latest, but it has every version that it has seen committed.
 Listing find_listing(const std::filesystem::path& dir, const SetName& name) {
   const auto has_log = [](const std::filesystem::path& node) { return exists(node / "log"); };
-  const bool saved = name.version != Version() && !find_daemon(dir) &&
+  const Result<Daemon> daemon = find_daemon(dir);
+  const bool saved = name.version != Version() && (!daemon || daemon->status.ended) &&
                      std::ranges::any_of(daemon_directories(dir), has_log);
   return saved ? read_log(dir, name) : ask_daemon(dir, name);
 }

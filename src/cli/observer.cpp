@@ -1,6 +1,7 @@
 #include "cli/observer.hpp"
 
 #include "cli/words.hpp"
+#include "client/handles.hpp"
 
 namespace pset::cli {
 namespace {
@@ -58,13 +59,12 @@ SetHandle Observer::history(const SetName& set) {
 
 ViewHandle Observer::publish(pset_change& change) {
   const Time deadline = current_time() + std::chrono::milliseconds(kTimeoutMs);
-  Answer answer;
   pset_status status = PSET_UNKNOWN;
   while (status == PSET_UNKNOWN && current_time() < deadline) {
-    status = pset_publish(process_.get(), &change, kTimeoutMs, &answer);
+    status = pset_publish(process_.get(), &change, kTimeoutMs, nullptr);
   }
   check(status);
-  return answer.take_view();
+  return ViewHandle(view_made_by(*process_, change));
 }
 
 pset_member_info Observer::describe(uint32_t member) {
@@ -75,7 +75,7 @@ pset_member_info Observer::describe(uint32_t member) {
 
 Observer::Next Observer::next(int64_t timeout_ms) {
   Answer answer;
-  const pset_status status = pset_wait(process_.get(), timeout_ms, &answer);
+  const pset_status status = wait_in_full(process_.get(), timeout_ms, &answer);
   if (status == PSET_ENDED) return {.ended = answer.value};
   if (status != PSET_TIMED_OUT) check(status);
   return {.view = answer.take_view(), .skipped = answer.skipped};

@@ -25,7 +25,7 @@ class Observer {
   [[nodiscard]] ViewHandle latest();
   // Any committed version that this node has.
   [[nodiscard]] SetHandle history(const SetName& set);
-  // Repeats the change for a while if its outcome is unknown.
+  // Gives the very view that the change made. Repeats it for a while if its outcome is unknown.
   [[nodiscard]] ViewHandle publish(pset_change& change);
   [[nodiscard]] pset_member_info describe(uint32_t member);
 
@@ -34,7 +34,7 @@ class Observer {
     uint64_t skipped = 0;
     std::optional<int64_t> ended;  // the job's status
   };
-  // The first call gives this node's present view, with or without a quorum.
+  // The first call gives this node's present view, with or without a quorum. The end comes last.
   [[nodiscard]] Next next(int64_t timeout_ms);
 
  private:

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <span>
 
 #include "cli/commands.hpp"
@@ -105,10 +106,11 @@ class ChangeBuilder {
   pset_change& change() { return *change_; }
 
  private:
-  static const char* new_name(const SetName& set) {
+  const char* new_name(const SetName& set) {
     if (set.version != Version()) {
       throw Failure(PSET_BAD_ARGUMENT, "{}: a new set is named without a version", to_text(set));
     }
+    created_.insert(set.name);
     return set.name.c_str();
   }
 
@@ -145,6 +147,10 @@ class ChangeBuilder {
   }
 
   [[nodiscard]] uint64_t version(const SetName& set) const {
+    if (created_.contains(set.name)) {
+      return set.version == Version() ? pset_view_version(&view_, set.name.c_str()) + 1
+                                      : set.version.value;
+    }
     const uint64_t latest = pset_set_version(set_in(view_, set.name).get());
     return set.version == Version() ? latest : set.version.value;
   }
@@ -188,6 +194,7 @@ class ChangeBuilder {
 
   const pset_view& view_;
   pset_repair repair_;
+  std::set<std::string> created_;  // by this change, and so not in the view
   ChangeHandle change_{pset_change_new()};
 };
 
@@ -216,7 +223,8 @@ int publish(const Context& context, const PublishOptions& options) {
     }
   }
   for (const Clause& clause : clauses) {
-    if (clause.kind == EditKind::kDelete) result["deleted"].push_back(clause.set.name);
+    const bool gone = pset_view_version(after.get(), clause.set.name.c_str()) == 0;
+    if (clause.kind == EditKind::kDelete && gone) result["deleted"].push_back(clause.set.name);
   }
   context.out.print(result, render_published);
   return kExitOk;

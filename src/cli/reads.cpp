@@ -30,7 +30,7 @@ class Changes {
 
   Json next(const pset_view& view, uint64_t skipped) {
     Json change{{"epoch", pset_view_epoch(&view)},
-                {"skipped", sets_.empty() ? 0 : skipped},
+                {"skipped", skipped},
                 {"sets", Json::array()},
                 {"deleted", Json::array()}};
     std::erase_if(sets_, [&](const auto& known) {
@@ -91,21 +91,24 @@ void warn_of_unknown(const pset_view& view, const std::vector<std::string>& name
 
 int watch(const Context& context, const WatchOptions& options) {
   for (const std::string& name : options.names) must(check_name(name));
-  Observer observer(find_job(context.dir));
+  const auto say_ended = [&](int64_t status) {
+    context.out.say({{"ended", status}}, fmt::format("the job has ended with status {}", status));
+    return kExitOk;
+  };
+  const Daemon daemon = find_job(context.dir);
+  if (daemon.status.ended) return say_ended(daemon.status.ended->status);
+  Observer observer(daemon);
   Changes changes(options.names);
   bool first = true;
   for (uint64_t shown = 0; shown < options.count;) {
     const Observer::Next next = observer.next(PSET_FOREVER);
-    if (next.ended) {
-      context.out.say({{"ended", *next.ended}},
-                      fmt::format("the job has ended with status {}", *next.ended));
-      break;
-    }
+    if (next.ended) return say_ended(*next.ended);
     if (std::exchange(first, false)) warn_of_unknown(*next.view, options.names);
     const Json change = changes.next(*next.view, next.skipped);
-    if (change["sets"].empty() && change["deleted"].empty()) continue;
-    context.out.print(change, render_change);
-    ++shown;
+    const bool changed = !change["sets"].empty() || !change["deleted"].empty();
+    // A set may have come and gone in the epochs that were skipped.
+    if (changed || next.skipped != 0) context.out.print(change, render_change);
+    if (changed) ++shown;
   }
   return kExitOk;
 }

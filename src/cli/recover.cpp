@@ -5,6 +5,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
+#include "cli/observer.hpp"
 
 namespace pset::cli {
 namespace {
@@ -22,14 +23,27 @@ struct RecoverOptions {
 // A recovery takes a few election timeouts, and a few syncs of disks that may be slow.
 Duration usual_limit(const Settings& settings) { return 20s + 10 * settings.election_timeout; }
 
+// A daemon counts as in touch for a while after the quorum has gone, so only a 'latest' proves one.
+bool has_quorum(const Daemon& daemon) {
+  if (!daemon.status.in_touch) return false;
+  try {
+    return Observer(daemon).latest() != nullptr;
+  } catch (const Failure& failure) {
+    if (failure.status() == PSET_NO_QUORUM || failure.status() == PSET_UNREACHABLE) return false;
+    throw;
+  }
+}
+
 // A daemon that can't write its log is never in good standing.
-bool is_back(const admin::Status& status) {
-  return status.in_touch && (status.good_standing || !status.disk_error.empty());
+bool is_back(const Daemon& daemon) {
+  const admin::Status& status = daemon.status;
+  return status.coordinator && (status.good_standing || !status.disk_error.empty()) &&
+         has_quorum(daemon);
 }
 
 Failure give_up(const admin::Status& status, Duration limit) {
   const std::string after = format_duration(limit);
-  if (status.in_touch) {
+  if (status.coordinator) {
     return {PSET_TIMED_OUT,
             "the job has a quorum again, but this daemon was not admitted within {}", after};
   }
@@ -56,19 +70,20 @@ int recover(const Context& context, const RecoverOptions& options) {
         "again. If the daemons can't be brought back, repeat this with {}",
         kRiskFlag);
   }
-  auto [dir, status] = must(find_daemon(context.dir));
+  Daemon daemon = must(find_daemon(context.dir));
+  auto& [dir, status] = daemon;
   if (status.job == JobId()) {
     throw Failure(PSET_NOT_YET, "the daemon in {} has no log; recover from a node that has one",
                   dir.string());
   }
-  if (status.in_touch) {
+  if (has_quorum(daemon)) {
     context.out.say({{"forced", false}}, "the job has a quorum; nothing was forced");
     return kExitOk;
   }
   const Time start = current_time();
   Time repeat_at = start;
   Time tell_at = start + kProgressInterval;
-  while (!is_back(status)) {
+  do {
     const Time now = current_time();
     const Duration limit = options.timeout == 0s ? usual_limit(status.settings) : options.timeout;
     if (now - start > limit) throw give_up(status, limit);
@@ -84,7 +99,7 @@ int recover(const Context& context, const RecoverOptions& options) {
     }
     std::this_thread::sleep_for(kPollInterval);
     status = must(admin::call(dir, admin::GetStatus{}));
-  }
+  } while (!is_back(daemon));
   context.out.say({{"forced", true}}, "the job has a quorum again");
   return kExitOk;
 }

@@ -217,6 +217,10 @@ pset_status pset_wait_start(pset_process* process, int64_t timeout_ms, pset_requ
   return start(process, timeout_ms, request, [] { return WaitCall{}; });
 }
 
+pset_status pset::wait_in_full(pset_process* process, int64_t timeout_ms, pset_result* result) {
+  return run(process, timeout_ms, result, [] { return WaitCall{.in_full = true}; });
+}
+
 pset_status pset_meet(pset_process* process, const pset_set* set, int64_t value, int64_t timeout_ms,
                       pset_result* result) {
   return run(process, timeout_ms, result, [&] { return meet_call(*process, set, value); });
@@ -253,6 +257,11 @@ pset_status pset_publish_start(pset_process* process, pset_change* change, int64
   return start(process, timeout_ms, request, [&] { return publish_call(*process, change); });
 }
 
+pset_view* pset::view_made_by(const pset_process& process, pset_change& change) {
+  const Call call = publish_call(process, &change).value();
+  return new pset_view{std::get<PublishCall>(call).submission->view, {process.link->job()}};
+}
+
 pset_status pset_test(pset_request* request, pset_result* result) {
   return collect(request, result,
                  [&](DaemonLink& link) { return link.test(request->call, request->last_test); });
@@ -265,6 +274,7 @@ pset_status pset_finish(pset_request* request, pset_result* result) {
 }
 
 void pset_cancel(pset_request* request) {
+  const Uncancellable uncancellable;  // as in pset_detach
   const std::unique_ptr<pset_request> cancelled(request);
   if (!request) return;
   guarded([&] {

@@ -4,6 +4,7 @@
 using namespace pset;
 
 void pset_detach(pset_process* process) {
+  const Uncancellable uncancellable;  // the last handle closes the link's descriptors
   const std::unique_ptr<pset_process> detached(process);
   if (!process || process->link->is_disowned()) return;
   guarded([&] {
@@ -39,12 +40,16 @@ pset_status pset_offer(pset_process* process, const char* name) {
 pset_state pset_check(pset_process* process, const pset_set* set) {
   if (!process) return PSET_STATE_OUT_OF_TOUCH;
   if (!set || set->provenance.job != process->link->job()) return PSET_STATE_CHANGED;
+  if (process->link->is_still_unchanged(*process->member, set->current_at))
+    return PSET_STATE_UNCHANGED;
   return guarded_or(PSET_STATE_OUT_OF_TOUCH, [&] {
     return process->link->check(*process->member, set->set->id, set->current_at, true);
   });
 }
 
 pset_state pset::check_at_once(pset_process& process, const pset_set& set) {
+  if (process.link->is_still_unchanged(*process.member, set.current_at))
+    return PSET_STATE_UNCHANGED;
   return process.link->check(*process.member, set.set->id, set.current_at, false);
 }
 

@@ -22,6 +22,11 @@ bool Attendance::begin_call(const std::string& name) {
   return true;
 }
 
+void Attendance::end_call(const std::string& name) {
+  std::erase(called_, name);
+  forfeit();
+}
+
 bool Attendance::is_called(const std::string& name) const {
   return std::ranges::find(called_, name) != called_.end();
 }
@@ -51,6 +56,24 @@ void Attendance::drop(const std::string& name) {
 
 void Attendance::drop_before(Epoch epoch) {
   std::erase_if(visits_, [&](const Visit& visit) { return is_met_before(visit, epoch); });
+}
+
+void Attendance::rejoin() {
+  std::erase_if(visits_, [](const Visit& visit) { return !visit.view; });
+  for (Visit& visit : visits_) visit.former = true;
+  forfeit();
+}
+
+void Attendance::forfeit() {
+  std::erase_if(visits_, [&](const Visit& visit) {
+    if (!visit.former || is_called(visit.set.name)) return false;
+    forfeited_.insert(visit.set);
+    return true;
+  });
+}
+
+void Attendance::lose_sight() {
+  for (Visit& visit : visits_) visit.in_doubt = !visit.view;
 }
 
 void Attendance::redeem_offer(ProcessId self, const Replica& replica) {

@@ -24,6 +24,8 @@ struct Visit {
   Past past;                      // once it has held
   Index foretold;                 // as in an Arrival, until that entry has come
   bool informed = false;          // as in an Arrival
+  bool former = false;            // it was made under an id that the attachment has given up
+  bool in_doubt = false;          // it may have held in entries that will never come
 
   [[nodiscard]] Arrival arrival() const { return {set, meeting, {}, value, foretold, informed}; }
 };
@@ -33,7 +35,7 @@ class Attendance {
  public:
   // False if a call already waits on the name.
   [[nodiscard]] bool begin_call(const std::string& name);
-  void end_call(const std::string& name) { std::erase(called_, name); }
+  void end_call(const std::string& name);
   [[nodiscard]] bool is_called(const std::string& name) const;
 
   void arrive(Visit visit) { visits_.push_back(std::move(visit)); }
@@ -44,7 +46,13 @@ class Attendance {
   void drop(const std::string& name);
   // Drops the outcomes whose views are older than `epoch`.
   void drop_before(Epoch epoch);
-  void drop_all() { visits_.clear(); }
+  // The attachment has a new id. An outcome stays only for a call that is open now, since the next
+  // call is a spare's.
+  void rejoin();
+  // Whether a meeting on this version held, and a rejoin has dropped its outcome.
+  [[nodiscard]] bool has_forfeited(const SetName& set) const { return forfeited_.contains(set); }
+  // The log goes on where the client can't follow.
+  void lose_sight();
 
   // The name of the set for which it has a standing offer; empty if it has none.
   [[nodiscard]] const std::string& offered() const { return offered_; }
@@ -66,8 +74,11 @@ class Attendance {
   [[nodiscard]] const std::vector<Visit>& visits() const { return visits_; }
 
  private:
+  void forfeit();
+
   std::vector<Visit> visits_;
   std::vector<std::string> called_;
+  std::set<SetName> forfeited_;
   std::string offered_;
   Epoch lost_at_;                    // 0 if it has never been out of touch
   std::set<std::string> met_since_;  // since then

@@ -6,7 +6,7 @@
 
 #include "client/attendance.hpp"
 #include "client/marks.hpp"
-#include "client/submissions.hpp"
+#include "client/retries.hpp"
 
 namespace pset {
 
@@ -30,11 +30,10 @@ struct Attachment {
   Attendance attendance;
   SubmissionPointer joining;
   SubmissionPointer leaving;
-  SubmissionPointer ending;
-  SubmissionPointer committing;  // the last commit, until its outcome has been given
-  bool checks = false;           // it has called pset_check
-  uint64_t promise = 0;          // the last that a check has made it: see Forewarning
-  Duration unheard{};            // since its last manual heartbeat
+  Retries retries;
+  bool checks = false;   // it has called pset_check
+  uint64_t promise = 0;  // the last that a check has made it: see Forewarning
+  Duration unheard{};    // since its last manual heartbeat
 };
 using AttachmentPointer = std::shared_ptr<Attachment>;
 
@@ -49,7 +48,9 @@ struct LookupCall {
   SetName set;
   bool history = false;
 };
-struct WaitCall {};
+struct WaitCall {
+  bool in_full = false;  // the views that came before the job's end are still given
+};
 struct MeetCall {
   SetName set;
   int64_t value = PSET_NO_VALUE;
@@ -98,6 +99,7 @@ struct OpenCall {
   Call call;
   Time started;
   Time deadline;
+  ProcessId caller;                 // the attachment's id at the start
   std::optional<Answer> immediate;  // its fate, if that was clear at the start
   SubmissionPointer submission;
   uint64_t ask = 0;

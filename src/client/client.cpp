@@ -24,6 +24,7 @@ void Client::connected(TetherId tether, BootId boot) {
 
 void Client::disconnected(Time now, std::string reason) {
   session_.trouble = std::move(reason);
+  if (farewell_) part();
   if (std::exchange(session_.stage, Stage::kDisconnected) == Stage::kDisconnected) return;
   session_.heard = now;
   session_.queries.disconnected();
@@ -39,7 +40,7 @@ void Client::disconnected(Time now, std::string reason) {
 void Client::receive(Time now, ToClient message) {
   std::visit(Overloaded{
                  [&](Welcome& told) { welcome(now, std::move(told)); },
-                 [&](const Farewell& told) { farewell(told); },
+                 [&](Farewell& told) { farewell(std::move(told)); },
                  [&](const Refused& refused) { submissions_.refuse(refused); },
                  [&](const Underway& underway) { submissions_.reassure(underway.request); },
                  [&](const LatestAnswer& answer) {
@@ -85,7 +86,22 @@ void Client::welcome(Time now, Welcome welcome) {
   }
 }
 
-void Client::farewell(const Farewell& farewell) {
+// The entries before it may hold the outcomes of meetings and requests.
+void Client::farewell(Farewell farewell) {
+  if (farewell_) return;
+  session_.announced = std::max(session_.announced, farewell.after);
+  const bool fetchable =
+      session_.stage == Stage::kWelcomed && session_.replica.index() < farewell.after;
+  farewell_ = std::move(farewell);
+  if (!fetchable) part();
+}
+
+void Client::part() {
+  if (session_.closed) return;
+  const Farewell& farewell = *farewell_;
+  if (farewell.status == PSET_EVICTED || (farewell.status == PSET_ENDED && session_.behind())) {
+    for (const auto& [id, member] : members_) member->attendance.lose_sight();
+  }
   if (farewell.status == PSET_ENDED) return shut(ended(farewell.job_status, farewell.message));
   if (farewell.status == PSET_EVICTED) {
     Departed all{.cause = Cause::kNodeRetired};
@@ -126,6 +142,7 @@ void Client::apply(const News& news) {
     session_.in_touch_until = std::exchange(late_touch_, std::nullopt)->until;
   }
   if (!session_.behind() && std::exchange(deferred_, false)) moved_ = true;
+  if (farewell_ && news.index >= farewell_->after) part();
 }
 
 void Client::observe(Index index, Time alive) {
@@ -162,12 +179,12 @@ void Client::apply(const Change& change) {
   for (const Outcome& outcome : change.outcomes) {
     const bool done = outcome.status == PSET_OK;
     submissions_.settle(outcome.request,
-                        done ? Result<>() : fail(outcome.status, "{}", outcome.message));
+                        done ? Result<>() : fail(outcome.status, "{}", outcome.message),
+                        session_.replica.current());
     joining_.erase(outcome.request);
   }
   if (const auto& end = change.end) {
-    shut(ended(end->status, fmt::format("the job has ended with status {}{}{}", end->status,
-                                        end->reason.empty() ? "" : ": ", end->reason)));
+    shut(ended(end->status, describe_end(*end)));
   }
 }
 
@@ -190,7 +207,7 @@ void Client::admit(const Attached& attached) {
   member_ids_.erase(attachment.id);
   attachment.id = attached.process;
   attachment.state = State::kIn;
-  attachment.attendance.drop_all();
+  attachment.attendance.rejoin();
   attachment.leaving = nullptr;
   attachment.unheard = {};
   members_[attachment.id] = joining.mapped();

@@ -78,7 +78,8 @@ class Client {
 
   // client.cpp
   void welcome(Time now, Welcome welcome);
-  void farewell(const Farewell& farewell);
+  void farewell(Farewell farewell);
+  void part();
   void apply(const News& news);
   void apply(const Change& change);
   void admit(const Attached& attached);
@@ -106,6 +107,7 @@ class Client {
   void begin_join(OpenCall& open);
   void begin_meeting(OpenCall& open, const std::string& name);
   void pursue(OpenCall& open, const SubmissionPointer& submission);
+  void retry(OpenCall& open, const Submission::Action& action);
   void advance(Time now, OpenCall& open);
   void advance_lookup(OpenCall& open, const SetName& set);
   void advance_rebuild(Time now, OpenCall& open, const RebuildCall& call);
@@ -113,6 +115,7 @@ class Client {
   void visit(Time now, Attachment& attachment, Visit visit);
   void renew(const SetName& set);
   void give(Attachment& attachment, const Answer& answer);
+  void end_call(CallId id, bool told_outcome);
 
   Session session_;
   Submissions submissions_;
@@ -129,6 +132,7 @@ class Client {
   EarlyNews early_;
   std::optional<News> untimely_alarm_;
   std::optional<LateTouch> late_touch_;
+  std::optional<Farewell> farewell_;
   Index hurried_;  // the last entry that it has asked for
   bool fetching_ = false;
   bool moved_ = false;     // open calls may have a next step to take

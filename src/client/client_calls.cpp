@@ -11,18 +11,15 @@ namespace {
 using State = Attachment::State;
 
 // The submission of a call that may be a retry.
-const SubmissionPointer& resume(SubmissionPointer& slot, decltype(Request::action) action) {
+const SubmissionPointer& resume(SubmissionPointer& slot, Submission::Action action) {
   const bool in_doubt = slot && !slot->outcome && (slot->callers > 0 || slot->exposures > 0);
   if (!in_doubt) slot = std::make_shared<Submission>(std::move(action));
   return slot;
 }
 
-// The same commit again learns the fate of the last, if that was in doubt.
-const SubmissionPointer& commit(SubmissionPointer& last, const CommitCall& call) {
-  if (!last || encode(std::get<Keep>(last->request.action)) != encode(call.keep)) {
-    last = std::make_shared<Submission>(call.keep);
-  }
-  return last;
+bool is_retried(const OpenCall& open) {
+  return open.submission && (std::holds_alternative<CommitCall>(open.call) ||
+                             std::holds_alternative<EndCall>(open.call));
 }
 
 }  // namespace
@@ -30,6 +27,7 @@ const SubmissionPointer& commit(SubmissionPointer& last, const CommitCall& call)
 CallId Client::start(Time now, AttachmentPointer attachment, Call call, Time deadline) {
   last_call_ = last_call_.next();
   OpenCall& open = calls_[last_call_] = {std::move(attachment), std::move(call), now, deadline};
+  open.caller = open.attachment->id;
   const State state = open.attachment->state;
   if (state == State::kClosed ||
       (state == State::kOutside && !std::holds_alternative<JoinCall>(open.call))) {
@@ -53,13 +51,9 @@ void Client::begin(OpenCall& open) {
               pursue(open, resume(attachment.leaving, Leave{}));
             }
           },
-          [&](const EndCall& call) {
-            const bool succeeded = attachment.ending && attachment.ending->outcome &&
-                                   attachment.ending->outcome->has_value();
-            pursue(open, succeeded ? attachment.ending : resume(attachment.ending, call.end));
-          },
+          [&](const EndCall& call) { retry(open, call.end); },
           [&](const PublishCall& call) { pursue(open, call.submission); },
-          [&](const CommitCall& call) { pursue(open, commit(attachment.committing, call)); },
+          [&](const CommitCall& call) { retry(open, call.keep); },
           [&](const LatestCall&) { open.ask = session_.queries.ask_latest(); },
           [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
           [&](const RebuildCall& call) { begin_meeting(open, call.name); },
@@ -84,7 +78,7 @@ void Client::begin_join(OpenCall& open) {
                                         BootId(), options.family});
     }
     open.submission = attachment.joining;
-    submissions_.pursue(open.submission, ProcessId());
+    submissions_.pursue(open.submission);
     if (!collectable) joining_[open.submission->request.id] = open.attachment;
   } else if (attachment.state != State::kOutside) {
     open.immediate = refusal(PSET_BAD_ARGUMENT, "an observer can't rejoin: it was never a member");
@@ -109,14 +103,22 @@ void Client::begin_meeting(OpenCall& open, const std::string& name) {
 
 void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
   const Attachment& attachment = *open.attachment;
+  if (!submission->author) submission->author = attachment.id;
   // One who is out can still learn the fate of what it sent while it was in.
-  if (attachment.state != State::kObserving && submission->exposures == 0) {
-    open.immediate = exclusion(attachment);
+  if (attachment.state != State::kObserving && !submission->may_take_effect()) {
+    open.immediate = exclusion(attachment, *submission->author);
     if (open.immediate) return;
   }
   open.submission = submission;
-  submissions_.pursue(submission, attachment.id,
+  submissions_.pursue(submission,
                       open.deadline == kNever ? Duration() : open.deadline - open.started);
+}
+
+void Client::retry(OpenCall& open, const Submission::Action& action) {
+  Retries& retries = open.attachment->retries;
+  const SubmissionPointer submission = retries.take_up(action);
+  pursue(open, submission);
+  if (open.immediate) retries.put_down(submission, false);
 }
 
 void Client::advance(Time now, OpenCall& open) {
@@ -125,7 +127,8 @@ void Client::advance(Time now, OpenCall& open) {
   if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {
     return advance_lookup(open, lookup->set);
   }
-  if (!open.meeting_name || open.attachment->state != State::kIn) return;
+  const Attachment& attachment = *open.attachment;
+  if (!open.meeting_name || attachment.state != State::kIn || attachment.id != open.caller) return;
   if (session_.behind()) {
     deferred_ = true;
     return;
@@ -204,11 +207,12 @@ std::optional<Answer> Client::poll(Time now, CallId id) {
   if (answer->status == PSET_OK && open.submission && open.submission == attachment.joining) {
     attachment.joining = nullptr;
   }
-  if (open.submission && open.submission->outcome && open.submission == attachment.committing) {
-    attachment.committing = nullptr;
+  // It is told once that its meeting is in doubt, and the next call says why.
+  if (answer->status == PSET_UNKNOWN && open.meeting_name) {
+    attachment.attendance.drop(*open.meeting_name);
   }
   give(attachment, *answer);
-  cancel(id);
+  end_call(id, open.submission && open.submission->outcome);
   return answer;
 }
 
@@ -226,7 +230,9 @@ void Client::give(Attachment& attachment, const Answer& answer) {
   }
 }
 
-void Client::cancel(CallId id) {
+void Client::cancel(CallId id) { end_call(id, false); }
+
+void Client::end_call(CallId id, bool told_outcome) {
   const auto extracted = calls_.extract(id);
   const OpenCall& open = extracted.mapped();
   if (open.recall != 0) session_.queries.forget(open.recall);
@@ -235,10 +241,11 @@ void Client::cancel(CallId id) {
     const bool forgettable = open.submission->callers == 0 && open.submission->exposures == 0;
     if (forgettable) joining_.erase(open.submission->request.id);
   }
+  if (is_retried(open)) open.attachment->retries.put_down(open.submission, told_outcome);
   if (open.meeting_name) {
     Attendance& attendance = open.attachment->attendance;
-    attendance.end_call(*open.meeting_name);
     stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());
+    attendance.end_call(*open.meeting_name);
   }
 }
 

@@ -1,6 +1,8 @@
 // What the C API's opaque handles hold, and the way from C++ errors to its statuses.
 #pragma once
 
+#include <pthread.h>
+
 #include <atomic>
 #include <exception>
 #include <memory>
@@ -58,9 +60,22 @@ namespace pset {
 // Keeps the message for pset_error_message.
 pset_status report(pset_status status, std::string_view message) noexcept;
 
+// A thread that was cancelled in a call would leave the link's other threads waiting for it.
+class Uncancellable {
+ public:
+  Uncancellable() { ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  Uncancellable(const Uncancellable&) = delete;
+  Uncancellable& operator=(const Uncancellable&) = delete;
+  ~Uncancellable() { ::pthread_setcancelstate(before_, nullptr); }
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
+
 // Runs the body of a C function, which returns a Result<> or a status that it has reported.
 template <class Body>
 pset_status guarded(Body body) noexcept {
+  const Uncancellable uncancellable;
   try {
     const auto outcome = body();
     if constexpr (std::is_same_v<decltype(outcome), const pset_status>) {
@@ -92,6 +107,12 @@ Value guarded_or(Value fallback, Body body) noexcept {
 
 // pset_check for a caller that must not wait: after a suspension it says OUT_OF_TOUCH instead.
 [[nodiscard]] pset_state check_at_once(pset_process& process, const pset_set& set);
+
+// pset_wait, but it gives the views that came before the job's end first.
+[[nodiscard]] pset_status wait_in_full(pset_process* process, int64_t timeout_ms,
+                                       pset_result* result);
+// The view that a change made, once pset_publish has said PSET_OK. The caller frees it.
+[[nodiscard]] pset_view* view_made_by(const pset_process& process, pset_change& change);
 
 // Fails for NULL, and for a handle inherited through a fork.
 [[nodiscard]] Result<> check_process(const pset_process* process);

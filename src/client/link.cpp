@@ -121,8 +121,8 @@ SetPointer DaemonLink::look_up_current(const Member& member, std::string_view na
   return client_.look_up_current(*member.attachment, name, version);
 }
 
-pset_state DaemonLink::check_slowly(Member& member, const SetName& set,
-                                    std::atomic<uint64_t>& current_at, bool may_wait) {
+pset_state DaemonLink::check(Member& member, const SetName& set, std::atomic<uint64_t>& current_at,
+                             bool may_wait) {
   if (disowned_) return PSET_STATE_OUT_OF_TOUCH;
   Lock lock(mutex_);
   Time now;
@@ -242,8 +242,8 @@ void DaemonLink::give_out(Time now) {
   if (endpoint_ && endpoint_->greeted()) {
     endpoint_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
   }
-  // The caller may go and compute.
-  if (!following_ && is_in_transit()) call_keeper();
+  // The caller may go and compute. A daemon that is stopping waits for the connection to close.
+  if ((!following_ && is_in_transit()) || (endpoint_ && client_.session().closed)) call_keeper();
   if (!client_.take_stirred()) return;
   ++changes_;
   wakers_.nudge();

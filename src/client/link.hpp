@@ -59,19 +59,18 @@ class DaemonLink {
   // Null if it takes a LookupCall.
   [[nodiscard]] SetPointer look_up_current(const Member& member, std::string_view name,
                                            Version version);
-  // `current_at` remembers an index at which the set was current. While the log has not grown since
-  // both that and the member were found in order, and no alarm stands, this takes no lock.
+  // `current_at` remembers an index at which the set was current.
   [[nodiscard]] pset_state check(Member& member, const SetName& set,
-                                 std::atomic<uint64_t>& current_at, bool may_wait) {
-    if (serving_.load(std::memory_order_acquire)) {
-      const uint64_t index = board_->applied().value;
-      if (index == member.clear_at.load() && index == current_at.load() &&
-          index != board_->alarmed().value && index != inherited_alarm_.load() &&
-          read_clock(CLOCK_MONOTONIC_COARSE) < board_->in_touch_until()) {
-        return PSET_STATE_UNCHANGED;
-      }
-    }
-    return check_slowly(member, set, current_at, may_wait);
+                                 std::atomic<uint64_t>& current_at, bool may_wait);
+  // Whether the log has not grown since check() found both the set and the member in order, and no
+  // alarm stands. This takes no lock.
+  [[nodiscard]] bool is_still_unchanged(const Member& member,
+                                        const std::atomic<uint64_t>& current_at) const {
+    if (!serving_.load(std::memory_order_acquire)) return false;
+    const uint64_t index = board_->applied().value;
+    return index == member.clear_at.load() && index == current_at.load() &&
+           index != board_->alarmed().value && index != inherited_alarm_.load() &&
+           read_clock(CLOCK_MONOTONIC_COARSE) < board_->in_touch_until();
   }
   [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process);
   [[nodiscard]] int descriptor();
@@ -94,8 +93,6 @@ class DaemonLink {
   // link.cpp
   [[nodiscard]] CallId begin(Time now, const Member& member, Call call, int64_t timeout_ms);
   [[nodiscard]] Answer await(Lock& lock, Member& member, CallId id);
-  [[nodiscard]] pset_state check_slowly(Member& member, const SetName& set,
-                                        std::atomic<uint64_t>& current_at, bool may_wait);
   [[nodiscard]] bool is_waking(Time now, const Member& member, const SetName& set);
   void reset_timer(Time now);
   [[nodiscard]] bool is_up_to_date() const;
@@ -118,6 +115,7 @@ class DaemonLink {
   void show_life(Time now);
   void notice_sleep(Time now);
   [[nodiscard]] Duration beat_interval() const;
+  [[nodiscard]] Duration longest_usual_gap() const { return beat_interval() * 3 / 2; }
 
   const std::filesystem::path directory_;
   const JobClaim claim_ = JobClaim::from_environment();

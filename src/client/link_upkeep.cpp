@@ -142,14 +142,17 @@ void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
 // The keeper's thread has missed its turn by far.
 void DaemonLink::notice_sleep(Time now) {
   const bool kept = beaten_ != Time();
-  if (kept && now > std::max(beaten_, woke_at_) + beat_interval() * 3 / 2) woke_at_ = now;
+  if (kept && now > std::max(beaten_, woke_at_) + longest_usual_gap()) woke_at_ = now;
 }
 
 void DaemonLink::show_life(Time now) {
   notice_sleep(now);
   if (endpoint_ && endpoint_->greeted()) endpoint_->beat();
-  // While this thread was stopped, the program was too.
-  const Duration elapsed = std::min(now - std::exchange(beaten_, now), 2 * beat_interval());
+  // While this thread was stopped, the program was too, and it may have run for none of that gap.
+  // A little counts all the same, or no hang would be caught on a starved machine.
+  const Duration gap = now - std::exchange(beaten_, now);
+  const Duration elapsed =
+      gap > longest_usual_gap() ? beat_interval() / 8 : std::min(gap, beat_interval());
   for (Member* member : manual_) {
     const bool alive = member->beaten.exchange(false) || member->blocked_calls > 0;
     if (alive || elapsed > Duration()) {

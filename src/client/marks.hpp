@@ -14,7 +14,7 @@ class Marks {
   // The attachment's first wait gives it the view of this epoch.
   void begin_at(Epoch epoch) { expected_ = std::max(expected_, epoch); }
   // As begin_at(), but the epochs before it count as skipped.
-  void skip_to(Epoch epoch) { floor_ = std::max(floor_, epoch); }
+  void skip_to(Epoch epoch) { skipped_to_ = std::max(skipped_to_, epoch); }
 
   // `view` must be no older than anything given before.
   void give(ViewPointer view) {
@@ -34,17 +34,18 @@ class Marks {
     if (const auto found = looked_up_.find(name); found != looked_up_.end()) return found->second;
     return view_ ? view_->last_version(name) : Version();
   }
-  // The epoch of the newest thing given.
-  [[nodiscard]] Epoch floor() const { return floor_; }
+  // The epoch of the newest thing given, or skipped to.
+  [[nodiscard]] Epoch floor() const { return std::max(floor_, skipped_to_); }
   // The epoch that follows the last view given.
   [[nodiscard]] Epoch expected() const { return expected_; }
   // The oldest epoch that a wait may give.
-  [[nodiscard]] Epoch next() const { return std::max(expected_, floor_); }
+  [[nodiscard]] Epoch next() const { return std::max(expected_, floor()); }
 
  private:
   ViewPointer view_;
   std::map<std::string, Version, std::less<>> looked_up_;  // versions newer than view_'s
   Epoch floor_;  // an older view would hold an older version of something given
+  Epoch skipped_to_;
   Epoch expected_{1};
 };
 

@@ -6,10 +6,12 @@
 
 namespace pset {
 
-void Submissions::pursue(const SubmissionPointer& submission, ProcessId author, Duration timeout) {
-  const bool failed = submission->outcome && !*submission->outcome;
-  if (submission->request.id == RequestId() || (failed && submission->callers == 0)) {
+void Submissions::pursue(const SubmissionPointer& submission, Duration timeout) {
+  if (submission->request.id == RequestId() ||
+      (submission->has_failed() && submission->callers == 0)) {
+    const ProcessId author = submission->author.value_or(ProcessId());
     *submission = Submission(std::move(submission->request.action));
+    submission->author = submission->request.author = author;
     submission->request.id = RequestId(hash_number(++minted_, seed_));
     // Holders may drop submissions that never settled. Sweeping now and then keeps this cheap.
     if (minted_ % 1024 == 0) {
@@ -17,7 +19,6 @@ void Submissions::pursue(const SubmissionPointer& submission, ProcessId author, 
     }
     unsettled_[submission->request.id] = submission;
   }
-  if (submission->exposures == 0) submission->request.author = author;
   ++submission->callers;
   submission->timeout = timeout;
   submission->refused = false;
@@ -31,11 +32,13 @@ void Submissions::abandon(Submission& submission) {
   std::erase_if(unsent_, [&](const auto& unsent) { return unsent.lock().get() == &submission; });
 }
 
-void Submissions::settle(RequestId request, const Result<>& outcome) {
+void Submissions::settle(RequestId request, const Result<>& outcome, const ViewPointer& view) {
   const auto found = unsettled_.extract(request);
   if (const SubmissionPointer submission = found ? found.mapped().lock() : nullptr) {
     submission->outcome = outcome;
     submission->at_desk = false;
+    if (outcome && std::holds_alternative<Publish>(submission->request.action))
+      submission->view = view;
   }
 }
 

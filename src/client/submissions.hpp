@@ -6,17 +6,25 @@
 #include <optional>
 #include <vector>
 
+#include "client/replica.hpp"
 #include "local/messages.hpp"
 
 namespace pset {
 
 // One request, across all attempts. Whoever holds it can try again without doing the thing twice.
-// Only Submissions changes it.
+// Only its Client changes it.
 struct Submission {
-  explicit Submission(decltype(Request::action) action) : request{.action = std::move(action)} {}
+  using Action = decltype(Request::action);
+  explicit Submission(Action action) : request{.action = std::move(action)} {}
+
+  [[nodiscard]] bool has_failed() const { return outcome && !*outcome; }
+  // Or has done so.
+  [[nodiscard]] bool may_take_effect() const { return exposures > 0 && !has_failed(); }
 
   Request request;
+  std::optional<ProcessId> author;  // who made the first call; it stays, even after a failure
   std::optional<Result<>> outcome;  // as the log shows it
+  ViewPointer view;                 // that a publish has made
   Duration timeout{};               // of the last call; 0 if it has none
   uint32_t callers = 0;
   uint32_t attempt = 0;
@@ -33,10 +41,11 @@ class Submissions {
   explicit Submissions(uint64_t seed) : seed_(seed) {}
 
   // A call begins to wait for the outcome. A submission that failed for certain starts afresh.
-  void pursue(const SubmissionPointer& submission, ProcessId author, Duration timeout = {});
+  void pursue(const SubmissionPointer& submission, Duration timeout = {});
   void abandon(Submission& submission);
 
-  void settle(RequestId request, const Result<>& outcome);
+  // `view` is the one at that point of the log.
+  void settle(RequestId request, const Result<>& outcome, const ViewPointer& view = nullptr);
   void refuse(const Refused& refused);
   void reassure(RequestId request);
   void disconnected();

@@ -19,6 +19,11 @@ constexpr Duration kMajorityPatience = std::chrono::milliseconds(1500);
 constexpr Duration kPromptPatience = std::chrono::milliseconds(1900);
 constexpr Duration kRestartPatience = std::chrono::seconds(10);
 
+// An attach that commits after all counts as a crash, so its caller has nothing to find out.
+bool can_be_in_doubt(const OpenCall& open) {
+  return open.submission && !std::holds_alternative<JoinCall>(open.call);
+}
+
 // The answer to each kind of call, before deadlines and uncollected meetings are considered.
 struct Outlook {
   const Session& session;
@@ -72,8 +77,8 @@ struct Outlook {
                    version.value, last.value);
   }
 
-  Verdict operator()(const WaitCall& /*call*/) const {
-    if (session.closed) return std::nullopt;
+  Verdict operator()(const WaitCall& call) const {
+    if (session.closed && !call.in_full) return std::nullopt;
     if (attachment.state != State::kObserving) {
       if (Verdict excluded = exclusion(attachment)) return excluded;
     }
@@ -87,10 +92,15 @@ struct Outlook {
     const auto& [name, version] = call.set;
     const Visit* visit = attachment.attendance.find(name);
     if (visit && visit->view && visit->set == call.set) return met(*visit);
-    if (session.closed) return std::nullopt;
-    if (Verdict excluded = exclusion(attachment)) return excluded;
+    if (session.closed) return unseen(visit && visit->set == call.set ? visit : nullptr);
+    if (Verdict excluded = exclusion(attachment, open.caller)) return excluded;
     const SetPointer set = replica.find(name, version);
     if (!set) {
+      if (attachment.attendance.has_forfeited(call.set)) {
+        return refusal(PSET_EVICTED,
+                       "a meeting on {}@{} held, but the process rejoined without collecting it",
+                       name, version.value);
+      }
       if (replica.view().last_version(name) < version) return std::nullopt;
       return refusal(PSET_SUPERSEDED, "{}@{} was superseded before all of its members came", name,
                      version.value);
@@ -104,19 +114,36 @@ struct Outlook {
   Verdict operator()(const RebuildCall& call) const {
     const Visit* visit = attachment.attendance.find(call.name);
     if (visit && visit->view && visit->set.version > call.newer_than) return met(*visit);
-    if (session.closed) return std::nullopt;
-    if (Verdict excluded = exclusion(attachment)) return excluded;
+    if (session.closed) return unseen(visit);
+    if (Verdict excluded = exclusion(attachment, open.caller)) return excluded;
     const bool certain = open.ask != 0 && session.queries.confirmed(open.ask, replica.index());
     if (certain && !replica.view().find(call.name)) return unknown_name(call.name);
     return std::nullopt;
   }
 
+  // What is left to say once the attachment has been detached.
+  [[nodiscard]] Verdict after_detachment() const {
+    if (!can_be_in_doubt(open)) return exclusion(attachment);
+    if (open.submission->outcome) return std::visit(*this, open.call);
+    return open.submission->exposures > 0
+               ? refusal(PSET_UNKNOWN, "the process was detached; its request may yet take effect")
+               : exclusion(attachment);
+  }
+
  private:
+  [[nodiscard]] Verdict unseen(const Visit* visit) const {
+    if (!visit || !visit->in_doubt) return std::nullopt;
+    return refusal(PSET_UNKNOWN, "{}; meeting {} of {}@{} may have held before that",
+                   session.closed->message, visit->meeting, visit->set.name,
+                   visit->set.version.value);
+  }
+
   [[nodiscard]] Verdict by_submission() const {
     const Submission& submission = *open.submission;
     if (submission.outcome) {
       if (*submission.outcome) return Answer{};
-      if (submission.outcome->error().status == PSET_ENDED && session.closed) return session.closed;
+      // The end itself, which has the job's status, has come first or is on its way.
+      if (submission.outcome->error().status == PSET_ENDED) return session.closed;
       return Answer{submission.outcome->error().status, submission.outcome->error().message};
     }
     if (!submission.refused) return std::nullopt;
@@ -163,20 +190,27 @@ bool lacks_majority(const Session& session, const OpenCall& open) {
          (owed || !session.queries.confirmed(open.ask, session.announced));
 }
 
+// The session has closed, and the log has shown no outcome. Some reasons for that say that what the
+// call asked for is so, one way or another.
+bool is_left_in_doubt(const Session& session, const OpenCall& open) {
+  if (!can_be_in_doubt(open) || open.submission->exposures == 0) return false;
+  const pset_status reason = session.closed->status;
+  if (std::holds_alternative<EndCall>(open.call)) return reason != PSET_ENDED;
+  if (std::holds_alternative<LeaveCall>(open.call))
+    return reason != PSET_ENDED && reason != PSET_EVICTED;
+  return reason != PSET_ENDED || session.behind();
+}
+
 }  // namespace
 
 std::optional<Answer> judge(const Session& session, const OpenCall& open, Time now) {
   if (open.immediate) return open.immediate;
-  if (open.attachment->state == State::kClosed) return exclusion(*open.attachment);
+  if (open.attachment->state == State::kClosed) return Outlook{session, open}.after_detachment();
   if (Verdict verdict = std::visit(Outlook{session, open}, open.call)) {
     return withhold(open, std::move(*verdict), now);
   }
   if (session.closed) {
-    const bool changing = std::holds_alternative<PublishCall>(open.call) ||
-                          std::holds_alternative<CommitCall>(open.call);
-    const bool in_doubt = changing && open.submission->exposures > 0 &&
-                          (session.closed->status != PSET_ENDED || session.behind());
-    return in_doubt ? unknown_fate(session.closed->message) : session.closed;
+    return is_left_in_doubt(session, open) ? unknown_fate(session.closed->message) : session.closed;
   }
   if (now < give_up_time(session, open)) return std::nullopt;
   return excuse(session, open, now);
@@ -194,6 +228,12 @@ Time give_up_time(const Session& session, const OpenCall& open) {
   }
   if (session.stage != Session::Stage::kDisconnected) return open.deadline;
   return std::min(open.deadline, silent_since + kRestartPatience);
+}
+
+std::optional<Answer> exclusion(const Attachment& attachment, ProcessId as) {
+  if (attachment.state != State::kIn || attachment.id == as) return exclusion(attachment);
+  return refusal(PSET_EVICTED, "that was for process {}, which has since rejoined as process {}",
+                 as.value, attachment.id.value);
 }
 
 std::optional<Answer> exclusion(const Attachment& attachment) {

@@ -13,5 +13,7 @@ namespace pset {
 
 // Why the attachment can't act as one of the job's processes, if it can't.
 [[nodiscard]] std::optional<Answer> exclusion(const Attachment& attachment);
+// Or as this process, which it once was.
+[[nodiscard]] std::optional<Answer> exclusion(const Attachment& attachment, ProcessId as);
 
 }  // namespace pset

@@ -8,7 +8,9 @@
 #include "base/address.hpp"
 #include "base/own_folder.hpp"
 #include "daemon/shelves.hpp"
+#include "local/end_note.hpp"
 #include "local/job_note.hpp"
+#include "node/parting.hpp"
 #include "storage/stored_log.hpp"
 #include "wire/stream.hpp"
 
@@ -18,11 +20,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRetryInterval = 20ms;
+// The daemon of a job that has ended may be waiting for a node that has yet to hear of it.
+constexpr Duration kAfterAnEnd = Parting::kLongest + 2s;
 
-// Tries for as long as the failure is a PSET_CONFLICT, up to kHandoverTime.
+// Tries for as long as the failure is a PSET_CONFLICT, up to `limit`.
 template <class Attempt>
-auto patiently(Logger& logger, Attempt attempt) {
-  const Time give_up_at = current_time() + kHandoverTime;
+auto patiently(Logger& logger, Duration limit, Attempt attempt) {
+  const Time give_up_at = current_time() + limit;
   for (bool told = false;; told = true) {
     auto outcome = attempt();
     if (outcome || outcome.error().status != PSET_CONFLICT || current_time() >= give_up_at) {
@@ -96,12 +100,16 @@ Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
 }
 
 Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
+  const Duration for_lock = read_end_note(options.dir) ? kAfterAnEnd : kHandoverTime;
   return check_not_a_cluster(options)
-      .and_then([&] { return patiently(logger, [&] { return lock_or_contest(options); }); })
+      .and_then(
+          [&] { return patiently(logger, for_lock, [&] { return lock_or_contest(options); }); })
       .and_then([&](DirectoryLock lock) {
         return settle_in(options, lock, logger)
-            .and_then(
-                [&] { return patiently(logger, [&] { return check_port(options.self.address); }); })
+            .and_then([&] {
+              return patiently(logger, kAfterAnEnd,
+                               [&] { return check_port(options.self.address); });
+            })
             .map([&] { return std::move(lock); });
       });
 }

@@ -113,11 +113,12 @@ void Operations::before_flush(Time now) {
 
 bool Operations::is_due(const Pending& pending) const {
   const auto* request = std::get_if<Request>(&pending.action);
-  return pending.approved && pending.sent_in != node_.spell() &&
+  return pending.approved && node_.spell() != Spell() && pending.sent_in != node_.spell() &&
          (request == nullptr || node_.can_submit(*request));
 }
 
 void Operations::send(Time now, Pending& pending) {
+  pending.sent = true;
   pending.sent_in = node_.spell();
   if (auto* request = std::get_if<Request>(&pending.action)) {
     request->base = node_.applied();
@@ -140,7 +141,7 @@ void Operations::after_flush(Time now, const Effects& effects) {
 }
 
 std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Effects& effects) {
-  if (pending.sent_in != Spell()) {
+  if (pending.sent) {
     if (auto fate = outcome(pending.action, effects)) return fate;
     // The snapshot may have passed over its outcome, so a repeat could apply it twice.
     if (effects.restored) return unanswered(pending);
@@ -176,7 +177,7 @@ std::optional<Result<>> Operations::outcome(const Action& action, const Effects&
 }
 
 Result<> Operations::unanswered(const Pending& pending) const {
-  if (pending.sent_in != Spell()) {
+  if (pending.sent) {
     return fail(PSET_UNKNOWN, "the request was sent, but its outcome is not known; repeat it");
   }
   if (node_.job() == JobId()) {

@@ -37,7 +37,8 @@ class Operations {
     Ticket ticket;
     Time since;
     bool approved = false;  // a majority has answered, and the action has been checked
-    Spell sent_in;          // 0 until it is sent
+    bool sent = false;
+    Spell sent_in;
 
     [[nodiscard]] Time give_up() const;
   };

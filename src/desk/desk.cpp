@@ -85,6 +85,7 @@ void Desk::before_flush(Time now) {
   residents_.flush(now);
   requests_.flush(now, replies_);
   meetings_.flush(now, residents_.live());
+  node_.await_processes(!connections_.empty());
   if (!node_.in_touch(now) || node_.is_replaying()) return;
   for (const ConnectionId id : unattended_) {
     Connection& connection = connections_.at(id);
@@ -118,7 +119,7 @@ DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
            (connection.welcomed && connection.recalls.empty() && !connection.fetch);
   });
   tell_stuck();
-  if (effects.stop) dismiss_all(*effects.stop);
+  if (const auto& reason = effects.stop ? effects.stop : effects.farewell) dismiss_all(*reason);
   out.replies = std::exchange(replies_, {});
   return out;
 }
@@ -149,6 +150,11 @@ void Desk::attend(ConnectionId id, Connection& connection) {
   }
   const std::optional<bool> lost = has_lost_commits(connection);
   if (lost == true) return dismiss(id, {PSET_SYSTEM_ERROR, std::string(kLostCommits)});
+  // Its first view would not show the end, as the entry does to those who follow the log.
+  if (const std::optional<End>& end = node_.directory().ended();
+      end && newcomer && !connection.welcomed) {
+    return dismiss(id, {PSET_ENDED, describe_end(*end), end->status});
+  }
   for (const ProcessId process : std::exchange(connection.claims, {})) {
     residents_.claim(id, process);
   }
@@ -175,8 +181,9 @@ std::optional<bool> Desk::has_lost_commits(const Connection& connection) {
   const Hello& hello = connection.hello;
   if (connection.welcomed || hello.mark == EntryMark() || hello.index == Index()) return false;
   if (hello.index == node_.applied()) return hello.mark != mark_;
+  if (hello.mark.term != node_.term_at(hello.index)) return true;
   const Result<EntryPointer> entry = node_.entry(hello.index);
-  // Compaction has dropped it, and left nothing to compare.
+  // Compaction has dropped it, and left no more to compare.
   if (!entry && entry.error().status == PSET_NOT_FOUND) return false;
   return entry ? std::optional(hello.mark != mark_of(**entry)) : std::nullopt;
 }
@@ -224,20 +231,24 @@ bool Desk::send_missed(ConnectionId to, Index first) {
 }
 
 void Desk::dismiss(ConnectionId id, Farewell farewell) {
-  if (!std::exchange(connections_.at(id).dismissed, true))
+  Connection& connection = connections_.at(id);
+  connection.dismissed = farewell.after == Index() || !connection.welcomed;
+  if (!std::exchange(connection.bidden_farewell, true))
     replies_.push_back({id, std::move(farewell)});
 }
 
 // After any other reason to stop, another daemon may serve the same processes.
 void Desk::dismiss_all(const Error& reason) {
   const std::optional<End>& end = node_.directory().ended();
-  Farewell farewell{reason.status, reason.message, end ? end->status : 0};
+  Farewell farewell{reason.status, reason.message, end ? end->status : 0, node_.applied()};
   if (reason.status == PSET_CONFLICT) {
     farewell = {PSET_SYSTEM_ERROR, std::string(kLostCommits)};
   } else if (reason.status != PSET_ENDED && reason.status != PSET_EVICTED) {
     return;
   }
-  for (const auto& [id, connection] : connections_) dismiss(id, farewell);
+  for (const auto& [id, connection] : connections_) {
+    if (!connection.bidden_farewell) dismiss(id, farewell);
+  }
 }
 
 void Desk::tell_stuck() {

@@ -43,7 +43,8 @@ class Desk {
   struct Connection {
     Hello hello;
     bool welcomed = false;
-    bool dismissed = false;
+    bool bidden_farewell = false;
+    bool dismissed = false;  // and not even the entries before the farewell are to be fetched
     std::vector<Recall> recalls;
     std::optional<Index> fetch;
     std::vector<ProcessId> claims;  // made before the daemon knew its job

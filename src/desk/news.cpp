@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/hash.hpp"
-
 namespace pset {
 namespace {
 
@@ -38,10 +36,7 @@ bool is_bulky(const Change& change) {
 
 }  // namespace
 
-// A job that has lost commits may use a term again, but not in the same microsecond.
-EntryMark mark_of(const Entry& entry) {
-  return EntryMark(hash_number(entry.term.value, entry.time.count()));
-}
+EntryMark mark_of(const Entry& entry) { return {entry.term, entry.time}; }
 
 // At start-up nearly all of the log is other nodes' attachments, which no process needs to read.
 News to_news(const Node& node, Index index, const Entry& entry, const Batch& batch) {

@@ -8,6 +8,8 @@ namespace {
 // A daemon that is starved of CPU runs seldom. It has waited long enough for its processes to come
 // back if it has looked this often in their timeout, since each look gave them a turn too.
 constexpr int kLooksForAReturn = 5;
+// No single stall of the daemon, which its processes may have shared, uses up much of a timeout.
+constexpr int kStepsInATimeout = 8;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ void Residents::claim(ConnectionId from, ProcessId process) {
   if (!live_.contains(process) && node_.directory().process(process)) return;
   Resident& resident = residents_[process];
   resident.owner = from;
-  resident.heard = watch_;
+  pulsed_.insert(from);
   if (live_.contains(process)) kernel_.tie(resident.attach, from);
 }
 
@@ -29,15 +31,16 @@ void Residents::release(ConnectionId from, ProcessId process) {
   if (unclaimed || owns(from, process)) report(process, Cause::kCrashed);
 }
 
-// The process's own library sees this, and says it again for as long as it is true.
+// The process's own library sees this, and says it again for as long as it is true. But it counts
+// on through a hold, and through a time without a majority.
 void Residents::hung(Time now, ConnectionId from, ProcessId process) {
-  if (!owns(from, process)) return;
+  if (!owns(from, process) || watch_ - excused_at_ < node_.settings().process_timeout) return;
   if (std::exchange(residents_.at(process).hung_in, node_.spell()) == node_.spell()) return;
   node_.report(now, {process, Cause::kFrozen});
 }
 
 void Residents::pulse(ConnectionId from) {
-  pulses_[from] = watch_;
+  pulsed_.insert(from);
   std::erase_if(reports_, [&](const auto& item) {
     return item.second.cause == Cause::kFrozen && owns(from, item.first);
   });
@@ -45,6 +48,7 @@ void Residents::pulse(ConnectionId from) {
 
 void Residents::closed(ConnectionId connection) {
   pulses_.erase(connection);
+  pulsed_.erase(connection);
   for (const auto& [process, resident] : residents_) {
     if (resident.owner == connection) report(process, Cause::kCrashed);
   }
@@ -76,6 +80,7 @@ void Residents::restore(Index after, const Attachments& live) {
 // Silence is counted afresh after a release, and what the hold excused is said again.
 void Residents::note_hold() {
   deserted_for_.reset();
+  excused_at_ = watch_;
   for (auto& [process, resident] : residents_) {
     resident.heard = watch_;
     resident.hung_in = {};
@@ -113,7 +118,10 @@ void Residents::forget(ProcessId process) {
 
 void Residents::flush(Time now) {
   if (now >= look_at_) look_for_unclaimed(now);
-  advance_watch(now);
+  const bool counting = advance_watch(now);
+  // Only now, since a sign of life may have come at the very end of that step.
+  for (const ConnectionId connection : std::exchange(pulsed_, {})) pulses_[connection] = watch_;
+  if (counting) judge_silence(now);
   for (auto& [process, report] : reports_) {
     if (!is_due(process, report)) continue;
     node_.report(now, {process, report.cause});
@@ -149,19 +157,22 @@ void Residents::look_for_unclaimed(Time now) {
 
 // Beats or a deadline wake the daemon. A longer gap means that it was stopped, and its processes
 // may have been too.
-Duration Residents::longest_step() const { return 2 * node_.settings().beat_interval(); }
+Duration Residents::longest_step() const {
+  const Settings& settings = node_.settings();
+  return std::min(2 * settings.beat_interval(), settings.process_timeout / kStepsInATimeout);
+}
 
-void Residents::advance_watch(Time now) {
+bool Residents::advance_watch(Time now) {
   const Time last = std::exchange(last_flush_, now);
-  if (last > now || node_.directory().held()) return;
+  const bool held = node_.directory().held();
+  if (held || !node_.in_touch(now)) excused_at_ = watch_;
+  if (last > now || held) return false;
   if (deserted_for_) {
     *deserted_for_ += std::min(now - last, node_.settings().process_timeout / kLooksForAReturn);
   }
-  if (live_.empty() || !node_.in_touch(now)) return;
+  if (live_.empty() || !node_.in_touch(now)) return false;
   watch_ += std::min(now - last, longest_step());
-  if (watch_ - judged_ < node_.settings().process_timeout / 32) return;
-  judged_ = watch_;
-  judge_silence(now);
+  return true;
 }
 
 // Until it has applied its own admission, the daemon may have yet to learn of a hold.
@@ -172,6 +183,8 @@ bool Residents::is_deserted(Time now) const {
 
 void Residents::judge_silence(Time now) {
   const Duration timeout = node_.settings().process_timeout;
+  if (watch_ - judged_ < timeout / 32) return;
+  judged_ = watch_;
   const bool deserted = is_deserted(now);
   for (auto& [process, resident] : residents_) {
     if (resident.owner == ConnectionId()) {

@@ -77,7 +77,8 @@ class Residents {
   void forget(ProcessId process);
   void look_for_unclaimed(Time now);
   [[nodiscard]] Duration longest_step() const;
-  void advance_watch(Time now);
+  // False if it stands still.
+  bool advance_watch(Time now);
   [[nodiscard]] bool is_deserted(Time now) const;
   void judge_silence(Time now);
   void report(ProcessId process, Cause cause);
@@ -88,12 +89,14 @@ class Residents {
   std::set<ProcessId> live_;
   std::map<ProcessId, Resident> residents_;
   std::map<ConnectionId, Duration> pulses_;     // on the watch
+  std::set<ConnectionId> pulsed_;               // since the last flush
   std::map<RequestId, ConnectionId> expected_;  // 0 once the connection has closed
   std::map<ProcessId, Report> reports_;
   Time look_at_ = kNever;  // for the dead among those whom nobody has claimed
   // The watch runs only while this daemon does, is in touch, and evictions are not held.
   Duration watch_{};
   Duration judged_{};
+  Duration excused_at_{};  // when it last stood still for a hold, or out of touch
   // How long this daemon has run with nobody coming back to it, in touch or not. After a power cut,
   // the timeout of the unclaimed and the election then run side by side.
   std::optional<Duration> deserted_for_ = Duration();

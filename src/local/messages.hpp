@@ -10,8 +10,13 @@
 
 namespace pset {
 
-// Tells an entry from another that took its place in a job that has lost commits. 0 if unknown.
-using EntryMark = Tagged<struct EntryMarkTag, uint64_t>;
+// Tells an entry from another that took its place in a job that has lost commits. Empty if unknown.
+struct EntryMark {
+  Term term;        // a log knows it even of an entry that compaction has dropped
+  Duration time{};  // with a clock that is wrong, such a job may use a term again
+  bool operator==(const EntryMark&) const = default;
+  PSET_FIELDS(term, time)
+};
 
 // A committed entry as processes need it: a Batch without the layout or other nodes' attachments.
 struct News {
@@ -118,8 +123,14 @@ struct Farewell {
   pset_status status = PSET_UNREACHABLE;
   std::string message;
   int32_t job_status = 0;  // with PSET_ENDED
-  PSET_FIELDS(status, message, job_status)
+  Index after;  // it counts once the client has this entry, and until then the desk still fetches
+  PSET_FIELDS(status, message, job_status, after)
 };
+
+[[nodiscard]] inline std::string describe_end(const End& end) {
+  return fmt::format("the job has ended with status {}{}{}", end.status,
+                     end.reason.empty() ? "" : ": ", end.reason);
+}
 
 // No majority is in reach, or too many changes wait, and the desk has dropped the request.
 struct Refused {

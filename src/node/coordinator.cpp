@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/lists.hpp"
+#include "node/parting.hpp"
 
 namespace pset {
 
@@ -41,6 +42,9 @@ void Coordinator::heard(const Wave& wave, const Tally& fresh) {
   if (!is_own(wave)) return;
   judge_.heard(fresh);
   expiry_.heard(fresh.alive);
+  if (ended_by_ != Index() && wave.segment()->commit >= ended_by_) {
+    untold_ = untold_ - (fresh.alive - fresh.ailing);
+  }
 }
 
 std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const Tally& tally,
@@ -63,6 +67,7 @@ void Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
   if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
   if (can_propose() && next_entry_.empty()) judge_.begin_turn();
   if (planner_) hand_over(now);
+  if (applier_.directory().ended() && ended_by_ == Index()) note_end();
   if (can_propose()) propose(now, wall_time);
   replicator_.tick(
       now, judge_.silence().standing().count(),
@@ -84,6 +89,8 @@ Bulletin Coordinator::bulletin(Time now, bool routine) {
     bulletin.backlog = scheduler_.backlog(now, planner_->waiting_changes());
   }
   bulletin.silences = expiry_.longest(log_.membership().committed());
+  bulletin.all_told =
+      ended_by_ != Index() && (untold_ & log_.membership().committed().voters()).empty();
   bulletin.turnout = turnout_;
   bulletin.delays = patience_.seen();
   return bulletin;
@@ -209,6 +216,15 @@ void Coordinator::evict_retired() {
       planner_->evict_node(node, Cause::kNodeRetired);
     }
   }
+}
+
+void Coordinator::note_end() {
+  ended_by_ = applier_.index();
+  untold_ = log_.membership().committed().voters() - expiry_.silent_for(Parting::kGivenUp);
+}
+
+void Coordinator::give_up_on(Address peer) {
+  if (const auto seat = log_.membership().committed().seat_at(peer)) untold_.clear(*seat);
 }
 
 Time Coordinator::deadline(Time now) const {

@@ -27,6 +27,8 @@ class Coordinator {
   // For bulk, in bytes.
   [[nodiscard]] size_t room() const { return planner_ ? planner_->room() : 0; }
   void receive(Time now, Upward upward);
+  // The job has ended, and the daemon at this address can't be told so.
+  void give_up_on(Address peer);
   // Takes only the replies that have just come: a straggler must not renew a wave's older ones.
   void heard(const Wave& wave, const Tally& fresh);
   // Takes the tally so far of one of this daemon's waves.
@@ -46,6 +48,7 @@ class Coordinator {
   [[nodiscard]] bool has_many_applicants() const;
   void release_deaths(Time now);
   void evict_retired();
+  void note_end();
   [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster(Duration wall_time);
   void keep_drained(const RosterChange& change);
   [[nodiscard]] Bulletin bulletin(Time now, bool routine);
@@ -65,6 +68,8 @@ class Coordinator {
   Expiry expiry_;
   Scheduler scheduler_;
   Index retired_seen_at_;
+  Index ended_by_;  // an applied entry, from the job's end on; 0 before that
+  Bitmap untold_;   // seats that have not answered since
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
 };

@@ -3,15 +3,6 @@
 #include <algorithm>
 
 namespace pset {
-namespace {
-
-using namespace std::chrono_literals;
-
-// Before it exits, a daemon goes on relaying, so that the last decision reaches every process and
-// every disk.
-constexpr Duration kFarewell = 1500ms;
-
-}  // namespace
 
 Enrolment::Enrolment(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self, Start start)
     : log_(log), catch_up_(catch_up), upstream_(upstream), self_(std::move(self)), start_(start) {}
@@ -37,7 +28,7 @@ void Enrolment::ask_for_seat(Time now, bool in_touch) {
   }
   // An admission would end its absence, and a new seat would only raise the majority.
   if (log_.voteless()) return;
-  if (log_.empty() || stop_at_ != kNever) return;
+  if (log_.empty() || parting_.has_begun()) return;
   const Roster& roster = membership.latest();
   const Incarnation incarnation = membership.incarnation();
   if (const auto self = membership.self()) {
@@ -54,22 +45,33 @@ void Enrolment::ask_for_seat(Time now, bool in_touch) {
   }
 }
 
+Index Enrolment::awaited() const {
+  const Membership& membership = log_.membership();
+  const std::optional<NodeId> self = membership.self();
+  return self && !membership.latest().voters().test(*self) ? membership.index() : Index();
+}
+
 void Enrolment::ask(Time now, const RosterRequests& request) {
   std::pair asking(upstream_.spell(), encode(request));
   if (std::exchange(asked_, asking) != asking) upstream_.add(now, {.roster = request});
 }
 
-std::optional<Error> Enrolment::reason_to_stop(Time now, const std::optional<End>& ended) {
+std::optional<Error> Enrolment::reason_to_part(Time now, const std::optional<End>& ended) {
   const Membership& membership = log_.membership();
   // It stays until the others no longer need it to tell them that it is retired.
   const bool retired =
       is_retired() && log_.recorded_commit(log_.commit()) >= membership.retired_at();
-  stop_at_ = retired || ended ? std::min(stop_at_, now + kFarewell) : kNever;
-  if (now >= stop_at_) {
-    return ended ? Error{PSET_ENDED, fmt::format("the job has ended with status {}", ended->status)}
-                 : Error{PSET_EVICTED, "this node has been retired"};
-  }
-  if (membership.replaced()) {
+  // Without a seat it hears no beats, and nobody counts on it to pass the end on.
+  retired || ended ? parting_.part(now, ended && membership.self()) : parting_.stay();
+  if (!parting_.is_due(now)) return std::nullopt;
+  return ended ? Error{PSET_ENDED, fmt::format("the job has ended with status {}", ended->status)}
+               : Error{PSET_EVICTED, "this node has been retired"};
+}
+
+std::optional<Error> Enrolment::reason_to_stop(Time now,
+                                               const std::optional<Error>& parting) const {
+  if (parting && (!has_processes_ || parting_.is_overdue(now))) return parting;
+  if (log_.membership().replaced()) {
     return Error{PSET_EVICTED, "a daemon that started later has taken this seat"};
   }
   return log_.failure();

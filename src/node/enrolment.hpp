@@ -5,6 +5,7 @@
 
 #include "agreement/catch_up.hpp"
 #include "directory/directory.hpp"
+#include "node/parting.hpp"
 #include "node/upstream.hpp"
 
 namespace pset {
@@ -20,9 +21,17 @@ class Enrolment {
   Enrolment(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self, Start start);
 
   void ask_for_seat(Time now, bool in_touch);
-  // Why the daemon must exit now, if it must.
-  [[nodiscard]] std::optional<Error> reason_to_stop(Time now, const std::optional<End>& ended);
-  [[nodiscard]] Time deadline() const { return stop_at_; }
+  // The entry that is about to retire this seat, or 0. No wave will bring word of its commit.
+  [[nodiscard]] Index awaited() const;
+
+  void await_processes(bool any) { has_processes_ = any; }
+  [[nodiscard]] Parting& parting() { return parting_; }
+  // Why the daemon goes, once only its own processes can still need it.
+  [[nodiscard]] std::optional<Error> reason_to_part(Time now, const std::optional<End>& ended);
+  // Why it must exit now, if it must. `parting` is as above.
+  [[nodiscard]] std::optional<Error> reason_to_stop(Time now,
+                                                    const std::optional<Error>& parting) const;
+  [[nodiscard]] Time deadline(Time now) const { return parting_.deadline(now); }
 
  private:
   [[nodiscard]] bool is_retired() const;
@@ -37,7 +46,8 @@ class Enrolment {
   bool kept_out_ = false;  // it has seen all of the log, and its host is retired there
   std::pair<Spell, std::string> asked_;  // the last request, encoded
   std::optional<NodeId> seat_;           // the last that it has had
-  Time stop_at_ = kNever;
+  Parting parting_;
+  bool has_processes_ = false;
 };
 
 }  // namespace pset

@@ -45,7 +45,10 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
   const JobId job = voter_.reserved_for(now).value_or(log_.genesis().job);
   if (job != JobId() && message.job != JobId() && message.job != job) return;
   // A daemon with no log may be of the next run on these hosts, which must not inherit this end.
-  if (message.job == JobId() && applier_.directory().ended()) return;
+  if (message.job == JobId() && applier_.directory().ended()) {
+    if (coordinator_) coordinator_->give_up_on(from);
+    return;
+  }
   // A relay that has stopped relaying may still be a witness, and must be replaced all the same.
   if (!std::holds_alternative<Ping>(message.body) &&
       !std::holds_alternative<Testimonies>(message.body))
@@ -69,7 +72,10 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  [&](const Upward& upward) { upstream_.receive(now, from, upward); },
                  [&](const Receipt& receipt) { upstream_.receive(now, receipt); },
                  [&](const AskAnswer& answer) { upstream_.answer(answer); },
-                 [&](const Pull& pull) { catch_up_.serve(now, from, pull); },
+                 [&](const Pull& pull) {
+                   if (pull.commit < log_.commit()) enrolment_.parting().pulled(now);
+                   catch_up_.serve(now, from, pull);
+                 },
                  [&](const Pulled& pulled) { catch_up_.receive(now, from, pulled); },
                  [&](const Testimonies& testimonies) { lookout_.pass_on(testimonies); },
              },
@@ -111,7 +117,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   if (log_.empty()) {
     catch_up_.want(now, from, Index(1), Index(1));
   } else if (const Segment* segment = wave.segment(); segment && segment->term == log_.term()) {
-    catch_up_.want(now, from, segment->last(), segment->commit);
+    catch_up_.want(now, from, segment->last(), std::max(segment->commit, enrolment_.awaited()));
     follow_coordinator(now, from, wave);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
     if (!in_touch()) last_count_ = *shortfall;
@@ -194,7 +200,9 @@ Effects Node::Machine::flush(Time now) {
   const bool served = in_touch() && log_.membership().self();
   if (auto pull = catch_up_.take_pull(now, served)) outbox_.send(pull->first, pull->second);
   for (auto& [peer, pulled] : catch_up_.take_replies(now)) outbox_.send(peer, std::move(pulled));
-  if (auto reason = enrolment_.reason_to_stop(now, applier_.directory().ended()))
+  effects_.farewell = enrolment_.reason_to_part(now, applier_.directory().ended());
+  if (bulletin_.all_told) enrolment_.parting().all_told(now);
+  if (auto reason = enrolment_.reason_to_stop(now, effects_.farewell))
     effects_.stop = std::move(reason);
 
   upstream_.hand_out_receipts(now);
@@ -318,7 +326,7 @@ Time Node::Machine::next_deadline(Time now) const {
   const Time due = std::min(
       {log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
        upstream_.deadline(), coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
-       enrolment_.deadline(), compactor_.deadline(), lookout_.deadline(), call_out_.deadline()});
+       enrolment_.deadline(now), compactor_.deadline(), lookout_.deadline(), call_out_.deadline()});
   return std::min(clock_.to_real(due), founding_ ? founding_->deadline() : kNever);
 }
 

@@ -75,6 +75,8 @@ void Node::hurry(Time now, Index entry) {
 
 Ticket Node::ask_latest(Time now) { return machine_->upstream_.ask(machine_->enter(now)); }
 
+void Node::await_processes(bool any) { machine_->enrolment_.await_processes(any); }
+
 Result<> Node::init(Time now, const Genesis& genesis, const Layout& layout, Duration patience) {
   machine_->enter(now);
   return machine_->init(genesis, layout, patience);
@@ -129,6 +131,8 @@ Result<SetPointer> Node::history(const SetName& set) {
   machine_->hasten_loans();
   return found;
 }
+
+Term Node::term_at(Index index) const { return machine_->log_.position(index).term; }
 
 const Roster& Node::roster() const { return machine_->log_.membership().committed(); }
 

@@ -70,6 +70,8 @@ struct Effects {
   std::vector<Applied> applied;
   // Asks for 'latest' up to this one are answered: directory() is new enough for them.
   std::optional<Ticket> confirmed;
+  // As `stop` will be, once this node's processes have gone: see await_processes().
+  std::optional<Error> farewell;
   // The daemon must exit: the job has ended (PSET_ENDED), or this seat is retired or taken
   // (PSET_EVICTED), or the job has lost entries that it holds as committed (PSET_CONFLICT). With
   // PSET_SYSTEM_ERROR the log could not be read.
@@ -134,6 +136,10 @@ class Node {
   // The node repeats this one itself, until Effects::confirmed reaches the ticket.
   [[nodiscard]] Ticket ask_latest(Time now);
 
+  // While some are connected, it puts off its stop after the job's end or its own retirement, since
+  // they may have yet to fetch the last entries. That has a limit.
+  void await_processes(bool any);
+
   // ---- For operators ----
   // Begins a job on empty daemons. It waits up to `patience` for all hosts, then goes on with a
   // majority. status().init tells its fate.
@@ -175,6 +181,8 @@ class Node {
   // The next such entry that is kept; PSET_NOT_FOUND if there is none.
   [[nodiscard]] Result<IndexedEntry> entry_after(Index after);
   [[nodiscard]] Result<SetPointer> history(const SetName& set);
+  // Of any applied entry, even one that has been dropped.
+  [[nodiscard]] Term term_at(Index index) const;
   // As committed. Before `pset init`, the host list.
   [[nodiscard]] const Roster& roster() const;
   [[nodiscard]] const Settings& settings() const;

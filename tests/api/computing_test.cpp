@@ -37,16 +37,15 @@ TEST_F(Computing, AStartedRebuildMovesOnWithoutACallAfterLargeChanges) {
 
 TEST_F(Computing, LongRequestsReachTheDaemonWithoutACall) {
   begin();
-  Change::Members strangers(400'000);
-  for (uint32_t place = 0; place < strangers.size(); ++place) strangers[place] = 100 + 2 * place;
+  Change::Members strangers(800'000);
+  for (uint32_t place = 0; place < strangers.size(); ++place)
+    strangers[place] = 100 + 3 * place + place % 2;
   Change refused;
   refused.create("strangers", strangers);
-  Change small;
-  small.create("after", {ranks[0].id()});
   latest(ranks[1]);
   const Request first = ranks[0].publish_start(refused);
-  const Request second = ranks[0].publish_start(small);
-  EXPECT_EQ(ranks[1].wait(30s).view.version("after"), 1U);
+  const Request second = ranks[3].leave_start();
+  EXPECT_EQ(ranks[1].wait(30s).view.version("ice"), 2U);
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <pthread.h>
+
 #include <atomic>
 #include <thread>
 
@@ -26,6 +28,29 @@ TEST_F(Threads, EachAttachmentRebuildsInItsOwnThread) {
   }
   for (const std::vector<uint64_t>& seen : stamps) EXPECT_EQ(seen, stamps[0]);
   EXPECT_EQ(latest(ranks[0]).view.version("coupled"), kRounds / 2U);
+}
+
+TEST_F(Threads, ACancellationWaitsForTheCallToReturn) {
+  begin();
+  struct Waiter {
+    Request request;
+    uint64_t version = 0;
+  } waiter{ranks[3].rebuild_start("ice", PSET_NO_VALUE, 2, kLong)};
+  const auto wait = [](void* argument) -> void* {
+    auto& own = *static_cast<Waiter*>(argument);
+    ::pthread_cancel(::pthread_self());
+    pset_result met;
+    if (pset_finish(own.request.release(), &met) == PSET_OK)
+      own.version = pset_set_version(met.set);
+    ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+    pset_result_clear(&met);
+    return nullptr;
+  };
+  pthread_t thread{};
+  ASSERT_EQ(::pthread_create(&thread, nullptr, wait, &waiter), 0);
+  touch(ranks[1], "ice");
+  ::pthread_join(thread, nullptr);
+  EXPECT_EQ(waiter.version, 3U);
 }
 
 TEST_F(Threads, NoThreadIsGivenLessThanAnotherHasBeen) {

@@ -113,6 +113,27 @@ TEST_F(Touch, ASuspensionOfTheWholeJobIsNotReported) {
   EXPECT_EQ(program.join(), PSET_STATE_UNCHANGED);
 }
 
+TEST_F(Touch, SuspensionsDoNotUseUpTheTimeoutOfAManualHeartbeat) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer lets no child of a threaded process start a thread";
+#endif
+  cluster.init(kLayout, {.process = 4s});
+  Child program([&] {
+    Process process = attach(3, PSET_ROLE_LAYOUT, true);
+    for (int count = 0; count < 7; ++count) {
+      ::raise(SIGSTOP);
+      std::this_thread::sleep_for(30ms);
+    }
+    ::_exit(status_of([&] { process.rebuild("ice", PSET_NO_VALUE, 0, kLong); }));
+  });
+  for (int count = 0; count < 7; ++count) {
+    ASSERT_EQ(::waitpid(program.pid(), nullptr, WUNTRACED), program.pid());
+    std::this_thread::sleep_for(1s);
+    program.signal(SIGCONT);
+  }
+  EXPECT_EQ(program.join(), PSET_OK);
+}
+
 TEST_F(Touch, AProcessInATimeNamespaceIsInTouch) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "ThreadSanitizer lets no child of a threaded process start a thread";

@@ -24,18 +24,18 @@ class SmallJob {
   // Stands in for Node::flush() on node 0.
   using Flush = std::function<Effects(Node&, Time)>;
 
-  explicit SmallJob(uint32_t size) {
+  explicit SmallJob(uint32_t size, const Settings& settings = {.fanout = 2}) {
     std::vector<Host> hosts(size);
     for (uint32_t seat = 0; seat < size; ++seat) hosts[seat].address = Address(seat + 1);
     for (const Host& host : hosts) {
       members_.emplace_back(NodeConfig{host, hosts, Incarnation(host.address.value)}, now_);
     }
-    PSET_ASSERT(
-        node(0).init(now_, {JobId(1), {.fanout = 2}}, small_layout(), std::chrono::seconds(1)));
+    PSET_ASSERT(node(0).init(now_, {JobId(1), settings}, small_layout(), std::chrono::seconds(1)));
   }
 
   [[nodiscard]] Time now() const { return now_; }
   Node& node(size_t seat) { return members_.at(seat).node; }
+  [[nodiscard]] bool has_stopped(size_t seat) const { return members_.at(seat).stopped; }
   // Sent in the last turn, and delivered in the next.
   std::vector<Letter>& mail() { return mail_; }
 

@@ -129,6 +129,10 @@ void Program::step() {
       for (const ToDesk& message : messages) local.desk().receive(daemon_.now(), from, message);
     });
   }
+  if (client_.session().closed) {
+    tell_daemon([](LocalLinks& local, ConnectionId connection) { local.close(connection); });
+    connection_ = ConnectionId();
+  }
   const Time deadline = std::min(client_.deadline(), client_.next_give_up_time(now));
   alarm_.ring_by(std::max(daemon_.clock().when(deadline), timeline_.now() + 1us));
 }

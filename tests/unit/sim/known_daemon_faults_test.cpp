@@ -214,7 +214,13 @@ TEST(KnownDaemonFaults, AFrozenDaemonIsNamedAndHoldsUpNeitherAPublishNorTheEnd) 
   EXPECT_EQ(stage.daemon(home).status().late, straggler);
 
   EXPECT_EQ(stage.call(tool, EndCall{}).status, PSET_OK);
-  EXPECT_TRUE(stage.eventually([&] { return stage.cluster.select(&Daemon::awake).empty(); }));
+  const Machines awake = stage.cluster.select(&Daemon::awake);
+  const auto knows = [&](Machine machine) {
+    return stage.daemon(machine).node().directory().ended().has_value();
+  };
+  EXPECT_TRUE(stage.eventually([&] { return std::ranges::all_of(awake, knows); }, 1s));
+  // They stay for a while, in case it wakes.
+  EXPECT_TRUE(stage.eventually([&] { return stage.cluster.select(&Daemon::awake).empty(); }, 16s));
 }
 
 TEST(KnownDaemonFaults, ADaemonStarvedByItsNodesLaunchLosesNoProcess) {

@@ -1,0 +1,81 @@
+// When daemons stop after the job's end, and what their processes are told.
+#include "desk_fixture.hpp"
+
+namespace pset {
+namespace {
+
+class JobsEnd : public DeskTest {
+ protected:
+  void end() {
+    job.node(1).submit(job.now(),
+                       {.id = RequestId(8), .base = job.node(1).applied(), .action = End{7}});
+    run(100ms);
+    ASSERT_TRUE(job.node(1).directory().ended());
+  }
+  void close_all() {
+    for (const ConnectionId connection : std::exchange(beating, {})) desk->closed(connection);
+  }
+  [[nodiscard]] int stopped() const {
+    return int{job.has_stopped(0)} + int{job.has_stopped(1)} + int{job.has_stopped(2)};
+  }
+};
+
+TEST_F(JobsEnd, DaemonsGoSoonIfAllHaveHeard) {
+  end();
+  close_all();
+  run(1500ms);
+  EXPECT_EQ(stopped(), 3);
+}
+
+TEST_F(JobsEnd, ANodeThatIsBackWithinTenSecondsIsTold) {
+  cut_off();
+  run(2s);
+  end();
+  run(10s);
+  heal();
+  run(2s);
+  EXPECT_TRUE(directory().ended());
+  close_all();
+  run(2s);
+  EXPECT_EQ(stopped(), 3);
+}
+
+TEST_F(JobsEnd, NobodyWaitsForEver) {
+  cut_off();
+  run(2s);
+  end();
+  run(15s);
+  EXPECT_EQ(stopped(), 2);
+}
+
+TEST_F(JobsEnd, NobodyWaitsForANodeThatIsLongDead) {
+  cut_off();
+  run(65s, 10ms);
+  end();
+  run(1500ms);
+  EXPECT_EQ(stopped(), 2);
+}
+
+TEST_F(JobsEnd, AProcessThatSleptCanStillFetchWhatItMissed) {
+  end();
+  desk->closed(kSecond);
+  run(10s);
+  EXPECT_EQ(heard<Farewell>().at(0).after, job.node(0).applied());
+  say(kFirst, Fetch{Index(2)});
+  run(10ms);
+  EXPECT_EQ(heard<Missed>().at(0).entries.back().index, job.node(0).applied());
+  EXPECT_EQ(stopped(), 2);
+  run(5s);
+  EXPECT_EQ(stopped(), 3);
+}
+
+TEST_F(JobsEnd, ANewcomerIsToldTheStatusAtOnce) {
+  end();
+  say(ConnectionId(3), Hello{});
+  run(10ms);
+  EXPECT_TRUE(heard<Welcome>(ConnectionId(3)).empty());
+  EXPECT_EQ(heard<Farewell>(ConnectionId(3)).at(0).job_status, 7);
+}
+
+}  // namespace
+}  // namespace pset
