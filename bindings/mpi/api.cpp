@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <csignal>
+#include <utility>
 
 #include "abort.hpp"
 #include "derived.hpp"
 #include "open_mpi.hpp"
 #include "pset_mpi.h"
 #include "refusal.hpp"
+#include "transfers.hpp"
 #include "watcher.hpp"
 
 // It needs mpi.h first.
@@ -24,6 +26,7 @@ constexpr int kMostFailures = 10;
 // The wait doubles each time that it runs out, so that a job whose creations are merely slow gets
 // through.
 constexpr Timeout kFirstPatience = std::chrono::seconds(15);
+constexpr Timeout kPulse{20};
 
 bool initialized = false;
 thread_local std::string last_error;
@@ -68,6 +71,7 @@ void initialize() {
   MPI_Initialized(&already);
   require(already == 0, "MPI is initialized already; call pset_mpi_init in place of MPI_Init");
   tune_open_mpi();
+  tune_transfers();
   std::signal(SIGPIPE, SIG_IGN);
   int threads = MPI_THREAD_SINGLE;
   MPI_Init_thread(nullptr, nullptr, MPI_THREAD_MULTIPLE, &threads);
@@ -78,6 +82,9 @@ void initialize() {
   int found = 0;
   MPI_Comm_get_attr(MPI_COMM_WORLD, MPIX_FT, static_cast<void*>(&tolerant), &found);
   require(found != 0 && *tolerant != 0, "start the program with mpirun --with-ft ulfm");
+  require(are_transfers_guarded(),
+          "pset can't guard this MPI's messages: it needs Open MPI 5.0 with the ob1 PML, and must "
+          "come before it in the link order");
   Generation::prepare_mpi();
   Watcher::prepare_mpi();
   AbortHandler::prepare_mpi();
@@ -119,39 +126,23 @@ class Rebuilder {
     if (process_.id() != id_) {
       throw Refusal(PSET_EVICTED, "this process has rejoined, but is dead to its peers' MPI");
     }
-    forget_failed_creations();
     for (int failures = 0;;) {
-      watcher_.release();
-      outwait_mixed_launches(deadline);
-      Result meeting = process_.rebuild(whole_, value, used_version_, time_until(deadline));
-      used_version_ = meeting.set.version();
-      std::vector<Blueprint> blueprints;
-      try {
-        blueprints = drafter_.draft(meeting);
-      } catch (const MixedLaunches& mixed) {
-        mixed_ = mixed;
-        if (meeting.set.rank(id_) == 0)
-          fmt::print(stderr, "pset: {}; waiting for another version\n", mixed.what());
-        continue;
-      }
-      const auto generation = std::make_shared<Generation>();
-      watcher_.watch(meeting.view.set(whole_), generation);
-      generation->start(std::move(blueprints));
-      switch (generation->await(std::min(deadline, Clock::now() + patience_))) {
+      if (!creation_) begin_creation(value, deadline);
+      const Generation::Phase phase = await_creation(deadline);
+      Creation creation = *std::exchange(creation_, std::nullopt);
+      switch (phase) {
         case Generation::Phase::kReady:
-          follow_derived(generation);
-          std::ranges::copy(generation->comms(), comms);
-          return meeting;
+          follow_derived(creation.generation);
+          std::ranges::copy(creation.generation->comms(), comms);
+          return std::move(creation.meeting);
         case Generation::Phase::kCreating:
-          if (Clock::now() < deadline) {
-            patience_ *= 2;
-            break;
-          }
-          throw Refusal(PSET_TIMED_OUT, "the members met, but MPI has not made the communicators");
+          patience_ *= 2;
+          break;
         case Generation::Phase::kFailed:
           if (++failures < kMostFailures) break;
-          throw Refusal(PSET_SYSTEM_ERROR, fmt::format("MPI can't make the communicators: {}",
-                                                       describe_error(generation->error())));
+          throw Refusal(PSET_SYSTEM_ERROR,
+                        fmt::format("MPI can't make the communicators: {}",
+                                    describe_error(creation.generation->error())));
         case Generation::Phase::kRevoked:
           break;
       }
@@ -159,6 +150,45 @@ class Rebuilder {
   }
 
  private:
+  struct Creation {
+    Result meeting;
+    std::shared_ptr<Generation> generation;
+    Clock::time_point given_up_at;
+  };
+
+  void begin_creation(int64_t value, Clock::time_point deadline) {
+    forget_failed_creations();
+    watcher_.release();
+    while (!creation_) {
+      outwait_mixed_launches(deadline);
+      Result meeting = process_.rebuild(whole_, value, used_version_, time_until(deadline));
+      used_version_ = meeting.set.version();
+      try {
+        std::vector<Blueprint> blueprints = drafter_.draft(meeting);
+        const auto generation = std::make_shared<Generation>();
+        watcher_.watch(meeting.view.set(whole_), generation);
+        generation->start(std::move(blueprints));
+        creation_ = Creation{std::move(meeting), generation, Clock::now() + patience_};
+      } catch (const MixedLaunches& mixed) {
+        mixed_ = mixed;
+        if (meeting.set.rank(id_) == 0)
+          fmt::print(stderr, "pset: {}; waiting for another version\n", mixed.what());
+      }
+    }
+  }
+
+  // kCreating means that it is given up. This wait is part of a pset call, and so a sign of life.
+  Generation::Phase await_creation(Clock::time_point deadline) {
+    for (;;) {
+      process_.heartbeat();
+      const auto phase = creation_->generation->await(std::min(deadline, Clock::now() + kPulse));
+      if (phase != Generation::Phase::kCreating || Clock::now() >= creation_->given_up_at)
+        return phase;
+      if (Clock::now() >= deadline)
+        throw Refusal(PSET_TIMED_OUT, "the members met, but MPI has not made the communicators");
+    }
+  }
+
   // Asking for a new version would only bring the same members again.
   void outwait_mixed_launches(Clock::time_point deadline) {
     try {
@@ -180,6 +210,7 @@ class Rebuilder {
   uint64_t used_version_ = 0;
   std::optional<MixedLaunches> mixed_;  // if that version was
   Timeout patience_ = kFirstPatience;
+  std::optional<Creation> creation_;  // outlasts a call that times out, as an arrival does
   Drafter drafter_;
   Watcher watcher_;
   AbortHandler abort_handler_;

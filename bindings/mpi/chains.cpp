@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "internals.hpp"
+
 namespace pset::mpi {
 namespace {
 
@@ -12,19 +14,7 @@ namespace {
 constexpr size_t kMostLinks = 64;
 std::array<std::atomic<Link>, kMostLinks> links;
 
-// A request's status lies where MPI_REQUEST_NULL has its empty one.
-size_t find_status() {
-  const auto* words = reinterpret_cast<const int*>(MPI_REQUEST_NULL);
-  size_t word = 0;
-  while (words[word] >= 0 || words[word + 1] != MPI_ANY_TAG) word += 2;
-  return word;
-}
-
-int error_of(MPI_Request chain) {
-  static const size_t status = find_status();
-  return reinterpret_cast<const MPI_Status*>(reinterpret_cast<const int*>(chain) + status)
-      ->MPI_ERROR;
-}
+int error_of(MPI_Request chain) { return fields_of(chain).status.MPI_ERROR; }
 
 template <size_t kIndex>
 int unless_failed(MPI_Request chain) {

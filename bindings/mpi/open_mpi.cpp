@@ -1,6 +1,5 @@
 #include "open_mpi.hpp"
 
-#include <dlfcn.h>
 #include <mpi-ext.h>
 
 #include <array>
@@ -12,6 +11,7 @@
 #include <memory>
 
 #include "chains.hpp"
+#include "internals.hpp"
 
 // Open MPI's packages come without these headers. The PMIx part is that standard's stable ABI.
 struct pmix_info;
@@ -47,12 +47,6 @@ std::atomic<MPI_Request (*)(MPI_Comm, MPI_Comm, MPI_Request)> idup_hook =
     +[](MPI_Comm, MPI_Comm, MPI_Request begun) { return begun; };
 std::atomic<bool (*)(MPI_Comm)> freeing_hook = +[](MPI_Comm) { return true; };
 std::atomic<void (*)(int)> abort_hook = +[](int) {};
-
-// Open MPI's own function of the name that `stand_in` has taken.
-template <typename Function>
-Function* original(Function& /*stand_in*/, const char* name) {
-  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
-}
 
 // A communicator's count of references follows its class, which is first unless Open MPI was built
 // for debugging.
@@ -195,7 +189,8 @@ extern "C" [[gnu::visibility("default")]] int ompi_coll_base_bcast_intra_generic
 
 // Takes the place of Open MPI's function of this name, which ends the collectives of each
 // communicator that a death touches, and crashes on one that is half made. The watcher's revocation
-// does the same for those that are whole. Single messages to and from the dead fail as before.
+// does the same for those that are whole. Single messages to and from the dead fail as before, and
+// transfers.cpp ends the rest of a collective that fails on one.
 extern "C" [[gnu::visibility("default")]] int ompi_comm_set_rank_failed(void*, int, bool) {
   return 0;
 }

@@ -14,7 +14,8 @@ target_link_libraries(death-after-death PRIVATE pset::mpi m)
 
 add_library(deaf_mpirun MODULE deaf_mpirun.c)
 
-foreach(program aborts derived)
-  add_executable(mpi-${program} ${program}.c)
+foreach(program aborts derived long-messages)
+  string(REPLACE "-" "_" source ${program})
+  add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)
 endforeach()

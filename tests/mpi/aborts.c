@@ -1,13 +1,21 @@
 /* Rank 2 calls MPI_Abort with code 7: at the `start`, before it has attached; in the first `step`;
- * or after the first MPI `error`. The others meet at barriers until the job ends. */
+ * or after the first MPI `error`. The others meet at barriers until the job ends. With `poll`
+ * nobody aborts, and no call of pset_mpi_rebuild waits. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <string.h>
+#include <unistd.h>
 
 static void abort_if(const char* when, const char* now) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (rank == 2 && strcmp(when, now) == 0) MPI_Abort(MPI_COMM_WORLD, 7);
+}
+
+static pset_status rebuild(pset_mpi* mpi, int64_t timeout_ms, MPI_Comm* all, pset_result* met) {
+  pset_status status = PSET_OK;
+  while ((status = pset_mpi_rebuild(mpi, 0, timeout_ms, all, met)) == PSET_TIMED_OUT) usleep(10000);
+  return status;
 }
 
 int main(int argc, char** argv) {
@@ -22,7 +30,7 @@ int main(int argc, char** argv) {
   }
   MPI_Comm all = MPI_COMM_NULL;
   pset_result met;
-  while (pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &all, &met) == PSET_OK) {
+  while (rebuild(mpi, strcmp(argv[1], "poll") == 0 ? 0 : PSET_FOREVER, &all, &met) == PSET_OK) {
     abort_if(argv[1], "step");
     printf("in coupled@%d\n", (int)pset_set_version(met.set));
     while (MPI_Barrier(all) == MPI_SUCCESS) continue;

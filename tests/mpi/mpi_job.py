@@ -16,6 +16,7 @@ from transcript import BIN, ROOT, Failed, Transcript
 MPIRUN = Path(os.environ.get("PSET_MPIRUN", ROOT / ".deps/mpi/bin/mpirun"))
 LAYOUT = ROOT / "examples/tidewater-mpi/layout.toml"
 SMALL_LAYOUT = ROOT / "tests/mpi/small.toml"
+SMALL_MEMBERS = 6
 ROLES = [f"{name}/{rank}" for name, size in [("ocean", 8), ("atmosphere", 6), ("coupler", 2)]
          for rank in range(size)]
 CREATION_LIMIT_S = 15  # the library's
@@ -37,7 +38,8 @@ SETTINGS = {
 class MpiJob(Transcript):
     """Leaving its `with` block stops whatever is left of the job."""
 
-    def start(self, program, ranks, layout=LAYOUT, init=(), faults=None, ft="ulfm", deaf=False):
+    def start(self, program, ranks, layout=LAYOUT, init=(), faults=None, ft="ulfm", deaf=False,
+              tcp=False):
         """`faults` maps ranks to the FAULT of fault_in_creation.c. `deaf` is deaf_mpirun.c."""
         self.pset("up", "--nodes", "3", "--layout", layout, *init).check_returncode()
         self.callback(self.pset, "down")
@@ -50,11 +52,13 @@ class MpiJob(Transcript):
         wrapper = (f"r=$OMPI_COMM_WORLD_RANK; case $r in {cases} esac; echo rank $r: pid $$; "
                    'PSET_DIR=$0/node$((r % 3)) exec "$@"')
         files = {"TMPDIR": str(self.folder), "OMPI_MCA_btl_sm_backing_directory": str(self.folder)}
+        transport = {"OMPI_MCA_btl": "self,tcp"} if tcp else {}
         self._mpirun = subprocess.Popen(
             [MPIRUN, "--with-ft", ft, "--oversubscribe", "--bind-to", "none", "-n", str(ranks),
              "sh", "-c", wrapper, self.folder / "state", *map(str, program)],
-            env=SETTINGS | os.environ | files, cwd=self.folder, text=True, errors="replace",
-            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            env=SETTINGS | os.environ | files | transport, cwd=self.folder, text=True,
+            errors="replace", stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT)
         self.follow(self._mpirun.stdout)
         self.callback(self._stop)
         return self
@@ -158,15 +162,27 @@ def death_after_death(job, deaths, dice):
         raise Failed(f"{crashes} ranks crashed, and not {deaths}")
 
 
-def faults_on_derived(job, faults, dice, mode="churn", signals=(signal.SIGKILL,)):
-    """One fault for each version, and so for each way in which derived.c makes its communicator."""
-    members = 6
-    job.start([BIN / "mpi-derived", mode], members + faults, SMALL_LAYOUT)
-    for done in range(faults + 1):
-        holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$", members)
+def kill_in_each_version(job, kills, dice):
+    """For a program of small.toml whose ranks say what they hold, and what is WRONG."""
+    for done in range(kills + 1):
+        holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$",
+                                  SMALL_MEMBERS, unless="WRONG")
         time.sleep(dice.uniform(0, 0.1))
-        if done < faults:  # by turns, since a rank that crashes too often stays vacant
-            victim, = (match[1] for match in holders if int(match[2]) == done % members)
-            job.send(victim, dice.choice(signals))
-    if wrong := job.find("WRONG SUM"):
+        if done < kills:  # by turns, since a rank that crashes too often stays vacant
+            victim, = (match[1] for match in holders if int(match[2]) == done % SMALL_MEMBERS)
+            job.send(victim, signal.SIGKILL)
+    if wrong := job.find("WRONG"):
         raise Failed(wrong[0].string)
+
+
+def faults_on_derived(job, kills, dice, mode="churn"):
+    """One kill for each way in which derived.c makes its communicator."""
+    job.start([BIN / "mpi-derived", mode], SMALL_MEMBERS + kills, SMALL_LAYOUT)
+    kill_in_each_version(job, kills, dice)
+
+
+def faults_in_long_messages(job, kills, dice, tcp=True):
+    """One kill for each call of long_messages.c, on its kinds of communicator by turns."""
+    job.start([BIN / "mpi-long-messages", dice.randrange(1000)], SMALL_MEMBERS + kills,
+              SMALL_LAYOUT, tcp=tcp)
+    kill_in_each_version(job, kills, dice)

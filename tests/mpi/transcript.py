@@ -33,10 +33,16 @@ class Transcript(contextlib.ExitStack):
         """The matches among the lines so far."""
         return [match for line in list(self.lines) if (match := re.search(pattern, line))]
 
-    def await_lines(self, pattern, count=1):
+    def await_lines(self, pattern, count=1, unless=None):
+        """Fails at once at a line like `unless`."""
+        def bad_lines():
+            return self.find(unless) if unless else []
+
         with self._news:
-            self._news.wait_for(lambda: not self._open_outputs or len(self.find(pattern)) >= count,
-                                PATIENCE_S)
+            self._news.wait_for(lambda: not self._open_outputs or bad_lines()
+                                or len(self.find(pattern)) >= count, PATIENCE_S)
+        if bad := bad_lines():
+            raise Failed(bad[0].string)
         if len(found := self.find(pattern)) < count:
             raise Failed(f"{len(found)} of {count} lines like {pattern!r} came")
         return found

@@ -33,7 +33,8 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
 /* pset_rebuild on `whole`, and then one communicator for each name, from the meeting's view.
  * Ranks are those of the sets; a process gets MPI_COMM_NULL where it is no member, and everywhere
  * after a failure. If a member dies meanwhile, the call starts over. It can stall for 15 s or more
- * if another thread is in MPI meanwhile.
+ * if another thread is in MPI meanwhile. After PSET_TIMED_OUT the next call goes on waiting for the
+ * same communicators.
  *
  * When `whole` changes or this process is evicted, the communicators are revoked, and so are those
  * derived from them: every MPI call on them, blocked or new, returns

@@ -99,6 +99,16 @@ def test_derived_communicators_are_interrupted_too(job, mode):
     mpi_job.faults_on_derived(job, 8, random.Random(1), mode)
 
 
+@pytest.mark.parametrize("tcp", [True, False])
+def test_no_long_message_outlives_its_call_or_succeeds_with_other_data(job, tcp):
+    mpi_job.faults_in_long_messages(job, 22, random.Random(2), tcp)
+
+
+def test_a_rebuild_that_times_out_goes_on_in_the_next_call(job):
+    start_one_loop(job, "poll", program=BIN / "mpi-aborts")
+    assert {match[1] for match in job.await_lines(r"in coupled@(\d+)", 6, "@[2-9]")} == {"1"}
+
+
 @pytest.mark.parametrize("when", ["start", "step"])
 def test_an_abort_ends_the_job_with_its_code(job, when):
     start_one_loop(job, when, program=BIN / "mpi-aborts", ranks=8)
