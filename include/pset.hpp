@@ -27,7 +27,7 @@ class Error : public std::runtime_error {
         status_(status),
         job_status_(status == PSET_ENDED ? static_cast<int>(value) : 0) {}
   pset_status status() const { return status_; }
-  // With PSET_ENDED, from a call that returns a Result: what the job ended with.
+  // With PSET_ENDED: what the job ended with.
   int job_status() const { return job_status_; }
 
  private:
@@ -240,10 +240,11 @@ class Process : public detail::Handle<pset_process, pset_detach> {
     return {Process(process), Request(request)};
   }
 
-  void leave(Timeout timeout = kForever) { detail::check(pset_leave(get(), timeout.count())); }
-  void rejoin(Timeout timeout = kForever) { detail::check(pset_rejoin(get(), timeout.count())); }
+  // Only a request tells the status of a job that has ended.
+  void leave(Timeout timeout = kForever) { leave_start(timeout).finish(); }
+  void rejoin(Timeout timeout = kForever) { rejoin_start(timeout).finish(); }
   void end(int status, const std::string& reason, Timeout timeout = kForever) {
-    detail::check(pset_end(get(), status, reason.c_str(), timeout.count()));
+    end_start(status, reason, timeout).finish();
   }
   Result latest(Timeout timeout = kForever) {
     return detail::call(pset_latest, get(), timeout.count());

@@ -95,7 +95,6 @@ module pset_c
     end function
   end interface
 
-  procedure(new_pointer), bind(c, name='pset_error_message') :: c_error_message
   procedure(bare_call), bind(c, name='pset_leave') :: c_leave
   procedure(bare_call), bind(c, name='pset_rejoin') :: c_rejoin
   procedure(handle_action), bind(c, name='pset_detach') :: c_detach
@@ -144,7 +143,10 @@ module pset_c
   procedure(handle_int64), bind(c, name='pset_set_committed') :: c_set_committed
 
   interface
-    type(c_ptr) function c_status_name(status) bind(c, name='pset_status_name')
+    pure type(c_ptr) function c_error_message() bind(c, name='pset_error_message')
+      import
+    end function
+    pure type(c_ptr) function c_status_name(status) bind(c, name='pset_status_name')
       import
       integer(c_int), value :: status
     end function
@@ -236,7 +238,7 @@ module pset_c
       import
       type(c_ptr), value :: view
     end function
-    type(c_ptr) function c_view_name(view, index) bind(c, name='pset_view_name')
+    pure type(c_ptr) function c_view_name(view, index) bind(c, name='pset_view_name')
       import
       type(c_ptr), value :: view
       integer(c_size_t), value :: index
@@ -261,7 +263,7 @@ module pset_c
       integer(c_size_t), value :: capacity
     end function
 
-    type(c_ptr) function c_set_name(set) bind(c, name='pset_set_name')
+    pure type(c_ptr) function c_set_name(set) bind(c, name='pset_set_name')
       import
       type(c_ptr), value :: set
     end function

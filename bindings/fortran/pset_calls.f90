@@ -14,12 +14,12 @@ contains
 
   function pset_status_name(status) result(name)
     integer, intent(in) :: status
-    character(:), allocatable :: name
+    character(c_length(c_status_name(status))) :: name
     name = from_c(c_status_name(status))
   end function
 
   function pset_error_message() result(message)
-    character(:), allocatable :: message
+    character(c_length(c_error_message())) :: message
     message = from_c(c_error_message())
   end function
 

@@ -25,14 +25,21 @@ contains
     end do
   end function
 
+  pure integer function c_length(pointer)
+    type(c_ptr), intent(in) :: pointer
+    c_length = 0
+    if (c_associated(pointer)) c_length = int(c_strlen(pointer))
+  end function
+
+  ! No function of this library has a result of deferred length: gfortran keeps that length in a
+  ! static variable of the caller, which all threads share.
   function from_c(pointer) result(text)
     type(c_ptr), intent(in) :: pointer
-    character(:), allocatable :: text
+    character(c_length(pointer)) :: text
     character(kind=c_char), pointer :: letters(:)
-    text = ''
-    if (.not. c_associated(pointer)) return
-    call c_f_pointer(pointer, letters, [c_strlen(pointer)])
-    text = transfer(letters, repeat(' ', size(letters)))
+    if (len(text) == 0) return
+    call c_f_pointer(pointer, letters, [len(text)])
+    text = transfer(letters, text)
   end function
 
   pure integer(int64) function or_else(given, default)

@@ -32,7 +32,7 @@ contains
   function pset_view_name(view, index) result(name)
     type(pset_view), intent(in) :: view
     integer, intent(in) :: index
-    character(:), allocatable :: name
+    character(c_length(c_view_name(view%handle, int(index - 1, c_size_t)))) :: name
     name = from_c(c_view_name(view%handle, int(index - 1, c_size_t)))
   end function
 
@@ -71,7 +71,7 @@ contains
 
   function pset_set_name(set) result(name)
     type(pset_set), intent(in) :: set
-    character(:), allocatable :: name
+    character(c_length(c_set_name(set%handle))) :: name
     name = from_c(c_set_name(set%handle))
   end function
 

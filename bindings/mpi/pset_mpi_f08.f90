@@ -37,7 +37,7 @@ module pset_mpi_f08
       import
       type(c_ptr), value :: mpi
     end subroutine
-    type(c_ptr) function c_mpi_error_message() bind(c, name='pset_mpi_error_message')
+    pure type(c_ptr) function c_mpi_error_message() bind(c, name='pset_mpi_error_message')
       import
     end function
   end interface
@@ -87,7 +87,7 @@ contains
   end subroutine
 
   function pset_mpi_error_message() result(message)
-    character(:), allocatable :: message
+    character(c_length(c_mpi_error_message())) :: message
     message = from_c(c_mpi_error_message())
   end function
 end module

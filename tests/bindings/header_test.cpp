@@ -75,4 +75,21 @@ TEST_F(Header, FailuresAreThrown) {
   EXPECT_EQ(status_of([&] { a.meet(view.set(name), 0, 10ms); }), PSET_TIMED_OUT);
 }
 
+// It ends the job, so it is run by itself.
+TEST_F(Header, DISABLED_EndedJobsStatus) {
+  const auto job_status_of = [](auto call) {
+    try {
+      call();
+    } catch (const pset::Error& error) {
+      return error.job_status();
+    }
+    return -1;
+  };
+  a.end(7, "tested");
+  EXPECT_EQ(job_status_of([&] { b.rebuild(name); }), 7);
+  EXPECT_EQ(job_status_of([&] { b.rejoin(); }), 7);
+  EXPECT_EQ(job_status_of([&] { b.leave(); }), 7);
+  EXPECT_EQ(job_status_of([&] { b.end(3, "too late"); }), 7);
+}
+
 }  // namespace

@@ -43,3 +43,25 @@ def test_fortran_module_has_every_function_and_constant_of_the_header(tmp_path):
         "end"]))
     subprocess.run(["gfortran", "-fsyntax-only", "-I", BUILD / "bindings/fortran/modules", source],
                    check=True)
+
+
+def test_fortran_strings_need_no_variable_that_threads_share(tmp_path):
+    """gfortran makes one, named slen, in each caller of a function whose length is deferred."""
+    source = tmp_path / "names.f90"
+    source.write_text("""use pset
+        type(pset_view) :: view
+        type(pset_set) :: set
+        print *, pset_status_name(0), pset_error_message(), pset_view_name(view, 1), &
+          pset_set_name(set)
+        end""")
+    subprocess.run(["gfortran", "-c", "-I", BUILD / "bindings/fortran/modules", source],
+                   cwd=tmp_path, check=True)
+    symbols = subprocess.check_output(
+        ["nm", tmp_path / "names.o", *BUILD.glob("lib/libpset_*f[o0]*.a")], text=True)
+    assert "pset_describe" in symbols and " slen." not in symbols
+
+
+def test_cpp_errors_have_the_ended_jobs_status(daemon):
+    result = run("test_header", "--gtest_also_run_disabled_tests", "--gtest_filter=*DISABLED_End*",
+                 daemon=daemon)
+    assert result.returncode == 0 and "1 test." in result.stdout, result.stdout
