@@ -2,6 +2,7 @@
 
 import ctypes
 import math
+import operator
 import os
 import re
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
@@ -36,7 +37,7 @@ _library = ctypes.CDLL(_path)
 # For calls that never wait. Giving up the interpreter lock would cost more than they do, and far
 # more when another thread is busy: it comes back only after that thread's turn.
 _locked_library = ctypes.PyDLL(_path)
-_MAY_WAIT = re.compile(r".*_start|lookup|test|cancel|detach|describe|offer|world.*")
+_MAY_WAIT = re.compile(r".*_start|test|cancel|detach|describe|offer|world.*")
 _handle = c_void_p
 _out = POINTER(c_void_p)
 _result = POINTER(Result)
@@ -66,7 +67,6 @@ offer: Int = _function("offer", c_int, _handle, c_char_p)
 heartbeat: Action = _function("heartbeat", None, _handle)
 check: Int = _function("check", c_int, _handle, _handle)
 describe: Int = _function("describe", c_int, _handle, c_uint32, POINTER(MemberInfo))
-lookup: Int = _function("lookup", c_int, _handle, c_char_p, c_uint64, c_int64, _result)
 world: Int = _function("world", c_int, _result)
 world_save: Int = _function("world_save", c_int, _result, c_int)
 
@@ -131,12 +131,14 @@ def text(string: str) -> bytes:
 
 
 def unsigned(number: int, bits: int) -> int:
+    number = operator.index(number)  # NumPy's integers shift within their own width
     if number >> bits:
         raise OverflowError(f"{number} is not in 0 to 2**{bits} - 1")
     return number
 
 
 def signed(number: int, bits: int) -> int:
+    number = operator.index(number)
     if number >> (bits - 1) not in (0, -1):
         raise OverflowError(f"{number} does not fit in {bits} bits")
     return number

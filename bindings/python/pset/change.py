@@ -73,5 +73,5 @@ class Change(Handle):
                           _native.unsigned(member, 32))
 
     def _edit(self, function: _native.Int, *arguments: object) -> "Change":
-        require(function(self._pointer, *arguments))
+        require(function(self._open(), *arguments))
         return self

@@ -3,18 +3,23 @@
 import contextlib
 import enum
 import os
+import select
 import weakref
 from ctypes import c_void_p
 from typing import Any, Callable, NamedTuple, TypeVar
 
 from . import _native, request
+from ._bell import Bell, bells
 from ._handle import Closable
 from .change import Change
-from .errors import Ended, Evicted, failure, require
-from .request import Meeting, Request, Update
+from .errors import Ended, Evicted, require
+from .request import Meeting, Outcome, Request, Update
 from .views import Set, View
 
 T = TypeVar("T")
+
+# Another thread may clear the shared descriptor between our test and our poll.
+_LONGEST_POLL_MS = 50
 
 
 class Role(enum.Enum):
@@ -52,6 +57,7 @@ class Process(Closable):
     def __init__(self, pointer: int | None) -> None:
         super().__init__(pointer)
         self._requests: weakref.WeakSet[Request[Any]] = weakref.WeakSet()
+        self._bell: Bell | None = None
 
     def __enter__(self) -> "Process":
         return self
@@ -66,6 +72,10 @@ class Process(Closable):
         for started in list(self._requests):
             started.close()
         super().close()
+
+    def _release(self) -> None:
+        self._bell = None  # before libpset's descriptor goes, and its number is another's
+        super()._release()
 
     @property
     def id(self) -> int:
@@ -90,9 +100,14 @@ class Process(Closable):
 
     def fileno(self) -> int:
         """Readable when a request may be done or a view may have come. Then call acknowledge()."""
-        return _native.descriptor(self._open())
+        descriptor = _native.descriptor(self._open())
+        if not self._bell:
+            self._bell = bells.setdefault(descriptor, Bell(descriptor))
+        return self._bell.fileno()
 
     def acknowledge(self) -> None:
+        if bell := bells.get(_native.descriptor(self._open())):
+            bell.clear()
         _native.acknowledge(self._open())
 
     def leave(self, *, timeout: float | None = None) -> None:
@@ -113,13 +128,7 @@ class Process(Closable):
 
     def lookup(self, name: str, version: int, *, timeout: float | None = None) -> Set:
         """A committed version, unless this process has been given a newer one."""
-        # The node answers within 2 s, so this needs no Request to let Ctrl-C through.
-        result = _native.Result()
-        status = _native.lookup(self._open(), _native.text(name), _native.unsigned(version, 64),
-                                _native.milliseconds(timeout), result)
-        if status:
-            raise failure(status)
-        return Set(result.set)
+        return _finish(self.lookup_start(name, version, timeout=timeout))
 
     def history(self, name: str, version: int, *, timeout: float | None = None) -> Set:
         """Any committed version. It can't be met on."""
@@ -197,16 +206,30 @@ class Process(Closable):
         return self._start(_native.publish_start, request.take_view, timeout,
                            Change._pointer_of(change))
 
-    def _start(self, function: _native.Int, take: Callable[[_native.Result], T],
+    def _start(self, function: _native.Int, take: Callable[[Outcome], T],
                timeout: float | None, *arguments: object) -> Request[T]:
-        pointer = c_void_p()
-        require(function(self._open(), *arguments, _native.milliseconds(timeout), pointer))
-        return self._adopt(pointer, take)
+        started = self._new_request(take)
+        require(function(self._open(), *arguments, _native.milliseconds(timeout), started._cell))
+        return started
 
-    def _adopt(self, pointer: c_void_p, take: Callable[[_native.Result], T]) -> Request[T]:
-        started = Request(self, pointer.value, take)
+    def _new_request(self, take: Callable[[Outcome], T]) -> Request[T]:
+        started = Request(self, take)
         self._requests.add(started)
         return started
+
+    def _sleep(self) -> None:
+        """One turn of a blocking call. As in C, that is a sign of life, and takes no wake-up from
+        the program."""
+        self.heartbeat()
+        descriptor = _native.descriptor(self._open())
+        poller = select.poll()
+        poller.register(descriptor, select.POLLIN)
+        poller.poll(_LONGEST_POLL_MS)
+        try:
+            _native.acknowledge(self._open())
+        finally:
+            if bell := bells.get(descriptor):
+                bell.ring()
 
 
 def _is_success(code: object) -> bool:
@@ -234,10 +257,14 @@ def attach_start(directory: str | os.PathLike[str] | None = None, *, launch: int
         -1 if launch is None else _native.unsigned(launch, 32),
         -1 if rank is None else _native.unsigned(rank, 32),
         _native.text(contact), role.value, manual_heartbeat)
-    process_pointer, pointer = c_void_p(), c_void_p()
-    require(_native.attach_start(options, _native.milliseconds(timeout), process_pointer, pointer))
-    process = Process(process_pointer.value)
-    return process, process._adopt(pointer, request.take_nothing)
+    process, pointer = Process(None), c_void_p()
+    started = process._new_request(request.take_nothing)
+    try:
+        require(_native.attach_start(options, _native.milliseconds(timeout), pointer,
+                                     started._cell))
+    finally:
+        process._pointer = pointer.value
+    return process, started
 
 
 def attach(directory: str | os.PathLike[str] | None = None, *, launch: int | None = None,

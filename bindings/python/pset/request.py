@@ -1,6 +1,7 @@
 """What calls return, and calls that have been started."""
 
-import select
+from collections import deque
+from ctypes import c_void_p
 from typing import TYPE_CHECKING, Callable, Generic, NamedTuple, TypeVar
 
 from . import _native
@@ -12,9 +13,6 @@ if TYPE_CHECKING:
     from .process import Process
 
 T = TypeVar("T")
-
-# Another thread may clear the shared descriptor between our test and our poll.
-_LONGEST_POLL_MS = 50
 
 
 class Meeting(NamedTuple):
@@ -31,62 +29,78 @@ class Update(NamedTuple):
     skipped: int  # epochs left out since the previous view
 
 
-def take_nothing(result: _native.Result) -> None:
+class Outcome:
+    """A pset_result. Each part has one owner, however often it is asked for."""
+
+    def __init__(self) -> None:
+        self.raw = _native.Result()
+        self._view, self._set = View(None), Set(None)
+
+    @property
+    def view(self) -> View:
+        self._view._pointer = self.raw.view
+        return self._view
+
+    @property
+    def set(self) -> Set:
+        self._set._pointer = self.raw.set
+        return self._set
+
+
+def take_nothing(outcome: Outcome) -> None:
     pass
 
 
-def take_view(result: _native.Result) -> View:
-    return View(result.view)
+def take_view(outcome: Outcome) -> View:
+    return outcome.view
 
 
-def take_set(result: _native.Result) -> Set:
-    return Set(result.set)
+def take_set(outcome: Outcome) -> Set:
+    return outcome.set
 
 
-def take_update(result: _native.Result) -> Update:
-    return Update(View(result.view), result.skipped)
+def take_update(outcome: Outcome) -> Update:
+    return Update(outcome.view, outcome.raw.skipped)
 
 
-def take_meeting(result: _native.Result) -> Meeting:
-    value = None if result.value == _native.NO_VALUE else result.value
-    return Meeting(View(result.view), Set(result.set), value, result.meeting)
+def take_meeting(outcome: Outcome) -> Meeting:
+    value = None if outcome.raw.value == _native.NO_VALUE else outcome.raw.value
+    return Meeting(outcome.view, outcome.set, value, outcome.raw.meeting)
 
 
 class Request(Closable, Generic[T]):
     """A call that has been started. Closing it, or leaving its `with` block, cancels the call."""
 
-    _free = _native.cancel
+    # A signal's handler can raise just after any call. So libpset writes its request straight into
+    # `_cell`, and whether it has freed that is read from `_statuses`, which is set within the call.
 
-    def __init__(self, process: "Process", pointer: int | None,
-                 take: Callable[[_native.Result], T]) -> None:
-        super().__init__(pointer)
+    def __init__(self, process: "Process", take: Callable[[Outcome], T]) -> None:
+        self._cell = c_void_p()
+        self._statuses = deque([_native.PENDING], maxlen=1)
         self._process = process
         self._take = take
+        self._outcome = Outcome()
         self._done = False
         self._error: Error | None = None
         self._value: T
 
     def done(self) -> bool:
         """Never waits. An outcome counts as given to the process when this first returns True."""
-        if not self._done:
-            result = _native.Result()
-            status = _native.test(self._open(), result)
-            if status == _native.PENDING:
-                return False
-            self._pointer, self._done = None, True
+        if self._statuses[0] == _native.PENDING:
+            self._statuses.extend(map(_native.test, [self._open()], [self._outcome.raw]))
+        status = self._statuses[0]
+        if status != _native.PENDING and not self._done:
             if status:
-                self._error = failure(status, result.value)
+                self._error = failure(status, self._outcome.raw.value)
             else:
-                self._value = self._take(result)
-        return True
+                self._value = self._take(self._outcome)
+            self._done = True
+        return self._done
 
     def result(self) -> T:
         """Waits for the outcome. Unlike a wait inside libpset, this one yields to Ctrl-C."""
         while not self.done():
-            poller = select.poll()
-            poller.register(self._process, select.POLLIN)
-            poller.poll(_LONGEST_POLL_MS)
-            self._process.acknowledge()
+            self._process._sleep()
         if self._error:
             raise self._error
         return self._value
@@ -96,3 +110,18 @@ class Request(Closable, Generic[T]):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _is_open(self) -> bool:
+        """Its process may have been finalized first, or its constructor cut short."""
+        return bool(hasattr(self, "_process") and self._process._pointer and self._cell.value
+                    and self._statuses[0] == _native.PENDING)
+
+    def _open(self) -> int:
+        if not self._is_open():
+            raise ValueError("the pset.Request is closed")
+        return self._cell.value or 0
+
+    def _release(self) -> None:
+        if self._is_open():
+            pointer, self._cell.value = self._cell.value, None
+            _native.cancel(pointer)

@@ -1,8 +1,9 @@
 """Sets and views. Neither ever changes, and both outlive the process that got them."""
 
+import operator
 from collections.abc import Iterator, Mapping, Sequence
 from ctypes import c_size_t, c_uint32, c_void_p
-from typing import overload
+from typing import SupportsIndex, cast, overload
 
 from . import _native
 from ._handle import Handle
@@ -18,58 +19,58 @@ class Set(Handle, Sequence[int]):
 
     @property
     def name(self) -> str:
-        return _native.set_name(self._pointer).decode()
+        return _native.set_name(self._open()).decode()
 
     @property
     def version(self) -> int:
-        return _native.set_version(self._pointer)
+        return _native.set_version(self._open())
 
     @property
     def epoch(self) -> int:
         """The epoch that made this version."""
-        return _native.set_epoch(self._pointer)
+        return _native.set_epoch(self._open())
 
     @property
     def stamp(self) -> int:
         """Equal at all members of one meeting: use it to tag messages."""
-        return _native.set_stamp(self._pointer)
+        return _native.set_stamp(self._open())
 
     @property
     def meetings(self) -> int:
         """For a Meeting's set, how many have held on its name in all versions; otherwise 0."""
-        return _native.set_meetings(self._pointer)
+        return _native.set_meetings(self._open())
 
     @property
     def committed(self) -> int | None:
         """For a Meeting's set, the last value committed on its name before that meeting."""
-        value = _native.set_committed(self._pointer)
+        value = _native.set_committed(self._open())
         return None if value == _native.NO_VALUE else value
 
     @property
     def vacancies(self) -> int:
-        return _native.set_vacancies(self._pointer)
+        return _native.set_vacancies(self._open())
 
     @property
     def is_history(self) -> bool:
-        return bool(_native.set_is_history(self._pointer))
+        return bool(_native.set_is_history(self._open()))
 
     def rank(self, member: int) -> int | None:
-        rank = _native.set_rank(self._pointer, _native.unsigned(member, 32))
+        rank = _native.set_rank(self._open(), _native.unsigned(member, 32))
         return None if rank < 0 else rank
 
     def translate(self, rank: int, to: "Set") -> int | None:
         """The rank in `to` of the process that has `rank` here."""
-        there = _native.set_translate(self._pointer, _native.unsigned(rank, 32),
+        there = _native.set_translate(self._open(), _native.unsigned(rank, 32),
                                       Set._pointer_of(to))
         return None if there < 0 else there
 
     def diff(self, to: "Set") -> list[int]:
         """The ranks of `to` whose holder differs here."""
         ranks = (c_uint32 * len(to))()
-        return ranks[:_native.set_diff(self._pointer, Set._pointer_of(to), ranks, len(ranks))]
+        return ranks[:_native.set_diff(self._open(), Set._pointer_of(to), ranks, len(ranks))]
 
     def __len__(self) -> int:
-        return _native.set_size(self._pointer)
+        return _native.set_size(self._open())
 
     @overload
     def __getitem__(self, rank: int) -> int: ...
@@ -80,16 +81,20 @@ class Set(Handle, Sequence[int]):
     def __getitem__(self, rank: int | slice) -> int | list[int]:
         if isinstance(rank, slice):
             return list(self)[rank]
-        return _native.set_member(self._pointer, range(len(self))[rank])
+        return _native.set_member(self._open(), range(len(self))[rank])
 
     def __iter__(self) -> Iterator[int]:
         members = (c_uint32 * len(self))()
-        return iter(members[:_native.set_members(self._pointer, members, len(members))])
+        return iter(members[:_native.set_members(self._open(), members, len(members))])
 
     def __contains__(self, member: object) -> bool:
-        if member == VACANT:
+        try:
+            number = operator.index(cast(SupportsIndex, member))
+        except TypeError:
+            return super().__contains__(member)
+        if number == VACANT:
             return self.vacancies > 0
-        return isinstance(member, int) and member >> 32 == 0 and self.rank(member) is not None
+        return number >> 32 == 0 and self.rank(number) is not None
 
     def __eq__(self, other: object) -> bool:
         """Whether both are the same name@version, which within a job means the same members."""
@@ -112,24 +117,24 @@ class View(Handle, Mapping[str, Set]):
 
     @property
     def epoch(self) -> int:
-        return _native.view_epoch(self._pointer)
+        return _native.view_epoch(self._open())
 
     def sets_of(self, member: int) -> list[str]:
         indexes = (c_size_t * len(self))()
-        count = _native.view_sets_of(self._pointer, _native.unsigned(member, 32), indexes,
+        count = _native.view_sets_of(self._open(), _native.unsigned(member, 32), indexes,
                                      len(indexes))
         return [self._name(index) for index in indexes[:count]]
 
     def __getitem__(self, name: str) -> Set:
         pointer = c_void_p()
-        require(_native.view_set(self._pointer, _native.text(name), pointer))
+        require(_native.view_set(self._open(), _native.text(name), pointer))
         return Set(pointer.value)
 
     def __contains__(self, name: object) -> bool:
-        return isinstance(name, str) and _native.view_version(self._pointer, _native.text(name)) > 0
+        return isinstance(name, str) and _native.view_version(self._open(), _native.text(name)) > 0
 
     def __len__(self) -> int:
-        return _native.view_count(self._pointer)
+        return _native.view_count(self._open())
 
     def __iter__(self) -> Iterator[str]:
         return map(self._name, range(len(self)))
@@ -138,4 +143,4 @@ class View(Handle, Mapping[str, Set]):
         return f"<pset.View of epoch {self.epoch}, {len(self)} sets>"
 
     def _name(self, index: int) -> str:
-        return _native.view_name(self._pointer, index).decode()
+        return _native.view_name(self._open(), index).decode()

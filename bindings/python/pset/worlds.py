@@ -2,15 +2,15 @@
 
 from . import _native
 from .errors import require
-from .request import Meeting, take_meeting
+from .request import Meeting, Outcome, take_meeting
 from .views import Set, View
 
 
 def world() -> Meeting:
     """For a program that `pset launch` started: the meeting that made its MPI world."""
-    result = _native.Result()
-    require(_native.world(result))
-    return take_meeting(result)
+    outcome = Outcome()
+    require(_native.world(outcome.raw))
+    return take_meeting(outcome)
 
 
 def world_save(met: Meeting, descriptor: int) -> None:

@@ -1,0 +1,112 @@
+"""The Python binding where Python differs from C: signals, finalizers, and emulated waits."""
+
+import os
+import select
+import subprocess
+import sys
+
+import pytest
+from harness import PATIENCE_S
+
+import pset
+
+# As a signal's handler would, this raises at each line of a call in turn.
+INTERRUPTED = """
+import itertools, sys, pset
+
+def interrupt_at(count):
+    def trace(frame, event, argument):
+        nonlocal count
+        if frame.f_code.co_name in ("__del__", "_remove"):
+            return None
+        count -= 1
+        if count < 0:
+            raise KeyboardInterrupt
+        return trace
+    sys.settrace(trace)
+
+me = pset.attach(rank=0)
+ocean = me.publish(pset.Change().create("ocean", [me.id]))["ocean"]
+for count in range(400):
+    try:
+        interrupt_at(count)
+        me.latest()
+    except KeyboardInterrupt:
+        pass
+    sys.settrace(None)
+    request = me.meet_start(ocean, count, timeout=60)
+    try:
+        interrupt_at(count)
+        request.result()
+    except KeyboardInterrupt:
+        pass
+    sys.settrace(None)
+    assert request.result().value == count
+"""
+
+FINALIZED = """
+import gc, pset
+
+class Model:
+    def __del__(self):
+        for use in self.uses:
+            try:
+                use()
+            except ValueError as error:
+                print(error)
+
+me = pset.attach(rank=0)
+view, request = me.latest(), me.wait_start()
+model = Model()
+model.uses = [me.leave, view.__len__, request.done, model.__repr__]
+del me, view, request, model
+gc.collect()
+"""
+
+
+def run_script(daemon, script):
+    """Freed memory is overwritten, so that its use does not go unseen."""
+    poison = {"MALLOC_PERTURB_": "165", "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}
+    return subprocess.run([sys.executable, "-c", script], text=True, capture_output=True,
+                          timeout=PATIENCE_S, env=os.environ | poison | {"PSET_DIR": str(daemon)})
+
+
+def test_a_call_may_be_interrupted_anywhere(daemon):
+    done = run_script(daemon, INTERRUPTED)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_finalizer_that_comes_after_a_handles_own_is_refused(daemon):
+    done = run_script(daemon, FINALIZED)
+    assert (done.returncode, done.stdout.count("is closed"), done.stderr) == (0, 3, "")
+
+
+def test_a_member_may_be_any_kind_of_integer(daemon):
+    class Number:  # as NumPy's are
+        def __index__(self):
+            return me.id
+
+    with pset.attach(daemon, rank=0) as me:
+        ocean = me.publish(pset.Change().create("ocean", [me.id]))["ocean"]
+        assert Number() in ocean and ocean.rank(Number()) == 0
+        assert "1" not in ocean and -1 not in ocean and me.id + 2**32 not in ocean
+
+
+def test_a_blocking_call_leaves_the_wake_up_for_a_started_one(daemon):
+    with pset.attach(daemon, rank=0) as me, pset.attach(daemon, rank=1) as other:
+        ocean = me.publish(pset.Change().create("ocean", [me.id, other.id]))["ocean"]
+        me.fileno()
+        me.acknowledge()
+        request = me.meet_start(ocean)
+        other.meet(other.latest()["ocean"])
+        with pytest.raises(pset.TimedOut):  # this wait sees all that the meeting has rung
+            other.meet(other.latest()["ocean"], timeout=0.2)
+        assert select.select([me], [], [], 0)[0] and request.done()
+
+
+def test_a_wait_is_a_sign_of_life(make_cluster):
+    layout = '[[set]]\nname = "ocean"\nranks = "0"\n'
+    daemon = make_cluster().up(3, layout, "--process-timeout", "1s").node(0)
+    with pset.attach(daemon, rank=0), pset.attach(daemon, rank=1, manual_heartbeat=True) as spare:
+        with pytest.raises(pset.TimedOut):
+            spare.rebuild("ocean", timeout=3)
