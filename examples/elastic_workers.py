@@ -8,6 +8,7 @@
 import argparse
 import contextlib
 import math
+import os
 import sys
 from pathlib import Path
 from typing import NoReturn
@@ -26,7 +27,9 @@ def count_primes(task: int) -> int:
 def do_share(batch: int, rank: int, size: int, results: Path, worker: int) -> None:
     for task in range(batch * TASKS_PER_BATCH + rank, (batch + 1) * TASKS_PER_BATCH, size):
         partial = results / f"partial.{worker}"
-        partial.write_text(str(count_primes(task)))
+        with partial.open("w") as file:
+            print(count_primes(task), end="", file=file, flush=True)
+            os.fsync(file)  # or a power cut could leave the name without the number
         partial.replace(results / str(task))
 
 

@@ -2,14 +2,36 @@
 
 #include <fmt/format.h>
 #define XXH_INLINE_ALL
+#include <unistd.h>
 #include <xxhash.h>
 
+#include <cstdio>
 #include <fstream>
+#include <memory>
 #include <system_error>
 #include <utility>
 #include <vector>
 
 namespace tidewater {
+namespace {
+
+using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+[[noreturn]] void fail_to_write(const std::filesystem::path& path) {
+  throw std::system_error(errno, std::generic_category(), "can't write " + path.string());
+}
+
+File open(const std::filesystem::path& path, const char* mode) {
+  File file(std::fopen(path.c_str(), mode), std::fclose);
+  if (!file) fail_to_write(path);
+  return file;
+}
+
+void sync(const File& file, const std::filesystem::path& path) {
+  if (std::fflush(file.get()) != 0 || ::fsync(::fileno(file.get())) != 0) fail_to_write(path);
+}
+
+}  // namespace
 
 Checkpoints::Checkpoints(std::filesystem::path directory, std::string writer)
     : directory_(std::move(directory)), writer_(std::move(writer)) {
@@ -42,13 +64,13 @@ int64_t Checkpoints::last_complete() const {
 void Checkpoints::write(const std::filesystem::path& target,
                         std::span<const std::byte> bytes) const {
   const auto partial = directory_ / fmt::format("partial.{}", writer_);
-  std::ofstream file(partial, std::ios::binary);
-  file.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
-  file.close();
-  if (!file) {
-    throw std::system_error(errno, std::generic_category(), "can't write " + partial.string());
+  {
+    const File file = open(partial, "w");
+    if (std::fwrite(bytes.data(), bytes.size(), 1, file.get()) != 1) fail_to_write(partial);
+    sync(file, partial);
   }
   std::filesystem::rename(partial, target);
+  sync(open(directory_, "r"), directory_);  // or a power cut could keep the mark and lose this
 }
 
 void Checkpoints::load(const Key& key, std::span<double> field) const {
