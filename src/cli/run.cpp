@@ -7,6 +7,7 @@
 #include "cli/job_log.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/observer.hpp"
+#include "cli/run_status.hpp"
 #include "cli/words.hpp"
 #include "cli/workload.hpp"
 
@@ -101,7 +102,7 @@ class Supervisor {
  private:
   void launch() {
     for (const Workload::Process& process : workload_.processes) {
-      running_[children_.start(process.launch, process.pid_file)] = process.name;
+      running_[children_.start(process.launch, process.pid_file)] = &process;
       if (running_.size() == 1) cluster_.confirm();
       children_.pause(Duration::zero());
     }
@@ -120,15 +121,15 @@ class Supervisor {
   }
 
   void signal_workload(int signal) const {
-    for (const auto& [pid, name] : running_) kill(-pid, signal);
+    for (const auto& [pid, process] : running_) kill(-pid, signal);
   }
 
   void note(const Exit& exit, bool tell) {
     const auto rank = running_.extract(exit.pid);
-    if (rank && exit.status == 0) ++finished_;
+    if (rank && rank.mapped()->rank) exits_[*rank.mapped()->rank] = exit.status;
     if (rank && first_failure_ == 0) first_failure_ = exit.status;
     if (!tell || exit.status == 0) return;
-    progress(rank ? fmt::format("{} {}", rank.mapped(), exit.describe())
+    progress(rank ? fmt::format("{} {}", rank.mapped()->name, exit.describe())
                   : fmt::format("node {}'s daemon {}", cluster_.node_of(exit.pid).value_or(0),
                                 exit.describe()));
   }
@@ -151,15 +152,18 @@ class Supervisor {
     return lasted;
   }
 
+  [[nodiscard]] int status() const {
+    return has_succeeded(state_, init_.layout, exits_) ? 0 : std::max(first_failure_, 1);
+  }
+
   // How the job ends, if its program will never end it.
   std::optional<End> judge() {
-    const int status = finished_ >= workload_.needed ? 0 : std::max(first_failure_, 1);
-    if (running_.empty()) return End{status, "every process has exited"};
+    if (running_.empty()) return End{status(), "every process has exited"};
     const Result<Daemon> daemon = find_daemon(state_);
     const std::string why =
         obstacle(daemon, current_time() - launched_ < init_.layout.startup_limit);
     if (note_obstacle(why) > options_.patience) {
-      return End{status, fmt::format("for {}, {}", format_duration(options_.patience), why)};
+      return End{status(), fmt::format("for {}, {}", format_duration(options_.patience), why)};
     }
     if (options_.mpi || !daemon || daemon->status.live > daemon->status.spares ||
         running_.size() > daemon->status.spares) {
@@ -167,7 +171,7 @@ class Supervisor {
     }
     // A spare that has just been given a rank may not show as a member yet.
     if (current_time() - working_ > std::chrono::seconds(1))
-      return End{status, "only idle spares are left"};
+      return End{status(), "only idle spares are left"};
     return std::nullopt;
   }
 
@@ -212,8 +216,8 @@ class Supervisor {
   Workload workload_;
   LocalCluster cluster_;
   Children children_;
-  std::map<pid_t, std::string> running_;  // of the workload, with their names
-  size_t finished_ = 0;                   // those that exited with 0
+  std::map<pid_t, const Workload::Process*> running_;
+  ExitStatuses exits_;
   int first_failure_ = 0;
   bool warned_ = false;  // of the present obstacle
   Time launched_;

@@ -31,17 +31,15 @@ Workload ranks_for(const Venue& venue, const Layout& layout, uint32_t spares,
   if (program.empty()) throw Failure(PSET_BAD_ARGUMENT, "program is required; see pset run --help");
   must(launch::find_program(program[0]));
   std::set<uint32_t> all;
-  std::set<uint32_t> needed;  // those whose sets can't shrink
   for (const LayoutSet& set : layout.sets) {
     const std::vector<uint32_t> named = expand(set.ranks);
     all.insert(named.begin(), named.end());
-    if (set.repair != PSET_REPAIR_SHRINK) needed.insert(named.begin(), named.end());
   }
   for (const uint32_t rank : expand(layout.spares)) all.insert(rank);
   if (all.empty()) throw Failure(PSET_BAD_ARGUMENT, "the layout names no rank to launch");
   for (uint32_t spare = 0; spare < spares; ++spare) all.insert(*all.rbegin() + 1);
 
-  Workload workload{.needed = std::max<size_t>(needed.size(), 1)};
+  Workload workload;
   for (const uint32_t rank : all) {
     workload.processes.push_back(
         {fmt::format("rank {}", rank),
@@ -49,7 +47,8 @@ Workload ranks_for(const Venue& venue, const Layout& layout, uint32_t spares,
           .variables = {{"PSET_DIR", node_directory(venue.state, rank % venue.nodes)},
                         {"PSET_RANK", std::to_string(rank)},
                         {"PSET_LAUNCH", "0"}}},
-         venue.state / fmt::format("rank{}.pid", rank)});
+         venue.state / fmt::format("rank{}.pid", rank),
+         rank});
   }
   return workload;
 }

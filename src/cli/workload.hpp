@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,10 +16,10 @@ struct Workload {
     std::string name;  // "rank 3"
     Launch launch;
     std::filesystem::path pid_file;
+    std::optional<uint32_t> rank;  // none for a launcher
   };
 
   std::vector<Process> processes;
-  size_t needed = SIZE_MAX;  // the job has succeeded once so many have exited with 0
 };
 
 struct Venue {

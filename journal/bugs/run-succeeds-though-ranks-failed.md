@@ -1,0 +1,8 @@
+# `pset run` exited with 0 though every ocean rank had aborted
+
+- **Found by** a model tester who used pset as a newcomer. Two ranks of a shrinking set had finished.
+- **Cause.** It counted exits with 0, whoever's they were, against the number of ranks that can't shrink.
+- **Fix.** It reads from the log who held each such rank last, and asks how that process exited. One that was evicted
+  does not count, whatever its status.
+- **Test.** `tests/system/test_run_status.py`.
+- **Cost.** The log is replayed once, if the program has not ended the job.

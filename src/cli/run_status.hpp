@@ -1,0 +1,19 @@
+// The status of a job under `pset run` whose program has not ended it.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "directory/layout.hpp"
+
+namespace pset::cli {
+
+// By rank in the layout, for those that have exited.
+using ExitStatuses = std::map<uint32_t, int>;
+
+// Whether every rank of every set that can't shrink was finished, by the process that it was
+// launched as or by a spare in its place; and, without such ranks, whether any process finished.
+[[nodiscard]] bool has_succeeded(const std::filesystem::path& state, const Layout& layout,
+                                 const ExitStatuses& exits);
+
+}  // namespace pset::cli
