@@ -13,58 +13,92 @@ set -eu
 
 # ---- On each node, as copies of this script under these names ----
 
-launcher() { # the node's first task runs all of its ranks
+launcher() { # the node's first task runs all of its ranks; it is for Slurm to kill them
   IFS=, read -ra tasks <<<"$SLURM_GTIDS"
-  ((SLURM_LOCALID)) || exec pset launch --slots ${#tasks[@]} --first-rank "${tasks[0]}" "$@"
+  ((SLURM_LOCALID)) || exec pset launch --slots ${#tasks[@]} --first-rank "${tasks[0]}" --grace 24h "$@"
 }
 
 daemon() {
-  while is_keeper && sleep 10 && [[ -e /proc/$$ ]]; do # has Slurm taken the first node?
-    alive=$(squeue -h -j "$SLURM_JOB_ID" -w "${keepers%% *}") && [[ ! $alive ]] &&
-      scontrol requeue "$SLURM_JOB_ID" && break
-  done &
+  while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
   for _ in {1..5}; do # again, if a signal killed it
     psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
-      --hosts-file "$first/hosts" --added-file "$shared/hosts" && break || (($? > 128)) || break
+      --hosts-file "$first/hosts" --added-file "$shared/hosts" ${adding:+--reinstate} &&
+      break || (($? > 128)) || break
   done
+  is_keeper || return 0
+  kill -KILL $! 2>/dev/null || true
+  save || true
+  trap - TERM
+  while watch; do sleep 10; done # the script may be lost, and then nothing else would end this job
+}
+
+watch() { # stands in for the script once Slurm has taken its node; fails when that is not needed
+  local now
+  now=$(squeue --noheader --jobs "$job" --Format 'State: ,RestartCnt: ,NodeList: ') || return 0
+  [[ $now =~ ^(RUNNING|SUSPENDED)\ $restarts\  ]] || return 1
+  now=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || return 0
+  ! grep -qxF "$home" <<<"$now" || return 0
+  end_in "$PSET_DIR" || end_in "$shared" || status=75
+  if goes_again; then scontrol requeue "$job"; else scancel "$job"; fi || true
 }
 
 epilog() { # after the daemon, however that ends
-  [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]] || return 0 # another user may have made it, or a link
-  copy=$shared/saved.$SLURMD_NODENAME # a log and its archive go together, so one link picks both
-  if is_keeper && [[ $PSET_DIR/log -nt $shared/log ]] && mkdir -p "$copy" &&
-    find "$PSET_DIR" -maxdepth 1 -regex '.*/\(log\|archive\)' -exec cp -pt "$copy" {} + &&
-    ln -sfn "${copy##*/}" "$shared/saved"; then
-    ln -sf saved/{log,archive} "$shared" || true
-  fi
-  readlink -z "$PSET_DIR"/launch-* | xargs -0 rm -rf "$PSET_DIR"
+  is_ours || return 0
+  readlink -z "$PSET_DIR"/launch-* | xargs -0 rm -rf || true
+  if ! is_keeper || save; then rm -rf "$PSET_DIR"; fi
 }
 
+save() { # a log and its archive go together, so one link picks both
+  local copy=$shared/saved.$SLURMD_NODENAME
+  is_ours && [[ $PSET_DIR/log -nt $shared/log ]] || return 0
+  mkdir -p "$copy" &&
+    find "$PSET_DIR" -maxdepth 1 -regex '.*/\(log\|archive\)' -exec cp -pt "$copy" {} + &&
+    ln -sfn "${copy##*/}" "$shared/saved" || return
+  ln -sf saved/{log,archive} "$shared" || true
+}
+
+end_in() { # whether the job has ended; sets `end` to the line that says so, and `status`
+  end=$(pset wait --dir "$1" --patience "${2:-0}" --timeout "${2:-1s}" 2>/dev/null) && status=0 || status=$?
+  [[ $end ]]
+}
+
+goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})); }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
+is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
 
 role=${0##*/}
-[[ $role == launcher ]] || trap '' TERM HUP USR1 USR2 XCPU # pset stays as long as the program
+if [[ $role != launcher ]]; then
+  trap '' TERM HUP INT USR1 USR2 XCPU ALRM # pset stays as long as the program
+  unset "${!SQUEUE_@}" "${!SCANCEL_@}"     # the user's filters would hide this job
+fi
 case $role in launcher | daemon | epilog) "$role" "$@"; exit ;; esac
 
 # ---- On the first node ----
 
-restarts=${SLURM_RESTART_COUNT:-0}
+export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID
+[[ ! ${SLURM_ARRAY_JOB_ID-} ]] || job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # not the whole array
 export PSET_JOB=$SLURM_JOB_ID.$restarts
 export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
 mkdir -m 700 "$shared"
 PSET_DIR=$(mktemp -d "/tmp/pset-$PSET_JOB.XXXXXXXXXX") # a name that no other user can take first
 ln -s "$PSET_DIR" "$shared/local"
 for role in launcher daemon epilog; do install -m 700 "$0" "$shared/$role"; done
-[[ $1 != --mpi ]] || set -- "$2" --mpi=none --cpu-bind=none "$shared/launcher" "${@:3}"
+[[ $1 != --mpi ]] || set -- "$2" --mpi=none --cpu-bind=none --distribution=block \
+  "$shared/launcher" "${@:3}"
 if [[ -d $1 ]]; then # the tasks of another launch are spares
   first=$(realpath "$1")
-  export PSET_JOB=${first##*/pset-} PSET_LAUNCH=$SLURM_JOB_ID
+  export PSET_JOB=${first##*/pset-} PSET_LAUNCH=$SLURM_JOB_ID adding=yes
+  if end_in "$first" || [[ ! $(squeue --noheader --jobs "${PSET_JOB%.*}") ]]; then
+    echo "the job in $first is not running" >&2
+    rmdir "$PSET_DIR"
+    exit 1
+  fi
 fi
 
 nodes=$SLURM_JOB_NODELIST
-step=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0)
+step=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL)
 for ((group = 1; group < ${SLURM_HET_SIZE:-0}; group++)); do
-  nodes+=,$(printenv SLURM_JOB_NODELIST_HET_GROUP_$group) step[5]=--het-group=0-$group
+  nodes+=,$(printenv SLURM_JOB_NODELIST_HET_GROUP_$group) step[6]=--het-group=0-$group
 done
 pset hosts "$nodes" --racks <(scontrol show topology) \
   --addresses <(scontrol --oneliner show nodes "$nodes") --resolve >"$shared/hosts"
@@ -85,8 +119,16 @@ done &
   [[ -d $1 ]] && exec pset retire --force "$nodes" &>/dev/null
   pset end --status 1 --reason 'every process has exited' &>/dev/null
 } &
-pset wait --stall "${PSET_STALL:-10m}" >/dev/null && status=0 || status=$?
-[[ -d $1 ]] && exit 0
-((status == 75)) || exec pset wait --dir "$shared" # once the history is there
-((restarts >= ${PSET_REQUEUES:-5})) || scontrol requeue "$SLURM_JOB_ID"
-exit 75
+program=$!
+end=$(pset wait --stall "${PSET_STALL:-10m}") && status=0 || status=$?
+if [[ ! $end ]]; then # this node may have missed the end
+  given_up=$status
+  end_in "$first" || status=$given_up
+fi
+if [[ $end ]]; then
+  echo "$end"
+  timeout "${PSET_GRACE:-30}" tail --pid $program -s 0.1 -f /dev/null || true # results may be on their way
+  (end_in "$shared" 30s) || echo "no log in $shared shows the end; see $PSET_DIR on $keepers" >&2
+fi
+if [[ ! -d $1 ]] && goes_again; then scontrol requeue "$job" || true; fi
+exit "$status"

@@ -123,7 +123,8 @@ void add_launch(Commands& commands) {
   app.add_option("--first-rank", options.first_rank,
                  "The first slot's rank in the layout [the node's number times its slots]")
       ->check(CLI::Range(0U, kMaxProcesses));
-  add_duration(app, "--grace", options.grace, "How long ranks that are asked to exit may take");
+  add_duration(app, "--grace", options.grace, "How long ranks that are asked to exit may take")
+      ->take_last();  // the Slurm script gives one before the user's
   add_duration(app, "--patience", options.patience, "Give up when no daemon answers for this long");
   app.add_flag("--supervised", options.supervised)->group("");  // pset run tells of the job's end
   add_program(app);

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -37,16 +38,35 @@ def set_down(node):
     run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
 
 
-def reboot(node):
-    """Everything on it dies at once, and Slurm is told."""
+def power_off(node):
     pids = list(map(int, run("ip", "netns", "pids", node).split()))
     for number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
     eventually(lambda: not any(map(is_running, pids)))
+
+
+def reboot(node):
+    """Everything on it dies at once, and Slurm is told."""
+    power_off(node)
     set_down(node)
     run(HERE / "boot", node)
+
+
+@pytest.fixture
+def default_kill_wait():
+    """Slurm's 30 s from SIGTERM to SIGKILL, in place of this cluster's 5."""
+    def configure(text):
+        conf.write_text(text)
+        run("scontrol", "reconfigure")
+        time.sleep(2)
+
+    conf = Path(os.environ["SLURM_CONF"])
+    usual = conf.read_text()
+    configure(usual.replace("KillWait=5\n", ""))
+    yield
+    configure(usual)
 
 
 def left_on_nodes():
@@ -72,6 +92,9 @@ class Job:
     def exit_status(self):
         eventually(lambda: not run("squeue", "--noheader", "--jobs", self.id))
         return int(re.search(r" ExitCode=(\d+):0", run("scontrol", "show", "job", self.id))[1])
+
+    def restarts(self):
+        return int(re.search(r" Restarts=(\d+)", run("scontrol", "show", "job", self.id))[1])
 
     def checksum(self):
         assert self.exit_status() == 0
@@ -112,7 +135,7 @@ def submit():
         for node in run("sinfo", "--noheader", "--Node", "--states=down", "--format=%N").split():
             run("scontrol", "update", f"NodeName={node}", "State=RESUME")
         eventually(lambda: not run("squeue", "--noheader"))
-        assert not left_on_nodes()
+        assert not left_on_nodes(), run("ls", "-lR", "--full-time", *left_on_nodes())
 
 
 @pytest.fixture(scope="module", params=["mpich", "openmpi"])
@@ -252,9 +275,95 @@ def test_added_nodes_that_are_cancelled_leave_the_roster(submit):
     job.await_status(r"needs 3 of 4.*spares left +4")
     run("scancel", more.id)
     job.await_status("running.*needs 2 of 2")
+    submit("-w nid00[4-5]", "add-nodes.sbatch", job.state(), *WORKER, tasks=2)
+    job.await_status(r"needs 3 of 4.*spares left +4")
+
+
+def test_only_the_member_of_an_array_that_asks_for_it_is_requeued(submit):
+    program = """echo $SLURM_ARRAY_TASK_ID >>starts
+                 [ $SLURM_ARRAY_TASK_ID = 1 ] || [ "$SLURM_RESTART_COUNT" ] && exec pset end
+                 until [ -e go ]; do sleep 0.1; done; pset end --status 75"""
+    job = submit("-N 1 --array 1-2", "job.sbatch", "four.toml", "sh", "-c", program, tasks=1)
+    eventually(lambda: run("squeue", "--noheader", "--array", "--format=%i") == f"{job.id}_2")
+    (job.folder / "go").touch()
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert sorted((job.folder / "starts").read_text().split()) == ["1", "2", "2"]
+
+
+def test_the_users_filters_and_a_warning_by_sigalrm_cost_nothing(submit):
+    job = submit("-w nid00[1-3] --export=NONE,PATH,LD_LIBRARY_PATH,SLURM_CONF,SQUEUE_PARTITION",
+                 "job.sbatch", "--mpi", "three.toml", "bash", "-c",
+                 "trap '' ALRM; echo ready; sleep 13", tasks=1, SQUEUE_PARTITION="debug")
+    job.await_output("ready", count=3)
+    run("scancel", "--signal=ALRM", job.id)
+    assert (job.exit_status(), job.restarts()) == (0, 0)
+
+
+def test_a_job_stays_finished_though_a_node_has_missed_the_end(default_kill_wait, submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+    job.await_status(r"spares left +2")
+    listening = run("ss", "--net", "nid003", "--listening", "--tcp", "--numeric", "--processes")
+    port = re.search(r':(\d+) .*"psetd"', listening)[1]
+    rules = [["dport", port, "blackhole"], ["sport", port, "blackhole"]]
+    for rule in rules:
+        run("ip", "-netns", "nid003", "rule", "add", *rule)
+    job.await_status(r"spares left +0")
+    time.sleep(10)  # what is sent to it still arrives, until its links are given up
+    job.pset("end")
+    eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 120)
+    for rule in rules:
+        run("ip", "-netns", "nid003", "rule", "del", *rule)
+    assert (job.exit_status(), job.restarts()) == (0, 0)
+
+
+def test_a_job_that_finishes_without_its_first_node_gives_back_the_others(submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+    job.await_status(r"spares left +2")
+    power_off("nid001")
+    slurmd = Path("/run/slurm/slurmd-nid002.pid").read_text().strip()
+    eventually(lambda: "has ended" in run("nsenter", "-m", "-n", "-t", slurmd, "pset", "end",
+                                          "--dir", job.state() / "local", check=False))
+    eventually(lambda: (job.state() / "log").exists())
+    reboot("nid001")
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert job.restarts() == 0
+
+
+def test_a_log_that_cannot_be_saved_stays_on_its_node_and_changes_no_status(submit):
+    job = submit("-w nid001", "job.sbatch", "four.toml", *WORKER)
+    job.await_status("running")
+    (job.state() / "saved.nid001").touch()
+    job.pset("end")
+    assert job.exit_status() == 0
+    assert "shows the end; see /tmp/pset-" in job.output()
+    folder, = left_on_nodes()
+    assert (folder / "log").exists()
+    shutil.rmtree(folder)
+
+
+def test_results_may_be_written_after_the_end(submit):
+    job = submit("-w nid001", "job.sbatch", "four.toml", "sh", "-c",
+                 "pset end; sleep 8; touch results", tasks=1)
+    assert job.exit_status() == 0 and (job.folder / "results").exists()
+
+
+def test_nodes_are_not_added_to_a_job_that_has_gone(submit):
+    job = submit("-w nid001", "job.sbatch", "four.toml", "pset", "end", tasks=1)
+    assert job.exit_status() == 0
+    more = submit("-w nid002", "add-nodes.sbatch", job.state(), *WORKER)
+    assert more.exit_status() == 1 and "is not running" in more.output()
 
 
 # ---- MPI ----
+
+def test_a_last_checkpoint_may_take_as_long_as_slurm_allows(default_kill_wait, submit):
+    program = "trap 'sleep 12; touch saved; exit' TERM; echo ready; while :; do sleep 0.1; done"
+    job = submit("-w nid001", "job.sbatch", "--mpi", "three.toml", "sh", "-c", program, tasks=3)
+    job.await_output("ready", count=3)
+    run("scancel", job.id)
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert (job.folder / "saved").exists()
+
 
 def finish(job):
     (job.folder / "finish").touch()
