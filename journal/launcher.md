@@ -31,7 +31,8 @@ without wrappers, but with them MPICH 4.0's job ended twice, after 346 and 65: t
 when the launcher killed it. A wrapper whose MPI process has died now gets a second to pass the status on.
 
 "The same members" covers the layout's sets too, not just the world's. Moving a rank from one component to the next
-can leave their union as it was, and the aborts that the restart causes would have ended the job.
+can leave their union as it was, and the aborts that the restart causes would have ended the job. That ran finished programs twice, and was
+[undone](bugs/finished-program-runs-again.md).
 
 ## A program that keeps dying
 

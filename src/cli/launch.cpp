@@ -1,4 +1,6 @@
 // pset launch, pset checkpoint
+#include <poll.h>
+
 #include <thread>
 
 #include "base/api_handles.hpp"
@@ -23,6 +25,7 @@ struct LaunchOptions {
   Duration grace = launch::Policy().grace;
   Duration patience = launch::Plan().patience;
   bool supervised = false;
+  std::string shared_file;
 };
 
 // The daemon's status once it has a seat in a job, or the job has ended.
@@ -75,6 +78,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.policy.tells_end = !options.supervised;
   plan.frozen_limit = status.settings.process_timeout;
   plan.patience = options.patience;
+  plan.shared_file = options.shared_file;
   const uint64_t slots = uint64_t{status.roster_size} * plan.slots;
   if (plan.first_rank == 0 && !options.first_rank && slots < named_ranks(layout)) {
     progress(fmt::format("the layout has {} ranks, and {} nodes of {} slots hold only {}",
@@ -88,24 +92,75 @@ struct CheckpointOptions {
   Duration timeout = std::chrono::seconds(60);
 };
 
-int checkpoint(const Context& context, const CheckpointOptions& options) {
+// Waits for calls, and counts only the time in which we run: the launcher stops this command with
+// its rank in an outage.
+class Waiter {
+ public:
+  Waiter(pset_process& process, Duration limit) : process_(process), left_(limit) {}
+
+  [[nodiscard]] bool has_time() const { return left_ > Duration(); }
+
+  void pause() {
+    constexpr std::chrono::milliseconds kStep{50};
+    pollfd news{pset_descriptor(&process_), POLLIN};
+    poll(&news, 1, kStep.count());
+    pset_acknowledge(&process_);
+    const Time now = current_time();
+    left_ -= std::min<Duration>(now - std::exchange(counted_, now), 2 * kStep);
+  }
+
+  // PSET_PENDING if the time is up.
+  [[nodiscard]] pset_status finish(pset_request* request) {
+    pset_status status = pset_test(request, nullptr);
+    for (; status == PSET_PENDING && has_time(); status = pset_test(request, nullptr)) pause();
+    if (status == PSET_PENDING) pset_cancel(request);
+    return status;
+  }
+
+ private:
+  pset_process& process_;
+  Duration left_;
+  Time counted_ = current_time();
+};
+
+pset_result read_world() {
   pset_result world{};
-  check(pset_world(&world));
+  const pset_status status = pset_world(&world);
+  if (status == PSET_NOT_FOUND && std::getenv("PSET_WORLD_FILE") && std::getenv("PSET_STAMP")) {
+    throw Failure(PSET_SUPERSEDED, "this world is over, or is another node's: {}",
+                  pset_error_message());
+  }
+  check(status);
+  return world;
+}
+
+int checkpoint(const Context& context, const CheckpointOptions& options) {
+  const pset_result world = read_world();
   const ViewHandle view(world.view);
   const SetHandle set(world.set);
   const pset_options observing{.directory = context.dir.c_str(), .role = PSET_ROLE_OBSERVER};
-  const int64_t timeout_ms = options.timeout / std::chrono::milliseconds(1);
   pset_process* attached = nullptr;
-  check(pset_attach(&observing, timeout_ms, &attached));
+  pset_request* request = nullptr;
+  check(pset_attach_start(&observing, PSET_FOREVER, &attached, &request));
   const ProcessHandle process(attached);
+  Waiter waiter(*attached, options.timeout);
+  Error last{PSET_UNREACHABLE, "the daemon does not answer"};
+  pset_status status = waiter.finish(request);
+  if (status == PSET_PENDING) throw Failure(last);
+  check(status);
 
   const SetName name{pset_set_name(set.get()), Version(pset_set_version(set.get()))};
-  const Time deadline = current_time() + options.timeout;
-  pset_status status = PSET_UNKNOWN;
-  do {
-    status = pset_commit(attached, name.name.c_str(), name.version.value, options.value, timeout_ms,
-                         nullptr);
-  } while ((status == PSET_UNKNOWN || status == PSET_NO_QUORUM) && current_time() < deadline);
+  last = {PSET_UNKNOWN, "the commit was not confirmed in time, and may yet take effect"};
+  while (true) {
+    check(pset_commit_start(attached, name.name.c_str(), name.version.value, options.value,
+                            PSET_FOREVER, &request));
+    status = waiter.finish(request);
+    if (status == PSET_PENDING) throw Failure(last);
+    if (status != PSET_UNKNOWN && status != PSET_NO_QUORUM && status != PSET_UNREACHABLE) break;
+    last = {status, pset_error_message()};
+    if (!waiter.has_time()) break;
+    waiter.pause();
+  }
   check(status);
   if (context.out.is_json()) {
     context.out.say({{"checkpoint", options.value}},
@@ -127,6 +182,7 @@ void add_launch(Commands& commands) {
       ->take_last();  // the Slurm script gives one before the user's
   add_duration(app, "--patience", options.patience, "Give up when no daemon answers for this long");
   app.add_flag("--supervised", options.supervised)->group("");  // pset run tells of the job's end
+  app.add_option("--shared-file", options.shared_file)->group("");
   add_program(app);
 
   auto committing = commands.add(

@@ -1,5 +1,6 @@
 #include "cli/launch_flags.hpp"
 
+#include <sys/mman.h>
 #include <uv.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/words.hpp"
+#include "launch/environment.hpp"
 #include "launch/process.hpp"
 
 namespace pset::cli {
@@ -87,6 +89,9 @@ std::vector<std::string> LaunchFlags::words() const {
   std::vector<std::string> words{"--slots",       std::to_string(slots),
                                  "--max-crashes", std::to_string(max_crashes),
                                  "--init-limit",  format_duration(init_limit)};
+  // The launchers that one process starts share its input and output.
+  static const Descriptor shared(memfd_create("pset-input", MFD_CLOEXEC));
+  words.push_back("--shared-file=" + launch::path_of(shared));
   if (!set.empty()) words.push_back("--set=" + set);
   for (const std::string& program : programs) words.push_back("--program=" + program);
   if (label) words.emplace_back("--label");

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "base/standard_descriptors.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/handover.hpp"
 
@@ -41,10 +42,7 @@ void ask_for_short_slices() {
 
 void prepare_process() {
   ask_for_short_slices();
-  // A file opened later must not become stderr, if the launcher has closed that.
-  for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
-    if (::fcntl(standard, F_GETFD) < 0) ::open("/dev/null", O_RDWR);
-  }
+  fill_standard_descriptors();
   // Each would end the process, where a failed call can be handled.
   for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
   // Schedulers send these to every step of a job, as warnings that are meant for the program.

@@ -19,6 +19,7 @@ class Connection {
   // Makes a new socket, and returns its other end, which blocks.
   [[nodiscard]] Result<Descriptor> open();
   [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
   void close() { *this = {}; }
 
   // `on_input` is called after each exchange().

@@ -14,7 +14,8 @@ bool is_own_making(const Ending& crash) {
 }
 
 bool are_alike(const Ending& one, const Ending& other) {
-  return one.rank == other.rank || (is_own_making(one) && one.status == other.status);
+  return one.is_crash() && other.is_crash() &&
+         (one.rank == other.rank || (is_own_making(one) && one.status == other.status));
 }
 
 }  // namespace
@@ -26,6 +27,10 @@ bool Crashes::note(const Ending& crash, Duration lifetime) {
   crashes_.push_back(crash);
   return std::ranges::count_if(crashes_, is_alike) >= limit_ ||
          crashes_.size() >= size_t{kUnlikeFactor} * limit_;
+}
+
+bool Crashes::note_doubt(Duration lifetime) {
+  return note({.kind = Ending::Kind::kOutOfTouch}, lifetime);
 }
 
 }  // namespace pset::launch

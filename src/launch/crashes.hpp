@@ -20,6 +20,8 @@ class Crashes {
 
   // Notes a crash that ended a world after `lifetime`. True if the job should end.
   [[nodiscard]] bool note(const Ending& crash, Duration lifetime);
+  // The same for a failure that was put down to an outage. It is like no other.
+  [[nodiscard]] bool note_doubt(Duration lifetime);
   void note_progress() { crashes_.clear(); }
   [[nodiscard]] size_t count() const { return crashes_.size(); }
 

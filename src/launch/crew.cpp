@@ -1,7 +1,6 @@
 #include "launch/crew.hpp"
 
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <sys/wait.h>
 
 #include "launch/environment.hpp"
 #include "launch/libraries.hpp"
@@ -11,148 +10,194 @@ namespace pset::launch {
 namespace {
 
 constexpr Duration kFirstLook = std::chrono::milliseconds(10);
-// To pass on the status of a program that has died under them.
-constexpr Duration kTimeForWrappers = std::chrono::seconds(1);
 constexpr Duration kLookInterval = std::chrono::milliseconds(500);
 
-// Each world reads a file from where our own input stands. Not by seeking: our parent shares that.
-Descriptor reopen_input() {
-  struct stat status {};
-  if (fstat(STDIN_FILENO, &status) != 0 || !S_ISREG(status.st_mode)) {
-    return Descriptor(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
-  }
-  Descriptor file(open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
-  lseek(file.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
-  return file;
+// To pass on the status of a program that has died under them.
+Duration time_for_wrappers(const Policy& policy) {
+  return std::clamp<Duration>(policy.grace, std::chrono::seconds(1), Machine::kTimeToDie / 2);
 }
 
-pid_t pid_of(const PmixHelper* helper) { return helper != nullptr ? helper->pid() : 0; }
+Result<> copy_world(const Descriptor& from, const std::filesystem::path& to) {
+  std::error_code error;
+  if (copy_file(path_of(from), to, error)) return {};
+  return fail(PSET_SYSTEM_ERROR, "cannot write {}: {}", to.string(), error.message());
+}
 
 }  // namespace
 
-Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, std::deque<Event>& events)
+Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& spool,
+           std::deque<Event>& events)
     : plan_(plan),
       scratch_(scratch),
       relay_(relay),
+      spool_(spool),
       events_(events),
-      ranks_(scratch.sessions()),
       pmix_library_(modern_pmix_of(plan.programs)) {
-  prepare();
+  tidy();
 }
 
-void Crew::start(const World& world, const Descriptor& world_file) {
-  if (next_ && next_->helper && !next_->helper->wake()) {
-    litter_.push_back(next_->folder);
-    next_.reset();
-  }
-  prepare();
-  Kit kit = std::exchange(next_, std::nullopt).value_or(Kit());
-  Part& part = present_.emplace(Part{world, world_file, kit.folder});
-  if (Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, world.stamp})) {
-    part.wire_up.emplace(world, std::move(*fence), std::move(kit.helper), events_);
-  } else {
-    events_.emplace_back(Unfit{fence.error().message});
-  }
+void Crew::start(const World& world, const Descriptor& world_file, Time not_before) {
+  last_fence_.reset();
+  const Result<> started = take_kit().and_then([&](Kit kit) {
+    return copy_world(world_file, world_file_in(kit.folder))
+        .and_then([&] {
+          return fence::Client::open(plan_.dir, {world.set, world.stamp});
+        })
+        .map([&](fence::Client fence) {
+          present_.emplace(world, kit.folder, Ranks(std::move(kit.warden)),
+                           WireUp(world, std::move(fence), std::move(kit.pmix), events_),
+                           not_before);
+        });
+  });
+  if (started) return;
+  events_.emplace_back(Unfit{started.error().message});
+  events_.emplace_back(RanksGone{});
 }
 
 void Crew::signal(int signal) {
   if (!present_) return;
-  ranks_.signal(signal);
+  present_->ranks.signal(signal);
   if (signal == SIGSTOP || signal == SIGCONT) {
     present_->stopped = signal == SIGSTOP;
   } else if (!is_warning(signal)) {
-    present_->unstarted = false;
+    present_->starting = false;
+    present_->asked = true;
   }
 }
 
 void Crew::kill(Time now) {
   if (!present_) return;
-  present_->unstarted = false;
-  present_->kill_all_at = present_->stopped ? now : now + kTimeForWrappers;
-  ranks_.kill_living();
+  present_->starting = false;
+  const bool at_once = present_->stopped || present_->asked;
+  present_->kill_all_at = at_once ? now : now + time_for_wrappers(plan_.policy);
+  present_->ranks.kill_living(now);
 }
 
 void Crew::watch(Poller& poller) {
-  if (present_ && present_->wire_up) present_->wire_up->watch(poller);
+  if (last_fence_) {
+    poller.add(last_fence_->descriptor(), [this] {
+      if (!last_fence_->take()) last_fence_.reset();
+    });
+  }
+  if (!present_) return;
+  present_->ranks.watch(poller);
+  present_->wire_up.watch(poller);
 }
 
 void Crew::serve(Time now) {
-  for (const Ranks::Exited& exit : ranks_.reap()) {
-    const Stage stage =
-        present_->wire_up->note_exit(exit.position, exit.status == 0 && !exit.loaded_mpi);
-    events_.emplace_back(
-        RankExited{present_->world.local[exit.position].rank, exit.status,
-                   std::max(stage, exit.loaded_mpi ? Stage::kLoaded : Stage::kUnknown)});
-  }
+  while (waitpid(-1, nullptr, WNOHANG) > 0) continue;  // helpers, and any that we have inherited
   if (!present_) return;
-  std::optional<WireUp>& wire_up = present_->wire_up;
-  if (present_->unstarted) {
-    // Not while there are events: one may say that the world is over.
-    if (events_.empty() && wire_up->is_ready() && !present_->stopped) start_ranks(now);
-    return;
+  Ranks& ranks = present_->ranks;
+  WireUp& wire_up = present_->wire_up;
+  for (const Ranks::Exited& exited : ranks.collect(now)) report(exited);
+  if (ranks.take_halt()) events_.emplace_back(Halted{});
+  wire_up.release_aborts(now, present_->kill_all_at != kNever);
+  for (size_t position = 0; position < ranks.size(); ++position) {
+    ranks.note_in_mpi(position, wire_up.stage(position) == Stage::kInitialized, now);
   }
-  for (size_t position = 0; position < ranks_.size(); ++position) {
-    ranks_.note_in_mpi(position, wire_up->stage(position) == Stage::kInitialized);
-  }
-  if (now >= present_->kill_all_at) ranks_.kill_all();
-  const std::array spared{scratch_.janitor(), pid_of(wire_up ? wire_up->helper() : nullptr),
-                          pid_of(next_ ? next_->helper.get() : nullptr)};
-  if (ranks_.clear(spared)) {
+  if (now >= present_->kill_all_at) ranks.kill_all();
+  if (present_->starting) {
+    start_next_rank(now);
+  } else if (ranks.clear()) {
+    wire_up.release_aborts(now, true);
+    last_fence_ = wire_up.take_fence();
     litter_.push_back(present_->folder);
     present_.reset();
     events_.emplace_back(RanksGone{});
-  } else if (now >= next_look() && wire_up) {
-    look(now);
+    return;
   }
+  if (ranks.size() > 0 && now >= next_look()) look(now);
+}
+
+void Crew::report(const Ranks::Exited& exited) {
+  const uint32_t rank = present_->world.local[exited.position].rank;
+  const Exit& exit = exited.exit;
+  const Stage stage =
+      present_->wire_up.note_exit(exited.position, exit.status == 0 && !exited.loaded_mpi);
+  if (!exited.error.empty()) relay_.say(exited.error);
+  if (!exited.told) {
+    events_.emplace_back(RankFailed{Ending::Kind::kVanished, rank, exit.status, exited.ago});
+    return;
+  }
+  events_.emplace_back(RankExited{
+      rank, exit.status, std::max(stage, exited.loaded_mpi ? Stage::kLoaded : Stage::kUnknown),
+      exit.killed, exited.ago});
 }
 
 void Crew::tidy() {
-  for (const std::filesystem::path& folder : std::exchange(litter_, {})) Scratch::remove(folder);
-  if (present_ && present_->wire_up && present_->wire_up->speaks_pmi()) spoke_pmi_ = true;
+  for (const std::filesystem::path& folder : std::exchange(litter_, {})) scratch_.remove(folder);
+  if (present_ && present_->wire_up.speaks_pmi()) spoke_pmi_ = true;
   // Not before the ranks have had the cores for their own start.
   constexpr Duration kTimeToSettle = std::chrono::seconds(1);
-  if (present_ && present_->looked - present_->started >= kTimeToSettle) prepare();
+  if (next_ || (present_ && present_->looked - present_->started < kTimeToSettle)) return;
+  if (Result<Kit> kit = make_kit()) {
+    next_ = std::move(*kit);
+  } else {
+    events_.emplace_back(Unfit{kit.error().message});
+  }
 }
 
 Duration Crew::longest_wait(Time now) const {
-  return present_ && !present_->unstarted ? next_look() - now : Duration::max();
+  if (!present_) return Duration::max();
+  if (present_->ranks.size() == 0) {
+    return now < present_->not_before ? present_->not_before - now : Duration::max();
+  }
+  return std::min(next_look(), present_->wire_up.next_release()) - now;
 }
 
-void Crew::prepare() {
-  if (next_) return;
-  next_ = {scratch_.make_folder()};
-  if (spoke_pmi_ || plan_.pmix_helper.empty()) return;
-  if (auto helper =
-          PmixHelper::start(plan_.pmix_helper, next_->folder, pmix_library_, relay_.own_errors())) {
-    next_->helper = std::move(*helper);
-  } else {
-    events_.emplace_back(Unfit{helper.error().message});
-  }
+Result<Crew::Kit> Crew::make_kit() {
+  Kit kit{scratch_.make_folder()};
+  return start_warden(scratch_.lifeline(), plan_.policy.longest_nap())
+      .and_then([&](std::unique_ptr<Helper> warden) -> Result<std::unique_ptr<Helper>> {
+        kit.warden = std::move(warden);
+        if (spoke_pmi_ || plan_.pmix_helper.empty()) return nullptr;
+        return start_pmix(plan_.pmix_helper, kit.folder, pmix_library_, relay_.own_errors());
+      })
+      .map([&](std::unique_ptr<Helper> pmix) {
+        kit.pmix = std::move(pmix);
+        return std::move(kit);
+      });
 }
 
-void Crew::start_ranks(Time now) {
-  present_->unstarted = false;
-  present_->started = present_->looked = now;
-  for (size_t position = 0; position < present_->world.local.size(); ++position) {
-    if (const Result<> started = start_rank(position); !started) {
-      relay_.say(started.error().message);
-      events_.emplace_back(RankExited{present_->world.local[position].rank, kNotFound});
-      return;
-    }
+Result<Crew::Kit> Crew::take_kit() {
+  std::optional<Kit> kit = std::exchange(next_, std::nullopt);
+  if (kit && kit->warden->wake() && (!kit->pmix || kit->pmix->wake())) return std::move(*kit);
+  if (kit) litter_.push_back(kit->folder);
+  return make_kit();
+}
+
+void Crew::start_next_rank(Time now) {
+  Part& part = *present_;
+  // Not while there are events: one may say that the world is over.
+  if (!events_.empty() || part.stopped || now < part.not_before || !part.wire_up.is_ready() ||
+      part.ranks.is_starting()) {
+    return;
   }
+  const size_t position = part.ranks.size();
+  if (position == 0) part.started = part.looked = now;
+  const Result<> started = start_rank(position);
+  part.starting = started && position + 1 < part.world.local.size();
+  if (started) return;
+  relay_.say(started.error().message);
+  const bool for_input = started.error().status == PSET_BAD_ARGUMENT;
+  events_.emplace_back(RankExited{part.world.local[position].rank, for_input ? 1 : kNotFound});
 }
 
 Result<> Crew::start_rank(size_t position) {
   const World& world = present_->world;
   const LocalRank& rank = world.local[position];
   const Relay::Outlets outlets = relay_.assign(rank.slot, rank.rank);
-  const Descriptor input = rank.rank == 0 ? reopen_input() : Descriptor();
-  Command command{
-      .arguments = plan_.programs[rank.program].arguments,
-      .variables = variables_for(plan_, world, rank, present_->folder, present_->world_file),
-      .descriptors = {{0, input.get()}, {1, outlets.output}, {2, outlets.errors}}};
-  return present_->wire_up->connect(position, command).and_then([&](const Descriptor& /*socket*/) {
-    return ranks_.start(command);
+  Command command{.arguments = plan_.programs[rank.program].arguments,
+                  .variables = variables_for(plan_, world, rank, present_->folder),
+                  .descriptors = {{1, outlets.output}, {2, outlets.errors}}};
+  if (rank.rank == 0) {
+    Result<std::unique_ptr<Input>> input = Input::open(spool_);
+    if (!input) return tl::unexpected(input.error());
+    present_->input = std::move(*input);
+    command.descriptors[0] = present_->input->descriptor();
+  }
+  return present_->wire_up.connect(position, command).and_then([&](const Descriptor& /*socket*/) {
+    return present_->ranks.start(command);
   });
 }
 
@@ -160,12 +205,12 @@ void Crew::look(Time now) {
   // Time in which we did not run, as when the whole job is suspended, counts against nobody.
   const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
   if (present_->stopped) return;
-  if (const PmixHelper* helper = present_->wire_up->helper()) helper->wake();
+  if (const Helper* helper = present_->wire_up.helper()) helper->wake();
   const World& world = present_->world;
   const auto is_silent = [&](size_t position) {
-    return world.size() > 1 && present_->wire_up->stage(position) == Stage::kUnknown;
+    return world.size() > 1 && present_->wire_up.stage(position) == Stage::kUnknown;
   };
-  for (const Ranks::Look& look : ranks_.look(elapsed, is_silent)) {
+  for (const Ranks::Look& look : present_->ranks.look(elapsed, is_silent)) {
     const uint32_t rank = world.local[look.position].rank;
     if (look.stopped_for >= plan_.frozen_limit) {
       if (is_held()) return;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "launch/input.hpp"
 #include "launch/plan.hpp"
 #include "launch/ranks.hpp"
 #include "launch/relay.hpp"
@@ -14,10 +15,12 @@ namespace pset::launch {
 
 class Crew {
  public:
-  Crew(const Plan& plan, Scratch& scratch, Relay& relay, std::deque<Event>& events);
+  // `spool` is for Input.
+  Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& spool,
+       std::deque<Event>& events);
 
-  // Both must stay as they are until RanksGone, which always follows.
-  void start(const World& world, const Descriptor& world_file);
+  // `world` must stay as it is until RanksGone, which always follows.
+  void start(const World& world, const Descriptor& world_file, Time not_before);
   void signal(int signal);
   void kill(Time now);
 
@@ -32,22 +35,28 @@ class Crew {
   // What is made for a world before it is known.
   struct Kit {
     std::filesystem::path folder;
-    std::unique_ptr<PmixHelper> helper;
+    std::unique_ptr<Helper> warden;
+    std::unique_ptr<Helper> pmix;
   };
   struct Part {
     const World& world;
-    const Descriptor& world_file;
     std::filesystem::path folder;
-    std::optional<WireUp> wire_up;
-    bool unstarted = true;  // the ranks wait for the PMIx server
+    Ranks ranks;
+    WireUp wire_up;
+    Time not_before;
+    std::unique_ptr<Input> input;
+    bool starting = true;  // more ranks are to be started
     bool stopped = false;
+    bool asked = false;  // to exit
     Time started;
     Time looked;
     Time kill_all_at = kNever;
   };
 
-  void prepare();
-  void start_ranks(Time now);
+  [[nodiscard]] Result<Kit> make_kit();
+  [[nodiscard]] Result<Kit> take_kit();
+  void report(const Ranks::Exited& exited);
+  void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
   void look(Time now);
   [[nodiscard]] Time next_look() const;
@@ -56,10 +65,12 @@ class Crew {
   const Plan& plan_;
   Scratch& scratch_;
   Relay& relay_;
+  const Descriptor& spool_;
   std::deque<Event>& events_;
-  Ranks ranks_;
   std::optional<Kit> next_;
   std::optional<Part> present_;
+  // Other nodes may still be in its last fence, which a restarted daemon must be given again.
+  std::optional<fence::Client> last_fence_;
   std::vector<std::filesystem::path> litter_;
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server

@@ -13,34 +13,40 @@ using Kind = Ending::Kind;
 constexpr Duration kTick{16};
 constexpr uint64_t kTicks = uint64_t{1} << 28;
 constexpr uint64_t kKinds = 16;
+static_assert(static_cast<uint64_t>(Kind::kOvertaken) == kKinds - 1);
 constexpr uint64_t kStatuses = 256;
 
 // A rank's peers may notice that it was killed, and abort, before its own launcher does. So a kill
-// comes before every failure whatever the clocks say. SIGABRT and SIGPIPE are what those peers may
-// die of, so they are ordered by time like exits.
+// comes before every failure whatever the clocks say, and so does a version that made launchers
+// kill their ranks. SIGABRT and SIGPIPE are what those peers may die of, so they are ordered by
+// time like exits.
 uint64_t precedence(const Ending& ending) {
   switch (ending.kind) {
     case Kind::kOutOfTouch:
       return 0;
     case Kind::kSignalled:
-      return ending.status == status_for(SIGABRT) || ending.status == status_for(SIGPIPE) ? 2 : 1;
+      return ending.status == status_for(SIGABRT) || ending.status == status_for(SIGPIPE) ? 3 : 1;
     case Kind::kFrozen:
     case Kind::kServerLost:
       return 1;
-    case Kind::kSuperseded:
-      return 3;
-    case Kind::kFinished:
-      return 4;
-    case Kind::kAbsent:
-      return 5;
-    default:
+    case Kind::kOvertaken:
       return 2;
+    case Kind::kSuperseded:
+      return 4;
+    case Kind::kFinished:
+      return 5;
+    case Kind::kAbsent:
+      return 6;
+    default:
+      return 3;
   }
 }
 
 }  // namespace
 
-bool Ending::is_crash() const { return kind >= Kind::kSignalled && kind <= Kind::kServerLost; }
+bool Ending::is_crash() const {
+  return (kind >= Kind::kSignalled && kind <= Kind::kServerLost) || kind == Kind::kVanished;
+}
 
 bool Ending::is_failure() const { return kind >= Kind::kAborted && kind <= Kind::kTooMuchData; }
 
@@ -53,6 +59,8 @@ std::string Ending::describe() const {
       return "was frozen";
     case Kind::kServerLost:
       return "lost its PMIx server";
+    case Kind::kVanished:
+      return "died behind a wrapper that did not exit within --grace";
     case Kind::kAborted:
       return fmt::format("called MPI_Abort with status {}", status);
     case Kind::kUnfinalized:
@@ -87,7 +95,7 @@ Ending Ending::unpack(int64_t value) {
   const auto take = [&](uint64_t range) { return std::exchange(rest, rest / range) % range; };
   Ending ending;
   ending.status = take(kStatuses);
-  ending.kind = std::min(static_cast<Kind>(take(kKinds)), Kind::kAbsent);
+  ending.kind = static_cast<Kind>(take(kKinds));
   ending.rank = take(kMaxWorldSize);
   ending.wall_time = kTick * static_cast<int64_t>(take(kTicks));
   return ending;

@@ -12,6 +12,7 @@
 namespace pset::launch {
 
 struct Ending {
+  // Logs hold these numbers.
   enum class Kind : uint8_t {
     kOutOfTouch,   // the node had stopped its ranks
     kSignalled,    // a signal killed the rank
@@ -24,9 +25,11 @@ struct Ending {
     kSingleton,    // the rank has an MPI library that never called the launcher
     kOtherMpi,     // the ranks' MPI libraries speak different protocols
     kTooMuchData,  // for a fence
-    kSuperseded,   // nothing was wrong here
+    kSuperseded,   // nothing was wrong here, but another launcher asked for a version
     kFinished,     // all of the node's ranks exited with 0
-    kAbsent        // the node had no part in the world
+    kAbsent,       // the node had no part in the world
+    kVanished,     // the MPI program died, and its wrapper did not tell how
+    kOvertaken     // by a version that no launcher had asked for
   };
 
   Kind kind = Kind::kAbsent;

@@ -55,6 +55,16 @@ Variables shortcuts(const std::filesystem::path& topology) {
   return variables;
 }
 
+// $LD_PRELOAD can't hold a space or a colon, and ld.so expands a dollar sign.
+std::filesystem::path plain_name_for(const std::filesystem::path& library,
+                                     const std::filesystem::path& folder) {
+  if (library.native().find_first_of(" :$") == std::string::npos) return library;
+  std::filesystem::path link = folder / library.filename();
+  std::error_code made_already;
+  create_symlink(library, link, made_already);
+  return link;
+}
+
 }  // namespace
 
 void forget_other_managers() {
@@ -71,7 +81,7 @@ std::string path_of(const Descriptor& file) {
 }
 
 Variables variables_for(const Plan& plan, const World& world, const LocalRank& rank,
-                        const std::filesystem::path& folder, const Descriptor& world_file) {
+                        const std::filesystem::path& folder) {
   Variables variables{{"PSET_DIR", plan.dir},
                       {"PSET_SET", world.set.name},
                       {"PSET_VERSION", std::to_string(world.set.version.value)},
@@ -82,11 +92,12 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
                       {"PSET_WORLD_SIZE", std::to_string(world.size())},
                       {"PSET_LOCAL_RANK", std::to_string(&rank - world.local.data())},
                       {"PSET_LOCAL_SIZE", std::to_string(world.local.size())},
-                      {"PSET_WORLD_FILE", path_of(world_file)}};
+                      {"PSET_WORLD_FILE", world_file_in(folder)}};
   if (world.checkpoint) variables["PSET_CHECKPOINT"] = std::to_string(*world.checkpoint);
   if (!plan.preload.empty()) {
     const char* others = std::getenv("LD_PRELOAD");
-    variables["LD_PRELOAD"] = fmt::format("{}:{}", others ? others : "", plan.preload.string());
+    variables["LD_PRELOAD"] =
+        fmt::format("{}:{}", others ? others : "", plain_name_for(plan.preload, folder).string());
   }
   add_defaults(variables, mpi_defaults(world, folder));
   add_defaults(variables, shortcuts(topology_file(folder)));

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/prctl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
@@ -17,12 +17,13 @@ namespace {
 
 class Launcher {
  public:
-  Launcher(const Plan& plan, Descriptor signals, Scratch& scratch, Relay& relay)
+  Launcher(const Plan& plan, Descriptor signals, Scratch& scratch, Relay& relay,
+           const Descriptor& spool)
       : plan_(plan),
         signals_(std::move(signals)),
         relay_(relay),
         machine_(plan.policy),
-        crew_(plan, scratch, relay, events_) {}
+        crew_(plan, scratch, relay, spool, events_) {}
 
   Result<int> run() {
     Result<std::unique_ptr<Slots>> slots = Slots::open(plan_, events_);
@@ -56,11 +57,14 @@ class Launcher {
 
   void carry_out(const Effect& effect) {
     std::visit(Overloaded{
-                   [&](StartRanks) { crew_.start(machine_.world(), slots_->world_file()); },
+                   [&](StartRanks start) {
+                     crew_.start(machine_.world(), slots_->world_file(), start.not_before);
+                   },
                    [&](SignalRanks ranks) { crew_.signal(ranks.signal); },
                    [&](KillRanks) { crew_.kill(current_time()); },
                    [&](const Arrive& arrive) { slots_->arrive(arrive.ending); },
                    [&](Confirm) { slots_->confirm(); },
+[&](Linger) { slots_->linger(); },
                    [&](const EndJob& job) { slots_->end_job(job.end); },
                    [&](const Say& say) { relay_.say(say.text); },
                    [&](Quit quit) { status_ = quit.status; },
@@ -98,12 +102,35 @@ class Launcher {
 
 // A fence has one part for each node.
 Result<Descriptor> claim_node(const Plan& plan) {
-  const std::filesystem::path path = plan.dir / fmt::format("launcher-{}.lock", plan.set);
-  Descriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  const std::filesystem::path path = plan.dir / "launcher.lock";
+  Descriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!lock) return fail_errno("write in " + plan.dir.string());
   if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  return fail(PSET_BAD_ARGUMENT, "{} already has a launcher for {}; start one on each node",
-              plan.dir.string(), plan.set);
+  return fail(PSET_BAD_ARGUMENT,
+              "{} already has a launcher; start one on each node, all for the same set",
+              plan.dir.string());
+}
+
+// It holds what rank 0 has read from a pipe, and its lock is for writing output.
+Result<Descriptor> open_shared_file(const Plan& plan) {
+  Descriptor file(plan.shared_file.empty() ? memfd_create("pset-input", MFD_CLOEXEC)
+                                           : open(plan.shared_file.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return fail_errno("open a file for the ranks' input");
+  return file;
+}
+
+Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& shared) {
+  return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
+    const int lock = plan.shared_file.empty() ? -1 : shared.get();
+    return Relay::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Relay> relay) {
+      const Result<int> status = Launcher(plan, std::move(signals), *scratch, *relay, shared).run();
+      scratch.reset();  // before the output is waited for
+      const bool whole = relay->finish();
+      return status.map([&](int code) {
+        return whole || (code > 0 && code < status_for(0)) ? code : kOutputLost;
+      });
+    });
+  });
 }
 
 }  // namespace
@@ -111,20 +138,14 @@ Result<Descriptor> claim_node(const Plan& plan) {
 Result<int> run_launcher(const Plan& plan) {
   const sigset_t blocked = block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
   Descriptor signals(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
-  prctl(PR_SET_CHILD_SUBREAPER, 1);
-  rlimit files{};  // each slot takes five
+  rlimit files{};  // each slot takes six
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
   forget_other_managers();
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
-    return Scratch::open(plan.dir, plan.slots).and_then([&](std::unique_ptr<Scratch> scratch) {
-      return Relay::open(plan.slots, plan.label).and_then([&](std::unique_ptr<Relay> relay) {
-        Result<int> status = Launcher(plan, std::move(signals), *scratch, *relay).run();
-        scratch.reset();  // before the output is waited for
-        return status;
-      });
-    });
+    return open_shared_file(plan).and_then(
+        [&](const Descriptor& shared) { return run_with(plan, std::move(signals), shared); });
   });
 }
 

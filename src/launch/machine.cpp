@@ -30,7 +30,8 @@ std::string cause_of(const Met& met, bool same_shape) {
 
 std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   const Duration gap = clocks.now - std::exchange(clocks_, clocks).now;
-  const bool slept = gap > kTickInterval + policy_.ride_through;
+  const bool slept = gap > policy_.longest_nap();
+  if (slept) lost_touch_ = false;
   if (slept && phase_ == Phase::kRunning) stop_ranks();
   if (!slept) in_phase_ += gap;
   std::visit([&](auto& alternative) { on(alternative); }, event);
@@ -45,16 +46,22 @@ void Machine::on(Met& met) {
     return;
   }
   const std::string cause = cause_of(met, has_same_members(met.world));
+  if (met.world.restarts > 0 && !has_same_members(met.world)) {
+    safe_at_ = clocks_.now + policy_.lease();
+  }
   world_ = std::move(met.world);
   ++worlds_;
   phase_ = Phase::kRunning;
   ending_ = {.kind = Kind::kFinished};
+  excused_.reset();
+  uses_network_ = false;
+  doubtful_until_ = {};
   started_ = clocks_.now;
   if (world_.restarts > 0 && is_spokesman()) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(StartRanks{});
+  effects_.emplace_back(StartRanks{safe_at_});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
@@ -64,6 +71,11 @@ std::optional<End> Machine::judge(const Met& met) {
   const std::string what = fmt::format("{} {}", met.culprit, least.describe());
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
   if (least.is_failure()) return End{least.status, what};
+  if (excused_ && crashes_.note_doubt(clocks_.now - started_)) {
+    return End{std::max<int>(excused_->status, 1),
+               fmt::format("rank {} {}, after {} restarts with no progress between", excused_->rank,
+                           excused_->describe(), crashes_.count() - 1)};
+  }
   if (least.is_crash() && crashes_.note(least, clocks_.now - started_)) {
     return End{least.status, fmt::format("{}, which was crash number {} with no progress between",
                                          what, crashes_.count())};
@@ -78,10 +90,10 @@ void Machine::on(const RankExited& exited) {
         fmt::format("rank {} could not start here, with status {}", exited.rank, exited.status)});
   }
   if (exited.status != 0) {
-    on(RankFailed{is_signal(exited.status) ? Kind::kSignalled : Kind::kExited, exited.rank,
-                  exited.status});
+    on(RankFailed{exited.killed || is_signal(exited.status) ? Kind::kSignalled : Kind::kExited,
+                  exited.rank, exited.status, exited.ago});
   } else if (exited.stage == Stage::kInitialized) {
-    on(RankFailed{Kind::kUnfinalized, exited.rank});
+    on(RankFailed{Kind::kUnfinalized, exited.rank, 1, exited.ago});
   } else if (exited.stage == Stage::kLoaded && world_.size() > 1) {
     on(RankFailed{Kind::kSingleton, exited.rank});
   }
@@ -92,8 +104,20 @@ void Machine::on(const RankFailed& failed) {
   if (failed.kind == Kind::kServerLost && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
   // What a rank dies of after it has aborted is no news.
   if (ending_.is_failure() && ending_.rank == failed.rank) return;
-  note(failed.kind, failed.rank, failed.status);
+  note(failed.kind, failed.rank, failed.status, failed.ago);
   kill_ranks();
+}
+
+void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.size(); }
+
+void Machine::on(Halted /*halted*/) {
+  if (phase_ == Phase::kRunning) {
+    lost_touch_ = false;
+    stop_ranks();
+  }
+  if (phase_ == Phase::kRunning || phase_ == Phase::kKilling) {
+    effects_.emplace_back(SignalRanks{SIGCONT});
+  }
 }
 
 void Machine::on(RanksGone /*gone*/) {
@@ -105,32 +129,48 @@ void Machine::on(RanksGone /*gone*/) {
 
 void Machine::on(Checked checked) {
   if (phase_ != Phase::kRunning && phase_ != Phase::kStopped) return;
-  if (checked.state == PSET_STATE_CHANGED || checked.state == PSET_STATE_EVICTED) {
-    note(Kind::kSuperseded);
+  if (checked.state == PSET_STATE_EVICTED || (checked.state == PSET_STATE_CHANGED && !exit_status_)) {
+    note(checked.renewed ? Kind::kSuperseded : Kind::kOvertaken);
     kill_ranks();
   } else if (checked.state == PSET_STATE_OUT_OF_TOUCH && phase_ == Phase::kRunning) {
+    // A scheduler that ends a job asks its daemons to exit too, and the ranks must still save.
+    if (exit_status_ && checked.daemon_gone) return;
+    lost_touch_ = true;
     stop_ranks();
   }
 }
 
 void Machine::on(Confirmed /*confirmed*/) {
   if (phase_ != Phase::kStopped) return;
-  phase_ = Phase::kRunning;
-  effects_.emplace_back(SignalRanks{SIGCONT});
+  if (std::exchange(lost_touch_, false) && uses_network_) doubtful_until_ = clocks_.now + kAftermath;
+  continue_ranks();
+}
+
+// Connections that were being made have failed by now, and an MPI library may wait for ever on one.
+void Machine::on(Isolated /*isolated*/) {
+  if (phase_ != Phase::kStopped || !lost_touch_ || !uses_network_ || exit_status_) return;
+  note(Kind::kOutOfTouch);
+  kill_ranks();
 }
 
 void Machine::on(const JobEnded& ended) {
-  if (exit_status_) return;
-  if (ended.status != 0 && policy_.tells_end && is_spokesman()) {
+  job_over_ = true;
+  // Nobody else tells of an end with 0, and this one is no success.
+  const bool aborted =
+      ended.status == 0 && ended.message.ends_with(Ending{Kind::kAborted}.describe());
+  if (!exit_status_ && (aborted || (ended.status != 0 && policy_.tells_end)) && is_spokesman()) {
     effects_.emplace_back(Say{ended.message});
   }
-  leave(to_exit_status(ended.status), SIGTERM);
+  // Ranks of a world that another has followed never run again.
+  if (phase_ == Phase::kStopped && !ended.in_our_world) kill_ranks();
+  if (!exit_status_) leave(to_exit_status(ended.status), SIGTERM);
+  if (phase_ == Phase::kStopped) continue_ranks();
 }
 
 void Machine::on(const Unfit& unfit) {
   if (exit_status_) return;
   effects_.emplace_back(Say{"this node leaves the job: " + unfit.why});
-  leave(1, SIGKILL);
+  leave(unfit.status, SIGKILL);
 }
 
 void Machine::on(Signalled signalled) {
@@ -141,13 +181,13 @@ void Machine::on(Signalled signalled) {
     if (phase_ == Phase::kRunning) stop_ranks();
   } else if (!exit_status_) {
     leave(status_for(signalled.signal), signalled.signal);
-  } else if (signalled.signal == SIGINT && phase_ == Phase::kAsked) {
+  } else if (signalled.signal == SIGINT && has_ranks()) {
     kill_ranks();
   }
 }
 
 void Machine::on(Tick /*tick*/) {
-  if (phase_ == Phase::kAsked && in_phase_ >= policy_.grace) return kill_ranks();
+  if (exit_status_ && has_ranks() && phase_ != Phase::kKilling && in_phase_ >= policy_.grace) return kill_ranks();
   if (phase_ == Phase::kKilling && in_phase_ >= kTimeToDie) {
     effects_.emplace_back(
         Say{fmt::format("this node leaves the job: its ranks outlived SIGKILL by {}",
@@ -167,17 +207,27 @@ bool Machine::has_ranks() const { return phase_ >= Phase::kRunning && phase_ <= 
 
 bool Machine::is_spokesman() const { return !world_.local.empty() && world_.local[0].rank == 0; }
 
-void Machine::note(Kind kind, uint32_t rank, int status) {
-  // Whatever happens while a node's ranks are stopped may have happened because of that.
-  if (phase_ == Phase::kStopped) kind = Kind::kOutOfTouch;
-  const Ending ending{kind, rank, static_cast<uint8_t>(to_exit_status(status)), clocks_.wall_time};
+void Machine::note(Kind kind, uint32_t rank, int status, Duration ago) {
+  Ending ending{kind, rank, static_cast<uint8_t>(to_exit_status(status)), clocks_.wall_time - ago};
+  // Whatever happens while a node's ranks are stopped, or just after an outage, may have happened
+  // because of that.
+  if (phase_ == Phase::kStopped || clocks_.now < doubtful_until_) {
+    if (!excused_ && (ending.is_failure() || ending.is_crash())) excused_ = ending;
+    ending.kind = Kind::kOutOfTouch;
+  }
   if (ending.pack() < ending_.pack()) ending_ = ending;
 }
 
 void Machine::stop_ranks() {
+  if (job_over_) return;  // no world can follow theirs
   phase_ = Phase::kStopped;
   effects_.emplace_back(SignalRanks{SIGSTOP});
   effects_.emplace_back(Confirm{});
+}
+
+void Machine::continue_ranks() {
+  phase_ = Phase::kRunning;
+  effects_.emplace_back(SignalRanks{SIGCONT});
 }
 
 void Machine::kill_ranks() {
@@ -190,12 +240,12 @@ void Machine::kill_ranks() {
 void Machine::leave(int status, int signal) {
   exit_status_ = status;
   if (!has_ranks()) return quit();
-  // Stopped ranks may be of a world that is over, so they never run again.
-  if (phase_ != Phase::kRunning || signal == SIGKILL) return kill_ranks();
-  phase_ = Phase::kAsked;
+  if (phase_ == Phase::kKilling || signal == SIGKILL) return kill_ranks();
   in_phase_ = {};
+  effects_.emplace_back(Linger{});
   effects_.emplace_back(SignalRanks{signal});
-  effects_.emplace_back(SignalRanks{SIGCONT});
+  // Ranks that we have stopped may be of a world that is over, so they still wait for a majority.
+  if (phase_ == Phase::kRunning) continue_ranks();
 }
 
 void Machine::quit() {

@@ -3,7 +3,8 @@
 // Whatever ends a world, the launcher kills and reaps its ranks, and then meets the others on a
 // newer version, bringing its Ending. So a meeting that holds shows that no rank of the old world
 // runs on any member. If it also has the old world's shape, every launcher is still alive, and a
-// failure can't have been caused by a lost node. No timer takes part in that judgement.
+// failure can't have been caused by a lost node. No timer takes part in that judgement. If it has
+// not, the next ranks start only when a launcher that is cut off has had to stop its own.
 #pragma once
 
 #include <map>
@@ -35,6 +36,8 @@ struct RankExited {
   uint32_t rank = 0;
   int status = 0;  // 128 + the signal, if one killed it
   Stage stage = Stage::kUnknown;
+  bool killed = false;  // known to be so; a wrapper's status only suggests it
+  Duration ago{};
 };
 
 // Any other trouble with a rank.
@@ -42,7 +45,14 @@ struct RankFailed {
   Ending::Kind kind = Ending::Kind::kAborted;
   uint32_t rank = 0;
   int status = 1;
+  Duration ago{};
 };
+
+// A rank has called MPI_Init.
+struct MpiBegan {};
+
+// The warden has stopped the ranks, since the launcher did not run.
+struct Halted {};
 
 // No rank is left, nor anything that one started.
 struct RanksGone {};
@@ -50,19 +60,26 @@ struct RanksGone {};
 // What the node knows of the running world's version.
 struct Checked {
   pset_state state = PSET_STATE_UNCHANGED;
+  bool renewed = true;  // if it has changed: only because a member asked for a new version
+  bool daemon_gone = false;
 };
 
 // The answer to Confirm: a majority says that the version is still the latest.
 struct Confirmed {};
 
+// Another answer: the daemon runs, and has looked for a majority in vain.
+struct Isolated {};
+
 struct JobEnded {
   int status = 0;
   std::string message;
+  bool in_our_world = false;  // the running one was the job's last
 };
 
 // The node can't take part any more.
 struct Unfit {
   std::string why;
+  int status = 1;
 };
 
 struct Signalled {
@@ -73,13 +90,15 @@ struct Signalled {
 struct Tick {};
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-using Event = std::variant<Met, RankExited, RankFailed, RanksGone, Checked, Confirmed, JobEnded,
-                           Unfit, Signalled, Tick>;
+using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Halted, RanksGone, Checked,
+                           Confirmed, Isolated, JobEnded, Unfit, Signalled, Tick>;
 
 // ---- Effects ----
 
 // Those of Machine::world().
-struct StartRanks {};
+struct StartRanks {
+  Time not_before;
+};
 
 struct SignalRanks {
   int signal = 0;
@@ -95,6 +114,10 @@ struct Arrive {
 // Ask a majority whether the version is still the latest, until it answers.
 struct Confirm {};
 
+// The ranks are saving their state. From now on a version is theirs if it still has their slots,
+// since no meeting can hold on it.
+struct Linger {};
+
 struct EndJob {
   End end;
 };
@@ -107,14 +130,19 @@ struct Quit {
   int status = 0;
 };
 
-using Effect = std::variant<StartRanks, SignalRanks, KillRanks, Arrive, Confirm, EndJob, Say, Quit>;
+using Effect = std::variant<StartRanks, SignalRanks, KillRanks, Arrive, Confirm, Linger, EndJob, Say, Quit>;
 
 struct Policy {
   uint32_t max_crashes = 5;
-  Duration grace = std::chrono::seconds(10);  // from a request to stop until SIGKILL
-  // A launcher that has not run for this long may have been replaced.
-  Duration ride_through = std::chrono::milliseconds(500);
+  Duration grace = std::chrono::seconds(10);               // from a request to stop until SIGKILL
+  Duration ride_through = std::chrono::milliseconds(500);  // half the node timeout
   bool tells_end = true;
+
+  // A launcher that has not run for this long may have been replaced.
+  [[nodiscard]] Duration longest_nap() const { return kTickInterval + ride_through; }
+  // For so long after it has last heard of the job, a launcher may leave its ranks running: until
+  // pset_check says that it is out of touch, a tick more, and one to spare.
+  [[nodiscard]] Duration lease() const { return 3 * ride_through + 2 * kTickInterval; }
 };
 
 struct Clocks {
@@ -126,6 +154,9 @@ class Machine {
  public:
   // A node whose ranks outlive SIGKILL for this long is given up, so that the others can go on.
   static constexpr Duration kTimeToDie = std::chrono::seconds(60);
+
+  // Ranks that go on after an outage may take so long to find that it has broken their connections.
+  static constexpr Duration kAftermath = std::chrono::seconds(5);
 
   explicit Machine(const Policy& policy) : policy_(policy), crashes_(policy.max_crashes) {}
 
@@ -139,7 +170,6 @@ class Machine {
     kWaiting,   // for a meeting, with no ranks
     kRunning,   // until all have exited
     kStopped,   // the ranks are, until a majority confirms their world
-    kAsked,     // the ranks have been asked to exit
     kKilling,   // until all are gone
     kDeciding,  // the job's end is on its way to the log
     kOver
@@ -148,9 +178,12 @@ class Machine {
   void on(Met& met);
   void on(const RankExited& exited);
   void on(const RankFailed& failed);
+  void on(MpiBegan);
+  void on(Halted);
   void on(RanksGone);
   void on(Checked checked);
   void on(Confirmed);
+  void on(Isolated);
   void on(const JobEnded& ended);
   void on(const Unfit& unfit);
   void on(Signalled signalled);
@@ -161,8 +194,9 @@ class Machine {
   [[nodiscard]] bool has_ranks() const;
   [[nodiscard]] bool is_spokesman() const;
   [[nodiscard]] std::optional<End> judge(const Met& met);
-  void note(Ending::Kind kind, uint32_t rank = 0, int status = 0);
+  void note(Ending::Kind kind, uint32_t rank = 0, int status = 0, Duration ago = {});
   void stop_ranks();
+  void continue_ranks();
   void kill_ranks();
   void leave(int status, int signal);
   void quit();
@@ -171,12 +205,18 @@ class Machine {
   Crashes crashes_;
   Phase phase_ = Phase::kWaiting;
   World world_;
-  uint64_t worlds_ = 0;  // that this launcher has started
-  Ending ending_;        // the weightiest that this world has had here
-  std::optional<int> exit_status_;
+  uint64_t worlds_ = 0;            // that this launcher has started
+  Ending ending_;                  // the weightiest that this world has had here
+  std::optional<Ending> excused_;  // a failure of that world that was put down to an outage
+  bool uses_network_ = false;      // its ranks have MPI connections to other nodes
+  bool lost_touch_ = false;        // that, and no pause of ours, is why they were last stopped
+  Time doubtful_until_;            // the aftermath of that
+  Time safe_at_;                   // no rank of an earlier world runs after this
+  bool job_over_ = false;
+  std::optional<int> exit_status_;  // once the node is leaving
   Clocks clocks_;
   Time started_;
-  Duration in_phase_{};  // of running time, in kAsked and kKilling
+  Duration in_phase_{};  // of running time, since the ranks were asked to exit, or were killed
   std::vector<Effect> effects_;
 };
 

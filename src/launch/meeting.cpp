@@ -38,18 +38,9 @@ uint32_t node_of(pset_process& reader, uint32_t member) {
 }
 
 struct Shape {
-  std::vector<Runs> sets;
-  PSET_FIELDS(sets)
+  Runs members;
+  PSET_FIELDS(members)
 };
-
-uint64_t shape_of(const Plan& plan, const pset_result& meeting) {
-  Shape shape{{to_runs(members_of(*meeting.set))}};
-  for (const std::string& name : plan.layout_sets) {
-    const SetHandle set = set_in(*meeting.view, name);
-    shape.sets.push_back(set ? to_runs(members_of(*set)) : Runs());
-  }
-  return hash_bytes(encode(shape));
-}
 
 std::string name_of(pset_process& reader, const pset_result& meeting, uint32_t rank) {
   const uint32_t member = pset_set_member(meeting.set, rank);
@@ -84,7 +75,7 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
   World world{.set = {plan.set, Version(pset_set_version(meeting.set))},
               .stamp = pset_set_stamp(meeting.set),
               .restarts = pset_set_meetings(meeting.set) - 1,
-              .shape = shape_of(plan, meeting),
+              .shape = hash_bytes(encode(Shape{to_runs(members_of(*meeting.set))})),
               .nodes = renumber_nodes(std::move(nodes))};
   if (const int64_t value = pset_set_committed(meeting.set); value != PSET_NO_VALUE) {
     world.checkpoint = value;

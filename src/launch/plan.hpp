@@ -13,6 +13,9 @@ constexpr uint32_t kMaxSlots = 1024;
 // Of all slots. Only a slot can take a slot's place, and the job's history knows them by it.
 constexpr const char* kFamily = "pset launch";
 
+// A launcher exits with this if it could not write all output, unless the job has failed anyway.
+constexpr int kOutputLost = 74;  // EX_IOERR
+
 struct Program {
   std::string set;  // empty for the ranks that no earlier program has taken
   std::vector<std::string> arguments;
@@ -28,6 +31,8 @@ struct Plan {
   std::vector<Program> programs;
   std::filesystem::path pmix_helper;  // empty to serve only PMI-1
   std::filesystem::path preload;      // a library for every rank, or empty
+  // The same for all launchers that share their input and output. Empty if this one has its own.
+  std::filesystem::path shared_file;
   bool label = false;
   Policy policy;
   Duration frozen_limit = std::chrono::seconds(5);

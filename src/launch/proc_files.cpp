@@ -9,7 +9,6 @@
 #include <sstream>
 
 #include "base/api_handles.hpp"
-#include "base/descriptor.hpp"
 
 namespace pset::launch {
 namespace {
@@ -45,15 +44,17 @@ ProcessState state_of(pid_t pid) {
   if (text.empty()) return {.dying = true, .dead = true};
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   char state = 0;
-  pid_t session = 0;
+  ProcessState found;
   uint64_t flags = 0;
   uint64_t pending = 0;
   std::string other;
-  fields >> state >> other >> other >> session >> other >> other >> flags;
+  fields >> state >> other >> found.group >> found.session >> other >> other >> flags;
   for (int field = 0; field < kFieldsBeforePending; ++field) fields >> other;
-  fields >> pending;
-  const bool dying = (flags & kExiting) != 0 || (pending >> (SIGKILL - 1) & 1) != 0;
-  return {.stopped = state == 'T', .dying = dying, .dead = state == 'Z', .session = session};
+  fields >> pending >> other >> found.ignored >> found.caught;
+  found.stopped = state == 'T';
+  found.dying = (flags & kExiting) != 0 || (pending >> (SIGKILL - 1) & 1) != 0;
+  found.dead = state == 'Z';
+  return found;
 }
 
 std::vector<pid_t> children_of(pid_t pid) {
@@ -72,6 +73,17 @@ std::vector<pid_t> family_of(pid_t pid) {
     family.insert(family.end(), children.begin(), children.end());
   }
   return family;
+}
+
+void signal_descendants(pid_t pid, int signal) {
+  for (const pid_t member : family_of(pid)) {
+    if (member != pid) kill(member, signal);
+  }
+}
+
+Descriptor watch_exit(pid_t pid) {
+  constexpr int kPidfdOpen = 434;  // on every architecture; older headers lack it
+  return Descriptor(static_cast<int>(syscall(kPidfdOpen, pid, 0)));
 }
 
 std::vector<pid_t> all_processes() { return numbers_in("/proc"); }

@@ -6,20 +6,28 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/descriptor.hpp"
+
 namespace pset::launch {
 
 struct ProcessState {
   bool stopped = false;  // by a signal, and not by a debugger
   bool dying = false;    // or dead
   bool dead = false;     // reaped or not
+  pid_t group = 0;
   pid_t session = 0;
+  uint32_t ignored = 0;  // of signals 1 to 31; the lowest bit is 1's
+  uint32_t caught = 0;
 };
 
 [[nodiscard]] ProcessState state_of(pid_t pid);
 [[nodiscard]] std::vector<pid_t> children_of(pid_t pid);
 // The process, and then all its descendants.
 [[nodiscard]] std::vector<pid_t> family_of(pid_t pid);
+void signal_descendants(pid_t pid, int signal);
 [[nodiscard]] std::vector<pid_t> all_processes();
+// Readable once the process has exited. None before Linux 5.3.
+[[nodiscard]] Descriptor watch_exit(pid_t pid);
 // This process's, but for standard input.
 [[nodiscard]] std::vector<int> open_descriptors();
 

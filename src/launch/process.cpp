@@ -14,13 +14,6 @@
 namespace pset::launch {
 namespace {
 
-std::vector<std::string> environment_with(const Variables& variables) {
-  std::vector<std::string> settings;
-  settings.reserve(variables.size());
-  for (const auto& [name, value] : variables) settings.push_back(fmt::format("{}={}", name, value));
-  return with_our_environment(std::move(settings));
-}
-
 int copy_above(const std::map<int, int>& descriptors, int source) {
   return fcntl(source, F_DUPFD_CLOEXEC, descriptors.rbegin()->first + 1);
 }
@@ -36,13 +29,14 @@ bool renumber(std::map<int, int>& descriptors) {
 }
 
 // Runs between fork and exec, so it must not allocate. Returns only on failure, with errno set.
-void become(bool outlives_us, pid_t parent, std::map<int, int>& descriptors, char** arguments,
+void become(const Command& command, pid_t parent, std::map<int, int>& descriptors, char** arguments,
             char** environment) {
-  sigset_t none;
-  sigemptyset(&none);
+  sigset_t blocked;
+  (command.blocks_signals ? sigfillset : sigemptyset)(&blocked);
   setsid();
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  if (!outlives_us && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) return;
+  sigprocmask(SIG_SETMASK, &blocked, nullptr);
+  if (!command.outlives_us && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent))
+    return;
   if (renumber(descriptors)) execvpe(arguments[0], arguments, environment);
 }
 
@@ -66,20 +60,34 @@ tl::unexpected<Error> cannot_run(const std::string& program, int error) {
 
 }  // namespace
 
+std::vector<std::string> settings_of(const Variables& variables) {
+  std::vector<std::string> settings;
+  settings.reserve(variables.size());
+  for (const auto& [name, value] : variables) settings.push_back(fmt::format("{}={}", name, value));
+  return settings;
+}
+
+void add_setting(Variables& variables, const std::string& setting) {
+  const size_t mark = setting.find('=');
+  variables[setting.substr(0, mark)] = setting.substr(mark + 1);
+}
+
 Exit Exit::from(const siginfo_t& info) {
   const bool killed = info.si_code != CLD_EXITED;
   return {info.si_pid, killed ? status_for(info.si_status) : info.si_status, killed};
 }
 
 std::string Exit::describe() const {
-  const char* signal = killed ? name_of_signal(status - status_for(0)) : nullptr;
-  return signal ? fmt::format("was killed by SIG{}", signal)
-                : fmt::format("exited with status {}", status);
+  if (!killed) return fmt::format("exited with status {}", status);
+  const int signal = status - status_for(0);
+  const char* name = name_of_signal(signal);
+  return name ? fmt::format("was killed by SIG{}", name)
+              : fmt::format("was killed by signal {}", signal);
 }
 
 // posix_spawn can't ask for a signal on the parent's death.
 Result<pid_t> spawn(const Command& command) {
-  const std::vector<std::string> variables = environment_with(command.variables);
+  const std::vector<std::string> variables = with_our_environment(settings_of(command.variables));
   std::vector<char*> arguments = pointers_to(command.arguments);
   std::vector<char*> environment = pointers_to(variables);
   std::map<int, int> descriptors = command.descriptors;
@@ -92,7 +100,7 @@ Result<pid_t> spawn(const Command& command) {
   int error = errno;
   if (pid == 0) {
     const int to_parent = copy_above(descriptors, ends[1]);
-    become(command.outlives_us, parent, descriptors, arguments.data(), environment.data());
+    become(command, parent, descriptors, arguments.data(), environment.data());
     error = errno;
     _exit(write(to_parent, &error, sizeof error) > 0 ? kNotFound : kCannotExecute);
   }

@@ -43,16 +43,20 @@ struct Exit {
 
 using Variables = std::map<std::string, std::string>;
 
+// As NAME=VALUE, and back.
+[[nodiscard]] std::vector<std::string> settings_of(const Variables& variables);
+void add_setting(Variables& variables, const std::string& setting);
+
 struct Command {
   std::vector<std::string> arguments;  // the first is looked up in PATH
   Variables variables;                 // on top of our own environment
   // Which of ours each of its descriptors is to be. -1 is /dev/null.
   std::map<int, int> descriptors = {{0, -1}, {1, 1}, {2, 2}};
-  bool outlives_us = false;  // if not, the kernel kills it when we die
+  bool outlives_us = false;     // if not, the kernel kills it when we die
+  bool blocks_signals = false;  // all of them; or else none
 };
 
-// The child leads a session of its own, so that a terminal's signals reach only us. It has no
-// signal blocked.
+// The child leads a session of its own, so that a terminal's signals reach only us.
 [[nodiscard]] Result<pid_t> spawn(const Command& command);
 
 // The file that spawn() would run, or its error.

@@ -1,36 +1,68 @@
 #include "launch/ranks.hpp"
 
-#include <sys/wait.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
+#include "base/overloaded.hpp"
+#include "launch/audience.hpp"
 #include "launch/proc_files.hpp"
+#include "wire/stream.hpp"
 
 namespace pset::launch {
 namespace {
+
+constexpr Duration kWakeInterval = std::chrono::milliseconds(20);
 
 void time_while(bool holds, std::optional<Duration>& time, Duration elapsed) {
   time = holds ? std::optional(time ? *time + elapsed : Duration()) : std::nullopt;
 }
 
+// The living among `processes` that are of those sessions.
+std::vector<pid_t> in_sessions(std::vector<pid_t> processes, const std::vector<pid_t>& sessions) {
+  std::erase_if(processes, [&](pid_t pid) {
+    const ProcessState state = state_of(pid);
+    return state.dead || std::ranges::count(sessions, state.session) == 0;
+  });
+  return processes;
+}
+
 }  // namespace
 
 Result<> Ranks::start(const Command& command) {
-  Rank& rank = ranks_.emplace_back();
-  return spawn(command).map([&](pid_t pid) { sessions_[ranks_.size() - 1] = rank.pid = pid; });
+  ranks_.emplace_back();
+  Result<> ordered = order_start(*warden_, command);
+  // A warden that has been killed is noted when its socket is read.
+  if (!ordered && ordered.error().status != PSET_UNREACHABLE && warden_->connection().is_open()) {
+    return ordered;
+  }
+  starting_ = true;
+  return {};
 }
 
 void Ranks::signal(int signal) {
+  hear_warden();  // the id of a rank that has been reaped may be another's
+  if (starting_) missed_.push_back(signal);
   for (Rank& rank : ranks_) {
-    if (rank.pid == 0) continue;
-    kill(-rank.pid, signal);
-    if (signal != SIGSTOP && signal != SIGCONT) continue;
-    for (const pid_t pid : family_of(rank.pid)) kill(pid, signal);
-    rank.stopped_for.reset();
+    if (rank.pid != 0) this->signal(rank, signal);
+    if (signal == SIGSTOP || signal == SIGCONT) rank.stopped_for.reset();
   }
+  if (signal == SIGSTOP || signal == SIGCONT || signal == SIGKILL) signal_all_below(signal);
 }
 
-void Ranks::note_in_mpi(size_t position, bool in_mpi) {
+void Ranks::signal(const Rank& rank, int signal) {
+  const std::vector<pid_t> audience =
+      is_warning(signal) ? audience_of(rank.pid, signal) : std::vector<pid_t>();
+  for (const pid_t pid : audience) kill(pid, signal);
+  if (audience.empty()) kill(-rank.pid, signal);
+  if (signal == SIGTERM || signal == SIGINT || signal == SIGHUP) asked_.push_back(rank.pid);
+}
+
+void Ranks::signal_all_below(int signal) {
+  if (warden_->connection().is_open()) signal_descendants(warden_->pid(), signal);
+}
+
+void Ranks::note_in_mpi(size_t position, bool in_mpi, Time now) {
   Rank& rank = ranks_[position];
   if (!in_mpi) rank.in_mpi.reset();
   if (!in_mpi || rank.in_mpi || rank.pid == 0) return;
@@ -38,49 +70,123 @@ void Ranks::note_in_mpi(size_t position, bool in_mpi) {
   const auto found = std::find_if(family.begin() + 1, family.end(), [](pid_t pid) {
     return mpi_library_of(pid) != MpiLibrary::kNone;
   });
-  rank.in_mpi = found == family.end() ? rank.pid : *found;
+  const bool wrapped = found != family.end() && mpi_library_of(rank.pid) == MpiLibrary::kNone;
+  rank.in_mpi = wrapped ? InMpi{*found, watch_exit(*found)} : InMpi{rank.pid};
+  if (wrapped && state_of(*found).dying) rank.in_mpi->died = now;
 }
 
-void Ranks::kill_living() {
+void Ranks::kill_living(Time now) {
+  hear_warden();
+  if (starting_) missed_.push_back(SIGKILL);
   for (Rank& rank : ranks_) {
-    rank.killed = rank.pid != 0 && !state_of(rank.pid).dying &&
-                  !(rank.in_mpi && state_of(*rank.in_mpi).dying);
+    if (rank.pid == 0) continue;
+    std::optional<InMpi>& program = rank.in_mpi;
+    if (program && !program->died && state_of(program->pid).dying) program->died = now;
+    rank.killed = !(program && program->died) && !state_of(rank.pid).dying;
   }
+  if (starting_) ranks_.back().killed = true;
   for (const Rank& rank : ranks_) {
-    if (rank.killed) kill(-rank.pid, SIGKILL);
+    if (rank.pid != 0 && rank.killed) kill(-rank.pid, SIGKILL);
   }
 }
 
 void Ranks::kill_all() {
+  hear_warden();
   for (Rank& rank : ranks_) {
-    rank.killed = rank.killed || (rank.pid != 0 && !state_of(rank.pid).dying);
+    if (rank.pid == 0 || rank.killed || state_of(rank.pid).dying) continue;
+    if (rank.in_mpi && rank.in_mpi->died) {
+      const pid_t pid = rank.pid;
+      note_end(rank, {.status = 1});
+      exits_.back().told = false;
+      rank.pid = pid;
+    }
+    rank.killed = true;
   }
+  asked_.clear();
   signal(SIGKILL);
 }
 
-std::vector<Ranks::Exited> Ranks::reap() {
-  std::vector<Exited> exits;
-  siginfo_t info{};
-  while (waitid(P_ALL, 0, &info, WEXITED | WNOHANG) == 0 && info.si_pid != 0) {
-    const Exit exit = Exit::from(std::exchange(info, {}));
-    const auto rank = std::ranges::find(ranks_, exit.pid, &Rank::pid);
-    if (rank == ranks_.end()) continue;
-    rank->pid = 0;
-    const auto position = static_cast<size_t>(rank - ranks_.begin());
-    if (!rank->killed) exits.push_back({position, exit.status, rank->loaded_mpi});
+void Ranks::watch(Poller& poller) {
+  warden_->connection().watch(poller, [] {});
+  for (Rank& rank : ranks_) {
+    if (!rank.in_mpi) continue;
+    poller.add(rank.in_mpi->exit.get(), [&program = *rank.in_mpi] {
+      program.exit = {};
+      program.died = program.died.value_or(current_time());
+    });
   }
-  return exits;
 }
 
-bool Ranks::clear(std::span<const pid_t> spared) {
-  if (std::ranges::any_of(ranks_, &Rank::pid)) return false;
-  std::vector<pid_t> strays = children_of(getpid());
-  std::erase_if(strays, [&](pid_t pid) { return std::ranges::count(spared, pid) > 0; });
-  for (const pid_t pid : strays) kill(pid, SIGKILL);
-  if (!strays.empty()) return false;
-  ranks_.clear();
-  std::ranges::fill(sessions_, 0);
-  return true;
+std::vector<Ranks::Exited> Ranks::collect(Time now) {
+  if (now - woken_ >= kWakeInterval) {
+    woken_ = now;
+    warden_->wake();
+  }
+  hear_warden();
+  return std::exchange(exits_, {});
+}
+
+void Ranks::hear_warden() {
+  Connection& connection = warden_->connection();
+  connection.exchange();
+  while (const std::optional<FromWarden> message = connection.take<FromWarden>()) {
+    std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); },
+                          [&](const RankEnded& ended) {
+                            note_end(*std::ranges::find(ranks_, ended.pid, &Rank::pid),
+                                     {ended.pid, ended.status, ended.killed});
+                          },
+                          [&](RanksHalted) { halted_ = true; }},
+               *message);
+  }
+  if (!connection.is_open()) note_lost_warden();
+}
+
+void Ranks::note_start(const RankStarted& started) {
+  starting_ = false;
+  Rank& rank = ranks_.back();
+  rank.pid = started.pid;
+  for (const int missed : std::exchange(missed_, {})) {
+    if (rank.pid != 0) signal(rank, missed);
+  }
+  if (rank.pid != 0 || rank.killed) return;
+  exits_.push_back({ranks_.size() - 1, {.status = kNotFound}});
+  exits_.back().error = started.error;
+}
+
+void Ranks::note_end(Rank& rank, const Exit& exit) {
+  rank.pid = 0;
+  if (rank.killed) return;
+  const Time now = current_time();
+  const Time died = rank.in_mpi ? rank.in_mpi->died.value_or(now) : now;
+  exits_.push_back({static_cast<size_t>(&rank - ranks_.data()), exit, rank.loaded_mpi, now - died});
+}
+
+// The kernel has killed its ranks, but not what they started.
+void Ranks::note_lost_warden() {
+  for (Rank& rank : ranks_) {
+    if (rank.pid != 0) strays_.push_back(rank.pid);
+    if (rank.pid != 0 || (starting_ && &rank == &ranks_.back())) {
+      note_end(rank, {rank.pid, status_for(SIGKILL), true});
+    }
+  }
+  starting_ = false;
+}
+
+bool Ranks::clear() {
+  if (starting_ || !exits_.empty() || std::ranges::any_of(ranks_, &Rank::pid)) return false;
+  if (warden_->connection().is_open()) {
+    if (!has_grace()) shutdown(warden_->connection().descriptor(), SHUT_WR);
+    return false;
+  }
+  if (strays_.empty()) return true;
+  const std::vector<pid_t> left = in_sessions(all_processes(), strays_);
+  for (const pid_t pid : left) kill(pid, SIGKILL);
+  return left.empty();
+}
+
+// A shell dies at once of what asks the program behind it to save its state.
+bool Ranks::has_grace() const {
+  return !asked_.empty() && !in_sessions(family_of(warden_->pid()), asked_).empty();
 }
 
 std::vector<Ranks::Look> Ranks::look(Duration elapsed, const std::function<bool(size_t)>& wanted) {

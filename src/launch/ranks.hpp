@@ -1,12 +1,11 @@
-// The processes of a node's ranks, and all that they start. The launcher must be their subreaper.
+// The processes of a node's ranks in one world, and all that they start. They live below a warden.
 #pragma once
 
 #include <functional>
-#include <span>
 #include <vector>
 
 #include "base/ids.hpp"
-#include "launch/process.hpp"
+#include "launch/warden.hpp"
 
 namespace pset::launch {
 
@@ -14,8 +13,11 @@ class Ranks {
  public:
   struct Exited {
     size_t position = 0;  // in the order of starting
-    int status = 0;
+    Exit exit;
     bool loaded_mpi = false;
+    Duration ago{};     // its MPI program died, if that is a wrapper's child
+    bool told = true;   // or else the wrapper was killed before it had passed on a status
+    std::string error;  // why it never started
   };
   struct Look {
     size_t position = 0;
@@ -24,41 +26,67 @@ class Ranks {
     bool cut_off = false;    // that library can't find us
   };
 
-  // The sessions of the running ranks are kept in `sessions`, which has room for all.
-  explicit Ranks(std::span<pid_t> sessions) : sessions_(sessions) {}
+  explicit Ranks(std::unique_ptr<Helper> warden) : warden_(std::move(warden)) {}
 
+  // Never waits for the program's file. One rank starts at a time.
   [[nodiscard]] Result<> start(const Command& command);
+  [[nodiscard]] bool is_starting() const { return starting_; }
   [[nodiscard]] size_t size() const { return ranks_.size(); }
-  // To each rank's process group. SIGSTOP and SIGCONT also go to what has left the group.
+  // SIGSTOP and SIGCONT go to all that ranks have started, a warning to its audience, and any other
+  // to each rank's process group.
   void signal(int signal);
   // Call it whenever a rank may have entered MPI, or left it.
-  void note_in_mpi(size_t position, bool in_mpi);
+  void note_in_mpi(size_t position, bool in_mpi, Time now);
   // All but those that are dying already, whose status may tell why the world ends. A wrapper whose
   // MPI program has died counts as such.
-  void kill_living();
+  void kill_living(Time now);
   void kill_all();
 
-  // Reaps every child of ours that has exited. Returns the ranks among them that we didn't kill.
-  [[nodiscard]] std::vector<Exited> reap();
-  // Once every rank has been reaped, kills our other children but for `spared`. True, and it is
-  // empty again, when none is left.
-  [[nodiscard]] bool clear(std::span<const pid_t> spared);
+  void watch(Poller& poller);
+  // Shows the warden that we run. Returns the ranks that have exited, but for those we killed.
+  [[nodiscard]] std::vector<Exited> collect(Time now);
+  // Whether the warden has stopped the ranks since the last call.
+  [[nodiscard]] bool take_halt() { return std::exchange(halted_, false); }
+  // Once every rank has exited, kills what they have left, unless that is using its grace. True
+  // when nothing is left.
+  [[nodiscard]] bool clear();
 
   // Looks at each running rank, `elapsed` after the last look; for an MPI library only if `wanted`.
   [[nodiscard]] std::vector<Look> look(Duration elapsed, const std::function<bool(size_t)>& wanted);
 
  private:
+  // A rank's process that is between MPI_Init and MPI_Finalize.
+  struct InMpi {
+    pid_t pid = 0;
+    Descriptor exit;  // until it has died
+    std::optional<Time> died;
+  };
   struct Rank {
-    pid_t pid = 0;                // 0 once it has been reaped
-    std::optional<pid_t> in_mpi;  // its process that is between MPI_Init and MPI_Finalize
+    pid_t pid = 0;  // 0 unless it runs
+    std::optional<InMpi> in_mpi;
     bool killed = false;
     bool loaded_mpi = false;  // ever
     std::optional<Duration> stopped_for;
     std::optional<Duration> loaded_for;
   };
 
-  std::span<pid_t> sessions_;
+  void hear_warden();
+  void note_start(const RankStarted& started);
+  void note_end(Rank& rank, const Exit& exit);
+  void note_lost_warden();
+  void signal(const Rank& rank, int signal);
+  void signal_all_below(int signal);
+  [[nodiscard]] bool has_grace() const;
+
+  std::unique_ptr<Helper> warden_;
   std::vector<Rank> ranks_;
+  bool starting_ = false;      // the last of them
+  std::vector<int> missed_;    // signals that it is owed
+  std::vector<pid_t> asked_;   // sessions that have been asked to exit, until they are killed
+  std::vector<pid_t> strays_;  // sessions whose warden was killed
+  std::vector<Exited> exits_;
+  bool halted_ = false;
+  Time woken_;  // the warden, last
 };
 
 }  // namespace pset::launch

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pty.h>
+#include <sys/file.h>
 
 #include <array>
 #include <climits>
@@ -17,13 +18,16 @@ namespace {
 
 // The start of a line waits no longer for its end, so that prompts and progress marks show.
 constexpr std::chrono::milliseconds kLongestDelay{200};
+// A read this large is part of one long write, and not a progress mark.
+constexpr ssize_t kBulkBytes = 1024;
 constexpr size_t kLongestLineBytes = size_t{1} << 20;
 
 }  // namespace
 
-Result<std::unique_ptr<Relay>> Relay::open(size_t slots, bool label) {
+Result<std::unique_ptr<Relay>> Relay::open(size_t slots, bool label, int lock) {
   std::unique_ptr<Relay> relay(new Relay);
   relay->label_ = label;
+  relay->lock_ = lock;
   Result<> made;
   for (size_t slot = 0; made && slot < slots; ++slot) {
     made = relay->add_terminal().and_then([&] { return relay->add_pipe(0); });
@@ -34,9 +38,10 @@ Result<std::unique_ptr<Relay>> Relay::open(size_t slots, bool label) {
   });
 }
 
-Relay::~Relay() {
+bool Relay::finish() {
   for (Channel& channel : channels_) channel.inlet = {};
   if (thread_.joinable()) thread_.join();
+  return !complained_;
 }
 
 Relay::Outlets Relay::assign(size_t slot, uint32_t rank) {
@@ -76,20 +81,27 @@ void Relay::run() {
   pthread_sigmask(SIG_BLOCK, &all, nullptr);  // SIGPIPE too: output that nobody reads is dropped
   std::vector<pollfd> watched;
   for (const Channel& channel : channels_) watched.push_back({channel.source.get(), POLLIN});
-  bool buffering = false;
+  std::optional<Duration> patience;  // of the line that has waited longest
+  Time polled = current_time();
   for (size_t open = watched.size(); open > 0;) {
-    poll(watched.data(), watched.size(), buffering ? kLongestDelay.count() : -1);
-    buffering = false;
+    const Time idle_since = current_time();
+    poll(watched.data(), watched.size(),
+         patience ? static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(*patience).count()) : -1);
+    const Time last_polled = std::exchange(polled, current_time());
+    patience.reset();
     for (size_t position = 0; position < watched.size(); ++position) {
       Channel& channel = channels_[position];
       const bool readable = watched[position].revents != 0;
+      // More of a line may have come long ago, while we waited for our own reader.
+      channel.waited += polled - (readable ? idle_since : last_polled);
       const bool ended = readable && !take_in(channel);
       if (ended) watched[position].fd = -1;
       if (ended) --open;
-      const bool overdue = !readable && current_time() - channel.buffered_since >= kLongestDelay;
+      const bool overdue = channel.waited >= kLongestDelay;
       const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;
       pass_on(channel, whole ? channel.buffered.size() : channel.buffered.rfind('\n') + 1);
-      buffering = buffering || !channel.buffered.empty();
+      if (channel.buffered.empty()) continue;
+      patience = std::min<Duration>(patience.value_or(kLongestDelay), kLongestDelay - channel.waited);
     }
   }
 }
@@ -99,13 +111,18 @@ bool Relay::take_in(Channel& channel) {
   static std::array<char, 65536> buffer;
   const ssize_t count = read(channel.source.get(), buffer.data(), buffer.size());
   if (count <= 0) return count < 0 && errno == EAGAIN;
-  channel.buffered.append(buffer.data(), count);
-  channel.buffered_since = current_time();
+  const std::string_view bytes(buffer.data(), count);
+  if (channel.buffered.empty() || count >= kBulkBytes || bytes.find('\n') != std::string::npos) {
+    channel.waited = {};
+  }
+  channel.buffered += bytes;
   return true;
 }
 
 // In pieces that a pipe takes whole, since other launchers may write to the same.
 void Relay::pass_on(Channel& channel, size_t count) {
+  if (count == 0) return;
+  const bool locked = take_turn(channel.target);
   std::string piece;
   for (std::string_view rest(channel.buffered.data(), count); !rest.empty();) {
     const std::string_view line = rest.substr(0, std::min(rest.find('\n'), rest.size() - 1) + 1);
@@ -119,7 +136,25 @@ void Relay::pass_on(Channel& channel, size_t count) {
     rest.remove_prefix(line.size());
   }
   deliver(channel.target, piece);
+  if (locked) flock(lock_, LOCK_UN);
   channel.buffered.erase(0, count);
+}
+
+// A longer line is whole only if nobody writes between its pieces. But a launcher that is stopped
+// with the lock must not hold up the others' output, and its holder waits only while that is full.
+bool Relay::take_turn(int target) {
+  constexpr std::chrono::milliseconds kPause{1};
+  constexpr int kMaxPauses = 1000;
+  if (lock_ < 0) return false;
+  for (int pauses = 0; flock(lock_, LOCK_EX | LOCK_NB) != 0;) {
+    pollfd room{target, POLLOUT};
+    pauses = poll(&room, 1, 0) > 0 ? pauses + 1 : 0;
+    out_of_turn_ = out_of_turn_ || pauses == kMaxPauses;
+    if (out_of_turn_) return false;
+    std::this_thread::sleep_for(kPause);
+  }
+  out_of_turn_ = false;
+  return true;
 }
 
 void Relay::deliver(int target, std::string_view bytes) {

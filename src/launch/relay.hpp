@@ -21,12 +21,16 @@ class Relay {
     int errors = -1;
   };
 
-  // With `label`, each line of a rank's begins with "RANK: ".
-  [[nodiscard]] static Result<std::unique_ptr<Relay>> open(size_t slots, bool label);
+  // With `label`, each line of a rank's begins with "RANK: ". Unless `lock` is -1, it is a file
+  // that other launchers lock too while they write to the same output.
+  [[nodiscard]] static Result<std::unique_ptr<Relay>> open(size_t slots, bool label, int lock);
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
-  // Returns when all has been written. No rank may be left.
-  ~Relay();
+  ~Relay() { finish(); }
+
+  // Returns when all has been written; false if some could not be, though its reader had not gone.
+  // No rank may be left.
+  bool finish();
 
   // Where the slot's process prints, now that it is this rank.
   [[nodiscard]] Outlets assign(size_t slot, uint32_t rank);
@@ -44,7 +48,7 @@ class Relay {
     int target;
     std::atomic<int64_t> label = -1;
     std::string buffered;  // the start of a line
-    Time buffered_since;
+    Duration waited{};     // for more of it
     bool in_line = false;  // some of that line has been written
   };
 
@@ -54,9 +58,12 @@ class Relay {
   void run();
   static bool take_in(Channel& channel);
   void pass_on(Channel& channel, size_t count);
+  [[nodiscard]] bool take_turn(int target);
   void deliver(int target, std::string_view bytes);
 
   bool label_ = false;
+  int lock_ = -1;
+  bool out_of_turn_ = false;  // the lock's holder seems to be stopped
   bool complained_ = false;
   std::deque<Channel> channels_;  // two for each slot, and then the launcher's
   std::thread thread_;

@@ -1,12 +1,11 @@
-// A launcher's folder in /dev/shm, and the janitor: a process that outlives the launcher only to
-// kill what its ranks have started and to remove what they have left.
+// A launcher's folder in /dev/shm, and the janitor: a process that outlives the launcher and its
+// wardens only to remove what the ranks have left.
 #pragma once
 
 #include <sys/types.h>
 
 #include <filesystem>
 #include <memory>
-#include <span>
 
 #include "base/descriptor.hpp"
 
@@ -16,21 +15,18 @@ class Scratch {
  public:
   // A link to the folder is kept in `dir`, for a scheduler that kills the janitor too. It forks, so
   // call it before any thread is started.
-  [[nodiscard]] static Result<std::unique_ptr<Scratch>> open(const std::filesystem::path& dir,
-                                                             size_t slots);
+  [[nodiscard]] static Result<std::unique_ptr<Scratch>> open(const std::filesystem::path& dir);
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
-  // Returns when the janitor is done.
   ~Scratch();
 
-  // The janitor kills every process of these sessions; 0 is none.
-  [[nodiscard]] std::span<pid_t> sessions() const { return sessions_; }
-  [[nodiscard]] pid_t janitor() const { return janitor_; }
+  // The janitor begins when no process has this open any more.
+  [[nodiscard]] int lifeline() const { return lifeline_.get(); }
 
   // An empty folder for one world.
   [[nodiscard]] std::filesystem::path make_folder();
   // Removes it, and what MPI libraries have left beside ours.
-  static void remove(const std::filesystem::path& folder);
+  void remove(const std::filesystem::path& folder) const;
 
  private:
   Scratch() = default;
@@ -39,10 +35,10 @@ class Scratch {
 
   std::filesystem::path root_;
   std::filesystem::path link_;
-  Descriptor lock_;      // on the root, to show that it is in use
-  Descriptor lifeline_;  // the janitor begins when this closes
-  std::span<pid_t> sessions_;
+  Descriptor lock_;  // on the root, to show that it is in use
+  Descriptor lifeline_;
   pid_t janitor_ = 0;
+  timespec made_{};
   uint64_t folders_ = 0;
 };
 

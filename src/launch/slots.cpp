@@ -9,6 +9,11 @@
 namespace pset::launch {
 namespace {
 
+// A launcher's first slot has this for its contact, and then the name of its set.
+constexpr std::string_view kContactPrefix = "pset launch --set ";
+// A wait that times out tells whether the daemon is there.
+constexpr int64_t kWatchMs = 500;
+
 struct OwnedResult : pset_result {
   OwnedResult() : pset_result{} {}
   OwnedResult(const OwnedResult&) = delete;
@@ -28,14 +33,25 @@ Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& 
   std::unique_ptr<Slots> slots(new Slots(plan, events));
   pset_options options{.directory = plan.dir.c_str(), .role = PSET_ROLE_OBSERVER};
   pset_process* process = nullptr;
+  pset_request* request = nullptr;
   pset_status status =
-      pset_attach(&options, plan.patience / std::chrono::milliseconds(1), &process);
+      pset_attach_start(&options, plan.patience / std::chrono::milliseconds(1), &process, &request);
   slots->observer_.reset(process);
+  OwnedResult attached;
+  if (status == PSET_OK) status = pset_finish(request, &attached);
+  if (status == PSET_ENDED) {
+    slots->report_failure(status, attached);
+    return slots;
+  }
+  if (status == PSET_OK) {
+    if (Result<> alone = slots->check_only_world(0); !alone) return tl::unexpected(alone.error());
+  }
   options.role = PSET_ROLE_LAYOUT;
+  const std::string contact = std::string(kContactPrefix) + plan.set;
   pset_use_family(kFamily);
   for (uint32_t slot = 0; slot < plan.slots && status == PSET_OK; ++slot) {
     options.rank = int64_t{plan.first_rank} + slot;
-    pset_request* request = nullptr;
+    options.contact = slot == 0 ? contact.c_str() : nullptr;
     status = pset_attach_start(&options, PSET_FOREVER, &process, &request);
     if (status == PSET_OK)
       slots->slots_.push_back({ProcessHandle(process), RequestHandle(request)});
@@ -50,7 +66,31 @@ void Slots::serve(Time now) {
   // First, since a check does not tell the job's end from a new version.
   serve_observer(now);
   if (running_) check();
-  for (Slot& slot : slots_) serve(slot);
+  for (Slot& slot : slots_) {
+    if (!over_ && (admitted_ || &slot == slots_.data())) serve(slot);
+  }
+}
+
+// The first world to finish would end the job under the others. So the job's first slot settles its
+// set, and `own_id` bounds the search for that one. With 0 it goes as far as is known here.
+Result<> Slots::check_only_world(uint32_t own_id) const {
+  for (uint32_t id = 1; id != own_id; ++id) {
+    pset_member_info info{};
+    if (pset_describe(observer_.get(), id, &info) != PSET_OK && own_id == 0) break;
+    if (!std::string_view(info.contact).starts_with(kContactPrefix)) continue;
+    const char* set = info.contact + kContactPrefix.size();
+    if (set == plan_.set) break;
+    OwnedResult first;
+    if (std::ranges::count(plan_.layout_sets, set) == 0 &&
+        pset_history(observer_.get(), set, 1, 0, &first) == PSET_NOT_FOUND) {
+      continue;  // a misspelling
+    }
+    return fail(PSET_BAD_ARGUMENT,
+                "this job's launchers run {}, and a job has one world; to run {} too, launch a "
+                "union of both with --program",
+                set, plan_.set);
+  }
+  return {};
 }
 
 void Slots::arrive(const Ending& ending) {
@@ -102,6 +142,12 @@ void Slots::serve(Slot& slot) {
       begin_world(result);
     } else if (status == PSET_OK || status == PSET_SUPERSEDED) {
       slot.step = Step::kRebuild;
+      if (std::exchange(admitted_, true)) continue;
+      if (const Result<> alone = check_only_world(pset_id(slot.process.get())); !alone) {
+        over_ = true;
+        events_.emplace_back(Unfit{alone.error().message, 2});
+        return;
+      }
     } else if (status == PSET_EVICTED && meeting) {
       slot = {.process = std::move(slot.process), .step = Step::kRejoin};
     } else {
@@ -142,13 +188,16 @@ void Slots::serve_observer(Time now) {
   pset_status status = PSET_OK;
   while (status == PSET_OK) {
     OwnedResult result;
-    status = advance(watch_, result, [&](pset_request** out) {
-      return pset_wait_start(observer, PSET_FOREVER, out);
-    });
+    status = advance(watch_, result,
+                     [&](pset_request** out) { return pset_wait_start(observer, kWatchMs, out); });
+    if (status == PSET_OK) follow(*result.view);
     if (status != PSET_OK) report_failure(status, result);
+    if (status != PSET_PENDING) daemon_gone_ = status == PSET_UNREACHABLE;
   }
-  daemon_gone_ = status == PSET_UNREACHABLE ? daemon_gone_.value_or(now) : std::optional<Time>();
-  if (daemon_gone_ && now - *daemon_gone_ >= plan_.patience) {
+  // Time in which we did not run counts against nobody.
+  const Duration elapsed = std::min(now - std::exchange(served_, now), plan_.policy.longest_nap());
+  gone_for_ = daemon_gone_ ? gone_for_ + elapsed : Duration();
+  if (daemon_gone_ && gone_for_ >= plan_.patience) {
     events_.emplace_back(Unfit{
         fmt::format("its daemon has been gone for over {}", format_duration(plan_.patience))});
   }
@@ -157,6 +206,8 @@ void Slots::serve_observer(Time now) {
       return pset_latest_start(observer, PSET_FOREVER, out);
     });
     confirming_ = status != PSET_OK;
+    if (!confirming_) follow(*latest.view);
+    if (status == PSET_NO_QUORUM) events_.emplace_back(Isolated{});
     if (!confirming_ && running_ &&
         pset_view_version(latest.view, plan_.set.c_str()) == pset_set_version(set_.get())) {
       events_.emplace_back(Confirmed{});
@@ -170,13 +221,29 @@ void Slots::serve_observer(Time now) {
   }
 }
 
+void Slots::follow(const pset_view& view) {
+  if (!lingering_ || !running_) return;
+  pset_set* found = nullptr;
+  pset_view_set(&view, plan_.set.c_str(), &found);
+  SetHandle newest(found);
+  if (newest && pset_set_version(found) <= pset_set_version(set_.get())) return;
+  const auto is_awaited = [&](const Slot& slot) {
+    return slot.step == Step::kHold && pset_set_rank(found, pset_id(slot.process.get())) >= 0;
+  };
+  if (newest && std::ranges::any_of(slots_, is_awaited)) {
+    set_ = std::move(newest);
+  } else if (pset_view_epoch(&view) > pset_set_epoch(set_.get())) {
+    events_.emplace_back(Checked{PSET_STATE_EVICTED});
+  }
+}
+
 // Never with pset_check, which may wait after a suspension: the ranks would run on meanwhile.
 void Slots::check() {
   for (const Slot& slot : slots_) {
     if (slot.step != Step::kHold) continue;
     const pset_state state = check_at_once(*slot.process, *set_);
     if (state == PSET_STATE_UNCHANGED) continue;
-    events_.emplace_back(Checked{state});
+    events_.emplace_back(Checked{.state = state, .daemon_gone = daemon_gone_});
     return;
   }
 }
@@ -185,7 +252,11 @@ void Slots::report_failure(pset_status status, const pset_result& result) {
   if (is_passing(status)) return;
   over_ = true;
   if (status == PSET_ENDED) {
-    events_.emplace_back(JobEnded{static_cast<int>(result.value), pset_error_message()});
+    JobEnded ended{static_cast<int>(result.value), pset_error_message()};
+    OwnedResult same;
+    ended.in_our_world = running_ && pset_lookup(observer_.get(), plan_.set.c_str(),
+                                                 pset_set_version(set_.get()), 0, &same) == PSET_OK;
+    events_.emplace_back(std::move(ended));
   } else {
     events_.emplace_back(Unfit{pset_error_message()});
   }

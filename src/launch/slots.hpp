@@ -24,6 +24,7 @@ class Slots {
 
   void arrive(const Ending& ending);
   void confirm() { confirming_ = true; }
+  void linger() { lingering_ = true; }
   void end_job(const End& end) { end_ = end; }
 
   // The meeting of the last Met, as pset_world() reads it.
@@ -47,12 +48,14 @@ class Slots {
 
   Slots(const Plan& plan, std::deque<Event>& events) : plan_(plan), events_(events) {}
 
+  [[nodiscard]] Result<> check_only_world(uint32_t own_id) const;
   template <class Start>
   pset_status advance(RequestHandle& request, pset_result& result, Start start);
   pset_status start(Slot& slot, pset_request** request);
   void serve(Slot& slot);
   void begin_world(pset_result& meeting);
   void serve_observer(Time now);
+  void follow(const pset_view& view);
   void check();
   void report_failure(pset_status status, const pset_result& result);
 
@@ -65,12 +68,16 @@ class Slots {
   RequestHandle ending_;
   bool over_ = false;  // no call can succeed any more
   bool confirming_ = false;
+  bool lingering_ = false;
   std::optional<End> end_;
   pset_process* speaker_ = nullptr;  // asks for the end; a slot, so that the log says who did
   bool running_ = false;             // from a Met until arrive()
   SetHandle set_;                    // of the last Met
   Descriptor world_file_;
-  std::optional<Time> daemon_gone_;
+  bool admitted_ = false;  // the first slot has attached
+  bool daemon_gone_ = false;
+  Duration gone_for_{};
+  Time served_;
 };
 
 }  // namespace pset::launch

@@ -3,12 +3,19 @@
 #include <charconv>
 
 #include "base/overloaded.hpp"
+#include "wire/stream.hpp"
 
 namespace pset::launch {
 
 using Kind = Ending::Kind;
 
-WireUp::WireUp(const World& world, fence::Client fence, std::unique_ptr<PmixHelper> helper,
+// Open MPI aborts a rank whose peer has died, and that may be heard of before the death is. But a
+// rank that has aborted through PMIx lives on and harms nobody until it is killed. So its abort
+// counts as this much later than it was, and is acted on as much later again. Then a death that
+// caused it comes before it, and those that the kill causes come after.
+constexpr Duration kAbortLag = std::chrono::milliseconds(150);
+
+WireUp::WireUp(const World& world, fence::Client fence, std::unique_ptr<Helper> helper,
                std::deque<Event>& events)
     : world_(world),
       events_(events),
@@ -17,7 +24,7 @@ WireUp::WireUp(const World& world, fence::Client fence, std::unique_ptr<PmixHelp
       pmi_(world),
       connections_(world.local.size()),
       stages_(world.local.size()) {
-  if (helper_) helper_->send(world);
+  if (helper_) helper_->connection().write(Connection::frame(ToPmix(world)));
 }
 
 Result<Descriptor> WireUp::connect(size_t position, Command& command) {
@@ -28,8 +35,7 @@ Result<Descriptor> WireUp::connect(size_t position, Command& command) {
   variables["PMI_SIZE"] = std::to_string(world_.size());
   if (registered_) {
     for (const std::string& setting : registered_->ranks[position].settings) {
-      const size_t mark = setting.find('=');
-      variables[setting.substr(0, mark)] = setting.substr(mark + 1);
+      add_setting(variables, setting);
     }
   }
   Result<Descriptor> end = connections_[position].open();
@@ -50,6 +56,8 @@ Stage WireUp::note_exit(size_t position, bool quietly) {
   serve_rank(position);
   if (helper_) helper_->connection().exchange();
   serve_helper();
+  const auto is_own = [&](const Abort& held) { return held.rank == world_.local[position].rank; };
+  if (std::ranges::any_of(aborts_, is_own)) release_aborts(current_time(), true);
   if (quietly && stages_[position] == Stage::kUnknown && !without_mpi_) {
     // That is fine if no rank uses MPI. Those that do are told, or they would wait for ever.
     without_mpi_ = world_.local[position].rank;
@@ -57,6 +65,18 @@ Stage WireUp::note_exit(size_t position, bool quietly) {
     if (speaker_ != Speaker::kNone) report(Kind::kNoInit, *without_mpi_);
   }
   return stages_[position];
+}
+
+void WireUp::release_aborts(Time now, bool all) {
+  for (; !aborts_.empty() && (all || now >= next_release()); aborts_.pop_front()) {
+    const Abort& held = aborts_.front();
+    events_.emplace_back(
+        RankFailed{Kind::kAborted, held.rank, held.status, now - (held.time + kAbortLag)});
+  }
+}
+
+Time WireUp::next_release() const {
+  return aborts_.empty() ? kNever : aborts_.front().time + 2 * kAbortLag;
 }
 
 void WireUp::serve_rank(size_t position) {
@@ -100,12 +120,19 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
   std::visit(
       Overloaded{[&](RankInitialized first) {
                    stages_[position_of(first.rank)] = Stage::kInitialized;
-                   if (speaker_ == Speaker::kNone) speaker_ = speaker;
+                   if (speaker_ == Speaker::kNone) {
+                     speaker_ = speaker;
+                     events_.emplace_back(MpiBegan{});
+                   }
                    if (speaker_ != speaker) report(Kind::kOtherMpi, first.rank);
                    if (without_mpi_) report(Kind::kNoInit, *without_mpi_);
                  },
                  [&](RankFinalized last) { stages_[position_of(last.rank)] = Stage::kFinalized; },
-                 [&](RankAborted aborted) { report(Kind::kAborted, aborted.rank, aborted.status); },
+                 [&](RankAborted aborted) {
+                   if (speaker == Speaker::kPmi)
+                     return report(Kind::kAborted, aborted.rank, aborted.status);
+                   aborts_.push_back({aborted.rank, aborted.status, current_time()});
+                 },
                  [&](const FenceEntered& entered) { enter_fence(speaker, entered.bytes); }},
       event);
 }
@@ -140,7 +167,7 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
     if (speaker == Speaker::kPmix) over.bytes += part.bytes.substr(1);
   }
   if (speaker == Speaker::kPmix) {
-    helper_->send(std::move(over));
+    helper_->connection().write(Connection::frame(ToPmix(std::move(over))));
   } else {
     for (Connection& connection : connections_) connection.write(PmiServer::kBarrierOut);
   }

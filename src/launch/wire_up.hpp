@@ -18,7 +18,7 @@ namespace pset::launch {
 class WireUp {
  public:
   // `world` must outlive it. Without a helper it offers only PMI-1.
-  WireUp(const World& world, fence::Client fence, std::unique_ptr<PmixHelper> helper,
+  WireUp(const World& world, fence::Client fence, std::unique_ptr<Helper> helper,
          std::deque<Event>& events);
 
   // Whether ranks can start.
@@ -30,14 +30,24 @@ class WireUp {
   void watch(Poller& poller);
   // Takes in what the rank said last, and returns how far it came.
   [[nodiscard]] Stage note_exit(size_t position, bool quietly);
+  // Reports the aborts that it has held back for long enough, or `all` of them.
+  void release_aborts(Time now, bool all);
+  [[nodiscard]] Time next_release() const;
+  // Once the ranks are gone.
+  [[nodiscard]] std::optional<fence::Client> take_fence() { return std::move(fence_); }
   [[nodiscard]] Stage stage(size_t position) const { return stages_[position]; }
   [[nodiscard]] bool speaks_pmi() const { return speaker_ == Speaker::kPmi; }
   // Null if there is none.
-  [[nodiscard]] const PmixHelper* helper() const { return helper_.get(); }
+  [[nodiscard]] const Helper* helper() const { return helper_.get(); }
 
  private:
   // The first byte of a node's part of a fence.
   enum class Speaker : char { kNone = 'N', kPmi = '1', kPmix = 'X' };
+  struct Abort {
+    uint32_t rank = 0;
+    int status = 1;
+    Time time;
+  };
 
   void serve_rank(size_t position);
   void serve_helper();
@@ -52,11 +62,12 @@ class WireUp {
   const World& world_;
   std::deque<Event>& events_;
   std::optional<fence::Client> fence_;  // until it fails
-  std::unique_ptr<PmixHelper> helper_;
+  std::unique_ptr<Helper> helper_;
   std::optional<Registered> registered_;
   PmiServer pmi_;
   std::vector<Connection> connections_;
   std::vector<Stage> stages_;
+  std::deque<Abort> aborts_;
   Speaker speaker_ = Speaker::kNone;
   std::optional<uint32_t> without_mpi_;    // a rank that has exited before MPI_Init
   std::deque<std::string> parts_;          // for our open fences; the first has been given

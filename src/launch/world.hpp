@@ -24,8 +24,7 @@ struct World {
   uint64_t stamp = 0;
   uint64_t restarts = 0;  // how many worlds came before
   std::optional<int64_t> checkpoint;
-  // A digest of the members of this set and of the layout's. Equal shapes mean that no process was
-  // lost, added or moved.
+  // A digest of the members. Equal shapes mean that no slot was lost, added or moved.
   uint64_t shape = 0;
   std::vector<uint32_t> nodes;   // by rank; numbered from 0 in the order of their first ranks
   std::vector<LocalRank> local;  // in rank order

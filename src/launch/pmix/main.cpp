@@ -2,9 +2,9 @@
 // launch` starts it, talks to it on its standard input, and kills it.
 #include <hwloc.h>
 #include <pmix_server.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <deque>
 #include <mutex>
 #include <span>
@@ -27,6 +27,8 @@ struct Shared {
   std::mutex mutex;
   uint32_t world_size = 0;
   std::deque<OpenFence> fences;
+  std::vector<std::pair<pmix_op_cbfunc_t, void*>> logged;   // and not yet answered
+  Descriptor bell{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};  // for those
 };
 
 Shared& shared() {
@@ -51,10 +53,38 @@ pmix_status_t on_finalized(const pmix_proc_t* process, void* /*object*/, pmix_op
   return PMIX_OPERATION_SUCCEEDED;
 }
 
+void print_line(std::string_view text) {
+  write_all(STDERR_FILENO, fmt::format("{}{}", text, text.ends_with('\n') ? "" : "\n"));
+}
+
+// Open MPI 5 prints none of its own messages, but sends them here.
+void on_log(const pmix_proc_t* /*process*/, const pmix_info_t* data, size_t count,
+            const pmix_info_t* /*directives*/, size_t /*directive_count*/, pmix_op_cbfunc_t done,
+            void* context) {
+  for (const pmix_info_t& item : std::span(data, count)) {
+    if (item.value.type == PMIX_STRING && item.value.data.string)
+      print_line(item.value.data.string);
+  }
+  // libpmix holds a lock that the answer takes, so that comes from our own thread.
+  const std::lock_guard lock(shared().mutex);
+  if (done) shared().logged.emplace_back(done, context);
+  eventfd_write(shared().bell.get(), 1);
+}
+
+void answer_logs() {
+  std::unique_lock lock(shared().mutex);
+  eventfd_t rings = 0;
+  eventfd_read(shared().bell.get(), &rings);
+  const auto logged = std::exchange(shared().logged, {});
+  lock.unlock();
+  for (const auto& [done, context] : logged) done(PMIX_SUCCESS, context);
+}
+
 // It is never answered, so the rank stays alive, and its peers calm, until the launcher kills it.
 pmix_status_t on_abort(const pmix_proc_t* process, void* /*object*/, int status,
-                       const char* /*message*/, pmix_proc_t* /*victims*/, size_t /*count*/,
+                       const char* message, pmix_proc_t* /*victims*/, size_t /*count*/,
                        pmix_op_cbfunc_t /*done*/, void* /*context*/) {
+  if (message && *message && message != std::string_view("N/A")) print_line(message);
   tell(RankAborted{process->rank, status});
   return PMIX_SUCCESS;
 }
@@ -104,7 +134,8 @@ void start_server(const std::string& folder) {
   static pmix_server_module_t module{.client_connected = on_connected,
                                      .client_finalized = on_finalized,
                                      .abort = on_abort,
-                                     .fence_nb = on_fence};
+                                     .fence_nb = on_fence,
+                                     .log = on_log};
   const pmix_data_array_t options = InfoList()
                                         .add(PMIX_SERVER_TMPDIR, folder)
                                         .add(PMIX_SYSTEM_TMPDIR, folder)
@@ -116,10 +147,6 @@ void start_server(const std::string& folder) {
 }
 
 void serve(const std::string& folder, bool same_library) {
-  // A scheduler sends these to every process of a job. They are for the ranks.
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE}) {
-    std::signal(signal, SIG_IGN);
-  }
   use_saved_topology(topology_file(folder));
   start_server(folder);
   // Only libpmix 5's store in shared memory does without the maps.
@@ -136,6 +163,7 @@ void serve(const std::string& folder, bool same_library) {
         std::visit(Overloaded{begin, [](FenceOver& over) { finish_fence(over); }}, *message);
       }
     });
+    poller.add(shared().bell.get(), answer_logs);
     poller.run(std::chrono::hours(1));
   }
 }

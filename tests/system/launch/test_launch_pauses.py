@@ -50,7 +50,8 @@ def test_a_woken_launcher_stops_its_ranks_without_waiting_for_its_daemon(start_w
     rank = world.ranks()[5]["pid"]
     world.cluster.json("hold")
     launcher = world.launcher_pid(2)
-    send([launcher, world.cluster.daemon_pid(2)], signal.SIGSTOP)
+    warden = int(stat_fields(rank)[1])  # or it would stop the rank first
+    send([warden, launcher, world.cluster.daemon_pid(2)], signal.SIGSTOP)
     time.sleep(3.5)
 
     def sleeps():
@@ -96,3 +97,26 @@ def test_a_schedulers_warning_reaches_the_ranks(start_world, shell_rank, name):
     world.run.send_signal(signal.Signals["SIG" + name])
     eventually(lambda: world.output.read_text().count("warned") == 6, 10)
     world.finish()
+
+
+def test_a_suspended_job_that_is_terminated_saves_its_state(start_world, shell_rank):
+    world = start_world(script='trap "sleep 0.3; echo saved; exit" TERM' + shell_rank,
+                        process_group=0)
+    world.ranks()
+    world.run.send_signal(signal.SIGTSTP)
+    eventually(lambda: is_stopped(world.run.pid))
+    time.sleep(1)
+    send([world.run.pid], signal.SIGTERM)
+    send([world.run.pid], signal.SIGCONT)
+    assert world.status() == 143
+    assert world.output.read_text().count("saved") == 6
+
+
+def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_world):
+    world = start_world("--spare-nodes", 1, "--grace", "50s", script=(
+        '[ $PSET_RESTARTS = 0 ] && trap "" TERM' + QUIET_RANK))
+    old = world.ranks()[5]["pid"]
+    os.kill(world.launcher_pid(2), signal.SIGTERM)
+    world.cluster.json("drain", 2)
+    world.ranks(restarts=1)
+    assert not stat_fields(old)

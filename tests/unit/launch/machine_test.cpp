@@ -22,7 +22,8 @@ std::string word_for(const Effect& effect) {
                  [](SignalRanks ranks) -> std::string { return sigabbrev_np(ranks.signal); },
                  [](KillRanks) -> std::string { return "kill"; },
                  [](const Arrive&) -> std::string { return "arrive"; },
-                 [](Confirm) -> std::string { return "confirm"; },
+                 [](Linger) -> std::string { return "linger"; },
+[](Confirm) -> std::string { return "confirm"; },
                  [](const EndJob& job) { return fmt::format("end:{}", job.end.status); },
                  [](const Say&) -> std::string { return "say"; },
                  [](Quit quit) { return fmt::format("quit:{}", quit.status); }},
@@ -36,6 +37,7 @@ class MachineTest : public testing::Test {
     std::vector<std::string> words;
     for (const Effect& effect : machine_.step(clocks_, std::move(event))) {
       if (const auto* arrive = std::get_if<Arrive>(&effect)) brought_ = arrive->ending;
+      if (const auto* start = std::get_if<StartRanks>(&effect)) not_before_ = start->not_before;
       words.push_back(word_for(effect));
     }
     return fmt::to_string(fmt::join(words, " "));
@@ -65,11 +67,17 @@ class MachineTest : public testing::Test {
     return meet({Kind::kSignalled, rank, static_cast<uint8_t>(status_for(signal))});
   }
 
+  void end_with(Event event) {
+    EXPECT_EQ(step(std::move(event)), "kill");
+    EXPECT_EQ(step(RanksGone{}), "arrive");
+  }
+
   void begin() { ASSERT_EQ(meet({}), "start"); }
 
   Machine machine_{Policy{}};
   Clocks clocks_;
   Ending brought_;
+  Time not_before_;
   uint64_t restarts_ = 0;
   std::optional<int64_t> checkpoint_;
 };
@@ -186,17 +194,125 @@ TEST_F(MachineTest, StoppedRanksGoOnOnlyOnAMajoritysWord) {
   EXPECT_EQ(brought_.kind, Kind::kOutOfTouch);
 }
 
+TEST_F(MachineTest, AWorldWaitsUntilLostLaunchersHaveHadToStopTheirRanks) {
+  begin();
+  EXPECT_LE(not_before_, clocks_.now);
+  EXPECT_EQ(crash(0, SIGKILL), "start");
+  EXPECT_LE(not_before_, clocks_.now);
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet({}, kOtherShape), "start");
+  const Time safe = clocks_.now + 1700ms;
+  EXPECT_EQ(not_before_, safe);
+  // A restart in that time does not cut it short.
+  run_for(1s);
+  end_with(Checked{PSET_STATE_CHANGED});
+  EXPECT_EQ(meet(brought_, kOtherShape), "start");
+  EXPECT_EQ(not_before_, safe);
+}
+
+TEST_F(MachineTest, AVersionThatNoLauncherAskedForExplainsAnAbort) {
+  begin();
+  EXPECT_EQ(step(RankFailed{Kind::kAborted, 2, 14}), "kill");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  const Ending abort = brought_;
+  for (const auto& [renewed, outcome] : {std::pair{false, "start"}, {true, "end:14"}}) {
+    ASSERT_EQ(meet({}), "start");
+    clocks_.wall_time += 1s;
+    end_with(Checked{PSET_STATE_CHANGED, renewed});
+    EXPECT_EQ(meet(brought_.pack() < abort.pack() ? brought_ : abort), outcome);
+    if (!renewed) step(RanksGone{});
+  }
+}
+
+TEST_F(MachineTest, AnOutageRestartsOnlyAWorldWithConnections) {
+  begin();
+  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(step(Isolated{}), "");
+  EXPECT_EQ(step(Confirmed{}), "CONT");
+  EXPECT_EQ(step(MpiBegan{}), "");
+  clocks_.now += 30s;
+  EXPECT_EQ(step(Tick{}), "STOP confirm");
+  EXPECT_EQ(step(Isolated{}), "") << "the daemons wake one by one from a suspension";
+  EXPECT_EQ(step(Confirmed{}), "CONT");
+  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(step(Isolated{}), "kill");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(brought_.kind, Kind::kOutOfTouch);
+}
+
+TEST_F(MachineTest, AFailureJustAfterAnOutageIsExcusedButNotForEver) {
+  begin();
+  const auto fail_after = [&](Duration time) {
+    step(MpiBegan{});
+    step(Checked{PSET_STATE_OUT_OF_TOUCH});
+    EXPECT_EQ(step(Confirmed{}), "CONT");
+    run_for(time);
+    end_with(RankFailed{Kind::kAborted, 2, 14});
+    return meet(brought_);
+  };
+  for (int count = 1; count < 20; ++count) EXPECT_EQ(fail_after(1s), "start");
+  EXPECT_EQ(fail_after(1s), "end:14");
+}
+
+TEST_F(MachineTest, AnExitCountsFromItsProgramsDeath) {
+  begin();
+  clocks_.wall_time += 10s;
+  EXPECT_EQ(step(RankFailed{Kind::kAborted, 2, 14}), "kill");
+  clocks_.wall_time += 1s;
+  EXPECT_EQ(step(RankExited{3, 42, Stage::kInitialized, false, 1001ms}), "");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet(brought_), "end:42");
+}
+
+TEST_F(MachineTest, RanksThatTheWardenStoppedGoOnOnlyOnAMajoritysWord) {
+  begin();
+  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(step(Confirmed{}), "CONT");
+}
+
+TEST_F(MachineTest, RanksThatHaveBeenReplacedLoseTheirGrace) {
+  begin();
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
+  EXPECT_EQ(step(Checked{PSET_STATE_EVICTED}), "kill");
+}
+
 TEST_F(MachineTest, ALauncherThatSleptStopsItsRanks) {
   begin();
   clocks_.now += 30s;
   EXPECT_EQ(step(Tick{}), "STOP confirm");
-  EXPECT_EQ(step(Signalled{SIGTERM}), "kill");
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
+  EXPECT_EQ(run_for(9s), "");
+  EXPECT_EQ(run_for(1s), "kill");
+}
+
+TEST_F(MachineTest, RanksUseTheirGraceOnlyWhileInTouch) {
+  begin();
+  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
+  EXPECT_EQ(step(Confirmed{}), "CONT");
+  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(step(Confirmed{}), "CONT");
+  EXPECT_EQ(step(Checked{.state = PSET_STATE_OUT_OF_TOUCH, .daemon_gone = true}), "");
+}
+
+TEST_F(MachineTest, StoppedRanksOfTheJobsLastWorldGetTheirGrace) {
+  begin();
+  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(step(JobEnded{.in_our_world = true}), "linger TERM CONT");
+  EXPECT_EQ(step(Halted{}), "CONT");
+}
+
+TEST_F(MachineTest, StoppedRanksOfAnEarlierWorldGetNone) {
+  begin();
+  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(step(JobEnded{}), "kill");
+  EXPECT_EQ(step(RanksGone{}), "quit:0");
 }
 
 TEST_F(MachineTest, RanksGetTheirGraceWhateverElseHappens) {
   begin();
   EXPECT_EQ(step(Signalled{SIGUSR1}), "USR1");
-  EXPECT_EQ(step(Signalled{SIGTERM}), "TERM CONT");
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
   EXPECT_EQ(step(RankExited{2, status_for(SIGTERM)}) + step(Checked{PSET_STATE_CHANGED}), "");
   EXPECT_EQ(run_for(9s), "");
   EXPECT_EQ(run_for(1s), "kill");

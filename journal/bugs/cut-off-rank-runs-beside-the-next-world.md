@@ -1,0 +1,10 @@
+# A cut-off node's ranks ran on beside the next world
+
+- **Found by** the model that listed what the manual admits.
+- **Cause.** A node is replaced after half the node timeout, and its launcher learns that it is out of touch only after one, or
+  1.5 if its daemon is gone.
+- **Fix.** When the members have changed, new ranks start 1.5 node timeouts and two ticks after the meeting. A node hears
+  nothing after its repair that lets it run on, so that holds after `pset dead` too. A write that is already under way can't be
+  stopped; only the store could refuse it.
+- **Test.** `test_no_world_starts_while_a_silent_nodes_ranks_run`. It fails on the programs of 0.3.0.
+- **Cost.** 1.7 s by default, for each loss, drain or resize. A crashed rank's restart waits for nothing.

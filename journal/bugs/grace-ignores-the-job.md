@@ -1,0 +1,11 @@
+# Ranks had no grace after a pause, and ran on in it when replaced
+
+- **Found by** a model tester of the launcher, as two bugs.
+- **Cause.** Being asked to exit was a phase of its own. Stopped ranks could not enter it, and nothing that the job did could
+  end it.
+- **Fix.** It is a flag beside the phase. Such ranks stop, go on and are killed as others are, but a newer version that still
+  has their slots counts as theirs. They do run on if their own daemon has exited, since a scheduler that ends a job signals
+  daemons too; if only one node is shut down so, they can overlap the next world for the rest of their grace.
+- **Test.** `test_a_suspended_job_that_is_terminated_saves_its_state`,
+  `test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world`. They fail on the programs of 0.3.0.
+- **Cost.** Without a quorum, a launcher that is asked to leave takes its whole grace.

@@ -1,0 +1,12 @@
+# The launcher killed its daemon, its tee and strangers, and missed helpers
+
+- **Found by** a model tester of the launcher, as four bugs. After `exec pset launch`, inherited children were killed at the
+  first world's end. After the launcher's death, the janitor killed a session that had an old rank's id, and missed what had
+  left a rank's session.
+- **Cause.** What is the world's was guessed: any child of the launcher, or any process with a remembered session id.
+- **Fix.** Each world has a warden, a fresh process that is its ranks' parent and subreaper. It kills all below it when its
+  socket closes. The janitor only removes files.
+- **Test.** The first four of `test_launch_belongings.py`. They fail on the programs of 0.3.0.
+- **Cost.** One more process for each world, started ahead of time, and a message each way for each rank. Not measured.
+- **Wrong turns.** Forking the launcher once at its start would have hidden the real launcher from whoever stops or kills it by
+  its id.

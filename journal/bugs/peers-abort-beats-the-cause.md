@@ -1,0 +1,11 @@
+# A peer's abort was taken for the cause
+
+- **Found by** a model tester of the launcher: a rank's exit with 42 ended the job with 14, and so did a SIGABRT, which should
+  restart. The manual admitted that a wrapper slower than a second turns a kill into a failure.
+- **Cause.** Failures were ordered by when a launcher heard of them.
+- **Fix.** An exit counts from the death of the MPI program, not of its wrapper. An abort through PMIx, whose rank lives on,
+  counts as 0.15 s later and is acted on after 0.3 s. A wrapper gets `--grace` to tell the status, and if it does not, that is a
+  crash.
+- **Test.** `test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer`,
+  `test_a_wrapper_that_never_tells_of_a_kill_does_not_end_the_job`. They fail on the programs of 0.3.0.
+- **Cost.** Open MPI's `MPI_Abort` ends the job 0.3 s later, and loses to another rank's exit within 0.15 s.

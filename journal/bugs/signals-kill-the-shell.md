@@ -1,0 +1,11 @@
+# A warning restarted the world, and SIGTERM left no grace
+
+- **Found by** a model tester of the launcher, with `--program`.
+- **Cause.** Signals went to the whole process group. The shell in front died, counted as the rank, and what it had started was
+  killed at once.
+- **Fix.** A warning goes to the MPI program and to processes that catch or ignore it. The grace lasts while anything in the
+  rank's session lives.
+- **Test.** `test_signals_pass_the_shell_in_front_of_a_program`. It fails on the programs of 0.3.0.
+- **Cost.** A helper that ignores SIGTERM uses up the whole grace.
+- **Wrong turns.** `exec` for simple commands would have left wrappers and `cd x && ./model` as they were. "Catches it" was not
+  enough either: bash with a trap on EXIT catches every deadly signal, and then dies.

@@ -1,0 +1,15 @@
+// Which of a rank's processes a signal is for.
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+namespace pset::launch {
+
+// Those of the rank's session that heed a warning, with what they have started: the MPI program,
+// and any that catch or ignore it. A shell in front of them, or a `tee` beside them, would only die
+// of it. Empty if none heeds it.
+[[nodiscard]] std::vector<pid_t> audience_of(pid_t rank, int warning);
+
+}  // namespace pset::launch

@@ -1,0 +1,45 @@
+// The warden: a fresh process that is the parent and subreaper of one world's ranks on one node. So
+// all that is below it is the world's, and nothing else is. The launcher can't be that process: it
+// may have inherited children, and it may be killed or frozen.
+//
+// When its socket closes, the warden kills all that is below it, and exits once that is gone. When
+// the launcher has not woken it for a while, it stops all that, since the node may be replaced.
+#pragma once
+
+#include <variant>
+
+#include "base/codec.hpp"
+#include "base/ids.hpp"
+#include "launch/helper.hpp"
+
+namespace pset::launch {
+
+// The answer to each order to start a rank.
+struct RankStarted {
+  int32_t pid = 0;  // 0 if it could not be
+  std::string error;
+  PSET_FIELDS(pid, error)
+};
+
+// Sent before the rank is reaped.
+struct RankEnded {
+  int32_t pid = 0;
+  int32_t status = 0;  // as in Exit
+  bool killed = false;
+  PSET_FIELDS(pid, status, killed)
+};
+
+// The warden has stopped the ranks.
+struct RanksHalted {};
+
+using FromWarden = std::variant<RankStarted, RankEnded, RanksHalted>;
+
+// It holds `lifeline` open for as long as it lives. Wake it more often than `lapse`.
+[[nodiscard]] Result<std::unique_ptr<Helper>> start_warden(int lifeline, Duration lapse);
+// Await the answer before the next order.
+[[nodiscard]] Result<> order_start(Helper& warden, const Command& command);
+
+// The warden is this same program, which must call this first. Returns if this is no warden.
+void serve_if_warden(int argc, char** argv);
+
+}  // namespace pset::launch

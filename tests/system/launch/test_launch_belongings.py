@@ -1,0 +1,174 @@
+"""A launcher ends and removes all that is its world's, and nothing else."""
+
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+import uuid
+from pathlib import Path
+
+import pytest
+from harness import BIN, PATIENCE_S, eventually, is_running, stat_fields
+
+ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
+
+
+def pid_in(path):
+    return int(eventually(lambda: path.exists() and path.read_text()))
+
+
+def launch(cluster, script, slots=1, before=""):
+    """The launcher of a one-node job, as the last command of a node's script."""
+    return cluster.start(["sh", "-c", f'{before}\nexec "$@"', "sh", BIN / "pset", "launch", "--dir",
+                          cluster.node(0), "--slots", slots, "--", "sh", "-c", script],
+                         cwd=cluster.folder, stdin=subprocess.DEVNULL)
+
+
+def test_inherited_children_and_their_orphans_are_spared(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    waiter = "until [ -e stop ]; do sleep 0.05; done; touch $0.done"
+    launcher = launch(cluster, "touch began; [ $PSET_RESTARTS = 1 ] || { sleep 0.3; kill -9 $$; }",
+                      before=f"""sh -c '{waiter}' child &
+                                 (sh -c '{waiter}' orphan & until [ -e began ]; do :; done) &""")
+    assert launcher.wait(PATIENCE_S) == 0
+    (cluster.folder / "stop").touch()
+    eventually(lambda: len(list(cluster.folder.glob("*.done"))) == 2, 10)
+
+
+def test_a_killed_launcher_takes_what_has_left_its_ranks_session(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    launcher = launch(cluster, "(setsid sh -c 'echo $$ >helper; exec sleep 30' &); exec sleep 600")
+    helper = pid_in(cluster.folder / "helper")
+    launcher.kill()
+    eventually(lambda: not is_running(helper), 10)
+
+
+def test_a_killed_launcher_spares_a_session_with_an_old_ranks_id(make_cluster):
+    unshare = ["unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child"]
+    if subprocess.run([*unshare, "sh", "-c", "echo 9 >/proc/sys/kernel/ns_last_pid"]).returncode:
+        pytest.skip("it takes a namespace in which the next process id can be chosen")
+    cluster = make_cluster()
+    script = """
+        pset up --nodes 1 --layout layout.toml
+        pset launch --dir state/node0 --slots 2 -- sh -c \
+            'echo $$ >rank$PSET_WORLD_RANK; [ $PSET_WORLD_RANK = 0 ] || exec sleep 600' &
+        launcher=$!
+        until [ -s rank0 ] && [ -s rank1 ] && [ ! -e /proc/$(cat rank0) ]; do sleep 0.05; done
+        read -r old <rank0; folder=$(readlink state/node0/launch-*)
+        until [ "$!" = $old ]; do
+            echo $((old - 1)) >/proc/sys/kernel/ns_last_pid; setsid sleep 600 &
+        done
+        until [ "$(cut -d' ' -f6 /proc/$old/stat)" = $old ]; do sleep 0.05; done
+        kill -9 $launcher
+        while [ -e $folder ]; do sleep 0.05; done
+        grep -q 'State:.[SR]' /proc/$old/status"""
+    cluster.layout('[[set]]\nname = "all"\nranks = "0-1"\n')
+    settings = {"PATH": f"{BIN}:{os.environ['PATH']}", "PSET_DIR": str(cluster.dir)}
+    trial = cluster.start([*unshare, "sh", "-c", script], cwd=cluster.folder,
+                          env=os.environ | settings, stdin=subprocess.DEVNULL)
+    assert trial.wait(PATIENCE_S) == 0
+    cluster.dir.rename(cluster.folder / "foreign")  # its process ids mean nothing out here
+
+
+def test_a_killed_warden_is_a_crash_and_leaves_nothing(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    launcher = launch(cluster, """[ $PSET_RESTARTS = 1 ] && exit
+                                  sleep 600 & echo $! >child; echo $PPID >warden; wait""")
+    os.kill(pid_in(cluster.folder / "warden"), signal.SIGKILL)
+    assert launcher.wait(PATIENCE_S) == 0
+    assert not is_running(pid_in(cluster.folder / "child"))
+
+
+def test_a_frozen_launchers_ranks_are_stopped(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    launcher = launch(cluster, "echo $$ >rank; exec sleep 600")
+    rank = pid_in(cluster.folder / "rank")
+    cluster.json("hold")
+    launcher.send_signal(signal.SIGSTOP)
+    eventually(lambda: stat_fields(rank)[0] == "T", 10)
+    launcher.send_signal(signal.SIGCONT)
+    eventually(lambda: stat_fields(rank)[0] == "S")
+    assert cluster.version("all") == 1
+
+
+def test_only_mpis_own_new_files_are_removed(start_world):
+    tag = uuid.uuid4().hex
+    shared = Path("/dev/shm")
+    notes, new, litter = (shared / name for name in (
+        f"pset-launch-{tag[:6]}", f"open_mpi.{tag}.tar.gz", f"ucx_shm_posix_{tag}"))
+    old = [notes, shared / f"mpich_results_{tag}.csv", shared / f"ucx_shm_posix_0{tag}"]
+    try:
+        notes.mkdir()
+        for path in old:
+            path.touch()
+            os.utime(path, (0, 0))
+        assert start_world(script=f"touch {new} {litter}").status() == 0
+        assert all(path.exists() for path in [*old, new]) and not litter.exists()
+    finally:
+        subprocess.run(["rm", "-rf", *old, new, litter])
+
+
+HEEDS_SIGNALS = """
+import os, signal, sys, time
+def save(*_):
+    time.sleep(0.3)
+    os.write(1, b"saved\\n")
+    sys.exit()
+signal.signal(signal.SIGUSR1, lambda *_: os.write(1, b"warned\\n"))
+signal.signal(signal.SIGTERM, save)
+os.write(1, b"ready\\n")
+time.sleep(600)
+"""
+
+
+@pytest.mark.parametrize("wrapper", ["{}", "bash -c 'trap : EXIT; {}; :'"], ids=["sh", "bash"])
+def test_signals_pass_the_shell_in_front_of_a_program(start_world, tmp_path, wrapper):
+    (tmp_path / "model").write_text(HEEDS_SIGNALS)
+    command = wrapper.format(f"{sys.executable} {tmp_path}/model")
+    world = start_world("--nodes", 1, "--program", f"all={command}", layout=ONE_RANK)
+    eventually(lambda: "ready" in world.output.read_text())
+    world.run.send_signal(signal.SIGUSR1)
+    eventually(lambda: "warned" in world.output.read_text(), 10)
+    world.run.terminate()
+    assert world.status() == 143
+    assert world.output.read_text().split() == ["ready", "warned", "saved"]
+    assert "restarting" not in world.errors.read_text()
+
+
+def pmix_servers(world):
+    launcher = world.launcher_pid(0)
+    children = Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split()
+    return [int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text() == "pset-pmix\n"]
+
+
+@pytest.mark.parametrize("name", ["SIGXCPU", "SIGALRM"])
+def test_a_warning_to_every_process_spares_the_pmix_server(start_world, name):
+    world = start_world("--nodes", 1, layout=ONE_RANK)
+    world.ranks(size=1)
+    servers = pmix_servers(world)
+    assert servers
+    for pid in servers:
+        os.kill(pid, signal.Signals[name])
+    assert world.cluster.pset("get", "all").returncode == 0 and all(map(is_running, servers))
+    world.finish()
+    assert "restarting" not in world.errors.read_text()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can call as another user")
+@pytest.mark.parametrize("probe", ["open-mpi-4", "open-mpi-5"], indirect=True)
+def test_another_user_cannot_block_the_pmix_server(start_world, probe):
+    world = start_world("--nodes", 1, layout=ONE_RANK, program=[probe, "."])
+    settings = Path(f"/proc/{world.ranks(size=1)[0]['pid']}/environ").read_text()
+    port = int(re.search(r"PMIX_SERVER_URI\d*=[^\0]*:(\d+)\0", settings)[1])
+    os.seteuid(61235)
+    try:
+        stranger = socket.socket()
+    finally:
+        os.seteuid(0)
+    with stranger:
+        stranger.settimeout(10)
+        stranger.connect(("127.0.0.1", port))
+        assert stranger.recv(1) == b""
+        world.finish()

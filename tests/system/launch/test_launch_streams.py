@@ -1,0 +1,110 @@
+"""What launched ranks read, and what becomes of what they print."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import pytest
+from harness import BIN, PATIENCE_S, eventually
+
+ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
+
+
+def launch(cluster, script, *prefix, **options):
+    return cluster.start([*prefix, BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1",
+                          "--", "sh", "-c", script], cwd=cluster.folder, **options)
+
+
+def test_input_may_be_a_file_that_the_job_cannot_open(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    deck = cluster.folder / "deck"
+    deck.write_text("steps = 100\n" * 1000)
+    humble = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
+    with open(deck) as given:
+        deck.chmod(0)
+        launcher = launch(cluster, "wc -l; [ $PSET_RESTARTS = 1 ] || kill -KILL $$", *humble,
+                          stdin=given, stdout=subprocess.PIPE)
+    assert launcher.communicate(timeout=PATIENCE_S)[0].split() == ["1000", "1000"]
+
+
+@pytest.mark.parametrize("make_ends", [
+    os.pipe, lambda: [end.detach() for end in socket.socketpair()]], ids=["pipe", "socket"])
+def test_each_world_reads_all_of_a_stream_on_whichever_node(start_world, make_ends):
+    outlet, inlet = make_ends()
+    world = start_world("--nodes", 1, "--spare-nodes", 1, layout=ONE_RANK, stdin=outlet, script="""
+        [ $PSET_RESTARTS = 0 ] && { read -r line; echo $line; exec sleep 600; }
+        cksum; [ $PSET_RESTARTS = 2 ] || kill -KILL $$""")
+    os.close(outlet)
+    deck = "".join(f"{line}\n" for line in range(5000))
+    with open(inlet, "w") as writer:
+        writer.write(deck)
+    eventually(world.output.read_text)
+    os.kill(world.launcher_pid(0), signal.SIGKILL)
+    assert world.status() == 0
+    whole = subprocess.run("cksum", input=deck, text=True, capture_output=True).stdout
+    assert world.output.read_text() == "0\n" + 2 * whole
+
+
+def test_input_that_no_rank_reads_stays_in_its_pipe(start_world):
+    outlet, inlet = os.pipe()
+    os.write(inlet, b"first\nsecond\n")
+    os.close(inlet)
+    with open(outlet) as pipe:
+        assert start_world(script="read -r _ || :", stdin=pipe).status() == 0
+        assert pipe.read() == "second\n"
+
+
+def test_a_stream_too_long_to_repeat_ends_the_job_at_a_restart(start_world):
+    with subprocess.Popen(["head", "-c", "65M", "/dev/zero"], stdout=subprocess.PIPE) as source:
+        world = start_world("--nodes", 1, layout=ONE_RANK, stdin=source.stdout,
+                            script="wc -c; [ $PSET_RESTARTS = 1 ] || kill -KILL $$")
+        assert world.status() == 1
+    assert world.output.read_text() == f"{65 << 20}\n"
+    assert "give it as a file" in world.errors.read_text()
+
+
+@pytest.mark.parametrize("closing", ["<&-", "<&- >&- 2>&-"])
+def test_standard_descriptors_may_be_closed(make_cluster, closing):
+    cluster = make_cluster().up(1, ONE_RANK)
+    launcher = launch(cluster, "readlink /proc/self/fd/0 >input; seq 20000 >&2; cat",
+                      "sh", "-c", f'exec "$@" {closing}', "sh", stderr=subprocess.DEVNULL)
+    assert launcher.wait(20) == 0
+    assert (cluster.folder / "input").read_text() == "/dev/null\n"
+
+
+def test_long_lines_of_several_nodes_stay_whole_in_one_pipe(make_cluster):
+    cluster = make_cluster()
+    printer = ("import os\nline = 20000 * os.environ['PSET_WORLD_RANK'] + '\\n'\n"
+               "for _ in range(100): os.write(1, line.encode())")
+    job = cluster.start_pset("run", "--mpi", "--layout", cluster.layout(), "--", sys.executable,
+                             "-c", printer)
+    lines = job.communicate(timeout=PATIENCE_S)[0].splitlines()
+    assert len(lines) == 600 and {(len(line), len(set(line))) for line in lines} == {(20000, 1)}
+
+
+def test_a_launcher_that_lost_output_does_not_succeed(make_cluster):
+    with open("/dev/full", "w") as full:
+        launcher = launch(make_cluster().up(1, ONE_RANK), "echo result", stdout=full)
+    assert launcher.wait(PATIENCE_S) == 74
+
+
+def test_mpi_abort_with_0_is_told_of(start_world, probe):
+    world = start_world(program=[probe, ".", "5", "abort", "0"])
+    assert world.status() == 0
+    assert "rank 5 (atmosphere/1, on node 2) called MPI_Abort" in world.errors.read_text()
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-5"], indirect=True)
+def test_open_mpis_own_messages_come_out(start_world, probe):
+    world = start_world(program=[probe, ".", "5", "abort", "3"])
+    assert world.status() == 3
+    assert "MPI_ABORT was invoked on rank 5" in world.errors.read_text()
+
+
+def test_progress_marks_show_while_they_keep_coming(start_world):
+    world = start_world("--nodes", 1, layout=ONE_RANK,
+                        script="until [ -e stop ]; do printf .; sleep 0.02; done")
+    eventually(world.output.read_text, 20)
+    world.finish()

@@ -1,0 +1,180 @@
+"""A launched program runs once, and its job ends with its true status."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import BIN, PATIENCE_S, eventually, run_pset, stat_fields
+
+PMI_INIT = "echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -r _ <&$PMI_FD"
+PMI_BARRIER = "echo cmd=barrier_in >&$PMI_FD; read -r _ <&$PMI_FD"
+TWO_SETS = '[[set]]\nname = "a"\nranks = "0"\n[[set]]\nname = "b"\nranks = "1"\n'
+
+
+def launch(cluster, node, *words, **options):
+    return cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1", *words],
+                         cwd=cluster.folder, stdin=subprocess.DEVNULL, **options)
+
+
+def test_a_change_of_another_set_does_not_run_the_program_again(start_world):
+    world = start_world("--set", "ocean")
+    world.ranks(size=4)
+    eventually(lambda: world.cluster.version("coupled"))
+    world.cluster.json("publish", "remove", "atmosphere", "atmosphere/1")
+    world.finish()
+    assert world.output.read_text().count('"rank": 0') == 1
+
+
+def test_no_old_worlds_environment_commits(start_world):
+    world = start_world("--max-crashes", 9)
+    old = []
+    for restarts in range(4):
+        pid = world.ranks(restarts)[0]["pid"]
+        for settings in old:
+            assert run_pset("checkpoint", 5, env=settings).returncode == 1
+        words = Path(f"/proc/{pid}/environ").read_text().split("\0")[:-1]
+        old.append(dict(word.split("=", 1) for word in words))
+        os.kill(pid, signal.SIGKILL)
+    assert {rank["checkpoint"] for rank in world.ranks(4)} == {"none"}
+    world.finish()
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_launcher_for_a_second_set_is_refused(make_cluster, node):
+    cluster = make_cluster().up(2, TWO_SETS)
+    first = launch(cluster, 0, "--set=a", "sh", "-c", "touch a; until [ -e stop ]; do sleep .1; done")
+    eventually((cluster.folder / "a").exists)
+    second = launch(cluster, node, "--set=b", "--first-rank=1", "touch", "b", stderr=subprocess.PIPE)
+    assert "launcher" in second.communicate(timeout=PATIENCE_S)[1] and second.returncode == 2
+    assert first.poll() is None and not (cluster.folder / "b").exists()
+    (cluster.folder / "stop").touch()
+    assert first.wait(PATIENCE_S) == 0
+
+
+def test_a_misspelt_set_does_not_become_the_jobs_world(make_cluster):
+    cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0"\n')
+    assert launch(cluster, 0, "--set=al", "true").wait(PATIENCE_S) != 0
+    assert launch(cluster, 0, "--set=all", "true").wait(PATIENCE_S) == 0
+
+
+def test_no_world_starts_while_a_silent_nodes_ranks_run(start_world, shell_rank):
+    # Rank 0 of the second world tells in what state it finds rank 5 of the first.
+    world = start_world("--spare-nodes", 1, script="""
+        [ $PSET_RESTARTS$PSET_WORLD_RANK = 10 ] && cut -d' ' -f3 /proc/$(cat old)/stat >found
+        [ $PSET_RESTARTS$PSET_WORLD_RANK = 05 ] && { echo $$ >old; exec sleep 600; }""" + shell_rank)
+    eventually((world.cluster.folder / "old").exists)
+    world.ranks(size=5)
+    world.cluster.kill_daemon(2)
+    world.ranks(restarts=1)
+    assert (world.cluster.folder / "found").read_text() == "T\n"
+    world.finish()
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-5"], indirect=True)
+def test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer(start_world, probe):
+    # Rank 5's program exits, and its wrapper tells so only after rank 0's has failed.
+    world = start_world(script=f"""
+        {probe} . 5 exit 42 & program=$!
+        if [ $PSET_WORLD_RANK = 0 ]; then read -r _ <gone; sleep 0.1; exit 1; fi
+        wait $program; status=$?
+        if [ $PSET_WORLD_RANK = 5 ]; then echo >gone; sleep 1.5; fi
+        exit $status""", preexec_fn=lambda: os.mkfifo("gone"))
+    assert world.status() == 42
+    assert "rank 5 (atmosphere/1, on node 2) exited" in world.errors.read_text()
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-5"], indirect=True)
+def test_a_wrapper_that_never_tells_of_a_kill_does_not_end_the_job(start_world, probe):
+    world = start_world("--grace", "1s", script=f"""
+        {probe} . & program=$!
+        if [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ]; then read -r _ <gone; sleep 0.1; exit 1; fi
+        wait $program; status=$?
+        if [ $PSET_WORLD_RANK$status = 5137 ]; then echo >gone; sleep 600; fi
+        exit $status""", preexec_fn=lambda: os.mkfifo("gone"))
+    os.kill(world.ranks()[5]["pid"], signal.SIGKILL)
+    world.ranks(restarts=1)
+    world.finish()
+
+
+def test_a_real_time_signal_is_a_crash(start_world):
+    world = start_world()
+    os.kill(world.ranks()[0]["pid"], signal.SIGRTMIN)
+    world.ranks(restarts=1)
+    world.finish()
+    assert f"was killed by signal {int(signal.SIGRTMIN)}" in world.errors.read_text()
+
+
+def test_a_fence_outlives_the_ranks_of_a_node_whose_daemon_restarts(start_world):
+    world = start_world("--nodes", 2, layout='[[set]]\nname = "all"\nranks = "0-1"\n', program=[
+        "bash", "-c", f"""[ $PSET_WORLD_RANK = 0 ] && {{ echo $PPID >parent; exit; }}
+                          until [ -e go ]; do sleep 0.05; done; {PMI_INIT}; {PMI_BARRIER}"""])
+    cluster = world.cluster
+    eventually(lambda: (cluster.folder / "parent").exists() and cluster.version("all"))
+    cluster.json("hold")
+    time.sleep(0.3)  # for the launcher to be done with its rank
+    cluster.kill_daemon(0)
+    cluster.restart_daemon(0)
+    (cluster.folder / "go").touch()
+    assert world.run.wait(PATIENCE_S) == 1
+    assert "without calling MPI_Init" in world.errors.read_text()
+
+
+def test_a_launcher_gives_up_on_a_daemon_that_is_gone(make_cluster):
+    cluster = make_cluster().up(1, TWO_SETS)
+    launcher = launch(cluster, 0, "--set=a", "--patience=1s", "sh", "-c", "touch a; exec sleep 600",
+                      stderr=subprocess.PIPE)
+    eventually((cluster.folder / "a").exists)
+    cluster.kill_daemon(0)
+    assert "its daemon has been gone" in launcher.communicate(timeout=30)[1]
+    assert launcher.returncode == 1
+
+
+def test_a_failure_is_no_outage_though_ranks_are_slow_to_start(start_world):
+    # Each start looks for the program along this path, through one chain of links after another.
+    def make_maze():
+        os.symlink(".", "0")
+        for link in range(1, 36):
+            os.symlink("./" * 2000 + str(link - 1), str(link))
+    world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0-15"\n',
+                        script="exit 3", preexec_fn=make_maze,
+                        env=os.environ | {"PATH": 40 * "35:" + os.environ["PATH"]})
+    assert world.run.wait(30) == 3 and "restarting" not in world.errors.read_text()
+
+
+def test_a_checkpoint_does_not_count_the_time_for_which_it_was_stopped(start_world):
+    world = start_world("--nodes", 1, "--spare-nodes", 2, layout=TWO_SETS.partition("\n[[")[0])
+    words = Path(f"/proc/{world.ranks(size=1)[0]['pid']}/environ").read_text().split("\0")[:-1]
+    world.cluster.json("hold")
+    others = [world.cluster.daemon_pid(node) for node in (1, 2)]
+    for pid in others:
+        os.kill(pid, signal.SIGSTOP)
+    eventually(lambda: world.cluster.pset("get", "a", node=0).returncode != 0)
+    command = world.cluster.start([BIN / "pset", "checkpoint", "--timeout=4s", 7],
+                                  env=dict(word.split("=", 1) for word in words))
+    time.sleep(0.3)
+    command.send_signal(signal.SIGSTOP)
+    eventually(lambda: stat_fields(command.pid)[0] == "T")
+    time.sleep(4)
+    for pid in others:
+        os.kill(pid, signal.SIGCONT)
+    eventually(lambda: world.cluster.pset("get", "a", node=0).returncode == 0)
+    command.send_signal(signal.SIGCONT)
+    assert command.wait(PATIENCE_S) == 0
+    world.finish()
+
+
+@pytest.mark.parametrize("probe", ["mpich"], indirect=True)
+def test_mpichs_mend_is_loaded_from_a_folder_with_a_space(make_cluster, probe):
+    cluster = make_cluster()
+    prefix = cluster.folder / "my tools"
+    prefix.mkdir()
+    for name in "pset", "psetd", "pset-mpich.so":
+        shutil.copy(BIN / name, prefix)
+    done = subprocess.run([prefix / "pset", "run", "--mpi", "--dir", cluster.dir, "--layout",
+                           cluster.layout(), "sh", "-c", "grep -l mpich.so /proc/self/maps", probe],
+                          stdin=subprocess.DEVNULL, capture_output=True, timeout=PATIENCE_S)
+    assert (done.returncode, done.stderr) == (0, b"")
