@@ -64,7 +64,7 @@ class Launcher {
                    [&](KillRanks) { crew_.kill(current_time()); },
                    [&](const Arrive& arrive) { slots_->arrive(arrive.ending); },
                    [&](Confirm) { slots_->confirm(); },
-[&](Linger) { slots_->linger(); },
+                   [&](Linger) { slots_->linger(); },
                    [&](const EndJob& job) { slots_->end_job(job.end); },
                    [&](const Say& say) { relay_.say(say.text); },
                    [&](Quit quit) { status_ = quit.status; },

@@ -129,7 +129,8 @@ void Machine::on(RanksGone /*gone*/) {
 
 void Machine::on(Checked checked) {
   if (phase_ != Phase::kRunning && phase_ != Phase::kStopped) return;
-  if (checked.state == PSET_STATE_EVICTED || (checked.state == PSET_STATE_CHANGED && !exit_status_)) {
+  if (checked.state == PSET_STATE_EVICTED ||
+      (checked.state == PSET_STATE_CHANGED && !exit_status_)) {
     note(checked.renewed ? Kind::kSuperseded : Kind::kOvertaken);
     kill_ranks();
   } else if (checked.state == PSET_STATE_OUT_OF_TOUCH && phase_ == Phase::kRunning) {
@@ -142,7 +143,8 @@ void Machine::on(Checked checked) {
 
 void Machine::on(Confirmed /*confirmed*/) {
   if (phase_ != Phase::kStopped) return;
-  if (std::exchange(lost_touch_, false) && uses_network_) doubtful_until_ = clocks_.now + kAftermath;
+  if (std::exchange(lost_touch_, false) && uses_network_)
+    doubtful_until_ = clocks_.now + kAftermath;
   continue_ranks();
 }
 
@@ -187,7 +189,8 @@ void Machine::on(Signalled signalled) {
 }
 
 void Machine::on(Tick /*tick*/) {
-  if (exit_status_ && has_ranks() && phase_ != Phase::kKilling && in_phase_ >= policy_.grace) return kill_ranks();
+  if (exit_status_ && has_ranks() && phase_ != Phase::kKilling && in_phase_ >= policy_.grace)
+    return kill_ranks();
   if (phase_ == Phase::kKilling && in_phase_ >= kTimeToDie) {
     effects_.emplace_back(
         Say{fmt::format("this node leaves the job: its ranks outlived SIGKILL by {}",

@@ -130,7 +130,8 @@ struct Quit {
   int status = 0;
 };
 
-using Effect = std::variant<StartRanks, SignalRanks, KillRanks, Arrive, Confirm, Linger, EndJob, Say, Quit>;
+using Effect =
+    std::variant<StartRanks, SignalRanks, KillRanks, Arrive, Confirm, Linger, EndJob, Say, Quit>;
 
 struct Policy {
   uint32_t max_crashes = 5;

@@ -81,14 +81,15 @@ void Relay::run() {
   pthread_sigmask(SIG_BLOCK, &all, nullptr);  // SIGPIPE too: output that nobody reads is dropped
   std::vector<pollfd> watched;
   for (const Channel& channel : channels_) watched.push_back({channel.source.get(), POLLIN});
-  std::optional<Duration> patience;  // of the line that has waited longest
+  constexpr Duration kIdle = std::chrono::hours(1);
+  Duration patience = kIdle;  // of the line that has waited longest
   Time polled = current_time();
   for (size_t open = watched.size(); open > 0;) {
     const Time idle_since = current_time();
-    poll(watched.data(), watched.size(),
-         patience ? static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(*patience).count()) : -1);
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(patience);
+    poll(watched.data(), watched.size(), static_cast<int>(wait.count()));
     const Time last_polled = std::exchange(polled, current_time());
-    patience.reset();
+    patience = kIdle;
     for (size_t position = 0; position < watched.size(); ++position) {
       Channel& channel = channels_[position];
       const bool readable = watched[position].revents != 0;
@@ -100,8 +101,7 @@ void Relay::run() {
       const bool overdue = channel.waited >= kLongestDelay;
       const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;
       pass_on(channel, whole ? channel.buffered.size() : channel.buffered.rfind('\n') + 1);
-      if (channel.buffered.empty()) continue;
-      patience = std::min<Duration>(patience.value_or(kLongestDelay), kLongestDelay - channel.waited);
+      if (!channel.buffered.empty()) patience = std::min(patience, kLongestDelay - channel.waited);
     }
   }
 }

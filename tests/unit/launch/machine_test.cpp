@@ -23,7 +23,7 @@ std::string word_for(const Effect& effect) {
                  [](KillRanks) -> std::string { return "kill"; },
                  [](const Arrive&) -> std::string { return "arrive"; },
                  [](Linger) -> std::string { return "linger"; },
-[](Confirm) -> std::string { return "confirm"; },
+                 [](Confirm) -> std::string { return "confirm"; },
                  [](const EndJob& job) { return fmt::format("end:{}", job.end.status); },
                  [](const Say&) -> std::string { return "say"; },
                  [](Quit quit) { return fmt::format("quit:{}", quit.status); }},
