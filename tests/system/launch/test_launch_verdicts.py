@@ -46,9 +46,11 @@ def test_no_old_worlds_environment_commits(start_world):
 @pytest.mark.parametrize("node", [0, 1])
 def test_a_launcher_for_a_second_set_is_refused(make_cluster, node):
     cluster = make_cluster().up(2, TWO_SETS)
-    first = launch(cluster, 0, "--set=a", "sh", "-c", "touch a; until [ -e stop ]; do sleep .1; done")
+    first = launch(cluster, 0, "--set=a", "sh", "-c",
+                   "touch a; until [ -e stop ]; do sleep .1; done")
     eventually((cluster.folder / "a").exists)
-    second = launch(cluster, node, "--set=b", "--first-rank=1", "touch", "b", stderr=subprocess.PIPE)
+    second = launch(cluster, node, "--set=b", "--first-rank=1", "touch", "b",
+                    stderr=subprocess.PIPE)
     assert "launcher" in second.communicate(timeout=PATIENCE_S)[1] and second.returncode == 2
     assert first.poll() is None and not (cluster.folder / "b").exists()
     (cluster.folder / "stop").touch()
@@ -65,7 +67,8 @@ def test_no_world_starts_while_a_silent_nodes_ranks_run(start_world, shell_rank)
     # Rank 0 of the second world tells in what state it finds rank 5 of the first.
     world = start_world("--spare-nodes", 1, script="""
         [ $PSET_RESTARTS$PSET_WORLD_RANK = 10 ] && cut -d' ' -f3 /proc/$(cat old)/stat >found
-        [ $PSET_RESTARTS$PSET_WORLD_RANK = 05 ] && { echo $$ >old; exec sleep 600; }""" + shell_rank)
+        [ $PSET_RESTARTS$PSET_WORLD_RANK = 05 ] && { echo $$ >old; exec sleep 600; }
+        """ + shell_rank)
     eventually((world.cluster.folder / "old").exists)
     world.ranks(size=5)
     world.cluster.kill_daemon(2)
