@@ -58,20 +58,28 @@ Result<Descriptor> open_private_folder(const fs::path& dir) {
   return folder;
 }
 
-Result<> check_folders_above(const fs::path& dir) {
+std::vector<std::pair<fs::path, struct stat>> folders_above(const fs::path& dir) {
+  std::vector<std::pair<fs::path, struct stat>> folders;
   std::error_code ignored;  // whoever opens it reports a path that can't be followed
   const fs::path named = fs::absolute(without_last_slash(dir), ignored);
   for (fs::path above : {named, fs::weakly_canonical(named, ignored)}) {
     while (above.has_relative_path()) {
       above = above.parent_path();
       struct stat facts {};
-      if (::stat(above.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode)) continue;
-      if ((facts.st_mode & (S_IWOTH | S_ISVTX)) != S_IWOTH) continue;
-      return fail(PSET_BAD_ARGUMENT,
-                  "{0} has mode {1:04o}, so any user can replace {2}; choose a directory "
-                  "elsewhere, or run: chmod +t {0}",
-                  above.string(), facts.st_mode & ALLPERMS, dir.string());
+      if (::stat(above.c_str(), &facts) == 0 && S_ISDIR(facts.st_mode))
+        folders.emplace_back(above, facts);
     }
+  }
+  return folders;
+}
+
+Result<> check_folders_above(const fs::path& dir) {
+  for (const auto& [above, facts] : folders_above(dir)) {
+    if ((facts.st_mode & (S_IWOTH | S_ISVTX)) != S_IWOTH) continue;
+    return fail(PSET_BAD_ARGUMENT,
+                "{0} has mode {1:04o}, so any user can replace {2}; choose a directory "
+                "elsewhere, or run: chmod +t {0}",
+                above.string(), facts.st_mode & ALLPERMS, dir.string());
   }
   return {};
 }

@@ -1,9 +1,13 @@
 // Folders that other users can't tamper with, and the small files in them.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "base/descriptor.hpp"
 
@@ -15,6 +19,9 @@ namespace pset {
 [[nodiscard]] Result<Descriptor> open_own_folder(const std::filesystem::path& dir);
 // The same, but its group must not be able to write either. It is then closed to all others.
 [[nodiscard]] Result<Descriptor> open_private_folder(const std::filesystem::path& dir);
+// Those that exist, along the path as it is written and as its links lead.
+[[nodiscard]] std::vector<std::pair<std::filesystem::path, struct stat>> folders_above(
+    const std::filesystem::path& dir);
 // Fails with PSET_BAD_ARGUMENT if any user can put another folder in the place of `dir`, or in the
 // place of one on the way there.
 [[nodiscard]] Result<> check_folders_above(const std::filesystem::path& dir);

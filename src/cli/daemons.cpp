@@ -19,8 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A frozen daemon must not hold up a command when its neighbour would do as well.
-constexpr Duration kQuickAnswer = std::chrono::milliseconds(250);
 constexpr size_t kMostTried = 8;
 
 // After a restart nothing may have been applied yet.

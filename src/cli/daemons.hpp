@@ -13,6 +13,8 @@ namespace pset::cli {
 
 // How often a command that waits for something looks again.
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+// A frozen daemon must not hold up a command when its neighbour would do as well.
+constexpr Duration kQuickAnswer = std::chrono::milliseconds(250);
 
 // STATE/node<i>.
 [[nodiscard]] std::filesystem::path node_directory(const std::filesystem::path& state,

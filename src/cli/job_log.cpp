@@ -11,6 +11,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A daemon takes 10 s to give up a part that it can't read.
+constexpr Duration kTimeToMend = std::chrono::seconds(30);
+constexpr Duration kMendingInterval = std::chrono::milliseconds(100);
+constexpr Duration kTimeToWrite = std::chrono::seconds(5);
+
 // Those that have seen the end come first, and then those that were written last. In a copy the
 // files' times say nothing.
 std::vector<fs::path> likeliest_logs(const fs::path& dir) {
@@ -55,6 +60,7 @@ JobLog::JobLog(const fs::path& dir) {
   must(check_owner(dir));
   if (const Result<Daemon> daemon = find_daemon(dir)) {
     const admin::Status& status = daemon->status;
+    if (status.in_touch && status.roster_size > 1) daemon_ = daemon->dir;
     log_ = open_when_written(*daemon);
     last_ = committed_through(*log_, status);
     if (!status.disk_error.empty() || log_->state().last < status.commit) {
@@ -78,15 +84,32 @@ JobLog::JobLog(const fs::path& dir) {
   if (!log_->damage().empty()) progress("showing the log up to its damage: " + log_->damage());
 }
 
+// Damage that the daemon has not met yet is shown to it. It then fetches a sound copy.
+Result<IndexedEntry> JobLog::recall(Index after) {
+  Result<IndexedEntry> next = log_->recall(after);
+  if (next || next.error().status != PSET_SYSTEM_ERROR || !daemon_) return next;
+  const fs::path dir = *std::exchange(daemon_, std::nullopt);
+  if (!admin::call(dir, admin::CheckHistory{after})) return next;
+  progress("this node's copy of the history is damaged; waiting for its daemon to fetch another");
+  for (const Time until = current_time() + kTimeToMend; current_time() < until;) {
+    std::this_thread::sleep_for(kMendingInterval);
+    auto mended = StoredLog::open_read_only(dir);
+    if (!mended || (*mended)->job() != log_->job() || (*mended)->state().commit < last_) continue;
+    if (Result<IndexedEntry> found = (*mended)->recall(after)) {
+      log_ = *std::move(mended);
+      return found;
+    }
+  }
+  return next;
+}
+
 std::optional<IndexedEntry> JobLog::after(Index index) {
-  Result<IndexedEntry> next = log_->recall(index);
+  Result<IndexedEntry> next = recall(index);
   if (next ? next->index > last_ : next.error().status == PSET_NOT_FOUND) return std::nullopt;
   return must(std::move(next));
 }
 
-EntryPointer JobLog::entry(Index index) {
-  return must(only_at(index, log_->recall(index.previous())));
-}
+EntryPointer JobLog::entry(Index index) { return must(only_at(index, recall(index.previous()))); }
 
 std::optional<End> JobLog::end() { return must(log_->find_end(last_)); }
 
@@ -107,6 +130,16 @@ Result<std::optional<End>> find_end(const fs::path& dir) {
   if (daemon) return std::nullopt;
   return fail(PSET_UNREACHABLE, "no daemon answers in {}, and no log there shows the job's end",
               dir.string());
+}
+
+void await_end_on_disk(const fs::path& dir) {
+  for (const Time until = current_time() + kTimeToWrite; current_time() < until;) {
+    const auto log = StoredLog::open_read_only(dir);
+    if (log && (*log)->find_end((*log)->state().commit).value_or(std::nullopt)) return;
+    const Result<admin::Status> status = admin::call(dir, admin::GetStatus{}, kQuickAnswer);
+    if (!status || !status->ended || !status->disk_error.empty()) return;
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 int conclude(const Output& out, const End& end) {

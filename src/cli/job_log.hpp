@@ -29,6 +29,9 @@ class JobLog {
   [[nodiscard]] std::optional<End> end();
 
  private:
+  [[nodiscard]] Result<IndexedEntry> recall(Index after);
+
+  std::optional<std::filesystem::path> daemon_;  // its directory, if one has peers to mend it from
   std::unique_ptr<StoredLog> log_;
   Index last_;
 };
@@ -36,6 +39,9 @@ class JobLog {
 // The job's end if it has come: from a daemon, or else from what the daemons left on disk.
 // PSET_UNREACHABLE if no daemon answers and no log shows an end, and PSET_CONFLICT for another job.
 [[nodiscard]] Result<std::optional<End>> find_end(const std::filesystem::path& dir);
+
+// A daemon knows of the end a moment before its log does, which a script may be about to copy.
+void await_end_on_disk(const std::filesystem::path& dir);
 
 // Prints the end, and returns its status as an exit code that is 0 only for 0.
 [[nodiscard]] int conclude(const Output& out, const End& end);

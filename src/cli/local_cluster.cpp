@@ -137,6 +137,7 @@ void ClusterPlan::add_flags(CLI::App& app) {
 
 LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
   must(check_folders_above(state_));
+  must(check_groups_above(node_directory(state_, 0)));
   const mode_t mask = umask(077);
   fs::create_directories(state_);
   umask(mask);

@@ -12,8 +12,19 @@ bool write_now(std::FILE* stream, std::string_view text) {
          std::fflush(stream) == 0;
 }
 
+// JSON itself escapes only the controls below the space.
 std::string json_line(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  std::string line;
+  for (const unsigned char byte : value.dump(-1, ' ', false, Json::error_handler_t::replace)) {
+    const bool is_c1 = byte < 0xa0 && line.ends_with('\xc2');
+    if (is_c1) line.pop_back();
+    if (is_c1 || byte == 0x7f) {
+      line += fmt::format("\\u{:04x}", byte);
+    } else {
+      line += static_cast<char>(byte);
+    }
+  }
+  return line + '\n';
 }
 
 std::string upper_case(std::string text) {
@@ -43,18 +54,6 @@ void Output::print(const Failure& failure) const {
 }
 
 void progress(std::string_view line) { write_now(stderr, "pset: " + printable(line) + '\n'); }
-
-std::string printable(std::string_view text) {
-  std::string safe;
-  for (const unsigned char c : text) {
-    if (std::iscntrl(c) != 0) {
-      safe += fmt::format("\\x{:02x}", c);
-    } else {
-      safe += static_cast<char>(c);
-    }
-  }
-  return safe;
-}
 
 std::string text_of(const Json& value) {
   if (value.is_null()) return "-";

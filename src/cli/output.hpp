@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/text.hpp"
 #include "cli/failure.hpp"
 
 namespace pset::cli {
@@ -39,8 +40,6 @@ constexpr Duration kProgressInterval = std::chrono::seconds(2);
 // A line on stderr, about work under way.
 void progress(std::string_view line);
 
-// Writes control characters as \xNN, so that users' text can't steer a terminal or forge a line.
-[[nodiscard]] std::string printable(std::string_view text);
 // A JSON scalar as printable text; null is "-".
 [[nodiscard]] std::string text_of(const Json& value);
 

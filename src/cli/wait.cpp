@@ -130,19 +130,24 @@ class NodeWatch {
     return std::exchange(log_stamp_, stamp) != stamp;
   }
 
+  // The log may be damaged, or be moved as it is read. Other nodes can still tell.
   std::optional<End> learn_from_log() {
-    JobLog log(dir_);
-    if (peers_.empty()) {
-      Roster roster;
+    Roster roster;
+    try {
+      JobLog log(dir_);
+      if (std::optional<End> end = log.end(); end || !peers_.empty()) return end;
+      known_ = log.last();
       for (auto next = log.after(Index()); next; next = log.after(next->index)) {
         const EntryPointer& entry = next->entry;
         if (entry->genesis) job_ = entry->genesis->job;
         if (entry->roster) roster = roster.changed(*entry->roster);
       }
-      roster.voters().for_each([&](NodeId seat) { peers_.push_back(roster.host(seat).address); });
-      known_ = log.last();
+    } catch (const Failure& failure) {
+      if (failure.status() == PSET_BAD_ARGUMENT) throw;
+      progress(failure.what());
     }
-    return log.end();
+    roster.voters().for_each([&](NodeId seat) { peers_.push_back(roster.host(seat).address); });
+    return std::nullopt;
   }
 
   // `lost` is what to say if no daemon is there either.
@@ -185,6 +190,7 @@ int wait(const Context& context, const WaitOptions& options) {
   while (true) {
     const Time before = current_time();
     const Sight sight = cluster ? look_at_cluster(context.dir) : node.look();
+    if (sight.end && !cluster) await_end_on_disk(context.dir);
     if (sight.end) return conclude(context.out, *sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);
     lost_for = sight.lost ? lost_for + spent : Duration();

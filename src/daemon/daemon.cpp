@@ -18,9 +18,9 @@ constexpr Duration kStall = 5ms;
 
 }  // namespace
 
-Daemon::Daemon(uv_loop_t* loop, DaemonOptions options)
+Daemon::Daemon(uv_loop_t* loop, std::shared_ptr<const DaemonOptions> options)
     : loop_(loop),
-      options_(std::make_shared<const DaemonOptions>(std::move(options))),
+      options_(std::move(options)),
       logger_(STDERR_FILENO),
       prepare_(make_handle(loop, this, uv_prepare_init)),
       poll_limit_(loop),
@@ -50,13 +50,13 @@ Result<> Daemon::start(DirectoryLock lock) {
   return Life::begin({loop_, options_, logger_, counters_}, std::move(lock))
       .and_then([&](std::unique_ptr<Life> life) {
         life_ = std::move(life);
-        remove_end_note(options_->dir);
         return options_->metrics ? metrics_.listen_on(*options_->metrics) : Result<>();
       })
       .and_then([&] {
         return life_->disk().make_socket(admin::kSocketName,
                                          std::bind_front(&ExchangeServer::listen, &admin_));
-      });
+      })
+      .map([&] { remove_end_note(options_->dir); });
 }
 
 Handle Daemon::stop_on_signal(int signal) {
@@ -132,12 +132,20 @@ void Daemon::wake_by(Time deadline) {
 // ---- Operators ----
 
 void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
-  const Result<admin::Request> request = decode<admin::Request>(bytes);
+  if (!bytes.starts_with(admin::kBanner)) {
+    const admin::Failure refusal{
+        PSET_CONFLICT,
+        "the request is malformed, or the daemon is of another release than this pset"};
+    return admin_.reply(id, encode(admin::Reply(refusal)));  // as older commands read it
+  }
+  const Result<admin::Request> request =
+      decode<admin::Request>(bytes.substr(admin::kBanner.size()));
   const auto* get = request ? std::get_if<admin::GetStatus>(&*request) : nullptr;
   const auto answer = [this, id,
                        with_roster = get != nullptr && get->roster](const Result<>& fate) {
-    admin_.reply(id, encode(fate ? admin::Reply(status(with_roster))
-                                 : admin::Failure{fate.error().status, fate.error().message}));
+    admin_.reply(
+        id, admin::with_banner(fate ? admin::Reply(status(with_roster))
+                                    : admin::Failure{fate.error().status, fate.error().message}));
   };
   if (!request) {
     return answer(
@@ -154,6 +162,10 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
   std::visit(Overloaded{[&](const admin::GetStatus&) { answer({}); },
                         [&](const admin::Shutdown&) {
                           stop("an operator asked");
+                          answer({});
+                        },
+                        [&](const admin::CheckHistory& check) {
+                          life_->disk().suspect(check.after);
                           answer({});
                         },
                         [&](const admin::ForceRecovery&) {

@@ -12,10 +12,10 @@ namespace pset {
 class Daemon {
  public:
   // The loop must run once more after the daemon is destroyed, to free its handles.
-  Daemon(uv_loop_t* loop, DaemonOptions options);
+  Daemon(uv_loop_t* loop, std::shared_ptr<const DaemonOptions> options);
 
   // Serves until the job ends or it is told to stop. Fails if it can't start, or must leave the
-  // job. `lock` is the directory's.
+  // job; see Life::verdict(). `lock` is the directory's.
   [[nodiscard]] Result<> run(DirectoryLock lock);
 
  private:

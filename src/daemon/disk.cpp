@@ -84,6 +84,11 @@ void Disk::start(Write write) {
   if (!busy_) run_chore();
 }
 
+void Disk::suspect(Index after) {
+  log().suspect(after);
+  if (inspect_at_ != kNever) inspect_at_ = Time();
+}
+
 void Disk::record_end(int32_t job_status) {
   if (std::exchange(end_, job_status)) return;
   end_is_due_ = true;

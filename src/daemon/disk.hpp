@@ -47,6 +47,8 @@ class Disk {
 
   // One at a time.
   void start(Write write);
+  // Checks at once the part of the archive that follows this entry.
+  void suspect(Index after);
   // Leaves a note of the job's end, as a chore.
   void record_end(int32_t job_status);
   // One at a time, beside the chores. It only reads.

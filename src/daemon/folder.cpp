@@ -61,7 +61,7 @@ std::optional<Folder::Stamp> Folder::stamp() const {
 Result<> Folder::restore(std::vector<NewSocket>& made) {
   const std::optional<Stamp> before = std::exchange(seen_, stamp());
   const bool unchanged = seen_ && seen_ == before;
-  if (unchanged && settled_ && std::time(nullptr) < mark_at_) return {};
+  if (unchanged && settled_ && std::time(nullptr) < mark_at_ && read_job_note(path())) return {};
   Result<> remade = remake(made);
   settled_ = unchanged && remade;
   return remade;

@@ -32,7 +32,7 @@ class Folder {
   // Claims the directory, shows cleaners that its files are in use, and adds to `made` a listener
   // for each socket whose file has gone.
   [[nodiscard]] Result<> restore(std::vector<NewSocket>& made);
-  // Whether restore() has lately found no change. Its next call then costs one system call.
+  // Whether restore() has lately found no change. Its next call then costs little.
   [[nodiscard]] bool is_settled() const { return settled_; }
   // Those that are still this daemon's.
   void remove_sockets();

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "base/address.hpp"
-#include "base/own_folder.hpp"
 #include "daemon/shelves.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
@@ -96,7 +95,7 @@ Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
     if (note.scheduled.empty()) note.scheduled = old->scheduled;
     if (old->fields() == std::as_const(note).fields()) return {};
   }
-  return replace_in(lock.directory(), kJobNoteName, format_job_note(note));
+  return leave_job_note(lock.directory(), note);
 }
 
 Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {

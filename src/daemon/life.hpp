@@ -33,7 +33,8 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   // What nearly every step reads.
   [[nodiscard]] std::vector<Memory> hot_memory() const;
 
-  // Why the node wants the daemon to exit, if it does.
+  // Why the node wants the daemon to exit, if it does. With PSET_SUPERSEDED it should put its log
+  // away, and start again.
   [[nodiscard]] const std::optional<Error>& verdict() const { return verdict_; }
   // From now on step() only finishes the sends and the write under way, and records the commits.
   void halt();
@@ -61,6 +62,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   void on_disk_failed(const Error& error, bool lost) override;
   void on_compacted(Result<Compaction> done) override;
 
+  void meet_another_run(Time now, Address from, const Message& message);
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);
   void watch_work(Time began);
@@ -81,7 +83,8 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   std::string disk_error_;
   std::optional<Error> verdict_;
   bool halted_ = false;
-  bool news_ = false;  // the node has had an event since its last flush
+  bool was_readable_ = false;  // the log, at any time since the start
+  bool news_ = false;          // the node has had an event since its last flush
 };
 
 }  // namespace pset

@@ -8,6 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "base/text.hpp"
+
 namespace pset {
 namespace {
 
@@ -23,13 +25,7 @@ std::string make_line(std::string_view text) {
   const auto now = std::chrono::system_clock::now();
   std::string line =
       fmt::format("{:%FT%T}.{:03}Z ", fmt::gmtime(now), now.time_since_epoch() / 1ms % 1000);
-  for (const char each : text.substr(0, kMaxTextBytes)) {
-    if (std::iscntrl(static_cast<unsigned char>(each)) != 0) {
-      line += fmt::format("\\x{:02x}", each);
-    } else {
-      line += each;
-    }
-  }
+  line += printable(text.substr(0, kMaxTextBytes));
   return line + (text.size() > kMaxTextBytes ? "...\n" : "\n");
 }
 

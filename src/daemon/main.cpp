@@ -10,6 +10,7 @@
 #include "base/standard_descriptors.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/handover.hpp"
+#include "daemon/shelves.hpp"
 
 namespace pset {
 namespace {
@@ -71,21 +72,33 @@ void prepare_process() {
   ::mallopt(M_ARENA_MAX, 1);
 }
 
-int serve(DaemonOptions options) {
+Result<> serve_once(const std::shared_ptr<const DaemonOptions>& shared, bool superseded) {
+  const DaemonOptions& options = *shared;
   Result<DirectoryLock> lock = [&] {
     Logger logger(STDERR_FILENO);
     for (const std::string& remark : options.remarks) logger.say(remark);
-    return take_over(options, logger);
+    return take_over(options, logger).and_then([&](DirectoryLock taken) {
+      return (superseded ? put_away(options.dir, options.job, logger) : Result<>()).map([&] {
+        return std::move(taken);
+      });
+    });
   }();
-  if (!lock) return report(tl::unexpected(lock.error()));
+  if (!lock) return tl::unexpected(lock.error());
   uv_loop_t loop;
   if (const int error = uv_loop_init(&loop); error != 0) {
-    return report(fail(PSET_SYSTEM_ERROR, "cannot make an event loop: {}", uv_strerror(error)));
+    return fail(PSET_SYSTEM_ERROR, "cannot make an event loop: {}", uv_strerror(error));
   }
-  const int exit_status = report(Daemon(&loop, std::move(options)).run(std::move(*lock)));
+  Result<> outcome = Daemon(&loop, shared).run(std::move(*lock));
   uv_run(&loop, UV_RUN_NOWAIT);
   uv_loop_close(&loop);
-  return exit_status;
+  return outcome;
+}
+
+int serve(DaemonOptions given) {
+  const auto options = std::make_shared<const DaemonOptions>(std::move(given));
+  Result<> outcome = serve_once(options, false);
+  while (!outcome && outcome.error().status == PSET_SUPERSEDED) outcome = serve_once(options, true);
+  return report(outcome);
 }
 
 }  // namespace

@@ -114,14 +114,17 @@ std::vector<fs::path> all_shelves(const fs::path& dir) {
   return shelves;
 }
 
+fs::path numbered(const fs::path& shelf) {
+  for (unsigned number = 1;; ++number) {
+    fs::path free = fmt::format("{}.{}", shelf.string(), number);
+    if (!id_of(free)) return free;
+  }
+}
+
 // Gives a shelf that is in use a number, which frees its name.
 Result<> vacate(const fs::path& shelf) {
   return is_there(shelf / kFileName).and_then([&](bool in_use) -> Result<> {
-    if (!in_use) return {};
-    for (unsigned number = 1;; ++number) {
-      const fs::path free = fmt::format("{}.{}", shelf.string(), number);
-      if (!id_of(free)) return move(shelf, free);
-    }
+    return in_use ? move(shelf, numbered(shelf)) : Result<>();
   });
 }
 
@@ -238,7 +241,15 @@ Result<> clear_for(const fs::path& dir, const JobIdentity& job, Logger& logger) 
   if (const Result<JobNote> note = read_job_note(dir); note && note->identity != job) {
     ::unlink((dir / kJobNoteName).c_str());
   }
+  ::unlink((dir / kBriefNoteName).c_str());
   return bring_back(dir, job, logger);
+}
+
+Result<> put_away(const fs::path& dir, const JobIdentity& job, Logger& logger) {
+  const fs::path shelf = numbered(shelf_for(dir, job));
+  return move_job(dir, shelf).map([&] {
+    logger.say("the log that was here is now in " + shelf.string());
+  });
 }
 
 bool holds_an_end(const fs::path& dir) {

@@ -17,6 +17,10 @@ namespace pset {
 [[nodiscard]] Result<> clear_for(const std::filesystem::path& dir, const JobIdentity& job,
                                  Logger& logger);
 
+// Moves this job's own files to a shelf from which they don't come back.
+[[nodiscard]] Result<> put_away(const std::filesystem::path& dir, const JobIdentity& job,
+                                Logger& logger);
+
 // Whether the note or the log there shows its job's end.
 [[nodiscard]] bool holds_an_end(const std::filesystem::path& dir);
 

@@ -150,9 +150,33 @@ Layout read_layout(const Table& file) {
   return layout;
 }
 
+// toml++ goes a level deeper for each part of a dotted key, until its stack is used up. A layout
+// has no use for dots but in strings and comments.
+bool has_too_many_dots(std::string_view text) {
+  constexpr size_t kMostDots = 1000;
+  size_t dots = 0;
+  for (size_t at = 0; at < text.size() && dots <= kMostDots; ++at) {
+    const char first = text[at];
+    if (first == '.') ++dots;
+    if (first != '#' && first != '"' && first != '\'') continue;
+    const bool triple = text.substr(at, 3) == std::string(3, first);
+    const std::string_view end = first == '#' ? "\n" : text.substr(at, triple ? 3 : 1);
+    for (at += end.size(); at < text.size() && !text.substr(at).starts_with(end); ++at) {
+      if (first == '"' && text[at] == '\\') ++at;
+    }
+    // A long string may end in quotes of its own.
+    while (end.size() == 3 && at + 1 < text.size() && text[at + 1] == first) ++at;
+  }
+  return dots > kMostDots;
+}
+
 }  // namespace
 
 Result<Layout> parse_layout(std::string_view text, std::string_view file_name) {
+  if (has_too_many_dots(text)) {
+    return fail(PSET_BAD_ARGUMENT,
+                "{} has too many dots outside quotes; a layout has no dotted keys", file_name);
+  }
   try {
     const toml::table file = toml::parse(text);
     if (file.empty()) return fail(PSET_BAD_ARGUMENT, "{} is empty: it has no [[set]]", file_name);

@@ -36,7 +36,11 @@ class Call {
       if (count == 0 || (count < 0 && errno != EAGAIN)) break;
       if (count > 0) bytes.append(block.data(), count);
     }
-    Result<Reply> reply = decode<Reply>(bytes);
+    if (bytes.size() < kBanner.size()) return hung_up();
+    if (!bytes.starts_with(kBanner)) {
+      return fail(PSET_CONFLICT, "{} is of another release; use that release's pset", daemon_);
+    }
+    Result<Reply> reply = decode<Reply>(std::string_view(bytes).substr(kBanner.size()));
     if (!reply) return hung_up();
     return reply;
   }
@@ -77,12 +81,13 @@ Result<Status> unwrap(const Reply& reply) {
 }  // namespace
 
 Result<Status> call(const std::filesystem::path& dir, const Request& request, Duration timeout) {
-  const Intent intent =
-      std::holds_alternative<GetStatus>(request) ? Intent::kLook : Intent::kTakePart;
+  const bool looks =
+      std::holds_alternative<GetStatus>(request) || std::holds_alternative<CheckHistory>(request);
+  const Intent intent = looks ? Intent::kLook : Intent::kTakePart;
   return connect_to_job(dir, kSocketName, JobClaim::from_environment(), intent)
       .and_then([&](Descriptor socket) {
         Call exchange(std::move(socket), dir, timeout);
-        return exchange.send(encode(request))
+        return exchange.send(with_banner(request))
             .and_then([&] { return exchange.receive(); })
             .and_then(unwrap);
       });

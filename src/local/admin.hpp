@@ -54,7 +54,15 @@ struct Submit {
 // This daemon alone answers and exits, as on SIGTERM.
 struct Shutdown {};
 
-using Request = std::variant<GetStatus, Init, Retire, ForceRecovery, Submit, Shutdown>;
+// The caller could not read the history after this entry. Answered at once; the daemon then looks,
+// and refills its log from its peers if that is damaged.
+struct CheckHistory {
+  Index after;
+  PSET_FIELDS(after)
+};
+
+using Request =
+    std::variant<GetStatus, Init, Retire, ForceRecovery, Submit, Shutdown, CheckHistory>;
 
 struct Seat {
   Host host;
@@ -132,9 +140,18 @@ struct Failure {
 
 using Reply = std::variant<Failure, Status>;
 
+// Each message begins with this. A daemon skips fields that it does not know, so one of another
+// release would do half of what it is asked. No older release can decode its first byte.
+constexpr std::string_view kBanner{"\0pset admin 1\n", 14};
+
+template <class Message>
+[[nodiscard]] std::string with_banner(const Message& message) {
+  return std::string(kBanner) + encode(message);
+}
+
 // One synchronous call to the daemon that owns `dir`; returns its status after the request. Fails
 // with the request's own error, with PSET_UNREACHABLE if no daemon is there or it hangs up, or with
-// PSET_TIMED_OUT.
+// PSET_TIMED_OUT. A daemon of another job or release gives PSET_CONFLICT.
 [[nodiscard]] Result<Status> call(const std::filesystem::path& dir, const Request& request,
                                   Duration timeout = std::chrono::seconds(5));
 

@@ -8,6 +8,7 @@
 #include "base/fixed.hpp"
 #include "base/hash.hpp"
 #include "base/own_folder.hpp"
+#include "base/text.hpp"
 #include "local/unix_socket.hpp"
 
 namespace pset {
@@ -17,11 +18,55 @@ namespace fs = std::filesystem;
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
-bool fits(const JobClaim& caller, const JobNote& note) {
-  if (!caller.chosen.empty()) return caller.chosen == note.identity.name;
+// All that tells a caller whether it belongs, as digests.
+struct Names {
+  std::string name;
+  std::string scheduled;
+};
+
+constexpr size_t kDigestLetters = 16;
+
+std::string digest(std::string_view name) { return fmt::format("{:016x}", hash_bytes(name)); }
+
+Names names_in(const JobNote& note) { return {digest(note.identity.name), digest(note.scheduled)}; }
+
+std::optional<Names> read_brief_note(const fs::path& dir) {
+  std::error_code missing;
+  const std::string text = fs::read_symlink(dir / kBriefNoteName, missing);
+  if (text.size() != 2 * kDigestLetters) return std::nullopt;
+  return Names{text.substr(0, kDigestLetters), text.substr(kDigestLetters)};
+}
+
+bool fits(const JobClaim& caller, const Names& job) {
+  if (!caller.chosen.empty()) return digest(caller.chosen) == job.name;
   // Daemons that were started through ssh know nothing of the scheduler.
-  return caller.scheduled.empty() || note.scheduled.empty() || caller.scheduled == note.scheduled ||
-         caller.scheduled == note.identity.name;
+  const std::string scheduled = digest(caller.scheduled);
+  return caller.scheduled.empty() || job.scheduled == digest("") || scheduled == job.scheduled ||
+         scheduled == job.name;
+}
+
+// False if nothing there says whose the directory is.
+Result<bool> check_name(const fs::path& dir, const JobClaim& caller) {
+  if (caller.name().empty()) return true;
+  Result<JobNote> note = read_job_note(dir);
+  if (const std::optional<Names> brief = note ? std::nullopt : read_brief_note(dir)) {
+    if (fits(caller, *brief)) return true;
+    return fail(PSET_CONFLICT, "{} belongs to another job than {}", dir.string(),
+                describe_job(caller.name()));
+  }
+  if (!note) note = read_job_note(dir);  // it may just have replaced the brief one
+  if (!note || fits(caller, names_in(*note))) return note.has_value();
+  const std::string& name = note->identity.name;
+  return fail(PSET_CONFLICT, "{} belongs to {}, and this is {}; if that one is meant, {}",
+              dir.string(), describe_job(name), describe_job(caller.name()),
+              name.empty() ? "unset PSET_JOB" : "set PSET_JOB=" + shell_word(name));
+}
+
+Result<> check_intent(const fs::path& dir, const JobClaim& caller, Intent intent) {
+  if (intent == Intent::kLook) return {};
+  const Result<Descriptor> folder = open_own_folder(dir);
+  if (!folder && folder.error().status != PSET_NOT_FOUND) return tl::unexpected(folder.error());
+  return check_uncontested(dir, caller);
 }
 
 bool is_contested_by(const fs::path& dir, const std::string& name) {
@@ -34,11 +79,20 @@ bool is_contested_by(const fs::path& dir, const std::string& name) {
 
 }  // namespace
 
-std::string format_job_note(const JobNote& note) {
+Result<> leave_job_note(const Descriptor& folder, const JobNote& note) {
   const std::string body = encode(note);
   std::string bytes;
   append_fixed(bytes, hash_bytes(body));
-  return bytes + body;
+  Result<> written = replace_in(folder, kJobNoteName, bytes + body);
+  const std::string brief(kBriefNoteName);
+  const std::string draft = brief + ".new";
+  const Names names = names_in(note);
+  ::unlinkat(folder.get(), (written ? brief : draft).c_str(), 0);
+  if (!written &&
+      ::symlinkat((names.name + names.scheduled).c_str(), folder.get(), draft.c_str()) == 0) {
+    ::renameat(folder.get(), draft.c_str(), folder.get(), brief.c_str());
+  }
+  return written;
 }
 
 Result<JobNote> read_job_note(const fs::path& dir) {
@@ -59,16 +113,7 @@ Result<JobNote> read_job_note(const fs::path& dir) {
 }
 
 Result<> check_job(const fs::path& dir, const JobClaim& caller, Intent intent) {
-  if (const Result<JobNote> note = read_job_note(dir); note && !fits(caller, *note)) {
-    const std::string& name = note->identity.name;
-    return fail(PSET_CONFLICT, "{} belongs to {}, and this is {}; if that one is meant, {}",
-                dir.string(), describe_job(name), describe_job(caller.name()),
-                name.empty() ? "unset PSET_JOB" : fmt::format("set PSET_JOB={:?}", name));
-  }
-  if (intent == Intent::kLook) return {};
-  const Result<Descriptor> folder = open_own_folder(dir);
-  if (!folder && folder.error().status != PSET_NOT_FOUND) return tl::unexpected(folder.error());
-  return check_uncontested(dir, caller);
+  return check_name(dir, caller).and_then([&](bool) { return check_intent(dir, caller, intent); });
 }
 
 Result<> check_uncontested(const fs::path& dir, const JobClaim& caller) {
@@ -90,7 +135,13 @@ void contest(const fs::path& dir, const JobClaim& caller) {
 Result<Descriptor> connect_to_job(const fs::path& dir, std::string_view socket,
                                   const JobClaim& caller, Intent intent) {
   return connect_at(dir, socket).and_then([&](Descriptor connected) {
-    return check_job(dir, caller, intent).map([&] { return std::move(connected); });
+    return check_name(dir, caller)
+        .and_then([&](bool known) -> Result<> {
+          if (known) return check_intent(dir, caller, intent);
+          return fail(PSET_UNREACHABLE, "the daemon in {} has yet to say again which job it serves",
+                      dir.string());
+        })
+        .map([&] { return std::move(connected); });
   });
 }
 

@@ -12,6 +12,9 @@
 namespace pset {
 
 constexpr std::string_view kJobNoteName = "job";
+// While the disk has no room for that: a link whose text has digests of the names, and takes no
+// block.
+constexpr std::string_view kBriefNoteName = "job.brief";
 // A line for each job whose daemon was refused the directory, with the name that it gave.
 constexpr std::string_view kContestedName = "contested";
 // Has a folder for the log of each job that has been set aside.
@@ -30,8 +33,8 @@ struct JobNote {
   PSET_FIELDS(identity, scheduled, address, key_file)
 };
 
-// The file's bytes.
-[[nodiscard]] std::string format_job_note(const JobNote& note);
+// `folder` is the daemon's. If it fails, it leaves the brief note.
+[[nodiscard]] Result<> leave_job_note(const Descriptor& folder, const JobNote& note);
 // Fails with PSET_NOT_FOUND if there is none or it is damaged, and otherwise if it can't be read.
 [[nodiscard]] Result<JobNote> read_job_note(const std::filesystem::path& dir);
 
@@ -50,7 +53,8 @@ enum class Intent : uint8_t { kLook, kTakePart };
 // Notes that the caller's job can't have the directory, so that its processes keep out.
 void contest(const std::filesystem::path& dir, const JobClaim& caller);
 
-// connect_at(), and then check_job(). A daemon has written its note before it listens.
+// connect_at(), and then check_job(). A daemon has left a note before it listens, and makes it anew
+// if it is lost. Until then a caller with a name gets PSET_UNREACHABLE.
 [[nodiscard]] Result<Descriptor> connect_to_job(const std::filesystem::path& dir,
                                                 std::string_view socket, const JobClaim& caller,
                                                 Intent intent);

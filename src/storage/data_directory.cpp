@@ -1,10 +1,15 @@
 #include "storage/data_directory.hpp"
 
 #include <fcntl.h>
+#include <grp.h>
 #include <linux/magic.h>
+#include <pwd.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+
+#include <array>
+#include <cstring>
 
 #include "base/own_folder.hpp"
 
@@ -33,8 +38,28 @@ Result<> make_directories(const std::filesystem::path& dir) {
   return {};
 }
 
+// Root's, or one that the system has made for this user alone, and named after them.
+bool is_trusted(gid_t id) {
+  if (id == 0) return true;
+  std::array<char, 4096> user_text{};
+  std::array<char, 4096> group_text{};
+  passwd user{};
+  group own{};
+  passwd* found_user = nullptr;
+  group* found_group = nullptr;
+  ::getpwuid_r(::geteuid(), &user, user_text.data(), user_text.size(), &found_user);
+  if (found_user == nullptr || user.pw_gid != id) return false;
+  ::getgrgid_r(id, &own, group_text.data(), group_text.size(), &found_group);
+  if (found_group == nullptr || std::strcmp(own.gr_name, user.pw_name) != 0) return false;
+  for (char** member = own.gr_mem; *member != nullptr; ++member) {
+    if (std::strcmp(*member, user.pw_name) != 0) return false;
+  }
+  return true;
+}
+
 Result<Descriptor> open_directory(const std::filesystem::path& dir) {
   return check_folders_above(dir)
+      .and_then([&] { return check_groups_above(dir); })
       .and_then([&] { return make_directories(dir); })
       .and_then([&] { return open_private_folder(dir); })
       .map_error([](Error error) {
@@ -50,6 +75,17 @@ Result<> lock(const Descriptor& file, const std::filesystem::path& dir) {
 }
 
 }  // namespace
+
+Result<> check_groups_above(const std::filesystem::path& dir) {
+  for (const auto& [above, facts] : folders_above(dir)) {
+    if ((facts.st_mode & (S_IWGRP | S_ISVTX)) != S_IWGRP || is_trusted(facts.st_gid)) continue;
+    return fail(PSET_BAD_ARGUMENT,
+                "{0} has mode {1:04o}, so anyone in group {2} can replace {3}; choose a directory "
+                "elsewhere, or run: chmod +t {0}",
+                above.string(), facts.st_mode & ALLPERMS, facts.st_gid, dir.string());
+  }
+  return {};
+}
 
 std::optional<FileId> id_of(const std::filesystem::path& path) {
   struct stat facts {};

@@ -24,13 +24,16 @@ using FileId = std::pair<dev_t, ino_t>;
 // Whether its file system keeps files in memory only, so that a sync has nothing to wait for.
 [[nodiscard]] bool is_in_memory(const std::filesystem::path& path);
 
+// As check_folders_above(), for a group that has other users in it.
+[[nodiscard]] Result<> check_groups_above(const std::filesystem::path& dir);
+
 class DirectoryLock {
  public:
   explicit DirectoryLock(std::filesystem::path dir) : dir_(std::move(dir)) {}
 
   // Makes and locks whatever the path does not lead to yet, or any more: the directory (mode 0700)
   // and the file `lock` in it. Fails with PSET_CONFLICT if another process holds either, and with
-  // PSET_BAD_ARGUMENT if another user owns the directory or can write to it, or any user can
+  // PSET_BAD_ARGUMENT if another user owns the directory or can write to it, or can
   // replace it.
   [[nodiscard]] Result<> renew();
   // The one that was locked last.

@@ -148,6 +148,10 @@ bool is_unwritten(Place place, std::string_view header) {
          is_room(header.substr(0, kSectorBytes - place.offset % kSectorBytes));
 }
 
+bool is_intact(Place place, std::string_view bytes) {
+  return record_size(place, bytes) == bytes.size() && has_intact_body(place, bytes);
+}
+
 std::optional<Record> parse_record(Place place, std::string_view bytes) {
   if (!has_intact_body(place, bytes)) return std::nullopt;
   std::string_view rest = bytes.substr(kRecordHeaderBytes);
@@ -167,9 +171,7 @@ std::string make_block(Place place, const Block& block) {
 }
 
 std::optional<Block> parse_block(Place place, std::string_view bytes) {
-  if (record_size(place, bytes) != bytes.size() || !has_intact_body(place, bytes)) {
-    return std::nullopt;
-  }
+  if (!is_intact(place, bytes)) return std::nullopt;
   Result<Block> block = decode<Block>(bytes.substr(kRecordHeaderBytes));
   return block ? std::optional(*std::move(block)) : std::nullopt;
 }

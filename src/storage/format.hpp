@@ -84,6 +84,8 @@ struct EncodedRecord {
 [[nodiscard]] std::optional<uint64_t> record_size(Place place, std::string_view header);
 // Whether a write into room, cut short or missing its first sector, explains this bad header.
 [[nodiscard]] bool is_unwritten(Place place, std::string_view header);
+// Whether all of a record's or a block's bytes are as they were written.
+[[nodiscard]] bool is_intact(Place place, std::string_view bytes);
 // From all of a record's bytes; nothing if they are damaged.
 [[nodiscard]] std::optional<Record> parse_record(Place place, std::string_view bytes);
 

@@ -65,6 +65,7 @@ Result<SnapshotPart> LogKeeper::read_snapshot(uint32_t part) {
 void LogKeeper::prepare() {
   chore_.fetch = std::exchange(missed_, std::nullopt);
   chore_.spoiled = std::exchange(spoiled_, std::nullopt);
+  chore_.suspected = std::exchange(suspected_, std::nullopt);
 }
 
 void LogKeeper::begin() {
@@ -105,6 +106,7 @@ Result<> LogKeeper::rebase(DurableLog& log, const Write& write) {
     return fail(PSET_SYSTEM_ERROR, "the log in {} was changed while it was being compacted",
                 options_.dir.string());
   }
+  chore_.unread.reset();  // it is of the log that this one replaces
   return secure(**fresh).map([&] { chore_.opened = *std::move(fresh); });
 }
 
@@ -142,6 +144,7 @@ Result<> LogKeeper::settle_doubt() {
 
 void LogKeeper::scrub() {
   if (!log_ || chore_.opened || chore_.settlement.failure || doubted_) return;
+  if (chore_.suspected) scrubber_.turn_to(*stored(), *chore_.suspected);
   Scrubber::Finding found = scrubber_.check_next(*stored());
   chore_.damage = std::move(found.damage);
   if (found.unreadable != nullptr) chore_.unread = {found.unreadable, found.range};
@@ -156,6 +159,10 @@ Result<> LogKeeper::reopen() {
   return DurableLog::open(options_, found_sound_ ? unopened_.get() : nullptr)
       .and_then([&](std::unique_ptr<DurableLog> log) {
         if (!is_same_log(unopened_.get(), log->stored())) return lose("it was replaced");
+        // A vote says that this disk holds the whole history.
+        const Scrubber::Finding found = scrubber_.check_archive(log->stored());
+        if (found.damage) return lose(*found.damage);
+        if (found.unreadable != nullptr) chore_.unread = {found.unreadable, found.range};
         return secure(*log).map([&] { chore_.opened = std::move(log); });
       });
 }
@@ -181,7 +188,6 @@ Result<> LogKeeper::lose(std::string_view cause) {
 LogKeeper::Settlement LogKeeper::settle() {
   Chore chore = std::exchange(chore_, {});
   if (chore.uncached) chore.fetch->file->do_without_cache();
-  if (chore.unread) missed_ = chore.unread;
   if (chore.opened || chore.settlement.lost) {
     scrubber_.begin_new_log();
     doubted_.reset();
@@ -194,6 +200,7 @@ LogKeeper::Settlement LogKeeper::settle() {
     missed_.reset();
     if (!waits_) stop_waiting();
   }
+  if (chore.unread && !chore.settlement.failure) missed_ = chore.unread;
   if (chore.damage) spoiled_ = std::move(chore.damage);
   if (chore.appended) log_->finish();
   if (chore.settlement.lost) {

@@ -40,10 +40,12 @@ class LogKeeper final : public LogReader {
   }
   // A clone has found the file damaged.
   void spoil(std::string cause) { spoiled_ = std::move(cause); }
+  // Another reader could not get the entries after this one. The next scrub() looks there.
+  void suspect(Index after) { suspected_ = after; }
   [[nodiscard]] bool wants_inspection() const { return missed_ || spoiled_; }
 
   // ---- Chores ----
-  // Makes, repairs or upgrades the files, and makes them durable.
+  // Makes, repairs or upgrades the files, makes them durable, and checks all of the archive.
   void begin();
   // It is durable if the log's path leads to a synced file with it, and with all that came before.
   void write(const Write& write);
@@ -89,11 +91,13 @@ class LogKeeper final : public LogReader {
   // ---- The owner's ----
   std::optional<Miss> missed_;
   std::optional<std::string> spoiled_;  // why an entry could not be read
+  std::optional<Index> suspected_;
 
   // ---- The chore's ----
   struct Chore {
     std::optional<Miss> fetch;
     std::optional<std::string> spoiled;
+    std::optional<Index> suspected;
     std::unique_ptr<DurableLog> opened;
     std::optional<std::string> damage;
     std::optional<Miss> unread;  // by the scrub

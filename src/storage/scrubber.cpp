@@ -1,5 +1,7 @@
 #include "storage/scrubber.hpp"
 
+#include <algorithm>
+
 namespace pset {
 namespace {
 
@@ -22,8 +24,23 @@ std::optional<std::string> read_whole(FileWindow& file, ByteRange range, Scrubbe
 Scrubber::Finding Scrubber::check_next(StoredLog& log) {
   Finding found;
   check_records(log, found);
-  check_blocks(log, found);
+  check_blocks(log, kBlocksInAScrub, found);
   return found;
+}
+
+Scrubber::Finding Scrubber::check_archive(StoredLog& log) {
+  Finding found;
+  const uint64_t next = std::exchange(next_block_, 0);
+  check_blocks(log, SIZE_MAX, found);
+  next_block_ = next;
+  return found;
+}
+
+void Scrubber::turn_to(StoredLog& log, Index after) {
+  if (!log.archive()) return;
+  const std::vector<log_format::BlockEnd>& blocks = log.archive()->blocks();
+  next_block_ =
+      std::ranges::upper_bound(blocks, after, {}, &log_format::BlockEnd::last) - blocks.begin();
 }
 
 void Scrubber::check_records(StoredLog& log, Finding& found) {
@@ -51,7 +68,7 @@ void Scrubber::check_records(StoredLog& log, Finding& found) {
       if (!rest) return;
       *bytes += *rest;
     }
-    if (fits && log_format::parse_record(place, std::string_view(*bytes).substr(at, *size))) {
+    if (fits && log_format::is_intact(place, std::string_view(*bytes).substr(at, *size))) {
       next_record_ += *size;
     } else {
       found.damage = fmt::format("the record at byte {} is damaged", next_record_);
@@ -59,15 +76,17 @@ void Scrubber::check_records(StoredLog& log, Finding& found) {
   }
 }
 
-void Scrubber::check_blocks(StoredLog& log, Finding& found) {
+void Scrubber::check_blocks(StoredLog& log, size_t most, Finding& found) {
   if (!log.archive()) return;
   const std::vector<log_format::BlockEnd>& blocks = log.archive()->blocks();
-  for (size_t done = 0; done < std::min(kBlocksInAScrub, blocks.size()); ++done) {
+  for (size_t done = 0;
+       done < std::min(most, blocks.size()) && !found.damage && found.unreadable == nullptr;
+       ++done) {
     const size_t block = next_block_++ % blocks.size();
     const uint64_t start = block == 0 ? 0 : blocks[block - 1].offset;
     const auto bytes =
         read_whole(log.archive()->file(), {start, blocks[block].offset - start}, found);
-    if (bytes && !log_format::parse_block({log.end().salt, start}, *bytes)) {
+    if (bytes && !log_format::is_intact({log.end().salt, start}, *bytes)) {
       found.damage = fmt::format("the archive's block at byte {} is damaged", start);
     }
   }

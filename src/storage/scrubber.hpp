@@ -22,11 +22,15 @@ class Scrubber {
 
   // Waits for the disk. Another thread may read from the log meanwhile.
   [[nodiscard]] Finding check_next(StoredLog& log);
+  // All of the archive.
+  [[nodiscard]] Finding check_archive(StoredLog& log);
+  // The next check begins with the block that has the entries after `after`.
+  void turn_to(StoredLog& log, Index after);
   void begin_new_log() { next_record_ = 0; }
 
  private:
   void check_records(StoredLog& log, Finding& found);
-  void check_blocks(StoredLog& log, Finding& found);
+  void check_blocks(StoredLog& log, size_t most, Finding& found);
 
   uint64_t next_record_ = 0;  // its offset; 0 for the header
   uint64_t next_block_;

@@ -18,6 +18,7 @@ using Names = std::vector<std::string>;
 constexpr auto kNowhere = std::string_view::npos;
 
 auto too_many() { return fail(PSET_BAD_ARGUMENT, "there are more than {} hosts", kMaxHosts); }
+auto too_long() { return fail(PSET_BAD_ARGUMENT, "a name is longer than {} bytes", kMaxNameBytes); }
 
 std::optional<uint32_t> parse_number(std::string_view text) {
   uint32_t number = 0;
@@ -58,6 +59,7 @@ Result<Names> expand_bracket(std::string_view ranges) {
       return fail(PSET_BAD_ARGUMENT, "{:?} is not a number or a rising range such as 001-128",
                   range);
     }
+    if (from.size() > kMaxNameBytes) return too_long();
     if (numbers.size() + (*last - *first) >= kMaxHosts) return too_many();
     for (uint64_t number = *first; number <= *last; ++number) {
       numbers.push_back(fmt::format("{:0{}}", number, from.size()));
@@ -70,7 +72,7 @@ Result<Names> expand_bracket(std::string_view ranges) {
 Result<Names> combine(const Names& heads, std::string_view between, const Names& tails) {
   if (heads.size() * tails.size() > kMaxHosts) return too_many();
   if (heads.back().size() + between.size() + tails.back().size() > kMaxNameBytes) {
-    return fail(PSET_BAD_ARGUMENT, "a name is longer than {} bytes", kMaxNameBytes);
+    return too_long();
   }
   Names names;
   for (const std::string& head : heads) {
@@ -116,7 +118,7 @@ struct Details {
     const size_t equals = word.find('=');
     const std::string_view key = word.substr(0, equals);
     if (word.size() > kMaxNameBytes) {
-      return fail(PSET_BAD_ARGUMENT, "a name is longer than {} bytes", kMaxNameBytes);
+      return too_long();
     }
     if (equals == kNowhere && rack.empty()) {
       rack = word;
@@ -138,6 +140,10 @@ class HostCollector {
   Result<> add_list(std::string_view list, const Details& details = {}) {
     const Result<Names> names = expand_hosts(list);
     if (!names) return tl::unexpected(names.error());
+    // A host may have a line for each core, but ranges repeated like that would take hours.
+    from_ranges_ += names->size() - std::min(names->size(), list.size());
+    if (from_ranges_ > 16 * kMaxHosts)
+      return fail(PSET_BAD_ARGUMENT, "its ranges repeat too many hosts");
     for (const std::string& name : *names) {
       Result<> added = parse_host(name, default_port_).and_then([&](ListedHost host) {
         host.rack = details.rack;
@@ -184,6 +190,7 @@ class HostCollector {
 
   uint16_t default_port_;
   bool merges_repeats_;
+  size_t from_ranges_ = 0;
   HostList hosts_;
   std::unordered_map<std::string, size_t> positions_;
 };

@@ -245,8 +245,6 @@ class Cluster:
         self.operate("ls")
 
     def log(self, node: int, *words: str) -> list[dict[str, Any]]:
-        """Of another node, if this one's archive may have a wrong byte."""
-        node = next(n for n in (node, *self.roster) if not self.disk(n).may_hide_damage)
         return list(map(json.loads, self.operate("log", *words, node=node).splitlines()))
 
     def logged_versions(self, node: int) -> set[int]:

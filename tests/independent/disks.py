@@ -29,7 +29,6 @@ class Disk:
         self.flags.mkdir()
         self._record = run / "records" / f"disk{node}.jsonl"
         self.is_spoilt = False  # since its daemon last started
-        self.may_hide_damage = False  # a wrong byte in an archive can be found minutes later
         self._record_at_start = 0
         self._archive_at_start: dict[int, int] = {}  # its size, by its inode
 
@@ -62,7 +61,7 @@ class Disk:
     def bytes_lost(self, log_before: bytes) -> int:
         """Nothing can be said of a log that the restarted daemon has compacted or set aside."""
         log = read(self.log)
-        if log.startswith(log_before) or self.syncs_of("archive") or self.may_hide_damage:
+        if log.startswith(log_before) or self.syncs_of("archive"):
             return 0
         return len(log_before) - len(os.path.commonprefix([log_before, log]))
 
@@ -112,7 +111,6 @@ class Disk:
         elif how == "damaged" and data:
             data[chance.randrange(len(data.rstrip(ROOM)))] ^= 0xFF
             file.write_bytes(data)
-            self.may_hide_damage |= file == self.archive
         else:
             for gone in chance.choice([[file], [self.log, self.archive]]):
                 gone.unlink(missing_ok=True)
@@ -144,7 +142,7 @@ class TornTail:
 
     def new_damaged_file(self) -> str:
         new = self.disk.damaged_files() - self.damaged_before
-        return "" if self.disk.may_hide_damage else min(new, default="")
+        return min(new, default="")
 
 
 def _torn_in_room(rest: bytes, offset: int, chance: random.Random) -> bytes:

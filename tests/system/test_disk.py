@@ -138,6 +138,19 @@ def test_a_daemon_starts_on_a_full_disk_and_follows_the_log(job, emptied):
     eventually(lambda: job.status(2)["good_standing"] and job.has_stored(2, "ice"))
 
 
+def test_a_daemon_that_starts_on_a_full_disk_tells_its_job_from_others(job, monkeypatch):
+    monkeypatch.setenv("PSET_JOB", "tide")
+    job.begin().kill_daemon(2)
+    (job.node(2) / "job").unlink()
+    with job.fault("full", 2):
+        job.restart_daemon(2)
+        job.create("ice", node=2)
+        with monkeypatch.context() as other:
+            other.setenv("PSET_JOB", "ebb")
+            assert "belongs to another job" in job.pset("end", node=2).stderr
+    eventually(lambda: [path.name for path in job.node(2).glob("job*")] == ["job"])
+
+
 def probe(address):
     """As another daemon does it."""
     with socket.socket() as connection:

@@ -8,8 +8,8 @@ import sys
 import time
 
 import pytest
-from by_hand import ONE_RANK, Job
-from harness import PATIENCE_S, eventually, is_running, run_pset
+from by_hand import ONE_RANK, Job, host
+from harness import PATIENCE_S, ROOT, eventually, is_running, run_pset
 
 STRANGER = 61235
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
@@ -160,6 +160,68 @@ def test_a_copy_of_a_cluster_shows_the_log_that_goes_furthest(site, ends):
     for node in 4, 5, 6:
         os.utime(site.node(node) / "log", (time.time() + 60,) * 2)
     assert "late@1" in site.pset("log").stdout
+
+
+def test_a_host_that_has_moved_restarts_at_its_new_address(site):
+    job = Job(site, [1, 2, 3, 4, 5, 6])
+    job.hosts = "".join(f"n{node} address={host(node)}\n" for node in job.nodes)
+    job.hosts += "n7 address=no..host\n"  # so that a restart takes the addresses from its log
+    for node in job.nodes:
+        job.start(node, listen=f"n{node}")
+    job.init("--wait=2s")
+    job.kill(3)
+    shutil.rmtree(job.dir(3))
+    job.hosts = job.hosts.replace(host(3) + "\n", host(9) + "\n")
+    for _ in range(2):
+        job.start(3, listen="n3")
+        job.await_standing(3)
+        eventually(lambda: job.id in job.pset(3, "log").stdout)
+        job.kill(3)
+
+
+def test_an_archive_that_an_older_release_has_left_behind_goes_to_its_log(site):
+    job = Job(site, [1], PSET_JOB="ebb").begin()
+    job.kill(1)
+    shelf = job.dir(1) / "earlier/tide"
+    shelf.mkdir(parents=True)
+    shutil.copy(ROOT / "tests/unit/daemon/format_4_log.bin", shelf / "log")
+    shutil.copy(ROOT / "tests/unit/daemon/format_4_archive.bin", job.dir(1) / "archive")
+    Job(site, [1], PSET_JOB="flood").start(1)
+    assert "ice0@1" in run_pset("log", "--dir", shelf).stdout
+
+
+def compact(cluster, archive_bytes=1):
+    names = [f"ballast-{number}-{'x' * 28}" for number in range(200)]
+    archive = cluster.node(0) / "archive"
+
+    def compacted():
+        cluster.json("publish", *[word for name in names for word in ("create", name, "none")])
+        cluster.json("publish", *[word for name in names for word in ("delete", name)])
+        return archive.exists() and archive.stat().st_size >= archive_bytes
+    eventually(compacted)
+    return archive
+
+
+def test_wait_finds_the_end_behind_a_damaged_archive(site):
+    archive = compact(site.up(1, None), 100_000)
+    for number in range(70):  # so that the last entries are all in the log
+        site.json("publish", "create", f"set{number}", "none")
+    site.json("end", "--status=7")
+    site.json("down")
+    with archive.open("r+b") as file:
+        file.seek(100)
+        file.write(b"\xff\xfe")
+    assert site.pset("wait", "--patience=0", node=0).returncode == 7
+
+
+def test_a_daemon_starts_no_thread_later_that_it_cannot_do_without(site):
+    def threads():
+        return len(os.listdir(f"/proc/{site.daemon_pid(0)}/task"))
+
+    site.up(1, None)
+    at_start = min(threads() for _ in range(100) if not time.sleep(0.002))  # less the logger's
+    compact(site)
+    eventually(lambda: threads() <= at_start, 10)
 
 
 @needs_root

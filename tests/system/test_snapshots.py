@@ -105,3 +105,26 @@ def test_a_daemon_that_was_long_away_is_given_a_snapshot(aged):
     cluster.restart_daemon(2)
     aged.expect_whole(2)
     assert "no vote" not in (cluster.node(2) / "psetd.log").read_text()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_damaged_archive_is_refilled_for_whoever_reads_it(make_cluster, restarts):
+    cluster = make_cluster().up(3, None)
+    names = [f"ballast-{number}-{'x' * 28}" for number in range(200)]
+    archive = cluster.node(2) / "archive"
+
+    def has_compacted_once():
+        for words in ("create", "", "none"), ("delete", ""):
+            cluster.pset("publish", *[word or name for name in names for word in words], node=0)
+        return archive.exists() and archive.stat().st_size > 1_200_000  # more than one can add
+    eventually(has_compacted_once)
+    if restarts:
+        cluster.kill_daemon(2)
+    with archive.open("r+b") as file:
+        file.seek(100_000)
+        file.write(b"\xff\xfe")
+    if restarts:
+        cluster.restart_daemon(2)
+        eventually(lambda: cluster.status(2)["good_standing"])
+        assert (cluster.node(2) / "archive.damaged.1").exists()
+    assert cluster.pset("log", node=2).returncode == 0

@@ -16,7 +16,8 @@ using namespace std::chrono_literals;
 class AdminSocket : public testing::Test {
  protected:
   AdminSocket() {
-    const auto on_request = [this](ExchangeId id, std::string_view /*request*/) {
+    const auto on_request = [this](ExchangeId id, std::string_view request) {
+      request_ = request;
       if (reply_) server_->reply(id, *reply_);
     };
     server_ = std::make_unique<ExchangeServer>(
@@ -37,33 +38,41 @@ class AdminSocket : public testing::Test {
   TestLoop loop_;
   std::unique_ptr<ExchangeServer> server_;
   std::optional<std::string> reply_;
+  std::string request_;
 };
 
 TEST_F(AdminSocket, CarriesAStatusLargerThanTheSocketsBuffer) {
   const admin::Seat seat{.host = {.name = std::string(100, 'n')}};
-  reply_ = encode(admin::Reply(admin::Status{.roster = std::vector(20'000, seat)}));
+  reply_ = admin::with_banner(admin::Reply(admin::Status{.roster = std::vector(20'000, seat)}));
   EXPECT_EQ(must(call()).roster.size(), 20'000);
 }
 
 TEST_F(AdminSocket, CarriesAFailure) {
-  reply_ = encode(admin::Reply(admin::Failure{PSET_NO_QUORUM, "too few"}));
+  reply_ = admin::with_banner(admin::Reply(admin::Failure{PSET_NO_QUORUM, "too few"}));
   const Error error = call().error();
   EXPECT_EQ(error.status, PSET_NO_QUORUM);
   EXPECT_EQ(error.message, "too few");
 }
 
+// Those decoded the bytes as they came.
+TEST_F(AdminSocket, AnOlderReleasesDaemonCannotActOnARequestAndIsNamed) {
+  reply_ = encode(admin::Reply(admin::Failure{PSET_BAD_ARGUMENT, "the request is malformed"}));
+  EXPECT_ERROR(call(admin::Shutdown{}), "another release");
+  EXPECT_FALSE(decode<admin::Request>(request_));
+}
+
 TEST_F(AdminSocket, HalfAReplyIsNoReply) {
-  reply_ = encode(admin::Reply(admin::Status{})).substr(0, 20);
+  reply_ = admin::with_banner(admin::Reply(admin::Status{})).substr(0, admin::kBanner.size() + 20);
   EXPECT_ERROR(call(), "hung up");
 }
 
 TEST_F(AdminSocket, AnOverlongRequestIsNotServed) {
-  reply_ = encode(admin::Reply(admin::Status{}));
+  reply_ = admin::with_banner(admin::Reply(admin::Status{}));
   EXPECT_ERROR(call(admin::Submit{End{.reason = std::string(100, 'x')}}), "hung up");
 }
 
 TEST_F(AdminSocket, SilentConnectionsMakeRoom) {
-  reply_ = encode(admin::Reply(admin::Status{.pid = 7}));
+  reply_ = admin::with_banner(admin::Reply(admin::Status{.pid = 7}));
   std::vector<Descriptor> silent(300);
   for (Descriptor& socket : silent) socket = must(connect_at(dir_.path(), admin::kSocketName));
   EXPECT_EQ(must(call()).pid, 7);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/results.hpp"
+
 namespace pset {
 namespace {
 
@@ -62,6 +64,15 @@ TEST(LayoutFile, NamesTheLineAndKeyOfAMistake) {
     ASSERT_FALSE(layout.has_value()) << text;
     EXPECT_THAT(layout.error().message, testing::StartsWith(message));
   }
+}
+
+TEST(LayoutFile, RefusesAKeyThatWouldUseUpTheStackButNotDotsInText) {
+  std::string key = "a";
+  for (int part = 0; part < 300'000; ++part) key += part % 2 == 0 ? ".a" : ".'#'";
+  EXPECT_ERROR(parse_layout(key + " = 1", "deep.toml"), "too many dots");
+  const std::string dots(2000, '.');
+  must(
+      parse_layout("# it's " + dots + "\n[[set]]\nname = '''a.b'''\nranks = \"0\" # " + dots, "f"));
 }
 
 TEST(LayoutFile, BoundsTheMeetingLimit) {

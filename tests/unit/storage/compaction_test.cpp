@@ -248,13 +248,19 @@ TEST_F(Compacting, AMissingShortOrForeignArchiveIsADamagedDisk) {
 
 TEST_F(Compacting, DamageInsideTheArchiveIsFoundWhenItIsRead) {
   write(compacting(0, 20, 21));
-  flip_bit("archive", 100);
   start();
+  flip_bit("archive", 100);
   EXPECT_EQ(keeper_->read_archive(Index()).error().status, PSET_PENDING);
   EXPECT_TRUE(append(22).lost);
   EXPECT_FALSE(append(1).failure);
   EXPECT_EQ(found(), "0-1");
   EXPECT_TRUE(fs::exists(dir_ / "archive.damaged.1"));
+}
+
+TEST_F(Compacting, AStartFindsDamageAnywhereInTheArchive) {
+  write(compacting(0, 200, 201));
+  flip_bit("archive", fs::file_size(dir_ / "archive") / 2);
+  EXPECT_TRUE(start().lost);
 }
 
 TEST_F(Compacting, AScrubFindsDamageThatNobodyReads) {

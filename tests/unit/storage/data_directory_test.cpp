@@ -90,10 +90,18 @@ TEST_F(DataDirectory, IsRefusedIfAnyUserCanReplaceItOrAFolderAboveIt) {
     EXPECT_ERROR(lock_directory(dir), "open has mode 0777, so any user");
     EXPECT_FALSE(fs::exists(dir));
   }
-  for (const int mode : {01777, 02775}) {
-    fs::permissions(open, fs::perms(mode));
-    for (const fs::path& dir : dirs) must(lock_directory(dir));
-  }
+  fs::permissions(open, fs::perms(01777));
+  for (const fs::path& dir : dirs) must(lock_directory(dir));
+}
+
+TEST_F(DataDirectory, IsRefusedIfOthersInAGroupCanReplaceIt) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can give a folder to any group";
+  fs::permissions(scratch_.path(), fs::perms(02775));
+  must(lock_directory(dir_));
+  ASSERT_EQ(::chown(scratch_.path().c_str(), 0, 4242), 0);
+  EXPECT_ERROR(lock_directory(dir_), "anyone in group 4242");
+  fs::permissions(scratch_.path(), fs::perms(03775));
+  must(lock_directory(dir_));
 }
 
 TEST_F(DataDirectory, IsRefusedIfAnotherUserOwnsItOrTheLinkToIt) {

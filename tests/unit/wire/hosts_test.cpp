@@ -37,6 +37,13 @@ std::vector<std::string> lines_of(std::string_view file) {
   return lines;
 }
 
+TEST(Hosts, WhatWouldTakeGigabytesOrHoursIsRefusedAtOnce) {
+  EXPECT_ERROR(expand_hosts("n[" + std::string(300, '0') + "-65000,x]"), "longer than");
+  std::string file;
+  for (int line = 0; line < 20; ++line) file += "a[0-65000]\n";
+  EXPECT_ERROR(parse_hosts_file(file, "hosts", 7738), "repeat too many");
+}
+
 TEST(Hosts, PortsAreChecked) {
   EXPECT_EQ(must(parse_host("n1")).port, 7738);
   EXPECT_EQ(must(parse_host("n1:9000")).port, 9000);

@@ -1,0 +1,96 @@
+"""Logs of an earlier run of a job, with the same name and hosts, and callers of other jobs."""
+
+import shutil
+import struct
+import subprocess
+import sys
+
+import pytest
+from by_hand import Job
+from harness import PATIENCE_S, eventually, run_pset
+
+HEADER_BYTES, RECORD_HEADER_BYTES = 36, 16
+
+
+@pytest.fixture
+def site(make_cluster):
+    return make_cluster()
+
+
+def test_a_founder_whose_first_entry_reached_nobody_joins_the_job_that_began_instead(site):
+    first = Job(site, [1, 2, 3, 4, 5]).begin()
+    first.daemons[1].kill()
+    first.daemons[1].wait()
+    log = (first.dir(1) / "log").read_bytes()
+    end = HEADER_BYTES
+    while end < log.index(b"coupled"):  # which the first entry's layout names
+        end += RECORD_HEADER_BYTES + struct.unpack_from("<I", log, end)[0]
+    (first.dir(1) / "log").write_bytes(log[:end])
+    shutil.copytree(first.dir(1), site.folder / "founder", ignore=shutil.ignore_patterns("*.sock"))
+    first.kill(*first.nodes)
+    second = Job(site, first.nodes, "m")
+    second.nodes.remove(1)
+    for node in second.nodes:
+        second.start(node)
+    second.init("--wait=2s")
+    (site.folder / "founder").rename(second.dir(1))
+    second.spawn(1)
+    eventually(lambda: second.status(1).get("job") == second.id)
+    second.await_standing(1)
+    [shelf] = (second.dir(1) / "earlier").iterdir()
+    assert first.id in run_pset("log", "--dir", shelf).stdout
+
+
+def test_an_emptied_node_that_has_copied_an_earlier_runs_log_gives_it_up(site):
+    first = Job(site, [1, 2, 3, 4, 5]).begin()
+    first.kill(*first.nodes)
+    first.start(5)
+    shutil.rmtree(first.dir(4))
+    first.start(4)
+    eventually(lambda: first.status(4).get("job") == first.id)
+    first.kill(4, 5)
+    second = Job(site, first.nodes, "m")
+    for node in 1, 2, 3:
+        second.start(node)
+    second.init("--wait=2s")
+    first.spawn(4)
+    first.start(5)
+    eventually(lambda: first.status(4).get("job") == second.id and first.status(4)["good_standing"])
+    # A log that the earlier run has relied on is not given up on a guess.
+    eventually(lambda: "from another pset init" in first.messages(5))
+    assert first.status(5)["job"] == first.id
+
+
+@pytest.mark.xfail(reason="nothing tells this from a look at the first run's status", strict=True)
+def test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_name(site):
+    job = Job(site, [1]).begin()
+    assert job.pset(1, "end").returncode == 0
+    job.daemons[1].wait(PATIENCE_S)
+    assert job.pset(1, "wait", "--patience=200ms").returncode != 0
+
+
+def test_nobody_with_a_name_gets_in_while_the_note_is_gone(site):
+    job = Job(site, [1], PSET_JOB="tide").begin()
+    other = Job(site, [1], PSET_JOB="ebb")
+    (job.dir(1) / "job").write_bytes(b"damaged")
+    assert other.pset(1, "end").returncode != 0
+    attach = [sys.executable, "-c", "import pset; pset.attach(timeout=0.3)"]
+    assert other.start_rank(1, command=attach, stderr=subprocess.DEVNULL).wait(PATIENCE_S) != 0
+    eventually(lambda: job.status(1).get("processes") == 0)
+
+
+def test_the_log_has_the_end_when_wait_returns(site):
+    job = Job(site, [1, 2, 3]).begin()
+    wait = job.start_pset(1, "wait")
+    assert job.pset(2, "publish", "create", "ice", "none").returncode == 0
+    assert job.pset(2, "end", "--status=7").returncode == 0
+    assert wait.wait(PATIENCE_S) == 7
+    job.kill(1)
+    assert "ended with status 7" in job.pset(1, "log").stdout
+
+
+@pytest.mark.xfail(reason="without names it can't be told from a late spare", strict=True)
+def test_a_process_of_a_second_unnamed_job_stays_out(site):
+    Job(site, [1]).begin()
+    attach = [sys.executable, "-c", "import pset; pset.attach(timeout=30)"]
+    assert Job(site, [1, 2]).start_rank(1, rank=5, command=attach).wait(PATIENCE_S) != 0
