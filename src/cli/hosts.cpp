@@ -56,7 +56,11 @@ std::string render(const Json& result) {
   std::string text;
   for (const Json& entry : result["hosts"]) {
     text += text_of(entry["host"]);
-    if (!entry["rack"].is_null()) text += ' ' + text_of(entry["rack"]);
+    if (!entry["rack"].is_null()) {
+      const std::string rack = text_of(entry["rack"]);
+      const bool is_number = rack.find_first_not_of("0123456789") == std::string::npos;
+      text += (is_number ? " rack=" : " ") + rack;
+    }
     if (entry.contains("address")) text += " address=" + text_of(entry["address"]);
     text += '\n';
   }

@@ -106,22 +106,35 @@ std::string place_of(const ListedHost& host) {
 // Ports below this need privileges, and MPICH writes a number of processes in the same place.
 constexpr uint16_t kLowestPort = 1024;
 
+// "slots = 4" gives "slots=4".
+std::string close_up(std::string_view line) {
+  std::string text;
+  for (const std::string_view word : split_words(line, " \t\r")) {
+    if (!text.empty() && !text.ends_with('=') && !word.starts_with('=')) text += ' ';
+    text += word;
+  }
+  return text;
+}
+
 // What a line of a hosts file says of its hosts.
 struct Details {
   std::string_view rack;
   std::string_view address;
 
   Result<> add(std::string_view word) {
-    // How many processes an MPI launcher is to start there, and how.
-    constexpr std::array kForLaunchers{"slots", "max_slots", "max-slots", "count",
-                                       "cpu",   "user",      "binding"};
+    // How many processes an MPI launcher is to start there, and how. Its `port` is that of ssh.
+    constexpr std::array kForLaunchers{
+        "slots",   "max_slots", "slots_max", "count",    "max_count", "count_max", "cpu",
+        "max_cpu", "cpu_max",   "user",      "username", "user_name", "port",      "binding"};
     const size_t equals = word.find('=');
-    const std::string_view key = word.substr(0, equals);
+    std::string key(word.substr(0, equals));
+    std::ranges::replace(key, '-', '_');
     if (word.size() > kMaxNameBytes) {
       return too_long();
     }
-    if (equals == kNowhere && rack.empty()) {
-      rack = word;
+    if (parse_number(word)) return {};  // Open MPI's short form of `slots`
+    if (rack.empty() && (equals == kNowhere || (key == "rack" && !word.ends_with('=')))) {
+      rack = word.substr(equals + 1);
     } else if (equals != kNowhere && (key == "address" || key == "ifhn") && !word.ends_with('=')) {
       address = word.substr(equals + 1);
     } else if (equals == kNowhere || std::ranges::count(kForLaunchers, key) == 0) {
@@ -156,7 +169,8 @@ class HostCollector {
   }
 
   Result<> add_line(std::string_view line) {
-    const auto words = split_words(line.substr(0, line.find('#')), " \t\r");
+    const std::string text = close_up(line.substr(0, std::min(line.find('#'), line.find("//"))));
+    const auto words = split_words(text, " ");
     if (words.empty()) return {};
     if (words.size() > 1 && words[0].ends_with(',')) {
       return fail(PSET_BAD_ARGUMENT, "a list has no spaces in it, and {:?} is no rack", words[1]);
@@ -211,6 +225,9 @@ Result<Names> expand_hosts(std::string_view list) {
 Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
   if (std::ranges::count(text, ':') > 1) {
     return fail(PSET_BAD_ARGUMENT, "{:?} is not HOST[:PORT]; IPv6 is not supported", text);
+  }
+  if (text.find('/') != kNowhere || text.starts_with('^')) {
+    return fail(PSET_BAD_ARGUMENT, "{:?} is not a host's name", text);
   }
   text.remove_prefix(text.rfind('@') + 1);  // Open MPI's USER@HOST
   const std::string host(text.substr(0, text.find(':')));

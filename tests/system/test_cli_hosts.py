@@ -60,6 +60,10 @@ def test_a_launchers_host_file_gives_each_host_once():
     assert result.stdout == "n1\nn2\n"
 
 
+def test_a_rack_whose_name_is_a_number_is_written_so_that_it_is_read_again():
+    assert run_pset("hosts", "--file", "/dev/stdin", input="n1 rack=4\n").stdout == "n1 rack=4\n"
+
+
 def test_a_host_with_no_rack_is_kept_and_reported():
     result = hosts("nid001,login", "--json", racks=RACK_FILE)
     assert json.loads(result.stdout)["hosts"] == [

@@ -1,0 +1,9 @@
+# Open MPI's host files were misread
+
+- **Found by** a model tester who used pset as a newcomer. `// compute` became a host, `localhost 4` a rack, and several
+  keys were refused.
+- **Cause.** The parser knew only the common forms.
+- **Fix.** It skips `//` comments, bare numbers, spaces around `=` and the other keys, and refuses a name with `/` or
+  `^`. A rack whose name is a number is written `rack=4`.
+- **Test.** `tests/unit/wire/hosts_test.cpp`.
+- **Cost.** A hosts file with bare numbers for racks must be changed, or its hosts have none.
