@@ -1,8 +1,11 @@
 #include "abort.hpp"
 
 #include <fmt/format.h>
+#include <sysexits.h>
 
 #include <atomic>
+#include <condition_variable>
+#include <cstdlib>
 
 #include "open_mpi.hpp"
 
@@ -11,23 +14,32 @@ namespace {
 
 // Long enough for an election. Without a quorum the abort is a crash, and its replay tries again.
 constexpr Timeout kPatience = std::chrono::seconds(10);
+// MPI_Init may still return after a death, if the dead rank had done its part.
+constexpr Timeout kLastChance = std::chrono::seconds(10);
+constexpr Timeout kLookInterval{100};
 
 std::atomic<AbortHandler*> newest = nullptr;
 
+struct End {
+  int status;
+  std::string reason;
+};
+
 // As with mpirun, the status is the code's low byte, but a failure never looks like a success.
-void end_job(Process& process, int code) {
+End end_for(int code) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const int status = code != 0 && (code & 0xff) == 0 ? 1 : code & 0xff;
-  process.end(status, fmt::format("MPI rank {} aborted with code {}", rank, code), kPatience);
+  return {status, fmt::format("MPI rank {} aborted with code {}", rank, code)};
 }
 
-void end_job_as_observer(int code) {
+void end_job_as_observer(const End& end, bool unless_under_way = false) {
   pset_options options = PSET_OPTIONS_INIT;
   options.role = PSET_ROLE_OBSERVER;
   try {
     Process observer = Process::attach(options, kPatience);
-    end_job(observer, code);
+    if (unless_under_way && observer.latest(kPatience).view.epoch() > 0) return;
+    observer.end(end.status, end.reason, kPatience);
   } catch (const Error&) {
     return;  // there is no job to end
   }
@@ -35,7 +47,27 @@ void end_job_as_observer(int code) {
 
 }  // namespace
 
-void AbortHandler::prepare_mpi() { call_before_abort(end_job_as_observer); }
+std::jthread watch_start() {
+  return std::jthread([](const std::stop_token& started) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any sleeper;
+    for (Timeout waited{}; waited < kLastChance;) {
+      if (sleeper.wait_for(lock, started, kLookInterval, [&] { return started.stop_requested(); }))
+        return;
+      if (has_any_rank_died()) waited += kLookInterval;
+    }
+    const End end{EX_TEMPFAIL,
+                  "a rank died before MPI had started, and MPI can't start without it"};
+    fmt::print(stderr, "pset: {}\n", end.reason);
+    end_job_as_observer(end, /*unless_under_way=*/true);
+    std::_Exit(end.status);
+  });
+}
+
+void AbortHandler::prepare_mpi() {
+  call_before_abort([](int code) { end_job_as_observer(end_for(code)); });
+}
 
 AbortHandler::AbortHandler(Process& process, Watcher& watcher)
     : process_(process), watcher_(watcher) {
@@ -45,14 +77,15 @@ AbortHandler::AbortHandler(Process& process, Watcher& watcher)
 
 AbortHandler::~AbortHandler() {
   AbortHandler* self = this;
-  newest.compare_exchange_strong(self, nullptr);
+  if (newest.compare_exchange_strong(self, nullptr) && !watcher_.sees_fault()) prepare_mpi();
 }
 
 void AbortHandler::handle(int code) {
   AbortHandler* const self = newest;
   if (self == nullptr || self->watcher_.sees_fault()) return;
   try {
-    end_job(self->process_, code);
+    const End end = end_for(code);
+    self->process_.end(end.status, end.reason, kPatience);
   } catch (const Error&) {
     return;  // it has ended already, or has gone on without this process
   }

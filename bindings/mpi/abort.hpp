@@ -6,10 +6,14 @@
 
 namespace pset::mpi {
 
+// MPI_Init waits for ever for a rank that has died. If that happens before the result is destroyed,
+// this process exits, and ends a job that has no sets yet with the status that asks for a requeue.
+[[nodiscard]] std::jthread watch_start();
+
 // While it exists, an abort ends the job through `process`, unless a fault may have caused it.
 class AbortHandler {
  public:
-  // Once, after MPI_Init. Until there is a handler, an abort ends the job of $PSET_DIR.
+  // Once, after MPI_Init. While there is no handler, an abort ends the job of $PSET_DIR.
   static void prepare_mpi();
 
   AbortHandler(Process& process, Watcher& watcher);

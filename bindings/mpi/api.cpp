@@ -74,7 +74,10 @@ void initialize() {
   tune_transfers();
   std::signal(SIGPIPE, SIG_IGN);
   int threads = MPI_THREAD_SINGLE;
-  MPI_Init_thread(nullptr, nullptr, MPI_THREAD_MULTIPLE, &threads);
+  {
+    const std::jthread watch = watch_start();
+    MPI_Init_thread(nullptr, nullptr, MPI_THREAD_MULTIPLE, &threads);
+  }
   require(threads == MPI_THREAD_MULTIPLE, "this MPI library lacks MPI_THREAD_MULTIPLE");
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
@@ -246,6 +249,7 @@ pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, M
   const auto rebuild = [&] {
     require(mpi != nullptr && comms != nullptr,
             "a handle and a place for communicators are needed");
+    require(timeout_ms >= 0 || timeout_ms == PSET_FOREVER, "the timeout is negative");
     pset::Result met = mpi->rebuild(value, deadline_after(timeout_ms), comms);
     if (result != nullptr)
       *result = {met.view.release(), met.set.release(), met.value, met.meeting};

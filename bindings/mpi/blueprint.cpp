@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "open_mpi.hpp"
 #include "refusal.hpp"
 
 namespace pset::mpi {
@@ -42,7 +43,7 @@ std::vector<Blueprint> Drafter::draft(const Result& meeting) {
   for (const Wanted& wanted : wanted_) blueprints.push_back(draft_one(wanted, meeting));
   blueprints.push_back(draft_one({meeting.set.name()}, meeting));
   for (size_t index = 0; index < blueprints.size(); ++index) {
-    blueprints[index].tag = fmt::format("pset-{:016x}-{}", meeting.set.stamp(), index);
+    blueprints[index].tag = fmt::format("{}{:016x}-{}", kTagPrefix, meeting.set.stamp(), index);
   }
   return blueprints;
 }

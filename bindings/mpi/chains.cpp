@@ -3,7 +3,10 @@
 #include <array>
 #include <atomic>
 #include <cstdlib>
+#include <mutex>
+#include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "internals.hpp"
 
@@ -14,7 +17,19 @@ namespace {
 constexpr size_t kMostLinks = 64;
 std::array<std::atomic<Link>, kMostLinks> links;
 
-int error_of(MPI_Request chain) { return fields_of(chain).status.MPI_ERROR; }
+std::mutex mutex;
+std::unordered_map<MPI_Request, std::vector<MPI_Request>> watched;  // by their chain
+std::atomic<bool> any_watched = false;
+
+// It runs once the exchanges before it have ended.
+int error_of(MPI_Request chain) {
+  if (any_watched) {
+    const std::scoped_lock lock(mutex);
+    watched.erase(chain);
+    any_watched = !watched.empty();
+  }
+  return fields_of(chain).status.MPI_ERROR;
+}
 
 template <size_t kIndex>
 int unless_failed(MPI_Request chain) {
@@ -28,6 +43,21 @@ constexpr auto make_guards(std::index_sequence<kIndexes...> /*indexes*/) {
 }
 
 }  // namespace
+
+void watch_exchanges(MPI_Request chain, std::span<MPI_Request> exchanges) {
+  const std::scoped_lock lock(mutex);
+  watched[chain].assign(exchanges.begin(), exchanges.end());
+  any_watched = true;
+}
+
+int end_failed_exchanges() {
+  if (!any_watched) return 0;
+  const std::scoped_lock lock(mutex);
+  for (const auto& [chain, exchanges] : watched) {
+    for (MPI_Request exchange : exchanges) ompi_request_is_failed_fn(exchange);
+  }
+  return 0;
+}
 
 // A link is a bare function, so each kind needs a guard of its own.
 Link guard_for(Link link) {

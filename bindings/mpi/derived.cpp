@@ -5,6 +5,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "chains.hpp"
 #include "open_mpi.hpp"
 
 namespace pset::mpi {
@@ -70,6 +71,7 @@ MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
 bool may_free(MPI_Comm comm) {
   const auto generation = owner_of(comm);
   if (!generation) return true;
+  for (MPI_Comm idle : generation->take_idle()) PMPI_Comm_free(&idle);
   if (!generation->disown(comm)) return false;
   const std::scoped_lock lock(mutex);
   owners.erase(comm);
@@ -83,6 +85,7 @@ void prepare_for_derived() {
   call_after_creation(note_creation);
   call_after_idup(finish_aside);
   ask_before_freeing(may_free);
+  call_while_waiting(end_failed_exchanges);
 }
 
 void follow_derived(const std::shared_ptr<Generation>& generation) {

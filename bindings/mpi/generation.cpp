@@ -101,7 +101,7 @@ void Generation::revoke() {
     for (MPI_Comm comm : comms_) {
       if (comm != MPI_COMM_NULL) MPIX_Comm_revoke(comm);
     }
-    for (MPI_Comm comm : derived_) MPIX_Comm_revoke(comm);
+    for (const auto& [comm, references] : derived_) MPIX_Comm_revoke(comm);
   }
   changed_.notify_all();
 }
@@ -136,7 +136,7 @@ bool Generation::adopt(MPI_Comm derived) {
   if (members.empty()) return false;
   {
     const std::scoped_lock lock(mutex_);
-    derived_.insert(derived);
+    derived_[derived] = count_references(derived);
   }
   if (barrier_among(members, comms_.back()) != MPI_SUCCESS || is_revoked()) {
     MPIX_Comm_revoke(derived);
@@ -148,7 +148,25 @@ bool Generation::adopt(MPI_Comm derived) {
 bool Generation::disown(MPI_Comm comm) {
   if (is_damaged()) return false;
   const std::scoped_lock lock(mutex_);
-  return derived_.erase(comm) > 0;
+  const auto found = derived_.find(comm);
+  if (found == derived_.end()) return false;
+  if (count_references(comm) > found->second) {
+    kept_.insert(comm);
+    return false;
+  }
+  derived_.erase(found);
+  return true;
+}
+
+std::vector<MPI_Comm> Generation::take_idle() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<MPI_Comm> idle;
+  std::erase_if(kept_, [&](MPI_Comm comm) {
+    if (count_references(comm) > derived_.at(comm)) return false;
+    idle.push_back(comm);
+    return true;
+  });
+  return idle;
 }
 
 }  // namespace pset::mpi

@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "blueprint.hpp"
@@ -46,8 +47,11 @@ class Generation : public std::enable_shared_from_this<Generation> {
   // Takes in a communicator that the program has derived; all its members call this together. False
   // if this process is not in it, or if it reaches beyond the meeting's members.
   bool adopt(MPI_Comm derived);
-  // Lets go of a derived communicator so that it can be freed, or returns false if it must not be.
+  // Lets go of a derived communicator so that it can be freed, or returns false if it must not be,
+  // or not yet: one with open requests is kept, so that a revocation ends those.
   bool disown(MPI_Comm comm);
+  // Those that were kept for their requests, and have none left.
+  std::vector<MPI_Comm> take_idle();
 
  private:
   void create(const std::vector<Blueprint>& blueprints);
@@ -57,7 +61,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
   std::condition_variable changed_;
   std::atomic<Phase> phase_ = Phase::kCreating;  // changed under the mutex
   std::vector<MPI_Comm> comms_;                  // unchanged once kReady
-  std::unordered_set<MPI_Comm> derived_;
+  std::unordered_map<MPI_Comm, int> derived_;    // with their references when they were new
+  std::unordered_set<MPI_Comm> kept_;
   int error_ = MPI_SUCCESS;
 };
 

@@ -8,6 +8,9 @@
 #include <cstddef>
 #include <cstdint>
 
+// Ends the request if its communicator is revoked or its peer is dead, and if that is safe.
+extern "C" bool ompi_request_is_failed_fn(MPI_Request request);
+
 namespace pset::mpi {
 
 // Open MPI's own function of the name that `stand_in` has taken.
@@ -20,6 +23,7 @@ Function* original(Function& /*stand_in*/, const char* name) {
 struct RequestFields {
   using Free = int (*)(MPI_Request*);
   using Cancel = int (*)(MPI_Request, int);
+  static constexpr int kInactive = 1;  // a `state`
 
   MPI_Status status;
   std::atomic<uintptr_t> completion;  // 1 once it is complete

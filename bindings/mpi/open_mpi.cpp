@@ -2,6 +2,7 @@
 
 #include <mpi-ext.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -9,6 +10,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
+#include <string_view>
 
 #include "chains.hpp"
 #include "internals.hpp"
@@ -37,7 +39,11 @@ namespace {
 constexpr const char* kSignal = "pmix.jctrl.sig";  // PMIX_JOB_CTRL_SIGNAL
 constexpr uint16_t kInteger = 6;                   // PMIX_INT
 constexpr uint32_t kEveryRank = UINT32_MAX - 1;    // PMIX_RANK_WILDCARD
+constexpr uint32_t kKeepsExchanges = 1;            // OMPI_COMM_REQ_FLAG_RETAIN_SUBREQ
+// PMIX_ERR_PROC_ABORTED, PMIX_ERR_PROC_TERM_WO_SYNC and PMIX_ERR_PROC_ABORTED_BY_SIG
+constexpr std::array kDeaths{-7, -200, -402};
 
+std::atomic<bool> death_was_reported = false;
 std::atomic<int (*)(Poll)> poll_wrapper = +[](Poll poll) { return poll(); };
 std::atomic<void (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
     +[](MPI_Comm, MPI_Comm, MPI_Comm) {};
@@ -50,22 +56,26 @@ std::atomic<void (*)(int)> abort_hook = +[](int) {};
 
 // A communicator's count of references follows its class, which is first unless Open MPI was built
 // for debugging.
-void keep_for_ever(MPI_Comm comm) {
+std::atomic_ref<int32_t> references_to(MPI_Comm comm) {
   auto* word = reinterpret_cast<void**>(comm);
   if (*word != &ompi_communicator_t_class) ++word;
-  ++std::atomic_ref(*reinterpret_cast<int32_t*>(word + 1));
+  return std::atomic_ref(*reinterpret_cast<int32_t*>(word + 1));
 }
+
+bool is_own_group(std::string_view name) { return name.starts_with(kTagPrefix); }
 
 // A step that is left behind still refers to `made`, which its caller is about to release.
 int take_step(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge, const Step& step) {
   const std::optional<int> code = step_wrapper.load()(parent, bridge, step);
-  if (!code) keep_for_ever(made);
+  if (!code) ++references_to(made);
   return code.value_or(MPIX_ERR_REVOKED);
 }
 
 }  // namespace
 
 const char* mpirun_job() { return std::getenv("PMIX_NAMESPACE"); }
+
+bool has_any_rank_died() { return death_was_reported; }
 
 void tune_open_mpi() {
   // The broadcast of a revocation names the communicator by the sender's own number for it. Those
@@ -88,6 +98,8 @@ void call_after_creation(void (*hook)(MPI_Comm, MPI_Comm, MPI_Comm)) { creation_
 void call_after_idup(MPI_Request (*hook)(MPI_Comm, MPI_Comm, MPI_Request)) { idup_hook = hook; }
 
 void ask_before_freeing(bool (*hook)(MPI_Comm)) { freeing_hook = hook; }
+
+int count_references(MPI_Comm comm) { return references_to(comm); }
 
 void call_before_abort(void (*hook)(int)) { abort_hook = hook; }
 
@@ -174,6 +186,7 @@ extern "C" [[gnu::visibility("default")]] int ompi_mpi_abort(MPI_Comm comm, int 
 extern "C" [[gnu::visibility("default")]] int ompi_comm_request_schedule_append_w_flags(
     MPI_Request chain, Link link, MPI_Request* exchanges, int count, uint32_t flags) {
   static const auto append = original(ompi_comm_request_schedule_append_w_flags, __func__);
+  if ((flags & kKeepsExchanges) != 0) watch_exchanges(chain, {exchanges, exchanges + count});
   return append(chain, guard_for(link), exchanges, count, flags);
 }
 
@@ -193,4 +206,34 @@ extern "C" [[gnu::visibility("default")]] int ompi_coll_base_bcast_intra_generic
 // transfers.cpp ends the rest of a collective that fails on one.
 extern "C" [[gnu::visibility("default")]] int ompi_comm_set_rank_failed(void*, int, bool) {
   return 0;
+}
+
+// Open MPI makes a PMIx group for each communicator, only to get a number for it. Its second
+// directive has mpirun keep a value that ob1 never reads, and send all of those again with each
+// later group, so that every rebuild would be slower than the last.
+extern "C" [[gnu::visibility("default")]] int PMIx_Group_construct(
+    const char* name, const pmix_proc* members, size_t member_count, const pmix_info* directives,
+    size_t directive_count, pmix_info** results, size_t* result_count) {
+  static const auto construct = original(PMIx_Group_construct, __func__);
+  return construct(name, members, member_count, directives,
+                   is_own_group(name) ? std::min<size_t>(directive_count, 1) : directive_count,
+                   results, result_count);
+}
+
+// PMIx's own walks its list of groups without a lock, and crashes if the end of a creation that was
+// left behind removes one meanwhile. So these groups stay.
+extern "C" [[gnu::visibility("default")]] int PMIx_Group_destruct(const char* name,
+                                                                  const pmix_info* directives,
+                                                                  size_t count) {
+  static const auto destruct = original(PMIx_Group_destruct, __func__);
+  return is_own_group(name) ? 0 : destruct(name, directives, count);
+}
+
+// Open MPI gets all of mpirun's events here, on a thread of PMIx.
+extern "C" [[gnu::visibility("default")]] void ompi_errhandler_callback(
+    size_t handler, int event, const pmix_proc* source, pmix_info* details, size_t detail_count,
+    pmix_info* results, size_t result_count, void* then, void* argument) {
+  static const auto handle = original(ompi_errhandler_callback, __func__);
+  if (std::ranges::count(kDeaths, event) > 0) death_was_reported = true;
+  handle(handler, event, source, details, detail_count, results, result_count, then, argument);
 }

@@ -11,6 +11,12 @@ namespace pset::mpi {
 // The name that mpirun has given to its ranks together; null without mpirun.
 const char* mpirun_job();
 
+// The tags of the library's own creations begin with it.
+constexpr const char* kTagPrefix = "pset-";
+
+// By mpirun's word, which comes even during MPI_Init.
+bool has_any_rank_died();
+
 // Before MPI_Init.
 void tune_open_mpi();
 
@@ -41,6 +47,8 @@ void call_after_creation(void (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Comm b
 void call_after_idup(MPI_Request (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Request begun));
 // If `hook` returns false, the communicator only seems to be freed.
 void ask_before_freeing(bool (*hook)(MPI_Comm comm));
+// Each request that is open on it adds one.
+int count_references(MPI_Comm comm);
 // For MPI_Abort, and for a fatal error.
 void call_before_abort(void (*hook)(int code));
 

@@ -17,8 +17,20 @@ namespace {
 constexpr int kOutOfResource = -2;  // OMPI_ERR_OUT_OF_RESOURCE
 enum class Kind { kSend, kReceive };
 
-// Held while a piece of a message is written to its buffer, and while a receive is cancelled.
+// A receiver's answer to the start of a long or synchronous send, as a transport hands it over.
+struct Answer {
+  uint8_t type;
+  MPI_Request send;
+  void* receive;  // null if it declines
+};
+struct Delivery {
+  void* endpoint;
+  const Answer* const* segments;
+};
+
+// Held while a request takes in what has come for it, and while it is cancelled or let go.
 std::recursive_mutex writing;
+std::atomic<uint64_t> pieces = 0;
 
 template <Kind>
 std::atomic<RequestFields::Free> real_free = nullptr;
@@ -35,6 +47,9 @@ bool is_cut_short(MPI_Request request) {
   return was_matched && (cancelled != 0 || (error != MPI_SUCCESS && error != MPI_ERR_TRUNCATE));
 }
 
+// Marks a request that runs on without an owner. An error in such a one is fatal.
+int already_freed(MPI_Request* /*request*/) { return MPI_ERR_REQUEST; }
+
 // A request that is freed while it is under way runs on, unless it has failed or is part of a
 // collective, which then has. The revocation ends a receive that has not begun, and declines the
 // sends of peers that are waiting here as well.
@@ -47,6 +62,10 @@ int free_request(MPI_Request* request) {
     PMPIX_Comm_revoke(fields.comm);
     ompi_request_default_wait(request, MPI_STATUS_IGNORE);
     if (*request == MPI_REQUEST_NULL) return MPI_SUCCESS;  // it succeeded, and has been freed
+  }
+  if (!fields.is_complete()) {
+    const std::scoped_lock lock(writing);
+    if (fields.status.MPI_ERROR == MPI_SUCCESS) fields.free = already_freed;
   }
   if (!is_cut_short(*request)) return real_free<kKind>.load()(request);
   *request = MPI_REQUEST_NULL;
@@ -69,7 +88,8 @@ int guard(int error, const MPI_Request* request, int tag) {
       fields.status.MPI_ERROR == MPI_SUCCESS) {
     return MPI_SUCCESS;
   }
-  if (fields.free != free_request<kKind, false> && fields.free != free_request<kKind, true>) {
+  if (fields.free != free_request<kKind, false> && fields.free != free_request<kKind, true> &&
+      fields.free != already_freed) {
     real_free<kKind> = fields.free;
     if (kKind == Kind::kReceive) {
       real_cancel_receive = fields.cancel;
@@ -104,6 +124,8 @@ void tune_transfers() {
   ::setenv("OMPI_MCA_coll_sm_priority", "-1", 1);
   ::setenv("OMPI_MCA_coll_ucc_enable", "0", 1);
 }
+
+uint64_t pieces_moved() { return pieces; }
 
 bool are_transfers_guarded() {
   MPI_Request request = MPI_REQUEST_NULL;
@@ -162,8 +184,15 @@ int mca_pml_ob1_send(const void* buffer, size_t count, MPI_Datatype type, int to
 int mca_pml_ob1_recv(void* buffer, size_t count, MPI_Datatype type, int from, int tag,
                      MPI_Comm comm, MPI_Status* status) {
   MPI_Request request = MPI_REQUEST_NULL;
-  return finish(mca_pml_ob1_irecv(buffer, count, type, from, tag, comm, &request), &request,
-                status);
+  const int error =
+      finish(mca_pml_ob1_irecv(buffer, count, type, from, tag, comm, &request), &request, status);
+  // MPI_Dist_graph_create ignores errors, and receives until it has its edges. With these it goes
+  // on to its next step, which fails as well.
+  if (error != MPI_SUCCESS && tag < MPI_ANY_TAG && from == MPI_ANY_SOURCE &&
+      status != MPI_STATUS_IGNORE) {
+    PMPI_Status_set_elements(status, type, static_cast<int>(count));
+  }
+  return error;
 }
 
 int mca_pml_ob1_mrecv(void* buffer, size_t count, MPI_Datatype type, MPI_Message* message,
@@ -177,13 +206,42 @@ void mca_pml_ob1_recv_request_progress_frag(MPI_Request request, void* transport
                                             const void* segments, size_t count) {
   static const auto write = original(mca_pml_ob1_recv_request_progress_frag, __func__);
   const std::scoped_lock lock(writing);
+  ++pieces;
   if (!fields_of(request).is_complete()) write(request, transport, segments, count);
 }
 
 // More pieces of a long message may be sent. This error makes the caller leave the request alone.
 int mca_pml_ob1_send_request_schedule_once(MPI_Request request) {
   static const auto read = original(mca_pml_ob1_send_request_schedule_once, __func__);
+  ++pieces;
   return is_cut_short(request) ? kOutOfResource : read(request);
+}
+
+// A receiver that has revoked the communicator declines a send, and Open MPI calls that a success.
+void mca_pml_ob1_recv_frag_callback_ack(void* transport, const Delivery* delivery) {
+  static const auto take = original(mca_pml_ob1_recv_frag_callback_ack, __func__);
+  if (const Answer& answer = **delivery->segments; answer.receive == nullptr) {
+    const std::scoped_lock lock(writing);
+    RequestFields& fields = fields_of(answer.send);
+    if (!fields.is_complete() && fields.free != already_freed)
+      fields.status.MPI_ERROR = MPIX_ERR_REVOKED;
+  }
+  take(transport, delivery);
+}
+
+// Open MPI's own neither looks whether the request has failed, nor tells if it has.
+int PMPI_Request_get_status(MPI_Request request, int* is_done, MPI_Status* status) {
+  static const auto look = original(PMPI_Request_get_status, __func__);
+  const bool is_open = request != nullptr && request != MPI_REQUEST_NULL &&
+                       fields_of(request).state != RequestFields::kInactive;
+  if (is_open) ompi_request_is_failed_fn(request);
+  const int error = look(request, is_done, status);
+  return error == MPI_SUCCESS && is_open && *is_done != 0 ? fields_of(request).status.MPI_ERROR
+                                                          : error;
+}
+
+[[gnu::weak]] int MPI_Request_get_status(MPI_Request request, int* is_done, MPI_Status* status) {
+  return PMPI_Request_get_status(request, is_done, status);
 }
 
 int ompi_request_default_wait_all(size_t count, MPI_Request* requests, MPI_Status* statuses) {

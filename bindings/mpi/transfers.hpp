@@ -2,16 +2,20 @@
 // its buffers, or sends from them to a living rank, and a failed transfer never counts as a
 // success.
 //
-// Open MPI 5.0 breaks it in four ways, which the stand-ins in transfers.cpp undo:
+// Open MPI 5.0 breaks it in five ways, which the stand-ins in transfers.cpp undo:
 //
 // - A collective that fails frees its other requests, and they run on. So does MPI_Waitall with
 //   those that have failed, but have yet to end.
 // - A request to or from a dead rank is used again at once, while pieces of its message, which name
 //   it by its address, are still to come. They then go into the next message.
 // - Long messages are written to the buffer, or read from it, behind the request's back.
-// - Since 5.0.9, MPI_Waitall without statuses succeeds if its requests have all ended, failed ones
+// - A send that its receiver has declined succeeds.
+// - In releases after October 2025, MPI_Waitall without statuses succeeds if its requests have all
+// ended, failed ones
 //   included. Most collectives wait in that way.
 #pragma once
+
+#include <cstdint>
 
 namespace pset::mpi {
 
@@ -20,5 +24,8 @@ void tune_transfers();
 
 // After MPI_Init: whether Open MPI's messages really pass through the stand-ins.
 bool are_transfers_guarded();
+
+// It rises as long as any long message makes progress.
+uint64_t pieces_moved();
 
 }  // namespace pset::mpi

@@ -2,10 +2,13 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <utility>
 
 #include "open_mpi.hpp"
+#include "transfers.hpp"
 
 namespace pset::mpi {
 namespace {
@@ -15,6 +18,10 @@ constexpr int kIdleSleepMs = 250;
 constexpr int kBusySleepMs = 5;
 // A program that is still in MPI this long after the revocation is taken to be stuck.
 constexpr Timeout kStuckAfter{500};
+// And one that has then waited there this long, with no message moving, will never get out.
+constexpr Timeout kHopelessAfter = std::chrono::seconds(15);
+// The rest of a longer turn was a pause of this process.
+constexpr Clock::duration kLongestTurn = Timeout(100);
 
 thread_local bool is_watcher = false;
 std::atomic<bool> program_has_waited = false;
@@ -22,6 +29,11 @@ std::atomic<bool> program_has_waited = false;
 int note_waiting() {
   if (!is_watcher) program_has_waited.store(true, std::memory_order_relaxed);
   return 0;
+}
+
+[[noreturn]] void drop_out(const char* why) {
+  std::fprintf(stderr, "pset: %s, and MPI does not let go of it\n", why);
+  std::_Exit(EXIT_FAILURE);
 }
 
 void turn_mpi_over() {
@@ -39,6 +51,7 @@ Watcher::Watcher(Process& process)
 void Watcher::watch(Set whole, std::shared_ptr<Generation> generation) {
   const std::scoped_lock lock(mutex_);
   stuck_after_ = kStuckAfter;
+  standstill_ = {};
   whole_ = std::move(whole);
   generation_ = std::move(generation);
   revoked_.reset();
@@ -65,6 +78,7 @@ void Watcher::run(const std::stop_token& stop) {
   pollfd news{.fd = process_.descriptor(), .events = POLLIN};
   bool busy = false;
   while (!stop.stop_requested()) {
+    const Clock::time_point began = Clock::now();
     if (::poll(&news, 1, busy ? kBusySleepMs : kIdleSleepMs) > 0) process_.acknowledge();
     const std::scoped_lock lock(mutex_);
     look();
@@ -72,8 +86,19 @@ void Watcher::run(const std::stop_token& stop) {
     if (!busy) continue;
     turn_mpi_over();
     const bool in_mpi = program_has_waited.exchange(false) && generation_;
-    if (in_mpi && Clock::now() > *revoked_ + stuck_after_) free_the_program();
+    if (!in_mpi || Clock::now() < *revoked_ + kStuckAfter) continue;
+    // The job has gone on, and this death frees those who in turn wait for this process.
+    if (process_.check(whole_) == PSET_STATE_EVICTED) drop_out("this rank was evicted");
+    if (Clock::now() > *revoked_ + stuck_after_) free_the_program();
+    note_standstill(std::min(Clock::now() - began, kLongestTurn));
   }
+}
+
+// This rank can't take its buffers back from a transfer, and all others wait for it.
+void Watcher::note_standstill(Clock::duration turn) {
+  const uint64_t moved = pieces_moved();
+  standstill_ = moved == std::exchange(pieces_, moved) ? standstill_ + turn : Clock::duration();
+  if (standstill_ > kHopelessAfter) drop_out("this rank makes way for a spare");
 }
 
 // Being out of touch is no reason to stop: nobody is evicted while there is no quorum.
@@ -87,11 +112,6 @@ void Watcher::look() {
 
 void Watcher::free_the_program() {
   rouse_waiting_threads();
-  // The job has gone on, and this death frees those who in turn wait for this process.
-  if (process_.check(whole_) == PSET_STATE_EVICTED) {
-    std::fputs("pset: this rank was evicted, and MPI does not let go of it\n", stderr);
-    std::_Exit(EXIT_FAILURE);
-  }
   wake_stopped_ranks();
   stuck_after_ *= 2;
 }

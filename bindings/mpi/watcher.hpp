@@ -1,8 +1,9 @@
-// The thread that gets a program out of MPI when its set changes. It takes three steps, since:
+// The thread that gets a program out of MPI when its set changes. It takes four steps, since:
 //
 // - a frozen peer gives no MPI error, so the communicators are revoked;
 // - a long send outlasts that until its receiver declines it, so MPI is kept turning over;
-// - a stopped receiver declines nothing, so if that is not enough, it is woken.
+// - a stopped receiver declines nothing, so if that is not enough, it is woken;
+// - a silent one can't be woken, so in the end this rank exits, and a spare takes its place.
 //
 // MPI is never told to give up a message to a process that may be alive: a late answer would
 // complete some other message. Only mpirun reports deaths, once it has seen them.
@@ -35,6 +36,7 @@ class Watcher {
   void run(const std::stop_token& stop);
   void look();
   void free_the_program();
+  void note_standstill(Clock::duration turn);
 
   Process& process_;
   std::mutex mutex_;
@@ -42,7 +44,9 @@ class Watcher {
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
   Clock::duration stuck_after_{};  // from the revocation
-  std::jthread thread_;            // last, so that it stops before the rest goes
+  Clock::duration standstill_{};
+  uint64_t pieces_ = 0;  // as last seen
+  std::jthread thread_;  // last, so that it stops before the rest goes
 };
 
 }  // namespace pset::mpi

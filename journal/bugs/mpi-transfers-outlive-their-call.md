@@ -3,6 +3,7 @@
 - **Found by** a model tester of the connectors. After a kill, a failed `MPI_Alltoallv` wrote over the checkpoint that
   had just been loaded, and the job ended with 0. `MPI_Bcast` succeeded with what the root wrote after its own call had
   failed.
+  Another tester showed late writes with no death at all, after a plain new version.
 - **Cause.** In Open MPI 5.0's source, a failed collective waits only for those of its requests that are marked as
   failed, and frees the others, which run on. The library's stand-in for `ompi_comm_set_rank_failed` left them unmarked
   until pset's verdict. The tester saw the bug go without the stand-in, but that only narrows the window: a transport's

@@ -1,6 +1,6 @@
 /* Rank 2 calls MPI_Abort with code 7: at the `start`, before it has attached; in the first `step`;
- * or after the first MPI `error`. The others meet at barriers until the job ends. With `poll`
- * nobody aborts, and no call of pset_mpi_rebuild waits. */
+ * after `close`; or after the first MPI `error`. The others meet at barriers until the job ends.
+ * With `poll` nobody aborts, and no call of pset_mpi_rebuild waits. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -32,6 +32,10 @@ int main(int argc, char** argv) {
   pset_result met;
   while (rebuild(mpi, strcmp(argv[1], "poll") == 0 ? 0 : PSET_FOREVER, &all, &met) == PSET_OK) {
     abort_if(argv[1], "step");
+    if (strcmp(argv[1], "close") == 0 && pset_set_rank(met.set, pset_id(me)) == 2) {
+      pset_mpi_close(mpi);
+      MPI_Abort(MPI_COMM_WORLD, 7);
+    }
     printf("in coupled@%d\n", (int)pset_set_version(met.set));
     while (MPI_Barrier(all) == MPI_SUCCESS) continue;
     abort_if(argv[1], "error");

@@ -87,6 +87,37 @@ def test_senders_that_stay_stuck_are_replaced_at_the_meeting_limit(job, expected
     assert {match[1] for match in results} == {expected}
 
 
+def test_senders_that_stay_stuck_make_way_for_spares(job, expected):
+    job.launch(STEPS, 10, spares=16, deaf=True)
+    job.await_lines("saved step")
+    job.send(0, signal.SIGSTOP)
+    job.await_lines("makes way for a spare", unless="was evicted, and MPI")
+    results = job.await_lines(r"has the result (\S+)", len(mpi_job.ROLES))
+    assert {match[1] for match in results} == {expected}
+
+
+@pytest.mark.parametrize("kind", ["freed", "get_status", "isendrecv", "dist_graph", "issend"])
+def test_every_kind_of_wait_fails_at_a_new_version(job, kind):
+    start_one_loop(job, kind, program=BIN / "mpi-waits")
+    job.await_lines("rebuilt", 6, unless="succeeded|makes way")
+    assert job.find("failed")
+
+
+def test_a_death_before_mpi_has_started_ends_the_job_for_a_requeue(job):
+    # It dies once another rank has got as far as MPI_Init's shared memory.
+    last_dies = '''[ $OMPI_COMM_WORLD_RANK != 6 ] && exec "$@"
+                   until ls sm_segment* >/dev/null 2>&1; do sleep 0.1; done; kill -9 $$'''
+    start_one_loop(job, "-c", last_dies, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
+    assert job.pset("wait", "--timeout", "60s").returncode == 75
+
+
+def test_a_creation_leaves_mpirun_no_value_and_destructs_no_group(job):
+    start_one_loop(job, f"LD_PRELOAD={BIN.parent / 'lib/libstrict_pmix.so'}", BIN / "mpi-aborts",
+                   "never", program="env")
+    job.await_lines("in coupled@1", 6, unless="WRONG")
+    assert job.find("PMIx: a group")
+
+
 def test_a_later_job_goes_on_from_the_last_checkpoint(job, expected):
     with mpi_job.Tidewater() as earlier:
         assert earlier.launch(STEPS - 20, 0, spares=0, checkpoints=job.folder).verdict() != expected
@@ -109,7 +140,7 @@ def test_a_rebuild_that_times_out_goes_on_in_the_next_call(job):
     assert {match[1] for match in job.await_lines(r"in coupled@(\d+)", 6, "@[2-9]")} == {"1"}
 
 
-@pytest.mark.parametrize("when", ["start", "step"])
+@pytest.mark.parametrize("when", ["start", "step", "close"])
 def test_an_abort_ends_the_job_with_its_code(job, when):
     start_one_loop(job, when, program=BIN / "mpi-aborts", ranks=8)
     ended = job.pset("wait", "--timeout", "60s")
@@ -167,11 +198,20 @@ def test_each_rank_gets_its_communicators_and_a_spare_takes_the_same_ranks(job):
     (["coupled", "ocean:"], '"ocean:" is not SET or SET:SET'),
     (["coupled", "sea"], 'there is no set "sea"'),
     (["coupled", "ocean:coupled"], "none in common"),
-    (["ocean", "coupled"], "coupled does not lie within ocean"),
 ])
 def test_mistakes_are_named(job, names, complaint):
     start_one_loop(job, *names)
     assert job.await_lines(complaint)
+
+
+def test_a_set_that_is_wider_than_the_meeting_is_named(job):
+    # The ocean starts last, or it could meet before `coupled` exists.
+    late = 'until "$0" get atmosphere >/dev/null 2>&1; do sleep 0.1; done; exec "$@"'
+    start_one_loop(job, "-c", late, BIN / "pset", BIN / "one-loop-mpi", "ocean", "coupled",
+                   program="sh", ranks=4)
+    node = job.folder / "state/node0"
+    with pset.attach(node, rank=4), pset.attach(node, rank=5):
+        assert job.await_lines("coupled does not lie within ocean")
 
 
 def test_mpirun_without_fault_tolerance_is_refused(job):

@@ -1,0 +1,61 @@
+/* In the first version, rank 0 waits for rank 1 in the kind of call that the argument names, and
+ * says what that returns. Rank 1 never takes part: it asks for a new version instead. */
+#include <pset_mpi.h>
+#include <stdio.h>
+#include <string.h>
+
+static const char* kind = "";
+static int got = 0;
+
+static int is(const char* name) { return strcmp(kind, name) == 0; }
+
+static int wait_for_rank_1(MPI_Comm comm, MPI_Request request) {
+  static const int zero = 0;
+  static const int one = 1;
+  MPI_Comm graph = MPI_COMM_NULL;
+  int error = MPI_SUCCESS;
+  if (is("dist_graph")) {
+    return MPI_Dist_graph_create(comm, 1, &zero, &one, &one, &one, MPI_INFO_NULL, 0, &graph);
+  }
+  for (int done = 0; is("get_status") && !done && !error;) {
+    error = MPI_Request_get_status(request, &done, MPI_STATUS_IGNORE);
+  }
+  return error ? error : MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+static void run_first_version(MPI_Comm comm) {
+  static const int sent = 1;
+  int rank = 0;
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_rank(comm, &rank);
+  MPI_Comm_dup(comm, &copy);
+  if (rank == 0 && is("issend")) {
+    MPI_Issend(&sent, 1, MPI_INT, 1, 0, copy, &request);
+  } else if (rank == 0 && is("isendrecv")) {
+    MPI_Isendrecv(&sent, 1, MPI_INT, 1, 0, &got, 1, MPI_INT, 1, 0, copy, &request);
+  } else if (rank == 0) {
+    MPI_Irecv(&got, 1, MPI_INT, 1, 0, copy, &request);
+  }
+  if (is("freed")) MPI_Comm_free(&copy);
+  MPI_Barrier(comm);
+  if (rank == 0) puts(wait_for_rank_1(comm, request) == MPI_SUCCESS ? "succeeded" : "failed");
+}
+
+int main(int argc, char** argv) {
+  if (argc != 2 || pset_mpi_init() != PSET_OK) return 2;
+  kind = argv[1];
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  pset_process* me = NULL;
+  pset_mpi* mpi = NULL;
+  MPI_Comm comm = MPI_COMM_NULL;
+  if (pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
+      pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK ||
+      pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &comm, NULL) != PSET_OK) {
+    return 1;
+  }
+  run_first_version(comm);
+  if (pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &comm, NULL) == PSET_OK) puts("rebuilt");
+  while (pset_wait(me, PSET_FOREVER, NULL) == PSET_OK) continue;
+  return 0;
+}
