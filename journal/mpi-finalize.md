@@ -22,7 +22,7 @@ has exited, but did not look.
 A preload in every rank would break programs built with AddressSanitizer, and print warnings in containers. So
 the launcher looks for Debian's library name in the programs on its command line. That misses programs behind
 a script, for which the manual gives the variable. Finding the library in a running rank would be exact, but
-too late for that world.
+too late for that world. Scripts [are covered now](bugs/mpich-hangs-behind-a-script.md).
 
 ## LAMMPS
 

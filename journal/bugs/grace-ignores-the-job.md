@@ -6,6 +6,6 @@
 - **Fix.** It is a flag beside the phase. Such ranks stop, go on and are killed as others are, but a newer version that still
   has their slots counts as theirs. They do run on if their own daemon has exited, since a scheduler that ends a job signals
   daemons too; if only one node is shut down so, they can overlap the next world for the rest of their grace.
-- **Test.** `test_a_suspended_job_that_is_terminated_saves_its_state`,
+- **Test.** `test_stopped_ranks_get_their_grace_once_their_world_is_confirmed`,
   `test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world`. They fail on the programs of 0.3.0.
 - **Cost.** Without a quorum, a launcher that is asked to leave takes its whole grace.

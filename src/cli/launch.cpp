@@ -72,7 +72,8 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.first_rank = options.first_rank.value_or(status.self.value_or(NodeId()).value * plan.slots);
   const std::filesystem::path helper = program_beside_us("pset-pmix");
   if (exists(helper)) plan.pmix_helper = helper;
-  if (launch::uses_old_mpich(plan.programs)) plan.preload = program_beside_us("pset-mpich.so");
+  const std::filesystem::path mend = program_beside_us("pset-mpich.so");
+  if (exists(mend) && launch::may_use_old_mpich(plan.programs)) plan.preload = mend;
   plan.policy.grace = options.grace;
   plan.policy.ride_through = status.settings.node_timeout / 2;
   plan.policy.tells_end = !options.supervised;

@@ -96,6 +96,7 @@ class Supervisor {
     } catch (const Interrupted&) {
       progress("stopping what is left of the job");
     }
+    if (end.status == 0 && lost_output_) return {launch::kOutputLost, "its output was lost"};
     return end;
   }
 
@@ -127,6 +128,7 @@ class Supervisor {
   void note(const Exit& exit, bool tell) {
     const auto rank = running_.extract(exit.pid);
     if (rank && rank.mapped()->rank) exits_[*rank.mapped()->rank] = exit.status;
+    if (rank && options_.mpi && exit.status == launch::kOutputLost) lost_output_ = true;
     if (rank && first_failure_ == 0) first_failure_ = exit.status;
     if (!tell || exit.status == 0) return;
     progress(rank ? fmt::format("{} {}", rank.mapped()->name, exit.describe())
@@ -219,6 +221,7 @@ class Supervisor {
   std::map<pid_t, const Workload::Process*> running_;
   ExitStatuses exits_;
   int first_failure_ = 0;
+  bool lost_output_ = false;
   bool warned_ = false;  // of the present obstacle
   Time launched_;
   std::optional<Time> hindered_;  // since when the job has had an obstacle

@@ -154,6 +154,14 @@ bool DaemonLink::is_waking(Time now, const Member& member, const SetName& set) {
          now < woke_at_ + 2 * session.node_timeout;
 }
 
+bool DaemonLink::is_overtaken(const SetName& set) {
+  const Lock lock(mutex_);
+  const Session& session = client_.session();
+  const Alarm* alarm = session.forewarning.alarm();
+  return session.replica.is_overtaken(set) ||
+         (alarm != nullptr && alarm->find(set.name) != nullptr && !alarm->leaving.empty());
+}
+
 std::optional<pset_member_info> DaemonLink::describe(ProcessId process) {
   const Lock lock(mutex_);
   return board_ ? board_->describe(process) : std::nullopt;

@@ -72,6 +72,8 @@ class DaemonLink {
            index != board_->alarmed().value && index != inherited_alarm_.load() &&
            read_clock(CLOCK_MONOTONIC_COARSE) < board_->in_touch_until();
   }
+  // Whether what ends this version, committed or foretold, is anything but a renewal.
+  [[nodiscard]] bool is_overtaken(const SetName& set);
   [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process);
   [[nodiscard]] int descriptor();
   void acknowledge();

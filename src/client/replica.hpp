@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -43,8 +44,12 @@ class Replica {
   [[nodiscard]] ViewPointer first_from(Epoch epoch) const;
   // Null unless this is the set's current version.
   [[nodiscard]] SetPointer find(std::string_view name, Version version) const;
+  // Whether anything but a renewal has superseded this version: a repair or a publish.
+  [[nodiscard]] bool is_overtaken(const SetName& set) const;
 
  private:
+  // For each name whose current version is a renewal's: the version that was first renewed.
+  std::map<std::string, Version, std::less<>> renewed_from_;
   Index index_;
   View view_;
   std::deque<ViewPointer> recent_;  // of consecutive epochs

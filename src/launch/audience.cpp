@@ -9,10 +9,13 @@ namespace {
 
 bool has(uint32_t signals, int signal) { return (signals >> (signal - 1) & 1) != 0; }
 
+// With a trap on EXIT, bash catches every deadly signal, but only to run that and die.
+bool handles(const ProcessState& state, int warning) {
+  return has(state.caught, warning) && !has(state.caught, SIGVTALRM);
+}
+
 bool heeds(pid_t pid, const ProcessState& state, int warning) {
-  // With a trap on EXIT, bash catches every deadly signal, but only to run that and die.
-  const bool catches_all = has(state.caught, SIGVTALRM);
-  return has(state.ignored, warning) || (has(state.caught, warning) && !catches_all) ||
+  return has(state.ignored, warning) || handles(state, warning) ||
          mpi_library_of(pid) != MpiLibrary::kNone;
 }
 
@@ -31,6 +34,12 @@ std::vector<pid_t> audience_of(pid_t rank, int warning) {
     for (const pid_t child : children_of(pid)) left.emplace_back(child, told);
   }
   return audience;
+}
+
+std::vector<pid_t> handlers_of(pid_t rank, int warning) {
+  std::vector<pid_t> handlers = audience_of(rank, warning);
+  std::erase_if(handlers, [&](pid_t pid) { return !handles(state_of(pid), warning); });
+  return handlers;
 }
 
 }  // namespace pset::launch

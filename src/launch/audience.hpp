@@ -11,5 +11,7 @@ namespace pset::launch {
 // and any that catch or ignore it. A shell in front of them, or a `tee` beside them, would only die
 // of it. Empty if none heeds it.
 [[nodiscard]] std::vector<pid_t> audience_of(pid_t rank, int warning);
+// Only those that have a handler for it by now.
+[[nodiscard]] std::vector<pid_t> handlers_of(pid_t rank, int warning);
 
 }  // namespace pset::launch

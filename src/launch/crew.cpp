@@ -38,6 +38,8 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& s
 
 void Crew::start(const World& world, const Descriptor& world_file, Time not_before) {
   last_fence_.reset();
+  // What a spare has missed was for a world that ran elsewhere.
+  if (std::exchange(next_world_, world.restarts + 1) != world.restarts) missed_warnings_.clear();
   const Result<> started = take_kit().and_then([&](Kit kit) {
     return copy_world(world_file, world_file_in(kit.folder))
         .and_then([&] {
@@ -55,6 +57,10 @@ void Crew::start(const World& world, const Descriptor& world_file, Time not_befo
 }
 
 void Crew::signal(int signal) {
+  if (is_warning(signal) && (!present_ || present_->starting || present_->kill_all_at != kNever)) {
+    missed_warnings_.insert(signal);
+    return;
+  }
   if (!present_) return;
   present_->ranks.signal(signal);
   if (signal == SIGSTOP || signal == SIGCONT) {
@@ -205,6 +211,9 @@ void Crew::look(Time now) {
   // Time in which we did not run, as when the whole job is suspended, counts against nobody.
   const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
   if (present_->stopped) return;
+  if (!present_->starting && present_->kill_all_at == kNever) {
+    present_->ranks.warn_late(std::exchange(missed_warnings_, {}));
+  }
   if (const Helper* helper = present_->wire_up.helper()) helper->wake();
   const World& world = present_->world;
   const auto is_silent = [&](size_t position) {

@@ -72,6 +72,8 @@ class Crew {
   // Other nodes may still be in its last fence, which a restarted daemon must be given again.
   std::optional<fence::Client> last_fence_;
   std::vector<std::filesystem::path> litter_;
+  std::set<int> missed_warnings_;  // that came while no world was whole
+  uint64_t next_world_ = 0;        // the number after that of our last
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };

@@ -14,6 +14,8 @@ constexpr Duration kTick{16};
 constexpr uint64_t kTicks = uint64_t{1} << 28;
 constexpr uint64_t kKinds = 16;
 static_assert(static_cast<uint64_t>(Kind::kOvertaken) == kKinds - 1);
+// No number is left for kDisconnected. It is packed as kAborted, with this precedence.
+constexpr uint64_t kDisconnectedPrecedence = 4;
 constexpr uint64_t kStatuses = 256;
 
 // A rank's peers may notice that it was killed, and abort, before its own launcher does. So a kill
@@ -31,12 +33,14 @@ uint64_t precedence(const Ending& ending) {
       return 1;
     case Kind::kOvertaken:
       return 2;
+    case Kind::kDisconnected:  // any other failure explains it
+      return kDisconnectedPrecedence;
     case Kind::kSuperseded:
-      return 4;
-    case Kind::kFinished:
       return 5;
-    case Kind::kAbsent:
+    case Kind::kFinished:
       return 6;
+    case Kind::kAbsent:
+      return 7;
     default:
       return 3;
   }
@@ -45,7 +49,8 @@ uint64_t precedence(const Ending& ending) {
 }  // namespace
 
 bool Ending::is_crash() const {
-  return (kind >= Kind::kSignalled && kind <= Kind::kServerLost) || kind == Kind::kVanished;
+  return (kind >= Kind::kSignalled && kind <= Kind::kServerLost) || kind == Kind::kVanished ||
+         kind == Kind::kDisconnected;
 }
 
 bool Ending::is_failure() const { return kind >= Kind::kAborted && kind <= Kind::kTooMuchData; }
@@ -61,6 +66,8 @@ std::string Ending::describe() const {
       return "lost its PMIx server";
     case Kind::kVanished:
       return "died behind a wrapper that did not exit within --grace";
+    case Kind::kDisconnected:
+      return "lost a connection to another rank";
     case Kind::kAborted:
       return fmt::format("called MPI_Abort with status {}", status);
     case Kind::kUnfinalized:
@@ -86,7 +93,8 @@ int64_t Ending::pack() const {
   uint64_t value = precedence(*this);
   value = value * kTicks + static_cast<uint64_t>(wall_time / kTick) % kTicks;
   value = value * kMaxWorldSize + rank % kMaxWorldSize;
-  value = value * kKinds + static_cast<uint64_t>(kind);
+  value =
+      value * kKinds + static_cast<uint64_t>(kind == Kind::kDisconnected ? Kind::kAborted : kind);
   return static_cast<int64_t>(value * kStatuses + status);
 }
 
@@ -98,6 +106,9 @@ Ending Ending::unpack(int64_t value) {
   ending.kind = static_cast<Kind>(take(kKinds));
   ending.rank = take(kMaxWorldSize);
   ending.wall_time = kTick * static_cast<int64_t>(take(kTicks));
+  if (ending.kind == Kind::kAborted && rest == kDisconnectedPrecedence) {
+    ending.kind = Kind::kDisconnected;
+  }
   return ending;
 }
 

@@ -29,7 +29,8 @@ struct Ending {
     kFinished,     // all of the node's ranks exited with 0
     kAbsent,       // the node had no part in the world
     kVanished,     // the MPI program died, and its wrapper did not tell how
-    kOvertaken     // by a version that no launcher had asked for
+    kOvertaken,    // by a version that no launcher had asked for
+    kDisconnected  // MPI aborted the rank, since a connection of its had broken
   };
 
   Kind kind = Kind::kAbsent;

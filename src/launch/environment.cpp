@@ -98,6 +98,9 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
     const char* others = std::getenv("LD_PRELOAD");
     variables["LD_PRELOAD"] =
         fmt::format("{}:{}", others ? others : "", plain_name_for(plan.preload, folder).string());
+    // Or else AddressSanitizer refuses to start behind a preloaded library.
+    const char* options = std::getenv("ASAN_OPTIONS");
+    variables["ASAN_OPTIONS"] = fmt::format("verify_asan_link_order=0:{}", options ? options : "");
   }
   add_defaults(variables, mpi_defaults(world, folder));
   add_defaults(variables, shortcuts(topology_file(folder)));

@@ -103,7 +103,8 @@ void Machine::on(const RankFailed& failed) {
   if (!has_ranks() || exit_status_) return;
   if (failed.kind == Kind::kServerLost && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
   // What a rank dies of after it has aborted is no news.
-  if (ending_.is_failure() && ending_.rank == failed.rank) return;
+  const bool aborted = ending_.is_failure() || ending_.kind == Kind::kDisconnected;
+  if (aborted && ending_.rank == failed.rank) return;
   note(failed.kind, failed.rank, failed.status, failed.ago);
   kill_ranks();
 }
@@ -177,7 +178,7 @@ void Machine::on(const Unfit& unfit) {
 
 void Machine::on(Signalled signalled) {
   if (is_warning(signalled.signal)) {
-    if (has_ranks()) effects_.emplace_back(SignalRanks{signalled.signal});
+    effects_.emplace_back(SignalRanks{signalled.signal});
   } else if (signalled.signal == SIGTSTP) {
     // Nobody would stop them later, when the node has been replaced.
     if (phase_ == Phase::kRunning) stop_ranks();

@@ -1,9 +1,10 @@
 #include "launch/old_mpich.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 #include <fstream>
 #include <sstream>
+
+#include "launch/process.hpp"
 
 namespace pset::launch {
 namespace {
@@ -11,42 +12,41 @@ namespace {
 // A program names its libraries near its start.
 constexpr size_t kHeadBytes = size_t{4} << 20;
 
-bool is_linked_to_old_mpich(const std::filesystem::path& file) {
+// What a word of a command tells; the greatest decides.
+enum class Clue : uint8_t { kNone, kOtherMpi, kOldMpich };
+
+std::string head_of(const std::filesystem::path& file) {
   std::error_code missing;
-  if (!is_regular_file(file, missing)) return false;
+  if (!is_regular_file(file, missing)) return "";
   std::string head(std::min(file_size(file, missing), kHeadBytes), '\0');
   std::ifstream(file, std::ios::binary).read(head.data(), std::ssize(head));
+  return head;
+}
+
+Clue clue_in(const std::string& word) {
+  const bool is_path = word.find('/') != std::string::npos;
+  const std::string head = head_of(is_path ? word : find_program(word).value_or(""));
   const auto names = [&](const char* library) { return head.find(library) != std::string::npos; };
-  // Other builds are called libmpi. AddressSanitizer refuses to start behind a preloaded library.
-  return head.starts_with("\177ELF") && !names("libasan.so") &&
-         (names("libmpich.so.12") || names("libmpichfort.so.12"));
-}
-
-bool names_old_mpich(const std::string& word) {
-  if (word.find('/') != std::string::npos) return is_linked_to_old_mpich(word);
-  const char* path = std::getenv("PATH");
-  std::istringstream folders(path == nullptr ? "" : path);
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    if (is_linked_to_old_mpich(std::filesystem::path(folder) / word)) return true;
-  }
-  return false;
-}
-
-// An argument may be a whole shell command.
-bool mentions_old_mpich(const std::string& argument) {
-  std::istringstream words(argument);
-  for (std::string word; words >> word;) {
-    if (word != argument && names_old_mpich(word)) return true;
-  }
-  return names_old_mpich(argument);
+  if (!head.starts_with("\177ELF")) return Clue::kNone;
+  if (names("libmpich.so.12") || names("libmpichfort.so.12")) return Clue::kOldMpich;
+  return names("libmpi.so") || names("libmpi_mpifh.so") ? Clue::kOtherMpi : Clue::kNone;
 }
 
 }  // namespace
 
-bool uses_old_mpich(std::span<const Program> programs) {
-  return std::ranges::any_of(programs, [](const Program& program) {
-    return std::ranges::any_of(program.arguments, mentions_old_mpich);
-  });
+bool may_use_old_mpich(std::span<const Program> programs) {
+  Clue clue = Clue::kNone;
+  for (const Program& program : programs) {
+    for (const std::string& argument : program.arguments) {
+      clue = std::max(clue, clue_in(argument));
+      std::istringstream words(argument);  // it may be a whole shell command
+      for (std::string word; words >> word && word != argument;) {
+        clue = std::max(clue, clue_in(word));
+      }
+    }
+  }
+  if (clue != Clue::kNone) return clue == Clue::kOldMpich;
+  return head_of("/etc/ld.so.cache").find("libmpich.so.12") != std::string::npos;
 }
 
 }  // namespace pset::launch

@@ -7,8 +7,9 @@
 
 namespace pset::launch {
 
-// Whether any word of the commands names a program that is linked to Debian's MPICH. The answer is
-// for all of them together, since either every rank of a world has the mend or none.
-[[nodiscard]] bool uses_old_mpich(std::span<const Program> programs);
+// Whether a word of the commands names a program that is linked to Debian's MPICH; or none names an
+// MPI program, as with a script, and that MPICH is installed. The answer is for all of them
+// together, since either every rank of a world has the mend or none.
+[[nodiscard]] bool may_use_old_mpich(std::span<const Program> programs);
 
 }  // namespace pset::launch

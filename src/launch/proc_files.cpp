@@ -2,9 +2,13 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <csignal>
+#include <cstring>
+#include <map>
 #include <memory>
 #include <sstream>
 
@@ -35,12 +39,10 @@ std::vector<pid_t> numbers_in(const std::string& folder) {
   return numbers;
 }
 
-}  // namespace
-
-ProcessState state_of(pid_t pid) {
-  constexpr uint64_t kExiting = 0x4;
+ProcessState state_in(const std::string& file) {
+  constexpr uint64_t kExiting = 0x4 | 0x400;  // or killed by a signal, and perhaps dumping core
   constexpr int kFieldsBeforePending = 21;
-  const std::string text = contents_of(fmt::format("/proc/{}/stat", pid));
+  const std::string text = contents_of(file);
   if (text.empty()) return {.dying = true, .dead = true};
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   char state = 0;
@@ -55,6 +57,45 @@ ProcessState state_of(pid_t pid) {
   found.dying = (flags & kExiting) != 0 || (pending >> (SIGKILL - 1) & 1) != 0;
   found.dead = state == 'Z';
   return found;
+}
+
+// Each library's start-up has one of these texts, even in a program without symbols. They are in
+// two halves, or this program would have them too.
+bool holds_mpi(std::string_view bytes) {
+  static const std::array kTexts{std::string("Attempting to use an ") + "MPI routine",
+                                 std::string("ompi_mpi_") + "init:"};
+  return std::ranges::any_of(kTexts, [&](const std::string& text) {
+    return memmem(bytes.data(), bytes.size(), text.data(), text.size()) != nullptr;
+  });
+}
+
+// Reads each program once.
+bool has_mpi_linked_in(pid_t pid) {
+  static std::map<std::tuple<dev_t, ino_t, time_t>, bool> known;
+  const Descriptor file(open(fmt::format("/proc/{}/exe", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return false;
+  const auto [entry, is_new] = known.try_emplace({status.st_dev, status.st_ino, status.st_mtime});
+  if (!is_new) return entry->second;
+  const auto size = static_cast<size_t>(status.st_size);
+  void* bytes = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
+  if (bytes == MAP_FAILED) return false;
+  entry->second = holds_mpi({static_cast<const char*>(bytes), size});
+  munmap(bytes, size);
+  return entry->second;
+}
+
+}  // namespace
+
+ProcessState state_of(pid_t pid) {
+  const ProcessState first = state_in(fmt::format("/proc/{}/stat", pid));
+  if (!first.dead) return first;
+  // The first thread may have left the others to work on.
+  for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {
+    const ProcessState other = state_in(fmt::format("/proc/{}/task/{}/stat", pid, thread));
+    if (!other.dying) return other;
+  }
+  return first;
 }
 
 std::vector<pid_t> children_of(pid_t pid) {
@@ -95,7 +136,9 @@ MpiLibrary mpi_library_of(pid_t pid) {
   const auto has = [&](const char* name) { return maps.find(name) != std::string::npos; };
   // Open MPI 4 starts a daemon of its own for a world of size 1.
   if (has("/orted\n")) return MpiLibrary::kCutOff;
-  if (!has("/libmpi.") && !has("/libmpich") && !has("/libmpi_")) return MpiLibrary::kNone;
+  if (!has("/libmpi.") && !has("/libmpich") && !has("/libmpi_")) {
+    return has_mpi_linked_in(pid) ? MpiLibrary::kLoaded : MpiLibrary::kNone;
+  }
   const std::string variables = contents_of(fmt::format("/proc/{}/environ", pid));
   const bool led =
       variables.find(has("/libopen-pal") ? "PMIX_NAMESPACE=" : "PMI_FD=") != std::string::npos;

@@ -21,7 +21,8 @@ struct RankFinalized {
 struct RankAborted {
   uint32_t rank = 0;
   int32_t status = 1;
-  PSET_FIELDS(rank, status)
+  bool disconnected = false;  // the library has said that a connection broke
+  PSET_FIELDS(rank, status, disconnected)
 };
 
 // All of the node's ranks are in a fence, and give these bytes.

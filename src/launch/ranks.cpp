@@ -58,6 +58,18 @@ void Ranks::signal(const Rank& rank, int signal) {
   if (signal == SIGTERM || signal == SIGINT || signal == SIGHUP) asked_.push_back(rank.pid);
 }
 
+void Ranks::warn_late(const std::set<int>& warnings) {
+  for (Rank& rank : ranks_) {
+    rank.owed.insert(warnings.begin(), warnings.end());
+    if (rank.pid == 0) continue;
+    std::erase_if(rank.owed, [&](int warning) {
+      const std::vector<pid_t> handlers = handlers_of(rank.pid, warning);
+      for (const pid_t pid : handlers) kill(pid, warning);
+      return !handlers.empty();
+    });
+  }
+}
+
 void Ranks::signal_all_below(int signal) {
   if (warden_->connection().is_open()) signal_descendants(warden_->pid(), signal);
 }

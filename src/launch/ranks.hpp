@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -35,6 +36,9 @@ class Ranks {
   // SIGSTOP and SIGCONT go to all that ranks have started, a warning to its audience, and any other
   // to each rank's process group.
   void signal(int signal);
+  // Each rank gets these once it has a handler, since it may only just have started. Call it again
+  // and again.
+  void warn_late(const std::set<int>& warnings);
   // Call it whenever a rank may have entered MPI, or left it.
   void note_in_mpi(size_t position, bool in_mpi, Time now);
   // All but those that are dying already, whose status may tell why the world ends. A wrapper whose
@@ -64,6 +68,7 @@ class Ranks {
   struct Rank {
     pid_t pid = 0;  // 0 unless it runs
     std::optional<InMpi> in_mpi;
+    std::set<int> owed;  // warnings
     bool killed = false;
     bool loaded_mpi = false;  // ever
     std::optional<Duration> stopped_for;

@@ -63,9 +63,11 @@ Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& 
 void Slots::serve(Time now) {
   pset_acknowledge(observer_.get());
   if (over_) return;
-  // First, since a check does not tell the job's end from a new version.
   serve_observer(now);
-  if (running_) check();
+  if (const std::optional<Checked> checked = running_ ? check() : std::nullopt) {
+    serve_observer(now);  // a check does not tell the job's end from a new version
+    if (!over_) events_.emplace_back(*checked);
+  }
   for (Slot& slot : slots_) {
     if (!over_ && (admitted_ || &slot == slots_.data())) serve(slot);
   }
@@ -184,6 +186,7 @@ void Slots::begin_world(pset_result& meeting) {
 }
 
 void Slots::serve_observer(Time now) {
+  if (over_) return;
   pset_process* observer = observer_.get();
   pset_status status = PSET_OK;
   while (status == PSET_OK) {
@@ -238,14 +241,14 @@ void Slots::follow(const pset_view& view) {
 }
 
 // Never with pset_check, which may wait after a suspension: the ranks would run on meanwhile.
-void Slots::check() {
+std::optional<Checked> Slots::check() {
   for (const Slot& slot : slots_) {
     if (slot.step != Step::kHold) continue;
     const pset_state state = check_at_once(*slot.process, *set_);
     if (state == PSET_STATE_UNCHANGED) continue;
-    events_.emplace_back(Checked{.state = state, .daemon_gone = daemon_gone_});
-    return;
+    return Checked{state, !slot.process->link->is_overtaken(set_->set->id), daemon_gone_};
   }
+  return std::nullopt;
 }
 
 void Slots::report_failure(pset_status status, const pset_result& result) {

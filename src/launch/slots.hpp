@@ -56,7 +56,7 @@ class Slots {
   void begin_world(pset_result& meeting);
   void serve_observer(Time now);
   void follow(const pset_view& view);
-  void check();
+  [[nodiscard]] std::optional<Checked> check();
   void report_failure(pset_status status, const pset_result& result);
 
   const Plan& plan_;

@@ -71,7 +71,7 @@ void WireUp::release_aborts(Time now, bool all) {
   for (; !aborts_.empty() && (all || now >= next_release()); aborts_.pop_front()) {
     const Abort& held = aborts_.front();
     events_.emplace_back(
-        RankFailed{Kind::kAborted, held.rank, held.status, now - (held.time + kAbortLag)});
+        RankFailed{held.kind, held.rank, held.status, now - (held.time + kAbortLag)});
   }
 }
 
@@ -131,7 +131,8 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
                  [&](RankAborted aborted) {
                    if (speaker == Speaker::kPmi)
                      return report(Kind::kAborted, aborted.rank, aborted.status);
-                   aborts_.push_back({aborted.rank, aborted.status, current_time()});
+                   const Kind kind = aborted.disconnected ? Kind::kDisconnected : Kind::kAborted;
+                   aborts_.push_back({kind, aborted.rank, aborted.status, current_time()});
                  },
                  [&](const FenceEntered& entered) { enter_fence(speaker, entered.bytes); }},
       event);

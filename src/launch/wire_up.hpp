@@ -44,6 +44,7 @@ class WireUp {
   // The first byte of a node's part of a fence.
   enum class Speaker : char { kNone = 'N', kPmi = '1', kPmix = 'X' };
   struct Abort {
+    Ending::Kind kind = Ending::Kind::kAborted;
     uint32_t rank = 0;
     int status = 1;
     Time time;

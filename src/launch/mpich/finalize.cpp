@@ -4,12 +4,15 @@
 //
 // Here a rank first waits in a barrier in which it does answer. After that every rank has received
 // all that it wanted, so the endpoints need no closing: they go with their worker.
+//
+// Behind a script it is loaded into any program, so it passes other libraries' calls on untouched.
 #include <dlfcn.h>
 #include <poll.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdlib>
+#include <cstring>
 #include <string_view>
 
 namespace {
@@ -20,18 +23,32 @@ using Worker = void*;
 std::array<Worker, 64> workers;  // MPICH has one for each virtual interface, and no more than this
 size_t worker_count = 0;
 
-template <typename Function>
-Function* from_ucx(const char* name) {
-  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+// `caller` is an address in the calling library.
+const char* library_of(const void* caller) {
+  Dl_info info{};
+  return ::dladdr(caller, &info) != 0 && info.dli_fname != nullptr ? info.dli_fname : "";
 }
 
-bool await_all_ranks() {
+bool is_old_mpich(const void* caller) {
+  return std::strstr(library_of(caller), "/libmpich.so.12") != nullptr;
+}
+
+// A caller that was loaded by dlopen, as in Python, may have a UCX that only it can see.
+template <typename Function>
+Function* from_ucx(const void* caller, const char* name) {
+  void* found = ::dlsym(RTLD_NEXT, name);
+  if (found == nullptr)
+    found = ::dlsym(::dlopen(library_of(caller), RTLD_LAZY | RTLD_NOLOAD), name);
+  return reinterpret_cast<Function*>(found);
+}
+
+bool await_all_ranks(const void* caller) {
   const char* descriptor = std::getenv("PMI_FD");
   if (descriptor == nullptr) return false;
   pollfd manager{.fd = static_cast<int>(std::strtol(descriptor, nullptr, 10)), .events = POLLIN};
   constexpr std::string_view kRequest = "cmd=barrier_in\n";
   if (::write(manager.fd, kRequest.data(), kRequest.size()) < 0) return false;
-  auto* const progress = from_ucx<unsigned(Worker)>("ucp_worker_progress");
+  auto* const progress = from_ucx<unsigned(Worker)>(caller, "ucp_worker_progress");
   for (char last = 0; last != '\n';) {
     unsigned events = 0;
     for (size_t index = 0; index < worker_count; ++index) events += progress(workers[index]);
@@ -46,14 +63,20 @@ bool await_all_ranks() {
 extern "C" [[gnu::visibility("default")]] signed char ucp_worker_create(void* context,
                                                                         const void* parameters,
                                                                         Worker* worker) {
+  const void* caller = __builtin_return_address(0);
   const signed char status =
-      from_ucx<decltype(ucp_worker_create)>(__func__)(context, parameters, worker);
-  if (status == 0 && worker_count < workers.size()) workers[worker_count++] = *worker;
+      from_ucx<decltype(ucp_worker_create)>(caller, __func__)(context, parameters, worker);
+  if (status == 0 && is_old_mpich(caller) && worker_count < workers.size())
+    workers[worker_count++] = *worker;
   return status;
 }
 
 // MPICH calls it only in MPI_Finalize. Null means that it is done.
 extern "C" [[gnu::visibility("default")]] void* ucp_disconnect_nb(void* endpoint) {
-  static const bool all_are_done = await_all_ranks();
-  return all_are_done ? nullptr : from_ucx<decltype(ucp_disconnect_nb)>(__func__)(endpoint);
+  const void* caller = __builtin_return_address(0);
+  if (is_old_mpich(caller)) {
+    static const bool all_are_done = await_all_ranks(caller);
+    if (all_are_done) return nullptr;
+  }
+  return from_ucx<decltype(ucp_disconnect_nb)>(caller, __func__)(endpoint);
 }

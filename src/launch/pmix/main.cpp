@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <span>
@@ -26,6 +27,8 @@ struct OpenFence {
 struct Shared {
   std::mutex mutex;
   uint32_t world_size = 0;
+  // Not for each rank, since libpmix passes on only the first of a node's equal messages.
+  std::atomic<bool> disconnected = false;
   std::deque<OpenFence> fences;
   std::vector<std::pair<pmix_op_cbfunc_t, void*>> logged;   // and not yet answered
   Descriptor bell{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};  // for those
@@ -62,8 +65,12 @@ void on_log(const pmix_proc_t* /*process*/, const pmix_info_t* data, size_t coun
             const pmix_info_t* /*directives*/, size_t /*directive_count*/, pmix_op_cbfunc_t done,
             void* context) {
   for (const pmix_info_t& item : std::span(data, count)) {
-    if (item.value.type == PMIX_STRING && item.value.data.string)
-      print_line(item.value.data.string);
+    if (item.value.type != PMIX_STRING || item.value.data.string == nullptr) continue;
+    const std::string_view text = item.value.data.string;
+    if (text.find("An error occurred in Socket closed") != std::string_view::npos) {
+      shared().disconnected = true;
+    }
+    print_line(text);
   }
   // libpmix holds a lock that the answer takes, so that comes from our own thread.
   const std::lock_guard lock(shared().mutex);
@@ -85,7 +92,7 @@ pmix_status_t on_abort(const pmix_proc_t* process, void* /*object*/, int status,
                        const char* message, pmix_proc_t* /*victims*/, size_t /*count*/,
                        pmix_op_cbfunc_t /*done*/, void* /*context*/) {
   if (message && *message && message != std::string_view("N/A")) print_line(message);
-  tell(RankAborted{process->rank, status});
+  tell(RankAborted{process->rank, status, shared().disconnected});
   return PMIX_SUCCESS;
 }
 

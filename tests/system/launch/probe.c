@@ -1,16 +1,37 @@
 /* An ordinary MPI program for the launcher's tests: probe FOLDER [RANK ACTION [STATUS]].
  *
  * Once all ranks have met, each prints a line. They then keep meeting until FOLDER/stop exists.
- * RANK does its ACTION instead: abort, exit or crash. */
+ * RANK does its ACTION instead: abort, exit or crash; or in the first world sever, which breaks its
+ * connections as a fault of the network would. */
 #include <mpi.h>
+#include <netinet/in.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <time.h>
 #include <unistd.h>
 
+static void sever(void) {
+  const char* server = getenv("PMIX_SERVER_URI2");
+  const int server_port = server ? atoi(strrchr(server, ':') + 1) : 0;
+  for (int file = 3; file < 1024; ++file) {
+    struct sockaddr_in peer;
+    socklen_t size = sizeof peer;
+    if (getpeername(file, (struct sockaddr*)&peer, &size) == 0 && peer.sin_family == AF_INET &&
+        ntohs(peer.sin_port) != server_port) {
+      const struct sockaddr none = {.sa_family = AF_UNSPEC};
+      (void)connect(file, &none, sizeof none); /* resets both ends */
+    }
+  }
+}
+
 static void act(const char* action, int status) {
+  if (strcmp(action, "sever") == 0) {
+    if (strcmp(getenv("PSET_RESTARTS"), "0") == 0) sever();
+    return;
+  }
   if (strcmp(action, "abort") == 0) MPI_Abort(MPI_COMM_WORLD, status);
   if (strcmp(action, "crash") == 0) raise(SIGSEGV);
   exit(status);

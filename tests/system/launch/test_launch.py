@@ -231,6 +231,7 @@ def test_output_that_cannot_be_written_is_not_lost_in_silence(make_cluster):
                              "--layout", cluster.layout(), "echo", "result"],
                             stdout=full, stderr=subprocess.PIPE)
     assert job.communicate(timeout=PATIENCE_S)[1].count("No space left") == 1
+    assert job.returncode == 74
 
 
 def test_a_node_has_one_launcher(start_world):

@@ -99,17 +99,18 @@ def test_a_schedulers_warning_reaches_the_ranks(start_world, shell_rank, name):
     world.finish()
 
 
-def test_a_suspended_job_that_is_terminated_saves_its_state(start_world, shell_rank):
-    world = start_world(script='trap "sleep 0.3; echo saved; exit" TERM' + shell_rank,
-                        process_group=0)
-    world.ranks()
-    world.run.send_signal(signal.SIGTSTP)
-    eventually(lambda: is_stopped(world.run.pid))
-    time.sleep(1)
-    send([world.run.pid], signal.SIGTERM)
-    send([world.run.pid], signal.SIGCONT)
-    assert world.status() == 143
-    assert world.output.read_text().count("saved") == 6
+def test_stopped_ranks_get_their_grace_once_their_world_is_confirmed(start_world):
+    world = start_world(script=('trap "echo saved; exit" TERM'
+                                + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))
+    rank = world.ranks()[5]["pid"]
+    world.cluster.json("hold")
+    os.kill(world.cluster.daemon_pid(2), signal.SIGSTOP)
+    eventually(lambda: is_stopped(rank))
+    os.kill(world.launcher_pid(2), signal.SIGTERM)
+    time.sleep(0.2)
+    assert is_stopped(rank)
+    os.kill(world.cluster.daemon_pid(2), signal.SIGCONT)
+    eventually(lambda: world.output.read_text().count("saved") == 2)
 
 
 def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_world):
@@ -120,3 +121,17 @@ def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_worl
     world.cluster.json("drain", 2)
     world.ranks(restarts=1)
     assert not stat_fields(old)
+
+
+def test_a_warning_between_two_worlds_reaches_the_next(start_world, shell_rank):
+    world = start_world("--spare-nodes", 1, script='trap "echo warned" USR1' + shell_rank)
+    old = world.ranks()[0]["pid"]
+    launcher = world.launcher_pid(0)
+    world.cluster.json("hold")
+    os.kill(world.launcher_pid(3), signal.SIGSTOP)  # so the next meeting waits for it
+    world.cluster.json("drain", 2)
+    eventually(lambda: not stat_fields(old))
+    os.kill(launcher, signal.SIGUSR1)
+    os.kill(world.launcher_pid(3), signal.SIGCONT)
+    eventually(lambda: world.output.read_text().count("warned") == 2, 20)
+    world.finish()

@@ -181,3 +181,69 @@ def test_mpichs_mend_is_loaded_from_a_folder_with_a_space(make_cluster, probe):
                            cluster.layout(), "sh", "-c", "grep -l mpich.so /proc/self/maps", probe],
                           stdin=subprocess.DEVNULL, capture_output=True, timeout=PATIENCE_S)
     assert (done.returncode, done.stderr) == (0, b"")
+
+
+def test_a_publish_of_the_same_members_is_not_the_programs_failure(start_world, shell_rank):
+    # One node hears of the publish last, and a rank of it fails first, as if it had lost its peers.
+    world = start_world("--node-timeout", "10s", "--process-timeout", "20s",
+                        script='trap "exit 14" USR1' + shell_rank)
+    ranks = [rank["pid"] for rank in world.ranks()]
+    cluster = world.cluster
+    node = next(node for node in (2, 1) if node != cluster.status()["coordinator"])
+    os.kill(cluster.daemon_pid(node), signal.SIGSTOP)
+    cluster.json("publish", "replace", "ocean", 0, "ocean/0", node=0)
+    eventually(lambda: not stat_fields(ranks[0]))
+    os.kill(ranks[2 * node], signal.SIGUSR1)
+    eventually(lambda: not stat_fields(ranks[2 * node + 1]))
+    os.kill(cluster.daemon_pid(node), signal.SIGCONT)
+    world.ranks(restarts=1)
+    world.finish()
+
+
+def test_a_rank_whose_first_thread_has_exited_hides_no_failure(start_world, tmp_path):
+    subprocess.run(["cc", "-pthread", "-x", "c", "-", "-o", tmp_path / "threads"], check=True,
+                   text=True, input="""#include <fcntl.h>
+        #include <pthread.h>
+        #include <unistd.h>
+        void* work(void* first) { pthread_join(*(pthread_t*)first, 0); creat("go", 0600); pause(); }
+        int main(void) {
+          static pthread_t first, other;
+          first = pthread_self();
+          pthread_create(&other, 0, work, &first);
+          pthread_exit(0);
+        }""")
+    world = start_world("--grace", "1s", script=f"""
+        [ $PSET_WORLD_RANK = 0 ] && exec {tmp_path}/threads
+        until [ -e go ]; do sleep 0.05; done; exit 3""")
+    assert world.status() == 3 and "restarting" not in world.errors.read_text()
+
+
+def test_a_static_program_that_never_calls_is_an_error(start_world, tmp_path):
+    built = subprocess.run(["mpicc.mpich", "-static-mpi", "-s", Path(__file__).with_name("probe.c"),
+                            "-o", tmp_path / "static"], capture_output=True)
+    if built.returncode or b"libmpich" in subprocess.check_output(["ldd", tmp_path / "static"]):
+        pytest.skip("MPICH can't be linked statically here")
+    world = start_world("--init-limit", "1s",
+                        program=["env", "-i", tmp_path / "static", "."])
+    assert world.run.wait(30) == 1
+    assert "as in a world of size 1" in world.errors.read_text()
+
+
+@pytest.mark.parametrize("probe", ["mpich"], indirect=True)
+def test_mpich_is_mended_behind_a_script(start_world, probe):
+    world = start_world(script='exec "$MODEL" .', env=os.environ | {"MODEL": str(probe)})
+    assert all("pset-mpich.so" in Path(f"/proc/{rank['pid']}/maps").read_text()
+               for rank in world.ranks())
+    world.finish()
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-5", pytest.param("open-mpi-4", marks=pytest.mark.xfail(
+    reason="Open MPI 4.1 and MPICH hang on a broken connection, and a hang is not noticed"))],
+    indirect=True)
+def test_a_failure_of_mpis_network_alone_restarts_the_world(start_world, probe):
+    world = start_world(program=[probe, ".", "5", "sever"])
+    world.ranks()
+    eventually(lambda: "lost a connection" in world.errors.read_text(),
+               3 if probe.name == "open-mpi-4" else PATIENCE_S)
+    world.ranks(restarts=1)
+    world.finish()

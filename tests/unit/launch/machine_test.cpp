@@ -328,9 +328,12 @@ TEST_F(MachineTest, ANodeWhoseRanksWillNotDieLeaves) {
 TEST(Ending, TheLeastIsTheOneThatExplainsTheOthers) {
   const std::vector<Ending> ascending{{Kind::kOutOfTouch, 9, 0, 9s},
                                       {Kind::kSignalled, 9, status_for(SIGKILL), 8s},
+                                      {Kind::kOvertaken, 0, 0, 9s},
                                       {Kind::kAborted, kMaxWorldSize - 1, 255, 1s},
                                       {Kind::kSignalled, 0, status_for(SIGABRT), 2s},
                                       {Kind::kExited, 0, 1, 3s},
+                                      {Kind::kVanished, 0, 1, 4s},
+                                      {Kind::kDisconnected, 0, 14, 0s},
                                       {Kind::kSuperseded},
                                       {Kind::kFinished},
                                       {Kind::kAbsent, kMaxWorldSize - 1, 255, 1h}};
