@@ -6,5 +6,5 @@
 - **Fix.** A list is logged whole where that is shorter, and a message may have 1 GiB. A coordinator whose own work overran sends an Overrun wave,
   and all then wait twice that long for a coordinator whose kernel answers. Doubling the timeout after some short terms was
   proposed, but would also slow the election after a few real deaths.
-- **Tests.** `Repair.LogsAListWhole…` in `tests/unit/planning`, and `Overruns.*` in `tests/unit/sim`.
+- **Tests.** `Repair.LogsAListWhole…` in `tests/unit/planning`, and `Overruns.*` in `tests/unit/sim`. Only the second was run without its fix.
 - **Cost.** A repair with 256 splices in a list encodes it twice. For some seconds after an overrun, a frozen coordinator is replaced later.

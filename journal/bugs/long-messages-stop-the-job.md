@@ -9,6 +9,6 @@
 - **Fix.** [Freight](../../docs/protocol.md#long-messages): paced pieces that short messages overtake, with a topic by which neither end makes a second copy.
 - **Not taken.** Counting an arriving frame as contact leaves the lower levels of the tree without Beats. A window paced by the daemons' own
   acknowledgements takes a starved daemon for a slow link. The kernel's counts of unsent and queued bytes tell the two apart.
-- **Tests.** `SlowLinks.*` in `tests/unit/sim`, `snapshot_fetch_test.cpp`, `freight_test.cpp`, `Transports.ShortMessagesPassFreight…`, and the simulator's
-  fault "limit the rate".
+- **Tests.** `SlowLinks.*` in `tests/unit/sim`, `snapshot_fetch_test.cpp`, `freight_test.cpp`, `Transports.ShortMessagesPassFreight…`, `tests/system/test_shortage.py`, and the simulator's
+  fault "limit the rate". The first two and the system test were seen to fail without the fix.
 - **Cost.** The wire has a new kind of frame. A long message is copied once more at each end, and its sender looks at its sockets every 0.1 to 8 ms while it waits. The time was not measured.

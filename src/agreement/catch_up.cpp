@@ -54,6 +54,12 @@ void CatchUp::want(Time now, Address source, Index last, Index commit) {
   }
 }
 
+void CatchUp::hurry(Time now, Address peer) {
+  if (more_) return;
+  source_ = peer;
+  pull_at_ = std::min(pull_at_, now);
+}
+
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   if (pulled.part) return receive_part(now, from, pulled.log.term, *pulled.part);
   if (pulled.loan && pulled.archive) {
@@ -115,15 +121,15 @@ std::optional<Address> CatchUp::caught_up_with(Time now) const {
   return now < caught_up_until_ ? std::optional(caught_up_with_) : std::nullopt;
 }
 
-std::optional<Address> CatchUp::next_peer(uint32_t& turn) const {
-  if (!contacts_.empty() && turn % 2 == 0) return contacts_[turn++ / 2 % contacts_.size()];
+std::optional<Address> CatchUp::next_peer(Rota& turn) const {
+  const bool seat_is_next = std::exchange(turn.seat_is_next, !turn.seat_is_next);
+  if (!contacts_.empty() && !seat_is_next) return contacts_[turn.contact++ % contacts_.size()];
   const Membership& membership = log_.membership();
   const Roster& roster = membership.latest();
   // Neighbours in the list share a rack, and fail together.
   const uint64_t stride = scattering_stride(roster.seats());
-  const uint32_t kinds = contacts_.empty() ? 1 : 2;
   for (uint32_t tried = 0; tried < roster.seats(); ++tried) {
-    const NodeId peer((hash_number(self_.value) % roster.seats() + stride * (turn++ / kinds)) %
+    const NodeId peer((hash_number(self_.value) % roster.seats() + stride * turn.seat++) %
                       roster.seats());
     const Address address = roster.host(peer).address;
     if (address != self_ && membership.audience().test(peer)) return address;
@@ -192,7 +198,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
 
   const Duration interval = 2 * settings_.beat_interval();
   const bool seated = !log_.empty() && log_.membership().self();
-  if (seated && !behind() && turn_ >= kUsualPeers) turn_ = 0;
+  if (seated && !behind() && turn_.seat >= kUsualPeers) turn_.seat = 0;
   const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer(turn_);
   pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause());
   if (++attempts_ > 2) more_ = false;
@@ -240,12 +246,19 @@ std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
   const bool news = usable > after || log_.commit() > pull.commit;
   if (!news && !pull.seatless && !overdue) return std::nullopt;
   Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
+  pulled.log.term = vouched_term();
   pulled.more = pulled.log.last() < usable;
   if (pulled.more && pulled.log.entries.empty() && !overdue) return std::nullopt;
   if (pull.seatless && log_.matched() < log_.last()) {
     pulled.unmatched = read(log_.matched(), log_.last());
   }
   return pulled;
+}
+
+// A log with lost commits learns of the job's term before it learns that it is lost. In that term's
+// name it would make the daemons with the job's log stop.
+Term CatchUp::vouched_term() const {
+  return log_.matched() > log_.commit() ? log_.term() : log_.position(log_.commit()).term;
 }
 
 bool CatchUp::is_compacted(Index after) {
@@ -258,7 +271,7 @@ std::optional<Pulled> CatchUp::answer_with_part(PartWanted wanted) {
   const bool other = part ? part->digest != wanted.digest : part.error().status != PSET_PENDING;
   if (other && wanted.number != 0) part = log_.read_snapshot(0);
   if (!part) return std::nullopt;
-  return Pulled{.log = {log_.term()}, .part = *std::move(part)};
+  return Pulled{.log = {vouched_term()}, .part = *std::move(part)};
 }
 
 // A log that has the last entry has the same ones before it, whether or not it knows that they are

@@ -52,6 +52,12 @@ class CatchUp {
   // `peer` has refused a wave, so it may know more. A retired daemon gets no waves, and all of its
   // usual peers may have been retired with it.
   void suggest(Address peer) { source_ = source_.value_or(peer); }
+  // There is no coordinator, and `peer` has a better log, or has just heard of one.
+  void hurry(Time now, Address peer);
+  // A peer has more to give, and is giving it.
+  [[nodiscard]] bool is_fetching(Time now) const {
+    return more_ || snapshot_.is_under_way() || now < log_.expected_until();
+  }
   void receive(Time now, Address from, const Pulled& pulled);
   // Part of a long message has come. What it brings is not pulled meanwhile.
   void arriving(Time now, Address from, Topic topic);
@@ -73,10 +79,16 @@ class CatchUp {
     Time until;
   };
 
+  // Whose turn it is to be asked. Contacts and seats alternate.
+  struct Rota {
+    uint32_t seat = 0;
+    uint32_t contact = 0;
+    bool seat_is_next = false;
+  };
   // Pulls of one kind, which go to one peer for as long as it answers.
   struct Errand {
     std::optional<Address> server;  // it answered the last one
-    uint32_t turn = 0;  // its own, or each kind of pull could get every other peer for ever
+    Rota turn;  // its own, or each kind of pull could get every other peer for ever
     Time due{};
   };
 
@@ -87,13 +99,14 @@ class CatchUp {
   void receive_part(Time now, Address from, Term term, const SnapshotPart& part);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_news(Time now, bool in_touch);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_refill(Time now);
-  [[nodiscard]] std::optional<Address> next_peer(uint32_t& turn) const;
+  [[nodiscard]] std::optional<Address> next_peer(Rota& turn) const;
   [[nodiscard]] uint32_t longest_pause() const;  // between pulls, in intervals
   // Nothing while the pull should wait.
   [[nodiscard]] std::optional<Pulled> answer(const Pull& pull, bool overdue);
   [[nodiscard]] bool is_compacted(Index after);
   [[nodiscard]] std::optional<Pulled> answer_with_part(PartWanted wanted);
   [[nodiscard]] std::optional<Pulled> answer_with_archive(const Pull& pull, LogPosition through);
+  [[nodiscard]] Term vouched_term() const;
   [[nodiscard]] Segment read(Index after, Index through);
 
   Log& log_;
@@ -107,7 +120,7 @@ class CatchUp {
   std::optional<Address> source_;  // for the next pull
   Time pull_at_;
   uint32_t attempts_ = 0;  // since the last useful reply
-  uint32_t turn_ = 0;
+  Rota turn_;
   Address caught_up_with_;
   Time caught_up_until_{};
   Errand refill_;

@@ -29,7 +29,7 @@ uint64_t round_at(Duration wall_time) {
 
 // The tally if all who still wait for their disks say yes, in good standing.
 Tally at_best(Tally tally) {
-  const Bitmap undecided = tally.alive - tally.yes - tally.no;
+  const Bitmap undecided = tally.alive - tally.yes - tally.no - tally.voteless;
   tally.yes.merge(undecided);
   tally.standing.merge(undecided);
   tally.readable.merge(undecided);
@@ -45,6 +45,7 @@ Election::Election(const Log& log, const Patience& patience, Time now)
 }
 
 void Election::postpone(Time now) {
+  lapsed_.reset();
   wait(now, after_);
   draw_patience(now);
 }
@@ -54,6 +55,7 @@ void Election::give_way(Time now) {
   postpone(now);
   // With entries that reach nobody it has the best log, and would win again and again.
   if (log_.commit() < log_.last()) wait(now + 2 * timeout(), after_);
+  std::get<Waiting>(phase_).gave_way = true;
 }
 
 void Election::wait(Time now, NodeId after) {
@@ -88,8 +90,9 @@ void Election::heard(Time now, const Wave& wave) {
 void Election::come_forward(Time now, const Bitmap& refused) {
   auto* waiting = std::get_if<Waiting>(&phase_);
   const auto self = log_.membership().self();
-  if (!waiting || !waiting->ranked || !self || !refused.test(*self)) return;
+  if (!waiting || !(waiting->ranked || waiting->gave_way) || !self || !refused.test(*self)) return;
   const Bitmap others = log_.membership().audience() - refused;
+  waiting->ranked = true;
   waiting->until = std::min(waiting->until, now + delay_for_rank(*self, others));
 }
 
@@ -99,6 +102,7 @@ bool Election::begin_pre_vote(Time now) {
     return false;
   }
   phase_ = PreVoting{now, now};
+  lapsed_.reset();
   draw_patience(now);
   return true;
 }
@@ -158,6 +162,7 @@ Vote Election::vote(Term term) const {
 }
 
 void Election::call_vote(Time now, Term term, Questions& questions) {
+  lapsed_.reset();
   phase_ = Voting{term, now, now, now + timeout() / 2};
   questions.push_back({vote(term)});
 }
@@ -175,6 +180,7 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   } else if (auto* pre_voting = std::get_if<PreVoting>(&phase_)) {
     if (now >= pre_voting->repeat_at) return ask_early(now, *pre_voting, questions);
     questions.push_back({pre_voting->shortfall});
+    lapsed_ = {pre_voting->since, now + 3 * timeout()};
     wait(now, *self);
   } else {
     auto& voting = std::get<Voting>(phase_);
@@ -194,10 +200,13 @@ bool Election::count(Time now, Duration wall_time, const Wave& wave, const Tally
   if (self != wave.origin) return false;
 
   auto* pre_voting = std::get_if<PreVoting>(&phase_);
-  if (pre_voting && std::holds_alternative<PreVote>(wave.question) &&
-      Time(wave.started) >= pre_voting->since) {
-    pre_voting->shortfall = membership.shortfall(tally);
-    pre_voting->news_at = now;
+  const bool counts_late = lapsed_ && now < lapsed_->until && !log_.voteless();
+  const Time since = pre_voting ? pre_voting->since : counts_late ? lapsed_->since : kNever;
+  if (std::holds_alternative<PreVote>(wave.question) && Time(wave.started) >= since) {
+    if (pre_voting) {
+      pre_voting->shortfall = membership.shortfall(tally);
+      pre_voting->news_at = now;
+    }
     if (!membership.quorum(tally)) return false;
     // Restarted disks may have forgotten terms. If those were used again, or stayed the higher
     // ones, a log that holds lost commits would pass for this one, or for a better one. Any higher

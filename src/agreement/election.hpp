@@ -41,6 +41,7 @@ class Election {
     Time until;
     bool ranked = false;  // `until` includes this daemon's place in the order
     bool early = false;
+    bool gave_way = false;
   };
   struct PreVoting {
     Time since;
@@ -75,6 +76,13 @@ class Election {
   const Patience& patience_;
   std::variant<Waiting, PreVoting, Voting> phase_;
   NodeId after_;
+  // Its last pre-vote has failed, but the tree may still be finding voters. Their yeses count until
+  // a coordinator or a vote is heard.
+  struct Lapsed {
+    Time since;
+    Time until;
+  };
+  std::optional<Lapsed> lapsed_;
   // Candidates that can't win may take turns for ever, so at this time a daemon stops giving way.
   Time patient_until_;
 };

@@ -75,7 +75,7 @@ bool Membership::quorum(const Tally& tally) const {
 }
 
 Shortfall Membership::shortfall(const Tally& tally) const {
-  Shortfall shortfall{tally.turnout(), awaited(tally.alive, committed_), tally.no};
+  Shortfall shortfall{tally.turnout(), awaited(tally.alive, committed_), tally.no, tally.voteless};
   shortfall.turnout.standing = (tally.standing - committed_.absent()).count();
   if (pending_) shortfall.awaited.merge(awaited(tally.alive, *pending_));
   return shortfall;

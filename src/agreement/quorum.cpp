@@ -18,6 +18,9 @@ bool Tally::merge(const Tally& other) {
   news |= vouched.merge(other.vouched);
   named.merge(other.named);
   ailing.merge(other.ailing);
+  voteless.merge(other.voteless);
+  best = std::max(best, other.best);
+  best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;
   std::vector<Ballot> both;
   std::ranges::set_union(ballots, other.ballots, std::back_inserter(both));

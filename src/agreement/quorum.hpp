@@ -39,6 +39,10 @@ struct Tally {
   Bitmap named;                         // by those words, as having answered the operator
   Bitmap ailing;                // answer, but are stuck behind the log, or wait to be admitted
   std::vector<Ballot> ballots;  // in rising order
+  Bitmap voteless;              // answer a PreVote or a Vouch, but can't write their logs
+  // For a Vouch: the best log of those who said yes, and of the voteless.
+  LogPosition best;
+  LogPosition best_voteless;
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -54,7 +58,7 @@ struct Tally {
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
-              ballots)
+              ballots, voteless, best, best_voteless)
 };
 struct Tally::Encoded : Tally {};
 

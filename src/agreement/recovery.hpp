@@ -15,13 +15,24 @@ namespace pset {
 class Recovery {
  public:
   // The operator's word. It vouches for nobody until a majority has answered, and no new daemon for
-  // `quiet`.
+  // `quiet`. Nor does it while a daemon without a vote has the best log, which the election would
+  // pass over.
   [[nodiscard]] Vouch next(Time now, Duration quiet, const Bitmap& voters);
   // Takes the tally so far of one of this daemon's Vouch waves.
   void count(Time now, const Tally& tally);
 
+  // Those without a vote, if one of them has the best log.
+  [[nodiscard]] Bitmap holders() const;
+  // How many have answered in the attempt that is under way, if there is one.
+  [[nodiscard]] uint32_t answered(Time now) const;
+
  private:
-  using Poll = std::map<NodeId, Incarnation>;
+  struct Poll {
+    std::map<NodeId, Incarnation> voters;
+    Bitmap voteless;
+    LogPosition best;
+    LogPosition best_voteless;
+  };
 
   std::deque<Poll> polls_;  // the replies between two words, oldest first
   Bitmap answered_;         // ever, in this attempt

@@ -25,6 +25,12 @@ void leave_to_candidate(Tally& tally, const Membership& membership, NodeId self)
   }
 }
 
+std::optional<LogPosition> last_of_candidate(const Wave& wave) {
+  if (const auto* vote = std::get_if<Vote>(&wave.question)) return vote->last;
+  const auto* pre_vote = std::get_if<PreVote>(&wave.question);
+  return pre_vote ? std::optional(pre_vote->last) : std::nullopt;
+}
+
 }  // namespace
 
 Reply Voter::consider(Time now, const Wave& wave) {
@@ -53,13 +59,18 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   const bool unadmitted =
       !listed && !log_.voteless() && first_beat_at_ && is_long_ago(now, *first_beat_at_);
   if (progress_.stuck || unadmitted) tally.ailing = tally.alive;
+  const bool polled = std::holds_alternative<Vouch>(wave.question);
+  if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
+  if (log_.voteless() && !wave.segment()) tally.voteless = tally.alive;
   if (given == Answer::kNo) tally.no = tally.alive;
   if (given != Answer::kYes) return;
 
   tally.yes = tally.alive;
   if (log_.readable()) tally.readable = tally.alive;
   if (membership.good_standing()) tally.standing = tally.alive;
-  if (vouched_) {
+  // A worse log may have an older roster, in which some who answered the operator have no seat.
+  const std::optional<LogPosition> last = last_of_candidate(wave);
+  if (is_vouched_for(now) && (!last || *last >= vouched_from_)) {
     tally.vouched = tally.alive;
     tally.named = *vouched_;
   }
@@ -113,6 +124,7 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
 Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   const uint32_t voters = log_.membership().audience().count();
   if (beat.bulletin.turnout.standing >= majority_of(voters)) vouched_.reset();
+  if (is_vouched_for(now)) vouched_at_ = now;
 
   if (!first_beat_at_) first_beat_at_ = now;
   // While no beats came, no pull could have been answered either.
@@ -149,8 +161,14 @@ std::optional<JobId> Voter::reserved_for(Time now) const {
 
 void Voter::take_note(Time now, const Wave& wave, const Vouch& vouch) {
   const bool listed = std::ranges::count(vouch.incarnations, log_.membership().incarnation()) != 0;
-  if (listed && !loyal(now, wave)) vouched_ = vouch.seats;
+  if (!listed || loyal(now, wave)) return;
+  vouched_ = vouch.seats;
+  vouched_at_ = now;
+  vouched_from_ = vouch.last;
 }
+
+// An operator who has given up may be waiting for the other daemons after all.
+bool Voter::is_vouched_for(Time now) const { return vouched_ && now < vouched_at_ + Vouch::kLasts; }
 
 Voter::Answer Voter::vote(const Vote& vote, Incarnation candidate) {
   log_.adopt(vote.term);

@@ -35,7 +35,7 @@ class Voter {
   [[nodiscard]] bool worth_relaying(Time now, const Wave& wave) const;
   // The job whose census this daemon has lately said yes to, while it has no log.
   [[nodiscard]] std::optional<JobId> reserved_for(Time now) const;
-  [[nodiscard]] bool is_vouched_for() const { return vouched_.has_value(); }
+  [[nodiscard]] bool is_vouched_for(Time now) const;
   // Whether it has long had beats, but none of the entries that they tell of.
   [[nodiscard]] bool is_stuck() const {
     return progress_.stuck && progress_.term == log_.term() && log_.matched() < progress_.goal;
@@ -77,6 +77,8 @@ class Voter {
   Time reserved_until_{};
   std::optional<Bitmap>
       vouched_;  // while an operator vouches for it: all who answered the operator
+  Time vouched_at_{};
+  LogPosition vouched_from_;  // the end of the log of the daemon that the operator asked
   Progress progress_;
   std::optional<Time> first_beat_at_;
   Time beat_at_{};

@@ -121,17 +121,22 @@ struct Decision {
 // A candidate's report that it found no quorum, for `pset status`.
 struct Shortfall {
   Turnout turnout;
-  Bitmap awaited;  // by the quorum rule's second case
-  Bitmap refused;  // have a better log, or a coordinator
-  PSET_FIELDS(turnout, awaited, refused)
+  Bitmap awaited;   // by the quorum rule's second case
+  Bitmap refused;   // have a better log, or a coordinator
+  Bitmap voteless;  // answered, but can't write their logs
+  PSET_FIELDS(turnout, awaited, refused, voteless)
 };
 
 // An operator accepts the disks of these incarnations as they are. It also asks who answers now.
 struct Vouch {
+  // The word lapses after this long, unless it is repeated or has led to a coordinator.
+  static constexpr Duration kLasts = std::chrono::seconds(5);
+
   Bitmap seats;
   std::vector<Incarnation> incarnations;
+  LogPosition last;  // of the origin's log
 
-  PSET_FIELDS(seats, incarnations)
+  PSET_FIELDS(seats, incarnations, last)
 };
 
 // A coordinator's own work, such as the plan of a huge repair, has kept it from sending beats. It

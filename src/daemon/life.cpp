@@ -101,8 +101,11 @@ void Life::flush_node(Time now) {
   }
   if (effects.compact) disk_->compact(*effects.compact);
   local_->after_flush(now, effects);
+  if (const std::string why = local_->take_refusal(); !why.empty()) {
+    around_.logger.complain(now, "turned a process away", why);
+  }
   prober_.tick(now);
-  for (const Address target : effects.probes) prober_.probe(now, target);
+  for (const Address target : effects.probes) probe(now, target);
 
   operations_->after_flush(now, effects);
   heap_.after_flush(now, effects);
@@ -111,6 +114,11 @@ void Life::flush_node(Time now) {
     verdict_ = effects.stop;
     halt();
   }
+}
+
+void Life::probe(Time now, Address target) {
+  if (!prober_.probe(now, target)) node_->probed(now, target, Probed::kUnsent);
+  if (const auto ago = transport_->acknowledged_ago(target)) node_->acknowledged(now, target, *ago);
 }
 
 // Beats and their slack take up the other half of the election timeout.

@@ -65,6 +65,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   void meet_another_run(Time now, Address from, const Message& message);
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);
+  void probe(Time now, Address target);
   void watch_work(Time began);
   void watch_vote(Time now);
   void note_disk_error(Time now, std::string cause);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "daemon/descriptor_budget.hpp"
 #include "daemon/local_connection.hpp"
 #include "daemon/local_tethers.hpp"
 #include "desk/desk.hpp"
@@ -61,6 +62,8 @@ class LocalServer::Server {
     active.clear();
   }
 
+  [[nodiscard]] std::string take_refusal() { return std::exchange(refusal_, {}); }
+
   [[nodiscard]] Time deadline() const {
     const bool idle = connections_.empty() && listening_;
     return std::min(desk_.deadline(), idle ? kNever : stamped_ + stamp_interval());
@@ -76,6 +79,8 @@ class LocalServer::Server {
   }
 
   void accept() {
+    exhausted_ = connections_.size() >= DescriptorBudget::current().connections;
+    if (exhausted_) return;
     Descriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
       exhausted_ = errno == EMFILE || errno == ENFILE;
@@ -110,9 +115,26 @@ class LocalServer::Server {
   void receive(Time now, ConnectionId id) {
     LocalConnection* connection = find(id);
     if (!connection) return;
-    const Result<> received =
-        connection->receive([&](ToDesk message) { desk_.receive(now, id, std::move(message)); });
+    const Result<> received = connection->receive([&](ToDesk message) {
+      const auto* hello = std::get_if<Hello>(&message);
+      if (!hello || admit(id, *hello)) desk_.receive(now, id, std::move(message));
+    });
     if (!received) drop(id, received.error());
+  }
+
+  // The desk ignores a connection whose Hello it has not had.
+  bool admit(ConnectionId id, const Hello& hello) {
+    const DescriptorBudget budget = DescriptorBudget::current();
+    if (hello.job != JobId() || admitted_.size() < budget.newcomers) {
+      admitted_.insert(id);
+      return true;
+    }
+    refusal_ = fmt::format(
+        "this node's daemon serves {} OS processes, all that its limit of {} open files allows; "
+        "raise its ulimit -n",
+        admitted_.size(), budget.limit);
+    find(id)->post(Farewell{PSET_SYSTEM_ERROR, refusal_});
+    return false;
   }
 
   // True if any entry may matter to a process.
@@ -151,6 +173,7 @@ class LocalServer::Server {
   void drop(ConnectionId id, const Error& error) {
     if (error.status == PSET_BAD_ARGUMENT) connections_.at(id)->complain(error);
     connections_.erase(id);
+    admitted_.erase(id);
     desk_.closed(id);
   }
 
@@ -186,6 +209,8 @@ class LocalServer::Server {
   ConnectionId last_connection_;
   Time next_pulse_check_;
   Time stamped_;
+  std::set<ConnectionId> admitted_;
+  std::string refusal_;
   bool exhausted_ = false;
 };
 
@@ -212,6 +237,8 @@ void LocalServer::before_flush(Time now) { server_->before_flush(now); }
 void LocalServer::after_flush(Time now, const Effects& effects) {
   server_->after_flush(now, effects);
 }
+
+std::string LocalServer::take_refusal() { return server_->take_refusal(); }
 
 Time LocalServer::deadline() const { return server_->deadline(); }
 

@@ -33,6 +33,8 @@ class LocalServer {
   void before_flush(Time now);
   // Shows processes what has been committed, and wakes them.
   void after_flush(Time now, const Effects& effects);
+  // Why a process was turned away since the last call; mostly empty.
+  [[nodiscard]] std::string take_refusal();
   [[nodiscard]] Time deadline() const;
   // What nearly every flush reads.
   [[nodiscard]] Memory hot_memory() const;

@@ -5,6 +5,10 @@
 namespace pset {
 
 void Evidence::add(Time now, const Testimony& testimony) {
+  if (testimony.walled) {
+    walled_until_[testimony.node] = testimony.ended ? now : now + patience_.for_daemon();
+    return;
+  }
   File& file = files_[testimony.node];
   Word& word = file.words[testimony.witness];
   if (word.watch != testimony.watch || word.first_at == kNever) word = {testimony.watch, now};
@@ -31,6 +35,7 @@ Bitmap Evidence::unwatched() const {
 }
 
 void Evidence::forget_old(Time now) {
+  std::erase_if(walled_until_, [&](const auto& item) { return now >= item.second; });
   for (auto& [node, file] : files_) {
     std::erase_if(file.words, [&](const auto& word) {
       return now >= word.second.at + patience_.for_election();
@@ -42,7 +47,8 @@ void Evidence::forget_old(Time now) {
 }
 
 Time Evidence::due(NodeId node, const File& file, Time since) const {
-  since = std::max({silence_.with_quorum(since), file.alive_at, silence_.unanswered_since(node)});
+  since = std::max(
+      {silence_.with_quorum(since), counts_from_, file.alive_at, silence_.unanswered_since(node)});
   return since == kNever ? kNever : since + patience_.for_kernel();
 }
 
@@ -76,6 +82,7 @@ Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
   const uint32_t able_count = able.count();
   Time last_wanted = Time::min();
   for (const auto& [node, file] : files_) {
+    if (walled_until_.contains(node)) continue;
     const bool late = silence_.late().test(node);
     const uint32_t witnesses = std::min(kWitnesses, able_count - able.test(node));
     if (shows_death(node, file, witnesses)) {

@@ -9,6 +9,7 @@
 //
 // A watch that has been out of contact for a ride-through begins again, so no rest of that length
 // between two outages is missed. None of this depends on who was the coordinator at the beginning.
+// Nor does a watch count from before a beat that shows others to have heard the node.
 #pragma once
 
 #include <map>
@@ -26,6 +27,8 @@ class Evidence {
       : self_(self), term_(term), silence_(silence), patience_(patience) {}
 
   void add(Time now, const Testimony& testimony);
+  // No silence counts from before then.
+  void start_afresh(Time now) { counts_from_ = now; }
   // Silent to this daemon, which can't vouch for itself. A beat should call others to watch them.
   [[nodiscard]] Bitmap unwatched() const;
 
@@ -71,7 +74,9 @@ class Evidence {
   Term term_;
   const Silence& silence_;
   Patience& patience_;
+  Time counts_from_ = Time::min();
   std::map<NodeId, File> files_;
+  std::map<NodeId, Time> walled_until_;
 };
 
 }  // namespace pset

@@ -37,6 +37,11 @@ Bulletin Judge::bulletin() const {
 }
 
 std::optional<Verdicts> Judge::take_verdicts(Time now) {
+  // What a hold was for may have ended only just before its release.
+  if (std::exchange(held_, directory_.held()) && !held_) {
+    silence_.start_afresh();
+    evidence_.start_afresh(now);
+  }
   Evidence::Findings findings = evidence_.weigh(now, membership_.committed().voters());
   beat_after_ = findings.beat_after;
   weigh_at_ = findings.next_at;

@@ -47,6 +47,11 @@ std::vector<Lapse> Silence::lapses(const std::function<bool(NodeId)>& matters) c
   return lapses;
 }
 
+void Silence::start_afresh() {
+  for (Watch& watch : watches_) watch.unwell = {};
+  broken_ = {};
+}
+
 void Silence::heard(const Tally& tally) {
   const Bitmap well = tally.alive - tally.ailing;
   heard_.merge(tally.alive);

@@ -23,6 +23,9 @@ class Silence {
   // For a successor, of the nodes that `matter`.
   [[nodiscard]] std::vector<Lapse> lapses(const std::function<bool(NodeId)>& matters) const;
 
+  // Nobody has been unwell for any time yet.
+  void start_afresh();
+
   // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& tally);
   // A routine beat goes out.

@@ -32,9 +32,10 @@ struct Testimony {
   Duration watch{};              // when it began, by the witness's clock; it serves as a name
   std::optional<Sample> sample;  // none in a watch's first word
   bool ended = false;            // the node has answered
+  bool walled = false;  // it tells of no watch, but that the node is behind a firewall: see Walls
 
   [[nodiscard]] bool valid() const { return witness.value < kMaxNodes && node.value < kMaxNodes; }
-  PSET_FIELDS(witness, node, watch, sample, ended)
+  PSET_FIELDS(witness, node, watch, sample, ended, walled)
 };
 
 // Passed up the tree at once. Witnesses repeat themselves, so it may be lost.

@@ -36,12 +36,35 @@ void Witness::doubt(Time now, NodeId node, bool alone) {
 
 void Witness::heard(Time now, Address peer) {
   spared_until_.erase(peer);
+  walls_.heard(now, peer);
+  for (const auto& [node, watch] : watches_) {
+    if (watch.address == peer && watch.told) walls_.check(now, node, peer, true);
+  }
   end(now, peer);
+}
+
+void Witness::acknowledged(Time now, Address peer, Time at) {
+  walls_.heard(at, peer);
+  const auto is_ended = [&](const auto& item) {
+    return item.second.address == peer && item.second.told && at > item.second.began;
+  };
+  if (std::ranges::any_of(watches_, is_ended)) heard(now, peer);
+}
+
+void Witness::failed_to_probe(Address peer) {
+  std::erase_if(watches_, [&](const auto& item) { return item.second.address == peer; });
+}
+
+void Witness::check(Time now, NodeId node) {
+  if (node == membership_.self() || !membership_.audience().test(node)) return;
+  const Address address = membership_.latest().host(node).address;
+  if (!is_unknown(address) && !watches_.contains(node)) walls_.check(now, node, address, false);
 }
 
 // The node is starved, not dead, and probes starve it further. So the slower its kernel answers,
 // the longer it is left alone: it is probed for a tenth of the time at most.
 void Witness::accepted(Time now, Address peer) {
+  walls_.accepted(peer);
   for (const auto& [node, watch] : watches_) {
     if (watch.address != peer) continue;
     const Duration least = 3 * settings_.beat_interval();
@@ -56,7 +79,7 @@ void Witness::end(Time now, Address peer) {
     if (watch.address != peer) return false;
     // The silence may have been this daemon's own, unless beats are coming.
     if (now >= watch.began + settings_.ride_through() / 10 &&
-        now < beat_at_ + 2 * settings_.beat_interval()) {
+        now < beat_at_ + 2 * settings_.beat_interval() && membership_.audience().test(node)) {
       notes_.push_back(fmt::format("{} answered no probe for {} ms",
                                    membership_.latest().host(node).name,
                                    (now - watch.began).count() / 1000));
@@ -82,9 +105,19 @@ void Witness::beat(Time now, Term term, Duration started) {
   for (auto& [node, watch] : watches_) watch.probe_at = now;
 }
 
-void Witness::review(Time now, const Bitmap& late, const std::function<bool(NodeId)>& matters) {
+// A node that is not named has been heard by others, and a later coordinator would not know. But a
+// new one takes some beats to miss anybody.
+void Witness::review(Time now, Term term, const Bitmap& late,
+                     const std::function<bool(NodeId)>& matters) {
+  if (std::exchange(term_, term) != term) term_since_ = now;
+  const bool informed = now >= term_since_ + patience_.for_reply() + settings_.beat_interval();
+  walls_.beat(matters);
   for (auto& [node, watch] : watches_) {
-    if (late.test(node)) watch.named_at = now;
+    if (late.test(node)) {
+      watch.named_at = now;
+    } else if (informed && watch.in_touch_at) {
+      watch.in_touch_at = now;
+    }
   }
   std::erase_if(watches_, [&](const auto& item) {
     return now > item.second.named_at + 2 * settings_.election_timeout || !matters(item.first);
@@ -101,6 +134,7 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
   if (now >= beat_at_ + sampling()) taken = std::exchange(sample_, {});
   const auto self = membership_.self();
   if (!self) return forget();
+  walls_.flush(now, *self, probes, pings_, testimony);
   for (Testimony& ended : ended_) ended.witness = *self;
   move_onto(testimony, ended_);
   ended_.clear();
@@ -146,7 +180,7 @@ bool Witness::has_outlasted(Time now, const Watch& watch) const {
 Time Witness::deadline() const {
   Time earliest = sample_ && !watches_.empty() ? beat_at_ + sampling() : kNever;
   for (const auto& [node, watch] : watches_) earliest = std::min(earliest, watch.probe_at);
-  return earliest;
+  return std::min(earliest, membership_.self() ? walls_.deadline() : kNever);
 }
 
 }  // namespace pset

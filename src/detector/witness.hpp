@@ -14,14 +14,17 @@
 
 #include "agreement/membership.hpp"
 #include "agreement/patience.hpp"
-#include "detector/testimony.hpp"
+#include "detector/walls.hpp"
 
 namespace pset {
 
 class Witness {
  public:
   Witness(const Membership& membership, const Patience& patience)
-      : membership_(membership), patience_(patience), settings_(patience.settings()) {}
+      : membership_(membership),
+        patience_(patience),
+        settings_(patience.settings()),
+        walls_(patience) {}
 
   // Probes the node until it answers, unless that is under way or its kernel has lately answered.
   // A witness that is `alone` can't count on others to make up for its lost probes.
@@ -29,12 +32,18 @@ class Witness {
   // A message has come from `peer`; its port has accepted a probe.
   void heard(Time now, Address peer);
   void accepted(Time now, Address peer);
+  // Its kernel acknowledged something on an open link, `at` that time.
+  void acknowledged(Time now, Address peer, Time at);
+  // A probe could not be sent, so the node's silence shows nothing.
+  void failed_to_probe(Address peer);
+  // Looks for a firewall in front of a node that is not in doubt.
+  void check(Time now, NodeId node);
   // Another daemon's routine beat has come. Call it before the beat raises new doubts.
   void contact(Time now);
   // Takes any routine beat, last of all. `started` is by its coordinator's clock.
   void beat(Time now, Term term, Duration started);
   // Takes that beat's late nodes. Drops those whom others reach, or who no longer `matter`.
-  void review(Time now, const Bitmap& late, const std::function<bool(NodeId)>& matters);
+  void review(Time now, Term term, const Bitmap& late, const std::function<bool(NodeId)>& matters);
   void forget() { watches_.clear(); }
 
   // Whether the node has left several probes unanswered.
@@ -71,11 +80,14 @@ class Witness {
   const Membership& membership_;
   const Patience& patience_;
   const Settings& settings_;
+  Walls walls_;
   std::map<NodeId, Watch> watches_;
   std::map<Address, Time> spared_until_;
   std::vector<Testimony> ended_;
   std::vector<Address> pings_;
   std::vector<std::string> notes_;
+  Term term_;
+  Time term_since_{};
   Time contact_at_{};
   Time beat_at_{};
   std::optional<Sample> sample_;  // is being taken, after the beat that came at beat_at_

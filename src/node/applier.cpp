@@ -1,6 +1,5 @@
 #include "node/applier.hpp"
 
-#include "directory/applied_state.hpp"
 #include "directory/batch_parts.hpp"
 
 namespace pset {
@@ -11,12 +10,29 @@ constexpr size_t kSliceBytes = size_t{32} * 1024;
 
 }  // namespace
 
-Result<Restored> Applier::restore(const Snapshot& snapshot) {
+Result<> check_plannable(const Directory& directory) {
+  Result<> checked;
+  directory.view().for_each([&](const SetPointer& set) {
+    for (const std::string& parent : set->parents) {
+      if (directory.view().find(parent)) continue;
+      checked =
+          fail(PSET_SYSTEM_ERROR, "the log is malformed: the union {:?} lacks its parent {:?}",
+               set->id.name, parent);
+    }
+  });
+  return checked;
+}
+
+Result<AppliedState> state_of(const Snapshot& snapshot) {
   Result<AppliedState> state = decode<AppliedState>(snapshot.state);
-  if (!state) {
-    return fail(PSET_SYSTEM_ERROR, "can't use the snapshot at entry {}: {}", snapshot.index.value,
-                state.error().message);
-  }
+  if (state) return state;
+  return fail(PSET_SYSTEM_ERROR, "can't use the snapshot at entry {}: {}", snapshot.index.value,
+              state.error().message);
+}
+
+Result<Restored> Applier::restore(const Snapshot& snapshot) {
+  Result<AppliedState> state = state_of(snapshot);
+  if (!state) return tl::unexpected(state.error());
   *state_ = {std::move(state->directory), snapshot.index};
   index_ = snapshot.index;
   snapshot_bytes_ = snapshot.state.size();
@@ -31,6 +47,9 @@ Result<> Applier::advance(Effects& effects) {
     Result<Restored> restored = restore(*snapshot);
     if (!restored) return tl::unexpected(restored.error());
     effects.restored = *std::move(restored);
+  } else if (snapshot) {
+    // It is only for the disk, where it would stop the next start.
+    if (const auto state = state_of(*snapshot); !state) return tl::unexpected(state.error());
   }
   std::vector<Applied>& applied = effects.applied;
   waiting_ = false;

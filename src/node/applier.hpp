@@ -4,9 +4,15 @@
 #include <vector>
 
 #include "agreement/log.hpp"
+#include "directory/applied_state.hpp"
 #include "node/node.hpp"
 
 namespace pset {
+
+// What a planner takes for granted, and only a malformed log or snapshot can lack.
+[[nodiscard]] Result<> check_plannable(const Directory& directory);
+
+[[nodiscard]] Result<AppliedState> state_of(const Snapshot& snapshot);
 
 class Applier {
  public:

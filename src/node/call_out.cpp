@@ -47,7 +47,14 @@ std::vector<Address> CallOut::take_pings(Time now, const Bulletin& last) {
       add_once(pings, roster.host(observer).address);
     }
   }
+  if (step / 2 + 2 >= kCalls && coordinator_.value < roster.seats()) {
+    add_once(pings, roster.host(coordinator_).address);
+  }
   return pings;
+}
+
+bool CallOut::asks_for_beats(Address peer) const {
+  return peer == parent_ || membership_.latest().seat_at(peer) == coordinator_;
 }
 
 }  // namespace pset

@@ -1,5 +1,6 @@
 // How a daemon that has lost its place in the tree shows that it is alive. Its observers will try
-// it, but a firewall that drops their probes drops their new links too. So it opens the links.
+// it, but a firewall that drops their probes drops their new links too. So it opens the links, and
+// turns to its last parent, with whom it has one. Its last calls go to the coordinator too.
 //
 // If its parent has no beats either, the coordinator is at fault, and the whole job must not call.
 #pragma once
@@ -24,6 +25,8 @@ class CallOut {
 
   // The daemons to ping now. `last` is that beat's bulletin.
   [[nodiscard]] std::vector<Address> take_pings(Time now, const Bulletin& last);
+  // Its last parent and the coordinator are asked for beats. Observers send those anyway.
+  [[nodiscard]] bool asks_for_beats(Address peer) const;
   [[nodiscard]] Time deadline() const { return step_at_; }
 
  private:

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "directory/applied_state.hpp"
+#include "node/applier.hpp"
 
 namespace pset {
 namespace {
@@ -42,9 +42,7 @@ class Replay {
  public:
   [[nodiscard]] Result<> begin_after(const Snapshot& snapshot) {
     snapshot_ = snapshot;
-    return decode<AppliedState>(snapshot.state).map([&](AppliedState&& state) {
-      state_ = std::move(state);
-    });
+    return state_of(snapshot).map([&](AppliedState&& state) { state_ = std::move(state); });
   }
 
   // Returns what the archive must keep of the entry, if anything.
@@ -110,7 +108,14 @@ Result<Compaction> compact(LogReader& log, const CompactionOrder& order) {
     if (!kept) return tl::unexpected(kept.error());
     if (*kept) stretch.entries.push_back({index, *std::move(kept)});
   }
-  return Compaction{std::move(stretch), split(replay.finish(), order.part_bytes)};
+  // One that can't be read back would stop every daemon at its next start, with the log gone.
+  SnapshotParts parts = split(replay.finish(), order.part_bytes);
+  replay = {};
+  return join(parts)
+      .and_then([](const SnapshotPointer& snapshot) { return state_of(*snapshot); })
+      .map([&](const AppliedState&) {
+        return Compaction{std::move(stretch), std::move(parts)};
+      });
 }
 
 }  // namespace pset

@@ -63,8 +63,11 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
   return quorum ? replicator_.count(now, wave) : std::nullopt;
 }
 
-void Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
-  if (!planner_ && can_propose()) planner_.emplace(applier_.directory(), applier_.index(), now);
+Result<> Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
+  if (!planner_ && can_propose()) {
+    if (Result<> checked = check_plannable(applier_.directory()); !checked) return checked;
+    planner_.emplace(applier_.directory(), applier_.index(), now);
+  }
   if (can_propose() && next_entry_.empty()) judge_.begin_turn();
   if (planner_) hand_over(now);
   if (applier_.directory().ended() && ended_by_ == Index()) note_end();
@@ -72,6 +75,7 @@ void Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
   replicator_.tick(
       now, judge_.silence().standing().count(),
       [&](bool routine) { return bulletin(now, routine); }, questions);
+  return {};
 }
 
 Bulletin Coordinator::bulletin(Time now, bool routine) {

@@ -34,7 +34,8 @@ class Coordinator {
   // Takes the tally so far of one of this daemon's waves.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave, const Tally& tally,
                                                   bool quorum);
-  void tick(Time now, Duration wall_time, Questions& questions);
+  // Fails if the log is malformed.
+  [[nodiscard]] Result<> tick(Time now, Duration wall_time, Questions& questions);
   [[nodiscard]] Time deadline(Time now) const;
   [[nodiscard]] bool was_working(Time now) const { return replicator_.was_working(now); }
   [[nodiscard]] bool must_step_down(Time now) const { return replicator_.must_step_down(now); }

@@ -4,6 +4,12 @@
 #include "overlay/observers.hpp"
 
 namespace pset {
+namespace {
+
+// A daemon is checked for a firewall by its parent once in so many beats.
+constexpr uint32_t kBeatsInARound = 16;
+
+}  // namespace
 
 // A node without processes needs no verdict, and the dead would be probed for ever.
 void Lookout::doubt(Time now, NodeId node, bool alone) {
@@ -19,7 +25,8 @@ void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
   const Bitmap& late = beat.bulletin.late;
   const Address address = roster.host(coordinator).address;
   witness_.heard(now, address);
-  witness_.review(now, late, [&](NodeId node) { return directory_.has_live_processes(node); });
+  witness_.review(now, beat.log.term, late,
+                  [&](NodeId node) { return directory_.has_live_processes(node); });
   if (coordinator != *self) witness_.contact(now);
   // Witnesses do not change with the observers, or a long silence would gather dozens.
   for (const NodeId node : observed_by(roster, {.late = late}, coordinator, *self))
@@ -29,6 +36,14 @@ void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
     late.for_each([&](NodeId node) { doubt(now, node); });
   }
   witness_.beat(now, beat.log.term, wave.started);
+  const auto has_turn = [&](NodeId node) { return (node.value + beats_) % kBeatsInARound == 0; };
+  ++beats_;
+  for (const NodeId child : tree_.working_relays(now)) {
+    if (has_turn(child) && directory_.has_live_processes(child)) witness_.check(now, child);
+  }
+  if (from == address && has_turn(*self) && directory_.has_live_processes(coordinator)) {
+    witness_.check(now, coordinator);
+  }
 
   coordinator_ = coordinator;
   const bool watches = coordinator != *self && (heir || from == address);

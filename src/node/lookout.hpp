@@ -28,6 +28,8 @@ class Lookout {
   void beat(Time now, Address from, const Wave& wave, bool heir);
   void heard(Time now, Address peer) { witness_.heard(now, peer); }
   void accepted(Time now, Address peer) { witness_.accepted(now, peer); }
+  void acknowledged(Time now, Address peer, Time at) { witness_.acknowledged(now, peer, at); }
+  void failed_to_probe(Address peer) { witness_.failed_to_probe(peer); }
   // After a long stall of this daemon's, what it finds may be another outage.
   void forget() { witness_.forget(); }
   // From further down the tree.
@@ -51,6 +53,7 @@ class Lookout {
   Witness witness_;
   std::optional<NodeId> coordinator_;
   Time overdue_at_ = kNever;
+  uint32_t beats_ = 0;
   Testimonies upward_;
 };
 

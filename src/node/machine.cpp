@@ -2,12 +2,20 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
 #include "base/overloaded.hpp"
 
 namespace pset {
 namespace {
 
 constexpr int kStepsInAFlush = 8;
+
+// Of a wave that comes before an election.
+LogPosition last_of_origin(const Wave& wave) {
+  if (const auto* pre_vote = std::get_if<PreVote>(&wave.question)) return pre_vote->last;
+  const auto* vouch = std::get_if<Vouch>(&wave.question);
+  return vouch ? vouch->last : LogPosition();
+}
 
 }  // namespace
 
@@ -60,8 +68,9 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                    relay_.receive(now, from, up);
                    if (!up.tally.no.empty()) catch_up_.suggest(from);
                  },
-                 [&](const Ping&) {
+                 [&](const Ping& ping) {
                    if (voter_.is_stuck() && in_touch()) return;
+                   if (ping.orphan && call_out_.has_beat(now)) relay_.take_in(now, from);
                    outbox_.send(from, Pong{call_out_.has_beat(now)});
                  },
                  [&](const Pong& pong) {
@@ -75,6 +84,10 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  [&](const Pull& pull) {
                    if (pull.commit < log_.commit()) enrolment_.parting().pulled(now);
                    catch_up_.serve(now, from, pull);
+                   // No wave of this daemon's would reach a seat that its roster lacks.
+                   const bool ahead = pull.commit > log_.commit() && !log_.empty() && !in_touch();
+                   if (ahead && !log_.membership().latest().seat_at(from))
+                     catch_up_.hurry(now, from);
                  },
                  [&](const Pulled& pulled) { catch_up_.receive(now, from, pulled); },
                  [&](const Testimonies& testimonies) { lookout_.pass_on(testimonies); },
@@ -123,6 +136,8 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
     if (!in_touch()) last_count_ = *shortfall;
   } else if (const auto* overrun = std::get_if<Overrun>(&wave.question)) {
     patience_.note_overrun(overrun->length);
+  } else if (last_of_origin(wave) > log_.end() && !in_touch()) {
+    catch_up_.hurry(now, from);
   }
   election_.heard(now, wave);  // last, since a Beat may have lengthened the patience
 }
@@ -183,9 +198,18 @@ void Node::Machine::told_dead(Time now, const Bitmap& nodes) {
 
 void Node::Machine::force_recovery(Time now) {
   if (log_.empty()) return;
-  Vouch vouch =
-      recovery_.next(now, patience_.for_election(), log_.membership().committed().voters());
-  const bool first = !vouch.seats.empty() && !voter_.is_vouched_for();
+  const Roster& roster = log_.membership().committed();
+  Vouch vouch = recovery_.next(now, patience_.for_election(), roster.voters());
+  // What is coming may add seats, whose daemons have yet to be asked.
+  if (catch_up_.is_fetching(now)) vouch = {};
+  vouch.last = log_.end();
+  std::vector<Address> holders;
+  (recovery_.holders() & roster.voters()).for_each([&](NodeId seat) {
+    holders.push_back(roster.host(seat).address);
+  });
+  if (!holders.empty())
+    catch_up_.hurry(now, holders[hash_number(now.time_since_epoch().count()) % holders.size()]);
+  const bool first = !vouch.seats.empty() && !voter_.is_vouched_for(now);
   questions_.push_back({std::move(vouch)});
   if (first && !in_touch() && !election_.is_standing()) election_.stand(now, questions_);
 }
@@ -225,7 +249,9 @@ void Node::Machine::look_out(Time now) {
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
   if (now >= call_out_.deadline()) deny_lapse();
-  for (const Address peer : call_out_.take_pings(now, bulletin_)) outbox_.send(peer, Ping{});
+  for (const Address peer : call_out_.take_pings(now, bulletin_)) {
+    outbox_.send(peer, Ping{call_out_.asks_for_beats(peer)});
+  }
   // Answers to probes wait in the same queue as a long entry.
   const auto silent = lookout_.silent_coordinator(now);
   if (silent && now >= log_.expected_until()) election_.suspect(now, *silent);
@@ -311,7 +337,8 @@ void Node::Machine::run_role(Time now) {
     }
   }
   if (coordinator_) {
-    coordinator_->tick(now, wall_time(), questions_);
+    if (auto done = coordinator_->tick(now, wall_time(), questions_); !done)
+      effects_.stop = done.error();
     return;
   }
   election_.tick(now, bulletin_.late, questions_);
@@ -359,10 +386,11 @@ NodeStatus Node::Machine::status(Time real) const {
           .children = tree_.working_children(clock_.now()),
           .late = bulletin_.late,
           .stuck = bulletin_.stuck,
-          .answering = turnout.answering,
+          .answering = std::max(turnout.answering, recovery_.answered(clock_.now())),
           .standing = turnout.standing,
           .readable = turnout.readable,
           .awaited = last_count_.awaited,
+          .voteless = last_count_.voteless,
           .elections_won = elections_won_,
           .init = founding_ ? founding_->fate() : std::nullopt};
 }

@@ -104,7 +104,8 @@ std::string describe(const Message& message) {
             std::string line = "testimony";
             for (const Testimony& word : testimonies.given) {
               line += fmt::format(" {} of {}{}", word.witness.value, word.node.value,
-                                  word.ended    ? " ended"
+                                  word.walled   ? " walled"
+                                  : word.ended  ? " ended"
                                   : word.sample ? " goes on"
                                                 : " begins");
             }

@@ -25,6 +25,12 @@ void Node::link_lost(Time now, Address peer) { machine_->link_lost(machine_->ent
 void Node::probed(Time now, Address peer, Probed answer) {
   const Time running = machine_->enter(now);
   if (answer == Probed::kListening) machine_->lookout_.accepted(running, peer);
+  if (answer == Probed::kUnsent) machine_->lookout_.failed_to_probe(peer);
+}
+
+void Node::acknowledged(Time now, Address peer, Duration ago) {
+  const Time running = machine_->enter(now);
+  machine_->lookout_.acknowledged(running, peer, running - ago);
 }
 
 void Node::write_finished(Time /*now*/) { machine_->log_.write_finished(); }

@@ -57,7 +57,11 @@ struct Restored {
 };
 
 // What a daemon's kernel said to a probe of its port.
-enum class Probed : uint8_t { kListening, kRefused };
+enum class Probed : uint8_t {
+  kListening,
+  kRefused,
+  kUnsent  // this daemon lacked the means to ask
+};
 
 struct Effects {
   std::vector<Send> sends;      // carry these out first: relays forward before they sync
@@ -97,6 +101,7 @@ struct NodeStatus {
   uint32_t standing = 0;
   uint32_t readable = 0;
   Bitmap awaited;              // whom that attempt lacked, if too many have restarted
+  Bitmap voteless;             // who answered it, but can't write their logs
   uint64_t elections_won = 0;  // by this incarnation
   // The fate of this daemon's init(): nothing while it is under way.
   std::optional<Result<>> init;
@@ -115,6 +120,8 @@ class Node {
   // A hint that messages to or from `peer` may have been lost: a link broke or could not be made.
   void link_lost(Time now, Address peer);
   void probed(Time now, Address peer, Probed answer);
+  // With each probe: the peer's kernel last acknowledged something on an open link so long ago.
+  void acknowledged(Time now, Address peer, Duration ago);
   void write_finished(Time now);
   // In its place, or whenever the disk is found wanting. It still holds its first `intact` entries.
   // The node goes on without a vote, and writes again twice a second.

@@ -59,7 +59,10 @@ struct Up {
 };
 
 // Looks for a relay to take over an arc.
-struct Ping {};
+struct Ping {
+  bool orphan = false;  // its sender gets no beats, and asks for them
+  PSET_FIELDS(orphan)
+};
 struct Pong {
   bool has_beat = false;  // its sender has missed none lately
   PSET_FIELDS(has_beat)

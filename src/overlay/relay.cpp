@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kRememberedOfAKind = 6;
 constexpr size_t kMaxParents = 8;
+constexpr size_t kMaxWards = 48;  // from then on it takes no more in
 constexpr Duration kPartialWait = std::chrono::milliseconds(20);
 
 // Enough to make a majority with some to spare.
@@ -45,7 +46,9 @@ const Wave& Relay::start(Time now, NewWave started) {
             std::move(started.question)};
   Passage& passage = remember(now, std::make_shared<const Wave>(std::move(wave)));
   spread(now, passage, kWholeRing, started.reach);
-  if (!passage.wave->segment()) {
+  if (passage.wave->segment()) {
+    tend_wards(now, passage, false);
+  } else {
     // A candidate may need the seats that its log adds, and a relay can't pull what is uncommitted.
     const Roster& roster = membership.latest();
     for (NodeId seat(membership.committed().seats()); seat.value < roster.seats();
@@ -76,7 +79,7 @@ bool Relay::receive(Time now, Address from, const Down& down) {
   if (by_tree) in_tree_at_ = now;
   spread(now, *passage, down.arc, Reach::kEveryone);
   // Two daemons can be each other's observers. They must not pass a forgotten wave back and forth.
-  if (fresh && by_tree) observe(now, *passage);
+  if (fresh && wave.segment()) tend_wards(now, *passage, by_tree);
   return fresh;
 }
 
@@ -118,7 +121,8 @@ void Relay::observe(Time now, const Passage& passage) {
   const Membership& membership = log_.membership();
   const auto* beat = std::get_if<Beat>(&passage.wave->question);
   if (const auto self = membership.self(); beat && self) {
-    std::erase_if(wards_, [&](const Ward& ward) { return ward.until <= now; });
+    std::erase_if(wards_,
+                  [&](const Ward& ward) { return std::max(ward.until, ward.called_until) <= now; });
     for (const NodeId node :
          observed_by(membership.latest(), beat->bulletin, passage.wave->origin, *self)) {
       const Address address = membership.latest().host(node).address;
@@ -126,16 +130,38 @@ void Relay::observe(Time now, const Passage& passage) {
         wards_.push_back({address, now});
     }
   }
+}
+
+void Relay::take_in(Time now, Address orphan) {
+  std::erase_if(wards_, [&](const Ward& ward) {
+    return ward.called_until != Time() && std::max(ward.until, ward.called_until) <= now;
+  });
+  auto ward = std::ranges::find(wards_, orphan, &Ward::address);
+  if (ward == wards_.end() && wards_.size() >= kMaxWards) return;
+  if (ward == wards_.end()) ward = wards_.insert(wards_.end(), {orphan, now});
+  ward->called_until = now + patience_.for_election();
+}
+
+// Those who have called are served by the coordinator too, and by a daemon that is an orphan
+// itself.
+void Relay::tend_wards(Time now, const Passage& passage, bool observing) {
+  if (observing) observe(now, passage);
   // Entries go only to orphans. One that is merely slow would be slowed further by more copies.
   const bool light = passage.wave->segment()->entries.empty();
   for (const Ward& ward : wards_) {
-    if (light || now < ward.until) outbox_.send(ward.address, Down{passage.wave});
+    const bool called = now < ward.called_until;
+    if (called && std::ranges::count(passage.awaited, ward.address, &Child::address) != 0) continue;
+    if ((observing || called) && (light || now < ward.until))
+      outbox_.send(ward.address, Down{passage.wave});
   }
 }
 
 void Relay::receive(Time now, Address from, const Up& up) {
   const auto ward = std::ranges::find(wards_, from, &Ward::address);
-  if (up.orphan && ward != wards_.end()) ward->until = now + patience_.for_election();
+  if (up.orphan && ward != wards_.end()) {
+    ward->until = now + patience_.for_election();
+    if (now < ward->called_until) ward->called_until = ward->until;
+  }
   Passage* passage = find(up.wave);
   if (!passage) return pass_on_life(now, from, up.tally.alive);
   add(now, *passage, up.tally);
@@ -163,7 +189,9 @@ void Relay::receive_pong(Time now, Address from) {
     // The newest wave of each kind says all that the older ones did.
     std::vector<Passage*> newest;
     for (Passage& passage : passages_) {
-      const bool recent = now < passage.arrived + 2 * patience_.for_election();
+      // Nothing repeats a pre-vote, and it may need the last seat that a search comes to.
+      const int timeouts = std::holds_alternative<PreVote>(passage.wave->question) ? 4 : 2;
+      const bool recent = now < passage.arrived + timeouts * patience_.for_election();
       if (!recent || std::ranges::count(passage.branches, child.arc) == 0) continue;
       std::erase_if(newest, [&](const Passage* other) {
         return other->wave->kind() == passage.wave->kind();

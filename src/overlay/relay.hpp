@@ -21,6 +21,8 @@ class Relay {
   bool receive(Time now, Address from, const Down& down);
   void receive(Time now, Address from, const Up& up);
   void receive_pong(Time now, Address from);
+  // That daemon gets no beats. It is sent the coordinator's waves until the tree reaches it again.
+  void take_in(Time now, Address orphan);
 
   // Lets the voter answer what it could not before, and sends what is due.
   void flush(Time now);
@@ -47,13 +49,15 @@ class Relay {
   };
   struct Ward {
     Address address;
-    Time until;
+    Time until;  // it is an orphan
+    Time called_until{};
   };
 
   Passage& remember(Time now, WavePointer wave);
   void spread(Time now, Passage& passage, Arc arc, Reach reach);
   void send_down(Time now, Passage& passage, const Child& child);
   void observe(Time now, const Passage& passage);
+  void tend_wards(Time now, const Passage& passage, bool observing);
   void pass_on_life(Time now, Address from, const Bitmap& alive);
   void consult_voter(Time now, Passage& passage);
   void add(Time now, Passage& passage, const Tally& tally);

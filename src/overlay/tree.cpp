@@ -83,6 +83,15 @@ void Tree::split(Time now, Arc arc, NodeId origin, std::vector<Child>& children)
 void Tree::delegate(Time now, Arc arc, NodeId origin, std::vector<Child>& children) {
   auto branch = std::ranges::find(branches_, arc, &Branch::arc);
   const bool known = branch != branches_.end();
+  // The last origin was passed over for its own wave only. It has shown itself, and the relay has
+  // not.
+  if (known && branch->origin != origin && (branch->late || !branch->proven) &&
+      std::ranges::count(members(arc), branch->origin) != 0) {
+    *branch = {.arc = arc,
+               .relay = branch->origin,
+               .address = address_of(branch->origin),
+               .pinged = branch->pinged};
+  }
   if (!known || branch->relay == origin || branch->address != address_of(branch->relay)) {
     std::optional<NodeId> choice;
     for (const NodeId member : members(arc)) {
@@ -125,6 +134,7 @@ void Tree::heard(Address peer) {
   for (Branch& branch : branches_) {
     if (branch.address != peer) continue;
     branch.late = false;
+    branch.proven = true;
     branch.due = branch.doubt_at = kNever;
     branch.pinged = 0;
   }
@@ -143,6 +153,7 @@ std::vector<Child> Tree::adopt(Address peer) {
     for (const NodeId member : members(branch.arc)) {
       if (member == branch.origin || address_of(member) != peer) continue;
       branch = {branch.arc, member, peer, branch.origin, branch.used_at};
+      branch.proven = true;
       adopted.push_back({branch.arc, peer});
     }
   }
@@ -157,6 +168,14 @@ bool Tree::late(Arc arc) const {
 uint32_t Tree::working_children(Time now) const {
   return std::ranges::count_if(branches_,
                                [&](const Branch& branch) { return is_working(now, branch); });
+}
+
+std::vector<NodeId> Tree::working_relays(Time now) const {
+  std::vector<NodeId> relays;
+  for (const Branch& branch : branches_) {
+    if (is_working(now, branch)) relays.push_back(branch.relay);
+  }
+  return relays;
 }
 
 std::optional<Address> Tree::find_child(Time now, std::span<const Address> except,
@@ -185,7 +204,10 @@ void Tree::look_for_relay(Time now, Branch& branch) {
   const auto seats = members(branch.arc);
   if (seats.size() < 2 || now >= branch.used_at + kSearchInPatiences * patience()) return;
   // Each ping may open a link, which an overloaded machine can't afford at full rate for long.
-  branch.due = now + patience() * (branch.pinged < kQuickPings ? 1 : 3);
+  // But a bare majority may need the one live seat of a block.
+  const size_t quick =
+      seats.size() <= 2 * kBlockSeats ? std::max<size_t>(seats.size(), kQuickPings) : kQuickPings;
+  branch.due = now + patience() * (branch.pinged < quick ? 1 : 3);
   // Successive roots try the same members first, and so tend to find the links already open.
   const bool picky = branch.pinged < seats.size();
   const uint64_t stride = scattering_stride(seats.size());

@@ -42,6 +42,7 @@ class Tree {
   [[nodiscard]] bool late(Arc arc) const;
   // How many children have been sent a wave lately, and are not late.
   [[nodiscard]] uint32_t working_children(Time now) const;
+  [[nodiscard]] std::vector<NodeId> working_relays(Time now) const;
   // One of those, but none of `except`, that serves a seat which is `wanted`.
   [[nodiscard]] std::optional<Address> find_child(Time now, std::span<const Address> except,
                                                   const std::function<bool(NodeId)>& wanted);
@@ -60,6 +61,7 @@ class Tree {
     bool late = false;
     uint32_t pinged = 0;
     Time doubt_at = kNever;
+    bool proven = false;  // the relay has been heard since it was chosen
   };
 
   void split(Time now, Arc arc, NodeId origin, std::vector<Child>& children);

@@ -12,6 +12,18 @@ namespace {
 
 // An empty frame says that its sender will send no more on this link.
 constexpr std::string_view kGoodbye;
+// Two of TCP's retries take longer.
+constexpr Duration kLeastStuck = std::chrono::milliseconds(400);
+// TCP_RTO_MAX_MS, from Linux 6.15 on, and the least that it accepts.
+constexpr int kLongestRetryOption = 44;
+constexpr int kLongestRetryMs = 1000;
+
+tcp_info facts_of(int socket) {
+  tcp_info facts{};
+  socklen_t size = sizeof facts;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &facts, &size);
+  return facts;
+}
 
 Nonce fresh_nonce() {
   Nonce nonce;
@@ -48,13 +60,15 @@ void Link::on_connected() {
 void Link::begin_handshake() {
   phase_ = Phase::kHandshaking;
   set_tcp_option(descriptor(), TCP_NODELAY, 1);
+  set_tcp_option(descriptor(), TCP_THIN_LINEAR_TIMEOUTS, 1);
+  set_tcp_option(descriptor(), kLongestRetryOption, kLongestRetryMs);
   set_tcp_option(descriptor(), TCP_USER_TIMEOUT,
                  times_.unacknowledged / std::chrono::milliseconds(1));
   owner_.on_changed(*this);
 }
 
 void Link::on_bytes(std::string_view bytes) {
-  active_ = current_time();
+  heard_ = active_ = current_time();
   const bool handshaking = opening();
   const Result<> received = channel_.receive(bytes, *this);
   if (ended()) return;
@@ -115,11 +129,15 @@ void Link::flush() {
 }
 
 bool Link::stalled() const {
-  if (phase_ == Phase::kConnecting) return true;
-  tcp_info facts{};
-  socklen_t size = sizeof facts;
-  ::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &facts, &size);
-  return facts.tcpi_retransmits > 0;
+  return phase_ == Phase::kConnecting || facts_of(descriptor()).tcpi_retransmits > 0;
+}
+
+bool Link::stuck(Time now) const {
+  return now >= heard_ + kLeastStuck && facts_of(descriptor()).tcpi_retransmits > 1;
+}
+
+Duration Link::acknowledged_ago() const {
+  return std::chrono::milliseconds(facts_of(descriptor()).tcpi_last_ack_recv);
 }
 
 Link::Outflow Link::outflow() const {
@@ -163,6 +181,11 @@ void Link::tick(Time now) {
   } else {
     end(phase_ == Phase::kLeaving ? Ending::kIdle : Ending::kUnanswered);
   }
+}
+
+void Link::abort() {
+  reset_on_close();
+  end(Ending::kBroken);
 }
 
 void Link::end(Ending ending) {

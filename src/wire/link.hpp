@@ -13,7 +13,8 @@ struct LinkTimes {
   // Long, since it waits for the peer's process and not only for its kernel.
   Duration handshake = std::chrono::seconds(10);
   Duration nudge = std::chrono::milliseconds(200);
-  Duration unacknowledged = std::chrono::seconds(1);
+  // Long, since a firewall may let no other link open. One is tried as soon as this one is stuck.
+  Duration unacknowledged = std::chrono::seconds(10);
   Duration idle = std::chrono::seconds(3);
   Duration hold_down = std::chrono::milliseconds(50);  // between dials of a peer that refuses
 };
@@ -72,6 +73,8 @@ class Link final : private Stream, private Channel::Listener {
   // Call it no later than deadline().
   void tick(Time now);
   void end(Ending ending);
+  // What it holds is never delivered.
+  void abort();
 
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] Address peer() const { return channel_.peer(); }
@@ -83,6 +86,9 @@ class Link final : private Stream, private Channel::Listener {
   // It waits for the peer's kernel: for a connection, or for TCP's next retry after one that
   // failed.
   [[nodiscard]] bool stalled() const;
+  // TCP has tried twice in vain, and would wait ever longer.
+  [[nodiscard]] bool stuck(Time now) const;
+  [[nodiscard]] Duration acknowledged_ago() const;
   [[nodiscard]] Outflow outflow() const;
   [[nodiscard]] Time started() const { return started_; }
   [[nodiscard]] Time established() const { return established_; }
@@ -108,6 +114,7 @@ class Link final : private Stream, private Channel::Listener {
   bool dialed_;
   Time started_;
   Time established_;
+  Time heard_{};
   Time active_;  // the last traffic
 };
 

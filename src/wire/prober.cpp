@@ -6,15 +6,16 @@ class Prober::Probe final : private Stream {
  public:
   Probe(const Prober& prober, Address target, Time now)
       : prober_(prober), target_(target), asked_(now) {
-    if (connect(prober.loop_, prober.self_, target) != 0) {
+    if (const int error = connect(prober.loop_, prober.self_, target); error != 0) {
+      sent_ = error != UV_EMFILE && error != UV_ENFILE && error != UV_ENOBUFS &&
+              error != UV_ENOMEM && error != UV_EADDRNOTAVAIL;
       close();
       return;
     }
-    // Closing then sends a reset, which leaves nothing behind in either kernel.
-    const linger none{.l_onoff = 1, .l_linger = 0};
-    ::setsockopt(descriptor(), SOL_SOCKET, SO_LINGER, &none, sizeof none);
+    reset_on_close();
   }
 
+  [[nodiscard]] bool sent() const { return sent_; }
   [[nodiscard]] Time deadline() const { return asked_ + prober_.limits_.patience; }
   [[nodiscard]] bool over(Time now) const { return closed() || now >= deadline(); }
 
@@ -33,6 +34,7 @@ class Prober::Probe final : private Stream {
   const Prober& prober_;
   Address target_;
   Time asked_;
+  bool sent_ = true;
 };
 
 Prober::Prober(uv_loop_t* loop, Address self, OnAnswer on_answer, const ProberLimits& limits)
@@ -40,10 +42,10 @@ Prober::Prober(uv_loop_t* loop, Address self, OnAnswer on_answer, const ProberLi
 
 Prober::~Prober() = default;
 
-void Prober::probe(Time now, Address target) {
+bool Prober::probe(Time now, Address target) {
   if (probes_.size() >= limits_.probes) tick(now);
   if (probes_.size() >= limits_.probes) probes_.pop_front();
-  probes_.emplace_back(*this, target, now);
+  return probes_.emplace_back(*this, target, now).sent();
 }
 
 void Prober::tick(Time now) {

@@ -28,7 +28,8 @@ class Prober {
   Prober(uv_loop_t* loop, Address self, OnAnswer on_answer, const ProberLimits& limits = {});
   ~Prober();
 
-  void probe(Time now, Address target);
+  // False if this process has no descriptor, port or memory for it.
+  bool probe(Time now, Address target);
   // Gives up old probes. Call it no later than deadline().
   void tick(Time now);
   [[nodiscard]] Time deadline() const;

@@ -163,6 +163,11 @@ int Stream::write_later(std::string bytes, size_t offset) {
   return error;
 }
 
+void Stream::reset_on_close() {
+  const linger none{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(descriptor(), SOL_SOCKET, SO_LINGER, &none, sizeof none);
+}
+
 Address Stream::remote() const {
   sockaddr_in address{};
   int size = sizeof address;

@@ -66,6 +66,8 @@ class Stream {
   [[nodiscard]] int write(std::string& bytes, FileRange rest);
 
   void close() { handle_.reset(); }
+  // Closing then sends a reset, which leaves nothing behind in either kernel.
+  void reset_on_close();
   [[nodiscard]] bool closed() const { return !handle_; }
   [[nodiscard]] int descriptor() const { return descriptor_of(handle_); }
   // The other end of a TCP connection.

@@ -59,13 +59,19 @@ void Transport::send(Time now, Address to, const FileMessage& message) {
     std::string body(message.head);
     return message.rest.append_to(body) ? send(now, to, body) : note_loss(to);
   }
+  if (peer.dialing == nullptr && now >= peer.hold_until && peer.current->stuck(now))
+    dial(now, to, peer);
   if (admit(to, peer, message.size())) peer.current->send(message, now);
 }
 
 void Transport::send(Time now, Address to, std::string_view body) {
   Peer& peer = peers_[to];
   if (!admit(to, peer, body.size())) return;
-  if (peer.reachable()) return peer.current->send(body, now);
+  if (peer.reachable()) {
+    peer.current->send(body, now);
+    // Either the link will move again, or a new one will open.
+    if (!peer.current->stuck(now) || peer.waiting_bytes > limits_.backlog_bytes) return;
+  }
   peer.waiting.emplace_back(body);
   peer.waiting_bytes += body.size();
   dial_if_due(now, to, peer);
@@ -118,6 +124,12 @@ void Transport::path_works(Time now, Address address, Time asked) {
   // An open link stays until the new one takes over, and may yet deliver what it holds.
   if (peer.dialing != nullptr) peer.dialing->end(Link::Ending::kIdle);
   dial(now, address, peer);
+}
+
+std::optional<Duration> Transport::acknowledged_ago(Address peer) const {
+  const auto known = peers_.find(peer);
+  if (known == peers_.end() || !known->second.reachable()) return std::nullopt;
+  return known->second.current->acknowledged_ago();
 }
 
 void Transport::flush(Time now) {
@@ -190,6 +202,8 @@ void Transport::on_established(Link& link) {
     --strangers_;
   }
   if (peer.links++ == 0) counters_.peak_peers = std::max(counters_.peak_peers, ++counters_.peers);
+  // It would bring stale messages at TCP's next retry.
+  if (peer.reachable() && peer.current->stuck(link.established())) peer.current->abort();
   if (!peer.reachable() || supersedes(link, *peer.current)) set_current(link.peer(), peer, &link);
   for (const std::string& body : std::exchange(peer.waiting, {})) {
     peer.current->send(body, link.established());
@@ -254,11 +268,12 @@ void Transport::on_ended(Link& link, Link::Ending ending) {
     return;
   }
   peer.dialing = nullptr;
-  if (peer.reachable() || ending == Link::Ending::kIdle) return;
+  if (ending == Link::Ending::kIdle) return;
   if (ending == Link::Ending::kRefused) peer.hold_until = current_time() + limits_.times.hold_down;
-  pacer_.drop(link.peer());
   peer.waiting.clear();
   peer.waiting_bytes = 0;
+  if (peer.reachable()) return;
+  pacer_.drop(link.peer());
   note_loss(link.peer());
 }
 

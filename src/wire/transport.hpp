@@ -54,6 +54,8 @@ class Transport final : private Link::Owner {
   // The peer's kernel has answered a probe that was sent at `asked`. So a cut is over, and a link
   // or a dial that it has stalled is not worth waiting for.
   void path_works(Time now, Address peer, Time asked);
+  // How long ago the peer's kernel last acknowledged anything; nothing without an open link.
+  [[nodiscard]] std::optional<Duration> acknowledged_ago(Address peer) const;
   // Runs timers, writes once to each link that has output, and reports losses. Call it before each
   // poll, and no later than deadline().
   void flush(Time now);
@@ -66,7 +68,7 @@ class Transport final : private Link::Owner {
     Link* current = nullptr;  // for sending; a simultaneous open leaves a second link
     Link* dialing = nullptr;
     uint32_t links = 0;                // established ones
-    std::vector<std::string> waiting;  // for a link
+    std::vector<std::string> waiting;  // for a link, or for one in place of a stuck one
     size_t waiting_bytes = 0;
     Time hold_until;
     Assembly assembly;

@@ -1,6 +1,5 @@
-// No snapshot that decodes can crash the node that starts with it, or its next compaction. That
-// node has no seat: a coordinator trusts the sets in a snapshot to fit together, as it does those
-// in a log.
+// No snapshot that decodes can crash the node that starts with it and becomes the coordinator, or
+// its next compaction.
 #include "base/hash.hpp"
 #include "fuzz/dice.hpp"
 #include "support/small_job.hpp"
@@ -57,13 +56,19 @@ PSET_FUZZER(bytes) {
   job.parts = {{base, hash_bytes(whole), 0, 1, whole}};
 
   std::ignore = compact(job, {base, last, last, 100});
-  const Host self{Address(2)};
+  const Host self = job.entries.front()->roster->added.front().host;
   const Term term = job.entries.back()->term;
   Node node({self, {self}, Incarnation(2)}, {term, true, last, last, base}, job, Time());
   for (Time now; now < Time(std::chrono::seconds(3)); now += std::chrono::milliseconds(50)) {
     const Effects effects = node.flush(now);
     if (effects.stop) break;
     if (effects.write) node.write_finished(now);
+    if (dice.roll(8) == 1) node.report(now, {ProcessId(dice.roll(10))});
+    if (dice.roll(8) == 1) {
+      node.submit(now, {.id = RequestId(100 + dice.roll()),
+                        .base = node.applied(),
+                        .action = Attach{{0, dice.roll(10)}}});
+    }
     std::ignore = node.history({"c", Version(dice.roll(8))});
   }
 }

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kWallTimeAtStart = 24h * 365 * 57;
 constexpr Duration kLongestCompaction = 300ms;
+constexpr Duration kLinkIdleTime = 3s;
 constexpr double kShareEncoded = 1.0 / 32;
 constexpr size_t kLargestMessage = 1 << 20;
 constexpr uint64_t kEntriesInAPage = 8;
@@ -89,6 +90,7 @@ void Daemon::crash(Exit how) {
   paused_ = false;
   backlog_.clear();
   link_.clear();
+  links_.clear();
   reset_links();
   cluster_.reach_changed();
 }
@@ -238,11 +240,31 @@ void Daemon::send(Send send) {
   link_.send(peer, std::move(send.message));
 }
 
+bool Daemon::has_link(Machine peer) const {
+  const auto link = links_.find(peer);
+  return link != links_.end() && link->second.peer == cluster_.daemon(peer).incarnation() &&
+         timeline_.now() < link->second.used_at + kLinkIdleTime;
+}
+
+bool Daemon::use_link(Machine peer) {
+  Daemon& other = cluster_.daemon(peer);
+  const bool open = has_link(peer);
+  if (!open && other.firewall_) return false;
+  const Network& network = cluster_.network();
+  const bool answers =
+      other.running() && network.passes(machine_, peer) && network.passes(peer, machine_);
+  if (cluster_.shape().giant || !answers) return true;
+  links_[peer] = {other.incarnation_, timeline_.now()};
+  other.links_[machine_] = {incarnation_, timeline_.now()};
+  return true;
+}
+
 void Daemon::transmit(Machine peer, Message message) {
   Network& network = cluster_.network();
   const bool fits =
       !(network.is_narrow(peer) || network.is_narrow(machine_)) || !carries_entries(message);
-  const std::optional<Duration> delay = fits ? network.delay(machine_, peer) : std::nullopt;
+  const std::optional<Duration> delay =
+      fits && use_link(peer) ? network.delay(machine_, peer) : std::nullopt;
   if (timeline_.tracing()) {
     timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");
   }
@@ -282,6 +304,9 @@ void Daemon::deliver(Machine from, const Message& message) {
 
 void Daemon::probe(Machine peer) {
   require(peer < cluster_.size(), "{} probes a machine that nobody named", name());
+  if (has_link(peer)) {
+    node_->acknowledged(now(), address_of(peer), timeline_.now() - links_.at(peer).used_at);
+  }
   Network& network = cluster_.network();
   const std::optional<Duration> there = network.delay(machine_, peer);
   timeline_.trace(name(), "probes n{}{}", peer, there ? "" : " (lost)");
@@ -305,7 +330,7 @@ void Daemon::probe(Machine peer) {
 
 std::optional<Probed> Daemon::answer_probe() const {
   if (port_ == Port::kResetting) return Probed::kRefused;
-  if (port_ == Port::kDropping || !powered_) return std::nullopt;
+  if (port_ == Port::kDropping || firewall_ || !powered_) return std::nullopt;
   return running() || port_ == Port::kSquatted ? Probed::kListening : Probed::kRefused;
 }
 

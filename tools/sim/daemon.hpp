@@ -63,6 +63,8 @@ class Daemon : private LogReader {
   // Deletes the log under a daemon that is awake, which notices at once.
   void delete_log();
   void set_port(Port port) { port_ = port; }
+  // A firewall drops all new connections to it: probes, and links too.
+  void set_firewall(bool on) { firewall_ = on; }
   void skew_clock(int64_t rate, Duration jump);
   void reset_links();
 
@@ -108,6 +110,9 @@ class Daemon : private LogReader {
   void send(Send send);
   void transmit(Machine peer, Message message);
   void transmit_piece(Machine peer, Topic topic);
+  [[nodiscard]] bool has_link(Machine peer) const;
+  // False if there is none, and none can be opened.
+  [[nodiscard]] bool use_link(Machine peer);
   void deliver(Machine from, const Message& message);
   void probe(Machine peer);
   [[nodiscard]] std::optional<Probed> answer_probe() const;
@@ -136,6 +141,7 @@ class Daemon : private LogReader {
   BootId boot_{1};
   Tethers tethers_;
   Port port_ = Port::kHonest;
+  bool firewall_ = false;
   uint64_t messages_ = 0;
 
   // Of this incarnation.
@@ -146,6 +152,11 @@ class Daemon : private LogReader {
   std::vector<Timeline::Action> backlog_;
   bool write_hangs_ = false;  // it would have ended by now
   std::set<Machine> peers_;
+  struct OpenLink {
+    Incarnation peer;
+    Time used_at;  // and acknowledged
+  };
+  std::map<Machine, OpenLink> links_;
   std::map<uint64_t, bool> pages_;  // of the log, that it has asked for: whether each has come
   Index applied_;
   uint32_t hurried_steps_ = 0;

@@ -30,6 +30,30 @@ TEST(CatchUpTest, AJoinerIsNotHeldUpByARowOfDeadRacks) {
   }
 }
 
+TEST(CatchUpTest, EveryContactHasItsTurn) {
+  for (const uint32_t contacts : {3, 9}) {
+    std::vector<Address> named;
+    for (uint32_t number = 0; number < contacts; ++number) named.push_back(address_of(10 + number));
+    MemoryDisk disk;
+    Log log = disk.found(0, genesis(3));
+    CatchUp catch_up(log, log.genesis().settings, address_of(0), kStart, named);
+    for (uint32_t pulls = 0; pulls < 2 * contacts; ++pulls) {
+      if (const auto pull = catch_up.take_pull(catch_up.deadline(), false))
+        std::erase(named, pull->first);
+    }
+    EXPECT_TRUE(named.empty()) << contacts;
+  }
+}
+
+TEST(CatchUpTest, ALogSpeaksForNoTermThatItHasOnlyHeardOf) {
+  MemoryDisk disk;
+  Log log = disk.found(0, genesis(3));
+  log.adopt(Term(kMaxNodes + 1));
+  CatchUp catch_up(log, log.genesis().settings, address_of(0), kStart);
+  catch_up.serve(kStart, address_of(1), {.term = log.term()});
+  EXPECT_EQ(catch_up.take_replies(kStart).at(0).second.log.term, log.end().term);
+}
+
 TEST(CatchUpTest, APullForTheArchiveDoesNotDisplaceOneForNews) {
   MemoryDisk disk;
   Log log = disk.found(0, genesis(3));

@@ -257,16 +257,16 @@ TEST_P(Eviction, IsFalseWithoutAnExcuse) {
 
 INSTANTIATE_TEST_SUITE_P(, Eviction,
                          testing::Values(Excuse{FaultKind::kDaemonDead, 0.1, 0, true},
-                                         Excuse{FaultKind::kFullDisk, 0.1, 1, true},
+                                         Excuse{FaultKind::kFullDisk, 2, 1, false},
                                          Excuse{FaultKind::kProcessFrozen, 2.6, 0, true},
                                          Excuse{FaultKind::kProcessFrozen, 2.4, 0, false},
-                                         Excuse{FaultKind::kDaemonFrozen, 0.6, 0, true},
-                                         Excuse{FaultKind::kDaemonFrozen, 0.4, 0, false},
+                                         Excuse{FaultKind::kDaemonFrozen, 2.6, 0, true},
+                                         Excuse{FaultKind::kDaemonFrozen, 2.4, 0, false},
                                          Excuse{FaultKind::kCut, 0.6, 0, true},
                                          Excuse{FaultKind::kCut, 0.4, 0, false},
-                                         Excuse{FaultKind::kLoss, 2, 20000, true},
-                                         Excuse{FaultKind::kLoss, 2, 10000, false},
-                                         Excuse{FaultKind::kSlowDisk, 2, 600000000, true},
+                                         Excuse{FaultKind::kLoss, 2, 210000, true},
+                                         Excuse{FaultKind::kLoss, 2, 200000, false},
+                                         Excuse{FaultKind::kSlowDisk, 2, 600000000, false},
                                          Excuse{FaultKind::kSlowDisk, 2, 50000000, false},
                                          Excuse{FaultKind::kBusyCores, 2, 1, false}));
 

@@ -30,6 +30,13 @@ TEST_F(CallOutTest, CallsItsObserversIfItsParentIsSilentOrHasBeats) {
   EXPECT_THAT(next_pings(), SizeIs(6));
 }
 
+TEST_F(CallOutTest, ItsLastCallsGoToTheCoordinatorToo) {
+  std::vector<Address> pings;
+  while (call_out_.deadline() != kNever) pings = next_pings();
+  EXPECT_THAT(pings, testing::Contains(address_of(0)));
+  EXPECT_TRUE(call_out_.asks_for_beats(address_of(0)));
+}
+
 TEST_F(CallOutTest, CallsNobodyWhileItsParentHasNoBeatsEither) {
   while (call_out_.deadline() != kNever) {
     EXPECT_THAT(next_pings(), ElementsAre(address_of(8)));

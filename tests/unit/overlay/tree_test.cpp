@@ -66,6 +66,18 @@ TEST(Tree, KeepsMostLinksAmongNeighboursAndSpreadsTheTopRelays) {
   EXPECT_GE(shape.top_cabinets.size(), 8U);
 }
 
+TEST(Tree, ARelayThatWasPassedOverForItsOwnWaveGetsTheNextOne) {
+  MemoryDisk disk;
+  const Log log = disk.found(0, genesis(100));
+  const Patience patience(log.genesis().settings);
+  Outbox outbox;
+  Tree tree(log.membership(), patience, outbox);
+  const Child first = tree.children(kStart, kWholeRing, NodeId(1)).at(3);
+  const NodeId relay(first.address.value - address_of(0).value);
+  EXPECT_NE(tree.children(kStart, kWholeRing, relay).at(3).address, first.address);
+  EXPECT_EQ(tree.children(kStart, kWholeRing, NodeId(1)).at(3).address, first.address);
+}
+
 TEST(Tree, HandsALateRelaysArcToTheMemberThatAnswers) {
   MemoryDisk disk;
   const Log log = disk.found(0, genesis(100));

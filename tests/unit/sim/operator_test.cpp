@@ -38,6 +38,20 @@ TEST(Hold, AProcessWhoseVerdictItOvertookGoesIfItIsStillFrozenAfterTheRelease) {
   EXPECT_THAT(stage.members("ocean"), Not(Contains(2)));
 }
 
+TEST(Hold, SilenceCountsAfreshFromItsRelease) {
+  Stage stage({.nodes = 7}, ocean_of(7));
+  stage.attach_ranks(7);
+  stage.staff.submit(0, Hold{true});
+  stage.run_for(100ms);
+  const Machines away = {stage.leaves().at(0), stage.leaves().at(1)};
+  const auto cut = stage.cluster.isolate(away);
+  stage.run_for(6s);
+  stage.staff.release({stage.coordinator()}, 1s);
+  stage.cluster.mend(cut);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
 // ---- Forced recovery ----
 
 void black_out(Stage& stage, const Machines& returning) {

@@ -127,7 +127,7 @@ TEST(Snapshots, AFullDiskThatMissesOneHoldsUpNeitherMeetingsNorOldVersions) {
   const auto cut = stage.cluster.isolate({full.machine()});
   ASSERT_EQ(stage.publish(air, create("ice")).status, PSET_OK);
   ASSERT_EQ(stage.publish(air, change({EditKind::kDelete, {"ice", Version(1)}})).status, PSET_OK);
-  for (int turn = 0; turn < 60; ++turn) stage.call(air, RebuildCall{"air"});
+  for (int turn = 0; turn < 100; ++turn) stage.call(air, RebuildCall{"air"});
   ASSERT_GT(stage.daemon(coordinator).disk().state().base, full.status().last.next());
   stage.cluster.mend(cut);
 

@@ -35,9 +35,13 @@ bool is_excused(const Evidence& evidence, const Life& life, Nanos time) {
     if (last && last->until + kCatchUpLimit >= time) known = std::min(known, last->from);
   }
   const Nanos since = std::max(life.asked, known - kExcuseLasts) - evidence.job.skew;
-  return node.dead.touches(since, time) || node.failing_disk.touches(since, time) ||
+  // A freeze and a cut with no rest between them are one outage.
+  const Nanos least = node.cut_off.touches(since, time)
+                          ? std::min(cluster.node_timeout, cluster.process_timeout)
+                          : cluster.process_timeout;
+  return node.dead.touches(since, time) ||
          lasted(slot.frozen, since, time, cluster.process_timeout / 2) ||
-         lasted(node.unheard, since, time, cluster.node_timeout / 2);
+         lasted(node.unheard, since, time, least / 2);
 }
 
 // When each eviction first showed, by process.

@@ -25,6 +25,8 @@ class Situation {
     [[nodiscard]] bool runs() const { return joined && !dead && !frozen; }
     // It loses over 1% of its packets.
     [[nodiscard]] bool is_lossy() const { return loss > 0.01 + 1e-9; }
+    // More than the promises allow for.
+    [[nodiscard]] bool loses_too_much() const { return loss > 0.2 + 1e-9; }
   };
 
   Situation(const Job& job, const std::vector<const Fault*>& faults);

@@ -72,10 +72,11 @@ Timeline::Timeline(const History& history)
 
 void Timeline::add_troubles(const Situation& situation, Period period,
                             const std::vector<bool>& connected, uint32_t roster) {
-  uint32_t well_heard = 0;
-  for (uint32_t node = 0; node < nodes_.size(); ++node) {
-    well_heard += connected[node] && !situation.node(node).is_lossy();
-  }
+  const auto votes = [&](uint32_t node) {
+    const Situation::Node& state = situation.node(node);
+    return state.runs() && !state.full_disk && !state.loses_too_much();
+  };
+  const std::vector<uint32_t> neighbours = situation.count_neighbours(votes);
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
     const Situation::Node& state = situation.node(index);
     Node& node = nodes_[index];
@@ -84,9 +85,11 @@ void Timeline::add_troubles(const Situation& situation, Period period,
       node.failing_disk.add(period);
     }
     (connected[index] ? majority_ : node.away).add(period);
-    if (!connected[index] || state.is_lossy() || well_heard * 2 <= roster) {
-      node.unheard.add(period);
-    }
+    // The quorum rule may keep a node that works from being served.
+    const bool cut_off = state.dead || state.loses_too_much() || neighbours[index] * 2 <= roster ||
+                         (situation.works(index) && !connected[index]);
+    if (cut_off) node.cut_off.add(period);
+    if (cut_off || state.frozen) node.unheard.add(period);
   }
 }
 

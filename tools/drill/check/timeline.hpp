@@ -13,7 +13,10 @@ class Timeline {
     Periods dead;          // its daemon
     Periods failing_disk;  // full, or so slow that a sync takes half the node timeout
     Periods away;          // not working, or with no working majority among its neighbours
-    Periods unheard;       // away, or losing over 1% of its packets
+    // Its daemon is dead, loses over 20% of its packets, or lacks direct links to a working
+    // majority.
+    Periods cut_off;
+    Periods unheard;  // cut off, or frozen
     Periods minority;
   };
   struct Slot {

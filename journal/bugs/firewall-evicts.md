@@ -1,0 +1,11 @@
+# A firewall evicted live nodes
+
+- **Found by** the hour of hiccups, and shown again by a model tester of liveness.
+- **Showed as** evictions behind a firewall that drops new connections: after a pause of 1 s, under 20% loss, and of a relay's children after its pause of 0.3 s.
+- **Causes.** Only a new connection counted as the kernel's answer. A link that stalled for 1 s was closed, though no other could open. And the relay's successor kept children that it could not dial.
+- **Fix.** An acknowledgement on an open link ends a watch. A node that is heard while its probes fail has the process timeout (`Walls`).
+  A stuck link stays until another is open. An orphan's last parent serves it directly.
+- **Tests.** `Paths.*` in `tests/unit/sim`, whose firewall now drops links too, each seen to fail without its fix; `scenarios/hard/firewall-with-hiccups.toml`.
+  No unit test has a stuck link, which needs a packet filter.
+- **Cost.** A dead node behind a firewall goes after 5 s, not 0.5 s. Each daemon is probed every 1.6 s, and a walled one every 150 ms.
+  A firewall that begins less than 2 s before a cut can still make that cut look like a death.

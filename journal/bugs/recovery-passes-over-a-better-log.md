@@ -1,0 +1,14 @@
+# `pset recover` passed over a better log that was up
+
+- **Found by** a model tester of the operator's tools, in three ways. Each lost a confirmed version with fewer than half of the disks gone.
+
+| Showed as | Cause | Fix |
+| --- | --- | --- |
+| Run on a node that had missed two joins, it went on by the old roster, and the joiners stopped | A daemon said yes to a better log, but never pulled it | It pulls at once from a better candidate, or from a puller that its roster lacks. Nobody is vouched for meanwhile |
+| Run on a joiner, it let two nodes with the old roster elect each other | The quorum rule waits only for those of the named that the candidate's roster has | The word counts for no candidate that is behind the asked daemon |
+| It ignored the best log if that was read-only | A daemon without a vote was not named, so its refusal counted for nothing | A poll tells of the best log with and without a vote. Nobody is vouched for until a voter has the best |
+
+- **Tests.** `Recover.HearsOf…`, `Recover.ElectsNobody…` and `Recover.TakesTheBestLog…` in `tests/unit/sim/election_test.cpp`, each seen to fail without its fix.
+- **Cost.** If the best log can't be written and its uncommitted end can't be pulled, the recovery waits until that disk is mended or its daemon is stopped.
+- **Also,** by reading: a daemon with lost commits that had only heard of the job's term answered pulls in that term's name, which would stop the
+  puller. `CatchUpTest.ALogSpeaksForNoTerm…` pins that.

@@ -1,0 +1,103 @@
+// Live nodes that some of the job can't reach, or can't probe.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+// One rank on each node, and long enough for the links of the start to close.
+class Paths : public testing::Test {
+ protected:
+  Stage& begin(uint32_t nodes) {
+    Stage& stage = stage_.emplace(Shape{.nodes = nodes}, ocean_of(nodes));
+    stage.attach_ranks(nodes);
+    stage.run_for(6s);
+    return stage;
+  }
+
+  void pause(Machine machine, Duration length) {
+    stage_->daemon(machine).pause();
+    stage_->run_for(length);
+    stage_->daemon(machine).resume();
+  }
+
+ private:
+  std::optional<Stage> stage_;
+};
+
+TEST_F(Paths, APauseBehindANewFirewallEvictsNobody) {
+  Stage& stage = begin(5);
+  const Machine walled = stage.leaves().at(0);
+  stage.daemon(walled).set_firewall(true);
+  pause(walled, 2s);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
+// TCP's back-off can make a short cut that long, when no other link can open.
+TEST_F(Paths, ASilenceBehindAKnownFirewallIsGivenTheProcessTimeout) {
+  Stage& stage = begin(5);
+  const Machine walled = stage.leaves().at(0);
+  stage.daemon(walled).set_firewall(true);
+  stage.run_for(2s);
+  const auto cut = stage.cluster.isolate({walled});
+  stage.run_for(1500ms);
+  stage.cluster.mend(cut);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.version("ocean"), 1);
+
+  stage.power_off(walled);
+  EXPECT_TRUE(stage.eventually([&] { return stage.version("ocean") == 2; }, 6s));
+}
+
+TEST_F(Paths, AVerdictIsQuickAgainOnceTheFirewallHasGone) {
+  Stage& stage = begin(5);
+  const Machine walled = stage.leaves().at(0);
+  stage.daemon(walled).set_firewall(true);
+  stage.run_for(2s);
+  stage.daemon(walled).set_firewall(false);
+  stage.run_for(300ms);
+  stage.power_off(walled);
+  EXPECT_TRUE(stage.eventually([&] { return stage.version("ocean") == 2; }, 700ms));
+}
+
+TEST_F(Paths, ARelayTakesBackTheChildrenThatItsSuccessorCannotDial) {
+  Stage& stage = begin(40);
+  for (const Machine machine : stage.cluster.all_but({31}))
+    stage.daemon(machine).set_firewall(true);
+  ASSERT_GT(stage.daemon(24).status().children, 0);
+  pause(24, 400ms);
+  stage.run_for(8s);
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
+TEST_F(Paths, ANodeThatReachesOnlyTheCoordinatorStays) {
+  Stage& stage = begin(100);
+  constexpr Machine kLonely = 50;
+  stage.cluster.cut({kLonely}, stage.cluster.all_but({kLonely, stage.coordinator()}));
+  stage.run_for(8s);
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
+// One witness can't reach the node between its two outages, and the coordinator that could is gone.
+TEST_F(Paths, AWatchDoesNotAddUpTwoOutagesAcrossAnElection) {
+  for (size_t witness = 1; witness < 6; ++witness) {
+    Stage& stage = begin(7);
+    const Machine coordinator = stage.coordinator();
+    const Machines others = stage.leaves();
+    auto cut = stage.cluster.isolate({others[0]});
+    stage.cluster.cut({others[0]}, {others[witness]});
+    stage.run_for(400ms);
+    stage.cluster.mend(cut);
+    stage.run_for(500ms);
+    cut = stage.cluster.isolate({others[0]});
+    stage.run_for(220ms);
+    stage.power_off(coordinator);
+    stage.run_for(270ms);
+    stage.cluster.mend(cut);
+    stage.run_for(1s);
+    EXPECT_THAT(stage.members("ocean"), testing::Contains(others[0] + 1)) << witness;
+  }
+}
+
+}  // namespace
+}  // namespace pset::sim
