@@ -10,7 +10,10 @@
   its log and starts again, if that log was never readable or has one entry. Any other log may be
   all that is left of something, so it stays, and both ends log the cause. Going by any message of
   the other run would be wrong: a stillborn founder could make the real job's followers drop entries
-  that they don't yet know to be committed. Until that beat comes, the node can still answer from
-  the earlier run's history.
-- **Test.** The first two tests of `test_other_runs.py`, seen to fail without the fix.
+  that they don't yet know to be committed.
+- **A first try was wrong.** It passed its own test and was merged, but in the tester's case the
+  emptied node asked the same stale peer after each start, and shelved ten logs a second. It now
+  ignores a run that it has left. And a stale daemon that hears the other run's beats answers no empty
+  daemon, so its history is no longer copied at all, unless the running job has been silent for 10 s.
+- **Test.** The first three tests of `test_other_runs.py`, seen to fail without the fix.
 - **Cost.** None.

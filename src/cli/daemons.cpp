@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
+#include <charconv>
 #include <thread>
 
 #include "base/duration.hpp"
@@ -26,15 +28,27 @@ auto knowledge(const admin::Status& status) { return std::pair(status.applied, s
 
 // The note comes a moment after the end, and never if the disk is full. A copy of a log has no
 // lock, and is no daemon's directory.
-bool shows_an_end(const fs::path& dir) {
-  if (read_end_note(dir)) return true;
-  if (const auto status = admin::call(dir, admin::GetStatus{}, kQuickAnswer)) {
-    return status->ended.has_value();
-  }
-  if (read_end_note(dir)) return true;
-  if (!id_of(dir / kLockName)) return false;
+std::optional<End> end_shown_in(const fs::path& dir) {
+  const auto status = admin::call(dir, admin::GetStatus{}, kQuickAnswer);
+  if (status) return status->ended;
+  const std::optional<int32_t> noted = read_end_note(dir);
+  if (!noted && !id_of(dir / kLockName)) return std::nullopt;
   const auto log = StoredLog::open_read_only(dir);
-  return log && (*log)->find_end((*log)->state().commit).value_or(std::nullopt);
+  std::optional<End> end =
+      log ? (*log)->find_end((*log)->state().commit).value_or(std::nullopt) : std::nullopt;
+  if (!end && noted) end = End{*noted};
+  return end;
+}
+
+// For a directory without a note. A shelf is there to be read from the next job.
+Result<> check_logs_owner(const fs::path& dir, const JobClaim& claim) {
+  if (claim.chosen.empty() || dir.parent_path().filename() == kEarlierName || read_job_note(dir))
+    return {};
+  const auto log = StoredLog::open_read_only(dir);
+  const std::optional<JobIdentity> owner = log ? (*log)->job() : std::nullopt;
+  if (!owner || owner->name == claim.chosen) return {};
+  return fail(PSET_CONFLICT, "the log in {} belongs to {}, and this is {}", dir.string(),
+              describe_job(owner->name), describe_job(claim.chosen));
 }
 
 }  // namespace
@@ -44,12 +58,23 @@ fs::path node_directory(const fs::path& state, uint32_t node) {
 }
 
 std::vector<fs::path> daemon_directories(const fs::path& dir) {
-  std::vector<fs::path> found;
-  std::error_code unreadable;
-  while (fs::is_directory(node_directory(dir, found.size()), unreadable)) {
-    found.push_back(node_directory(dir, found.size()));
+  constexpr std::string_view kPrefix = "node";
+  std::vector<uint32_t> nodes;  // any may have been lost with its disk
+  std::error_code error;
+  for (fs::directory_iterator entry(dir, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    uint32_t node = 0;
+    if (name.starts_with(kPrefix))
+      std::from_chars(&name[kPrefix.size()], name.data() + name.size(), node);
+    if (entry->path() == node_directory(dir, node) && entry->is_directory(error))
+      nodes.push_back(node);
   }
-  if (found.empty() || read_log_header(dir)) return {dir};
+  if (nodes.empty() || read_log_header(dir)) return {dir};
+  std::ranges::sort(nodes);
+  std::vector<fs::path> found;
+  found.reserve(nodes.size());
+  for (const uint32_t node : nodes) found.push_back(node_directory(dir, node));
   return found;
 }
 
@@ -66,26 +91,42 @@ void require_own_folder(const fs::path& dir) {
 
 Result<> check_owner(const fs::path& dir) {
   const fs::path node = daemon_directories(dir)[0];
-  return check_job(node, JobClaim::from_environment(), Intent::kLook).map_error([&](Error error) {
-    if (const fs::path shelves = node / kEarlierName; fs::exists(shelves)) {
-      error.message +=
-          fmt::format("; earlier jobs' logs are in the folders of {}", shelves.string());
-    }
-    return error;
-  });
+  const JobClaim claim = JobClaim::from_environment();
+  return check_job(node, claim, Intent::kLook)
+      .and_then([&] { return check_logs_owner(node, claim); })
+      .map_error([&](Error error) {
+        if (const fs::path shelves = node / kEarlierName; fs::exists(shelves)) {
+          error.message +=
+              fmt::format("; earlier jobs' logs are in the folders of {}", shelves.string());
+        }
+        return error;
+      });
 }
 
-void await_successor(const fs::path& dir, Duration patience) {
+// The end is kept from the first look, since its daemon may leave no trace of it.
+std::optional<End> await_successor(const fs::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
-  const auto in_doubt = [&] {
-    return check_job(dir, claim, Intent::kTakePart) && shows_an_end(dir);
+  const auto may_be_ours = [&] {
+    return check_job(dir, claim, Intent::kTakePart) && check_owner(dir);
   };
   patience = std::min(patience, kHandoverTime);
-  if (patience == Duration::zero() || !in_doubt()) return;
+  if (patience == Duration::zero() || !may_be_ours()) return std::nullopt;
+  const Result<JobNote> first = read_job_note(dir);
+  std::optional<End> end = end_shown_in(dir);
+  if (!end) return std::nullopt;
   progress(fmt::format("the job in {} has ended; waiting {} for a new job's daemon", dir.string(),
                        format_duration(patience)));
-  const Time until = current_time() + patience;
-  while (current_time() < until && in_doubt()) std::this_thread::sleep_for(kPollInterval);
+  for (const Time until = current_time() + patience; current_time() < until;) {
+    std::this_thread::sleep_for(kPollInterval);
+    const Result<JobNote> note = read_job_note(dir);
+    const auto status = admin::call(dir, admin::GetStatus{}, kQuickAnswer);
+    if (!may_be_ours() || (first && note && note->identity != first->identity) ||
+        (status && !status->ended)) {
+      return std::nullopt;
+    }
+  }
+  // A daemon that has yet to answer may be a new one.
+  return has_daemon(dir) ? end_shown_in(dir) : end;
 }
 
 Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {

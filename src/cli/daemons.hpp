@@ -32,7 +32,8 @@ void require_own_folder(const std::filesystem::path& dir);
 
 // If the directory's job has already ended, the caller may be of a new one whose daemon is just
 // starting. Gives that daemon up to kHandoverTime, or `patience`, to take or mark the directory.
-void await_successor(const std::filesystem::path& dir, Duration patience);
+// Returns that end, if none has come.
+std::optional<End> await_successor(const std::filesystem::path& dir, Duration patience);
 
 struct Daemon {
   std::filesystem::path dir;

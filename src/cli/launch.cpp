@@ -31,7 +31,7 @@ struct LaunchOptions {
 // The daemon's status once it has a seat in a job, or the job has ended.
 admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
-  await_successor(dir, patience);
+  if (const std::optional<End> end = await_successor(dir, patience)) return {.ended = end};
   for (Time heard = current_time();; std::this_thread::sleep_for(kPollInterval)) {
     const Result<admin::Status> status = admin::call(dir, admin::GetStatus{});
     if (status && status->ended) must(check_job(dir, claim, Intent::kTakePart));

@@ -26,11 +26,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kPrevious = "previous";
-// These exist from a start until it is confirmed. The first marks it, and the second was kPrevious.
-constexpr const char* kUnconfirmed = "cluster.starting";
-constexpr const char* kOlder = "previous.older";
-// What a start that failed has left.
-constexpr const char* kFailed = "previous.failed";
+// It exists from a start until that is confirmed, with these in it:
+constexpr const char* kStarting = "cluster.starting";
+constexpr const char* kOlder = "older";      // what was kPrevious
+constexpr const char* kFailed = "failed";    // what an earlier start has left
+constexpr const char* kCleared = "cleared";  // says that the nodes' folders are this start's
 
 // Says how far a step has come, if it takes long.
 class Countdown {
@@ -97,7 +97,7 @@ std::vector<fs::path> job_files(const fs::path& state) {
 // So that we never move or overwrite what is not ours.
 void require_no_foreign_files(const fs::path& state) {
   std::vector<fs::path> foreign = job_files(state);
-  for (const char* name : {kPrevious, kUnconfirmed, kOlder, kFailed, admin::kSocketName}) {
+  for (const char* name : {kPrevious, kStarting, admin::kSocketName}) {
     if (fs::exists(state / name)) foreign.push_back(state / name);
   }
   if (read_log_header(state)) foreign.push_back(state / log_format::kFileName);
@@ -186,19 +186,22 @@ std::optional<uint32_t> LocalCluster::node_of(pid_t pid) const {
 
 void LocalCluster::set_last_job_aside() const {
   fs::remove(state_ / kContestedName);
+  const fs::path starting = state_ / kStarting;
+  fs::create_directory(starting, state_);
   if (const std::vector<fs::path> files = job_files(state_); !files.empty()) {
-    const bool failed = fs::exists(state_ / kUnconfirmed);
-    const fs::path shelf = state_ / (failed ? kFailed : kPrevious);
-    fs::remove_all(state_ / (failed ? kFailed : kOlder));
-    if (fs::exists(shelf)) fs::rename(shelf, state_ / kOlder);
+    const bool failed = fs::exists(starting / kCleared);
+    const fs::path shelf = failed ? starting / kFailed : state_ / kPrevious;
+    fs::remove_all(starting / (failed ? kFailed : kOlder));
+    if (fs::exists(shelf)) fs::rename(shelf, starting / kOlder);
     fs::create_directory(shelf, state_);
     for (const fs::path& file : files) fs::rename(file, shelf / file.filename());
   }
-  if (!std::ofstream(state_ / kUnconfirmed)) throw system_failure("write in " + state_.string());
+  if (!std::ofstream(starting / kCleared)) throw system_failure("write in " + starting.string());
 }
 
 void LocalCluster::confirm() const {
-  for (const char* name : {kUnconfirmed, kOlder, kFailed}) fs::remove_all(state_ / name);
+  fs::remove(state_ / kStarting / kCleared);
+  fs::remove_all(state_ / kStarting);
 }
 
 void LocalCluster::await_daemons(Children& children, Duration patience, bool with_job) const {

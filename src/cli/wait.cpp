@@ -44,7 +44,6 @@ std::string hindrance_in(const admin::Status& status) {
 
 // Every log of a local cluster is at hand.
 Sight look_at_cluster(const fs::path& dir) {
-  must(check_uncontested(dir, JobClaim::from_environment()));
   const Result<std::optional<End>> end = find_end(dir);
   if (end && *end) return {*end};
   std::this_thread::sleep_for(kLookInterval);
@@ -181,7 +180,9 @@ int wait(const Context& context, const WaitOptions& options) {
   }
   require_own_folder(context.dir);
   const bool cluster = daemon_directories(context.dir)[0] != context.dir;
-  if (!cluster) await_successor(context.dir, options.patience);
+  if (const auto end = cluster ? std::nullopt : await_successor(context.dir, options.patience)) {
+    return conclude(context.out, *end);
+  }
   NodeWatch node(context.dir);
   const Time start = current_time();
   Duration lost_for{};
@@ -189,6 +190,9 @@ int wait(const Context& context, const WaitOptions& options) {
   bool told = false;
   while (true) {
     const Time before = current_time();
+    if (cluster && before - start < kHandoverTime) {
+      must(check_uncontested(context.dir, JobClaim::from_environment()));
+    }
     const Sight sight = cluster ? look_at_cluster(context.dir) : node.look();
     if (sight.end && !cluster) await_end_on_disk(context.dir);
     if (sight.end) return conclude(context.out, *sight.end);

@@ -92,7 +92,9 @@ void Disk::suspect(Index after) {
 void Disk::record_end(int32_t job_status) {
   if (std::exchange(end_, job_status)) return;
   end_is_due_ = true;
-  if (!busy_) run_chore();
+  if (!busy_) return run_chore();
+  // The note needs no sync, and the daemon may exit before the one under way returns.
+  compactor_.run([shared = shared_, job_status] { shared->folder.hurry_end(job_status); });
 }
 
 void Disk::compact(const CompactionOrder& order) {

@@ -22,12 +22,21 @@ constexpr time_t kMarkIntervalSeconds = 3600;
 
 // restore() reports a note that can't be written. It must not cost the vote.
 Result<> Folder::claim() {
+  if (end_is_noted_ && !(leads_to(path(), lock_.directory()) && read_end_note(path()))) {
+    return fail(PSET_ENDED, "the job has ended, and its files in {} have been removed",
+                path().string());
+  }
   return lock_.renew().map([&] { std::ignore = keep_notes(); });
 }
 
-Result<> Folder::keep_notes() const {
-  const bool due = end_ && read_end_note(path()) != end_;
-  const Result<> ended = due ? leave_end_note(lock_.directory(), *end_) : Result<>();
+void Folder::hurry_end(int32_t job_status) const {
+  std::ignore = leave_end_note(lock_.directory(), job_status);
+}
+
+Result<> Folder::keep_notes() {
+  const Result<> ended =
+      end_ && !end_is_noted_ ? leave_end_note(lock_.directory(), *end_) : Result<>();
+  end_is_noted_ = end_ && ended;
   return leave_note(*options_, lock_).and_then([&] { return ended; });
 }
 
@@ -59,6 +68,7 @@ std::optional<Folder::Stamp> Folder::stamp() const {
 
 // Two changes can bear one time, so a stamp is trusted only after a second look.
 Result<> Folder::restore(std::vector<NewSocket>& made) {
+  if (end_is_noted_) return {};
   const std::optional<Stamp> before = std::exchange(seen_, stamp());
   const bool unchanged = seen_ && seen_ == before;
   if (unchanged && settled_ && std::time(nullptr) < mark_at_ && read_job_note(path())) return {};

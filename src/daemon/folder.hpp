@@ -25,8 +25,11 @@ class Folder {
   [[nodiscard]] const std::filesystem::path& path() const { return options_->dir; }
   // Makes the directory and its lock where they are missing, and the notes if it can.
   [[nodiscard]] Result<> claim();
-  // The next claim() or restore() leaves a note of it.
+  // The next claim() or restore() leaves a note of it. After that nothing is made anew, since
+  // whoever removes the directory then is clearing it for the next job.
   void set_end(int32_t job_status) { end_ = job_status; }
+  // For any thread: leaves that note now, if the directory is still there.
+  void hurry_end(int32_t job_status) const;
   // Takes charge of a socket's file that this daemon has just made.
   void adopt_socket(std::string_view name);
   // Claims the directory, shows cleaners that its files are in use, and adds to `made` a listener
@@ -49,7 +52,7 @@ class Folder {
   [[nodiscard]] std::optional<Stamp> stamp() const;
   [[nodiscard]] Result<> remake(std::vector<NewSocket>& made);
   void mark_as_used();
-  [[nodiscard]] Result<> keep_notes() const;
+  [[nodiscard]] Result<> keep_notes();
   [[nodiscard]] bool is_in_place(const Socket& socket) const;
 
   std::shared_ptr<const DaemonOptions> options_;
@@ -57,6 +60,7 @@ class Folder {
   std::vector<Socket> sockets_;
   std::optional<int32_t> end_;
   std::optional<Stamp> seen_;
+  bool end_is_noted_ = false;
   bool settled_ = false;
   time_t mark_at_ = 0;
 };

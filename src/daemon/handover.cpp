@@ -1,11 +1,8 @@
 #include "daemon/handover.hpp"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 #include <thread>
 
-#include "base/address.hpp"
+#include "daemon/held_port.hpp"
 #include "daemon/shelves.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
@@ -34,24 +31,6 @@ auto patiently(Logger& logger, Duration limit, Attempt attempt) {
     if (!told) logger.say("waiting for an earlier daemon to leave");
     std::this_thread::sleep_for(kRetryInterval);
   }
-}
-
-// Any other trouble is for the real listener to report.
-Result<> check_port(Address address) {
-  const Descriptor probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int on = 1;
-  ::setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  const sockaddr_in name{.sin_family = AF_INET,
-                         .sin_port = htons(port_of(address)),
-                         .sin_addr = {htonl(ip_of(address))}};
-  if (::bind(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0 ||
-      errno != EADDRINUSE) {
-    return {};
-  }
-  return fail(PSET_CONFLICT,
-              "cannot listen on {}: address already in use; if another job has it, give all of "
-              "this job's daemons another --job or --port",
-              to_string(address));
 }
 
 // The processes of a job that is refused the directory will still look for their daemon there.
@@ -104,12 +83,12 @@ Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
       .and_then(
           [&] { return patiently(logger, for_lock, [&] { return lock_or_contest(options); }); })
       .and_then([&](DirectoryLock lock) {
+        const auto take_port = [&] { return hold_port(options.self.address); };
+        Result<Descriptor> port = take_port();
         return settle_in(options, lock, logger)
-            .and_then([&] {
-              return patiently(logger, kAfterAnEnd,
-                               [&] { return check_port(options.self.address); });
-            })
-            .map([&] { return std::move(lock); });
+            .and_then(
+                [&] { return port ? std::move(port) : patiently(logger, kAfterAnEnd, take_port); })
+            .map([&](const Descriptor&) { return std::move(lock); });
       });
 }
 

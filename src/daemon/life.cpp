@@ -49,7 +49,7 @@ Result<> Life::read_log(DirectoryLock lock) {
         disk_ = std::move(disk);
         const Recovered stored = disk_->log().state();
         node_.emplace(make_config(*around_.options), stored, disk_->log(), current_time());
-        was_readable_ = stored.readable;
+        if (stored.readable) other_runs_.note_readable();
         operations_.emplace(*node_);
         // Its processes must find it again well within their timeout.
         disk_->begin(std::min(kStartPatience, node_->settings().process_timeout / 4));
@@ -173,41 +173,21 @@ void Life::on_message(Time now, Address from, std::string_view body) {
   if (halted_) return;
   if (fences_->receive(now, from, body)) return;
   const Result<Message> message = decode<Message>(body);
-  if (message && message->job != JobId() && node_->job() != JobId() &&
-      message->job != node_->job()) {
-    return meet_another_run(now, from, *message);
+  if (!message) {
+    return around_.logger.complain(now, "ignored a message from " + to_string(from),
+                                   "it is malformed");
   }
-  if (message) return node_->receive(now, from, *message);
-  around_.logger.complain(now, "ignored a message from " + to_string(from), "it is malformed");
+  const Result<bool> admitted = other_runs_.admit(now, from, *message, *node_);
+  if (!admitted) {
+    verdict_ = admitted.error();
+    halt();
+  } else if (*admitted) {
+    node_->receive(now, from, *message);
+  }
 }
 
 void Life::on_arriving(Time now, Address from, uint64_t topic) {
   if (!halted_) node_->arriving(now, from, Topic::unpacked(topic));
-}
-
-// A run of the job that has the same name and hosts, and began with another `pset init`. If that
-// one is at work and counts on this node, a log that nothing rests on makes way: one that this
-// daemon has only copied from some peer, or one that never got beyond its first entry.
-void Life::meet_another_run(Time now, Address from, const Message& message) {
-  const auto* down = std::get_if<Down>(&message.body);
-  const auto* beat = down != nullptr ? std::get_if<Beat>(&down->wave->question) : nullptr;
-  if (beat != nullptr && beat->log.commit > Index(1) && !node_->in_touch(now)) {
-    const NodeStatus status = node_->status(now);
-    if (status.last == Index(1) || !(status.good_standing || was_readable_)) {
-      verdict_ = Error{
-          PSET_SUPERSEDED,
-          fmt::format(
-              "job {:016x} runs on these hosts, so this daemon leaves job {:016x} and starts again",
-              message.job.value, node_->job().value)};
-      return halt();
-    }
-  }
-  around_.logger.complain(
-      now, "ignored the daemon at " + to_string(from),
-      fmt::format(
-          "it has job {:016x} and this one has {:016x}, from another pset init under the same name "
-          "and hosts; stop the daemons of the run that is over, and remove their directories",
-          message.job.value, node_->job().value));
 }
 
 void Life::on_link_lost(Time now, Address peer) {
@@ -231,7 +211,7 @@ void Life::on_bad_input(Address from, const Error& error) {
 
 void Life::on_written() {
   ++around_.counters.syncs;
-  was_readable_ = was_readable_ || disk_->log().state().readable;
+  if (disk_->log().state().readable) other_runs_.note_readable();
   node_->write_finished(current_time());
 }
 

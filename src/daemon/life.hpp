@@ -6,6 +6,7 @@
 #include "daemon/heap_trimmer.hpp"
 #include "daemon/local_server.hpp"
 #include "daemon/operations.hpp"
+#include "daemon/other_runs.hpp"
 #include "daemon/overrun_meter.hpp"
 #include "wire/prober.hpp"
 #include "wire/transport.hpp"
@@ -62,7 +63,6 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   void on_disk_failed(const Error& error, bool lost) override;
   void on_compacted(Result<Compaction> done) override;
 
-  void meet_another_run(Time now, Address from, const Message& message);
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);
   void probe(Time now, Address target);
@@ -71,6 +71,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   void note_disk_error(Time now, std::string cause);
 
   Surroundings around_;
+  OtherRuns other_runs_{*around_.options->left_runs, around_.logger};
   std::unique_ptr<Disk> disk_;
   std::optional<Node> node_;
   std::optional<Operations> operations_;
@@ -84,8 +85,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   std::string disk_error_;
   std::optional<Error> verdict_;
   bool halted_ = false;
-  bool was_readable_ = false;  // the log, at any time since the start
-  bool news_ = false;          // the node has had an event since its last flush
+  bool news_ = false;  // the node has had an event since its last flush
 };
 
 }  // namespace pset

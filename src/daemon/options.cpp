@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "daemon/held_port.hpp"
 #include "daemon/shelves.hpp"
 #include "storage/stored_log.hpp"
 #include "wire/resolver.hpp"
@@ -74,12 +75,20 @@ Result<> check_job_name(const std::string& name) {
               kMaxNameBytes);
 }
 
+std::optional<std::vector<Host>> recall_with_open_port(const std::filesystem::path& dir,
+                                                       const JobIdentity& job) {
+  const std::optional<log_format::FileHeader> header = read_log_header(dir);
+  if (!header) return std::nullopt;
+  const Result<Descriptor> port = hold_port(header->owner);
+  return recall_hosts(dir, job);
+}
+
 // A restart asks no name service: that may be slow, and may have forgotten the dead.
 Result<ResolvedHosts> locate_hosts(const Flags& flags, const HostList& list,
                                    const JobIdentity& job) {
   const bool named =
       std::ranges::any_of(list, [](const auto& h) { return !is_numeric(h.address); });
-  auto recalled = named ? recall_hosts(flags.dir, job) : std::nullopt;
+  auto recalled = named ? recall_with_open_port(flags.dir, job) : std::nullopt;
   if (recalled && recalled->size() == list.size()) return ResolvedHosts{std::move(*recalled)};
   return resolve_hosts(list);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -25,6 +26,8 @@ struct DaemonOptions {
   JobIdentity job;
   JobClaim claim;                    // as this job's processes will make it
   std::vector<std::string> remarks;  // for the daemon's messages
+  // The runs whose logs this OS process has put away. It grows, and only the event loop uses it.
+  std::shared_ptr<std::vector<JobId>> left_runs = std::make_shared<std::vector<JobId>>();
 
   [[nodiscard]] Identity identity() const { return {self.address, key, job.digests()}; }
   // Whether `self` is one of `hosts`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/address.hpp"
 #include "base/hash.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
@@ -60,15 +61,29 @@ std::optional<std::vector<Host>> first_roster(StoredLog& log) {
   return hosts;
 }
 
-// Of the list that began the roster, had it been written with names or with addresses.
-uint64_t digest_as_listed(const std::vector<Host>& roster, bool by_name) {
+// Of the list that began the roster, had it been written with names or with addresses. A host that
+// did not resolve has only its name. Its port is in that, or else it is the job's `usual_port`.
+uint64_t digest_as_listed(const std::vector<Host>& roster, bool by_name, uint16_t usual_port) {
   HostList list;
   for (const Host& host : roster) {
-    const std::string name = host.name.substr(0, host.name.find(':'));
-    list.push_back({.host = by_name ? name : ip_to_string(ip_of(host.address)),
-                    .port = port_of(host.address)});
+    ListedHost listed = parse_host(host.name, usual_port).value_or(ListedHost());
+    if (!is_unknown(host.address)) {
+      listed.port = port_of(host.address);
+      if (!by_name) listed.host = ip_to_string(ip_of(host.address));
+    }
+    list.push_back(std::move(listed));
   }
   return digest_of(list);
+}
+
+bool was_listed_for(const std::vector<Host>& roster, const JobIdentity& job) {
+  const auto plain = std::ranges::find_if(roster, [](const Host& host) {
+    return !is_unknown(host.address) && host.name.find(':') == std::string::npos;
+  });
+  const uint16_t port =
+      plain != roster.end() ? port_of(plain->address) : default_port_for(job.name);
+  return digest_as_listed(roster, true, port) == job.hosts ||
+         digest_as_listed(roster, false, port) == job.hosts;
 }
 
 bool shows_an_end(StoredLog& log) {
@@ -83,10 +98,7 @@ Result<bool> may_be_of(const fs::path& dir, const JobIdentity& job) {
   if (!log && log.error().status == PSET_SYSTEM_ERROR) return tl::unexpected(log.error());
   const auto roster = log ? first_roster(**log) : std::nullopt;
   if (!roster) return true;
-  if (digest_as_listed(*roster, false) != job.hosts &&
-      digest_as_listed(*roster, true) != job.hosts) {
-    return false;
-  }
+  if (!was_listed_for(*roster, job)) return false;
   return job.name.empty() ||
          ((*log)->header().value().version >= kFirstFormatWithNames && !shows_an_end(**log));
 }

@@ -111,7 +111,11 @@ Result<> DirectoryLock::renew() {
     if (!directory && !target_.empty() && open_directory(target_)) directory = open_directory(dir_);
     if (!directory) return tl::unexpected(directory.error());
     if (Result<> locked = lock(*directory, dir_); !locked) return locked;
-    directory_ = std::move(*directory);
+    if (!directory_) {
+      directory_ = std::move(*directory);
+    } else if (::dup3(directory->get(), directory_.get(), O_CLOEXEC) < 0) {
+      return fail_errno("open " + dir_.string());
+    }
     std::error_code unknown;
     target_ = std::filesystem::canonical(dir_, unknown);
   }

@@ -36,7 +36,7 @@ class DirectoryLock {
   // PSET_BAD_ARGUMENT if another user owns the directory or can write to it, or can
   // replace it.
   [[nodiscard]] Result<> renew();
-  // The one that was locked last.
+  // The one that was locked last. Once there is one, any thread may use this.
   [[nodiscard]] const Descriptor& directory() const { return directory_; }
 
  private:

@@ -1,12 +1,14 @@
 /* Preloaded into psetd. The files in a directory DIR take no writes while DIR.full exists, and
  * their writes and syncs don't return while DIR.hung does. For standard error, wherever it is, only
- * DIR.stalled counts, and holds up its writes. */
+ * DIR.stalled counts, and holds up its writes. While DIR.unsynced exists only syncs wait, and while
+ * DIR.unread does, only reads of entries. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <libgen.h>
 #include <limits.h>
 #include <stdio.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 static int has_fault(int descriptor, const char* fault) {
@@ -37,7 +39,13 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   return has_room(descriptor) ? syscall(SYS_pwrite64, descriptor, bytes, size, offset) : -1;
 }
 
+ssize_t preadv2(int descriptor, const struct iovec* parts, int count, off_t offset, int flags) {
+  while (flags == 0 && has_fault(descriptor, "unread")) usleep(5000);
+  return syscall(SYS_preadv2, descriptor, parts, count, offset, 0, flags);
+}
+
 int fdatasync(int descriptor) {
+  while (has_fault(descriptor, "unsynced")) usleep(5000);
   wait_for_disk(descriptor);
   return (int)syscall(SYS_fdatasync, descriptor);
 }

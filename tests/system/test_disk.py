@@ -164,6 +164,26 @@ def address_of(job, node):
     return host, int(port)
 
 
+def test_the_port_answers_while_the_log_is_being_opened(job):
+    job.up(3, LAYOUT).kill_daemon(2)
+    assert not probe(address_of(job, 2))
+    with ThreadPoolExecutor() as pool, job.fault("unread", 2):
+        pool.submit(job.restart_daemon, 2)
+        eventually(lambda: probe(address_of(job, 2)))
+        with socket.socket(socket.AF_UNIX) as admin:
+            assert admin.connect_ex(str(job.node(2) / "admin.sock")) != 0
+
+
+def test_a_daemon_whose_sync_hangs_leaves_a_note_of_the_end(job):
+    job.up(3, LAYOUT)
+    with job.fault("unsynced", 2):
+        job.create("ice")
+        eventually(lambda: job.pset("end", "--status=7", node=0).returncode == 0)
+        eventually(lambda: not is_running(job.daemon_pid(2)))
+        with pytest.raises(pset.Ended):
+            pset.attach(directory=job.node(2), rank=0, timeout=5)
+
+
 def test_a_daemon_starts_without_a_vote_while_its_log_cannot_be_synced(job):
     job.begin().kill_daemon(2)
     assert not probe(address_of(job, 2))

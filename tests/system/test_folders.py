@@ -86,6 +86,33 @@ def test_wait_does_not_take_an_end_that_has_just_come_for_the_next_jobs(site, ki
     assert wait.wait(PATIENCE_S) == 7
 
 
+def test_wait_keeps_the_end_that_it_has_seen_if_the_folder_is_removed(site):
+    job = Job(site, [1]).begin()
+    assert job.pset(1, "end", "--status=7").returncode == 0
+    wait = job.start_pset(1, "wait", "--patience=3s")
+    assert "waiting" in wait.stderr.readline()
+    job.kill(1)
+    shutil.rmtree(job.dir(1))
+    assert wait.wait(PATIENCE_S) == 7
+
+
+def test_a_log_without_its_note_gives_another_job_no_status(site):
+    job = Job(site, [1], PSET_JOB="tide").begin()
+    assert job.pset(1, "end").returncode == 0
+    job.daemons[1].wait(PATIENCE_S)
+    (job.dir(1) / "job").unlink()
+    done = Job(site, [1], PSET_JOB="ebb").pset(1, "wait", "--patience=100ms")
+    assert done.returncode == 1 and 'belongs to job "tide"' in done.stderr
+    assert job.pset(1, "wait", "--patience=0").returncode == 0
+
+
+def test_a_cluster_is_found_without_its_first_nodes_folder(site):
+    site.up(3).kill_daemon(0)
+    shutil.rmtree(site.node(0))
+    assert site.pset("up").returncode == 2
+    assert site.json("down")["stopped"] == 2
+
+
 def test_wait_follows_the_job_whose_daemon_takes_an_idle_folder(site):
     Job(site, [1]).begin("--job=first").kill(1)
     second = Job(site, [1])
@@ -123,10 +150,11 @@ def test_a_start_that_fails_deletes_no_jobs_log(site):
         assert has(".", "newer") and has("previous", "older")
     for _ in range(3):  # only the attempt shows this mistake
         assert site.pset(*run, script).returncode == 2
-        assert has("previous", "newer") and has("previous.older", "older")
+        assert has("previous", "newer") and has("cluster.starting/older", "older")
+    (site.dir / "previous.failed").mkdir()  # the user's
     site.up(1)
-    assert has("previous", "newer")
-    assert [path.name for path in site.dir.glob("previous*")] == ["previous"]
+    assert has("previous", "newer") and not (site.dir / "cluster.starting").exists()
+    assert (site.dir / "previous.failed").exists()
 
 
 def test_up_and_down_know_daemons_that_were_restarted_by_hand(site):

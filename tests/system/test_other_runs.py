@@ -1,12 +1,14 @@
 """Logs of an earlier run of a job, with the same name and hosts, and callers of other jobs."""
 
 import shutil
+import signal
 import struct
 import subprocess
 import sys
+import time
 
 import pytest
-from by_hand import Job
+from by_hand import Job, host
 from harness import PATIENCE_S, eventually, run_pset
 
 HEADER_BYTES, RECORD_HEADER_BYTES = 36, 16
@@ -53,12 +55,28 @@ def test_an_emptied_node_that_has_copied_an_earlier_runs_log_gives_it_up(site):
     for node in 1, 2, 3:
         second.start(node)
     second.init("--wait=2s")
-    first.spawn(4)
+    first.spawn(4, "--via", host(5))
     first.start(5)
     eventually(lambda: first.status(4).get("job") == second.id and first.status(4)["good_standing"])
+    assert len(list((first.dir(4) / "earlier").iterdir())) == 1
     # A log that the earlier run has relied on is not given up on a guess.
     eventually(lambda: "from another pset init" in first.messages(5))
     assert first.status(5)["job"] == first.id
+
+
+def test_a_missed_folders_daemon_gives_its_log_to_no_emptied_node(site):
+    first = Job(site, [1, 2, 3, 4, 5]).begin()
+    first.kill(*first.nodes)
+    second = Job(site, first.nodes, "m")
+    for node in 1, 2, 3:
+        second.start(node)
+    second.init("--wait=2s")
+    first.start(5)
+    eventually(lambda: "from another pset init" in first.messages(5))
+    time.sleep(1)  # for a beat
+    second.start(4, "--via", host(5))  # whom it asks first
+    eventually(lambda: second.status(4).get("job") == second.id)
+    assert not (second.dir(4) / "earlier").exists()
 
 
 @pytest.mark.xfail(reason="nothing tells this from a look at the first run's status", strict=True)
@@ -94,3 +112,14 @@ def test_a_process_of_a_second_unnamed_job_stays_out(site):
     Job(site, [1]).begin()
     attach = [sys.executable, "-c", "import pset; pset.attach(timeout=30)"]
     assert Job(site, [1, 2]).start_rank(1, rank=5, command=attach).wait(PATIENCE_S) != 0
+
+
+def test_a_folder_that_is_removed_after_the_end_stays_removed(site):
+    job = Job(site, [1, 2, 3]).begin()
+    job.daemons[3].send_signal(signal.SIGSTOP)  # the others stay for a while, to tell it
+    eventually(lambda: job.pset(1, "end").returncode == 0)
+    assert job.pset(1, "wait", "--patience=0").returncode == 0
+    eventually((job.dir(1) / "ended").exists)
+    job.dir(1).rename(site.folder / "gone")
+    time.sleep(7)  # an idle daemon looks every 5 to 6 s
+    assert not job.dir(1).exists()

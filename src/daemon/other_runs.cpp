@@ -1,0 +1,49 @@
+#include "daemon/other_runs.hpp"
+
+#include <algorithm>
+
+#include "base/address.hpp"
+
+namespace pset {
+namespace {
+
+// Longer than the other run's elections.
+constexpr Duration kOutrunTime = std::chrono::seconds(10);
+
+// A first entry counts as committed on sight, so it shows nothing.
+bool shows_a_run_at_work(const Message& message) {
+  const auto* down = std::get_if<Down>(&message.body);
+  const auto* beat = down != nullptr ? std::get_if<Beat>(&down->wave->question) : nullptr;
+  return beat != nullptr && beat->log.commit > Index(1);
+}
+
+}  // namespace
+
+Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, const Node& node) {
+  // An empty daemon takes the log of whoever answers first, so one that is outrun must not answer.
+  if (message.job == JobId()) return now >= outrun_until_ || node.in_touch(now);
+  if (message.job == node.job()) return true;
+  if (node.job() == JobId()) return std::ranges::count(left_, message.job) == 0;
+
+  if (shows_a_run_at_work(message) && !node.in_touch(now)) {
+    outrun_until_ = now + kOutrunTime;
+    // Nothing rests on a log that was only copied from some peer, or that has only its first entry.
+    const NodeStatus status = node.status(now);
+    if (status.last == Index(1) || !(status.good_standing || was_readable_)) {
+      left_.push_back(node.job());
+      return fail(
+          PSET_SUPERSEDED,
+          "job {:016x} runs on these hosts, so this daemon leaves job {:016x} and starts again",
+          message.job.value, node.job().value);
+    }
+  }
+  logger_.complain(
+      now, "ignored the daemon at " + to_string(from),
+      fmt::format(
+          "it has job {:016x} and this one has {:016x}, from another pset init under the same name "
+          "and hosts; stop the daemons of the run that is over, and remove their directories",
+          message.job.value, node.job().value));
+  return false;
+}
+
+}  // namespace pset

@@ -1,0 +1,32 @@
+// Runs of the job that have the same name and hosts, and began with another `pset init`. The
+// handshake can't tell their daemons from this run's.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "daemon/logger.hpp"
+#include "node/node.hpp"
+
+namespace pset {
+
+class OtherRuns {
+ public:
+  // `left` are those whose logs this daemon has put away. Both must outlive this.
+  OtherRuns(std::vector<JobId>& left, Logger& logger) : left_(left), logger_(logger) {}
+
+  // The log is, or has been, one that its run may rely on.
+  void note_readable() { was_readable_ = true; }
+  // Whether the node should get the message. Fails with PSET_SUPERSEDED if the daemon should put
+  // its log away, and start again.
+  [[nodiscard]] Result<bool> admit(Time now, Address from, const Message& message,
+                                   const Node& node);
+
+ private:
+  std::vector<JobId>& left_;
+  Logger& logger_;
+  bool was_readable_ = false;
+  Time outrun_until_{};  // another run has lately been at work, while this one had no quorum
+};
+
+}  // namespace pset
