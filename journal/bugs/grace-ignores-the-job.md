@@ -9,3 +9,6 @@
 - **Test.** `test_stopped_ranks_get_their_grace_once_their_world_is_confirmed`,
   `test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world`. They fail on the programs of 0.3.0.
 - **Cost.** Without a quorum, a launcher that is asked to leave takes its whole grace.
+- **Found in the fix** by a second model tester. Ranks that a pause had stopped waited for a majority's word though the daemons
+  had exited. They now go on (`RanksUseTheirGraceOnlyWhileInTouch`). A node that loses its quorum before it is signalled still
+  gives no grace: it can't tell that from being cut off and replaced.

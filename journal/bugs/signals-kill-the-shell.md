@@ -9,3 +9,7 @@
 - **Cost.** A helper that ignores SIGTERM uses up the whole grace.
 - **Wrong turns.** `exec` for simple commands would have left wrappers and `cd x && ./model` as they were. "Catches it" was not
   enough either: bash with a trap on EXIT catches every deadly signal, and then dies.
+- **Found in the fix** by a second model tester. SIGTERM missed a program behind `timeout`, which has a process group of its
+  own; it now goes to every group of the session. And bash with traps on both EXIT and the warning no longer got the warning;
+  /proc can't tell the two apart, so the script is searched for the signal's name (`test_a_wrappers_own_trap_gets_a_warning`). A
+  trap in a file that the script sources is still missed.

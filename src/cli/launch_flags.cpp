@@ -120,6 +120,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                                const std::vector<std::string>& program) const {
   const RanksBySet sets = ranks_by_set(layout);
   launch::Plan plan{.set = set.empty() ? widest_set(layout, sets) : set,
+                    .layout_ranks = named_ranks(layout),
                     .slots = slots,
                     .programs = all_programs(program),
                     .label = label,

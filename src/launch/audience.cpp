@@ -1,21 +1,37 @@
 #include "launch/audience.hpp"
 
 #include <csignal>
+#include <cstring>
+#include <sstream>
 
 #include "launch/proc_files.hpp"
+#include "launch/process.hpp"
 
 namespace pset::launch {
 namespace {
 
 bool has(uint32_t signals, int signal) { return (signals >> (signal - 1) & 1) != 0; }
 
-// With a trap on EXIT, bash catches every deadly signal, but only to run that and die.
-bool handles(const ProcessState& state, int warning) {
-  return has(state.caught, warning) && !has(state.caught, SIGVTALRM);
+// With a trap on EXIT, bash catches every deadly signal, but only to run that and die. Only its
+// script shows whether it has one on the warning too.
+bool handles(pid_t pid, const ProcessState& state, int warning) {
+  if (!has(state.caught, warning)) return false;
+  const std::optional<std::string> script =
+      has(state.caught, SIGVTALRM) ? bash_script_of(pid) : std::nullopt;
+  if (!script) return true;
+  std::istringstream words(*script);
+  bool trapping = false;
+  for (std::string word; words >> word;) {
+    trapping = trapping || word.ends_with("trap");
+    const bool by_number = trapping && word.substr(0, word.find(';')) == std::to_string(warning);
+    if (by_number || strcasestr(word.c_str(), name_of_signal(warning)) != nullptr) return true;
+    trapping = trapping && words.peek() != '\n';
+  }
+  return false;
 }
 
 bool heeds(pid_t pid, const ProcessState& state, int warning) {
-  return has(state.ignored, warning) || handles(state, warning) ||
+  return has(state.ignored, warning) || handles(pid, state, warning) ||
          mpi_library_of(pid) != MpiLibrary::kNone;
 }
 
@@ -38,8 +54,16 @@ std::vector<pid_t> audience_of(pid_t rank, int warning) {
 
 std::vector<pid_t> handlers_of(pid_t rank, int warning) {
   std::vector<pid_t> handlers = audience_of(rank, warning);
-  std::erase_if(handlers, [&](pid_t pid) { return !handles(state_of(pid), warning); });
+  std::erase_if(handlers, [&](pid_t pid) { return !handles(pid, state_of(pid), warning); });
   return handlers;
+}
+
+std::set<pid_t> groups_of(pid_t rank) {
+  std::set<pid_t> groups{rank};
+  for (const pid_t pid : family_of(rank)) {
+    if (const ProcessState state = state_of(pid); state.session == rank) groups.insert(state.group);
+  }
+  return groups;
 }
 
 }  // namespace pset::launch

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <set>
 #include <vector>
 
 namespace pset::launch {
@@ -13,5 +14,7 @@ namespace pset::launch {
 [[nodiscard]] std::vector<pid_t> audience_of(pid_t rank, int warning);
 // Only those that have a handler for it by now.
 [[nodiscard]] std::vector<pid_t> handlers_of(pid_t rank, int warning);
+// The process groups of the rank's session. `timeout` makes one of its own, for example.
+[[nodiscard]] std::set<pid_t> groups_of(pid_t rank);
 
 }  // namespace pset::launch

@@ -108,8 +108,8 @@ void Crew::serve(Time now) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
     litter_.push_back(present_->folder);
+    events_.emplace_back(RanksGone{ranks.size() > 0});
     present_.reset();
-    events_.emplace_back(RanksGone{});
     return;
   }
   if (ranks.size() > 0 && now >= next_look()) look(now);

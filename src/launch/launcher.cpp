@@ -67,7 +67,10 @@ class Launcher {
                    [&](Linger) { slots_->linger(); },
                    [&](const EndJob& job) { slots_->end_job(job.end); },
                    [&](const Say& say) { relay_.say(say.text); },
-                   [&](Quit quit) { status_ = quit.status; },
+                   [&](Quit quit) {
+                     if (quit.orderly) slots_->leave();
+                     status_ = quit.status;
+                   },
                },
                effect);
   }

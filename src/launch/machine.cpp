@@ -50,7 +50,7 @@ void Machine::on(Met& met) {
     safe_at_ = clocks_.now + policy_.lease();
   }
   world_ = std::move(met.world);
-  ++worlds_;
+  if (++worlds_ == 1) in_first_world_ = world_.restarts == 0;
   phase_ = Phase::kRunning;
   ending_ = {.kind = Kind::kFinished};
   excused_.reset();
@@ -121,8 +121,9 @@ void Machine::on(Halted /*halted*/) {
   }
 }
 
-void Machine::on(RanksGone /*gone*/) {
+void Machine::on(RanksGone gone) {
   if (!has_ranks()) return;
+  has_run_ = has_run_ || gone.started;
   if (exit_status_) return quit();
   phase_ = Phase::kWaiting;
   effects_.emplace_back(Arrive{ending_});
@@ -134,9 +135,11 @@ void Machine::on(Checked checked) {
       (checked.state == PSET_STATE_CHANGED && !exit_status_)) {
     note(checked.renewed ? Kind::kSuperseded : Kind::kOvertaken);
     kill_ranks();
+  } else if (exit_status_ && checked.daemon_gone) {
+    // A scheduler that ends a job asks its daemons to exit too, so no majority will ever speak. The
+    // ranks must still save their state, unless the node was known to be out of touch before.
+    if (phase_ == Phase::kStopped && !lost_touch_) continue_ranks();
   } else if (checked.state == PSET_STATE_OUT_OF_TOUCH && phase_ == Phase::kRunning) {
-    // A scheduler that ends a job asks its daemons to exit too, and the ranks must still save.
-    if (exit_status_ && checked.daemon_gone) return;
     lost_touch_ = true;
     stop_ranks();
   }
@@ -183,6 +186,7 @@ void Machine::on(Signalled signalled) {
     // Nobody would stop them later, when the node has been replaced.
     if (phase_ == Phase::kRunning) stop_ranks();
   } else if (!exit_status_) {
+    asked_ = true;
     leave(status_for(signalled.signal), signalled.signal);
   } else if (signalled.signal == SIGINT && has_ranks()) {
     kill_ranks();
@@ -205,7 +209,7 @@ bool Machine::has_same_members(const World& next) const {
 }
 
 // The program has run elsewhere, so if it can't start here, the fault is this node's.
-bool Machine::is_newcomer() const { return worlds_ == 1 && world_.restarts > 0; }
+bool Machine::is_newcomer() const { return !has_run_ && !in_first_world_; }
 
 bool Machine::has_ranks() const { return phase_ >= Phase::kRunning && phase_ <= Phase::kKilling; }
 
@@ -254,7 +258,7 @@ void Machine::leave(int status, int signal) {
 
 void Machine::quit() {
   phase_ = Phase::kOver;
-  effects_.emplace_back(Quit{exit_status_.value_or(1)});
+  effects_.emplace_back(Quit{exit_status_.value_or(1), asked_});
 }
 
 }  // namespace pset::launch

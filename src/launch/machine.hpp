@@ -55,7 +55,9 @@ struct MpiBegan {};
 struct Halted {};
 
 // No rank is left, nor anything that one started.
-struct RanksGone {};
+struct RanksGone {
+  bool started = true;  // any rank was
+};
 
 // What the node knows of the running world's version.
 struct Checked {
@@ -128,6 +130,7 @@ struct Say {
 
 struct Quit {
   int status = 0;
+  bool orderly = false;  // the node was asked to leave, so that is no fault
 };
 
 using Effect =
@@ -181,7 +184,7 @@ class Machine {
   void on(const RankFailed& failed);
   void on(MpiBegan);
   void on(Halted);
-  void on(RanksGone);
+  void on(RanksGone gone);
   void on(Checked checked);
   void on(Confirmed);
   void on(Isolated);
@@ -213,6 +216,9 @@ class Machine {
   bool lost_touch_ = false;        // that, and no pause of ours, is why they were last stopped
   Time doubtful_until_;            // the aftermath of that
   Time safe_at_;                   // no rank of an earlier world runs after this
+  bool in_first_world_ = false;    // of the job, this launcher had a part
+  bool has_run_ = false;           // ranks of an earlier world were started here
+  bool asked_ = false;             // by a signal, to leave
   bool job_over_ = false;
   std::optional<int> exit_status_;  // once the node is leaving
   Clocks clocks_;

@@ -26,6 +26,7 @@ struct Plan {
   std::filesystem::path dir;  // the daemon's
   std::string set;            // whose versions are the worlds
   std::vector<std::string> layout_sets;
+  uint32_t layout_ranks = 0;
   uint32_t slots = 1;
   uint32_t first_rank = 0;  // in the layout, of slot 0
   std::vector<Program> programs;

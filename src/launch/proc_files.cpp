@@ -5,9 +5,11 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <sstream>
@@ -120,6 +122,16 @@ void signal_descendants(pid_t pid, int signal) {
   for (const pid_t member : family_of(pid)) {
     if (member != pid) kill(member, signal);
   }
+}
+
+std::optional<std::string> bash_script_of(pid_t pid) {
+  const std::filesystem::path folder = fmt::format("/proc/{}", pid);
+  std::error_code gone;
+  if (read_symlink(folder / "exe", gone).filename() != "bash") return std::nullopt;
+  std::string text = contents_of(folder / "cmdline");
+  std::ranges::replace(text, '\0', '\n');
+  const std::filesystem::path script = folder / "fd/255";  // where bash keeps it open
+  return is_regular_file(script, gone) ? text + contents_of(script) : text;
 }
 
 Descriptor watch_exit(pid_t pid) {

@@ -4,6 +4,8 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/descriptor.hpp"
@@ -26,6 +28,8 @@ struct ProcessState {
 [[nodiscard]] std::vector<pid_t> family_of(pid_t pid);
 void signal_descendants(pid_t pid, int signal);
 [[nodiscard]] std::vector<pid_t> all_processes();
+// Its command line and the text of the script that it runs. Nothing unless it is bash.
+[[nodiscard]] std::optional<std::string> bash_script_of(pid_t pid);
 // Readable once the process has exited. None before Linux 5.3.
 [[nodiscard]] Descriptor watch_exit(pid_t pid);
 // This process's, but for standard input.

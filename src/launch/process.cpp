@@ -40,19 +40,6 @@ void become(const Command& command, pid_t parent, std::map<int, int>& descriptor
   if (renumber(descriptors)) execvpe(arguments[0], arguments, environment);
 }
 
-// Those that end a process. sigabbrev_np would need glibc 2.32.
-const char* name_of_signal(int signal) {
-  static const std::map<int, const char*> kNames{
-      {SIGHUP, "HUP"},   {SIGINT, "INT"},   {SIGQUIT, "QUIT"},     {SIGILL, "ILL"},
-      {SIGTRAP, "TRAP"}, {SIGABRT, "ABRT"}, {SIGBUS, "BUS"},       {SIGFPE, "FPE"},
-      {SIGKILL, "KILL"}, {SIGUSR1, "USR1"}, {SIGSEGV, "SEGV"},     {SIGUSR2, "USR2"},
-      {SIGPIPE, "PIPE"}, {SIGALRM, "ALRM"}, {SIGTERM, "TERM"},     {SIGSTKFLT, "STKFLT"},
-      {SIGXCPU, "XCPU"}, {SIGXFSZ, "XFSZ"}, {SIGVTALRM, "VTALRM"}, {SIGPROF, "PROF"},
-      {SIGPOLL, "POLL"}, {SIGPWR, "PWR"},   {SIGSYS, "SYS"}};
-  const auto found = kNames.find(signal);
-  return found == kNames.end() ? nullptr : found->second;
-}
-
 tl::unexpected<Error> cannot_run(const std::string& program, int error) {
   return fail(error == ENOENT || error == EACCES ? PSET_BAD_ARGUMENT : PSET_SYSTEM_ERROR,
               "cannot run {}: {}", program, std::strerror(error));
@@ -70,6 +57,19 @@ std::vector<std::string> settings_of(const Variables& variables) {
 void add_setting(Variables& variables, const std::string& setting) {
   const size_t mark = setting.find('=');
   variables[setting.substr(0, mark)] = setting.substr(mark + 1);
+}
+
+// sigabbrev_np would need glibc 2.32.
+const char* name_of_signal(int signal) {
+  static const std::map<int, const char*> kNames{
+      {SIGHUP, "HUP"},   {SIGINT, "INT"},   {SIGQUIT, "QUIT"},     {SIGILL, "ILL"},
+      {SIGTRAP, "TRAP"}, {SIGABRT, "ABRT"}, {SIGBUS, "BUS"},       {SIGFPE, "FPE"},
+      {SIGKILL, "KILL"}, {SIGUSR1, "USR1"}, {SIGSEGV, "SEGV"},     {SIGUSR2, "USR2"},
+      {SIGPIPE, "PIPE"}, {SIGALRM, "ALRM"}, {SIGTERM, "TERM"},     {SIGSTKFLT, "STKFLT"},
+      {SIGXCPU, "XCPU"}, {SIGXFSZ, "XFSZ"}, {SIGVTALRM, "VTALRM"}, {SIGPROF, "PROF"},
+      {SIGPOLL, "POLL"}, {SIGPWR, "PWR"},   {SIGSYS, "SYS"},       {SIGURG, "URG"}};
+  const auto found = kNames.find(signal);
+  return found == kNames.end() ? nullptr : found->second;
 }
 
 Exit Exit::from(const siginfo_t& info) {

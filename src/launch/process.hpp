@@ -31,6 +31,9 @@ constexpr std::array kWarnings{SIGUSR1, SIGUSR2, SIGXCPU, SIGALRM, SIGURG};
   return std::ranges::count(kWarnings, signal) > 0;
 }
 
+// Without "SIG". Null unless it is a warning, or has a name and ends a process.
+[[nodiscard]] const char* name_of_signal(int signal);
+
 struct Exit {
   pid_t pid = 0;
   int status = 0;  // 128 + the signal, if one killed it

@@ -53,9 +53,13 @@ void Ranks::signal(int signal) {
 void Ranks::signal(const Rank& rank, int signal) {
   const std::vector<pid_t> audience =
       is_warning(signal) ? audience_of(rank.pid, signal) : std::vector<pid_t>();
+  const bool asks = signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
+  // Before the rank dies, and its children are its own no longer.
+  const std::set<pid_t> groups = asks ? groups_of(rank.pid) : std::set{rank.pid};
   for (const pid_t pid : audience) kill(pid, signal);
-  if (audience.empty()) kill(-rank.pid, signal);
-  if (signal == SIGTERM || signal == SIGINT || signal == SIGHUP) asked_.push_back(rank.pid);
+  if (!audience.empty()) return;
+  for (const pid_t group : groups) kill(-group, signal);
+  if (asks) asked_.push_back(rank.pid);
 }
 
 void Ranks::warn_late(const std::set<int>& warnings) {

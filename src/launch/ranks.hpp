@@ -34,7 +34,7 @@ class Ranks {
   [[nodiscard]] bool is_starting() const { return starting_; }
   [[nodiscard]] size_t size() const { return ranks_.size(); }
   // SIGSTOP and SIGCONT go to all that ranks have started, a warning to its audience, and any other
-  // to each rank's process group.
+  // to each rank's process groups.
   void signal(int signal);
   // Each rank gets these once it has a handler, since it may only just have started. Call it again
   // and again.

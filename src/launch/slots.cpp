@@ -4,6 +4,7 @@
 
 #include "base/duration.hpp"
 #include "client/handles.hpp"
+#include "client/options.hpp"
 #include "launch/meeting.hpp"
 
 namespace pset::launch {
@@ -44,6 +45,9 @@ Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& 
     return slots;
   }
   if (status == PSET_OK) {
+    OwnedResult first;
+    slots->settled_ =
+        pset_wait(process, 0, &first) == PSET_OK && first.view->view->all_meetings(plan.set) > 0;
     if (Result<> alone = slots->check_only_world(0); !alone) return tl::unexpected(alone.error());
   }
   options.role = PSET_ROLE_LAYOUT;
@@ -73,15 +77,19 @@ void Slots::serve(Time now) {
   }
 }
 
-// The first world to finish would end the job under the others. So the job's first slot settles its
-// set, and `own_id` bounds the search for that one. With 0 it goes as far as is known here.
+// The first world to finish would end the job under the others, so a job has one. A launcher looks
+// for another set's before it attaches, and again after: of two that come at once, the later sees
+// the earlier. So only one set's launchers ever meet, and once they have, the matter is settled.
 Result<> Slots::check_only_world(uint32_t own_id) const {
-  for (uint32_t id = 1; id != own_id; ++id) {
+  if (settled_) return {};
+  for (uint32_t id = 1;; ++id) {
     pset_member_info info{};
-    if (pset_describe(observer_.get(), id, &info) != PSET_OK && own_id == 0) break;
+    // The layout's ranks have their ids whenever they come, and spares' follow.
+    const bool known = pset_describe(observer_.get(), id, &info) == PSET_OK;
+    if (!known && id > std::max(own_id, plan_.layout_ranks)) break;
     if (!std::string_view(info.contact).starts_with(kContactPrefix)) continue;
     const char* set = info.contact + kContactPrefix.size();
-    if (set == plan_.set) break;
+    if (set == plan_.set) continue;
     OwnedResult first;
     if (std::ranges::count(plan_.layout_sets, set) == 0 &&
         pset_history(observer_.get(), set, 1, 0, &first) == PSET_NOT_FOUND) {
@@ -102,6 +110,28 @@ void Slots::arrive(const Ending& ending) {
     slot.step = ending.kind == Ending::Kind::kFinished ? Step::kFinish : Step::kRebuild;
     slot.value = ending.pack();
     slot.newer_than = pset_set_version(set_.get());
+  }
+}
+
+// pset_leave alone would leave a slot's rank vacant for good, and a mere exit is a crash. So each
+// first gives way to a spare, by coming back in a family that no rank needs.
+void Slots::leave() {
+  constexpr int64_t kPatienceMs = 1000;
+  if (over_ || daemon_gone_) return;
+  // Idle ones first, or they would be given the others' ranks.
+  std::vector<pset_process*> going;
+  for (Slot& slot : slots_) {
+    if (slot.step < Step::kRebuild) continue;
+    slot.request.reset();
+    slot.process->member->attachment->options.family = family_named("pset launch, leaving");
+    going.insert(slot.step == Step::kHold ? going.end() : going.begin(), slot.process.get());
+  }
+  for (const auto call : {pset_rejoin_start, pset_leave_start}) {
+    std::vector<pset_request*> requests(going.size());
+    for (size_t at = 0; at < going.size(); ++at) call(going[at], kPatienceMs, &requests[at]);
+    bool done = true;
+    for (pset_request* request : requests) done = pset_finish(request, nullptr) == PSET_OK && done;
+    if (!done) return;
   }
 }
 

@@ -25,6 +25,8 @@ class Slots {
   void arrive(const Ending& ending);
   void confirm() { confirming_ = true; }
   void linger() { lingering_ = true; }
+  // For good, once the ranks are gone. It waits a moment for the job to hear of it.
+  void leave();
   void end_job(const End& end) { end_ = end; }
 
   // The meeting of the last Met, as pset_world() reads it.
@@ -74,6 +76,7 @@ class Slots {
   bool running_ = false;             // from a Met until arrive()
   SetHandle set_;                    // of the last Met
   Descriptor world_file_;
+  bool settled_ = false;   // launchers had met on our set when we came
   bool admitted_ = false;  // the first slot has attached
   bool daemon_gone_ = false;
   Duration gone_for_{};

@@ -113,6 +113,7 @@ def test_only_mpis_own_new_files_are_removed(start_world):
 HEEDS_SIGNALS = """
 import os, signal, sys, time
 def save(*_):
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     time.sleep(0.3)
     os.write(1, b"saved\\n")
     sys.exit()
@@ -123,7 +124,8 @@ time.sleep(600)
 """
 
 
-@pytest.mark.parametrize("wrapper", ["{}", "bash -c 'trap : EXIT; {}; :'"], ids=["sh", "bash"])
+@pytest.mark.parametrize("wrapper", ["{}", "bash -c 'trap : EXIT; {}; :'", "timeout 600 {}; :"],
+                         ids=["sh", "bash", "timeout"])
 def test_signals_pass_the_shell_in_front_of_a_program(start_world, tmp_path, wrapper):
     (tmp_path / "model").write_text(HEEDS_SIGNALS)
     command = wrapper.format(f"{sys.executable} {tmp_path}/model")
@@ -135,6 +137,18 @@ def test_signals_pass_the_shell_in_front_of_a_program(start_world, tmp_path, wra
     assert world.status() == 143
     assert world.output.read_text().split() == ["ready", "warned", "saved"]
     assert "restarting" not in world.errors.read_text()
+
+
+@pytest.mark.parametrize("name", ["USR1", int(signal.SIGUSR1)])
+def test_a_wrappers_own_trap_gets_a_warning(start_world, tmp_path, name):
+    (tmp_path / "wrapper").write_text(f"""trap : EXIT
+        trap 'touch stop' {name}
+        (trap '' {name}; echo ready; until [ -e stop ]; do sleep 0.05; done) &
+        while ! wait; do :; done""")
+    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", tmp_path / "wrapper"])
+    eventually(world.output.read_text)
+    world.run.send_signal(signal.SIGUSR1)
+    assert world.run.wait(20) == 0 and world.output.read_text() == "ready\n"
 
 
 def pmix_servers(world):

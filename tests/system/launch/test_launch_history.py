@@ -71,3 +71,12 @@ def test_the_report_counts_lost_work_from_the_checkpoint_or_the_restart(start_wo
         (7, since("meeting 1 of coupled@3", third))]
     page = (world.cluster.folder / "page").read_text()
     assert page.count("after checkpoint 7") == 2 and "(by launcher on " in page
+
+
+def test_a_launcher_that_is_asked_to_leave_is_no_fault(start_world):
+    world = start_world("--spare-nodes", 1)
+    world.ranks()
+    os.kill(world.launcher_pid(1), signal.SIGTERM)
+    assert [rank["node"] for rank in world.ranks(restarts=1)] == list("003322")
+    world.finish()
+    assert report_of(world)["faults"] == [] and "crashed" not in world.cluster.pset("log").stdout

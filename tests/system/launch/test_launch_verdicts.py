@@ -57,6 +57,13 @@ def test_a_launcher_for_a_second_set_is_refused(make_cluster, node):
     assert first.wait(PATIENCE_S) == 0
 
 
+def test_a_second_set_is_refused_though_its_ranks_are_the_lower(make_cluster):
+    cluster = make_cluster().up(2, TWO_SETS)
+    launch(cluster, 1, "--set=b", "sh", "-c", "touch b; exec sleep 600")
+    eventually((cluster.folder / "b").exists)
+    assert launch(cluster, 0, "--set=a", "true").wait(PATIENCE_S) == 2
+
+
 def test_a_misspelt_set_does_not_become_the_jobs_world(make_cluster):
     cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0"\n')
     assert launch(cluster, 0, "--set=al", "true").wait(PATIENCE_S) != 0

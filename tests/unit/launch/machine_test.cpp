@@ -137,6 +137,15 @@ TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramLeaves) {
   EXPECT_EQ(step(RanksGone{}), "quit:1");
 }
 
+TEST_F(MachineTest, ANodeIsNewUntilItHasStartedARank) {
+  restarts_ = 3;
+  begin();
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
+  EXPECT_EQ(step(RanksGone{.started = false}), "arrive");
+  EXPECT_EQ(meet(brought_, kOtherShape), "start");
+  EXPECT_EQ(step(RankExited{2, 127}), "say kill");
+}
+
 TEST_F(MachineTest, AProgramThatNeverRanAnywhereEndsTheJob) {
   begin();
   EXPECT_EQ(step(RankExited{2, 127}), "kill");
@@ -293,6 +302,8 @@ TEST_F(MachineTest, RanksUseTheirGraceOnlyWhileInTouch) {
   EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
   EXPECT_EQ(step(Confirmed{}), "CONT");
   EXPECT_EQ(step(Checked{.state = PSET_STATE_OUT_OF_TOUCH, .daemon_gone = true}), "");
+  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(step(Checked{.state = PSET_STATE_OUT_OF_TOUCH, .daemon_gone = true}), "CONT");
 }
 
 TEST_F(MachineTest, StoppedRanksOfTheJobsLastWorldGetTheirGrace) {
