@@ -4,7 +4,9 @@
 
 #include "cli/replay.hpp"
 #include "cli/words.hpp"
-#include "local/admin.hpp"
+#include "directory/needs.hpp"
+#include "directory/reserves.hpp"
+#include "directory/wholeness.hpp"
 
 namespace pset::cli {
 namespace {
@@ -17,8 +19,11 @@ class Chronicler {
     replay_.run([this](const Event& event) { note(event); });
     if (replay_.job() == JobId()) throw Failure(PSET_NOT_YET, "the log holds no job yet");
     story_.job = replay_.job();
+    story_.gap = replay_.gap();
     story_.end = replay_.directory().ended();
     story_.coordinator = replay_.coordinator();
+    // Compaction drops most meetings, but each that stays has its number.
+    for (const auto& [name, set] : story_.sets) story_.meetings += view().all_meetings(name);
     close_nodes();
     judge();
     return std::move(story_);
@@ -27,10 +32,15 @@ class Chronicler {
  private:
   struct Blame {
     size_t fault = 0;
-    uint64_t meeting = 0;  // that told of it, of all in the job
+    std::string world;
+    uint64_t meeting = 0;  // that told of it, of all on that name
   };
 
+  [[nodiscard]] const View& view() const { return replay_.directory().view(); }
+
   void note(const Event& event) {
+    if (!layout_ && !replay_.directory().layout().sets.empty())
+      layout_ = replay_.directory().layout();
     if (event.kind == EventKind::kBegin) story_.begin = event.time;
     story_.last = std::max(story_.last, event.time);
     story_.nodes.resize(replay_.roster().seats());
@@ -46,16 +56,16 @@ class Chronicler {
         for (const Cohort& cohort : event.change->attached.cohorts()) used_.set(cohort.node);
         return;
       case EventKind::kMeeting:
-        ++story_.meetings;
-        work_.advance(event.time, *event.change);
+        work_.advance(event.time, *event.change, view());
         return recoveries_.advance(event.time, *event.change, replay_.directory().view());
       case EventKind::kValue:
-        return work_.advance(event.time, *event.change);
+        return work_.advance(event.time, *event.change, view());
       case EventKind::kWorld:
         if (event.world && event.world->node) return note_rank(event, *event.world);
         break;
       case EventKind::kEnd:
-        if (event.by == kLauncher && blamed_ && blamed_->meeting == story_.meetings) {
+        if (event.by == kLauncher && blamed_ &&
+            blamed_->meeting == view().all_meetings(blamed_->world)) {
           recoveries_.note_fatal(blamed_->fault);
         }
         break;
@@ -77,7 +87,7 @@ class Chronicler {
                              .versions = {to_text(next->id)},
                              .hosts = replay_.hosts_of(event.nodes),
                              .lost = work_.interrupt(end.time, end.world.name)});
-    blamed_ = {story_.faults.size() - 1, story_.meetings + 1};
+    blamed_ = {story_.faults.size() - 1, end.world.name, view().all_meetings(end.world.name)};
   }
 
   void note_versions(const Event& event) {
@@ -94,13 +104,16 @@ class Chronicler {
   }
 
   void note_faults(const Event& event) {
+    if (event.change->departed.empty()) return;
     Fault fault{.time = event.time, .what = event.why};
     std::set<std::vector<std::string>> losses;
+    const View& before = event.change->sets.empty() ? view() : replay_.before();
+    const std::map<std::string, IdSet> awaited = awaited_in(before);
     for_each_departure(*event.change, [&](ProcessId process, Cause cause) {
       if (!is_fault(cause)) return;
       ++fault.processes;
       blame_node(process, cause);
-      losses.insert(sets_of(process, cause, *event.change));
+      losses.insert(sets_of(process, *event.change, awaited));
     });
     if (fault.processes == 0) return;
     for (const SetChange& change : event.change->sets) {
@@ -110,19 +123,35 @@ class Chronicler {
     }
     fault.hosts = replay_.hosts_of(event.nodes);
     fault.effects = replay_.effects(event);
-    recoveries_.add_fault(event.time, losses);
+    recoveries_.add_fault(event.time, losses, before);
     story_.faults.push_back(std::move(fault));
   }
 
-  // A process that never came is in no list, but the sets that waited for it are formed now.
-  [[nodiscard]] std::vector<std::string> sets_of(ProcessId process, Cause cause,
-                                                 const Change& change) const {
+  // The layout's sets that have yet to be formed, with those who were to be in them.
+  [[nodiscard]] std::map<std::string, IdSet> awaited_in(const View& before) const {
+    std::map<std::string, IdSet> members;
+    const auto is_formed = [&](const std::string& set) {
+      return before.last_version(set) != Version();
+    };
+    if (!layout_ || std::ranges::all_of(layout_->sets, is_formed, &LayoutSet::name)) return members;
+    for (const LayoutSet& set : layout_->sets) {
+      IdSet& ids = members[set.name];
+      for_each_number(set.ranks, [&](uint32_t rank) { ids.insert(id_of_rank(rank)); });
+      for (const std::string& parent : set.parents) ids.merge(members[parent]);
+    }
+    std::erase_if(members, [&](const auto& set) { return is_formed(set.first); });
+    return members;
+  }
+
+  [[nodiscard]] std::vector<std::string> sets_of(
+      ProcessId process, const Change& change, const std::map<std::string, IdSet>& awaited) const {
     std::vector<std::string> names;
     for (const SetChange& changed : change.sets) {
       const SetPointer old = replay_.before().find(changed.set.name);
-      if (old ? old->members.rank_of(process).has_value() : cause == Cause::kNeverCame) {
-        names.push_back(changed.set.name);
-      }
+      if (old && old->members.rank_of(process)) names.push_back(changed.set.name);
+    }
+    for (const auto& [name, members] : awaited) {
+      if (members.contains(process)) names.push_back(name);
     }
     return names;
   }
@@ -150,8 +179,11 @@ class Chronicler {
       story_.problems.push_back(explain_vacancy(vacant));
     }
     for (const SetPointer& set : directory.view().sets()) {
-      if (story_.end || !admin::is_emptied(*set)) continue;
+      if (story_.end || !is_emptied(*set, directory)) continue;
       story_.problems.push_back(set->id.name + " has no member left");
+    }
+    for (const std::string& name : unformed_sets(directory)) {
+      story_.problems.push_back(name + (story_.end ? " was never formed" : " is not formed yet"));
     }
     const std::vector<Recovery> recoveries = std::move(recoveries_).finish(directory.view());
     for (size_t fault = 0; fault < recoveries.size(); ++fault) {
@@ -179,8 +211,9 @@ class Chronicler {
 
   Replay replay_;
   Chronicle story_;
-  Bitmap used_;  // nodes that have had a process
-  Recoveries recoveries_;
+  Bitmap used_;                   // nodes that have had a process
+  std::optional<Layout> layout_;  // the directory drops its sets once all are formed
+  Recoveries recoveries_{[this](const Set& set) { return is_damaged(set, replay_.directory()); }};
   WorkLedger work_;
   std::optional<Blame> blamed_;  // the last of a rank
 };

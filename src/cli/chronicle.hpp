@@ -53,6 +53,7 @@ struct Chronicle {
   Duration begin{};  // times count from the Unix epoch
   Duration last{};
   std::optional<End> end;
+  std::string gap;  // why the log is not all of the job's, if it is not; then there is no verdict
   uint64_t attached = 0;
   uint64_t versions = 0;
   uint64_t meetings = 0;

@@ -64,9 +64,10 @@ JobLog::JobLog(const fs::path& dir) {
     log_ = open_when_written(*daemon);
     last_ = committed_through(*log_, status);
     if (!status.disk_error.empty() || log_->state().last < status.commit) {
-      progress(fmt::format(
+      gap_ = fmt::format(
           "this node's log is behind the job, so ask on another node: {}",
-          status.disk_error.empty() ? "it is still being fetched or written" : status.disk_error));
+          status.disk_error.empty() ? "it is still being fetched or written" : status.disk_error);
+      progress(gap_);
     }
   } else {
     std::optional<Error> first_error;
@@ -81,7 +82,9 @@ JobLog::JobLog(const fs::path& dir) {
     if (!log_) throw Failure(first_error.value());
   }
   last_ = std::min(last_, log_->state().last);
-  if (!log_->damage().empty()) progress("showing the log up to its damage: " + log_->damage());
+  if (log_->damage().empty()) return;
+  gap_ = "showing the log up to its damage: " + log_->damage();
+  progress(gap_);
 }
 
 // Damage that the daemon has not met yet is shown to it. It then fetches a sound copy.

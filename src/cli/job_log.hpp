@@ -19,6 +19,8 @@ class JobLog {
 
   // The last entry that is known to be committed.
   [[nodiscard]] Index last() const { return last_; }
+  // Why the job is known to have more than that; empty if it is not.
+  [[nodiscard]] const std::string& gap() const { return gap_; }
   // The next one that is kept. Compaction drops entries that have only meetings, or nothing.
   [[nodiscard]] std::optional<IndexedEntry> after(Index index);
   // One that is kept.
@@ -34,6 +36,7 @@ class JobLog {
   std::optional<std::filesystem::path> daemon_;  // its directory, if one has peers to mend it from
   std::unique_ptr<StoredLog> log_;
   Index last_;
+  std::string gap_;
 };
 
 // The job's end if it has come: from a daemon, or else from what the daemons left on disk.

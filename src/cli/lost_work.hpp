@@ -3,9 +3,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
-#include "directory/change.hpp"
+#include "directory/view.hpp"
 
 namespace pset::cli {
 
@@ -17,8 +18,8 @@ struct LostWork {
 class WorkLedger {
  public:
   // Call it for every change that commits a value or holds a meeting.
-  void advance(Duration time, const Change& change);
-  // The set has lost a member. It does no more work until it has met again.
+  void advance(Duration time, const Change& change, const View& view);
+  // The set has lost a member. It does no more work until it, or a union of it, has met again.
   [[nodiscard]] std::optional<LostWork> interrupt(Duration time, const std::string& set);
 
  private:
@@ -28,6 +29,7 @@ class WorkLedger {
   };
 
   std::map<std::string, Progress> sets_;
+  std::set<std::string> meeting_;  // the sets whose restarts the log shows
 };
 
 }  // namespace pset::cli

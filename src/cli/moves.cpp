@@ -32,17 +32,24 @@ std::map<uint32_t, Way> ways_in(const Change& change, const Members& old, const 
   return ways;
 }
 
-// A publish may give a rank to any process. Members that only close up behind a removal stay.
-void add_published(const SetChange& changed, const Members& old, const Set& set,
-                   const Directory& directory, std::map<uint32_t, Way>& ways) {
-  for (const Splice& splice : changed.splices) {
-    const uint64_t end = splice.rank + length(splice.inserted);
-    for (uint32_t rank = splice.rank; rank < end; ++rank) {
-      const ProcessId member = set.members.at(rank);
-      if (member == ProcessId() || member == old.at(rank)) continue;
-      if (set.members.size() != old.size() && old.rank_of(member)) continue;
-      ways[rank] = {node_of(old.at(rank), directory), node_of(member, directory)};
-    }
+bool only_closes_up(const Slots& before, const Slots& after) {
+  auto next = before.begin();
+  return std::ranges::all_of(after, [&](Slot slot) {
+    next = std::find(next, before.end(), slot);
+    return next != before.end();
+  });
+}
+
+// A publish may give any rank to any process.
+void add_published(const Members& old, const Set& set, const Directory& directory,
+                   std::map<uint32_t, Way>& ways) {
+  const Slots before = old.slots();
+  const Slots after = set.members.slots();
+  if (only_closes_up(before, after)) return;
+  for (uint32_t rank = 0; rank < after.size(); ++rank) {
+    const Slot former = rank < before.size() ? before[rank] : 0;
+    if (is_vacant(after[rank]) || after[rank] == former) continue;
+    ways[rank] = {node_of(holder(former), directory), node_of(holder(after[rank]), directory)};
   }
 }
 
@@ -56,7 +63,8 @@ std::vector<Move> moves_of(const Change& change, const View& before, const Direc
     if (!old || !set || !set->parents.empty()) continue;
     std::map<Way, size_t> places;
     std::map<uint32_t, Way> ways = ways_in(change, old->members, *set, after);
-    if (change.departed.empty()) add_published(changed, old->members, *set, after, ways);
+    if (change.departed.empty() && !changed.splices.empty())
+      add_published(old->members, *set, after, ways);
     for (const auto& [rank, way] : ways) {
       const auto [place, is_new] = places.try_emplace(way, moves.size());
       const bool dropped = !way.second && set->repair == PSET_REPAIR_SHRINK;

@@ -7,6 +7,7 @@
 #include "base/address.hpp"
 #include "cli/words.hpp"
 #include "wire/hosts.hpp"
+#include "wire/resolver.hpp"
 
 namespace pset::cli {
 namespace {
@@ -14,6 +15,12 @@ namespace {
 using Seats = std::vector<NodeId>;
 
 std::string without_port(const std::string& name) { return name.substr(0, name.find(':')); }
+
+// A port stays.
+std::string without_domain(const std::string& name) {
+  const std::string machine = without_port(name);
+  return machine.substr(0, machine.find('.')) + name.substr(machine.size());
+}
 
 class Names {
  public:
@@ -23,11 +30,13 @@ class Names {
       const std::string address = to_string(host.address);
       const std::string machine = without_port(host.name);
       const bool literal = machine == without_port(address);
-      std::vector names{host.name, machine,
-                        literal ? machine : machine.substr(0, machine.find('.'))};
+      const std::string brief = literal ? machine : without_domain(machine);
+      std::vector names{host.name, machine, brief};
       if (!is_unknown(host.address)) {
-        names.insert(names.end(), {address, without_port(address),
-                                   fmt::format("{}:{}", machine, port_of(host.address))});
+        const uint16_t port = port_of(host.address);
+        names.insert(names.end(),
+                     {address, without_port(address), fmt::format("{}:{}", machine, port),
+                      fmt::format("{}:{}", brief, port)});
       }
       for (const std::string& name : names) {
         Seats& seats = seats_[name];
@@ -91,8 +100,19 @@ class Names {
     return newest;
   }
 
+  // Any domain will do for a host that the roster has without one.
+  [[nodiscard]] std::map<std::string, Seats>::const_iterator find(const std::string& name) const {
+    if (seats_.contains(name) || is_numeric(without_port(name))) return seats_.find(name);
+    const auto found = seats_.find(without_domain(name));
+    const auto has_domain = [&](NodeId node) {
+      return roster_[node.value].host.name.find('.') != std::string::npos;
+    };
+    return found == seats_.end() || std::ranges::any_of(found->second, has_domain) ? seats_.end()
+                                                                                   : found;
+  }
+
   [[nodiscard]] NodeId seat_named(const std::string& name) const {
-    const auto found = seats_.find(name);
+    const auto found = find(name);
     if (found == seats_.end()) {
       std::vector<std::string> known(roster_.size());
       std::ranges::transform(roster_, known.begin(), [](auto& seat) { return seat.host.name; });

@@ -84,6 +84,10 @@ std::string render_heading(const Chronicle& story) {
 }
 
 std::string render_verdict(const Chronicle& story) {
+  if (!story.gap.empty()) {
+    return fmt::format("<p class=\"verdict broken\"><b>The log is incomplete</b><br>{}.</p>\n",
+                       escape_html(story.gap));
+  }
   const bool whole = story.problems.empty();
   return fmt::format(
       "<p class=\"verdict{}\"><b>{}</b><br>{}.</p>\n", whole ? "" : " broken",

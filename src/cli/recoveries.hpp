@@ -1,7 +1,8 @@
 // When a job has recovered from a fault: once every set that lost a process is whole again, and for
-// each lost process one of its sets has met since.
+// each lost process one of its sets has met since, and so has each that was meeting regularly.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <set>
 #include <string>
@@ -27,11 +28,19 @@ struct Recovery {
 
 [[nodiscard]] const char* to_text(Recovery::State state);
 
+// The sets all of whose members were at a meeting on `name`: itself, and those that it follows.
+[[nodiscard]] std::set<std::string> sets_within(const std::string& name, const View& view);
+
 class Recoveries {
  public:
+  // `is_damaged` tells of the current version of a set.
+  explicit Recoveries(std::function<bool(const Set&)> is_damaged)
+      : is_damaged_(std::move(is_damaged)) {}
+
   // Faults are numbered in the order of these calls. Each element of `losses` has the sets that
-  // some of its processes were in.
-  void add_fault(Duration time, const std::set<std::vector<std::string>>& losses);
+  // some of its processes were in. `before` is the view that the fault ended.
+  void add_fault(Duration time, const std::set<std::vector<std::string>>& losses,
+                 const View& before = {});
   // The fault was not recovered from after all.
   void note_fatal(size_t fault) { recoveries_[fault].state = Recovery::State::kFatal; }
   // Call it for every change, with the view after it.
@@ -44,9 +53,14 @@ class Recoveries {
     size_t fault = 0;
     Duration since{};
     std::vector<std::string> sets;
+    std::set<std::string> owed;  // those that were meeting regularly, and have not since
     bool met = false;
+    bool repaired = false;  // its sets have been whole, whatever has struck them since
   };
 
+  [[nodiscard]] bool are_whole(const std::vector<std::string>& names, const View& view) const;
+
+  std::function<bool(const Set&)> is_damaged_;
   std::vector<Recovery> recoveries_;
   std::list<Loss> open_;
   std::set<std::string> ever_met_;

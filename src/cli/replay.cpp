@@ -10,6 +10,7 @@ namespace {
 
 constexpr const char* kOperator = "operator";
 constexpr const char* kCoordinator = "coordinator";
+constexpr Duration kLongestDelay = std::chrono::hours(24);  // so that no log's times overflow
 
 const char* word_for(Cause cause) {
   switch (cause) {
@@ -120,9 +121,10 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
   for (auto next = log_.after(Index()); next; next = log_.after(next->index)) {
     const Index index = next->index;
     const EntryPointer& entry = next->entry;
+    Duration time = entry->time;
     const auto tell = [&](std::vector<Event> events, const Change* change) {
       for (Event& event : events) {
-        event.time = entry->time;
+        event.time = time;
         event.index = index;
         event.change = change;
         if (change != nullptr && event.by != kCoordinator) event.origin = origin_of(*change);
@@ -131,9 +133,11 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
     };
     tell(apply_to_roster(*entry), nullptr);
     for (const Change& change : JobLog::batch_of(*entry).changes) {
+      time =
+          entry->time + std::clamp<Duration>(change.delay.value_or(Duration()), {}, kLongestDelay);
       before_ = change.sets.empty() ? View() : directory_.view();
       must(directory_.apply(index, entry->time, change));
-      for (WorldEnd& end : worlds_.advance(entry->time, change, directory_)) {
+      for (WorldEnd& end : worlds_.advance(time, change, directory_)) {
         tell({event_for(std::move(end))}, nullptr);
       }
       tell(explain(change), &change);

@@ -54,9 +54,10 @@ class Replay {
 
   // As of the event that is being visited, or else of the log's end.
   [[nodiscard]] const Directory& directory() const { return directory_; }
-  // The sets before a change in which processes depart or spares are enlisted.
+  // The sets before a change that makes an epoch.
   [[nodiscard]] const View& before() const { return before_; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] const std::string& gap() const { return log_.gap(); }
   [[nodiscard]] JobId job() const { return job_; }
   [[nodiscard]] std::optional<NodeId> coordinator() const;
 

@@ -21,6 +21,11 @@ std::string describe_cost(const Chronicle& story) {
   return text;
 }
 
+std::string describe_verdict(const Chronicle& story) {
+  if (!story.gap.empty()) return "; the log is incomplete, so there is no verdict";
+  return story.problems.empty() ? "" : "; the job is NOT whole: " + list_some(story.problems, "; ");
+}
+
 Json summarize(const Chronicle& story, const std::string& file) {
   Json faults = Json::array();
   for (const Fault& fault : story.faults) {
@@ -38,7 +43,7 @@ Json summarize(const Chronicle& story, const std::string& file) {
   }
   return {{"file", file},
           {"job", to_text(story.job)},
-          {"whole", story.problems.empty()},
+          {"whole", story.gap.empty() ? Json(story.problems.empty()) : Json()},
           {"problems", story.problems},
           {"spares", story.spares_left},
           {"nodes", story.nodes.size()},
@@ -53,14 +58,12 @@ int report(const Context& context, const std::string& file) {
   std::ofstream page(file);
   if (!page) throw system_failure("write " + file, PSET_BAD_ARGUMENT);
   if (!(page << html).flush()) throw system_failure("write " + file);
-  context.out.say(summarize(story, file),
-                  fmt::format("wrote {}: {}, {}, {}{}{}", file, counted(story.nodes.size(), "node"),
-                              counted(story.faults.size(), "fault"),
-                              counted(story.versions, "version"), describe_cost(story),
-                              story.problems.empty()
-                                  ? ""
-                                  : "; the job is NOT whole: " + list_some(story.problems, "; ")));
-  return kExitOk;
+  context.out.say(
+      summarize(story, file),
+      fmt::format("wrote {}: {}, {}, {}{}{}", file, counted(story.nodes.size(), "node"),
+                  counted(story.faults.size(), "fault"), counted(story.versions, "version"),
+                  describe_cost(story), describe_verdict(story)));
+  return story.gap.empty() ? kExitOk : kExitFailure;
 }
 
 }  // namespace

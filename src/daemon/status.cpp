@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "directory/wholeness.hpp"
+
 namespace pset {
 namespace {
 
@@ -34,7 +36,7 @@ void add_directory(admin::Status& status, const Directory& directory) {
   status.ended = directory.ended();
   directory.view().for_each([&](const SetPointer& set) {
     if (set->parents.empty()) status.vacant_ranks += set->members.vacancies();
-    if (admin::is_emptied(*set)) status.emptied.push_back(set->id.name);
+    if (is_emptied(*set, directory)) status.emptied.push_back(set->id.name);
   });
   std::ranges::sort(status.emptied);
 }
@@ -59,6 +61,8 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   status.seats = node.roster().seats();
   // The last count may be from before a retirement.
   status.late = status.late & node.roster().voters();
+  // One that has retired itself has no seat to sign its last word with.
+  if (status.coordinator && status.coordinator->value >= status.seats) status.coordinator.reset();
   status.absent = node.roster().absent();
   if (!with_roster) return;
   status.roster = list_seats(node.roster(), node.directory());

@@ -92,11 +92,12 @@ struct Shared {
 // The values of the names that this change deletes stay. Entries from before log format 5 lack it.
 struct ValuesStay {};
 
-// A set has lost its last members, who were of this family.
+// A set has lost its last members.
 struct Emptied {
   std::string name;
-  Family family;
-  PSET_FIELDS(name, family)
+  std::optional<Family> family;  // if they had one in common
+  bool lost = false;             // one failed or was put out; they did not all leave or make way
+  PSET_FIELDS(name, family, lost)
 };
 
 // Its parts take effect together. It is a new epoch if it has any `sets`.
@@ -118,8 +119,9 @@ struct Change {
   std::optional<NodeId> origin;  // of the request that it carries out, if no process made that
   std::optional<ValuesStay> values_stay;
   std::vector<Emptied> emptied;
+  std::optional<Duration> delay;  // after its entry's time, if the entry waited for it; for readers
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
-              kept, boots, families, origin, values_stay, emptied)
+              kept, boots, families, origin, values_stay, emptied, delay)
 };
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.

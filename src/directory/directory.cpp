@@ -96,9 +96,9 @@ Result<> Directory::apply_sets(const Change& change, Index index) {
   if (Result<> done = view_.apply(index, change); !done) return done;
   for (const SetChange& made : change.sets) {
     if (!made.deleted) history_.record(made.set, index);
-    last_families_.erase(made.set.name);
+    emptied_.erase(made.set.name);
   }
-  for (const auto& [name, family] : change.emptied) last_families_[name] = family;
+  for (const Emptied& set : change.emptied) emptied_[set.name] = set;
   if (change.sets.empty() || layout_.sets.empty()) return {};
   for (; layout_sets_made_ < layout_.sets.size(); ++layout_sets_made_) {
     if (view_.last_version(layout_.sets[layout_sets_made_].name) == Version()) return {};
@@ -151,9 +151,16 @@ std::optional<int64_t> Directory::committed_value(const SetName& set) const {
   return same ? found->second.committed : std::nullopt;
 }
 
-std::optional<Family> Directory::last_family(const std::string& name) const {
-  const auto found = last_families_.find(name);
-  return found == last_families_.end() ? std::nullopt : std::optional(found->second);
+uint32_t Directory::live_count_of(Family family) const {
+  if (family != Family()) return family_sizes_.contains(family) ? family_sizes_.at(family) : 0;
+  uint32_t unnamed = live_count();
+  for (const auto& [named, size] : family_sizes_) unnamed -= size;
+  return unnamed;
+}
+
+const Emptied* Directory::emptied(const std::string& name) const {
+  const auto found = emptied_.find(name);
+  return found == emptied_.end() ? nullptr : &found->second;
 }
 
 std::optional<ProcessRecord> Directory::process(ProcessId id) const { return processes_.find(id); }

@@ -28,16 +28,17 @@ class Directory {
   [[nodiscard]] bool has_died_out(Family family) const {
     return family != Family() && !family_sizes_.contains(family);
   }
-  // Of a set that has no member left: the family of its last ones, if they had one in common.
-  [[nodiscard]] std::optional<Family> last_family(const std::string& name) const;
   [[nodiscard]] std::vector<ProcessId> live_processes_on(NodeId node) const;
   [[nodiscard]] bool has_live_processes(NodeId node) const;
   // Spares included.
   [[nodiscard]] uint32_t live_count() const { return processes_.live_count(); }
+  [[nodiscard]] uint32_t live_count_of(Family family) const;
   // Usable or not: see reserves.hpp.
   [[nodiscard]] uint32_t spare_count() const { return processes_.spare_count(); }
   // Of the sets that the layout has named.
   [[nodiscard]] const std::vector<std::string>& layout_names() const { return layout_names_; }
+  // Null unless the set has no member left. Entries from before log format 5 don't tell.
+  [[nodiscard]] const Emptied* emptied(const std::string& name) const;
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
@@ -107,13 +108,13 @@ class Directory {
   Bitmap drained_;
   std::optional<End> ended_;
   std::vector<std::string> layout_names_;
-  std::map<std::string, Family> last_families_;
+  std::map<std::string, Emptied> emptied_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
   PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
-                  last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, last_families_)
+                  last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_)
 };
 
 }  // namespace pset

@@ -24,7 +24,7 @@ struct CrashBar {
 
 // Why a node's spares are not the first choice. The least goes first.
 struct Doubt {
-  enum class Reason : uint8_t { kNone, kSilence, kFailedSpare };
+  enum class Reason : uint8_t { kNone, kSilence, kFailedSpare, kHeldSilence };
   Reason reason = Reason::kNone;
   Duration since{};  // for kFailedSpare, so that such nodes take turns
   auto operator<=>(const Doubt&) const = default;

@@ -49,7 +49,10 @@ Needs::Needs(const Directory& directory) : directory_(directory) {}
 void Needs::note(ProcessId member, std::string_view set, pset_repair repair) {
   if (repair == PSET_REPAIR_REPLACE_LAUNCH) bound_.insert(member);
   if (directory_.process(member)) return;
-  if (const auto family = family_in(set)) adopted_.try_emplace(member, *family);
+  const auto& late = strangers().by_rank;
+  const auto itself = late.find(member);
+  const std::optional<Family> family = itself != late.end() ? itself->second : family_in(set);
+  if (family) adopted_.try_emplace(member, *family);
 }
 
 Need Needs::in_place_of(ProcessId member) {
@@ -98,8 +101,8 @@ Needs::Kinship Needs::kinship_within(std::string_view set) {
   if (const auto known = kinships_.find(set); known != kinships_.end()) return known->second;
   std::set<Family> families;
   bool mixed = false;
-  if (const auto last = directory_.last_family(std::string(set))) {
-    families.insert(*last);
+  if (const Emptied* last = directory_.emptied(std::string(set)); last != nullptr && last->family) {
+    families.insert(*last->family);
   } else if (const SetPointer current = directory_.view().find(set)) {
     families = families_among(directory_, current->members.slots());
   } else if (const auto found = relations().find(set);
@@ -115,7 +118,30 @@ Needs::Kinship Needs::kinship_within(std::string_view set) {
                                         mixed ? std::nullopt : only_one(families)};
 }
 
+const Needs::Strangers& Needs::strangers() {
+  if (strangers_) return *strangers_;
+  Strangers& found = strangers_.emplace();
+  const std::vector<ProcessId> spares = directory_.processes().spares();
+  for (const ProcessId spare : spares) ++found.spares[directory_.family_of(spare)];
+  for (const ProcessId spare : spares) {
+    const Family family = directory_.family_of(spare);
+    if (found.spares[family] != directory_.live_count_of(family)) continue;
+    found.first = found.first.value_or(family);
+    const Label label = directory_.process(spare).value_or(ProcessRecord()).label;
+    if (label.launch == 0) found.by_rank.try_emplace(id_of_rank(label.rank), family);
+  }
+  return found;
+}
+
+// A union may couple different programs, so what it tells is only a guess.
 std::optional<Family> Needs::family_in(std::string_view set) {
+  if (const Kinship own = kinship_within(set); own.known) return own.family;
+  const std::optional<Family> guess = family_around(set);
+  if (!guess || strangers().spares.contains(*guess)) return guess;
+  return strangers().first.value_or(*guess);
+}
+
+std::optional<Family> Needs::family_around(std::string_view set) {
   std::set<std::string_view> seen{set};
   for (std::vector nearest{set}; !nearest.empty();) {
     bool known = false;

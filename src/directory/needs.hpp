@@ -53,7 +53,9 @@ struct Need {
 //
 // The ranks of a family that has died out are left to the next family. A rank that never came is of
 // launch 0, and of the family of its set: that of the set's members, or of its last ones, or of the
-// nearest union that follows it. Where those are of several families, any will do.
+// nearest union that follows it. Where those are of several families, any will do. A program
+// that holds no rank yet overrules that with a process that has the rank's own label, and overrules
+// a union whose family has no spare.
 class Needs {
  public:
   // `directory` must outlive it, and not change meanwhile.
@@ -78,10 +80,19 @@ class Needs {
     std::optional<Family> family;  // unless they differ
   };
 
+  // The spares of families that hold no rank, such as a program that has started late.
+  struct Strangers {
+    std::map<Family, uint32_t> spares;  // of every family
+    std::optional<Family> first;
+    std::map<ProcessId, Family> by_rank;  // by the id that was kept for the rank in its label
+  };
+
   [[nodiscard]] Need need(std::optional<Family> family, std::optional<uint32_t> launch) const;
   [[nodiscard]] std::map<std::string_view, Relations>& relations();
   [[nodiscard]] Kinship kinship_within(std::string_view set);
   [[nodiscard]] std::optional<Family> family_in(std::string_view set);
+  [[nodiscard]] std::optional<Family> family_around(std::string_view set);
+  [[nodiscard]] const Strangers& strangers();
 
   const Directory& directory_;
   IdSet bound_;  // to their launch
@@ -89,6 +100,7 @@ class Needs {
   std::map<ProcessId, Family> adopted_;  // by ranks that never came
   std::optional<std::map<std::string_view, Relations>> relations_;
   std::map<std::string, Kinship, std::less<>> kinships_;
+  std::optional<Strangers> strangers_;
 };
 
 }  // namespace pset

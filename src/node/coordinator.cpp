@@ -134,7 +134,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
   const size_t changes = planner_->waiting_changes();
   const Index index = log_.last().next();
   std::optional<Alarm> alarm = next_entry_.add(
-      now + longest_wait_for_arrivals(), index, time,
+      now + longest_wait_for_arrivals(), index, wall_time,
       planner_->plan({index, now, time, silence.late(), turn ? scheduler_.epochs() : 0}));
   const size_t left = planner_->waiting_changes();
   if (bulk) scheduler_.begin_round(now, changes - left, left);

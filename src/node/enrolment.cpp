@@ -2,22 +2,32 @@
 
 #include <algorithm>
 
+#include "base/address.hpp"
+
 namespace pset {
 
 Enrolment::Enrolment(Log& log, const CatchUp& catch_up, Upstream& upstream, Host self, Start start)
     : log_(log), catch_up_(catch_up), upstream_(upstream), self_(std::move(self)), start_(start) {}
 
-// One with an empty or damaged disk must catch up first: its host may have had a later seat.
 bool Enrolment::is_retired() const {
-  return log_.membership().retired() &&
-         (start_.had_past || kept_out_ || log_.membership().admitted());
+  const Membership& membership = log_.membership();
+  if (membership.retired() && (start_.had_past || membership.admitted())) return true;
+  // Its own disk can't tell, and the log of the peer that it has asked may be old.
+  return doubt_ && upstream_.confirmed() >= *doubt_ && is_host_retired();
 }
 
-// Than the one that last had a seat at this address.
-bool Enrolment::is_other_host() const {
-  const Roster& roster = log_.membership().latest();
-  const std::optional<NodeId> last = roster.seat_at(self_.address);
-  return !start_.listed && last && roster.host(*last).name != self_.name;
+// Whatever has become of its disk, or of its address.
+bool Enrolment::is_host_retired() const {
+  const Membership& membership = log_.membership();
+  if (start_.reinstate || membership.self() || membership.expired()) return false;
+  const Roster& roster = membership.committed();
+  const bool nameless = self_.name.starts_with(ip_to_string(ip_of(self_.address)));
+  if (membership.retired() && (start_.listed || nameless)) return true;
+  for (NodeId seat(roster.seats()); seat != NodeId();) {
+    seat = seat.previous();
+    if (roster.host(seat).name == self_.name) return roster.is_retired(seat);
+  }
+  return false;
 }
 
 void Enrolment::ask_for_seat(Time now, bool in_touch) {
@@ -36,11 +46,14 @@ void Enrolment::ask_for_seat(Time now, bool in_touch) {
     ask(now, {.admit = {{{*self, incarnation}, roster.incarnation(*self)}}});
   } else {
     const auto sponsor = catch_up_.caught_up_with(now);
-    if (!sponsor) return;
-    kept_out_ = membership.retired() && !start_.reinstate && !is_other_host();
-    if (is_retired()) return;
+    if (!sponsor || is_retired()) return;
     // No wave comes here, so only the log tells of a new term.
     upstream_.follow(now, *sponsor, std::max(log_.end().term, upstream_.term()));
+    if (is_host_retired()) {
+      if (!doubt_) doubt_ = upstream_.ask(now);
+      return;
+    }
+    doubt_.reset();
     ask(now, {.join = {{{self_, incarnation}, roster.seats(), membership.expired()}}});
   }
 }

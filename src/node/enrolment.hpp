@@ -35,7 +35,7 @@ class Enrolment {
 
  private:
   [[nodiscard]] bool is_retired() const;
-  [[nodiscard]] bool is_other_host() const;
+  [[nodiscard]] bool is_host_retired() const;
   void ask(Time now, const RosterRequests& request);
 
   Log& log_;
@@ -43,7 +43,7 @@ class Enrolment {
   Upstream& upstream_;
   Host self_;
   Start start_;
-  bool kept_out_ = false;  // it has seen all of the log, and its host is retired there
+  std::optional<Ticket> doubt_;          // its ask for 'latest', since its host seems to be retired
   std::pair<Spell, std::string> asked_;  // the last request, encoded
   std::optional<NodeId> seat_;           // the last that it has had
   Parting parting_;

@@ -50,7 +50,11 @@ std::optional<Alarm> NextEntry::add(Time limit, Index index, Duration wall_time,
   if (batch.changes.empty()) return std::nullopt;
   std::optional<Alarm> alarm = empty() ? foretell(index, batch) : std::nullopt;
   due_ = alarm ? limit + allowance_for(*alarm, directory_.view()) : Time();
-  time_ = wall_time;
+  if (empty()) {
+    time_ = wall_time;
+  } else {
+    for (Change& change : batch.changes) change.delay = std::max(wall_time - time_, Duration());
+  }
   move_onto(batch_.changes, batch.changes);
   return alarm;
 }

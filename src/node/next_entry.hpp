@@ -25,8 +25,8 @@ class NextEntry {
   // Learns from it how the set's members meet.
   void note(const Arrival& arrival);
 
-  // Adds a batch that was planned for entry `index` at `wall_time`. Returns the alarm to sound, if
-  // the entry is to wait, which it does until `limit` at most, or longer for a large set.
+  // Adds a batch that was planned for entry `index` at time(wall_time). Returns the alarm to sound,
+  // if the entry is to wait, which it does until `limit` at most, or longer for a large set.
   [[nodiscard]] std::optional<Alarm> add(Time limit, Index index, Duration wall_time, Batch batch);
   // Ends the wait, if there is one.
   void hurry() { due_ = Time(); }

@@ -202,7 +202,7 @@ void Upstream::answer(const AskAnswer& answer) {
 std::optional<Ticket> Upstream::take_confirmed(Index applied) {
   std::optional<Ticket> confirmed;
   for (; !unapplied_.empty() && unapplied_.front().index <= applied; unapplied_.pop_front()) {
-    confirmed = unapplied_.front().ticket;
+    confirmed = confirmed_ = unapplied_.front().ticket;
   }
   return confirmed;
 }

@@ -51,6 +51,8 @@ class Upstream {
   void answer(const AskAnswer& answer);
   // The newest answered ask whose index has been applied, once.
   [[nodiscard]] std::optional<Ticket> take_confirmed(Index applied);
+  // The last that has been taken so.
+  [[nodiscard]] Ticket confirmed() const { return confirmed_; }
 
   [[nodiscard]] Time deadline() const;
 
@@ -98,6 +100,7 @@ class Upstream {
   uint64_t last_parcel_;
 
   Ticket asked_;
+  Ticket confirmed_;
   Ticket answered_;
   Time ask_at_ = kNever;
   std::deque<Confirmation> unapplied_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/wholeness.hpp"
 #include "planning/repair.hpp"
 
 namespace pset {
@@ -91,17 +92,10 @@ Time OpenBatch::give_up_on_missing_ranks() {
 }
 
 void OpenBatch::add_epoch(Change change) {
-  static const uint64_t kEmptyDigest = digest_of({});
   for (const SetChange& changed : change.sets) {
-    const std::string& name = changed.set.name;
-    state_.meetings.cancel(name);
-    if (changed.deleted || changed.digest != kEmptyDigest) continue;
-    const SetPointer before = directory_.view().find(name);
-    if (!before || !before->parents.empty()) continue;
-    const std::optional<Family> family = before->members.size() == 0
-                                             ? directory_.last_family(name)
-                                             : common_family(directory_, before->members.slots());
-    if (family) change.emptied.push_back({name, *family});
+    state_.meetings.cancel(changed.set.name);
+    if (auto emptied = emptied_by(changed, directory_))
+      change.emptied.push_back(*std::move(emptied));
   }
   writer_.add(std::move(change));
 }

@@ -203,7 +203,7 @@ class Publisher {
       return fail(PSET_BAD_ARGUMENT, "{} has no rank {}: its size is {}", edit.set.name, edit.rank,
                   set.slots.size());
     }
-    const std::optional<Need> need = need_in(edit.set.name, set);
+    const Need need = needs_.beside(owner(set.slots[edit.rank]), edit.set.name, set.repair);
     set.slots[edit.rank] = edit.members.front().first;
     return pick_spares(edit, std::span(set.slots).subspan(edit.rank, 1), need);
   }

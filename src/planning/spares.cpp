@@ -38,8 +38,10 @@ SparePicker::Market& SparePicker::market_for(const Need& need) {
   });
   for (auto& [node, lot] : market.lots) {
     std::ranges::sort(lot.spares, std::greater());
-    const Doubt doubt = std::max(directory_.faults().doubt(node, wall_time_),
-                                 late_.test(node) ? Doubt{Doubt::Reason::kSilence} : Doubt());
+    // Under a hold nothing would put right the choice of a dead spare.
+    const Doubt late{directory_.held() ? Doubt::Reason::kHeldSilence : Doubt::Reason::kSilence};
+    const Doubt doubt =
+        std::max(directory_.faults().doubt(node, wall_time_), late_.test(node) ? late : Doubt());
     lot.offer = {doubt, is_idle(node), lot.spares.size(), lot.spares.back(), node};
     market.offers.insert(lot.offer);
   }

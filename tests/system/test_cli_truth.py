@@ -63,6 +63,8 @@ def test_spares_on_a_drained_node_are_not_counted_as_left(job):
 def test_the_log_tells_where_a_publish_moved_a_rank(job):
     job.json("publish", "replace", "ocean", 0, "atmosphere/1")
     assert f"ocean rank 0 moved from {host(job, 0)} to {host(job, 2)}" in job.pset("log").stdout
+    job.json("publish", "replace", "ocean", 1, "ocean/2", "replace", "ocean", 2, "ocean/1")
+    assert [move["ranks"] for move in job.json_lines("log", "ocean@3")[0]["moves"]] == ["1", "2"]
 
 
 def test_drain_and_retire_refuse_to_stop_the_job(job):

@@ -96,3 +96,25 @@ def test_wait_follows_a_roster_whose_size_stays_the_same(trio):
     time.sleep(3)
     eventually(lambda: trio.pset(4, "end", "--status=7").returncode == 0)
     assert waiter.wait(PATIENCE_S) == 7, waiter.stderr.read()
+
+
+def test_status_names_no_coordinator_that_has_no_seat(trio):
+    first = trio.status(1)["coordinator"]
+    other = (first + 1) % 3 + 1
+    assert trio.pset(other, "retire", str(first)).returncode == 0
+    named = []
+    eventually(lambda: named.append(trio.status(other)["coordinator"])
+               or named[-1] not in (None, first))
+    assert named[-1] < 3
+
+
+def test_a_retired_hosts_name_is_refused_once_another_has_its_address(trio):
+    trio.start(4, "--name", "first")
+    trio.await_standing(4)
+    assert trio.pset(1, "retire", "first").returncode == 0
+    assert trio.daemons[4].wait(PATIENCE_S) == 1
+    shutil.rmtree(trio.dir(4))
+    trio.start(4, "--name", "second")
+    trio.await_standing(4)
+    refused = trio.pset(1, "retire", "first")
+    assert refused.returncode == 2 and "(second) has its address now" in refused.stderr

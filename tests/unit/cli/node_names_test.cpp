@@ -33,6 +33,9 @@ TEST(NodeNames, AHostGoesByItsNameWithOrWithoutDomainAndPortAndByItsAddress) {
   }
   EXPECT_EQ(meaning(roster, "nid[001-002]"), "0-1");
   EXPECT_EQ(meaning(roster, "nid002:7"), "1");
+  EXPECT_EQ(meaning(roster, "nid002.site:7"), "1");
+  EXPECT_EQ(meaning(roster, "nid001:7"), "0");
+  EXPECT_THAT(meaning(roster, "nid001.elsewhere"), HasSubstr("no node named"));
   EXPECT_EQ(meaning(roster, "1-2"), "1-2");
   EXPECT_THAT(meaning(roster, "10"), HasSubstr("no node 10"));
   EXPECT_THAT(meaning(roster, "nid002:8"), HasSubstr("no node named"));

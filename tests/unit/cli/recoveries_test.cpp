@@ -23,14 +23,16 @@ class RecoveriesTest : public testing::Test {
   }
 
   void meet(Duration time, const std::string& name) {
-    recoveries_.advance(time, {.met = {{.set = {name}}}}, view_);
+    const Change change{.met = {{view_.find(name)->id, view_.meetings(name) + 1}}};
+    ASSERT_TRUE(view_.apply(index_ = index_.next(), change));
+    recoveries_.advance(time, change, view_);
   }
 
   Recovery outcome() { return std::move(recoveries_).finish(view_).at(0); }
 
   View view_;
   Index index_;
-  Recoveries recoveries_;
+  Recoveries recoveries_{[](const Set& set) { return set.members.vacancies() > 0; }};
 };
 
 TEST_F(RecoveriesTest, OneComponentsMeetingDoesNotSpeakForAnother) {
@@ -53,6 +55,16 @@ TEST_F(RecoveriesTest, AMeetingDoesNotCountWhileAnotherSetOfTheProcessIsVacant) 
   EXPECT_EQ(Recoveries(recoveries_).finish(view_)[0].state, kBroken);
   publish(60s, "ocean", {3});
   EXPECT_EQ(outcome().taken, 59s);
+}
+
+TEST_F(RecoveriesTest, EachSetThatMetRegularlyMustMeetAgain) {
+  for (const char* name : {"start", "ocean", "io"}) publish(0s, name, {1});
+  for (const char* name : {"start", "ocean", "ocean", "io", "io"}) meet(0s, name);
+  recoveries_.add_fault(1s, {{"start", "ocean", "io"}}, view_);
+  meet(2s, "ocean");
+  EXPECT_EQ(Recoveries(recoveries_).finish(view_)[0].state, kUnmet);
+  meet(5s, "io");
+  EXPECT_EQ(outcome().taken, 4s);
 }
 
 TEST_F(RecoveriesTest, ASetThatNeverMeetsIsOnlyRepaired) {

@@ -16,7 +16,7 @@ struct Fate {
 
 // Five seconds of an emptied daemon at the address of seat 2, which is retired. Observers still
 // serve it, every pull is answered, and every request for a seat is lost.
-Fate fate_of(NodeConfig config) {
+Fate fate_of(NodeConfig config, bool quorum = true) {
   MemoryDisk disk;
   config.incarnation = Incarnation(9);
   Node node(std::move(config), {}, disk, kStart);
@@ -40,6 +40,8 @@ Fate fate_of(NodeConfig config) {
       }
       const auto* upward = std::get_if<Upward>(&send.message.body);
       if (upward && !upward->roster.join.empty()) fate.last_request = now;
+      if (upward && upward->ask && quorum)
+        node.receive(now, send.to, {kJob, AskAnswer{*upward->ask, Index(3)}});
     }
     fate.stop = effects.stop;
   }
@@ -59,6 +61,16 @@ TEST(Enrolment, ARetiredHostStaysOutWithAnEmptyDisk) {
     EXPECT_EQ(fate.last_request, Time());
     EXPECT_EQ(fate.stop.value_or(Error()).status, PSET_EVICTED);
   }
+}
+
+TEST(Enrolment, ARetiredHostStaysOutAtAnotherAddress) {
+  const Fate fate = fate_of({{address_of(7), new_seat(2).host.name}, {new_seat(0).host}});
+  EXPECT_EQ(fate.last_request, Time());
+  EXPECT_EQ(fate.stop.value_or(Error()).status, PSET_EVICTED);
+}
+
+TEST(Enrolment, AnEmptiedDaemonDoesNotGoOnTheWordOfALogThatMayBeOld) {
+  EXPECT_FALSE(fate_of({new_seat(2).host, {new_seat(0).host}}, false).stop);
 }
 
 TEST(Enrolment, AnotherHostJoinsAtARetiredOnesAddress) {

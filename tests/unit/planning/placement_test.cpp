@@ -185,6 +185,17 @@ TEST_F(Placement, ADrainTakesNoSpareFromASilentNode) {
   EXPECT_THAT(nodes_of({4, 5, 6, 7}), Each(4));
 }
 
+TEST_F(Placement, UnderAHoldASilentNodesSpareIsTheVeryLastChoice) {
+  add_spares({4}, 3);
+  crash(0);
+  crash(0);
+  add_spares({3}, 1);
+  job.late.set(NodeId(3));
+  ASSERT_THAT(job.ask(Hold{}), IsOk());
+  crash(5, Cause::kNodeRetired);
+  EXPECT_THAT(nodes_of({5}), Each(4));
+}
+
 TEST(Drain, CountsTheSetsThatStillWaitForARank) {
   Job job(R"(set = [{name = "world", ranks = "0-2"},
                     {name = "pool", ranks = "3-4", on_failure = "shrink"}])",
@@ -302,6 +313,27 @@ TEST_F(TwoFamilies, ASetOfWhichNoRankCameIsOfItsUnionsFamily) {
            {name = "world", union = ["ocean", "ice"]})",
         {0});
   EXPECT_THAT(members("world"), ElementsAre(1, own_spare));
+}
+
+TEST_F(TwoFamilies, APublishGivesARankToASpareOfItsHoldersFamily) {
+  begin(R"({name = "all", ranks = "2,0"})", {0});
+  ASSERT_THAT(job->publish({edit(EditKind::kReplace, job->current("all"), {PSET_ANY_SPARE}, 1)}),
+              IsOk());
+  EXPECT_THAT(members("all"), ElementsAre(3, own_spare));
+}
+
+TEST(LateProgram, GetsItsRanksThoughItIsOfAnotherFamilyThanThoseWhoCame) {
+  const std::string apart = R"({name = "ocean", ranks = "0"}, {name = "air", ranks = "1"},
+                               {name = "all", union = ["ocean", "air"]})";
+  const std::string flat = R"({name = "all", ranks = "0-1"})";
+  for (const auto& [sets, launch] : {std::pair(apart, 0U), {apart, 1U}, {flat, 0U}}) {
+    Job job("startup_limit = \"5s\"\nset = [" + sets + "]");
+    job.attach({.label = {0, 0}, .family = Family(11)}, 0);
+    job.pass(10s);
+    const uint32_t late = job.attach({.label = {launch, 1}, .family = Family(22)}, 1);
+    job.pass(5s);
+    EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(1, late)) << sets << launch;
+  }
 }
 
 TEST_F(TwoFamilies, AnEmptiedSetIsOfItsLastMembersFamily) {

@@ -1,0 +1,83 @@
+#include "directory/wholeness.hpp"
+
+#include <algorithm>
+
+#include "directory/needs.hpp"
+
+namespace pset {
+namespace {
+
+bool is_lost(Slot slot, const Directory& directory) {
+  return directory.processes().departure(owner(slot)).value_or(Cause::kLeft) != Cause::kLeft;
+}
+
+// Those of the version before, or for a layout's set those that it was to begin with.
+Slots members_before(const std::string& name, const Directory& before) {
+  if (const SetPointer set = before.view().find(name)) {
+    return set->parents.empty() ? set->members.slots() : Slots();
+  }
+  const std::vector<LayoutSet>& sets = before.layout().sets;
+  const auto awaited = std::ranges::find(sets, name, &LayoutSet::name);
+  const bool is_first = awaited != sets.end() && before.view().last_version(name) == Version();
+  return is_first ? first_list(before, *awaited) : Slots();
+}
+
+}  // namespace
+
+std::optional<Emptied> emptied_by(const SetChange& change, const Directory& before) {
+  static const uint64_t kEmptyDigest = digest_of({});
+  if (change.deleted || change.digest != kEmptyDigest) return std::nullopt;
+  const std::string& name = change.set.name;
+  if (const Emptied* already = before.emptied(name)) return *already;
+  const Slots last = members_before(name, before);
+  if (last.empty()) return std::nullopt;
+  return Emptied{name, common_family(before, last),
+                 std::ranges::any_of(last, [&](Slot slot) { return is_lost(slot, before); })};
+}
+
+bool is_emptied(const Set& set, const Directory& directory) {
+  return set.parents.empty() && set.members.size() == 0 &&
+         (set.id.version > Version(1) || directory.emptied(set.id.name) != nullptr);
+}
+
+bool is_damaged(const Set& set, const Directory& directory) {
+  if (is_emptied(set, directory)) {
+    const Emptied* emptied = directory.emptied(set.id.name);
+    return emptied == nullptr || emptied->lost;
+  }
+  if (set.members.vacancies() == 0) return false;
+  bool damaged = false;
+  set.members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
+    damaged = damaged || (is_vacant(slot) && is_lost(slot, directory));
+  });
+  return damaged;
+}
+
+std::vector<std::string> unformed_sets(const Directory& directory) {
+  std::vector<std::string> names;
+  for (const LayoutSet& set : directory.layout().sets) {
+    if (directory.view().last_version(set.name) == Version()) names.push_back(set.name);
+  }
+  return names;
+}
+
+Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeeting>& stuck) {
+  const View& view = directory.view();
+  bool vacancy = std::ranges::any_of(stuck, [&](const StuckMeeting& meeting) {
+    const SetPointer set = view.find(meeting.set.name);
+    return set && set->members.vacancies() != 0;
+  });
+  bool emptied = false;
+  bool had_members = false;
+  view.for_each([&](const SetPointer& set) {
+    had_members = had_members || set->members.size() != 0 || is_emptied(*set, directory);
+    if (vacancy || !is_damaged(*set, directory)) return;
+    (set->members.size() == 0 ? emptied : vacancy) = true;
+  });
+  if (vacancy) return Hindrance::kVacancy;
+  const bool only_spares = directory.live_count() == directory.spare_count();
+  if (!only_spares || !had_members || !unformed_sets(directory).empty()) return Hindrance::kNone;
+  return emptied ? Hindrance::kOnlySpares : Hindrance::kFinished;
+}
+
+}  // namespace pset

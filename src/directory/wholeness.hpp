@@ -1,0 +1,32 @@
+// What a job lacks. Status, the metrics, `pset wait --stall` and the report all go by this.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "directory/directory.hpp"
+
+namespace pset {
+
+// What to record of a version that is about to be made, if it leaves its set without a member.
+[[nodiscard]] std::optional<Emptied> emptied_by(const SetChange& change, const Directory& before);
+
+// It has had members, or was to have some, and now has no rank. A union never is.
+[[nodiscard]] bool is_emptied(const Set& set, const Directory& directory);
+// It lacks a process that failed or was put out. Members that leave are how a job finishes.
+[[nodiscard]] bool is_damaged(const Set& set, const Directory& directory);
+// The layout's sets that still wait for their ranks.
+[[nodiscard]] std::vector<std::string> unformed_sets(const Directory& directory);
+
+enum class Hindrance : uint8_t {
+  kNone,
+  kVacancy,     // a failed rank has no spare, or members wait at a meeting for one that has left
+  kOnlySpares,  // no member is left, and some were lost
+  kFinished     // no member is left, since all have left
+};
+// Why the job can't go on by itself. A set that has shrunk to nothing does not stop the others.
+[[nodiscard]] Hindrance hindrance_of(const Directory& directory,
+                                     const std::vector<StuckMeeting>& stuck);
+
+}  // namespace pset

@@ -1,0 +1,107 @@
+"""`pset report` must count, time and judge as the job went."""
+
+import json
+import shutil
+import sys
+import time
+
+from harness import BIN, eventually, run_pset
+from test_cli_operations import crash, has_met
+from test_cli_truth import report
+
+TWO_SETS = '[[set]]\nname = "coupled"\nranks = "0-1"\n[[set]]\nname = "io"\nranks = "2"\n'
+
+
+def program(text):
+    return [sys.executable, "-c", f"import pset, sys, time\nme = pset.attach()\n{text}"]
+
+
+SLEEPER = program("time.sleep(600)")
+# It stops as soon as a change is foretold, so a repair and its meeting mostly share an entry.
+MODEL = program("""
+while True:
+    met = me.rebuild("coupled")
+    if me.id == 1 and met.set.version == 1:
+        me.commit("ocean", 1, 10)
+    while me.check(met.set) is pset.State.UNCHANGED:
+        time.sleep(0.001)
+    time.sleep(0.005)
+""")
+
+
+def test_a_recovery_takes_time_and_each_fault_undoes_a_parents_work(cluster):
+    cluster.ranks = [cluster.start_rank(rank, rank % 3, MODEL) for rank in range(8)]
+    eventually(lambda: "kept the value 10" in cluster.pset("log", "--all").stdout)
+    eventually(lambda: cluster.status()["processes"] == 8)
+    for version, rank in enumerate((1, 2), start=2):
+        time.sleep(0.3)
+        crash(cluster, rank)
+        eventually(lambda: has_met(cluster, version))
+    faults = report(cluster)[0]["faults"]
+    assert [fault["recovery_ms"] >= 5 for fault in faults] == [True, True]
+    assert [fault["lost_ms"] >= 300 for fault in faults] == [True, True]
+
+
+def test_a_repair_stands_when_the_members_finish_and_leave(make_cluster):
+    job = make_cluster().up(3, TWO_SETS)
+    done = job.folder / "done"
+    leaver = program(f"import os\nwhile not os.path.exists('{done}'): time.sleep(0.05)\nme.leave()")
+    ranks = [job.start_rank(rank, 0, leaver) for rank in range(4)]
+    eventually(lambda: job.status()["processes"] == 4 and job.version("io"))
+    ranks[2].kill()
+    eventually(lambda: job.version("io") == 2)
+    done.touch()
+    eventually(lambda: job.status()["processes"] == 0)
+    job.json("end")
+    summary = report(job)[0]
+    assert summary["whole"] and summary["faults"][0]["recovery"] == "repaired"
+
+
+def test_a_set_that_is_not_formed_or_is_formed_empty_is_not_whole(make_cluster):
+    job = make_cluster().up(3, '[[set]]\nname = "io"\nranks = "0-1"\non_failure = "shrink"\n')
+    for rank in range(2):
+        process = job.start_rank(rank, 0, SLEEPER)
+        eventually(lambda: job.status()["processes"] == 1)
+        process.kill()
+        eventually(lambda: job.status()["processes"] == 0)
+        summary = report(job)[0]
+        assert summary["faults"][-1]["recovery"] == "not repaired"
+        assert summary["problems"][0] == ["io is not formed yet", "io has no member left"][rank]
+
+
+def test_a_rank_ends_the_job_whatever_other_sets_meet(make_cluster):
+    job = make_cluster().up(3, TWO_SETS)
+    job.start_rank(2, 2, program("while True: me.rebuild('io')"))
+    for node in (0, 1):
+        job.start([BIN / "pset", "launch", "--dir", job.node(node), "--set", "coupled", "--slots=1",
+                   "--", "sh", "-c", "[ $PSET_WORLD_RANK = 1 ] || exec sleep 100; exit 3"])
+    assert job.pset("wait").returncode == 3
+    assert report(job)[0]["faults"][0]["recovery"] == "ended the job"
+
+
+def test_meetings_that_compaction_has_dropped_are_counted(make_cluster):
+    job = make_cluster().up(1, '[[set]]\nname = "m"\nranks = "0"\n')
+    meets = "while True:\n  count += 1\n  me.rebuild('m')\n  if os.path.exists(sys.argv[1]): break"
+    counter = job.start_rank(0, 0, [
+        *program(f"import os\ncount = 0\n{meets}\nopen(sys.argv[2], 'w').write(str(count))"),
+        job.node(0) / "archive", job.folder / "count"])
+    while counter.poll() is None:  # large changes bring the compaction on
+        job.json("publish", *[word for n in range(400) for word in ("create", f"s{n}", "none")])
+        job.json("publish", *[word for n in range(400) for word in ("delete", f"s{n}")])
+    count = int((job.folder / "count").read_text())
+    eventually(lambda: report(job)[0]["meetings"] == count)
+
+
+def test_a_damaged_copy_gets_no_verdict(job):
+    for number in range(20):
+        job.json("publish", "create", f"filler{number}", "none")
+    job.json("end")
+    assert job.pset("wait").returncode == 0
+    saved = job.folder / "saved"
+    saved.mkdir()
+    shutil.copy(job.node(0) / "log", saved)
+    log = (saved / "log").read_bytes()
+    (saved / "log").write_bytes(log.replace(b"filler5", b"Filler5"))
+    done = run_pset("report", "--dir", saved, "--json", "--output", saved / "page")
+    assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None
+    assert "The log is incomplete" in (saved / "page").read_text()

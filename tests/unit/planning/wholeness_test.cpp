@@ -1,0 +1,46 @@
+#include "directory/wholeness.hpp"
+
+#include "job.hpp"
+
+namespace pset::test {
+namespace {
+
+constexpr std::string_view kOceanAndPool = R"(
+  startup_limit = "5s"
+  set = [{name = "ocean", ranks = "0"}, {name = "pool", ranks = "1-2", on_failure = "shrink"}])";
+
+Hindrance hindrance(Job& job) {
+  return hindrance_of(job.directory, job.planner->stuck_meetings(job.now + 1s));
+}
+
+TEST(Wholeness, ASetThatIsFormedEmptyIsEmptiedButDoesNotStopTheOthers) {
+  Job job(kOceanAndPool, 1);
+  EXPECT_THAT(unformed_sets(job.directory), testing::ElementsAre("pool"));
+  job.pass(10s);
+  EXPECT_TRUE(is_emptied(*job.view().find("pool"), job.directory));
+  EXPECT_EQ(hindrance(job), Hindrance::kNone);
+  ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
+}
+
+TEST(Wholeness, MembersThatLeaveHinderNothing) {
+  Job job(kOceanAndPool, 4);
+  for (const uint32_t member : {1, 2, 3}) {
+    EXPECT_EQ(hindrance(job), Hindrance::kNone);
+    ASSERT_THAT(job.ask(Leave{}, member), IsOk());
+  }
+  EXPECT_EQ(hindrance(job), Hindrance::kFinished);
+}
+
+TEST(Wholeness, AVacancyHindersIfItsHolderFailedOrOthersWaitForIt) {
+  Job job(kCoupled, 6);
+  ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kNone);
+  job.arrive(job.current("coupled"), 1, {2});
+  EXPECT_EQ(hindrance(job), Hindrance::kVacancy);
+  job.kill({6});
+  EXPECT_EQ(hindrance(job), Hindrance::kVacancy);
+}
+
+}  // namespace
+}  // namespace pset::test
