@@ -46,9 +46,9 @@ void Crew::start(const World& world, const Descriptor& world_file, Time not_befo
           return fence::Client::open(plan_.dir, {world.set, world.stamp});
         })
         .map([&](fence::Client fence) {
-          present_.emplace(world, kit.folder, Ranks(std::move(kit.warden)),
-                           WireUp(world, std::move(fence), std::move(kit.pmix), events_),
-                           not_before);
+          present_.emplace(Part{world, kit.folder, Ranks(std::move(kit.warden)),
+                                WireUp(world, std::move(fence), std::move(kit.pmix), events_),
+                                not_before});
         });
   });
   if (started) return;
