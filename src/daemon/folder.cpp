@@ -34,8 +34,7 @@ void Folder::hurry_end(int32_t job_status) const {
 }
 
 Result<> Folder::keep_notes() {
-  const Result<> ended =
-      end_ && !end_is_noted_ ? leave_end_note(lock_.directory(), *end_) : Result<>();
+  Result<> ended = end_ && !end_is_noted_ ? leave_end_note(lock_.directory(), *end_) : Result<>();
   end_is_noted_ = end_ && ended;
   return leave_note(*options_, lock_).and_then([&] { return ended; });
 }
