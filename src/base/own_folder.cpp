@@ -84,10 +84,9 @@ Result<> check_folders_above(const fs::path& dir) {
   return {};
 }
 
-// O_NONBLOCK, or a FIFO in the file's place would hang the call.
 Descriptor open_in(const Descriptor& folder, std::string_view name, int flags) {
   return Descriptor(::openat(folder.get(), std::string(name).c_str(),
-                             flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, S_IRUSR | S_IWUSR));
+                             flags | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
 }
 
 Result<> replace_in(const Descriptor& folder, std::string_view name, std::string_view bytes) {
