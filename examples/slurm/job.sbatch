@@ -24,6 +24,7 @@ daemon() {
     psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
       --hosts-file "$first/hosts" --added-file "$shared/hosts" ${adding:+--reinstate} &&
       break || (($? > 128)) || break
+    sleep 0.1 # if that was Slurm, it kills this script next, and would miss a new daemon
   done
   is_keeper || return 0
   kill -KILL $! 2>/dev/null || true
