@@ -11,8 +11,10 @@
 #include <cstdlib>
 #include <memory>
 #include <string_view>
+#include <utility>
 
 #include "chains.hpp"
+#include "collectives.hpp"
 #include "internals.hpp"
 
 // Open MPI's packages come without these headers. The PMIx part is that standard's stable ABI.
@@ -132,7 +134,11 @@ using namespace pset::mpi;
 // Stands in front of Open MPI's poll. A hook would not do: it runs after the messages are taken in.
 extern "C" [[gnu::visibility("default")]] int opal_progress() {
   static const auto poll = original(opal_progress, __func__);
-  return poll_wrapper.load()(poll);
+  // What a poll sends and receives is for other calls.
+  Collective* const collective = std::exchange(Collective::current, nullptr);
+  const int events = poll_wrapper.load()(poll);
+  Collective::current = collective;
+  return events;
 }
 
 // The next five stand in front of functions that all of Open MPI's bindings lead to. The

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "collectives.hpp"
 #include "internals.hpp"
 
 // It needs mpi.h first.
@@ -36,6 +37,12 @@ template <Kind>
 std::atomic<RequestFields::Free> real_free = nullptr;
 std::atomic<RequestFields::Cancel> real_cancel_receive = nullptr;
 
+// Passes on the code of a send, a receive or a wait.
+int noted(int error) {
+  if (Collective::current != nullptr) Collective::current->note(error);
+  return error;
+}
+
 // Whether it has ended before its message did, so that more of that may come.
 bool is_cut_short(MPI_Request request) {
   const RequestFields& fields = fields_of(request);
@@ -63,6 +70,7 @@ int free_request(MPI_Request* request) {
     ompi_request_default_wait(request, MPI_STATUS_IGNORE);
     if (*request == MPI_REQUEST_NULL) return MPI_SUCCESS;  // it succeeded, and has been freed
   }
+  if (Collective::current != nullptr) Collective::current->remove(*request);
   if (!fields.is_complete()) {
     const std::scoped_lock lock(writing);
     if (fields.status.MPI_ERROR == MPI_SUCCESS) fields.free = already_freed;
@@ -81,7 +89,7 @@ int cancel_receive(MPI_Request request, int flag) {
 // below MPI_ANY_TAG.
 template <Kind kKind>
 int guard(int error, const MPI_Request* request, int tag) {
-  if (error != MPI_SUCCESS) return error;
+  if (error != MPI_SUCCESS) return noted(error);
   RequestFields& fields = fields_of(*request);
   // All short sends that have left at once share one request, which belongs to no communicator.
   if (kKind == Kind::kSend && fields.is_complete() && !fields.is_persistent &&
@@ -96,6 +104,7 @@ int guard(int error, const MPI_Request* request, int tag) {
       fields.cancel = cancel_receive;
     }
   }
+  if (Collective::current != nullptr && tag < MPI_ANY_TAG) Collective::current->add(*request);
   fields.free = tag < MPI_ANY_TAG ? free_request<kKind, true> : free_request<kKind, false>;
   return MPI_SUCCESS;
 }
@@ -147,6 +156,11 @@ extern "C" {
 int mca_pml_ob1_isend(const void* buffer, size_t count, MPI_Datatype type, int to, int tag,
                       int mode, MPI_Comm comm, MPI_Request* request) {
   static const auto begin = original(mca_pml_ob1_isend, __func__);
+  if (const Collective* call = Collective::current;
+      call != nullptr && call->error() != MPI_SUCCESS) {
+    *request = MPI_REQUEST_NULL;
+    return call->error();
+  }
   return guard<Kind::kSend>(begin(buffer, count, type, to, tag, mode, comm, request), request, tag);
 }
 
@@ -244,11 +258,22 @@ int PMPI_Request_get_status(MPI_Request request, int* is_done, MPI_Status* statu
   return PMPI_Request_get_status(request, is_done, status);
 }
 
+int ompi_request_default_wait(MPI_Request* request, MPI_Status* status) {
+  static const auto wait = original(ompi_request_default_wait, __func__);
+  return noted(wait(request, status));
+}
+
+int ompi_request_default_wait_any(size_t count, MPI_Request* requests, int* index,
+                                  MPI_Status* status) {
+  static const auto wait = original(ompi_request_default_wait_any, __func__);
+  return noted(wait(count, requests, index, status));
+}
+
 int ompi_request_default_wait_all(size_t count, MPI_Request* requests, MPI_Status* statuses) {
   static const auto wait = original(ompi_request_default_wait_all, __func__);
-  if (statuses != MPI_STATUSES_IGNORE) return wait(count, requests, statuses);
+  if (statuses != MPI_STATUSES_IGNORE) return noted(wait(count, requests, statuses));
   std::vector<MPI_Status> unwanted(count);
-  return wait(count, requests, unwanted.data());
+  return noted(wait(count, requests, unwanted.data()));
 }
 
 }  // extern "C"

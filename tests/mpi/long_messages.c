@@ -8,6 +8,7 @@
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 enum { kMembers = 6, kBlock = 1 << 17, kCells = kMembers * kBlock, kWiped = -7 };
@@ -24,6 +25,10 @@ enum Call {
   kWaitall,
   kAnySource,
   kSendrecv,
+  kInPlace,
+  kShortAllgatherv,
+  kReduceScatter,
+  kScan,
   kCalls
 };
 
@@ -46,13 +51,22 @@ static int cell(const struct Step* step, int sender, int index) {
   return step->number * 1000 + sender * 100 + index % 97;
 }
 
+static int sum_of(const struct Step* step, int first_sender, int senders, int index) {
+  int sum = 0;
+  for (int i = 0; i < senders; ++i) sum += cell(step, first_sender + i, index);
+  return sum;
+}
+
+static void expect_cell(int got, int right) {
+  if (got == right) return;
+  printf("WRONG: a call succeeded with %d in place of %d\n", got, right);
+  exit(1);
+}
+
 static void expect(const struct Step* step, int block, int first_sender, int senders, int from) {
   for (int i = 0; i < kBlock; ++i) {
-    int sum = 0;
-    for (int s = 0; s < senders; ++s) sum += cell(step, first_sender + s, from * kBlock + i);
-    if (step->got[block * kBlock + i] == sum) continue;
-    printf("WRONG: a call succeeded with %d in place of %d\n", step->got[block * kBlock + i], sum);
-    exit(1);
+    expect_cell(step->got[block * kBlock + i],
+                sum_of(step, first_sender, senders, from * kBlock + i));
   }
 }
 
@@ -126,6 +140,25 @@ static int trade(const struct Step* step, enum Call call) {
       if (!error) error = MPI_Wait(&request, MPI_STATUS_IGNORE);
       if (!error) expect(step, 0, 0, step->peers, 0);
       return error;
+    case kShortAllgatherv: /* a gather, and a broadcast of what that left */
+      for (int i = 0; i < kMembers; ++i) counts[i] = 1, starts[i] = i;
+      error =
+          MPI_Allgatherv(step->sent, 1, MPI_INT, step->got, counts, starts, MPI_INT, step->comm);
+      for (int i = 0; !error && i < step->peers; ++i) expect_cell(step->got[i], cell(step, i, 0));
+      return error;
+    case kReduceScatter:
+      for (int i = 0; i < kMembers; ++i) counts[i] = step->has_two_sides ? step->peers : 1;
+      error = MPI_Reduce_scatter(step->sent, step->got, counts, MPI_INT, MPI_SUM, step->comm);
+      if (!error) expect_cell(step->got[0], sum_of(step, 0, step->peers, step->rank * counts[0]));
+      return error;
+    case kScan:
+      error = MPI_Scan(step->sent, step->got, kBlock, MPI_INT, MPI_SUM, step->comm);
+      if (!error) expect(step, 0, 0, step->rank + 1, 0);
+      return error;
+    case kInPlace:
+      memcpy(step->got, step->sent, kCells * sizeof(int));
+      error = MPI_Alltoall(MPI_IN_PLACE, kBlock, MPI_INT, step->got, kBlock, MPI_INT, step->comm);
+      break;
     case kAllgather:
       error = MPI_Allgather(step->sent, kBlock, MPI_INT, step->got, kBlock, MPI_INT, step->comm);
       break;
@@ -160,7 +193,9 @@ static void wipe(int (*used)[kCells]) {
 
 static void run(const MPI_Comm* comms, int version, int turn, int (*used)[kCells],
                 int (*idle)[kCells]) {
-  const enum Comm kind = turn % kKinds; /* kKinds and kCalls have no common factor */
+  const enum Call call = turn % kCalls;
+  enum Comm kind = turn % kKinds; /* kKinds and kCalls have no common factor */
+  if (call == kInPlace || call == kScan) kind -= kind % kComms; /* these need one side */
   struct Step step = {.comm = comms[kind % kComms], .sent = used[0], .got = used[1]};
   if (kind >= kComms && MPI_Comm_dup(comms[kind - kComms], &step.comm) != MPI_SUCCESS) return;
   int world_rank = 0;
@@ -174,7 +209,7 @@ static void run(const MPI_Comm* comms, int version, int turn, int (*used)[kCells
   step.peers = step.has_two_sides ? kMembers - step.size : step.size;
   for (int count = 0;; ++count) {
     step.number = version * 1000 + count % 1000;
-    if (trade(&step, turn % kCalls) != MPI_SUCCESS) return;
+    if (trade(&step, call) != MPI_SUCCESS) return;
     if (count != 1) continue;
     expect_untouched(idle);
     printf("rank %d: holds %d in coupled@%d\n", world_rank, place, version);

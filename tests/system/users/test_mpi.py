@@ -132,7 +132,7 @@ def test_derived_communicators_are_interrupted_too(job, mode):
 
 @pytest.mark.parametrize("tcp", [True, False])
 def test_no_long_message_outlives_its_call_or_succeeds_with_other_data(job, tcp):
-    mpi_job.faults_in_long_messages(job, 22, random.Random(2), tcp)
+    mpi_job.faults_in_long_messages(job, 22, random.Random(3), tcp)
 
 
 def test_a_rebuild_that_times_out_goes_on_in_the_next_call(job):

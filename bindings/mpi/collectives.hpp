@@ -1,0 +1,31 @@
+// Some of Open MPI's blocking collectives ignore a failed step and pass on what it left behind, and
+// some return at one and forget a request. So each call is followed here. At its first failure its
+// communicator is revoked and its requests are ended; it then sends nothing more, and fails.
+#pragma once
+
+#include <mpi.h>
+
+#include <unordered_set>
+
+namespace pset::mpi {
+
+class Collective {
+ public:
+  // The one that this thread is in, if any.
+  static inline thread_local Collective* current = nullptr;
+
+  explicit Collective(MPI_Comm comm) : comm_(comm) {}
+
+  void add(MPI_Request request) { requests_.insert(request); }
+  void remove(MPI_Request request) { requests_.erase(request); }
+  // Takes the code of each of its sends, receives and waits.
+  void note(int error);
+  int error() const { return error_; }
+
+ private:
+  MPI_Comm comm_;
+  std::unordered_set<MPI_Request> requests_;
+  int error_ = MPI_SUCCESS;
+};
+
+}  // namespace pset::mpi
