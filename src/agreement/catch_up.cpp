@@ -61,7 +61,7 @@ void CatchUp::hurry(Time now, Address peer) {
 }
 
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
-  if (pulled.part) return receive_part(now, from, pulled.log.term, *pulled.part);
+  if (pulled.part) return receive_part(now, from, pulled, *pulled.part);
   if (pulled.loan && pulled.archive) {
     const bool useful = log_.voteless() && log_.loans().add(*pulled.archive);
     if (useful) loan_ = {from, loan_.turn, now};
@@ -72,6 +72,7 @@ void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
     refill_ = {from, refill_.turn, now};
     return;
   }
+  if (!pulled.in_touch && log_.contradicts(pulled.log)) return;
   const auto before = std::pair(log_.matched(), log_.commit());
   // A term picked up for nothing would cost a sync, and might depose the coordinator.
   const bool idle =
@@ -91,12 +92,16 @@ void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   if (behind()) pull_at_ = now;
 }
 
-void CatchUp::receive_part(Time now, Address from, Term term, const SnapshotPart& part) {
+void CatchUp::receive_part(Time now, Address from, const Pulled& pulled, const SnapshotPart& part) {
   if (!log_.needs_snapshot(part.index)) return;
   std::optional<SnapshotParts> parts = snapshot_.receive(now, from, part);
   if (!parts) return;
+  if (!pulled.in_touch) {
+    const Result<SnapshotPointer> whole = join(*parts);
+    if (!whole || log_.contradicts((*whole)->index, (*whole)->term_starts)) return;
+  }
   const auto before = std::pair(log_.commit(), log_.rebase().target());
-  log_.install(term, *std::move(parts));
+  log_.install(pulled.log.term, *std::move(parts));
   if (before == std::pair(log_.commit(), log_.rebase().target())) return;
   source_ = refill_.server = loan_.server = from;
   pull_at_ = refill_.due = now;

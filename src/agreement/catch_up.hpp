@@ -35,10 +35,13 @@ struct Pulled {
   std::optional<SnapshotPart> part;
   std::optional<Stretch> archive;
   bool loan = false;  // `archive` answers such a pull
+  // Its sender has a coordinator. If not, and the two logs contradict each other, either may be the
+  // lost one.
+  bool in_touch = false;
 
   // Nothing if it is sure to be short.
   [[nodiscard]] std::optional<Topic> topic() const;
-  PSET_FIELDS(log, more, unmatched, refill, part, archive, loan)
+  PSET_FIELDS(log, more, unmatched, refill, part, archive, loan, in_touch)
 };
 
 class CatchUp {
@@ -96,7 +99,7 @@ class CatchUp {
   [[nodiscard]] std::optional<Address> begin(Time now, Errand& errand);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_loan(Time now);
   [[nodiscard]] bool disk_waits() const;
-  void receive_part(Time now, Address from, Term term, const SnapshotPart& part);
+  void receive_part(Time now, Address from, const Pulled& pulled, const SnapshotPart& part);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_news(Time now, bool in_touch);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_refill(Time now);
   [[nodiscard]] std::optional<Address> next_peer(Rota& turn) const;

@@ -9,6 +9,7 @@ namespace pset {
 namespace {
 
 constexpr int kLongestVoteInTimeouts = 25;
+constexpr ptrdiff_t kTermsInAPreVote = 64;
 constexpr uint32_t kHeirs = 7;  // the first three groups
 
 // Candidates stand in this order, round and round. Steps of the golden ratio put neighbours in the
@@ -108,14 +109,14 @@ bool Election::begin_pre_vote(Time now) {
 }
 
 void Election::stand(Time now, Questions& questions, std::optional<NodeId> deposes) {
-  if (begin_pre_vote(now)) questions.push_back({PreVote{log_.end(), deposes}});
+  if (begin_pre_vote(now)) questions.push_back({pre_vote(deposes, false)});
 }
 
 // The voters may have heard the coordinator up to a beat later than this daemon's last beat.
 void Election::ask_early(Time now, PreVoting& pre_voting, Questions& questions) {
   const Duration beat = patience_.settings().beat_interval();
   pre_voting.repeat_at = now < pre_voting.since + beat ? now + beat / 2 : kNever;
-  questions.push_back({PreVote{.last = log_.end(), .early = true}});
+  questions.push_back({pre_vote({}, true)});
 }
 
 void Election::suspect(Time now, NodeId coordinator) {
@@ -155,6 +156,12 @@ Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
   // one's wave in time, doubling alone would have every daemon send a wave to every other.
   return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1) +
          timeout() * (timeout() / patience_.settings().election_timeout) * rank / 64;
+}
+
+PreVote Election::pre_vote(std::optional<NodeId> deposes, bool early) const {
+  const std::vector<LogPosition>& starts = log_.term_starts();
+  const auto first = starts.end() - std::min(std::ssize(starts), kTermsInAPreVote);
+  return {log_.end(), deposes, early, log_.commit(), {first, starts.end()}};
 }
 
 Vote Election::vote(Term term) const {
@@ -208,6 +215,11 @@ bool Election::count(Time now, Duration wall_time, const Wave& wave, const Tally
       pre_voting->news_at = now;
     }
     if (!membership.quorum(tally)) return false;
+    // After lost commits the higher term need not be the job's, but a majority's history is.
+    if (!tally.diverged.empty() &&
+        !is_majority(tally.yes - tally.diverged, membership.committed().voters())) {
+      return false;
+    }
     // Restarted disks may have forgotten terms. If those were used again, or stayed the higher
     // ones, a log that holds lost commits would pass for this one, or for a better one. Any higher
     // term is safe, so nothing else rests on the clock.

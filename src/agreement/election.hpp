@@ -69,6 +69,7 @@ class Election {
   // How many stand before this daemon, counting up to `most`.
   [[nodiscard]] uint32_t rank(NodeId self, NodeId after, const Bitmap& late, uint32_t most) const;
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
+  [[nodiscard]] PreVote pre_vote(std::optional<NodeId> deposes, bool early) const;
   [[nodiscard]] Vote vote(Term term) const;
   [[nodiscard]] Duration timeout() const { return patience_.for_election(); }
 

@@ -152,6 +152,12 @@ bool Log::contradicts(const Segment& segment) const {
          position(both).term != segment.entries[both.value - segment.after.index.value - 1]->term;
 }
 
+bool Log::contradicts(Index commit, const std::vector<LogPosition>& term_starts) const {
+  const Index both = std::min(commit_, commit);
+  return !term_starts.empty() && term_starts.front().index <= both &&
+         position(both) != position_in(term_starts, both);
+}
+
 void Log::speculate(const Segment& segment) {
   if (empty() || membership_.self() || segment.term > term_) return;
   const Index matched = matched_;

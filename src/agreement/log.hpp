@@ -53,6 +53,14 @@ class Log {
   // Set once the disk has failed a read, or a coordinator has contradicted a committed entry.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
+  // These two hold only after lost commits. The second takes another log's commit index, and the
+  // first entries of its last terms.
+  [[nodiscard]] bool contradicts(const Segment& segment) const;
+  [[nodiscard]] bool contradicts(Index commit, const std::vector<LogPosition>& term_starts) const;
+  // It is this log whose commits the job has lost.
+  void note_contradiction();
+  [[nodiscard]] const std::vector<LogPosition>& term_starts() const { return term_starts_; }
+
   // Does nothing unless the term is higher.
   void adopt(Term term);
   // For the coordinator of the current term, and for `pset init`.
@@ -117,8 +125,6 @@ class Log {
  private:
   void index_entry(const Entry& entry);
   void jump_to(const Snapshot& snapshot);
-  void note_contradiction();
-  [[nodiscard]] bool contradicts(const Segment& segment) const;
   [[nodiscard]] bool splice(const Segment& segment, Index through);
   void cut_from(Index index);
   void trim_tail();

@@ -19,6 +19,7 @@ bool Tally::merge(const Tally& other) {
   named.merge(other.named);
   ailing.merge(other.ailing);
   voteless.merge(other.voteless);
+  diverged.merge(other.diverged);
   best = std::max(best, other.best);
   best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;

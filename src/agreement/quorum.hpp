@@ -43,6 +43,7 @@ struct Tally {
   // For a Vouch: the best log of those who said yes, and of the voteless.
   LogPosition best;
   LogPosition best_voteless;
+  Bitmap diverged;  // for a PreVote: hold other entries as committed than the candidate does
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -58,7 +59,7 @@ struct Tally {
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
-              ballots, voteless, best, best_voteless)
+              ballots, voteless, best, best_voteless, diverged)
 };
 struct Tally::Encoded : Tally {};
 

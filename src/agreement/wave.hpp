@@ -1,6 +1,7 @@
 // The questions that an origin puts to the whole roster. docs/protocol.md says who answers yes.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <variant>
 #include <vector>
@@ -86,8 +87,14 @@ struct PreVote {
   LogPosition last;
   std::optional<NodeId> deposes;  // a coordinator that is known to be dead, and so owed no loyalty
   bool early = false;  // the coordinator's kernel is silent, so one missed beat ends loyalty
+  // What the candidate holds as committed, and the first entries of its last few terms.
+  Index commit;
+  std::vector<LogPosition> term_starts;
 
-  PSET_FIELDS(last, deposes, early)
+  [[nodiscard]] bool valid() const {
+    return std::ranges::is_sorted(term_starts, {}, &LogPosition::index);
+  }
+  PSET_FIELDS(last, deposes, early, commit, term_starts)
 };
 
 struct Vote {

@@ -223,7 +223,10 @@ Effects Node::Machine::flush(Time now) {
   // Observers may still pass waves to a daemon that has lost its seat; it must pull to get another.
   const bool served = in_touch() && log_.membership().self();
   if (auto pull = catch_up_.take_pull(now, served)) outbox_.send(pull->first, pull->second);
-  for (auto& [peer, pulled] : catch_up_.take_replies(now)) outbox_.send(peer, std::move(pulled));
+  for (auto& [peer, pulled] : catch_up_.take_replies(now)) {
+    pulled.in_touch = in_touch();
+    outbox_.send(peer, std::move(pulled));
+  }
   effects_.farewell = enrolment_.reason_to_part(now, applier_.directory().ended());
   if (bulletin_.all_told) enrolment_.parting().all_told(now);
   if (auto reason = enrolment_.reason_to_stop(now, effects_.farewell))
@@ -302,6 +305,11 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
     return;
   }
   log_.adopt(tally.term);
+  // Its log passes for the better one, so it would keep all the others from being elected.
+  if (!tally.diverged.empty() &&
+      is_majority(tally.diverged & tally.yes, log_.membership().committed().voters())) {
+    return log_.note_contradiction();
+  }
   if (std::holds_alternative<Vouch>(wave.question)) {
     recovery_.count(now, tally);
   } else if (coordinator_) {
