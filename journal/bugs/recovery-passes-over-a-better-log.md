@@ -10,5 +10,5 @@
 
 - **Tests.** `Recover.HearsOf…`, `Recover.ElectsNobody…` and `Recover.TakesTheBestLog…` in `tests/unit/sim/election_test.cpp`, each seen to fail without its fix.
 - **Cost.** If the best log can't be written and its uncommitted end can't be pulled, the recovery waits until that disk is mended or its daemon is stopped.
-- **Also,** by reading: a daemon with lost commits that had only heard of the job's term answered pulls in that term's name, which would stop the
-  puller. `CatchUpTest.ALogSpeaksForNoTerm…` pins that.
+- **A failed attempt.** So that a daemon with lost commits could not stop a puller, a peer answered in its last committed entry's term. A joiner then never
+  took the uncommitted entry that adds it, and an election that needed it hung (one seed in 7,000). `CatchUpTest.AJoinerIsGiven…` pins that.

@@ -251,19 +251,12 @@ std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
   const bool news = usable > after || log_.commit() > pull.commit;
   if (!news && !pull.seatless && !overdue) return std::nullopt;
   Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
-  pulled.log.term = vouched_term();
   pulled.more = pulled.log.last() < usable;
   if (pulled.more && pulled.log.entries.empty() && !overdue) return std::nullopt;
   if (pull.seatless && log_.matched() < log_.last()) {
     pulled.unmatched = read(log_.matched(), log_.last());
   }
   return pulled;
-}
-
-// A log with lost commits learns of the job's term before it learns that it is lost. In that term's
-// name it would make the daemons with the job's log stop.
-Term CatchUp::vouched_term() const {
-  return log_.matched() > log_.commit() ? log_.term() : log_.position(log_.commit()).term;
 }
 
 bool CatchUp::is_compacted(Index after) {
@@ -276,7 +269,7 @@ std::optional<Pulled> CatchUp::answer_with_part(PartWanted wanted) {
   const bool other = part ? part->digest != wanted.digest : part.error().status != PSET_PENDING;
   if (other && wanted.number != 0) part = log_.read_snapshot(0);
   if (!part) return std::nullopt;
-  return Pulled{.log = {vouched_term()}, .part = *std::move(part)};
+  return Pulled{.log = {log_.term()}, .part = *std::move(part)};
 }
 
 // A log that has the last entry has the same ones before it, whether or not it knows that they are

@@ -109,7 +109,6 @@ class CatchUp {
   [[nodiscard]] bool is_compacted(Index after);
   [[nodiscard]] std::optional<Pulled> answer_with_part(PartWanted wanted);
   [[nodiscard]] std::optional<Pulled> answer_with_archive(const Pull& pull, LogPosition through);
-  [[nodiscard]] Term vouched_term() const;
   [[nodiscard]] Segment read(Index after, Index through);
 
   Log& log_;

@@ -224,7 +224,8 @@ Effects Node::Machine::flush(Time now) {
   const bool served = in_touch() && log_.membership().self();
   if (auto pull = catch_up_.take_pull(now, served)) outbox_.send(pull->first, pull->second);
   for (auto& [peer, pulled] : catch_up_.take_replies(now)) {
-    pulled.in_touch = in_touch();
+    // A log with lost commits hears the coordinator before it learns that it is lost.
+    pulled.in_touch = in_touch() && log_.position(log_.matched()).term == log_.term();
     outbox_.send(peer, std::move(pulled));
   }
   effects_.farewell = enrolment_.reason_to_part(now, applier_.directory().ended());

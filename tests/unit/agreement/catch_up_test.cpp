@@ -45,13 +45,18 @@ TEST(CatchUpTest, EveryContactHasItsTurn) {
   }
 }
 
-TEST(CatchUpTest, ALogSpeaksForNoTermThatItHasOnlyHeardOf) {
-  MemoryDisk disk;
-  Log log = disk.found(0, genesis(3));
-  log.adopt(Term(kMaxNodes + 1));
-  CatchUp catch_up(log, log.genesis().settings, address_of(0), kStart);
-  catch_up.serve(kStart, address_of(1), {.term = log.term()});
-  EXPECT_EQ(catch_up.take_replies(kStart).at(0).second.log.term, log.end().term);
+// A candidate whose log adds the joiner may need its vote.
+TEST(CatchUpTest, AJoinerIsGivenAnUncommittedEntryByAPeerOfALaterTerm) {
+  std::array<MemoryDisk, 2> disks;
+  Log log = disks[0].found(0, genesis(3));
+  log.accept({Term(1), log.end(), {entry(1, RosterChange{{new_seat(3)}})}, Index(1)});
+  log.adopt(Term(2));
+  Log joiner = disks[1].found(3, genesis(3));
+  CatchUp server(log, log.genesis().settings, address_of(0), kStart);
+  server.serve(kStart, address_of(3), {Index(1), Index(1), Term(), true});
+  CatchUp(joiner, joiner.genesis().settings, address_of(3), kStart)
+      .receive(kStart, address_of(0), server.take_replies(kStart).at(0).second);
+  EXPECT_EQ(joiner.end(), log.end());
 }
 
 TEST(CatchUpTest, APullForTheArchiveDoesNotDisplaceOneForNews) {
