@@ -58,7 +58,9 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   const bool listed = membership.latest().incarnation(self) == membership.incarnation();
   const bool unadmitted =
       !listed && !log_.voteless() && first_beat_at_ && is_long_ago(now, *first_beat_at_);
-  if (progress_.stuck || unadmitted) tally.ailing = tally.alive;
+  const auto* beat = std::get_if<Beat>(&wave.question);
+  const bool untold = beat && log_.commit() < beat->bulletin.ended_by;
+  if (progress_.stuck || unadmitted || untold) tally.ailing = tally.alive;
   const bool polled = std::holds_alternative<Vouch>(wave.question);
   if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
   if (log_.voteless() && !wave.segment()) tally.voteless = tally.alive;

@@ -67,9 +67,13 @@ struct Bulletin {
   std::vector<Lapse> lapses;    // for its successor
   Duration backlog{};           // about how long a new change would wait behind others
   std::vector<Lapse> silences;  // for its successor: see Expiry::longest()
-  bool all_told = false;        // the job has ended, and no seat has yet to hear of that
+  Duration startup_spent{};     // for its successor: see Planner::startup_spent()
+  Duration unbacked{};  // how much longer than usual it has been without a majority's answer
+  Index ended_by;  // once the job has ended: whoever has not committed this entry says that it ails
+  bool all_told = false;  // the job has ended, and no seat has yet to hear of that
 
-  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told)
+  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
+              startup_spent, unbacked, ended_by)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

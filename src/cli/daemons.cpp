@@ -24,7 +24,9 @@ namespace fs = std::filesystem;
 constexpr size_t kMostTried = 8;
 
 // After a restart nothing may have been applied yet.
-auto knowledge(const admin::Status& status) { return std::pair(status.applied, status.last); }
+auto knowledge(const admin::Status& status) {
+  return std::tuple(status.self.has_value(), status.applied, status.last);
+}
 
 // The note comes a moment after the end, and never if the disk is full. A copy of a log has no
 // lock, and is no daemon's directory.
@@ -137,7 +139,8 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
   size_t tried = 0;
   for (const fs::path& candidate : candidates) {
     Result<admin::Status> status = admin::call(candidate, request, kQuickAnswer);
-    if (status && status->in_touch) return Daemon{candidate, std::move(*status)};
+    // One that has been retired still counts as in touch for a moment.
+    if (status && status->in_touch && status->self) return Daemon{candidate, std::move(*status)};
     if (!status && status.error().status == PSET_CONFLICT) return tl::unexpected(status.error());
     if (!status && status.error().status != PSET_TIMED_OUT) continue;
     if (!status) slow = candidate;

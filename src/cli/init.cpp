@@ -47,10 +47,13 @@ bool may_be_another_job(const Daemon& daemon, const JobClaim& claim) {
 Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
   const Time start = current_time();
+  Time freed = start;
   bool told = false;
   while (true) {
     Result<Daemon> daemon = find_own_daemon(dir, claim);
     const Duration waited = current_time() - start;
+    // An ended job's daemon may stay for a node that has yet to hear, while the next one waits.
+    if (read_end_note(dir) && has_daemon(dir)) freed = current_time();
     if (daemon) {
       if (waited > kHandoverTime || !may_be_another_job(*daemon, claim)) return std::move(*daemon);
       if (!std::exchange(told, true)) {
@@ -62,7 +65,7 @@ Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
     }
     const bool ended = daemon.error().status == PSET_ENDED;
     const bool taken = ended || (daemon.error().status == PSET_CONFLICT && has_daemon(dir));
-    if (waited > patience || (taken && waited > kHandoverTime)) {
+    if (waited > patience || (taken && current_time() - freed > kHandoverTime)) {
       // Otherwise the rest of the script would take that job's end for its own.
       if (ended) contest(dir, claim);
       throw Failure(daemon.error());

@@ -179,7 +179,11 @@ class ChangeBuilder {
       return std::vector<uint32_t>(count, PSET_ANY_SPARE);
     }
     const size_t slash = item.find('/');
-    if (slash == std::string::npos) return expand(must(parse_ranges(item)));
+    if (slash == std::string::npos) {
+      std::vector<uint32_t> ids = expand(must(parse_ranges(item)));
+      if (std::ranges::count(ids, PSET_ANY_SPARE) == 0) return ids;
+      throw Failure(PSET_BAD_ARGUMENT, "there is no process {}", PSET_ANY_SPARE);
+    }
     const SetHandle set = set_in(view_, item.substr(0, slash));
     std::vector<uint32_t> ids;
     for (const uint32_t rank : expand(must(parse_ranges(item.substr(slash + 1))))) {

@@ -41,12 +41,13 @@ void signal_daemons(const std::filesystem::path& state, int signal) {
   for (const pid_t pid : running_daemons(state)) kill(pid, signal);
 }
 
-// Ending the job first tells its processes, and leaves its log complete. True if it has ended.
-bool end_job(const std::filesystem::path& state) {
-  const Result<Daemon> daemon = find_daemon(state);
-  if (!daemon) return false;
-  if (daemon->status.ended) return true;
-  return daemon->status.in_touch && admin::call(daemon->dir, admin::Submit{End{0, "pset down"}});
+// Ending the job first tells its processes, and leaves its log complete.
+Result<> end_job(const std::filesystem::path& state) {
+  return find_daemon(state).and_then([](const Daemon& daemon) -> Result<> {
+    if (daemon.status.ended) return {};
+    if (!daemon.status.in_touch) return fail(PSET_NO_QUORUM, "it has no quorum");
+    return admin::call(daemon.dir, admin::Submit{End{0, "pset down"}}).map([](const auto&) {});
+  });
 }
 
 int down(const Context& context, const NoOptions& /*options*/) {
@@ -60,7 +61,13 @@ int down(const Context& context, const NoOptions& /*options*/) {
   must(check_owner(state));
   const size_t running = running_daemons(state).size();
   signal_daemons(state, SIGCONT);
-  if (end_job(state)) await_exits(state, kTimeToStop);
+  // The daemon that is asked first may be just about to lose its seat.
+  const Result<> ended = end_job(state).or_else([&](const Error&) { return end_job(state); });
+  if (ended) {
+    await_exits(state, kTimeToStop);
+  } else if (running > 0) {
+    progress("the job could not be ended, so its log shows no end: " + ended.error().message);
+  }
   for (const int signal : {SIGTERM, SIGKILL}) {
     signal_daemons(state, signal);
     if (await_exits(state, std::chrono::seconds(5))) {

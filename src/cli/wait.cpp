@@ -21,6 +21,9 @@ constexpr Duration kLookInterval = 250ms;
 // A look that takes longer has been paused itself, and the rest counts against nobody.
 constexpr Duration kLongestLook = 1s;
 
+// Daemons wait for longer than this for a node that has not heard of the end.
+constexpr Duration kSurelyTold = 10s;
+
 constexpr int kExitStalled = EX_TEMPFAIL;
 
 struct WaitOptions {
@@ -73,8 +76,13 @@ class NodeWatch {
       if (peers_.empty() && log_has_changed()) {
         if (std::optional<End> end = learn_from_log()) return {end};
       }
-      return {.end = look_elsewhere(std::nullopt).end,
-              .hindrance = status ? hindrance_in(*status) : ""};
+      std::optional<End> end = look_elsewhere(std::nullopt).end;
+      if (!end && may_have_missed_the_end()) {
+        return {.lost = Error{PSET_UNREACHABLE,
+                              "the job's other daemons went while this node was out of touch, so "
+                              "it may have ended; another node's log would tell"}};
+      }
+      return {.end = std::move(end), .hindrance = status ? hindrance_in(*status) : ""};
     }
     if (log_has_changed()) {
       if (std::optional<End> end = learn_from_log()) return {end};
@@ -88,6 +96,15 @@ class NodeWatch {
 
  private:
   using LogStamp = std::tuple<ino_t, off_t, time_t, long>;
+
+  // Daemons that are gone so soon after this one last heard them did not go for the job's end. Any
+  // later, that looks just like their crash, or a restart of them all.
+  bool may_have_missed_the_end() {
+    if (!remote_ || !remote_->has_no_majority()) return false;
+    const Time now = current_time();
+    if (now < accounted_until_) accounted_until_ = now + kSurelyTold;
+    return now >= accounted_until_;
+  }
 
   // An earlier job may still have it, and a later one may take it.
   Result<> check_directory() {
@@ -112,6 +129,10 @@ class NodeWatch {
     if (status.job == JobId()) return;
     job_ = status.job;
     sure_at_ = Time();
+    if (status.since_in_touch) {
+      accounted_until_ =
+          std::max(accounted_until_, current_time() - *status.since_in_touch + kSurelyTold);
+    }
     // The remote log must not miss the entries that add seats.
     const std::pair sizes(status.roster_size, status.seats);
     if (sizes != std::exchange(sizes_, sizes)) peers_.clear();
@@ -166,6 +187,7 @@ class NodeWatch {
   std::optional<JobNote> note_;
   // Until then the note may be an earlier job's, unless its daemon has answered.
   Time sure_at_ = current_time() + kHandoverTime;
+  Time accounted_until_;  // the job can't have ended unheard before then
   JobId job_;
   std::pair<uint32_t, uint32_t> sizes_;  // voters and seats: no two rosters have both alike
   std::vector<Address> peers_;

@@ -99,6 +99,11 @@ bool Attendance::is_out_of_step(const Set& set) const {
   return (name == offered_ || (set.epoch <= lost_at_ && !met_since_.contains(name))) && !find(name);
 }
 
+bool Attendance::has_unattended_arrival() const {
+  return called_.empty() &&
+         std::ranges::any_of(visits_, [](const Visit& visit) { return !visit.view; });
+}
+
 const Visit* Attendance::find(const std::string& name) const {
   const auto found =
       std::ranges::find_if(visits_, [&](const Visit& visit) { return visit.set.name == name; });

@@ -68,6 +68,9 @@ class Attendance {
   // Whether the set's other members may be at work on this version, while the program has stopped.
   [[nodiscard]] bool is_out_of_step(const Set& set) const;
 
+  // Whether it has come to a meeting that is still open, and waits at none.
+  [[nodiscard]] bool has_unattended_arrival() const;
+
   [[nodiscard]] const Visit* find(const std::string& name) const;
   // An uncollected outcome whose view is older than `epoch`; by preference one that a call awaits.
   [[nodiscard]] const Visit* met_before(Epoch epoch) const;

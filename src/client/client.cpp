@@ -3,6 +3,7 @@
 #include "client/client.hpp"
 
 #include "base/overloaded.hpp"
+#include "directory/offer.hpp"
 
 namespace pset {
 namespace {
@@ -70,6 +71,7 @@ void Client::welcome(Time now, Welcome welcome) {
   session_.layout_names = std::move(welcome.layout_names);
   session_.process_timeout = welcome.process_timeout;
   session_.node_timeout = welcome.node_timeout;
+  session_.meeting_limit = welcome.meeting_limit;
   observe(welcome.index, now);
   moved_ = true;
 
@@ -175,6 +177,7 @@ void Client::apply(const Change& change) {
   for (const Attached& attached : change.attached.rows()) admit(attached);
   if (!change.sets.empty()) {
     for (const auto& [id, member] : members_) member->attendance.redeem_offer(id, session_.replica);
+    truants_.expect();
   }
   for (const Outcome& outcome : change.outcomes) {
     const bool done = outcome.status == PSET_OK;
@@ -284,6 +287,11 @@ void Client::send(ToDesk message) {
   if (session_.stage == Stage::kWelcomed) outbox_.push_back(std::move(message));
 }
 
+Time Client::deadline() const {
+  const bool served = session_.stage == Stage::kWelcomed && !session_.closed;
+  return std::min(gatherings_.deadline(), served ? truants_.deadline() : kNever);
+}
+
 std::vector<ToDesk> Client::flush(Time now) {
   if (session_.closed) gatherings_.clear();
   if (session_.closed) return {};
@@ -296,6 +304,9 @@ std::vector<ToDesk> Client::flush(Time now) {
       send(Fetch{session_.replica.index().next()});
     }
     keep_promises();
+    if (Runs truants = truants_.look(now, session_.meeting_limit, members_); !truants.empty()) {
+      send(make_truancy(std::move(truants)));
+    }
     session_.queries.flush_asks(outbox_);
     submissions_.flush(session_.replica.index(), outbox_);
     for (Arrival& arrival : gatherings_.take_ready(now, session_.replica.view(),

@@ -10,6 +10,7 @@
 
 #include "client/early_news.hpp"
 #include "client/session.hpp"
+#include "client/truants.hpp"
 #include "directory/gatherings.hpp"
 
 namespace pset {
@@ -56,7 +57,7 @@ class Client {
   [[nodiscard]] pset_state advise(Time now, Attachment& attachment, const SetName& set);
 
   [[nodiscard]] std::vector<ToDesk> flush(Time now);
-  [[nodiscard]] Time deadline() const { return gatherings_.deadline(); }
+  [[nodiscard]] Time deadline() const;
 
   // ---- When to poll, other than after hearing from the daemon ----
   [[nodiscard]] bool is_ready(Time now, CallId id) const;
@@ -120,6 +121,7 @@ class Client {
   Session session_;
   Submissions submissions_;
   Gatherings gatherings_;
+  Truants truants_;
   std::map<CallId, OpenCall> calls_;
   CallId last_call_;
   std::map<ProcessId, AttachmentPointer> members_;  // the attachments that are in the job

@@ -246,6 +246,8 @@ void Client::end_call(CallId id, bool told_outcome) {
     Attendance& attendance = open.attachment->attendance;
     stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());
     attendance.end_call(*open.meeting_name);
+    open.attachment->away = {};
+    if (attendance.has_unattended_arrival()) truants_.expect();
   }
 }
 

@@ -19,6 +19,7 @@ Answer Client::begin_offer(Attachment& attachment, const std::string& name) {
   }
   attendance.offer(name);
   attendance.redeem_offer(attachment.id, session_.replica);
+  truants_.expect();
   send_offer(attachment);
   return {};
 }

@@ -101,8 +101,11 @@ Answer DaemonLink::await(Lock& lock, Member& member, CallId id) {
     std::optional<Answer> answer = client_.poll(now, id);
     give_out(now);
     if (answer) return std::move(*answer);
+    // An answer that is withheld for an uncollected meeting outlasts the time to give up.
+    const Time give_up = client_.give_up_time(id);
     ++member.blocked_calls;
-    wakers_.sleep(lock, std::min(client_.give_up_time(id), client_.deadline()));
+    wakers_.sleep(lock, std::min(give_up > now ? give_up : client_.next_give_up_time(now),
+                                 client_.deadline()));
     --member.blocked_calls;
     member.beaten.store(true, std::memory_order_relaxed);
   }

@@ -26,6 +26,9 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
   const bool lost = signalled && endpoint_ && endpoint_->greeted() && endpoint_->hung_up();
   take_in(now);
   watch_for_second_job(now);
+  if (const std::optional<int32_t> status = lost && serving_ ? board_->end() : std::nullopt) {
+    client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, board_->applied()});
+  }
   if (lost) disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   if (client_.session().closed) {
     if (endpoint_) disconnect(now, poller, {});

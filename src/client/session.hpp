@@ -23,6 +23,7 @@ struct Session {
   std::vector<std::string> layout_names;
   Duration process_timeout = std::chrono::seconds(1);
   Duration node_timeout = std::chrono::seconds(1);
+  Duration meeting_limit{};
   // Until then the replica counts as current, though the daemon restarts or entries are being
   // fetched.
   Time in_touch_until;

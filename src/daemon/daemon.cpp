@@ -98,7 +98,9 @@ void Daemon::step(Time now) {
     if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
     stop(verdict->message);
   }
-  waiting_.step(now, life_->node().in_touch(now));
+  const bool in_touch = life_->node().in_touch(now);
+  if (in_touch) in_touch_at_ = now;
+  waiting_.step(now, in_touch);
   admin_.tick(now);
   metrics_.tick(now);
 }
@@ -183,6 +185,7 @@ admin::Status Daemon::status(bool with_roster) const {
   admin::Status status{::getpid(), options_->self, counters_, life_->disk_error(),
                        options_->is_listed()};
   add_node_status(status, life_->node(), current_time(), with_roster);
+  if (in_touch_at_) status.since_in_touch = current_time() - *in_touch_at_;
   return status;
 }
 

@@ -38,8 +38,10 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
   Result<DirectoryLock> lock = lock_directory(options.dir);
   if (lock || lock.error().status != PSET_CONFLICT) return lock;
   const Result<JobNote> holder = read_job_note(options.dir);
-  if (!holder || holder->identity == options.job) return lock;
-  contest(options.dir, options.claim);
+  const bool same = holder && holder->identity == options.job;
+  // Nor may they take an end for their own, while its daemon has yet to go.
+  if (holder && (!same || read_end_note(options.dir))) contest(options.dir, options.claim);
+  if (!holder || same) return lock;
   const std::string& name = holder->identity.name;
   return fail(PSET_CONFLICT, "{}, for {}{}; give each job a directory of its own",
               lock.error().message, describe_job(name),

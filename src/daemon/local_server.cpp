@@ -49,7 +49,7 @@ class LocalServer::Server {
   void after_flush(Time now, const Effects& effects) {
     const DeskEffects out = desk_.after_flush(now, effects);
     const bool news = show(effects, out.news);
-    board_.stamp(now, node_.in_touch(now), node_.settings().node_timeout);
+    board_.stamp(now, node_.hears_majority(now), node_.settings().node_timeout);
     stamped_ = now;
 
     // A process that rang may have made room for more.
@@ -139,17 +139,19 @@ class LocalServer::Server {
 
   // True if any entry may matter to a process.
   bool show(const Effects& effects, const std::vector<News>& entries) {
-    if (effects.restored) {
-      board_.record(effects.restored->live, node_.directory().processes());
-      board_.record(node_.directory().processes());
-      board_.announce(effects.restored->index);
-    }
+    if (effects.restored) board_.record(effects.restored->live, node_.directory().processes());
     for (const Applied& applied : effects.applied) {
       for (const Change& change : applied.batch.changes)
         board_.record(change.attached, node_.directory().processes());
     }
+    if (effects.restored) {
+      // Last, since it has no contacts, and the directory has the entries after the snapshot too.
+      board_.record(node_.directory().processes());
+      board_.announce(effects.restored->index);
+    }
     for (const News& news : entries) board_.post(news);
     if (!effects.applied.empty()) board_.announce(effects.applied.back().index);
+    if (const std::optional<End>& end = node_.directory().ended()) board_.post_end(end->status);
     return effects.restored ||
            std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
   }

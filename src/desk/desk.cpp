@@ -164,9 +164,10 @@ void Desk::attend(ConnectionId id, Connection& connection) {
     has_audience_ = connection.welcomed = true;
     told_stuck_.clear();
     replies_.push_back(
-        {id, Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
-                     node_.directory().layout_names(), node_.settings().process_timeout,
-                     node_.settings().node_timeout, mark_}});
+        {id,
+         Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
+                 node_.directory().layout_names(), node_.settings().process_timeout,
+                 node_.settings().node_timeout, mark_, node_.directory().layout().meeting_limit}});
   }
   answer_recalls(id, connection.recalls);
   // The client may have heard of the entry from an earlier daemon, before this one has it.

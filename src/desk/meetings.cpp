@@ -6,7 +6,9 @@
 namespace pset {
 
 void DeskMeetings::arrive(Time now, const Arrival& arrival, const std::set<ProcessId>& locals) {
-  if (!(is_offer(arrival) || is_open(arrival)) || length(arrival.processes) > locals.size()) return;
+  if (length(arrival.processes) > locals.size()) return;
+  if (is_truancy(arrival)) return pass_on_truancy(now, arrival.processes, locals);
+  if (!is_offer(arrival) && !is_open(arrival)) return;
   for (const uint32_t id : expand(arrival.processes)) {
     const ProcessId process(id);
     if (!locals.contains(process)) continue;
@@ -14,8 +16,18 @@ void DeskMeetings::arrive(Time now, const Arrival& arrival, const std::set<Proce
       gatherings_.add(now, arrival, process);
     } else if (offers_.try_emplace(process, arrival.set.name).second) {
       unsent_offers_.insert(process);
+      offered_.insert(arrival.set.name);
     }
   }
+}
+
+void DeskMeetings::pass_on_truancy(Time now, const Runs& processes,
+                                   const std::set<ProcessId>& locals) {
+  Runs own;
+  for_each_number(processes, [&](uint32_t id) {
+    if (locals.contains(ProcessId(id))) append(own, id);
+  });
+  if (!own.empty() && node_.in_touch(now)) node_.arrive(now, make_truancy(std::move(own)));
 }
 
 void DeskMeetings::renew(Time now, const SetName& set) {
@@ -29,7 +41,8 @@ void DeskMeetings::prune() {
 
 std::vector<StuckMeeting> DeskMeetings::stuck() {
   const auto is_awaited = [&](const StuckMeeting& one) {
-    return gatherings_.has(one.set, one.meeting);
+    if (gatherings_.has(one.set, one.meeting)) return true;
+    return offered_.contains(one.set.name) && one.meeting == 1 && is_open({one.set, 1});
   };
   std::erase_if(stuck_, [&](const auto& kept) { return !is_awaited(kept.second); });
   for (const StuckMeeting& one : node_.stuck_meetings()) {

@@ -21,12 +21,13 @@ class DeskMeetings {
 
   void flush(Time now, const std::set<ProcessId>& locals);
   [[nodiscard]] Time deadline() const;
-  [[nodiscard]] bool empty() const { return gatherings_.empty(); }
+  [[nodiscard]] bool empty() const { return gatherings_.empty() && offered_.empty(); }
   // The coordinator's last word on each meeting that somebody here waits at. One beat may not tell
   // of all.
   [[nodiscard]] std::vector<StuckMeeting> stuck();
 
  private:
+  void pass_on_truancy(Time now, const Runs& processes, const std::set<ProcessId>& locals);
   void send_offers(Time now, const std::set<ProcessId>& locals);
   void send_renewal(Time now, const SetName& set);
   [[nodiscard]] bool is_open(const Arrival& arrival) const;
@@ -38,7 +39,8 @@ class DeskMeetings {
   std::set<SetName> renewals_;
   std::map<ProcessId, std::string> offers_;
   std::set<ProcessId> unsent_offers_;
-  Spell spell_;  // in which the node was given all that has been sent
+  std::set<std::string> offered_;  // the names that any offer here has been for
+  Spell spell_;                    // in which the node was given all that has been sent
 };
 
 }  // namespace pset

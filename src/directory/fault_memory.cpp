@@ -4,6 +4,15 @@
 #include <utility>
 
 namespace pset {
+namespace {
+
+// A time far ahead is that of another coordinator's wall clock, and must not hold until this one's
+// gets there.
+bool is_within(Duration window, Duration time, Duration now) {
+  return now < time + window && time < now + window;
+}
+
+}  // namespace
 
 bool CrashBar::allows(NodeId node) const {
   return !allows_none() && std::ranges::count(tried, node) == 0;
@@ -52,7 +61,7 @@ std::optional<CrashBar> FaultMemory::bar(ProcessId former, Duration now) const {
   size_t count = 0;
   for (uint32_t number = last_crash_.get(former); number != 0 && bar.tried.size() < kMaxCrashes;) {
     const Crash& crash = crashes_[number - 1];
-    if (now >= crash.time + kCrashWindow) break;
+    if (!is_within(kCrashWindow, crash.time, now)) break;
     const bool new_node = bar.allows(crash.node);
     if (new_node) bar.tried.push_back(crash.node);
     if (++count == kMaxCrashes || new_node) bar.until = crash.time + kCrashWindow;
@@ -73,9 +82,9 @@ Doubt FaultMemory::doubt(NodeId node, Duration now) const {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return {};
   const NodePast& past = found->second;
-  if (now < past.failed_spare + kFlapWindow)
+  if (is_within(kFlapWindow, past.failed_spare, now))
     return {Doubt::Reason::kFailedSpare, past.failed_spare};
-  return now < past.lost + kFlapWindow ? Doubt{Doubt::Reason::kSilence} : Doubt();
+  return is_within(kFlapWindow, past.lost, now) ? Doubt{Doubt::Reason::kSilence} : Doubt();
 }
 
 }  // namespace pset

@@ -12,7 +12,16 @@ namespace pset {
 }
 
 [[nodiscard]] inline bool is_offer(const Arrival& arrival) {
-  return arrival.set.version == Version();
+  return arrival.set.version == Version() && !arrival.set.name.empty();
 }
+
+// The word that some processes, whatever arrivals and offers of theirs stand, have waited at no
+// meeting for the whole meeting limit. It travels as an Arrival for no name, again and again for as
+// long as it is true.
+[[nodiscard]] inline Arrival make_truancy(Runs processes) {
+  return {.processes = std::move(processes)};
+}
+
+[[nodiscard]] inline bool is_truancy(const Arrival& arrival) { return arrival.set.name.empty(); }
 
 }  // namespace pset

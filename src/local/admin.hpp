@@ -122,10 +122,13 @@ struct Status {
   Bitmap drained;
   std::optional<End> ended;
 
+  std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
+
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
-              ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats)
+              ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
+              since_in_touch)
 };
 
 [[nodiscard]] inline bool is_emptied(const Set& set) {

@@ -21,7 +21,9 @@ struct BoardLayout {
   std::atomic<uint64_t> alarmed;     // `applied`, as it was when the last alarm was posted
   std::atomic<Time> alive;           // when the daemon last ran, by its own clock
   std::atomic<Time> in_touch_until;  // zero until it has heard a majority
-  std::atomic<uint64_t> reserved;    // bytes of `news` up to here may be half written
+  std::atomic<int32_t> job_status;
+  std::atomic<bool> ended;
+  std::atomic<uint64_t> reserved;  // bytes of `news` up to here may be half written
   std::atomic<uint64_t> written;
   Ring<size_t{256} << 10> news;
   MemberTable<size_t{512} << 20> members;
@@ -46,6 +48,12 @@ class BoardWriter {
   // A very large entry is only announced; readers fetch it.
   void post(const News& news);
   void announce(Index applied) { board().applied.store(applied.value); }
+  // For a reader that wakes when the daemon has gone, and has been lapped. Announce the entry
+  // first.
+  void post_end(int32_t job_status) {
+    board().job_status.store(job_status);
+    board().ended.store(true);
+  }
   // A daemon that stalls or restarts in touch is believed to be so for one and a half timeouts.
   // That covers an outage of half a timeout, and a whole one for the next daemon to hear a
   // majority.
@@ -75,6 +83,10 @@ class BoardReader {
   [[nodiscard]] Time alive() const { return translate(board().alive.load()); }
   // Until when the daemon can be taken to hear a majority; zero if it has yet to hear one.
   [[nodiscard]] Time in_touch_until() const { return translate(board().in_touch_until.load()); }
+  // The job's status, if it has ended.
+  [[nodiscard]] std::optional<int32_t> end() const {
+    return board().ended.load() ? std::optional(board().job_status.load()) : std::nullopt;
+  }
   // Learns how the clocks differ, better with each call. Until the first, all times are zero.
   template <class Clock>
   void compare_clocks(Clock read_clock) {

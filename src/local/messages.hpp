@@ -115,7 +115,9 @@ struct Welcome {
   Duration process_timeout{};
   Duration node_timeout{};
   EntryMark mark;  // of the entry at `index`, for a newcomer
-  PSET_FIELDS(job, index, snapshot, layout_names, process_timeout, node_timeout, mark)
+  Duration meeting_limit{};
+  PSET_FIELDS(job, index, snapshot, layout_names, process_timeout, node_timeout, mark,
+              meeting_limit)
 };
 
 // The daemon will never serve this client again.

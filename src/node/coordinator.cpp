@@ -22,6 +22,7 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, T
 void Coordinator::inherit(const Bulletin& last, Duration age) {
   judge_.inherit(last, age);
   expiry_.inherit(last.silences);
+  startup_spent_ = last.startup_spent;
 }
 
 void Coordinator::receive(Time now, Upward upward) {
@@ -42,7 +43,8 @@ void Coordinator::heard(const Wave& wave, const Tally& fresh) {
   if (!is_own(wave)) return;
   judge_.heard(fresh);
   expiry_.heard(fresh.alive);
-  if (ended_by_ != Index() && wave.segment()->commit >= ended_by_) {
+  if (const auto* beat = std::get_if<Beat>(&wave.question);
+      beat && beat->bulletin.ended_by != Index()) {
     untold_ = untold_ - (fresh.alive - fresh.ailing);
   }
 }
@@ -66,7 +68,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
 Result<> Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
   if (!planner_ && can_propose()) {
     if (Result<> checked = check_plannable(applier_.directory()); !checked) return checked;
-    planner_.emplace(applier_.directory(), applier_.index(), now);
+    planner_.emplace(applier_.directory(), applier_.index(), now, startup_spent_);
   }
   if (can_propose() && next_entry_.empty()) judge_.begin_turn();
   if (planner_) hand_over(now);
@@ -95,6 +97,9 @@ Bulletin Coordinator::bulletin(Time now, bool routine) {
   bulletin.silences = expiry_.longest(log_.membership().committed());
   bulletin.all_told =
       ended_by_ != Index() && (untold_ & log_.membership().committed().voters()).empty();
+  bulletin.ended_by = ended_by_;
+  bulletin.startup_spent = planner_ ? planner_->startup_spent(now) : startup_spent_;
+  bulletin.unbacked = replicator_.unbacked(now);
   bulletin.turnout = turnout_;
   bulletin.delays = patience_.seen();
   return bulletin;

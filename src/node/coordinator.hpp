@@ -68,9 +68,10 @@ class Coordinator {
   RosterQueue roster_queue_;
   Expiry expiry_;
   Scheduler scheduler_;
+  Duration startup_spent_{};  // under earlier coordinators
   Index retired_seen_at_;
   Index ended_by_;  // an applied entry, from the job's end on; 0 before that
-  Bitmap untold_;   // seats that have not answered since
+  Bitmap untold_;   // seats that have yet to say that they have it
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
 };

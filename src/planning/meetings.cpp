@@ -40,6 +40,7 @@ StuckMeeting Meetings::Open::describe() const {
 
 void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
   if (length(arrival.processes) > kMaxProcesses) return;
+  if (is_truancy(arrival)) return note_truants(arrival.processes, now);
   if (!is_offer(arrival)) return count(arrival, view, now);
   IdSet& offers = offers_[arrival.set.name];
   for_each_number(arrival.processes, [&](uint32_t id) {
@@ -48,8 +49,30 @@ void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
   count_offers(arrival.set.name, arrival.processes, view, now);
 }
 
-void Meetings::cancel(const std::string& name) {
-  open_.erase(name);
+void Meetings::note_truants(const Runs& processes, Time now) {
+  for (auto& [name, open] : open_) {
+    if (!open.overdue) continue;
+    for_each_number(processes, [&, &open = open](uint32_t number) {
+      const ProcessId process(number);
+      if (!open.members.contains(process) || open.arrived.contains(process)) return;
+      truants_.insert(process);
+      deadline_ = open.due = now;
+    });
+  }
+}
+
+void Meetings::close(std::map<std::string, Open>::iterator open, Time now) {
+  if (limit_ != Duration() && open_.size() > 1) {
+    open->second.set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
+      if (!is_vacant(slot) && open->second.arrived.contains(holder(slot)))
+        let_go_at_[holder(slot)] = now;
+    });
+  }
+  open_.erase(open);
+}
+
+void Meetings::cancel(const std::string& name, Time now) {
+  if (const auto open = open_.find(name); open != open_.end()) close(open, now);
   if (offers_.contains(name)) unredeemed_.insert(name);
 }
 
@@ -91,14 +114,14 @@ void Meetings::count(const Arrival& arrival, const View& view, Time now) {
   if (open.missing == 0 && missing_before > 0) complete_.push_back(name);
 }
 
-std::vector<Met> Meetings::take_complete() {
+std::vector<Met> Meetings::take_complete(Time now) {
   std::vector<Met> completed;
   for (const std::string& name : std::exchange(complete_, {})) {
     const auto place = open_.find(name);
     if (place == open_.end() || place->second.missing > 0 || place->second.arrived.empty())
       continue;
     completed.push_back({place->second.set->id, place->second.meeting, place->second.value});
-    open_.erase(place);
+    close(place, now);
   }
   return completed;
 }
@@ -106,10 +129,12 @@ std::vector<Met> Meetings::take_complete() {
 void Meetings::start_clock(Open& open, Time now) {
   if (limit_ == Duration() || open.set->members.vacancies() > 0) return;
   open.due = now + limit_;
+  open.overdue = false;
   deadline_ = std::min(deadline_, open.due);
 }
 
 void Meetings::extend(Time now) {
+  truants_ = {};
   deadline_ = kNever;
   for (auto& [name, open] : open_) {
     if (open.due != kNever) start_clock(open, now);
@@ -120,30 +145,48 @@ Meetings::Overdue Meetings::take_overdue(Time now) {
   Overdue overdue;
   if (now < deadline_) return overdue;
   deadline_ = kNever;
-  std::vector<const Open*> late;
+  std::optional<IdSet> waiting;
   for (auto& [name, open] : open_) {
     if (open.due <= now) {
-      late.push_back(&open);
-      start_clock(open, now);
+      if (!waiting) waiting = all_arrived();
+      const std::vector<ProcessId> absent = find_absent(open, *waiting, now);
+      if (open.meeting > 1 && 2 * absent.size() >= open.set->members.size()) {
+        overdue.unheard.push_back(open.set->id);
+      } else {
+        overdue.absent.insert(overdue.absent.end(), absent.begin(), absent.end());
+      }
     }
     deadline_ = std::min(deadline_, open.due);
   }
-  if (late.empty()) return overdue;
-  IdSet accounted;
-  for (const auto& [name, open] : open_) accounted.merge(open.arrived);
-  for (const Open* open : late) {
-    const Members& members = open->set->members;
-    std::vector<ProcessId> absent;
-    members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
-      if (!accounted.contains(holder(slot))) absent.push_back(holder(slot));
-    });
-    if (open->meeting > 1 && 2 * absent.size() >= members.size()) {
-      overdue.unheard.push_back(open->set->id);
-    } else {
-      overdue.absent.insert(overdue.absent.end(), absent.begin(), absent.end());
-    }
-  }
+  truants_ = {};
   return overdue;
+}
+
+IdSet Meetings::all_arrived() const {
+  IdSet all;
+  for (const auto& [name, open] : open_) all.merge(open.arrived);
+  return all;
+}
+
+// Also sets the time at which to look again.
+std::vector<ProcessId> Meetings::find_absent(Open& open, const IdSet& waiting, Time now) {
+  open.due = now + limit_;
+  open.overdue = true;
+  std::vector<ProcessId> absent;
+  open.set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
+    const ProcessId member = holder(slot);
+    if (open.arrived.contains(member)) return;
+    if (!truants_.contains(member)) {
+      if (waiting.contains(member)) return;
+      const Time let_go_at = let_go_at_.get(member);
+      if (let_go_at != Time() && now < let_go_at + limit_) {
+        open.due = std::min(open.due, let_go_at + limit_);
+        return;
+      }
+    }
+    absent.push_back(member);
+  });
+  return absent;
 }
 
 std::vector<StuckMeeting> Meetings::stuck(Time now) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "directory/id_set.hpp"
+#include "directory/id_table.hpp"
 #include "directory/view.hpp"
 
 namespace pset {
@@ -25,23 +26,24 @@ class Meetings {
   explicit Meetings(Duration limit) : limit_(limit) {}
 
   // Ignores an arrival for any meeting but the next one on a current version, and non-members.
-  // Takes standing offers too.
+  // Takes standing offers and truancies too.
   void arrive(const Arrival& arrival, const View& view, Time now);
   // Call it when the set gets a new version or is deleted.
-  void cancel(const std::string& name);
+  void cancel(const std::string& name, Time now);
   // Counts the standing offers for the versions that have been made since the last call.
   void redeem_offers(const View& view, Time now);
 
   // Or may be, once offers have been redeemed.
   [[nodiscard]] bool any_complete() const { return !complete_.empty() || !unredeemed_.empty(); }
   // Closes the meetings to which everyone has come.
-  [[nodiscard]] std::vector<Met> take_complete();
+  [[nodiscard]] std::vector<Met> take_complete(Time now);
   [[nodiscard]] std::vector<StuckMeeting> stuck(Time now);
 
   // No meeting is overdue before this.
   [[nodiscard]] Time deadline() const { return deadline_; }
   // Nobody is absent from a set with a vacancy, which could not meet anyway, nor while waiting at
-  // another meeting. The meetings that were overdue get the whole limit again.
+  // another meeting or for the whole limit after that. The meetings that were overdue get the whole
+  // limit again, unless such an excuse ends sooner.
   [[nodiscard]] Overdue take_overdue(Time now);
   // Gives every open meeting the whole limit again.
   void extend(Time now);
@@ -55,6 +57,7 @@ class Meetings {
     uint64_t meeting;
     Time opened = kNever;  // by the first member to come
     Time due = kNever;
+    bool overdue = false;  // it has been, and waits only because some were excused
     IdSet members;
     IdSet arrived;
     uint32_t missing;  // vacant ranks count, so it never falls to 0 while there is one
@@ -64,12 +67,18 @@ class Meetings {
   void count(const Arrival& arrival, const View& view, Time now);
   void count_offers(const std::string& name, Runs processes, const View& view, Time now);
   void start_clock(Open& open, Time now);
+  void close(std::map<std::string, Open>::iterator open, Time now);
+  void note_truants(const Runs& processes, Time now);
+  [[nodiscard]] IdSet all_arrived() const;
+  [[nodiscard]] std::vector<ProcessId> find_absent(Open& open, const IdSet& waiting, Time now);
 
   Duration limit_;
   Time deadline_ = kNever;
   size_t stuck_turn_ = 0;
   std::map<std::string, Open> open_;
   std::map<std::string, IdSet> offers_;
+  IdTable<Time> let_go_at_;  // by a meeting, while others were open
+  IdSet truants_;            // who have been named since overdue meetings were last judged
   std::set<std::string> unredeemed_;
   std::vector<std::string> complete_;  // some may have been cancelled since
 };

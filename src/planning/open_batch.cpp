@@ -51,8 +51,8 @@ void OpenBatch::settle() {
     if (!draft.working().empty()) {
       add_epoch({.sets = draft.finish(), .enlisted = std::move(verdict.enlisted)});
     }
-    state_.review_at =
-        std::min(state_.startup.due() ? startup_due : kNever, steady_time(verdict.next_chance));
+    state_.review_at = std::min(state_.startup.is_under_way() ? startup_due : kNever,
+                                steady_time(verdict.next_chance));
   }
   if (directory_.ended()) state_.review_at = kNever;
   writer_.close();
@@ -78,10 +78,10 @@ void OpenBatch::settle_or_put_off() {
 
 Time OpenBatch::give_up_on_missing_ranks() {
   const Duration grace = std::min(kStartupGrace, directory_.layout().startup_limit);
-  // The first attach was timed by a clock that may be far ahead of this one.
-  if (const std::optional<Duration> wall_due = state_.startup.due()) {
-    state_.startup_due = std::min({state_.startup_due, steady_time(wall_due),
-                                   moment_.now + directory_.layout().startup_limit});
+  if (directory_.held()) return kNever;
+  // Entries' times are other daemons' wall clocks, which also run on through a suspension.
+  if (state_.startup.is_under_way() && state_.startup_due == kNever) {
+    state_.startup_due = moment_.now + directory_.layout().startup_limit - state_.startup_spent;
   }
   const Time due = std::max(state_.startup_due, state_.began + grace);
   if (moment_.now < due) return due;
@@ -93,7 +93,7 @@ Time OpenBatch::give_up_on_missing_ranks() {
 
 void OpenBatch::add_epoch(Change change) {
   for (const SetChange& changed : change.sets) {
-    state_.meetings.cancel(changed.set.name);
+    state_.meetings.cancel(changed.set.name, moment_.now);
     if (auto emptied = emptied_by(changed, directory_))
       change.emptied.push_back(*std::move(emptied));
   }

@@ -1,5 +1,6 @@
 #include "planning/planner.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "planning/draft.hpp"
@@ -79,7 +80,7 @@ class Round {
 
   void complete_meetings() {
     state_.meetings.redeem_offers(directory_.view(), moment_.now);
-    std::vector<Met> met = state_.meetings.take_complete();
+    std::vector<Met> met = state_.meetings.take_complete(moment_.now);
     if (met.empty() || directory_.ended()) return;
     for (Met& one : met) {
       if (one.value == PSET_NO_VALUE) one.value = directory_.kept_value(one.set.name);
@@ -109,8 +110,9 @@ class Round {
 
 // The floor is the last outcome rather than `applied`, so that a request repeated as soon as the
 // new coordinator is known need not wait for its sender to see this term's first entry.
-Planner::Planner(const Directory& directory, Index applied, Time now)
+Planner::Planner(const Directory& directory, Index applied, Time now, Duration startup_spent)
     : state_(std::make_unique<PlannerState>(directory, now)) {
+  state_->startup_spent = std::clamp(startup_spent, Duration(), directory.layout().startup_limit);
   PSET_ASSERT(directory.last_outcome() <= applied);
 }
 
@@ -156,6 +158,12 @@ Batch Planner::plan(const Moment& moment) {
 }
 
 Time Planner::deadline() const { return state_->urgent_at(); }
+
+Duration Planner::startup_spent(Time now) const {
+  if (!state_->startup.is_under_way()) return {};
+  if (state_->startup_due == kNever) return state_->startup_spent;
+  return state_->ahead.layout().startup_limit - (state_->startup_due - now);
+}
 
 bool Planner::has_deaths() const { return !state_->deaths.empty(); }
 

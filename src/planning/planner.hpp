@@ -22,7 +22,8 @@ struct PlannerState;
 class Planner {
  public:
   // `applied` is the index that `directory` has reached.
-  Planner(const Directory& directory, Index applied, Time now);
+  // `startup_spent` is that of the last coordinator's planner.
+  Planner(const Directory& directory, Index applied, Time now, Duration startup_spent = {});
   Planner(Planner&& other) noexcept;
   Planner& operator=(Planner&& other) noexcept;
   ~Planner();
@@ -53,6 +54,8 @@ class Planner {
   // When plan() may have urgent work although nothing more is submitted; kNever if not. It is in
   // the past while some waits. Attaches are urgent if they are all that the job lacks.
   [[nodiscard]] Time deadline() const;
+  // How much of the layout's start-up limit has gone; 0 once no set waits for its ranks.
+  [[nodiscard]] Duration startup_spent(Time now) const;
   [[nodiscard]] bool has_deaths() const;
   // Whether attaches, leaves or users' changes wait.
   [[nodiscard]] bool has_bulk() const;

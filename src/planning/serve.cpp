@@ -89,7 +89,12 @@ class Server {
   }
 
   Result<> carry_out(const Request& /*request*/, const Hold& hold) {
-    if (directory_.held()) state_.meetings.extend(moment_.now);
+    if (directory_.held()) {
+      state_.meetings.extend(moment_.now);
+      state_.startup_due = kNever;
+      state_.startup_spent = {};
+      batch_.unsettle();
+    }
     batch_.writer().add({.hold = hold});
     return {};
   }

@@ -51,11 +51,7 @@ Result<Attached> Startup::admit(const Request& request, const Attach& attach) co
   return Attached{request.id, fresh, request.node, attach.label, attach.contact, true};
 }
 
-std::optional<Duration> Startup::due() const {
-  const std::optional<Duration> began = directory_.first_attach_time();
-  if (waiting_.empty() || !began) return std::nullopt;
-  return *began + directory_.layout().startup_limit;
-}
+bool Startup::is_under_way() const { return !waiting_.empty() && directory_.first_attach_time(); }
 
 Runs Startup::missing() const {
   std::vector<uint32_t> ids;

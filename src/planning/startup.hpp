@@ -20,8 +20,8 @@ class Startup {
   // Gives a new process its id and its role.
   [[nodiscard]] Result<Attached> admit(const Request& request, const Attach& attach) const;
 
-  // The wall time at which missing ranks are given up on, while any set waits for one.
-  [[nodiscard]] std::optional<Duration> due() const;
+  // Whether the start-up limit runs: some process has attached, and some set waits for a rank.
+  [[nodiscard]] bool is_under_way() const;
   // The ids of the ranks that the waiting sets lack, in rising order.
   [[nodiscard]] Runs missing() const;
   // Creates the sets that lack no rank, with their dead still in them, and the unions of those.

@@ -40,6 +40,23 @@ TEST_F(JobsEnd, ANodeThatIsBackWithinTenSecondsIsTold) {
   EXPECT_EQ(stopped(), 3);
 }
 
+TEST_F(JobsEnd, ANodeThatAnswersButHasYetToGetTheEntriesIsWaitedFor) {
+  cut_off();
+  run(2s);
+  end();
+  lost = [](const SmallJob::Letter& letter) {
+    const auto& body = letter.send.message.body;
+    return std::holds_alternative<Pull>(body) && letter.from == Address(1);
+  };
+  run(1s);
+  cut_off();
+  run(5s);
+  ASSERT_FALSE(directory().ended());
+  heal();
+  run(2s);
+  EXPECT_TRUE(directory().ended());
+}
+
 TEST_F(JobsEnd, NobodyWaitsForEver) {
   cut_off();
   run(2s);

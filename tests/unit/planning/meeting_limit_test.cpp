@@ -50,6 +50,20 @@ TEST_F(MeetingLimit, SparesThoseWhoWaitAtAnotherMeeting) {
   EXPECT_EQ(job.show("coupled"), "coupled@2: 1 2 3 4 5 7");
 }
 
+TEST_F(MeetingLimit, GivesTheWholeLimitToOneWhomAnotherMeetingHasLetGo) {
+  job.arrive(at("ocean", 1), 1, {1, 2, 3});
+  job.pass(20s);
+  job.arrive(at("ice", 1), 1, {4, 5});
+  job.pass(29s);
+  job.arrive(at("ice", 1), 1, {6});
+  job.settle();
+  job.pass(11s);
+  job.pass(19s - 1ms);
+  EXPECT_EQ(job.view().epoch(), Epoch(1));
+  job.pass(1ms);
+  EXPECT_EQ(job.show("ocean"), "ocean@2: 1 2 3 7");
+}
+
 TEST_F(MeetingLimit, ReplacesNobodyBesideAVacancy) {
   job.kill({1, 7, 8});
   job.arrive(at("ocean", 2), 1, {2, 3});

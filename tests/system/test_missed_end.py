@@ -1,0 +1,72 @@
+"""A node, a process or a command that is away when the job ends."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+from by_hand import Job
+from harness import eventually
+
+
+def test_a_daemon_that_is_down_at_the_end_is_told_when_it_is_back(job):
+    job.json("hold")
+    job.kill_daemon(2)
+    eventually(lambda: job.pset("end", node=0).returncode == 0 or job.status(0)["ended"])
+    time.sleep(2.5)  # the daemons' shortest stay is over
+    job.restart_daemon(2)
+    assert job.ranks[2].wait(60) == 0
+
+
+def test_wait_neither_guesses_nor_asks_for_a_requeue_when_nobody_is_left_to_tell(cluster):
+    cluster.kill_daemon(2)
+    eventually(lambda: cluster.pset("end", node=0).returncode == 0 or cluster.status(0)["ended"])
+    for node in (0, 1):
+        cluster.kill_daemon(node)
+    cluster.restart_daemon(2)
+    done = cluster.pset("wait", "--patience=3s", "--stall=2s", "--timeout=20s", node=2)
+    assert done.returncode == 1 and "may have ended" in done.stderr, done.stderr
+
+
+SLEEPER = """
+import os, pset, signal
+me = pset.attach()
+os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    while True:
+        me.wait()
+except pset.Ended as end:
+    print(end.status)
+"""
+
+
+def test_a_sleeper_that_was_lapped_learns_of_the_end_from_a_daemon_that_has_gone(cluster):
+    cluster.json("hold")
+    sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", SLEEPER], stdout=subprocess.PIPE)
+    os.waitpid(sleeper.pid, os.WUNTRACED)
+    for turn in range(3):
+        cluster.json("publish", *(word for number in range(2000)
+                                  for word in ("create", f"{turn}-{number:038}", "none")))
+    cluster.json("end", "--status", 7, node=0)
+    cluster.kill_daemon(0)
+    sleeper.send_signal(signal.SIGCONT)
+    assert sleeper.communicate(timeout=60)[0] == "7\n"
+
+
+def test_down_ends_the_job_just_after_a_retirement(make_cluster):
+    cluster = make_cluster().up(5)
+    cluster.json("retire", 0, node=1)
+    cluster.json("down")
+    assert cluster.pset("wait", "--patience=0").returncode == 0
+
+
+def test_the_next_job_waits_for_daemons_that_wait_for_a_lost_node(make_cluster):
+    site = make_cluster()
+    first = Job(site, [1, 2, 3], PSET_JOB="first").begin()
+    first.kill(3)
+    eventually(lambda: first.pset(1, "end").returncode == 0 or first.status(1)["ended"])
+    second = Job(site, [1, 2], PSET_JOB="second")
+    for node in second.nodes:
+        second.spawn(node)
+    assert second.init().id != first.id

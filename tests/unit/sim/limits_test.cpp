@@ -1,0 +1,107 @@
+// The layout's limits on meetings and on the start, and the limit on being out of touch.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+// Rank 1 is in "ocean" and in "io", whose other member has left, so that no meeting on it can hold.
+class BesideAVacancy : public testing::Test {
+ protected:
+  BesideAVacancy() { stage.call(*ranks[2], LeaveCall{}); }
+
+  bool is_evicted_from_a_meeting_on_ocean() {
+    stage.start(*ranks[0], RebuildCall{"ocean"});
+    return stage.eventually([&] { return !ranks[1]->in(); }, 7s);
+  }
+
+  Stage stage{{.nodes = 3},
+              {.sets = {{"ocean", {{0, 2, 1}}}, {"io", {{1, 2, 1}}}}, .meeting_limit = 2s}};
+  std::vector<Process*> ranks = stage.attach_ranks(3);
+};
+
+TEST_F(BesideAVacancy, AnArrivalWhoseCallGaveUpIsNoExcuse) {
+  EXPECT_EQ(stage.call(*ranks[1], RebuildCall{"io"}, 200ms).status, PSET_TIMED_OUT);
+  EXPECT_TRUE(is_evicted_from_a_meeting_on_ocean());
+}
+
+TEST_F(BesideAVacancy, AnOfferIsNoExcuse) {
+  stage.call(*ranks[1], OfferCall{"io"});
+  EXPECT_TRUE(is_evicted_from_a_meeting_on_ocean());
+}
+
+TEST_F(BesideAVacancy, OneWhoWaitsThereAgainIsExcused) {
+  stage.call(*ranks[1], OfferCall{"io"});
+  stage.run_for(5s);
+  stage.start(*ranks[1], RebuildCall{"io"});
+  EXPECT_FALSE(is_evicted_from_a_meeting_on_ocean());
+}
+
+TEST_F(BesideAVacancy, OneWhoWaitsThereInShortCallsIsExcused) {
+  stage.start(*ranks[0], RebuildCall{"ocean"});
+  for (int turn = 0; turn < 10; ++turn) {
+    EXPECT_EQ(stage.call(*ranks[1], RebuildCall{"io"}, 100ms).status, PSET_TIMED_OUT);
+    stage.run_for(1500ms);
+  }
+}
+
+TEST(Offers, ARebuildThatTimesOutNamesTheMissingRanks) {
+  Stage stage({.nodes = 3}, ocean_of(2));
+  Process& offering = *stage.attach_ranks(2)[0];
+  stage.call(offering, OfferCall{"ocean"});
+  EXPECT_THAT(stage.call(offering, RebuildCall{"ocean"}, 2s).message,
+              testing::HasSubstr("missing ranks: 1"));
+}
+
+Layout starting_within(Duration limit) {
+  Layout layout = ocean_of(2);
+  layout.startup_limit = limit;
+  return layout;
+}
+
+TEST(StartUpLimit, GoesOnAcrossAnElectionWhateverTheWallClocksSay) {
+  for (uint32_t nodes = 3; nodes < 10; ++nodes) {  // each size draws other clocks
+    Stage stage({.nodes = nodes, .wall_skew = 10h}, starting_within(20s));
+    stage.attach(stage.leaves().front(), 0);
+    stage.run_for(10s);
+    stage.power_off(stage.coordinator());
+    stage.run_for(9s);
+    EXPECT_EQ(stage.version("ocean"), 0);
+    stage.run_for(3s);
+    EXPECT_EQ(stage.version("ocean"), 1);
+  }
+}
+
+TEST(StartUpLimit, LeavesOutASuspension) {
+  Stage stage({.nodes = 1}, starting_within(10s));
+  stage.attach(0, 0);
+  stage.daemon(0).pause();
+  stage.run_for(20s);
+  stage.daemon(0).resume();
+  stage.attach(0, 9, PSET_ROLE_SPARE);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.version("ocean"), 0);
+}
+
+TEST(StartUpLimit, StartsAgainAfterAHold) {
+  Stage stage({.nodes = 1}, starting_within(10s));
+  stage.attach(0, 0);
+  stage.staff.submit(0, Hold{});
+  stage.run_for(20s);
+  stage.staff.release({0}, 1s);
+  stage.run_for(9s);
+  EXPECT_EQ(stage.version("ocean"), 0);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
+TEST(Touch, IsNotKeptUpByACoordinatorThatHasLostItsMajority) {
+  Stage stage({.nodes = 5}, ocean_of(1));
+  Process& process = stage.attach(stage.coordinator(), 0);
+  stage.settle();
+  for (const Machine machine : stage.leaves()) stage.power_off(machine);
+  stage.run_for(1250ms);
+  EXPECT_EQ(process.check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+}
+
+}  // namespace
+}  // namespace pset::sim
