@@ -11,6 +11,7 @@
 #include "cli/launch_flags.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/observer.hpp"
+#include "cli/stranding.hpp"
 #include "launch/launcher.hpp"
 #include "launch/old_mpich.hpp"
 #include "launch/process.hpp"
@@ -85,7 +86,10 @@ int launch(const Context& context, const LaunchOptions& options) {
     progress(fmt::format("the layout has {} ranks, and {} nodes of {} slots hold only {}",
                          named_ranks(layout), status.roster_size, plan.slots, slots));
   }
-  return must(launch::run_launcher(plan));
+  std::optional<StrandWatch> watch;  // its thread must not start before the launcher
+  return must(launch::run_launcher(plan, [&] {
+    return (watch ? *watch : watch.emplace(context.dir, options.patience)).is_stranded();
+  }));
 }
 
 struct CheckpointOptions {

@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 
 // Daemons may stay for only 1.5 s after the end, and many may be dead or cut off.
 constexpr size_t kAskedAtOnce = 4;
-constexpr size_t kProbedAtOnce = 64;
 // A call that no kernel takes has been given up by then.
 constexpr Duration kCallTaken = 2 * LinkTimes().connect;
 
@@ -41,15 +40,11 @@ RemoteLog::RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers,
                       note.identity.digests()};
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
   transport_ = must(Transport::open(&loop_, self, *this, counters_));
-  prober_.emplace(&loop_, self.address, [this](const Prober::Answer& answer) {
-    if (!answer.listening) refusing_.insert(answer.from);
-  });
   timer_ = make_handle(&loop_, this, uv_timer_init);
 }
 
 RemoteLog::~RemoteLog() {
   transport_.reset();
-  prober_.reset();
   timer_.reset();
   uv_run(&loop_, UV_RUN_DEFAULT);
   uv_loop_close(&loop_);
@@ -58,7 +53,6 @@ RemoteLog::~RemoteLog() {
 bool RemoteLog::watch(Duration time) {
   const Time start = current_time();
   answered_ = false;
-  probe_some(start);
   // Neighbours in the list share a rack, and fail together.
   const uint64_t stride = scattering_stride(peers_.size());
   for (size_t asked = 0; asked < std::min(kAskedAtOnce, peers_.size()); ++asked) {
@@ -76,15 +70,6 @@ bool RemoteLog::watch(Duration time) {
   return answered_ || std::ranges::any_of(unanswered_, [&](const auto& call) {
            return call.second + kCallTaken < start;
          });
-}
-
-void RemoteLog::probe_some(Time now) {
-  prober_->tick(now);
-  for (size_t probed = 0; probed < std::min(kProbedAtOnce, peers_.size()); ++probed) {
-    const Address peer = peers_[probe_turn_++ % peers_.size()];
-    refusing_.erase(peer);
-    prober_->probe(now, peer);
-  }
 }
 
 void RemoteLog::ask(Time now, Address peer) {

@@ -3,13 +3,11 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "agreement/snapshot_fetch.hpp"
 #include "directory/request.hpp"
 #include "local/job_note.hpp"
-#include "wire/prober.hpp"
 #include "wire/transport.hpp"
 
 namespace pset::cli {
@@ -24,8 +22,6 @@ class RemoteLog final : private Transport::Receiver {
   // Asks a few daemons, and listens for this long. True if there is still one: it has answered, or
   // its kernel has taken the call, as that of a paused daemon does.
   [[nodiscard]] bool watch(Duration time);
-  // Whether so many ports have refused a call that no majority can be running, even beyond a cut.
-  [[nodiscard]] bool has_no_majority() const { return 2 * refusing_.size() >= peers_.size(); }
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
 
  private:
@@ -33,7 +29,6 @@ class RemoteLog final : private Transport::Receiver {
   void on_link_lost(Time now, Address peer) override;
   void on_bad_input(Address /*from*/, const Error& /*error*/) override {}
 
-  void probe_some(Time now);
   void ask(Time now, Address peer);
   void learn(const Entry& entry);
   void learn(Time now, Address from, const SnapshotPart& part);
@@ -42,9 +37,6 @@ class RemoteLog final : private Transport::Receiver {
   Handle timer_;
   TransportCounters counters_;
   std::unique_ptr<Transport> transport_;
-  std::optional<Prober> prober_;
-  std::set<Address> refusing_;  // when they were last probed
-  uint64_t probe_turn_ = 0;
   JobId job_;
   std::vector<Address> peers_;
   uint64_t turn_ = 0;

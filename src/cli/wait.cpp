@@ -10,6 +10,7 @@
 #include "cli/daemons.hpp"
 #include "cli/job_log.hpp"
 #include "cli/remote_log.hpp"
+#include "cli/stranding.hpp"
 
 namespace pset::cli {
 namespace {
@@ -69,6 +70,7 @@ class NodeWatch {
     if (status) learn_from(*status);
     if (status && status->in_touch) {
       remote_.reset();
+      survey_.reset();
       std::this_thread::sleep_for(kLookInterval);
       return {.hindrance = hindrance_in(*status)};
     }
@@ -100,7 +102,8 @@ class NodeWatch {
   // Daemons that are gone so soon after this one last heard them did not go for the job's end. Any
   // later, that looks just like their crash, or a restart of them all.
   bool may_have_missed_the_end() {
-    if (!remote_ || !remote_->has_no_majority()) return false;
+    if (!survey_ && note_ && !peers_.empty()) survey_.emplace(note_->address, peers_);
+    if (!survey_ || !survey_->finds_no_majority()) return false;
     const Time now = current_time();
     if (now < accounted_until_) accounted_until_ = now + kSurelyTold;
     return now >= accounted_until_;
@@ -115,6 +118,7 @@ class NodeWatch {
       }
       note_.reset();
       remote_.reset();
+      survey_.reset();
       peers_.clear();
       job_ = {};
       known_ = {};
@@ -194,6 +198,7 @@ class NodeWatch {
   Index known_;  // no entry up to it ends the job
   LogStamp log_stamp_;
   std::optional<RemoteLog> remote_;
+  std::optional<PortSurvey> survey_;
 };
 
 int wait(const Context& context, const WaitOptions& options) {

@@ -25,13 +25,18 @@ class Launcher {
         machine_(plan.policy),
         crew_(plan, scratch, relay, spool, events_) {}
 
-  Result<int> run() {
+  Result<int> run(const IsStranded& is_stranded) {
     Result<std::unique_ptr<Slots>> slots = Slots::open(plan_, events_);
     if (!slots) return tl::unexpected(slots.error());
     slots_ = std::move(*slots);
     while (true) {
       slots_->serve(current_time());
       crew_.serve(current_time());
+      if (is_stranded()) {
+        events_.emplace_back(
+            Unfit{"most of the job's daemons have gone; it may have ended while this node was out "
+                  "of touch"});
+      }
       events_.emplace_back(Tick{});
       const bool acted = decide();
       if (status_) return *status_;
@@ -122,11 +127,13 @@ Result<Descriptor> open_shared_file(const Plan& plan) {
   return file;
 }
 
-Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& shared) {
+Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& shared,
+                     const IsStranded& is_stranded) {
   return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
     const int lock = plan.shared_file.empty() ? -1 : shared.get();
     return Relay::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Relay> relay) {
-      const Result<int> status = Launcher(plan, std::move(signals), *scratch, *relay, shared).run();
+      const Result<int> status =
+          Launcher(plan, std::move(signals), *scratch, *relay, shared).run(is_stranded);
       scratch.reset();  // before the output is waited for
       const bool whole = relay->finish();
       return status.map([&](int code) {
@@ -138,7 +145,7 @@ Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& sha
 
 }  // namespace
 
-Result<int> run_launcher(const Plan& plan) {
+Result<int> run_launcher(const Plan& plan, const IsStranded& is_stranded) {
   const sigset_t blocked = block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
   Descriptor signals(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
   rlimit files{};  // each slot takes six
@@ -147,8 +154,9 @@ Result<int> run_launcher(const Plan& plan) {
   setrlimit(RLIMIT_NOFILE, &files);
   forget_other_managers();
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
-    return open_shared_file(plan).and_then(
-        [&](const Descriptor& shared) { return run_with(plan, std::move(signals), shared); });
+    return open_shared_file(plan).and_then([&](const Descriptor& shared) {
+      return run_with(plan, std::move(signals), shared, is_stranded);
+    });
   });
 }
 

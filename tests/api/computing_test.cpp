@@ -1,5 +1,7 @@
 // Processes that compute, and so are blocked in no call while their daemon has much to pass on.
-// At one mailbox for each heartbeat, any of these would take minutes.
+// At one mailbox for each heartbeat, that would take minutes.
+#include <thread>
+
 #include "job.hpp"
 
 namespace api_test {
@@ -33,6 +35,22 @@ TEST_F(Computing, AStartedRebuildMovesOnWithoutACallAfterLargeChanges) {
   publish(ranks[1], joining);
   EXPECT_EQ(ranks[1].rebuild("pair", 7, 0, 30s).value, 5);
   EXPECT_EQ(started.finish().set.version(), 2U);
+}
+
+TEST_F(Computing, LongStepsUnderSteadyWritesStayInTouchAcrossARestart) {
+  begin(4, {.node = 4s});
+  const pset::Set ocean = latest(ranks[0]).view.set("ocean");
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (int64_t value = 0; !stop.stop_requested(); ++value) {
+      status_of([&] { ranks[1].commit("ice", 1, value, kLong); });
+    }
+  });
+  cluster.kill(0);
+  cluster.start(0);
+  for (int step = 0; step < 6; ++step) {
+    std::this_thread::sleep_for(1300ms);
+    ASSERT_EQ(ranks[0].check(ocean), PSET_STATE_UNCHANGED);
+  }
 }
 
 TEST_F(Computing, LongRequestsReachTheDaemonWithoutACall) {

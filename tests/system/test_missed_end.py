@@ -7,7 +7,7 @@ import sys
 import time
 
 from by_hand import Job
-from harness import eventually
+from harness import BIN, eventually
 
 
 def test_a_daemon_that_is_down_at_the_end_is_told_when_it_is_back(job):
@@ -27,6 +27,16 @@ def test_wait_neither_guesses_nor_asks_for_a_requeue_when_nobody_is_left_to_tell
     cluster.restart_daemon(2)
     done = cluster.pset("wait", "--patience=3s", "--stall=2s", "--timeout=20s", node=2)
     assert done.returncode == 1 and "may have ended" in done.stderr, done.stderr
+
+
+def test_a_launcher_gives_up_when_nobody_is_left_to_tell(make_cluster):
+    cluster = make_cluster().up(3, '[[set]]\nname = "world"\nranks = "0"\n')
+    launcher = cluster.start([BIN / "pset", "launch", "--dir", cluster.node(2), "--slots=1",
+                              "--patience=2s", "--", "true"], stderr=subprocess.PIPE)
+    eventually(lambda: cluster.status()["processes"] == 1)
+    for node in (0, 1):
+        cluster.kill_daemon(node)
+    assert "may have ended" in launcher.communicate(timeout=60)[1] and launcher.returncode == 1
 
 
 SLEEPER = """

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pset
 from harness import eventually
@@ -25,14 +26,20 @@ except pset.Error as error:
 
 def test_those_who_attached_just_after_the_snapshot_keep_their_contacts(aged):  # noqa: F811
     cluster = aged.cluster
-    with pset.attach(cluster.node(0), role=pset.Role.SPARE, contact="late") as late:
-        cluster.json("ls", node=1)
-        cluster.json("publish", "create", "recorded", "none", node=1)
-        cluster.kill_daemon(1)
-        cluster.restart_daemon(1)
-        eventually(lambda: cluster.status(1)["good_standing"])
-        with pset.attach(cluster.node(1), role=pset.Role.OBSERVER) as tool:
-            assert tool.describe(late.id).contact == "late"
+    spares = []
+    with ThreadPoolExecutor(1) as pool:
+        compacting = pool.submit(aged.meet_until_compacted, 1)
+        while not wait([compacting], timeout=0.005).done:
+            spares.append(pset.attach(cluster.node(0), role=pset.Role.SPARE, contact="late"))
+        compacting.result()
+    cluster.kill_daemon(1)
+    cluster.restart_daemon(1)
+    eventually(lambda: cluster.status(1)["good_standing"])
+    with pset.attach(cluster.node(1), role=pset.Role.OBSERVER) as tool:
+        tool.latest()
+        assert {tool.describe(spare.id).contact for spare in spares} == {"late"}
+    for spare in spares:
+        spare.close()
 
 
 def test_a_sleeper_that_saw_a_lost_commit_is_told_though_that_place_is_compacted(make_cluster):

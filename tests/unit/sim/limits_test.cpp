@@ -44,7 +44,7 @@ TEST_F(BesideAVacancy, OneWhoWaitsThereInShortCallsIsExcused) {
   }
 }
 
-TEST(Offers, ARebuildThatTimesOutNamesTheMissingRanks) {
+TEST(AnOffer, ARebuildThatTimesOutNamesTheMissingRanks) {
   Stage stage({.nodes = 3}, ocean_of(2));
   Process& offering = *stage.attach_ranks(2)[0];
   stage.call(offering, OfferCall{"ocean"});
