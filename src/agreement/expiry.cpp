@@ -42,14 +42,6 @@ std::vector<Lapse> Expiry::longest(const Roster& roster) const {
   return silences;
 }
 
-Bitmap Expiry::silent_for(Duration least) const {
-  Bitmap seats;
-  for (const auto& [node, length] : silent_for_) {
-    if (length >= least) seats.set(node);
-  }
-  return seats - heard_;
-}
-
 // The longest first.
 std::vector<Lapse> Expiry::silent_at_least(Duration least, const Roster& roster) const {
   std::vector<Lapse> silences;

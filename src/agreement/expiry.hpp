@@ -30,8 +30,6 @@ class Expiry {
   // A few counts for a successor, so that seats expire even if coordinators don't last.
   [[nodiscard]] std::vector<Lapse> longest(const Roster& roster) const;
 
-  [[nodiscard]] Bitmap silent_for(Duration least) const;
-
  private:
   [[nodiscard]] std::vector<Lapse> silent_at_least(Duration least, const Roster& roster) const;
 

@@ -9,6 +9,7 @@
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
+#include "client/handles.hpp"
 #include "local/job_note.hpp"
 
 namespace pset::cli {
@@ -148,7 +149,7 @@ class ChangeBuilder {
 
   [[nodiscard]] uint64_t version(const SetName& set) const {
     if (created_.contains(set.name)) {
-      return set.version == Version() ? pset_view_version(&view_, set.name.c_str()) + 1
+      return set.version == Version() ? view_.view->last_version(set.name).next().value
                                       : set.version.value;
     }
     const uint64_t latest = pset_set_version(set_in(view_, set.name).get());

@@ -85,7 +85,7 @@ void Desk::before_flush(Time now) {
   residents_.flush(now);
   requests_.flush(now, replies_);
   meetings_.flush(now, residents_.live());
-  node_.await_processes(!connections_.empty());
+  node_.await_processes(!connections_.empty() || residents_.awaits_any());
   if (!node_.in_touch(now) || node_.is_replaying()) return;
   for (const ConnectionId id : unattended_) {
     Connection& connection = connections_.at(id);
@@ -97,6 +97,7 @@ void Desk::before_flush(Time now) {
 
 DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
   DeskEffects out;
+  if (effects.ended_job && effects.ended_job->job != JobId()) ended_job_ = effects.ended_job;
   if (effects.restored) restore(*effects.restored);
   for (const Applied& applied : effects.applied) {
     absorb(applied);
@@ -142,6 +143,11 @@ void Desk::restore(const Restored& restored) {
 }
 
 void Desk::attend(ConnectionId id, Connection& connection) {
+  if (const Hello& hello = connection.hello;
+      ended_job_ && hello.job == ended_job_->job && node_.job() != hello.job) {
+    const int32_t status = ended_job_->status;
+    return dismiss(id, {PSET_ENDED, describe_end({status}), status, hello.index.next()});
+  }
   if (node_.applied() == Index()) return;
   const JobId job = node_.job();
   const bool newcomer = connection.hello.job == JobId();

@@ -79,6 +79,7 @@ class Desk {
   RecentRecalls recent_;
   DeskReplies replies_;
   std::string told_stuck_;
+  std::optional<EndedJob> ended_job_;
   EntryMark mark_;             // of the last applied entry
   Index alarmed_;              // the entry of the last alarm that was passed on
   Ticket confirmed_;           // the last ask for 'latest' that has been answered

@@ -1,5 +1,6 @@
 #include "desk/residents.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace pset {
@@ -140,6 +141,12 @@ Time Residents::deadline() const {
   const bool counting =
       !live_.empty() || (deserted_for_ && *deserted_for_ < node_.settings().process_timeout);
   return counting && last_flush_ != kNever ? last_flush_ + longest_step() : kNever;
+}
+
+bool Residents::awaits_any() const {
+  return std::ranges::any_of(residents_, [&](const auto& item) {
+    return item.second.owner == ConnectionId() && !reports_.contains(item.first);
+  });
 }
 
 // One that is frozen may yet be killed before it comes back, so the looking goes on.

@@ -55,6 +55,8 @@ class Residents {
   // Silence is judged whenever the daemon is awake. Beats at their usual pace precede the deadline.
   void flush(Time now);
   [[nodiscard]] Time deadline() const;
+  // Whether some live process has yet to come back to this daemon, and is not known to be dead.
+  [[nodiscard]] bool awaits_any() const;
   // As the directory has them.
   [[nodiscard]] const std::set<ProcessId>& live() const { return live_; }
 

@@ -4,7 +4,6 @@
 
 #include "base/hash.hpp"
 #include "base/lists.hpp"
-#include "node/parting.hpp"
 
 namespace pset {
 
@@ -229,7 +228,7 @@ void Coordinator::evict_retired() {
 
 void Coordinator::note_end() {
   ended_by_ = applier_.index();
-  untold_ = log_.membership().committed().voters() - expiry_.silent_for(Parting::kGivenUp);
+  untold_ = log_.membership().committed().voters();
 }
 
 void Coordinator::give_up_on(Address peer) {

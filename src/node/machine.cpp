@@ -55,6 +55,12 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
   // A daemon with no log may be of the next run on these hosts, which must not inherit this end.
   if (message.job == JobId() && applier_.directory().ended()) {
     if (coordinator_) coordinator_->give_up_on(from);
+    if (std::holds_alternative<Pull>(message.body))
+      outbox_.send(from, Pong{.ended = applier_.directory().ended()->status});
+    return;
+  }
+  if (const auto* pong = std::get_if<Pong>(&message.body); pong && pong->ended) {
+    effects_.ended_job = {message.job, *pong->ended};
     return;
   }
   // A relay that has stopped relaying may still be a witness, and must be replaced all the same.

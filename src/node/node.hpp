@@ -63,6 +63,11 @@ enum class Probed : uint8_t {
   kUnsent  // this daemon lacked the means to ask
 };
 
+struct EndedJob {
+  JobId job;
+  int32_t status = 0;
+};
+
 struct Effects {
   std::vector<Send> sends;      // carry these out first: relays forward before they sync
   std::optional<Write> write;   // make it durable, then call write_finished(); one at a time
@@ -74,6 +79,9 @@ struct Effects {
   std::vector<Applied> applied;
   // Asks for 'latest' up to this one are answered: directory() is new enough for them.
   std::optional<Ticket> confirmed;
+  // A peer's job. A daemon without a log can't tell whether that was its own, but its processes
+  // can.
+  std::optional<EndedJob> ended_job;
   // As `stop` will be, once this node's processes have gone: see await_processes().
   std::optional<Error> farewell;
   // The daemon must exit: the job has ended (PSET_ENDED), or this seat is retired or taken

@@ -13,8 +13,6 @@ class Parting {
   static constexpr Duration kShortest = std::chrono::milliseconds(1500);
   // For a node that is back within 10 s, with the time to mend its links and catch up.
   static constexpr Duration kLongest = std::chrono::seconds(15);
-  // A seat that had been silent for so long at the end is not waited for.
-  static constexpr Duration kGivenUp = std::chrono::minutes(1);
 
   // Call one of these at each flush.
   void stay() { *this = {}; }

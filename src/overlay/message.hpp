@@ -65,7 +65,9 @@ struct Ping {
 };
 struct Pong {
   bool has_beat = false;  // its sender has missed none lately
-  PSET_FIELDS(has_beat)
+  std::optional<int32_t>
+      ended;  // the job's status, in place of an answer to an empty daemon's pull
+  PSET_FIELDS(has_beat, ended)
 };
 
 // An ask for 'latest', on behalf of every ask that its sender had when it took the ticket.

@@ -26,6 +26,8 @@ def test_publish_can_use_what_the_same_change_creates(job):
     job.json("publish", "create", "b", 1)
     made = job.json("publish", "delete", "b", "create", "b", 2)
     assert made["deleted"] == [] and made["sets"][0]["version"] == 2
+    job.json("publish", "delete", "b")
+    job.json("publish", "create", "b", "none", "union", "v", "b")
 
 
 def test_a_node_can_retire_itself(make_cluster):

@@ -19,6 +19,17 @@ def test_a_daemon_that_is_down_at_the_end_is_told_when_it_is_back(job):
     assert job.ranks[2].wait(60) == 0
 
 
+def test_a_restarted_daemon_stays_for_a_process_that_has_yet_to_come_back(job):
+    job.json("hold")
+    job.ranks[2].send_signal(signal.SIGSTOP)
+    job.kill_daemon(2)
+    job.restart_daemon(2)
+    eventually(lambda: job.pset("end", node=2).returncode == 0 or job.status(2)["ended"])
+    time.sleep(2.5)
+    job.ranks[2].send_signal(signal.SIGCONT)
+    assert job.ranks[2].wait(60) == 0
+
+
 def test_wait_neither_guesses_nor_asks_for_a_requeue_when_nobody_is_left_to_tell(cluster):
     cluster.kill_daemon(2)
     eventually(lambda: cluster.pset("end", node=0).returncode == 0 or cluster.status(0)["ended"])

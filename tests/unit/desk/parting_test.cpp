@@ -29,7 +29,7 @@ TEST_F(JobsEnd, DaemonsGoSoonIfAllHaveHeard) {
 
 TEST_F(JobsEnd, ANodeThatIsBackWithinTenSecondsIsTold) {
   cut_off();
-  run(2s);
+  run(65s, 10ms);
   end();
   run(10s);
   heal();
@@ -65,12 +65,26 @@ TEST_F(JobsEnd, NobodyWaitsForEver) {
   EXPECT_EQ(stopped(), 2);
 }
 
-TEST_F(JobsEnd, NobodyWaitsForANodeThatIsLongDead) {
-  cut_off();
-  run(65s, 10ms);
+TEST_F(JobsEnd, AnEmptiedDaemonTellsOnlyThatJobsProcesses) {
   end();
-  run(1500ms);
-  EXPECT_EQ(stopped(), 2);
+  Node& peer = job.node(1);
+  struct : LogReader {
+    Result<EntryPointer> read(Index /*index*/) override { return fail(PSET_NOT_FOUND, "empty"); }
+  } disk;
+  Node emptied(
+      {{.address = Address(1)}, {{Address(1)}, {Address(2)}, {Address(3)}}, Incarnation(9)}, {},
+      disk, job.now());
+  Desk fresh(emptied);
+  fresh.receive(job.now(), kFirst, Hello{JobId(1), Index(2)});
+  fresh.receive(job.now(), kSecond, Hello{});
+  for (const Send& send : emptied.flush(job.now()).sends)
+    peer.receive(job.now(), Address(1), send.message);
+  for (const Send& send : peer.flush(job.now()).sends)
+    emptied.receive(job.now(), Address(2), send.message);
+  replies = fresh.after_flush(job.now(), emptied.flush(job.now())).replies;
+  EXPECT_EQ(heard<Farewell>(kFirst).at(0).job_status, 7);
+  EXPECT_TRUE(heard<Farewell>(kSecond).empty());
+  EXPECT_EQ(emptied.job(), JobId());
 }
 
 TEST_F(JobsEnd, AProcessThatSleptCanStillFetchWhatItMissed) {

@@ -64,7 +64,7 @@ void Job::elect() {
       PSET_ASSERT(replayed.apply(index, times_[index.value - 1], change).has_value());
     }
   }
-  planner.emplace(replayed, applied(), now);
+  planner.emplace(replayed, applied(), now, planner ? planner->startup_spent(now) : Duration());
 }
 
 void Job::commit(const Batch& planned) {
