@@ -81,7 +81,7 @@ Time OpenBatch::give_up_on_missing_ranks() {
   if (directory_.held()) return kNever;
   // Entries' times are other daemons' wall clocks, which also run on through a suspension.
   if (state_.startup.is_under_way() && state_.startup_due == kNever) {
-    state_.startup_due = moment_.now + directory_.layout().startup_limit - state_.startup_spent;
+    state_.startup_due = moment_.now + directory_.layout().startup_limit;
   }
   const Time due = std::max(state_.startup_due, state_.began + grace);
   if (moment_.now < due) return due;

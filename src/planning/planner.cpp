@@ -112,7 +112,10 @@ class Round {
 // new coordinator is known need not wait for its sender to see this term's first entry.
 Planner::Planner(const Directory& directory, Index applied, Time now, Duration startup_spent)
     : state_(std::make_unique<PlannerState>(directory, now)) {
-  state_->startup_spent = std::clamp(startup_spent, Duration(), directory.layout().startup_limit);
+  if (state_->startup.is_under_way()) {
+    const Duration limit = directory.layout().startup_limit;
+    state_->startup_due = now + limit - std::clamp(startup_spent, Duration(), limit);
+  }
   PSET_ASSERT(directory.last_outcome() <= applied);
 }
 
@@ -160,8 +163,7 @@ Batch Planner::plan(const Moment& moment) {
 Time Planner::deadline() const { return state_->urgent_at(); }
 
 Duration Planner::startup_spent(Time now) const {
-  if (!state_->startup.is_under_way()) return {};
-  if (state_->startup_due == kNever) return state_->startup_spent;
+  if (!state_->startup.is_under_way() || state_->startup_due == kNever) return {};
   return state_->ahead.layout().startup_limit - (state_->startup_due - now);
 }
 

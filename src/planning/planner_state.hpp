@@ -34,7 +34,6 @@ struct PlannerState {
   std::map<ProcessId, Cause> deaths;
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;
-  Duration startup_spent{};  // under earlier coordinators
   Time startup_due = kNever;
   std::optional<size_t> lacking;  // processes, for the job to be whole; worked out when needed
   bool owes_epoch = false;        // to processes that have come

@@ -92,7 +92,6 @@ class Server {
     if (directory_.held()) {
       state_.meetings.extend(moment_.now);
       state_.startup_due = kNever;
-      state_.startup_spent = {};
       batch_.unsettle();
     }
     batch_.writer().add({.hold = hold});
