@@ -26,6 +26,8 @@ constexpr Duration kLongestLook = 1s;
 constexpr Duration kSurelyTold = 10s;
 
 constexpr int kExitStalled = EX_TEMPFAIL;
+// To run it again would not help.
+constexpr std::string_view kFinished = "has not been ended, though every member has left,";
 
 struct WaitOptions {
   Duration timeout{};  // 0 for none
@@ -43,7 +45,17 @@ struct Sight {
 std::string hindrance_in(const admin::Status& status) {
   if (status.job == JobId()) return "has not begun";
   if (!status.in_touch) return "has had no quorum";
-  return status.vacant_ranks > 0 ? "has had a vacant rank" : "";
+  switch (status.hindrance) {
+    case Hindrance::kVacancy:
+      return "has had a vacant rank";
+    case Hindrance::kOnlySpares:
+      return "has had no member left";
+    case Hindrance::kFinished:
+      return std::string(kFinished);
+    case Hindrance::kNone:
+      break;
+  }
+  return "";
 }
 
 // Every log of a local cluster is at hand.
@@ -234,7 +246,7 @@ int wait(const Context& context, const WaitOptions& options) {
     if (options.stall != Duration::zero() && stalled_for >= options.stall) {
       context.out.print(Failure(PSET_TIMED_OUT, "the job {} for {}", sight.hindrance,
                                 format_duration(options.stall)));
-      return kExitStalled;
+      return sight.hindrance == kFinished ? kExitFailure : kExitStalled;
     }
     if (options.timeout != Duration::zero() && current_time() - start >= options.timeout) {
       throw Failure(PSET_TIMED_OUT, "the job has not ended after {}",

@@ -56,6 +56,7 @@ std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& direc
 void add_node_status(admin::Status& status, const Node& node, Time now, bool with_roster) {
   add_agreement(status, node.status(now));
   add_directory(status, node.directory());
+  status.hindrance = hindrance_of(node.directory(), status.stuck);
   status.settings = node.settings();
   status.roster_size = node.roster().voters().count();
   status.seats = node.roster().seats();

@@ -13,6 +13,7 @@
 #include "directory/layout.hpp"
 #include "directory/request.hpp"
 #include "directory/reserves.hpp"
+#include "directory/wholeness.hpp"
 #include "wire/counters.hpp"
 
 namespace pset::admin {
@@ -118,6 +119,7 @@ struct Status {
   Reserves reserves;                 // only if asked for
   uint64_t vacant_ranks = 0;         // of the sets that are not unions
   std::vector<std::string> emptied;  // such sets that have had members, and now have no rank
+  Hindrance hindrance = Hindrance::kNone;
   bool held = false;
   Bitmap drained;
   std::optional<End> ended;
@@ -128,12 +130,8 @@ struct Status {
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
-              since_in_touch)
+              since_in_touch, hindrance)
 };
-
-[[nodiscard]] inline bool is_emptied(const Set& set) {
-  return set.parents.empty() && set.members.size() == 0 && set.id.version > Version(1);
-}
 
 struct Failure {
   pset_status status = PSET_BAD_ARGUMENT;

@@ -52,6 +52,8 @@ def test_a_repair_stands_when_the_members_finish_and_leave(make_cluster):
     eventually(lambda: job.version("io") == 2)
     done.touch()
     eventually(lambda: job.status()["processes"] == 0)
+    stalled = job.pset("wait", "--stall=1ms", "--timeout=20s")
+    assert stalled.returncode == 1 and "every member has left" in stalled.stderr
     job.json("end")
     summary = report(job)[0]
     assert summary["whole"] and summary["faults"][0]["recovery"] == "repaired"
@@ -67,6 +69,7 @@ def test_a_set_that_is_not_formed_or_is_formed_empty_is_not_whole(make_cluster):
         summary = report(job)[0]
         assert summary["faults"][-1]["recovery"] == "not repaired"
         assert summary["problems"][0] == ["io is not formed yet", "io has no member left"][rank]
+    assert job.pset("wait", "--stall=1ms", "--timeout=20s").returncode == 75
 
 
 def test_a_rank_ends_the_job_whatever_other_sets_meet(make_cluster):

@@ -1,0 +1,8 @@
+# `pset wait --stall` waited for ever on idle spares, and requeued a finished job
+
+- **Found by:** A model tester of the bindings and the Slurm script.
+- **Showed:** With both workers of a shrinking set crashed, the job held its nodes. When all members finished and left, it was requeued five times.
+- **Cause:** It counted vacant ranks, whatever had made them so, and nothing else.
+- **Fix:** It goes by `hindrance_of`. Counting every emptied set, as was suggested, would requeue a working job that has only lost a shrinking `io`.
+- **Test:** `Wholeness.*`, and the `--stall` lines of `test_report.py`.
+- **Cost:** A job whose members all leave without `pset_end` gets status 1 after the stall.
