@@ -114,6 +114,7 @@ class Supervisor {
     while (true) {
       if (const int warning = children_.pause(kLookInterval)) signal_workload(warning);
       const std::vector<Exit> exits = children_.reap();
+      ++looks_;
       const std::optional<End> ended = find_end(state_).value_or(std::nullopt);
       for (const Exit& exit : exits) note(exit, !ended);
       if (ended) return *ended;
@@ -127,7 +128,7 @@ class Supervisor {
 
   void note(const Exit& exit, bool tell) {
     const auto rank = running_.extract(exit.pid);
-    if (rank && rank.mapped()->rank) exits_[*rank.mapped()->rank] = exit.status;
+    if (rank && rank.mapped()->rank) exits_[*rank.mapped()->rank] = {exit.status, looks_};
     if (rank && options_.mpi && exit.status == launch::kOutputLost) lost_output_ = true;
     if (rank && first_failure_ == 0) first_failure_ = exit.status;
     if (!tell || exit.status == 0) return;
@@ -220,6 +221,7 @@ class Supervisor {
   Children children_;
   std::map<pid_t, const Workload::Process*> running_;
   ExitStatuses exits_;
+  uint64_t looks_ = 0;
   int first_failure_ = 0;
   bool lost_output_ = false;
   bool warned_ = false;  // of the present obstacle

@@ -8,8 +8,12 @@
 
 namespace pset::cli {
 
+struct RankExit {
+  int status = 0;
+  uint64_t look = 0;  // at which it was seen; those of one look are in no known order
+};
 // By rank in the layout, for those that have exited.
-using ExitStatuses = std::map<uint32_t, int>;
+using ExitStatuses = std::map<uint32_t, RankExit>;
 
 // Whether every rank of every set that can't shrink was finished, by the process that it was
 // launched as or by a spare in its place; and, without such ranks, whether any process finished.

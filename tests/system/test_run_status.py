@@ -38,3 +38,35 @@ def test_it_succeeds_only_if_every_rank_that_cannot_shrink_is_finished(
     done = cluster.pset("run", "--layout", cluster.layout(LAYOUT), "--spares", spares, "--",
                         sys.executable, "-c", PROGRAM, *aborting.split())
     assert done.returncode == status, done.stderr
+
+
+# Rank 1 aborts, once rank 0 has deleted its set, or a second after the spare has exited unheard.
+SUBTLE = """
+import os, signal, sys, time, pset
+rank, me = os.environ["PSET_RANK"], pset.attach()
+while "ocean" not in (view := me.latest()):
+    me.wait()
+if rank == "0" and sys.argv[1] == "delete":
+    me.publish(pset.Change().delete(view["ocean"]))
+if rank == "1":
+    while "ocean" in me.latest() and not os.path.exists(sys.argv[2]):
+        time.sleep(0.02)
+    time.sleep(1)
+    os.abort()
+if rank == "2" and sys.argv[1] == "spare":
+    daemon = int(open(os.environ["PSET_DIR"] + "/pid").read())
+    os.kill(daemon, signal.SIGSTOP)
+    os.system(f"touch {sys.argv[2]}; setsid sh -c 'sleep 2; kill -CONT {daemon}' >&- 2>&- &")
+    time.sleep(0.1)
+    os._exit(0)
+me.leave()
+"""
+
+
+@pytest.mark.parametrize("how", ["delete", "spare"])
+def test_neither_a_deleted_set_nor_a_dead_spare_hides_a_failure(make_cluster, how):
+    cluster = make_cluster()
+    layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
+    done = cluster.pset("run", "--nodes", 3, "--layout", layout, "--spares", int(how == "spare"),
+                        "--", sys.executable, "-c", SUBTLE, how, cluster.folder / "gone")
+    assert done.returncode == 128 + signal.SIGABRT, done.stderr
