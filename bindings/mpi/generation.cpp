@@ -98,6 +98,7 @@ Generation::Phase Generation::await(Clock::time_point deadline) {
 void Generation::revoke() {
   const std::scoped_lock lock(mutex_);
   if (phase_.exchange(Phase::kRevoked) != Phase::kRevoked) {
+    --unrevoked_;
     for (MPI_Comm comm : comms_) {
       if (comm != MPI_COMM_NULL) MPIX_Comm_revoke(comm);
     }

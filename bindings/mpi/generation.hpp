@@ -24,6 +24,11 @@ class Generation : public std::enable_shared_from_this<Generation> {
  public:
   enum class Phase { kCreating, kReady, kFailed, kRevoked };
 
+  Generation() { ++unrevoked_; }
+
+  // Whether any handle of this process has communicators that are in use.
+  static bool is_any_unrevoked() { return unrevoked_ > 0; }
+
   // Once, after MPI_Init.
   static void prepare_mpi();
 
@@ -56,6 +61,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
  private:
   void create(const std::vector<Blueprint>& blueprints);
   int add(const Blueprint& blueprint);  // MPI's code
+
+  static inline std::atomic<int> unrevoked_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;

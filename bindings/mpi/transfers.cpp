@@ -54,8 +54,8 @@ bool is_cut_short(MPI_Request request) {
   return was_matched && (cancelled != 0 || (error != MPI_SUCCESS && error != MPI_ERR_TRUNCATE));
 }
 
-// Marks a request that runs on without an owner. An error in such a one is fatal.
-int already_freed(MPI_Request* /*request*/) { return MPI_ERR_REQUEST; }
+// Marks a send that runs on without an owner, since an error in such a one is fatal.
+int already_freed(MPI_Request* request);
 
 // A request that is freed while it is under way runs on, unless it has failed or is part of a
 // collective, which then has. The revocation ends a receive that has not begun, and declines the
@@ -71,7 +71,8 @@ int free_request(MPI_Request* request) {
     if (*request == MPI_REQUEST_NULL) return MPI_SUCCESS;  // it succeeded, and has been freed
   }
   if (Collective::current != nullptr) Collective::current->remove(*request);
-  if (!fields.is_complete()) {
+  if (fields.status.MPI_ERROR == MPI_SUCCESS) ++pieces;
+  if (kKind == Kind::kSend && !fields.is_complete()) {
     const std::scoped_lock lock(writing);
     if (fields.status.MPI_ERROR == MPI_SUCCESS) fields.free = already_freed;
   }
@@ -79,6 +80,9 @@ int free_request(MPI_Request* request) {
   *request = MPI_REQUEST_NULL;
   return MPI_SUCCESS;
 }
+
+// The mark stays if the request is used again for a send that leaves at once.
+int already_freed(MPI_Request* request) { return free_request<Kind::kSend, false>(request); }
 
 int cancel_receive(MPI_Request request, int flag) {
   const std::scoped_lock lock(writing);

@@ -25,7 +25,7 @@ void tune_transfers();
 // After MPI_Init: whether Open MPI's messages really pass through the stand-ins.
 bool are_transfers_guarded();
 
-// It rises as long as any long message makes progress.
+// It rises as long as any message makes progress.
 uint64_t pieces_moved();
 
 }  // namespace pset::mpi

@@ -94,10 +94,12 @@ void Watcher::run(const std::stop_token& stop) {
   }
 }
 
-// This rank can't take its buffers back from a transfer, and all others wait for it.
+// This rank can't take its buffers back from a transfer, and all others wait for it. But with a
+// second handle it may be waiting, for good reason, on that one's communicators.
 void Watcher::note_standstill(Clock::duration turn) {
   const uint64_t moved = pieces_moved();
-  standstill_ = moved == std::exchange(pieces_, moved) ? standstill_ + turn : Clock::duration();
+  const bool stands = moved == std::exchange(pieces_, moved) && !Generation::is_any_unrevoked();
+  standstill_ = stands ? standstill_ + turn : Clock::duration();
   if (standstill_ > kHopelessAfter) drop_out("this rank makes way for a spare");
 }
 

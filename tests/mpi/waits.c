@@ -23,12 +23,27 @@ static int wait_for_rank_1(MPI_Comm comm, MPI_Request request) {
   return error ? error : MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
+/* Open MPI gives the request of the first send, which is freed while under way, to the second. */
+static void send_after_a_free(MPI_Comm comm, int rank) {
+  static char data[1 << 20];
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == 0) MPI_Isend(data, sizeof data, MPI_CHAR, 1, 0, comm, &request);
+  if (rank == 0) MPI_Request_free(&request);
+  if (rank == 1) MPI_Recv(data, sizeof data, MPI_CHAR, 0, 0, comm, MPI_STATUS_IGNORE);
+  for (int i = 0; i < 10; ++i) {
+    MPI_Barrier(comm);
+    if (rank == 0 && MPI_Send(data, 1024, MPI_CHAR, 1, 0, comm) != MPI_SUCCESS) puts("WRONG");
+    if (rank == 1) MPI_Recv(data, 1024, MPI_CHAR, 0, 0, comm, MPI_STATUS_IGNORE);
+  }
+}
+
 static void run_first_version(MPI_Comm comm) {
   static const int sent = 1;
   int rank = 0;
   MPI_Comm copy = MPI_COMM_NULL;
   MPI_Request request = MPI_REQUEST_NULL;
   MPI_Comm_rank(comm, &rank);
+  send_after_a_free(comm, rank);
   MPI_Comm_dup(comm, &copy);
   if (rank == 0 && is("issend")) {
     MPI_Issend(&sent, 1, MPI_INT, 1, 0, copy, &request);

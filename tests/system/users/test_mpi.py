@@ -99,7 +99,7 @@ def test_senders_that_stay_stuck_make_way_for_spares(job, expected):
 @pytest.mark.parametrize("kind", ["freed", "get_status", "isendrecv", "dist_graph", "issend"])
 def test_every_kind_of_wait_fails_at_a_new_version(job, kind):
     start_one_loop(job, kind, program=BIN / "mpi-waits")
-    job.await_lines("rebuilt", 6, unless="succeeded|makes way")
+    job.await_lines("rebuilt", 6, unless="succeeded|makes way|WRONG")
     assert job.find("failed")
 
 
