@@ -10,3 +10,6 @@
 - **Cost.** One more process for each world, started ahead of time, and a message each way for each rank. Not measured.
 - **Wrong turns.** Forking the launcher once at its start would have hidden the real launcher from whoever stops or kills it by
   its id.
+- **Found in the fix** by a second model tester. If the warden itself was killed, a program in a session of its own lived on.
+  The launcher now kills the sessions that it saw below each rank at its last look, half a second before at most. One that no
+  longer has a rank above it is still missed then.

@@ -8,3 +8,5 @@
 - **Test.** The first four of `test_launch_streams.py`. They fail on the programs of 0.3.0, but for the one that checks that
   unread input stays.
 - **Cost.** Piped input moves 4 KiB at a time. Not measured.
+- **Found in the fix** by a second model tester. A rank that enlarged its pipe got a short input, since room in the pipe was
+  taken to mean that it had read all. The pipe is now asked (`test_a_rank_may_enlarge_its_input_pipe`).

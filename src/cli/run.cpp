@@ -234,7 +234,7 @@ int run(const Context& context, const RunOptions& options) {
   const End end = Supervisor(context, options).run();
   if (!options.mpi || context.out.is_json()) return conclude(context.out, end);
   // As under mpiexec, standard output is the program's alone.
-  if (end.status != 0) {
+  if (launch::is_bad_end(end.status, end.reason)) {
     progress(fmt::format("the job has ended with status {}: {}", end.status, end.reason));
   }
   return launch::to_exit_status(end.status);

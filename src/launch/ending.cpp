@@ -112,6 +112,10 @@ Ending Ending::unpack(int64_t value) {
   return ending;
 }
 
+bool is_bad_end(int status, std::string_view reason) {
+  return status != 0 || reason.ends_with(Ending{Kind::kAborted}.describe());
+}
+
 std::string name_rank(uint32_t rank, std::span<const Place> places, uint32_t node) {
   constexpr size_t kAmpleBytes = 200;
   std::string text;

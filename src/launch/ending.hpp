@@ -49,6 +49,9 @@ struct Ending {
   [[nodiscard]] static Ending unpack(int64_t value);
 };
 
+// Whether the job's end is to be told of. An MPI_Abort with 0 is no success either.
+[[nodiscard]] bool is_bad_end(int status, std::string_view reason);
+
 // In a set other than the world's.
 struct Place {
   std::string set;

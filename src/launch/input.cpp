@@ -91,9 +91,15 @@ void Input::feed(int file, off_t offset, bool spools) {
     if (offered == 0 && spools) offered = await(STDIN_FILENO, POLLIN) ? offer_fresh() : 0;
     if (offered < 0 && errno == EAGAIN) continue;
     if (offered <= 0) break;
-    going = await(inlet_.get(), POLLOUT);
     int unread = 0;
-    ioctl(inlet_.get(), FIONREAD, &unread);
+    do {
+      // A rank may enlarge its pipe, which then has room though the piece is still in it.
+      if (unread > 0 && fcntl(inlet_.get(), F_SETPIPE_SZ, PIPE_BUF) < 0) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      }
+      going = await(inlet_.get(), POLLOUT);
+      ioctl(inlet_.get(), FIONREAD, &unread);
+    } while (going && unread > 0);
     offset += offered - unread;
     if (spools) keep_through(file, offset);
   }

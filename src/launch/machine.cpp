@@ -161,10 +161,8 @@ void Machine::on(Isolated /*isolated*/) {
 
 void Machine::on(const JobEnded& ended) {
   job_over_ = true;
-  // Nobody else tells of an end with 0, and this one is no success.
-  const bool aborted =
-      ended.status == 0 && ended.message.ends_with(Ending{Kind::kAborted}.describe());
-  if (!exit_status_ && (aborted || (ended.status != 0 && policy_.tells_end)) && is_spokesman()) {
+  if (!exit_status_ && policy_.tells_end && is_spokesman() &&
+      is_bad_end(ended.status, ended.message)) {
     effects_.emplace_back(Say{ended.message});
   }
   // Ranks of a world that another has followed never run again.

@@ -82,13 +82,20 @@ void Ranks::note_in_mpi(size_t position, bool in_mpi, Time now) {
   Rank& rank = ranks_[position];
   if (!in_mpi) rank.in_mpi.reset();
   if (!in_mpi || rank.in_mpi || rank.pid == 0) return;
-  const std::vector<pid_t> family = family_of(rank.pid);
-  const auto found = std::find_if(family.begin() + 1, family.end(), [](pid_t pid) {
-    return mpi_library_of(pid) != MpiLibrary::kNone;
-  });
-  const bool wrapped = found != family.end() && mpi_library_of(rank.pid) == MpiLibrary::kNone;
-  rank.in_mpi = wrapped ? InMpi{*found, watch_exit(*found)} : InMpi{rank.pid};
-  if (wrapped && state_of(*found).dying) rank.in_mpi->died = now;
+  InMpi& program = rank.in_mpi.emplace();
+  std::vector<pid_t> family = family_of(rank.pid);
+  if (family.size() == 1) return;
+  std::erase_if(family, [](pid_t pid) { return mpi_library_of(pid) == MpiLibrary::kNone; });
+  if (family.empty() || family[0] == rank.pid) return;
+  program.suspects = std::move(family);
+  program.look(now);
+}
+
+void Ranks::InMpi::look(Time now) {
+  if (suspects.empty()) return;
+  std::erase_if(suspects, [](pid_t pid) { return state_of(pid).dying; });
+  exit = suspects.empty() ? Descriptor() : watch_exit(suspects.back());
+  if (suspects.empty()) died = now;
 }
 
 void Ranks::kill_living(Time now) {
@@ -97,7 +104,7 @@ void Ranks::kill_living(Time now) {
   for (Rank& rank : ranks_) {
     if (rank.pid == 0) continue;
     std::optional<InMpi>& program = rank.in_mpi;
-    if (program && !program->died && state_of(program->pid).dying) program->died = now;
+    if (program) program->look(now);
     rank.killed = !(program && program->died) && !state_of(rank.pid).dying;
   }
   if (starting_) ranks_.back().killed = true;
@@ -126,10 +133,8 @@ void Ranks::watch(Poller& poller) {
   warden_->connection().watch(poller, [] {});
   for (Rank& rank : ranks_) {
     if (!rank.in_mpi) continue;
-    poller.add(rank.in_mpi->exit.get(), [&program = *rank.in_mpi] {
-      program.exit = {};
-      program.died = program.died.value_or(current_time());
-    });
+    poller.add(rank.in_mpi->exit.get(),
+               [&program = *rank.in_mpi] { program.look(current_time()); });
   }
 }
 
@@ -180,7 +185,10 @@ void Ranks::note_end(Rank& rank, const Exit& exit) {
 // The kernel has killed its ranks, but not what they started.
 void Ranks::note_lost_warden() {
   for (Rank& rank : ranks_) {
-    if (rank.pid != 0) strays_.push_back(rank.pid);
+    if (rank.pid != 0) {
+      rank.sessions.insert(rank.pid);
+      strays_.insert(strays_.end(), rank.sessions.begin(), rank.sessions.end());
+    }
     if (rank.pid != 0 || (starting_ && &rank == &ranks_.back())) {
       note_end(rank, {rank.pid, status_for(SIGKILL), true});
     }
@@ -211,8 +219,14 @@ std::vector<Ranks::Look> Ranks::look(Duration elapsed, const std::function<bool(
     Rank& rank = ranks_[position];
     if (rank.pid == 0) continue;
     const std::vector<pid_t> family = family_of(rank.pid);
-    time_while(std::ranges::any_of(family, [](pid_t pid) { return state_of(pid).stopped; }),
-               rank.stopped_for, elapsed);
+    bool stopped = false;
+    rank.sessions.clear();
+    for (const pid_t pid : family) {
+      const ProcessState state = state_of(pid);
+      stopped = stopped || state.stopped;
+      if (state.session != 0) rank.sessions.insert(state.session);
+    }
+    time_while(stopped, rank.stopped_for, elapsed);
     MpiLibrary library = MpiLibrary::kNone;
     if (wanted(position)) {
       for (const pid_t pid : family) library = std::max(library, mpi_library_of(pid));

@@ -59,16 +59,20 @@ class Ranks {
   [[nodiscard]] std::vector<Look> look(Duration elapsed, const std::function<bool(size_t)>& wanted);
 
  private:
-  // A rank's process that is between MPI_Init and MPI_Finalize.
+  // A wrapper's process that is between MPI_Init and MPI_Finalize. Its helpers may have an MPI
+  // library too, so it has died only when all that had one at MPI_Init have.
   struct InMpi {
-    pid_t pid = 0;
-    Descriptor exit;  // until it has died
+    std::vector<pid_t> suspects;
+    Descriptor exit;  // of the last of them
     std::optional<Time> died;
+
+    void look(Time now);
   };
   struct Rank {
     pid_t pid = 0;  // 0 unless it runs
     std::optional<InMpi> in_mpi;
-    std::set<int> owed;  // warnings
+    std::set<int> owed;        // warnings
+    std::set<pid_t> sessions;  // of its processes, at the last look
     bool killed = false;
     bool loaded_mpi = false;  // ever
     std::optional<Duration> stopped_for;

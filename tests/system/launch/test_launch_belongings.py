@@ -75,9 +75,10 @@ def test_a_killed_launcher_spares_a_session_with_an_old_ranks_id(make_cluster):
 def test_a_killed_warden_is_a_crash_and_leaves_nothing(make_cluster):
     cluster = make_cluster().up(1, ONE_RANK)
     launcher = launch(cluster, """[ $PSET_RESTARTS = 1 ] && exit
-                                  sleep 600 & echo $! >child; echo $PPID >warden; wait""")
+                                  setsid sleep 30 & echo $! >child
+                                  sleep 2; echo $PPID >warden; wait""")
     os.kill(pid_in(cluster.folder / "warden"), signal.SIGKILL)
-    assert launcher.wait(PATIENCE_S) == 0
+    assert launcher.wait(20) == 0
     assert not is_running(pid_in(cluster.folder / "child"))
 
 

@@ -108,3 +108,13 @@ def test_progress_marks_show_while_they_keep_coming(start_world):
                         script="until [ -e stop ]; do printf .; sleep 0.02; done")
     eventually(world.output.read_text, 20)
     world.finish()
+
+
+def test_a_rank_may_enlarge_its_input_pipe(start_world):
+    reader = ("import fcntl, sys; fcntl.fcntl(0, fcntl.F_SETPIPE_SZ, 1 << 16)\n"
+              "print(sum(map(int, sys.stdin)))")
+    with subprocess.Popen(["seq", "100000"], stdout=subprocess.PIPE) as source:
+        world = start_world("--nodes", 1, layout=ONE_RANK, stdin=source.stdout,
+                            program=[sys.executable, "-c", reader])
+        assert world.status() == 0
+    assert world.output.read_text() == "5000050000\n"

@@ -254,3 +254,17 @@ def test_a_failure_of_mpis_network_alone_restarts_the_world(start_world, probe):
                3 if probe.name == "open-mpi-4" else PATIENCE_S)
     world.ranks(restarts=1)
     world.finish()
+
+
+@pytest.mark.parametrize("probe", ["mpich"], indirect=True)
+def test_a_helper_with_an_mpi_library_is_not_taken_for_the_program(start_world, probe):
+    world = start_world("--grace", "1s", script=f"""
+        LD_PRELOAD=libmpich.so.12 sleep 600 & echo $! >helper$PSET_WORLD_RANK
+        trap 'exit 42' USR1
+        {probe} . & wait $!""")
+    wrapper = int(stat_fields(world.ranks()[5]["pid"])[1])
+    helper = int((world.cluster.folder / "helper0").read_text())
+    os.kill(helper, signal.SIGKILL)
+    eventually(lambda: stat_fields(helper)[:1] in ([], ["Z"]))
+    os.kill(wrapper, signal.SIGUSR1)
+    assert world.run.wait(30) == 42
