@@ -6,3 +6,5 @@
   does not count, whatever its status.
 - **Test.** `tests/system/test_run_status.py`.
 - **Cost.** The log is replayed once, if the program has not ended the job.
+- **On the way.** A tester of this fix found two more ways to 0: the program had deleted the set, which was new, or the
+  rank had gone to a spare that had already exited. The layout's deleted sets now count, and so does the order of exits.

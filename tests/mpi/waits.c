@@ -1,8 +1,12 @@
 /* In the first version, rank 0 waits for rank 1 in the kind of call that the argument names, and
- * says what that returns. Rank 1 never takes part: it asks for a new version instead. */
+ * says what that returns. Rank 1 never takes part: it asks for a new version instead. The kind
+ * `second_handle` is a play of its own. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <string.h>
+#include <unistd.h>
+
+enum { kOceanRanks = 4 };
 
 static const char* kind = "";
 static int got = 0;
@@ -23,17 +27,21 @@ static int wait_for_rank_1(MPI_Comm comm, MPI_Request request) {
   return error ? error : MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
-/* Open MPI gives the request of the first send, which is freed while under way, to the second. */
+/* Over TCP, the request of the first send, which is freed while under way, serves later ones. */
 static void send_after_a_free(MPI_Comm comm, int rank) {
   static char data[1 << 20];
   MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Allreduce(MPI_IN_PLACE, data, 1, MPI_INT, MPI_MAX, comm); /* first messages need requests */
+  MPI_Barrier(comm);
   if (rank == 0) MPI_Isend(data, sizeof data, MPI_CHAR, 1, 0, comm, &request);
   if (rank == 0) MPI_Request_free(&request);
   if (rank == 1) MPI_Recv(data, sizeof data, MPI_CHAR, 0, 0, comm, MPI_STATUS_IGNORE);
+  if (rank == 1) MPI_Send(NULL, 0, MPI_CHAR, 0, 0, comm);
+  if (rank == 0) MPI_Recv(NULL, 0, MPI_CHAR, 1, 0, comm, MPI_STATUS_IGNORE);
   for (int i = 0; i < 10; ++i) {
-    MPI_Barrier(comm);
     if (rank == 0 && MPI_Send(data, 1024, MPI_CHAR, 1, 0, comm) != MPI_SUCCESS) puts("WRONG");
     if (rank == 1) MPI_Recv(data, 1024, MPI_CHAR, 0, 0, comm, MPI_STATUS_IGNORE);
+    MPI_Barrier(comm);
   }
 }
 
@@ -49,12 +57,26 @@ static void run_first_version(MPI_Comm comm) {
     MPI_Issend(&sent, 1, MPI_INT, 1, 0, copy, &request);
   } else if (rank == 0 && is("isendrecv")) {
     MPI_Isendrecv(&sent, 1, MPI_INT, 1, 0, &got, 1, MPI_INT, 1, 0, copy, &request);
+  } else if (rank == 0 && is("precv")) {
+    MPI_Precv_init(&got, 1, 1, MPI_INT, 1, 0, copy, MPI_INFO_NULL, &request);
+    MPI_Start(&request);
   } else if (rank == 0) {
     MPI_Irecv(&got, 1, MPI_INT, 1, 0, copy, &request);
   }
   if (is("freed")) MPI_Comm_free(&copy);
   MPI_Barrier(comm);
   if (rank == 0) puts(wait_for_rank_1(comm, request) == MPI_SUCCESS ? "succeeded" : "failed");
+}
+
+/* The ocean works by itself, for longer than a rank may be stuck, while `coupled` has changed. */
+static void go_on_in_the_ocean(pset_process* me) {
+  pset_mpi* own = NULL;
+  MPI_Comm ocean = MPI_COMM_NULL;
+  pset_mpi_open(me, "ocean", (const char*[]){"ocean"}, 1, &own);
+  pset_mpi_rebuild(own, 0, PSET_FOREVER, &ocean, NULL);
+  puts("apart");
+  if (pset_id(me) == 1) sleep(18);
+  if (MPI_Barrier(ocean) == MPI_SUCCESS) puts("went on");
 }
 
 int main(int argc, char** argv) {
@@ -68,6 +90,11 @@ int main(int argc, char** argv) {
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK ||
       pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &comm, NULL) != PSET_OK) {
     return 1;
+  }
+  if (is("second_handle")) {
+    if (pset_id(me) <= kOceanRanks) go_on_in_the_ocean(me);
+    while (pset_wait(me, PSET_FOREVER, NULL) == PSET_OK) continue;
+    return 0;
   }
   run_first_version(comm);
   if (pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &comm, NULL) == PSET_OK) puts("rebuilt");

@@ -59,6 +59,8 @@ if rank == "2" and sys.argv[1] == "spare":
     os.system(f"touch {sys.argv[2]}; setsid sh -c 'sleep 2; kill -CONT {daemon}' >&- 2>&- &")
     time.sleep(0.1)
     os._exit(0)
+while sys.argv[1] == "spare" and me.latest()["ocean"].version == 1:
+    time.sleep(0.02)
 me.leave()
 """
 

@@ -98,9 +98,16 @@ def test_senders_that_stay_stuck_make_way_for_spares(job, expected):
 
 @pytest.mark.parametrize("kind", ["freed", "get_status", "isendrecv", "dist_graph", "issend"])
 def test_every_kind_of_wait_fails_at_a_new_version(job, kind):
-    start_one_loop(job, kind, program=BIN / "mpi-waits")
+    start_one_loop(job, kind, program=BIN / "mpi-waits", tcp=kind == "issend")
     job.await_lines("rebuilt", 6, unless="succeeded|makes way|WRONG")
     assert job.find("failed")
+
+
+def test_a_rank_may_go_on_with_a_second_handle(job):
+    start_one_loop(job, "second_handle", program=BIN / "mpi-waits")
+    job.await_lines("apart", 4)
+    job.send(5, signal.SIGKILL)
+    job.await_lines("went on", 4, unless="makes way")
 
 
 def test_a_death_before_mpi_has_started_ends_the_job_for_a_requeue(job):
@@ -109,6 +116,20 @@ def test_a_death_before_mpi_has_started_ends_the_job_for_a_requeue(job):
                    until ls sm_segment* >/dev/null 2>&1; do sleep 0.1; done; kill -9 $$'''
     start_one_loop(job, "-c", last_dies, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
     assert job.pset("wait", "--timeout", "60s").returncode == 75
+
+
+@pytest.mark.xfail(reason="mpirun tells nobody of a rank that exits before MPI_Init", strict=False)
+def test_an_exit_before_mpi_has_started_ends_the_job_too(job):
+    last_exits = '[ $OMPI_COMM_WORLD_RANK != 6 ] && exec "$@"; exit 1'
+    start_one_loop(job, "-c", last_exits, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
+    assert job.pset("wait", "--timeout", "15s").returncode == 75
+
+
+@pytest.mark.xfail(reason="partitioned calls use a copy of MPI_COMM_WORLD", strict=False)
+def test_a_partitioned_receive_fails_at_a_new_version(job):
+    start_one_loop(job, "precv", program=BIN / "mpi-waits")
+    eventually(lambda: job.pset("get", "coupled@2").returncode == 0)
+    eventually(lambda: job.find("failed"), 3)
 
 
 def test_a_creation_leaves_mpirun_no_value_and_destructs_no_group(job):
