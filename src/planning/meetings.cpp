@@ -198,7 +198,7 @@ std::vector<StuckMeeting> Meetings::stuck(Time now) {
   if (old.size() > kOldestStuck + kOtherStuck) {
     const std::span others = std::span(old).subspan(kOldestStuck);
     stuck_turn_ = (stuck_turn_ + kOtherStuck) % others.size();
-    std::ranges::rotate(others, others.subspan(stuck_turn_).begin());
+    std::rotate(others.begin(), others.subspan(stuck_turn_).begin(), others.end());
     old.resize(kOldestStuck + kOtherStuck);
   }
   std::vector<StuckMeeting> told(old.size());
