@@ -9,3 +9,5 @@
 - **Cost.** None.
 - **On the way.** At first a node cancelled the job whenever its requeue failed, which it does if another node has just
   requeued it. The older test of the first node's loss caught that.
+- **Limit.** Slurm takes a job's status from its batch script, and sends its steps' output through that node. So the loss of
+  that node loses both, and only a requeue brings a script back.
