@@ -8,5 +8,5 @@
 - **Cost.** A very large start in which a rank dies after doing its part may be given up needlessly.
 - **On the way.** With Open MPI's fences turned off (`async_modex`, `async_mpi_init`), so as to outlive the death, the
   start still hung.
-- **Open.** `mpirun` sends no event for a rank that exits by itself before `MPI_Init`, so that start still hangs, until
-  `pset wait --stall` acts. Asking `mpirun` for its table of processes was not tried.
+- **Open.** `mpirun` sends no event for a rank that exits by itself before `MPI_Init`, so that start still hangs. To
+  `pset wait --stall` it looks like a program that reads its input before it attaches. Asking `mpirun` for its table of processes was not tried.
