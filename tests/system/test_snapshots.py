@@ -107,24 +107,45 @@ def test_a_daemon_that_was_long_away_is_given_a_snapshot(aged):
     assert "no vote" not in (cluster.node(2) / "psetd.log").read_text()
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_damaged_archive_is_refilled_for_whoever_reads_it(make_cluster, restarts):
-    cluster = make_cluster().up(3, None)
+def with_long_archives(cluster):
+    """Longer than one compaction makes them, so that their first blocks are in use."""
+    cluster.up(3, None)
     names = [f"ballast-{number}-{'x' * 28}" for number in range(200)]
-    archive = cluster.node(2) / "archive"
+    archives = [cluster.node(node) / "archive" for node in range(3)]
 
-    def has_compacted_once():
+    def are_long():
         for words in ("create", "", "none"), ("delete", ""):
             cluster.pset("publish", *[word or name for name in names for word in words], node=0)
-        return archive.exists() and archive.stat().st_size > 1_200_000  # more than one can add
-    eventually(has_compacted_once)
+        return all(archive.exists() and archive.stat().st_size > 1_200_000 for archive in archives)
+    eventually(are_long)
+    return cluster
+
+
+def damage_archive(cluster, node, offset):
+    with (cluster.node(node) / "archive").open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\xff\xfe")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_damaged_archive_is_refilled_for_whoever_reads_it(make_cluster, restarts):
+    cluster = with_long_archives(make_cluster())
     if restarts:
         cluster.kill_daemon(2)
-    with archive.open("r+b") as file:
-        file.seek(100_000)
-        file.write(b"\xff\xfe")
+    damage_archive(cluster, 2, 100_000)
     if restarts:
         cluster.restart_daemon(2)
         eventually(lambda: cluster.status(2)["good_standing"])
         assert (cluster.node(2) / "archive.damaged.1").exists()
     assert cluster.pset("log", node=2).returncode == 0
+
+
+@pytest.mark.xfail(reason="a log is refilled only whole, from a peer with no damage", strict=False)
+def test_archives_that_are_damaged_in_different_blocks_mend_each_other(make_cluster):
+    cluster = with_long_archives(make_cluster())
+    for node in range(3):
+        cluster.kill_daemon(node)
+        damage_archive(cluster, node, 50_000 * (node + 1))
+    for node in range(3):
+        cluster.restart_daemon(node)
+    eventually(lambda: cluster.status(0).get("good_standing"), 5)
