@@ -1,4 +1,4 @@
-# Two limits of a daemon's folder that were left
+# Limits of a daemon's folder that were left
 
 **`pset wait` can give an earlier run's status.** A script is run again with the same name, hosts and
 folder, and its daemon comes more than 5 s after its `pset wait`. Until that daemon comes, the folder and
@@ -12,3 +12,7 @@ read its log, and its lock and sockets are names in that folder, so it can serve
 return. At the exit its ports and sockets are closed before it touches the folder. Moving the last `unlink`
 to another thread would gain nothing, since a process is not reaped while any thread waits in the kernel.
 This is from reading; neither was tried on a device that hangs.
+
+**An emptied node can copy an earlier run's log for a while.** This takes a missed folder whose daemon has
+not heard the running job for 10 s. To both daemons that is just what a total restart with one emptied disk
+looks like, in which the copy must be made. The node gives the log up at the running job's next beat.
