@@ -138,13 +138,16 @@ class Cluster:
         os.kill(pid, signal.SIGKILL)
         eventually(lambda: not is_running(pid))
 
-    def restart_daemon(self, node):
+    def spawn_daemon(self, node):
         address = (self.dir / "hosts").read_text().splitlines()[node].split()[0]
         with open(self.node(node) / "psetd.log", "a") as log:
             daemon = self.start([BIN / "psetd", "--dir", self.node(node), "--listen", address,
                                  "--hosts-file", self.dir / "hosts", "--key", self.dir / "key"],
                                 stderr=log)
         (self.node(node) / "pid").write_text(f"{daemon.pid}\n")
+
+    def restart_daemon(self, node):
+        self.spawn_daemon(node)
         eventually(lambda: "error" not in self.status(node))
 
     def close(self):

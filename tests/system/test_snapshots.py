@@ -147,5 +147,5 @@ def test_archives_that_are_damaged_in_different_blocks_mend_each_other(make_clus
         cluster.kill_daemon(node)
         damage_archive(cluster, node, 50_000 * (node + 1))
     for node in range(3):
-        cluster.restart_daemon(node)
+        cluster.spawn_daemon(node)
     eventually(lambda: cluster.status(0).get("good_standing"), 5)
