@@ -52,11 +52,11 @@ def test_a_killed_launcher_spares_a_session_with_an_old_ranks_id(make_cluster):
     cluster = make_cluster()
     script = """
         pset up --nodes 1 --layout layout.toml
-        pset launch --dir state/node0 --slots 2 -- sh -c \
+        pset launch --dir inner/node0 --slots 2 -- sh -c \
             'echo $$ >rank$PSET_WORLD_RANK; [ $PSET_WORLD_RANK = 0 ] || exec sleep 600' &
         launcher=$!
         until [ -s rank0 ] && [ -s rank1 ] && [ ! -e /proc/$(cat rank0) ]; do sleep 0.05; done
-        read -r old <rank0; folder=$(readlink state/node0/launch-*)
+        read -r old <rank0; folder=$(readlink inner/node0/launch-*)
         until [ "$!" = $old ]; do
             echo $((old - 1)) >/proc/sys/kernel/ns_last_pid; setsid sleep 600 &
         done
@@ -65,11 +65,11 @@ def test_a_killed_launcher_spares_a_session_with_an_old_ranks_id(make_cluster):
         while [ -e $folder ]; do sleep 0.05; done
         grep -q 'State:.[SR]' /proc/$old/status"""
     cluster.layout('[[set]]\nname = "all"\nranks = "0-1"\n')
-    settings = {"PATH": f"{BIN}:{os.environ['PATH']}", "PSET_DIR": str(cluster.dir)}
+    # Not the cluster's own folder, since the process ids in it mean nothing out here.
+    settings = {"PATH": f"{BIN}:{os.environ['PATH']}", "PSET_DIR": str(cluster.folder / "inner")}
     trial = cluster.start([*unshare, "sh", "-c", script], cwd=cluster.folder,
                           env=os.environ | settings, stdin=subprocess.DEVNULL)
     assert trial.wait(PATIENCE_S) == 0
-    cluster.dir.rename(cluster.folder / "foreign")  # its process ids mean nothing out here
 
 
 def test_a_killed_warden_is_a_crash_and_leaves_nothing(make_cluster):
@@ -80,6 +80,17 @@ def test_a_killed_warden_is_a_crash_and_leaves_nothing(make_cluster):
     os.kill(pid_in(cluster.folder / "warden"), signal.SIGKILL)
     assert launcher.wait(20) == 0
     assert not is_running(pid_in(cluster.folder / "child"))
+
+
+@pytest.mark.xfail(reason="only the warden knows an orphan in another session for the world's")
+def test_a_killed_warden_leaves_no_orphan_of_another_session(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    launcher = launch(cluster, """[ $PSET_RESTARTS = 1 ] && exit
+                                  (setsid sleep 10 >/dev/null 2>&1 & echo $! >orphan)
+                                  sleep 0.2; echo $PPID >warden; exec sleep 600""")
+    os.kill(pid_in(cluster.folder / "warden"), signal.SIGKILL)
+    assert launcher.wait(PATIENCE_S) == 0
+    assert not is_running(pid_in(cluster.folder / "orphan"))
 
 
 def test_a_frozen_launchers_ranks_are_stopped(make_cluster):
@@ -140,16 +151,21 @@ def test_signals_pass_the_shell_in_front_of_a_program(start_world, tmp_path, wra
     assert "restarting" not in world.errors.read_text()
 
 
-@pytest.mark.parametrize("name", ["USR1", int(signal.SIGUSR1)])
-def test_a_wrappers_own_trap_gets_a_warning(start_world, tmp_path, name):
+@pytest.mark.parametrize("trap, patience_s", [
+    ("trap 'touch stop' USR1", 20), (f"trap 'touch stop' {int(signal.SIGUSR1)}", 20),
+    pytest.param(". $TRAPS", 2, marks=pytest.mark.xfail(
+        reason="beside a trap on EXIT, one that is set in a sourced file can't be seen"))])
+def test_a_wrappers_own_trap_gets_a_warning(start_world, tmp_path, trap, patience_s):
+    (tmp_path / "traps").write_text("trap 'touch stop' USR1")
     (tmp_path / "wrapper").write_text(f"""trap : EXIT
-        trap 'touch stop' {name}
-        (trap '' {name}; echo ready; until [ -e stop ]; do sleep 0.05; done) &
+        {trap}
+        (trap '' $WARNING; echo ready; until [ -e stop ]; do sleep 0.05; done) &
         while ! wait; do :; done""")
-    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", tmp_path / "wrapper"])
+    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", tmp_path / "wrapper"],
+                        env=os.environ | {"TRAPS": str(tmp_path / "traps"), "WARNING": "USR1"})
     eventually(world.output.read_text)
     world.run.send_signal(signal.SIGUSR1)
-    assert world.run.wait(20) == 0 and world.output.read_text() == "ready\n"
+    assert world.run.wait(patience_s) == 0 and world.output.read_text() == "ready\n"
 
 
 def pmix_servers(world):

@@ -135,3 +135,15 @@ def test_a_warning_between_two_worlds_reaches_the_next(start_world, shell_rank):
     os.kill(world.launcher_pid(3), signal.SIGCONT)
     eventually(lambda: world.output.read_text().count("warned") == 2, 20)
     world.finish()
+
+
+@pytest.mark.xfail(reason="the last node can't tell this from being cut off and replaced")
+def test_ranks_get_their_grace_though_their_node_is_signalled_last(start_world):
+    world = start_world("--grace", "1s", script=(
+        'trap "echo saved; exit" TERM' + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))
+    rank = world.ranks()[5]["pid"]
+    send(map(world.cluster.daemon_pid, (0, 1)), signal.SIGTERM)
+    eventually(lambda: is_stopped(rank))
+    send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    eventually(lambda: not stat_fields(rank))
+    assert "saved" in world.output.read_text()

@@ -89,7 +89,7 @@ def test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer(start_world, probe):
     # Rank 5's program exits, and its wrapper tells so only after rank 0's has failed.
     world = start_world(script=f"""
         {probe} . 5 exit 42 & program=$!
-        if [ $PSET_WORLD_RANK = 0 ]; then read -r _ <gone; sleep 0.1; exit 1; fi
+        if [ $PSET_WORLD_RANK = 0 ]; then read -r _ <gone; sleep 0.25; exit 1; fi
         wait $program; status=$?
         if [ $PSET_WORLD_RANK = 5 ]; then echo >gone; sleep 1.5; fi
         exit $status""", preexec_fn=lambda: os.mkfifo("gone"))
@@ -101,7 +101,7 @@ def test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer(start_world, probe):
 def test_a_wrapper_that_never_tells_of_a_kill_does_not_end_the_job(start_world, probe):
     world = start_world("--grace", "1s", script=f"""
         {probe} . & program=$!
-        if [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ]; then read -r _ <gone; sleep 0.1; exit 1; fi
+        if [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ]; then read -r _ <gone; sleep 0.25; exit 1; fi
         wait $program; status=$?
         if [ $PSET_WORLD_RANK$status = 5137 ]; then echo >gone; sleep 600; fi
         exit $status""", preexec_fn=lambda: os.mkfifo("gone"))
@@ -268,3 +268,12 @@ def test_a_helper_with_an_mpi_library_is_not_taken_for_the_program(start_world, 
     eventually(lambda: stat_fields(helper)[:1] in ([], ["Z"]))
     os.kill(wrapper, signal.SIGUSR1)
     assert world.run.wait(30) == 42
+
+
+@pytest.mark.xfail(reason="each spare takes itself for unfit, and then the job waits for more")
+def test_a_program_that_is_gone_everywhere_ends_the_job_after_a_loss(start_world, shell_rank):
+    world = start_world("--spare-nodes", 1,
+                        script="[ $PSET_RESTARTS = 0 ] || exit 127" + shell_rank)
+    world.ranks()
+    os.kill(world.launcher_pid(2), signal.SIGKILL)
+    assert world.run.wait(5) == 127
