@@ -6,5 +6,7 @@
 - **Causes.** A pulse was stamped before the step in which it came, and a step could be half the election timeout. The library counted up to 1 s of each suspension, and on through a hold.
 - **Fix.** A step is at most an eighth of the process timeout, and pulses are stamped after it. The library counts 1/64 of the timeout for a suspension. The desk believes
   it only once its own watch has run for a timeout since a hold or a time out of touch.
-- **Tests.** `tests/unit/desk/silence_test.cpp`, and `Touch.SuspensionsDoNotUseUpTheTimeoutOfAManualHeartbeat` in `tests/api`.
+- **Not enough at first.** The idle job still evicted itself, 100 ms after it began. The daemon had put off its next look at heartbeats by the default timeout's interval,
+  before it knew the job's. It now works the interval out at each wake-up.
+- **Tests.** `tests/unit/desk/silence_test.cpp`, `tests/unit/daemon/local_server_test.cpp`, and `Touch.SuspensionsDoNotUseUpTheTimeoutOfAManualHeartbeat` in `tests/api`.
 - **Cost.** With a process timeout under 1.6 s a daemon with processes wakes eight times in each. A hang is caught up to one timeout later after an outage or a daemon's restart. Not measured.

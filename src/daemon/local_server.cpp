@@ -38,7 +38,7 @@ class LocalServer::Server {
   }
 
   void before_flush(Time now) {
-    if (now >= next_pulse_check_) check_pulses(now);
+    if (now >= pulses_checked_ + pulse_check_interval()) check_pulses(now);
     // Out of descriptors, the listener stays readable. It rests until the next check of pulses.
     if (std::exchange(exhausted_, false)) listening_.reset();
     for (const ConnectionId id : readable_) receive(now, id);
@@ -74,6 +74,11 @@ class LocalServer::Server {
     return BoardWriter::stamp_interval(node_.settings().node_timeout);
   }
 
+  // It shrinks at once if the job begins with a short timeout.
+  [[nodiscard]] Duration pulse_check_interval() const {
+    return std::min(node_.settings().process_timeout / 32, stamp_interval());
+  }
+
   void listen() {
     listening_.emplace(loop_, listener_.get(), [this] { accept(); });
   }
@@ -94,7 +99,7 @@ class LocalServer::Server {
   }
 
   void check_pulses(Time now) {
-    next_pulse_check_ = now + std::min(node_.settings().process_timeout / 32, stamp_interval());
+    pulses_checked_ = now;
     if (!listening_) listen();
     for (const auto& [id, connection] : connections_) {
       if (connection->take_pulse(now)) desk_.pulse(id);
@@ -209,7 +214,7 @@ class LocalServer::Server {
   std::map<ConnectionId, std::unique_ptr<LocalConnection>> connections_;
   std::vector<ConnectionId> readable_;
   ConnectionId last_connection_;
-  Time next_pulse_check_;
+  Time pulses_checked_;
   Time stamped_;
   std::set<ConnectionId> admitted_;
   std::string refusal_;
