@@ -34,6 +34,13 @@ std::string what_is_missing(const admin::Status& status) {
     return fmt::format("{} more must answer: restart them, or mend the network",
                        counted(majority - status.answering, "daemon"));
   }
+  if (status.standing < majority && status.awaited.empty() && !status.voteless.empty()) {
+    const bool others_suffice = status.answering >= majority + status.voteless.count();
+    return fmt::format("the log can't be written on {} ({}): make room there, or mend the disks{}",
+                       name_nodes(status.voteless),
+                       list_some(hosts_of(status.roster, status.voteless)),
+                       others_suffice ? "; or see pset recover" : "");
+  }
   if (status.standing >= majority || (status.awaited.empty() && status.readable >= majority)) {
     return "nothing that this daemon knows of: an election should end soon";
   }
@@ -55,6 +62,7 @@ Json describe_quorum(const admin::Status& status) {
           {"standing", status.standing},
           {"readable", status.readable},
           {"awaited", ranges_of(status.awaited)},
+          {"voteless", ranges_of(status.voteless)},
           {"missing", lacking ? Json(what_is_missing(status)) : Json(nullptr)}};
 }
 

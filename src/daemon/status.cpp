@@ -24,6 +24,7 @@ void add_agreement(admin::Status& status, NodeStatus node) {
   status.standing = node.standing;
   status.readable = node.readable;
   status.awaited = std::move(node.awaited);
+  status.voteless = std::move(node.voteless);
   status.elections_won = node.elections_won;
 }
 

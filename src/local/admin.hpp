@@ -105,6 +105,7 @@ struct Status {
   uint32_t standing = 0;
   uint32_t readable = 0;
   Bitmap awaited;
+  Bitmap voteless;
   uint64_t elections_won = 0;
 
   // ---- As committed ----
@@ -130,7 +131,7 @@ struct Status {
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
-              since_in_touch, hindrance)
+              since_in_touch, hindrance, voteless)
 };
 
 struct Failure {

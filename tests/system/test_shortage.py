@@ -1,4 +1,4 @@
-"""Daemons that are short of descriptors, or of bandwidth."""
+"""Daemons that are short of descriptors, of room or of bandwidth."""
 
 import os
 import resource
@@ -39,6 +39,17 @@ def test_a_daemon_turns_processes_away_and_keeps_descriptors_for_an_election(mak
     job.kill(*set(job.nodes) - set(survivors))
     seats = [job.status(node)["node"] for node in survivors]
     eventually(lambda: job.status(survivors[0])["coordinator"] in seats)
+
+
+def test_status_names_the_node_whose_disk_holds_up_a_restart(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    seat = job.status(3)["node"]
+    resource.prlimit(job.daemons[3].pid, resource.RLIMIT_FSIZE, (0, 0))
+    job.kill(1, 2)
+    for node in (1, 2):
+        job.start(node)
+    eventually(lambda: job.status(1)["quorum"]["voteless"] == str(seat))
+    assert f"can't be written on node {seat}" in job.status(1)["quorum"]["missing"]
 
 
 def can_shape_links():
