@@ -4,7 +4,7 @@
 
 | Showed as | Cause | Fix |
 | --- | --- | --- |
-| Run on a node that had missed two joins, it went on by the old roster, and the joiners stopped | A daemon said yes to a better log, but never pulled it | It pulls at once from a better candidate, or from a puller that its roster lacks. Nobody is vouched for meanwhile |
+| Run on a node that had missed two joins, it went on by the old roster, and the joiners stopped | A daemon said yes to a better log, but never pulled it | It pulls at once from a better candidate, or from a puller that is ahead. That was first only one that its roster lacked, and a second tester hid the best log behind a firewall. Nobody is vouched for meanwhile |
 | Run on a joiner, it let two nodes with the old roster elect each other | The quorum rule waits only for those of the named that the candidate's roster has | The word counts for no candidate that is behind the asked daemon |
 | It ignored the best log if that was read-only | A daemon without a vote was not named, so its refusal counted for nothing | A poll tells of the best log with and without a vote. Nobody is vouched for until a voter has the best |
 

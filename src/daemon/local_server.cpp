@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <map>
 
-#include "daemon/descriptor_budget.hpp"
 #include "daemon/local_connection.hpp"
 #include "daemon/local_tethers.hpp"
+#include "daemon/places.hpp"
 #include "desk/desk.hpp"
 #include "local/board.hpp"
 #include "local/boot.hpp"
@@ -121,25 +121,29 @@ class LocalServer::Server {
     LocalConnection* connection = find(id);
     if (!connection) return;
     const Result<> received = connection->receive([&](ToDesk message) {
-      const auto* hello = std::get_if<Hello>(&message);
-      if (!hello || admit(id, *hello)) desk_.receive(now, id, std::move(message));
+      if (admit(id, message)) return desk_.receive(now, id, std::move(message));
+      refusal_ = fmt::format(
+          "this node's daemon serves all the OS processes that its limit of {} open files allows; "
+          "raise its ulimit -n",
+          DescriptorBudget::current().limit);
+      connection->post(Farewell{PSET_SYSTEM_ERROR, refusal_});
+      // The desk ignores a connection that it does not know.
+      places_.closed(id);
+      desk_.closed(id);
     });
     if (!received) drop(id, received.error());
   }
 
-  // The desk ignores a connection whose Hello it has not had.
-  bool admit(ConnectionId id, const Hello& hello) {
+  bool admit(ConnectionId id, const ToDesk& message) {
+    const auto* hello = std::get_if<Hello>(&message);
+    const auto* submit = std::get_if<Submit>(&message);
+    if (std::holds_alternative<Claim>(message)) places_.claim(id);
+    if (!hello && !(submit && std::holds_alternative<Attach>(submit->request.action))) return true;
+    const auto seat = node_.self();
+    const size_t live = seat ? node_.directory().processes().live_count_on(*seat) : 0;
     const DescriptorBudget budget = DescriptorBudget::current();
-    if (hello.job != JobId() || admitted_.size() < budget.newcomers) {
-      admitted_.insert(id);
-      return true;
-    }
-    refusal_ = fmt::format(
-        "this node's daemon serves {} OS processes, all that its limit of {} open files allows; "
-        "raise its ulimit -n",
-        admitted_.size(), budget.limit);
-    find(id)->post(Farewell{PSET_SYSTEM_ERROR, refusal_});
-    return false;
+    return hello ? places_.greet(id, hello->job != JobId(), live, budget)
+                 : places_.attach(id, live, budget);
   }
 
   // True if any entry may matter to a process.
@@ -180,7 +184,7 @@ class LocalServer::Server {
   void drop(ConnectionId id, const Error& error) {
     if (error.status == PSET_BAD_ARGUMENT) connections_.at(id)->complain(error);
     connections_.erase(id);
-    admitted_.erase(id);
+    places_.closed(id);
     desk_.closed(id);
   }
 
@@ -216,7 +220,7 @@ class LocalServer::Server {
   ConnectionId last_connection_;
   Time pulses_checked_;
   Time stamped_;
-  std::set<ConnectionId> admitted_;
+  Places places_;
   std::string refusal_;
   bool exhausted_ = false;
 };

@@ -90,10 +90,9 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  [&](const Pull& pull) {
                    if (pull.commit < log_.commit()) enrolment_.parting().pulled(now);
                    catch_up_.serve(now, from, pull);
-                   // No wave of this daemon's would reach a seat that its roster lacks.
-                   const bool ahead = pull.commit > log_.commit() && !log_.empty() && !in_touch();
-                   if (ahead && !log_.membership().latest().seat_at(from))
-                     catch_up_.hurry(now, from);
+                   // Its roster or a firewall may keep this daemon's waves from the puller.
+                   const bool ahead = pull.commit > log_.commit() && !log_.empty();
+                   if (ahead && !in_touch()) catch_up_.hurry(now, from);
                  },
                  [&](const Pulled& pulled) { catch_up_.receive(now, from, pulled); },
                  [&](const Testimonies& testimonies) { lookout_.pass_on(testimonies); },

@@ -15,7 +15,7 @@ import pset
 ATTACH = """
 import sys, pset
 try:
-    me = pset.attach(role=pset.Role.OBSERVER, timeout=30)
+    me = pset.attach(role=pset.Role.SPARE, timeout=30)
     print("in", flush=True)
     sys.stdin.read()
 except pset.Error as error:
@@ -36,6 +36,7 @@ def test_a_daemon_turns_processes_away_and_keeps_descriptors_for_an_election(mak
                 break
         assert "limit of 64 open files" in said
         eventually(lambda: "turned a process away" in job.messages(node))
+        eventually(lambda: job.pset(node, "ls").returncode == 0)
     job.kill(*set(job.nodes) - set(survivors))
     seats = [job.status(node)["node"] for node in survivors]
     eventually(lambda: job.status(survivors[0])["coordinator"] in seats)

@@ -95,6 +95,32 @@ TEST(Recover, TakesTheBestLogFromADaemonThatCannotWrite) {
   }
 }
 
+TEST(Recover, TakesTheBestLogFromADaemonThatOnlyItsOwnPullsShow) {
+  Stage stage(21);
+  Process& author = stage.observer(0);
+  for (Machine machine = 11; machine < 21; ++machine) stage.power_off(machine);
+  ASSERT_EQ(stage.publish(author, create("ice")).status, PSET_OK);
+  stage.run_for(2s);
+  black_out(stage);
+  stage.daemon(10).disk().roll_back(0);
+  for (Machine machine = 10; machine < 21; ++machine) stage.daemon(machine).start();
+  stage.run_for(6s);
+  Daemon& holder = stage.daemon(7);
+  holder.set_firewall(true);
+  holder.set_disk_full(true);
+  holder.start();
+  holder.node().write_failed(holder.now(), holder.disk().state().last);
+  const auto has_the_log = [&](const Daemon& daemon) {
+    return daemon.running() && daemon.status().last == holder.status().last;
+  };
+  const uint64_t before = holder.messages();
+  // Its first pull that reaches anybody, and the answer to that peer's.
+  ASSERT_TRUE(stage.eventually([&] { return stage.cluster.select(has_the_log).size() > 1; }));
+  EXPECT_LE(holder.messages() - before, 6);
+  ASSERT_TRUE(recover(stage, 15));
+  EXPECT_NE(stage.daemon(15).node().directory().view().find("ice"), nullptr);
+}
+
 TEST(Recover, TheWordLapsesWhenTheCommandHasGivenUp) {
   Stage stage(5);
   black_out(stage);

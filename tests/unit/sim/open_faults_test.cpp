@@ -28,6 +28,16 @@ TEST(OpenFaults, DISABLED_ARestartDoesNotWaitForOneFullDisk) {
   EXPECT_TRUE(stage.eventually([&] { return stage.daemon(0).status().in_touch; }));
 }
 
+TEST(OpenFaults, DISABLED_ARecoveryDoesNotWaitForOneHungDisk) {
+  Stage stage(5);
+  for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);
+  for (const Machine machine : {1, 2, 3, 4}) stage.daemon(machine).start();
+  stage.run_for(2s);
+  stage.daemon(1).set_disk_hung(true);
+  stage.staff.recover(2);
+  EXPECT_TRUE(stage.eventually([&] { return stage.staff.is_back(2); }, 24s));
+}
+
 // TCP's back-off makes a cut of 0.5 s that long, when no other link can open.
 TEST(OpenFaults, DISABLED_AShortCutJustAfterANewFirewallEvictsNobody) {
   Stage stage({.nodes = 5}, ocean_of(5));
