@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 #include <sysexits.h>
 
-#include <atomic>
+#include <algorithm>
 #include <condition_variable>
 #include <cstdlib>
+#include <vector>
 
 #include "open_mpi.hpp"
 
@@ -18,7 +19,8 @@ constexpr Timeout kPatience = std::chrono::seconds(10);
 constexpr Timeout kLastChance = std::chrono::seconds(10);
 constexpr Timeout kLookInterval{100};
 
-std::atomic<AbortHandler*> newest = nullptr;
+std::mutex handlers_mutex;
+std::vector<AbortHandler*> handlers;  // one for each open handle
 
 struct End {
   int status;
@@ -71,21 +73,27 @@ void AbortHandler::prepare_mpi() {
 
 AbortHandler::AbortHandler(Process& process, Watcher& watcher)
     : process_(process), watcher_(watcher) {
-  newest = this;
+  const std::scoped_lock lock(handlers_mutex);
+  handlers.push_back(this);
   call_before_abort(handle);
 }
 
 AbortHandler::~AbortHandler() {
-  AbortHandler* self = this;
-  if (newest.compare_exchange_strong(self, nullptr) && !watcher_.sees_fault()) prepare_mpi();
+  const bool saw_fault = watcher_.sees_fault();
+  const std::scoped_lock lock(handlers_mutex);
+  std::erase(handlers, this);
+  if (handlers.empty() && !saw_fault) prepare_mpi();
 }
 
 void AbortHandler::handle(int code) {
-  AbortHandler* const self = newest;
-  if (self == nullptr || self->watcher_.sees_fault()) return;
+  std::unique_lock lock(handlers_mutex);
+  const std::vector<AbortHandler*> open = handlers;
+  lock.unlock();  // an error in MPI while it looks would come here again
+  const auto sees_fault = [](AbortHandler* handler) { return handler->watcher_.sees_fault(); };
+  if (open.empty() || std::ranges::any_of(open, sees_fault)) return;
   try {
     const End end = end_for(code);
-    self->process_.end(end.status, end.reason, kPatience);
+    open.back()->process_.end(end.status, end.reason, kPatience);
   } catch (const Error&) {
     return;  // it has ended already, or has gone on without this process
   }

@@ -34,17 +34,19 @@ module restarts
       import
       integer(c_int), value :: descriptor
     end function
-  end interface
-
-  abstract interface
-    integer(c_int) function on_file(file) bind(c)
+    integer(c_int) function c_fflush(file) bind(c, name='fflush')
+      import
+      type(c_ptr), value :: file
+    end function
+    integer(c_int) function c_fileno(file) bind(c, name='fileno')
+      import
+      type(c_ptr), value :: file
+    end function
+    integer(c_int) function c_fclose(file) bind(c, name='fclose')
       import
       type(c_ptr), value :: file
     end function
   end interface
-  procedure(on_file), bind(c, name='fflush') :: c_fflush
-  procedure(on_file), bind(c, name='fileno') :: c_fileno
-  procedure(on_file), bind(c, name='fclose') :: c_fclose
 
 contains
 
@@ -103,20 +105,19 @@ contains
   subroutine write_whole(path, draft, bytes)
     character(*), intent(in) :: path, draft, bytes
     type(c_ptr) :: file
+    integer(c_int) :: ignored
     file = c_fopen(draft//c_null_char, 'w'//c_null_char)
     call require(c_associated(file))
     call require(c_fwrite(bytes, len(bytes, c_size_t), 1_c_size_t, file) == 1)
     call require(c_fflush(file) == 0)
-    call sync_and_close()
+    call require(c_fsync(c_fileno(file)) == 0)
+    call require(c_fclose(file) == 0)
     call require(c_rename(draft//c_null_char, path//c_null_char) == 0)
     file = c_fopen(path(:index(path, '/', back=.true.))//c_null_char, 'r'//c_null_char)
     call require(c_associated(file))
-    call sync_and_close()
+    ignored = c_fsync(c_fileno(file))  ! some file systems can't sync a folder
+    call require(c_fclose(file) == 0)
   contains
-    subroutine sync_and_close()
-      call require(c_fsync(c_fileno(file)) == 0)
-      call require(c_fclose(file) == 0)
-    end subroutine
     subroutine require(done)
       logical, intent(in) :: done
       if (.not. done) call fail('cannot write '//path//'; is the disk full?')

@@ -30,6 +30,7 @@ daemon() {
   kill -KILL $! 2>/dev/null || true
   save || true
   trap - TERM
+  sleep "${PSET_GRACE:-30}"
   while watch; do sleep 10; done # the script may be lost, and then nothing else would end this job
 }
 

@@ -28,7 +28,9 @@ File open(const std::filesystem::path& path, const char* mode) {
 }
 
 void sync(const File& file, const std::filesystem::path& path) {
-  if (std::fflush(file.get()) != 0 || ::fsync(::fileno(file.get())) != 0) fail_to_write(path);
+  if (std::fflush(file.get()) != 0) fail_to_write(path);
+  // Some file systems can't sync a folder.
+  if (::fsync(::fileno(file.get())) != 0 && errno != EINVAL) fail_to_write(path);
 }
 
 }  // namespace

@@ -8,3 +8,5 @@
   example has its own copy, since each is built from its own folder.
 - **Test.** `tests/system/users/test_checkpoints.py`. No test cuts the power.
 - **Cost.** Two syncs a file; not measured.
+- **On the way.** A failed sync of the folder is ignored, since some file systems refuse it. With C's functions declared
+  through one abstract interface, the program crashed once it called one of them twice; each now has its own.

@@ -6,3 +6,5 @@
   negative timeout is refused, as in C.
 - **Test.** `test_an_abort_ends_the_job_with_its_code[close]`.
 - **Cost.** None.
+- **On the way.** A tester of this fix read that closing one of two handles then made any abort end the job, even after a
+  fault. All open handles now have their say, and `test_an_abort_after_a_fault_is_only_a_crash` closes a second one.

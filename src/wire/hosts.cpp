@@ -123,9 +123,25 @@ struct Details {
 
   Result<> add(std::string_view word) {
     // How many processes an MPI launcher is to start there, and how. Its `port` is that of ssh.
-    constexpr std::array kForLaunchers{
-        "slots",   "max_slots", "slots_max", "count",    "max_count", "count_max", "cpu",
-        "max_cpu", "cpu_max",   "user",      "username", "user_name", "port",      "binding"};
+    constexpr std::array kForLaunchers{"slots",
+                                       "max_slots",
+                                       "slots_max",
+                                       "count",
+                                       "max_count",
+                                       "count_max",
+                                       "cpu",
+                                       "max_cpu",
+                                       "cpu_max",
+                                       "user",
+                                       "username",
+                                       "user_name",
+                                       "port",
+                                       "binding",
+                                       "boards",
+                                       "sockets",
+                                       "sockets_per_board",
+                                       "cores",
+                                       "cores_per_socket"};
     const size_t equals = word.find('=');
     std::string key(word.substr(0, equals));
     std::ranges::replace(key, '-', '_');

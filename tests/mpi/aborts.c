@@ -1,6 +1,7 @@
 /* Rank 2 calls MPI_Abort with code 7: at the `start`, before it has attached; in the first `step`;
- * after `close`; or after the first MPI `error`. The others meet at barriers until the job ends.
- * With `poll` nobody aborts, and no call of pset_mpi_rebuild waits. */
+ * after `close`; or after the first MPI `error`, though it has closed another handle. The others
+ * meet at barriers until the job ends. With `poll` nobody aborts, and no call of pset_mpi_rebuild
+ * waits. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -28,6 +29,10 @@ int main(int argc, char** argv) {
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
     return 1;
   }
+  pset_mpi* other = NULL;
+  if (strcmp(argv[1], "error") == 0)
+    pset_mpi_open(me, "ocean", (const char*[]){"ocean"}, 1, &other);
+  pset_mpi_close(other);
   MPI_Comm all = MPI_COMM_NULL;
   pset_result met;
   while (rebuild(mpi, strcmp(argv[1], "poll") == 0 ? 0 : PSET_FOREVER, &all, &met) == PSET_OK) {

@@ -79,10 +79,11 @@ TEST(Hosts, OpenMpisOtherCommentsAndExclusionsAreRefused) {
 }
 
 TEST(Hosts, TheFilesOfPbsMpichAndOpenMpiWillDo) {
-  for (const char* file : {"n1\nn1\nn2\nn1\nn2\n", "n1:16\nn2:16 binding=rr\n",
-                           "n1 slots=16 max_slots=32\nme@n2 slots=16\n",
-                           "// compute\nn1 4\nn2 slots = 4 // the last\n",
-                           "n1 port=22 username=me\nn2 slots_max=4 max-cpu= 2\n"}) {
+  for (const char* file :
+       {"n1\nn1\nn2\nn1\nn2\n", "n1:16\nn2:16 binding=rr\n",
+        "n1 slots=16 max_slots=32\nme@n2 slots=16\n",
+        "// compute\nn1 4\nn2 slots = 4 // the last\n",
+        "n1 port=22 username=me sockets=2 cores=8\nn2 slots_max=4 max-cpu= 2\n"}) {
     EXPECT_THAT(lines_of(file), ElementsAre("n1 n1 7000 ", "n2 n2 7000 ")) << file;
   }
   EXPECT_THAT(lines_of("n1:4 ifhn=n1-ib\nn2 r2 address=10.0.0.2\n"),
