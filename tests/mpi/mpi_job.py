@@ -11,7 +11,7 @@ from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
-from transcript import BIN, ROOT, Failed, Transcript
+from transcript import BIN, PATIENCE_S, ROOT, Failed, Transcript
 
 MPIRUN = Path(os.environ.get("PSET_MPIRUN", ROOT / ".deps/mpi/bin/mpirun"))
 LAYOUT = ROOT / "examples/tidewater-mpi/layout.toml"
@@ -43,6 +43,7 @@ class MpiJob(Transcript):
         """`faults` maps ranks to the FAULT of fault_in_creation.c. `deaf` is deaf_mpirun.c."""
         self.pset("up", "--nodes", "3", "--layout", layout, *init).check_returncode()
         self.callback(self.pset, "down")
+        self._ranks = ranks
         preload = shlex.quote(str(BIN.parent / "lib/libfault_in_creation.so"))
         cases = "".join(f"{rank}) export FAULT='{fault}' LD_PRELOAD={preload};; "
                         for rank, fault in (faults or {}).items())
@@ -79,11 +80,30 @@ class MpiJob(Transcript):
                    for (before, _), (when, what) in pairwise(timed))
 
     def send(self, rank, number):
-        """Signals a rank, unless it has gone: its pid may be another's by now."""
+        """Signals a rank, unless it has gone."""
         pid = int(self.await_lines(rf"^rank {rank}: pid (\d+)")[0][1])
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if f"\nPPid:\t{self._mpirun.pid}\n" in Path(f"/proc/{pid}/status").read_text():
+        with contextlib.suppress(ProcessLookupError):
+            if self._is_running(pid):
                 os.kill(pid, number)
+
+    def await_exit(self):
+        """Of every rank. mpirun itself sometimes deadlocks once they have gone."""
+        deadline = time.monotonic() + PATIENCE_S
+        while not self.await_last_line(0.2):
+            pids = [int(match[1]) for match in self.find(r"^rank \d+: pid (\d+)")]
+            if len(pids) == self._ranks and not any(map(self._is_running, pids)):
+                self.await_last_line(5)
+                return
+            if time.monotonic() > deadline:
+                raise Failed("the job did not exit")
+
+    def _is_running(self, pid):
+        """The pid of a rank that has gone may be another's by now."""
+        try:
+            status = Path(f"/proc/{pid}/status").read_text()
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+        return f"\nPPid:\t{self._mpirun.pid}\n" in status and "\nState:\tZ" not in status
 
     def _stop(self):
         for started in self.find(r"^rank (\d+): pid"):

@@ -47,10 +47,10 @@ class Transcript(contextlib.ExitStack):
             raise Failed(f"{len(found)} of {count} lines like {pattern!r} came")
         return found
 
-    def await_exit(self):
+    def await_last_line(self, patience_s):
+        """Whether the output has ended within that time."""
         with self._news:
-            if not self._news.wait_for(lambda: not self._open_outputs, PATIENCE_S):
-                raise Failed("the job did not exit")
+            return self._news.wait_for(lambda: not self._open_outputs, patience_s)
 
     def _read(self, output):
         with output:
