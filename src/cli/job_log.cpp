@@ -68,6 +68,8 @@ JobLog::JobLog(const fs::path& dir) {
           "this node's log is behind the job, so ask on another node: {}",
           status.disk_error.empty() ? "it is still being fetched or written" : status.disk_error);
       progress(gap_);
+    } else if (!status.in_touch && !status.ended) {
+      gap_ = "this node has no quorum, so its log can't tell what has become of the job";
     }
   } else {
     std::optional<Error> first_error;

@@ -151,7 +151,7 @@ std::string name_asker(const std::string& by, const std::string& host) {
 }
 
 std::string why_vacant(const VacantRanks& vacant) {
-  const std::string why(to_string(vacant.why));
+  std::string why(to_string(vacant.why));
   if (vacant.why != Unfilled::kCrashes && vacant.why != Unfilled::kCrashesThere) return why;
   return fmt::format("{}, and takes {} until {}", why,
                      vacant.why == Unfilled::kCrashes ? "no spare" : "only a spare on another node",

@@ -29,7 +29,7 @@ std::optional<WorldEnd> explain(const Set& world, const Ending& cause, const Dir
 }  // namespace
 
 bool is_launcher(const Directory& directory, ProcessId process) {
-  return process != ProcessId() && directory.family_of(process) == family_named(launch::kFamily);
+  return process != ProcessId() && directory.family_of(process) == family_named(kLaunchersFamily);
 }
 
 std::vector<WorldEnd> Worlds::advance(Duration time, const Change& change,

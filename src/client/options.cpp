@@ -5,8 +5,6 @@
 #include <cstdlib>
 #include <initializer_list>
 
-#include "base/hash.hpp"
-
 namespace pset {
 namespace {
 
@@ -74,10 +72,6 @@ Result<ResolvedOptions> resolve_options(const pset_options* options) {
         directory,
         {label, contact, given.role, given.manual_heartbeat != 0, Family(family_in_use.load())}};
   });
-}
-
-Family family_named(std::string_view name) {
-  return Family(name.empty() ? 0 : hash_bytes(name) % UINT32_MAX + 1);
 }
 
 }  // namespace pset

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "client/calls.hpp"
+#include "directory/family.hpp"
 
 namespace pset {
 
@@ -11,9 +12,6 @@ struct ResolvedOptions {
   std::filesystem::path directory;
   AttachOptions attach;
 };
-
-// As pset_use_family() makes it.
-[[nodiscard]] Family family_named(std::string_view name);
 
 // NULL options are the defaults.
 [[nodiscard]] Result<ResolvedOptions> resolve_options(const pset_options* options);

@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "directory/family.hpp"
+
 namespace pset {
 namespace {
 
@@ -19,6 +21,9 @@ std::set<Family> families_among(const Directory& directory, const Slots& slots) 
   }
   return families;
 }
+
+// No other process can meet with those, so a set of them has no part for another program.
+bool is_of_slots(std::optional<Family> family) { return family == family_named(kLaunchersFamily); }
 
 std::optional<Family> only_one(const std::set<Family>& families) {
   return families.size() == 1 ? std::optional(*families.begin()) : std::nullopt;
@@ -51,7 +56,8 @@ void Needs::note(ProcessId member, std::string_view set, pset_repair repair) {
   if (directory_.process(member)) return;
   const auto& late = strangers().by_rank;
   const auto itself = late.find(member);
-  const std::optional<Family> family = itself != late.end() ? itself->second : family_in(set);
+  const bool overruled = itself != late.end() && !is_of_slots(kinship_within(set).family);
+  const std::optional<Family> family = overruled ? itself->second : family_in(set);
   if (family) adopted_.try_emplace(member, *family);
 }
 
@@ -137,7 +143,7 @@ const Needs::Strangers& Needs::strangers() {
 std::optional<Family> Needs::family_in(std::string_view set) {
   if (const Kinship own = kinship_within(set); own.known) return own.family;
   const std::optional<Family> guess = family_around(set);
-  if (!guess || strangers().spares.contains(*guess)) return guess;
+  if (!guess || is_of_slots(guess) || strangers().spares.contains(*guess)) return guess;
   return strangers().first.value_or(*guess);
 }
 

@@ -10,8 +10,6 @@
 namespace pset::launch {
 
 constexpr uint32_t kMaxSlots = 1024;
-// Of all slots. Only a slot can take a slot's place, and the job's history knows them by it.
-constexpr const char* kFamily = "pset launch";
 
 // A launcher exits with this if it could not write all output, unless the job has failed anyway.
 constexpr int kOutputLost = 74;  // EX_IOERR

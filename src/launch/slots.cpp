@@ -52,7 +52,7 @@ Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& 
   }
   options.role = PSET_ROLE_LAYOUT;
   const std::string contact = std::string(kContactPrefix) + plan.set;
-  pset_use_family(kFamily);
+  pset_use_family(kLaunchersFamily);
   for (uint32_t slot = 0; slot < plan.slots && status == PSET_OK; ++slot) {
     options.rank = int64_t{plan.first_rank} + slot;
     options.contact = slot == 0 ? contact.c_str() : nullptr;

@@ -108,3 +108,11 @@ def test_a_damaged_copy_gets_no_verdict(job):
     done = run_pset("report", "--dir", saved, "--json", "--output", saved / "page")
     assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None
     assert "The log is incomplete" in (saved / "page").read_text()
+
+
+def test_nor_does_a_node_without_a_quorum(job):
+    for node in (1, 2):
+        job.kill_daemon(node)
+    eventually(lambda: job.pset("status").returncode == 3)
+    done = job.pset("report", "--json", "--output", job.folder / "page")
+    assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None

@@ -1,4 +1,5 @@
 // Which spares take which ranks.
+#include "directory/family.hpp"
 #include "directory/reserves.hpp"
 #include "job.hpp"
 #include "planning/drain.hpp"
@@ -333,6 +334,19 @@ TEST(LateProgram, GetsItsRanksThoughItIsOfAnotherFamilyThanThoseWhoCame) {
     const uint32_t late = job.attach({.label = {launch, 1}, .family = Family(22)}, 1);
     job.pass(5s);
     EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(1, late)) << sets << launch;
+  }
+}
+
+TEST(LateProgram, GetsNoRankAmongALaunchersSlots) {
+  const std::string apart = R"({name = "ocean", ranks = "0"}, {name = "ice", ranks = "1"},
+                               {name = "all", union = ["ocean", "ice"]})";
+  const std::string flat = R"({name = "all", ranks = "0-1"})";
+  for (const auto& [sets, launch] : {std::pair(apart, 1U), {flat, 0U}}) {
+    Job job("startup_limit = \"5s\"\nset = [" + sets + "]");
+    job.attach({.label = {0, 0}, .family = family_named(kLaunchersFamily)}, 0);
+    job.attach({.label = {launch, 1}, .spare = true}, 1);
+    job.pass(10s);
+    EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(1, 0)) << sets;
   }
 }
 

@@ -1,0 +1,13 @@
+#include "directory/family.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+
+namespace pset {
+
+Family family_named(std::string_view name) {
+  return Family(name.empty() ? 0 : hash_bytes(name) % UINT32_MAX + 1);
+}
+
+}  // namespace pset
