@@ -1,7 +1,5 @@
 #include "directory/family.hpp"
 
-#include <algorithm>
-
 #include "base/hash.hpp"
 
 namespace pset {

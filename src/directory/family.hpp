@@ -7,10 +7,11 @@
 
 namespace pset {
 
-// Of the slots of `pset launch`.
+// Of the slots of `pset launch`. Only a slot can take a slot's place, and the job's history knows
+// them by it.
 constexpr const char* kLaunchersFamily = "pset launch";
 
-// The empty name is family 0.
+// As pset_use_family() makes it. The empty name is family 0.
 [[nodiscard]] Family family_named(std::string_view name);
 
 }  // namespace pset

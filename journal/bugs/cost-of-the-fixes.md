@@ -1,0 +1,16 @@
+# What the fixes cost together
+
+`bench/run --systems pset --cases crash,publish,latest-all,node,coordinator --passes 1 --rounds 8`, at 2,500 nodes of 16 on one
+32-core machine. 2d1fe0e and 11aa067 took turns, three times. These are each run's medians, in ms; a lost node has two rounds a run.
+
+| Case | 2d1fe0e | 11aa067 |
+| --- | --- | --- |
+| Crash | 200, 160, 86 | 163, 158, 56 |
+| Lost node | 816, 766, 672 | 835, 767, 648 |
+| Lost coordinator | 882, 870, 713 | 891, 878, 684 |
+| Publish | 135, 109, 69 | 143, 99, 30 |
+| 'Latest', 40,000 readers | 232, 198, 92 | 203, 195, 48 |
+
+The machine's host was busy in all but the last run, and grew quieter as they went, which favours the later commit. So this shows no gain,
+and could hide a cost of a third. The one quiet run is near the published 51 ms for a crash and 29 ms for a publish. No fix was timed by itself
+in this way.
