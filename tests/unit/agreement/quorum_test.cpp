@@ -94,6 +94,16 @@ TEST(Quorum, AnExactHalfIsNone) {
   EXPECT_FALSE(is_quorum({half, half, half, half}, roster_of(4)));
 }
 
+TEST(Quorum, ARecoveryNeedsAllWhoAnsweredTheOperator) {
+  const Bitmap majority = seats({0, 1, 2});
+  Tally tally{.alive = majority, .yes = majority, .vouched = majority, .named = majority};
+  EXPECT_TRUE(is_quorum(tally, roster_of(5)));
+  tally.named.set(NodeId(3));
+  EXPECT_FALSE(is_quorum(tally, roster_of(5)));
+  tally.yes.set(NodeId(3));
+  EXPECT_TRUE(is_quorum(tally, roster_of(5)));
+}
+
 TEST(Quorum, AReplyHeardTwiceCountsOnce) {
   const Tally reply{seats({1}), seats({1}), seats({1})};
   Tally tally;
