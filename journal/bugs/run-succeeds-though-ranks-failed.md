@@ -8,3 +8,7 @@
 - **Cost.** The log is replayed once, if the program has not ended the job.
 - **On the way.** A tester of this fix found two more ways to 0: the program had deleted the set, which was new, or the
   rank had gone to a spare that had already exited. The layout's deleted sets now count, and so does the order of exits.
+- **Then** a model reviewer showed that the order of exits gave 137 for a job that a spare had finished, if the killed
+  rank's wrapper exited last. Now a spare is passed over only if it was seen to exit before the log gave it the rank. A
+  set that was deleted and made again hid a failure too. An idle spare that exits with 0 by itself, unheard and unseen
+  until after it gets a rank, still passes for one that finished at once: nothing in the log tells them apart.

@@ -114,7 +114,6 @@ class Supervisor {
     while (true) {
       if (const int warning = children_.pause(kLookInterval)) signal_workload(warning);
       const std::vector<Exit> exits = children_.reap();
-      ++looks_;
       const std::optional<End> ended = find_end(state_).value_or(std::nullopt);
       for (const Exit& exit : exits) note(exit, !ended);
       if (ended) return *ended;
@@ -128,7 +127,8 @@ class Supervisor {
 
   void note(const Exit& exit, bool tell) {
     const auto rank = running_.extract(exit.pid);
-    if (rank && rank.mapped()->rank) exits_[*rank.mapped()->rank] = {exit.status, looks_};
+    if (rank && rank.mapped()->rank)
+      exits_[*rank.mapped()->rank] = {exit.status, current_time() - unix_epoch_};
     if (rank && options_.mpi && exit.status == launch::kOutputLost) lost_output_ = true;
     if (rank && first_failure_ == 0) first_failure_ = exit.status;
     if (!tell || exit.status == 0) return;
@@ -221,7 +221,9 @@ class Supervisor {
   Children children_;
   std::map<pid_t, const Workload::Process*> running_;
   ExitStatuses exits_;
-  uint64_t looks_ = 0;
+  // As in the daemons, a later step of the wall clock changes nothing.
+  Time unix_epoch_ = current_time() - std::chrono::floor<Duration>(
+                                          std::chrono::system_clock::now().time_since_epoch());
   int first_failure_ = 0;
   bool lost_output_ = false;
   bool warned_ = false;  // of the present obstacle

@@ -11,15 +11,23 @@ namespace {
 
 class Places {
  public:
-  Places(const std::filesystem::path& state, const ExitStatuses& exits) : exits_(exits) {
+  Places(const std::filesystem::path& state, const Layout& layout, const ExitStatuses& exits)
+      : layout_(layout), exits_(exits) {
     try {
       Replay replay(state);
       replay.run([&](const Event& event) {
         if (event.change == nullptr) return;
-        note_spares(*event.change);
+        note_spares(*event.change, event.time);
         for (const SetChange& changed : event.change->sets) {
-          if (SetPointer set = replay.directory().view().find(changed.set.name))
-            last_[changed.set.name] = std::move(set);
+          const std::string& name = changed.set.name;
+          // The layout's ranks are what was launched, even if the program has deleted their set.
+          if (changed.deleted && std::ranges::count(layout.sets, name, &LayoutSet::name) > 0)
+            deleted_.try_emplace(name, replay.before().find(name));
+          if (SetPointer set = replay.directory().view().find(name)) {
+            present_[name] = std::move(set);
+          } else {
+            present_.erase(name);
+          }
         }
       });
       directory_ = replay.directory();
@@ -28,21 +36,19 @@ class Places {
     }
   }
 
-  [[nodiscard]] bool are_finished(const Layout& layout) const {
+  [[nodiscard]] bool are_finished() const {
     bool finished = true;
-    for (const auto& [name, set] : last_) {
-      if (!set->parents.empty() || set->repair == PSET_REPAIR_SHRINK) continue;
-      // The layout's ranks are what was launched, even if the program has deleted their set.
-      if (!directory_.view().find(name) &&
-          std::ranges::count(layout.sets, name, &LayoutSet::name) == 0) {
-        continue;
+    for (const Sets* sets : {&present_, &deleted_}) {
+      for (const auto& [name, set] : *sets) {
+        if (!set || !set->parents.empty() || set->repair == PSET_REPAIR_SHRINK) continue;
+        set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
+          finished = finished && is_finished(last_heir(owner(slot)));
+        });
       }
-      set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
-        finished = finished && is_finished(last_heir(owner(slot)));
-      });
     }
-    for (const LayoutSet& set : layout.sets) {
-      if (last_.contains(set.name) || set.repair == PSET_REPAIR_SHRINK) continue;
+    for (const LayoutSet& set : layout_.sets) {
+      const bool has_formed = present_.contains(set.name) || deleted_.contains(set.name);
+      if (has_formed || set.repair == PSET_REPAIR_SHRINK) continue;
       for (const uint32_t rank : expand(set.ranks)) {
         finished = finished && exits_.contains(rank) && exits_.at(rank).status == 0;
       }
@@ -51,13 +57,19 @@ class Places {
   }
 
  private:
-  void note_spares(const Change& change) {
+  using Sets = std::map<std::string, SetPointer>;
+  struct Succession {
+    ProcessId predecessor;
+    Duration time{};
+  };
+
+  void note_spares(const Change& change, Duration time) {
     for (const Enlisted& pairs : change.enlisted) {
       if (pairs.predecessor == ProcessId()) continue;
       for (uint32_t pair = 0; pair <= pairs.followers; ++pair) {
         const ProcessId spare(pairs.spare.value + pair);
         const ProcessId predecessor(pairs.predecessor.value + pair);
-        predecessors_[spare] = predecessor;
+        successions_[spare] = {predecessor, time};
         successors_[predecessor] = spare;
       }
     }
@@ -74,13 +86,6 @@ class Places {
     return exit == exits_.end() ? std::nullopt : std::optional(exit->second);
   }
 
-  // The job may give a rank to a spare of whose exit it has yet to hear.
-  [[nodiscard]] bool has_crashed_since(ProcessId process, const RankExit& heirs) const {
-    if (directory_.processes().departure(process) != Cause::kCrashed) return false;
-    const std::optional<RankExit> exit = exit_of(process);
-    return exit && exit->look > heirs.look;
-  }
-
   // To the job, an exit without pset_leave is a crash whatever its status. So a spare that is still
   // waiting may hold a rank that has been finished.
   [[nodiscard]] bool is_finished(ProcessId process) const {
@@ -88,14 +93,15 @@ class Places {
       const std::optional<Cause> cause = directory_.processes().departure(process);
       if (cause && cause != Cause::kCrashed && cause != Cause::kLeft && cause != Cause::kNeverCame)
         return false;  // it was put out, however it exited then
-      const auto found = predecessors_.find(process);
-      const ProcessId before = found == predecessors_.end() ? ProcessId() : found->second;
+      const auto found = successions_.find(process);
+      const Succession came = found == successions_.end() ? Succession() : found->second;
       if (const std::optional<RankExit> exit = exit_of(process)) {
-        if (!has_crashed_since(before, *exit)) return exit->status == 0;
+        // The job may give a rank to a spare of whose exit it has yet to hear.
+        if (exit->time >= came.time) return exit->status == 0;
       } else if (cause) {
         return cause == Cause::kLeft;
       }
-      process = before;
+      process = came.predecessor;
     }
     return false;
   }
@@ -106,11 +112,13 @@ class Places {
     return record ? record->label : Label{0, process.value - 1};
   }
 
+  const Layout& layout_;
   const ExitStatuses& exits_;
   Directory directory_;
-  std::map<ProcessId, ProcessId> predecessors_;
+  std::map<ProcessId, Succession> successions_;  // by the spare
   std::map<ProcessId, ProcessId> successors_;
-  std::map<std::string, SetPointer> last_;  // of each name, deleted or not
+  Sets present_;
+  Sets deleted_;  // the layout's, as they were then
 };
 
 }  // namespace
@@ -118,7 +126,7 @@ class Places {
 bool has_succeeded(const std::filesystem::path& state, const Layout& layout,
                    const ExitStatuses& exits) {
   return std::ranges::any_of(exits, [](const auto& exit) { return exit.second.status == 0; }) &&
-         Places(state, exits).are_finished(layout);
+         Places(state, layout, exits).are_finished();
 }
 
 }  // namespace pset::cli

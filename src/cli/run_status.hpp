@@ -10,7 +10,7 @@ namespace pset::cli {
 
 struct RankExit {
   int status = 0;
-  uint64_t look = 0;  // at which it was seen; those of one look are in no known order
+  Duration time{};  // when it was seen, by the clock of the log's entries
 };
 // By rank in the layout, for those that have exited.
 using ExitStatuses = std::map<uint32_t, RankExit>;

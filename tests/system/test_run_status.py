@@ -44,10 +44,14 @@ def test_it_succeeds_only_if_every_rank_that_cannot_shrink_is_finished(
 SUBTLE = """
 import os, signal, sys, time, pset
 rank, me = os.environ["PSET_RANK"], pset.attach()
-while "ocean" not in (view := me.latest()):
+while (view := me.latest()).epoch == 0:
     me.wait()
 if rank == "0" and sys.argv[1] == "delete":
     me.publish(pset.Change().delete(view["ocean"]))
+if rank == "0" and sys.argv[1] == "remake":
+    me.publish(pset.Change().delete(view["ocean"]))
+    me.publish(pset.Change().create("ocean", [me.id]))
+    open(sys.argv[2], "w").close()
 if rank == "1":
     while "ocean" in me.latest() and not os.path.exists(sys.argv[2]):
         time.sleep(0.02)
@@ -65,10 +69,18 @@ me.leave()
 """
 
 
-@pytest.mark.parametrize("how", ["delete", "spare"])
+@pytest.mark.parametrize("how", ["delete", "remake", "spare"])
 def test_neither_a_deleted_set_nor_a_dead_spare_hides_a_failure(make_cluster, how):
     cluster = make_cluster()
     layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
     done = cluster.pset("run", "--nodes", 3, "--layout", layout, "--spares", int(how == "spare"),
                         "--", sys.executable, "-c", SUBTLE, how, cluster.folder / "gone")
     assert done.returncode == 128 + signal.SIGABRT, done.stderr
+
+
+def test_a_spare_finishes_a_rank_whose_wrapper_exits_last(make_cluster):
+    cluster = make_cluster()
+    lingers = '"$@" || { status=$?; sleep 3; exit $status; }'
+    done = cluster.pset("run", "--layout", cluster.layout(LAYOUT), "--spares", 1, "--",
+                        "sh", "-c", lingers, "sh", sys.executable, "-c", PROGRAM, 0)
+    assert done.returncode == 0, done.stderr
