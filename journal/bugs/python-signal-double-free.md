@@ -8,3 +8,6 @@
   waits as the other calls do, so that Ctrl-C reaches it.
 - **Test.** `test_a_call_may_be_interrupted_anywhere`, which raises at each line in turn.
 - **Cost.** A few more objects for each call that waits, and a request for each `lookup()`; not measured.
+- **Then** the case still showed 25 "hung" in 2,400 on crowded cores. Those programs had not hung, but lost their Ctrl-C: the handler
+  had raised inside `__del__` or a `WeakSet`'s callback, where Python swallows exceptions. The test had skipped just those
+  frames. Finalizers are now chains of built-ins, in which no handler runs, and the test skips nothing.

@@ -6,11 +6,12 @@ import os
 import select
 import weakref
 from ctypes import c_void_p
+from operator import methodcaller
 from typing import Any, Callable, NamedTuple, TypeVar
 
 from . import _native, request
-from ._bell import Bell, bells
-from ._handle import Closable
+from ._bell import Bell
+from ._handle import Closable, finalizer
 from .change import Change
 from .errors import Ended, Evicted, require
 from .request import Meeting, Outcome, Request, Update
@@ -56,8 +57,10 @@ class Process(Closable):
 
     def __init__(self, pointer: int | None) -> None:
         super().__init__(pointer)
-        self._requests: weakref.WeakSet[Request[Any]] = weakref.WeakSet()
-        self._bell: Bell | None = None
+        self._requests: set[weakref.ref[Request[Any]]] = set()  # a WeakSet has a Python finalizer
+        self._bells: list[Bell] = []  # one, once it has been given out
+        # The bell goes before libpset's descriptor does, and its number is another's.
+        self._release = finalizer(map(methodcaller("__call__"), [self._bells.clear, self._release]))
 
     def __enter__(self) -> "Process":
         return self
@@ -69,13 +72,10 @@ class Process(Closable):
                 self.leave()
 
     def close(self) -> None:
-        for started in list(self._requests):
-            started.close()
+        for reference in list(self._requests):
+            if started := reference():
+                started.close()
         super().close()
-
-    def _release(self) -> None:
-        self._bell = None  # before libpset's descriptor goes, and its number is another's
-        super()._release()
 
     @property
     def id(self) -> int:
@@ -101,12 +101,12 @@ class Process(Closable):
     def fileno(self) -> int:
         """Readable when a request may be done or a view may have come. Then call acknowledge()."""
         descriptor = _native.descriptor(self._open())
-        if not self._bell:
-            self._bell = bells.setdefault(descriptor, Bell(descriptor))
-        return self._bell.fileno()
+        if not self._bells:
+            self._bells.append(Bell.shared(descriptor))
+        return self._bells[0].fileno()
 
     def acknowledge(self) -> None:
-        if bell := bells.get(_native.descriptor(self._open())):
+        if bell := Bell.of(_native.descriptor(self._open())):
             bell.clear()
         _native.acknowledge(self._open())
 
@@ -214,7 +214,7 @@ class Process(Closable):
 
     def _new_request(self, take: Callable[[Outcome], T]) -> Request[T]:
         started = Request(self, take)
-        self._requests.add(started)
+        self._requests.add(weakref.ref(started, self._requests.discard))
         return started
 
     def _sleep(self) -> None:
@@ -228,7 +228,7 @@ class Process(Closable):
         try:
             _native.acknowledge(self._open())
         finally:
-            if bell := bells.get(descriptor):
+            if bell := Bell.of(descriptor):
                 bell.ring()
 
 

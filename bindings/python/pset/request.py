@@ -2,10 +2,12 @@
 
 from collections import deque
 from ctypes import c_void_p
+from itertools import compress
+from operator import and_, itemgetter, methodcaller
 from typing import TYPE_CHECKING, Callable, Generic, NamedTuple, TypeVar
 
 from . import _native
-from ._handle import Closable
+from ._handle import Closable, finalizer
 from .errors import Error, failure
 from .views import Set, View
 
@@ -83,6 +85,12 @@ class Request(Closable, Generic[T]):
         self._done = False
         self._error: Error | None = None
         self._value: T
+        # It is cancelled if it is still pending, unless its process has been finalized first.
+        self._cells = [self._cell]
+        pending = map(_native.PENDING.__eq__, map(itemgetter(0), [self._statuses]))
+        needed = map(and_, pending, map(bool, [process._box]))
+        self._release = finalizer(
+            map(_native.cancel, compress(map(methodcaller("pop"), [self._cells]), needed)))
 
     def done(self) -> bool:
         """Never waits. An outcome counts as given to the process when this first returns True."""
@@ -111,17 +119,7 @@ class Request(Closable, Generic[T]):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _is_open(self) -> bool:
-        """Its process may have been finalized first, or its constructor cut short."""
-        return bool(hasattr(self, "_process") and self._process._pointer and self._cell.value
-                    and self._statuses[0] == _native.PENDING)
-
     def _open(self) -> int:
-        if not self._is_open():
+        if not (self._cells and self._process._box and self._cell.value):
             raise ValueError("the pset.Request is closed")
-        return self._cell.value or 0
-
-    def _release(self) -> None:
-        if self._is_open():
-            pointer, self._cell.value = self._cell.value, None
-            _native.cancel(pointer)
+        return self._cell.value

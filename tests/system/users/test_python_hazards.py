@@ -17,8 +17,6 @@ import itertools, sys, pset
 def interrupt_at(count):
     def trace(frame, event, argument):
         nonlocal count
-        if frame.f_code.co_name in ("__del__", "_remove"):
-            return None
         count -= 1
         if count < 0:
             raise KeyboardInterrupt
@@ -30,7 +28,7 @@ ocean = me.publish(pset.Change().create("ocean", [me.id]))["ocean"]
 for count in range(400):
     try:
         interrupt_at(count)
-        me.latest()
+        me.latest()["ocean"], me.wait_start(), pset.Change()
     except KeyboardInterrupt:
         pass
     sys.settrace(None)
@@ -73,7 +71,7 @@ def run_script(daemon, script):
 
 def test_a_call_may_be_interrupted_anywhere(daemon):
     done = run_script(daemon, INTERRUPTED)
-    assert done.returncode == 0, done.stderr
+    assert (done.returncode, done.stderr) == (0, "")  # Python prints what a finalizer swallows
 
 
 def test_a_finalizer_that_comes_after_a_handles_own_is_refused(daemon):
