@@ -48,7 +48,8 @@ class PsetJob(Daemons):
         for node in self.placement.own_nodes():
             self.servers.start(node, [
                 self.bin / "psetd", "--dir", self.home(node), "--hosts-file", hosts,
-                "--listen", self.placement.daemon(node), "--key", key])
+                "--listen", self.placement.daemon(node), "--key", key],
+                PSET_ALLOW_UNNAMED="1")  # the baseline's daemon may not know the flag
         self.await_sockets("admin.sock")
         if self.team.index == 0:
             timeout = self.options.election_timeout

@@ -165,10 +165,12 @@ JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Chil
     const fs::path dir = node_directory(state_, node);
     fs::create_directory(dir);
     fs::permissions(dir, fs::perms::owner_all);
-    const Launch launch{.arguments = {psetd, "--dir", dir, "--listen", to_string(addresses[node]),
-                                      "--hosts-file", state_ / "hosts", "--key", state_ / "key"},
-                        .output = dir / "psetd.log",
-                        .outlives_us = outlive_us};
+    // The addresses and the key are this job's alone, so it needs no name.
+    const Launch launch{
+        .arguments = {psetd, "--dir", dir, "--listen", to_string(addresses[node]), "--hosts-file",
+                      state_ / "hosts", "--key", state_ / "key", "--allow-unnamed"},
+        .output = dir / "psetd.log",
+        .outlives_us = outlive_us};
     daemons_.push_back(children.start(launch, dir / "pid"));
     children.pause(Duration::zero());
   }

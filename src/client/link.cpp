@@ -27,7 +27,7 @@ DaemonLink::~DaemonLink() { leave_bells(); }
 void DaemonLink::attach(Member& member, AttachOptions options) {
   const Lock lock(mutex_);
   if (options.role != PSET_ROLE_OBSERVER && intent_ == Intent::kLook) {
-    intent_ = Intent::kTakePart;
+    intent_ = Intent::kJoin;
     const Result<> allowed = endpoint_ ? check_job(directory_, claim_, intent_) : Result<>();
     if (!allowed) fail_for_good({PSET_BAD_ARGUMENT, allowed.error().message});
   }

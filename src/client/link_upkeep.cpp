@@ -98,7 +98,7 @@ void DaemonLink::leave_bells() {
 // A process can start before its daemon, and find another job's in the directory. If nothing tells
 // the two jobs apart, that shows only when its own daemon is refused.
 void DaemonLink::watch_for_second_job(Time now) {
-  if (intent_ != Intent::kTakePart || !endpoint_ || doubted_until_ == Time()) return;
+  if (intent_ != Intent::kJoin || !endpoint_ || doubted_until_ == Time()) return;
   doubted_until_ = now < doubted_until_ ? std::min(doubted_until_, now + kHandoverTime) : Time();
   if (const Result<> ours = check_uncontested(directory_, claim_); !ours) {
     fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});

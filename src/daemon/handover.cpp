@@ -57,7 +57,20 @@ Result<> check_not_a_cluster(const DaemonOptions& options) {
               options.dir.string());
 }
 
+// Without a name, a new job's empty daemon is byte for byte an earlier job's after a reboot.
+Result<> check_named(const DaemonOptions& options) {
+  if (!options.job.name.empty() || options.allow_unnamed) return {};
+  const Result<bool> begun = has_log_of(options.dir, options.job);
+  if (!begun || *begun) return begun.map([](bool) {});
+  // The rest of its script must not take an earlier job's end for its own.
+  if (holds_an_end(options.dir)) contest(options.dir, options.claim);
+  return fail(PSET_BAD_ARGUMENT,
+              "the job needs a name: export PSET_JOB=NAME for its daemons and processes, with a "
+              "new one for each run; to join a job that has none, give --allow-unnamed");
+}
+
 Result<> settle_in(const DaemonOptions& options, const DirectoryLock& lock, Logger& logger) {
+  if (Result<> named = check_named(options); !named) return named;
   return clear_for(options.dir, options.job, logger).map([&] {
     // A full disk must not keep the daemon from its processes. It writes the note when it can.
     if (const Result<> noted = leave_note(options, lock); !noted) logger.say(noted.error().message);
@@ -72,10 +85,11 @@ Result<> settle_in(const DaemonOptions& options, const DirectoryLock& lock, Logg
 Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
   JobNote note{options.job, options.claim.scheduled, options.self.address, options.key_file};
   const Result<JobNote> old = read_job_note(options.dir);
-  if (old && old->identity == note.identity) {
-    if (note.scheduled.empty()) note.scheduled = old->scheduled;
-    if (old->fields() == std::as_const(note).fields()) return {};
+  if (old && old->identity == note.identity && note.scheduled.empty()) {
+    note.scheduled = old->scheduled;
   }
+  note.wants_name = !options.job.name.empty() && note.scheduled.empty() && !options.allow_unnamed;
+  if (old && old->fields() == std::as_const(note).fields()) return {};
   return leave_job_note(lock.directory(), note);
 }
 

@@ -25,6 +25,7 @@ struct Flags {
   std::optional<std::string> rack;
   std::optional<std::string> metrics;
   bool reinstate = false;
+  bool allow_unnamed = false;
 };
 
 void declare(CLI::App& app, Flags& flags) {
@@ -39,11 +40,15 @@ void declare(CLI::App& app, Flags& flags) {
                               "The job's first daemons, in order: nid[001-128,200],login1:7000");
   option("--hosts-file", flags.hosts_file, "FILE", "The same, as lines of HOST[:PORT] [RACK]")
       ->excludes(hosts);
-  option(
-      "--job", flags.job, "NAME",
-      "With the host list, it tells this job from others [$PSET_JOB, or the scheduler's job id]");
+  app.add_option(
+         "--job", flags.job,
+         "With the host list, it tells this job from others [$PSET_JOB, or the scheduler's job id]")
+      ->type_name("NAME");
+  app.add_flag("--allow-unnamed", flags.allow_unnamed,
+               "Ask no name of this job or its processes, though two jobs can then mix")
+      ->envname("PSET_ALLOW_UNNAMED");
   option("--port", flags.port, "PORT",
-         "For hosts given without one [7738, or one that follows from the job's name]")
+         "For hosts given without one [one that follows from the job's name, or 7738]")
       ->check(CLI::Range(1024, 65535).description(""));
   option("--key", flags.key, "FILE", "The job's secret, mode 0600; made if missing [~/.pset/key]");
   option("--name", flags.name, "NAME", "This node's name, if it joins a running job");
@@ -214,8 +219,10 @@ Result<> interpret_key(const Flags& flags, DaemonOptions& options) {
 }
 
 Result<DaemonOptions> interpret(const Flags& flags) {
-  DaemonOptions options{
-      .dir = flags.dir, .reinstate = flags.reinstate, .claim = JobClaim::from_environment()};
+  DaemonOptions options{.dir = flags.dir,
+                        .reinstate = flags.reinstate,
+                        .allow_unnamed = flags.allow_unnamed,
+                        .claim = JobClaim::from_environment()};
   options.job.name = flags.job.value_or(options.claim.name());
   return check_job_name(options.job.name)
       .and_then([&] { return interpret_hosts(flags, options); })

@@ -20,6 +20,7 @@ struct DaemonOptions {
   std::vector<Host> hosts;
   std::vector<Address> contacts;
   bool reinstate = false;
+  bool allow_unnamed = false;
   Key key;
   std::optional<Address> metrics;
   std::filesystem::path key_file;  // absolute

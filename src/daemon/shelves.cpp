@@ -108,6 +108,10 @@ Result<bool> is_of(const fs::path& dir, const std::optional<JobIdentity>& owner,
   return owner ? Result<bool>(*owner == job) : may_be_of(dir, job);
 }
 
+Result<bool> is_of(const fs::path& dir, const JobIdentity& job) {
+  return recorded_owner(dir).and_then([&](const auto& owner) { return is_of(dir, owner, job); });
+}
+
 // ---- Shelves ----
 
 fs::path shelf_for(const fs::path& dir, const std::optional<JobIdentity>& job) {
@@ -264,6 +268,14 @@ Result<> put_away(const fs::path& dir, const JobIdentity& job, Logger& logger) {
   });
 }
 
+Result<bool> has_log_of(const fs::path& dir, const JobIdentity& job) {
+  Result<bool> here = is_there(dir / kFileName).and_then([&](bool there) {
+    return there && !is_blank(dir) ? is_of(dir, job) : false;
+  });
+  if (!here || *here) return here;
+  return find_shelf(dir, job).map([](const auto& shelf) { return shelf.has_value(); });
+}
+
 bool holds_an_end(const fs::path& dir) {
   if (read_end_note(dir)) return true;
   // An older release has left the note if it could, and its log can be long.
@@ -274,9 +286,7 @@ bool holds_an_end(const fs::path& dir) {
 }
 
 std::optional<std::vector<Host>> recall_hosts(const fs::path& dir, const JobIdentity& job) {
-  const Result<bool> ours =
-      recorded_owner(dir).and_then([&](const auto& owner) { return is_of(dir, owner, job); });
-  if (!ours.value_or(false)) return std::nullopt;
+  if (!is_of(dir, job).value_or(false)) return std::nullopt;
   const auto log = StoredLog::open_read_only(dir);
   return log ? first_roster(**log) : std::nullopt;
 }

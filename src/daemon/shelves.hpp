@@ -21,6 +21,9 @@ namespace pset {
 [[nodiscard]] Result<> put_away(const std::filesystem::path& dir, const JobIdentity& job,
                                 Logger& logger);
 
+// Whether clear_for() would leave a log of this job's in `dir`.
+[[nodiscard]] Result<bool> has_log_of(const std::filesystem::path& dir, const JobIdentity& job);
+
 // Whether the note or the log there shows its job's end.
 [[nodiscard]] bool holds_an_end(const std::filesystem::path& dir);
 

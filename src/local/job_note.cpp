@@ -22,19 +22,23 @@ constexpr size_t kChecksumBytes = sizeof(uint64_t);
 struct Names {
   std::string name;
   std::string scheduled;
+  bool wanted = false;
 };
 
 constexpr size_t kDigestLetters = 16;
 
 std::string digest(std::string_view name) { return fmt::format("{:016x}", hash_bytes(name)); }
 
-Names names_in(const JobNote& note) { return {digest(note.identity.name), digest(note.scheduled)}; }
+Names names_in(const JobNote& note) {
+  return {digest(note.identity.name), digest(note.scheduled), note.wants_name};
+}
 
 std::optional<Names> read_brief_note(const fs::path& dir) {
   std::error_code missing;
   const std::string text = fs::read_symlink(dir / kBriefNoteName, missing);
-  if (text.size() != 2 * kDigestLetters) return std::nullopt;
-  return Names{text.substr(0, kDigestLetters), text.substr(kDigestLetters)};
+  if (text.size() != 2 * kDigestLetters + 1) return std::nullopt;
+  return Names{text.substr(0, kDigestLetters), text.substr(kDigestLetters, kDigestLetters),
+               text.back() == '1'};
 }
 
 bool fits(const JobClaim& caller, const Names& job) {
@@ -46,20 +50,24 @@ bool fits(const JobClaim& caller, const Names& job) {
 }
 
 // False if nothing there says whose the directory is.
-Result<bool> check_name(const fs::path& dir, const JobClaim& caller) {
-  if (caller.name().empty()) return true;
+Result<bool> check_name(const fs::path& dir, const JobClaim& caller, Intent intent) {
+  if (caller.name().empty() && intent != Intent::kJoin) return true;
   Result<JobNote> note = read_job_note(dir);
-  if (const std::optional<Names> brief = note ? std::nullopt : read_brief_note(dir)) {
-    if (fits(caller, *brief)) return true;
-    return fail(PSET_CONFLICT, "{} belongs to another job than {}", dir.string(),
-                describe_job(caller.name()));
-  }
-  if (!note) note = read_job_note(dir);  // it may just have replaced the brief one
-  if (!note || fits(caller, names_in(*note))) return note.has_value();
-  const std::string& name = note->identity.name;
-  return fail(PSET_CONFLICT, "{} belongs to {}, and this is {}; if that one is meant, {}",
-              dir.string(), describe_job(name), describe_job(caller.name()),
-              name.empty() ? "unset PSET_JOB" : "set PSET_JOB=" + shell_word(name));
+  std::optional<Names> names = note ? std::nullopt : read_brief_note(dir);
+  if (!note && !names) note = read_job_note(dir);  // it may just have replaced the brief one
+  if (note) names = names_in(*note);
+  if (!names) return false;
+
+  const bool must_give_it = intent == Intent::kJoin && names->wanted;
+  if (must_give_it ? digest(caller.name()) == names->name : fits(caller, *names)) return true;
+  const std::string remedy = !note ? "set PSET_JOB to its name"
+                             : note->identity.name.empty()
+                                 ? "unset PSET_JOB"
+                                 : "set PSET_JOB=" + shell_word(note->identity.name);
+  return fail(caller.name().empty() ? PSET_BAD_ARGUMENT : PSET_CONFLICT,
+              "{} belongs to {}, and this is {}; if that one is meant, {}", dir.string(),
+              note ? describe_job(note->identity.name) : "another job", describe_job(caller.name()),
+              remedy);
 }
 
 Result<> check_intent(const fs::path& dir, const JobClaim& caller, Intent intent) {
@@ -87,9 +95,9 @@ Result<> leave_job_note(const Descriptor& folder, const JobNote& note) {
   const std::string brief(kBriefNoteName);
   const std::string draft = brief + ".new";
   const Names names = names_in(note);
+  const std::string text = fmt::format("{}{}{:d}", names.name, names.scheduled, names.wanted);
   ::unlinkat(folder.get(), (written ? brief : draft).c_str(), 0);
-  if (!written &&
-      ::symlinkat((names.name + names.scheduled).c_str(), folder.get(), draft.c_str()) == 0) {
+  if (!written && ::symlinkat(text.c_str(), folder.get(), draft.c_str()) == 0) {
     ::renameat(folder.get(), draft.c_str(), folder.get(), brief.c_str());
   }
   return written;
@@ -113,7 +121,9 @@ Result<JobNote> read_job_note(const fs::path& dir) {
 }
 
 Result<> check_job(const fs::path& dir, const JobClaim& caller, Intent intent) {
-  return check_name(dir, caller).and_then([&](bool) { return check_intent(dir, caller, intent); });
+  return check_name(dir, caller, intent).and_then([&](bool) {
+    return check_intent(dir, caller, intent);
+  });
 }
 
 Result<> check_uncontested(const fs::path& dir, const JobClaim& caller) {
@@ -135,7 +145,7 @@ void contest(const fs::path& dir, const JobClaim& caller) {
 Result<Descriptor> connect_to_job(const fs::path& dir, std::string_view socket,
                                   const JobClaim& caller, Intent intent) {
   return connect_at(dir, socket).and_then([&](Descriptor connected) {
-    return check_name(dir, caller)
+    return check_name(dir, caller, intent)
         .and_then([&](bool known) -> Result<> {
           if (known) return check_intent(dir, caller, intent);
           return fail(PSET_UNREACHABLE, "the daemon in {} has yet to say again which job it serves",

@@ -30,7 +30,8 @@ struct JobNote {
   // With these, a command can call the job's other daemons.
   Address address;
   std::string key_file;
-  PSET_FIELDS(identity, scheduled, address, key_file)
+  bool wants_name = false;  // of each process, since nothing else tells it from another job's
+  PSET_FIELDS(identity, scheduled, address, key_file, wants_name)
 };
 
 // `folder` is the daemon's. If it fails, it leaves the brief note.
@@ -38,12 +39,13 @@ struct JobNote {
 // Fails with PSET_NOT_FOUND if there is none or it is damaged, and otherwise if it can't be read.
 [[nodiscard]] Result<JobNote> read_job_note(const std::filesystem::path& dir);
 
-enum class Intent : uint8_t { kLook, kTakePart };
+// To join is to take part as one of the job's processes.
+enum class Intent : uint8_t { kLook, kTakePart, kJoin };
 
 // Fails with PSET_CONFLICT if the caller is of another job than the directory. A caller that gives
 // no name, as in an operator's shell, is let in. But once another job has tried to use the
-// directory, callers that could be that job's may only look. So may all in another user's
-// directory, or it fails with PSET_BAD_ARGUMENT.
+// directory, callers that could be that job's may only look. It fails with PSET_BAD_ARGUMENT for
+// more than a look in another user's directory, and for a join without the name that a job wants.
 [[nodiscard]] Result<> check_job(const std::filesystem::path& dir, const JobClaim& caller,
                                  Intent intent);
 

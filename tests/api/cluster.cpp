@@ -97,7 +97,7 @@ void Cluster::start(size_t node) {
   daemons_.at(node) = std::make_unique<Child>([&] {
     ::dup2(::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), STDERR_FILENO);
     ::execl(PSETD, "psetd", "--dir", dir.c_str(), "--listen", listen.c_str(), "--hosts",
-            hosts.c_str(), "--key", key.c_str(), nullptr);
+            hosts.c_str(), "--key", key.c_str(), "--allow-unnamed", nullptr);
   });
   await_status(dir, [](const admin::Status&) { return true; });
 }

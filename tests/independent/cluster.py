@@ -131,7 +131,7 @@ class Cluster:
         via = [] if has_all_first else ["--via", ",".join(map(address, self.roster))]
         return [self.build / "bin/psetd", "--dir", self.directory(node), "--listen", address(node),
                 "--port", str(PORT), "--hosts-file", self.folder / "hosts", "--key",
-                self.folder / "key", *via]
+                self.folder / "key", "--allow-unnamed", *via]
 
     def start_daemons(self, nodes: list[int]) -> None:
         """Returns once they listen: until then they are gone, as far as others can tell."""

@@ -16,11 +16,12 @@ def host(node):
 
 
 class Job:
-    """Node n is at host(n), with the directory PREFIXn. All jobs have one key."""
+    """Node n is at host(n), with the directory PREFIXn. All jobs have one key, and need no name
+    unless PSET_ALLOW_UNNAMED is given as 0."""
 
     def __init__(self, cluster, nodes, prefix="n", **variables):
         self.cluster, self.nodes, self.prefix = cluster, list(nodes), prefix
-        self.env = os.environ | variables
+        self.env = os.environ | {"PSET_ALLOW_UNNAMED": "1"} | variables
         self.hosts = "".join(f"{host(node)}\n" for node in self.nodes)
         self.daemons = {}
 

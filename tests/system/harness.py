@@ -35,8 +35,8 @@ union = ["ocean", "atmosphere"]
 sys.path.insert(0, str(ROOT / "bindings/python"))
 os.environ["PYTHONPATH"] = str(ROOT / "bindings/python")
 os.environ.setdefault("PSET_LIBRARY", str(BIN.parent / "lib/libpset.so"))
-for variable in ("PSET_DIR", "PSET_JOB", "SLURM_JOB_ID", "SLURM_JOB_ID_HET_GROUP_0", "LSB_JOBID",
-                 "PBS_JOBID"):
+for variable in ("PSET_DIR", "PSET_JOB", "PSET_ALLOW_UNNAMED", "SLURM_JOB_ID",
+                 "SLURM_JOB_ID_HET_GROUP_0", "LSB_JOBID", "PBS_JOBID"):
     os.environ.pop(variable, None)
 
 
@@ -142,7 +142,8 @@ class Cluster:
         address = (self.dir / "hosts").read_text().splitlines()[node].split()[0]
         with open(self.node(node) / "psetd.log", "a") as log:
             daemon = self.start([BIN / "psetd", "--dir", self.node(node), "--listen", address,
-                                 "--hosts-file", self.dir / "hosts", "--key", self.dir / "key"],
+                                 "--hosts-file", self.dir / "hosts", "--key", self.dir / "key",
+                                 "--allow-unnamed"],
                                 stderr=log)
         (self.node(node) / "pid").write_text(f"{daemon.pid}\n")
 

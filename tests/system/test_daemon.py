@@ -26,7 +26,7 @@ class Daemons:
 
     def command(self, **changes):
         options = {"dir": self.folder / "a", "listen": FIRST, "hosts": FIRST,
-                   "key": self.folder / "key"} | changes
+                   "key": self.folder / "key", "allow_unnamed": 1} | changes
         return [BIN / "psetd", *(f"--{name.replace('_', '-')}={value}"
                                  for name, value in options.items() if value is not None)]
 

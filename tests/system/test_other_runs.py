@@ -107,13 +107,6 @@ def test_the_log_has_the_end_when_wait_returns(site):
     assert "ended with status 7" in job.pset(1, "log").stdout
 
 
-@pytest.mark.xfail(reason="without names it can't be told from a late spare", strict=True)
-def test_a_process_of_a_second_unnamed_job_stays_out(site):
-    Job(site, [1]).begin()
-    attach = [sys.executable, "-c", "import pset; pset.attach(timeout=30)"]
-    assert Job(site, [1, 2]).start_rank(1, rank=5, command=attach).wait(PATIENCE_S) != 0
-
-
 def test_a_folder_that_is_removed_after_the_end_stays_removed(site):
     job = Job(site, [1, 2, 3]).begin()
     job.daemons[3].send_signal(signal.SIGSTOP)  # the others stay for a while, to tell it

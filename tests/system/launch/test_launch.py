@@ -189,7 +189,8 @@ def test_a_node_that_joins_later_ends_a_wait_for_spares(start_world, shell_rank)
         launcher = cluster.start([BIN / "pset", "launch", "--dir", late, "--slots", 2, "--",
                                   "sh", "-c", shell_rank], stdout=output, cwd=cluster.folder)
     cluster.start([BIN / "psetd", "--dir", late, "--listen", address, "--hosts-file",
-                   cluster.dir / "hosts", "--key", cluster.dir / "key"], stderr=subprocess.DEVNULL)
+                   cluster.dir / "hosts", "--key", cluster.dir / "key", "--allow-unnamed"],
+                  stderr=subprocess.DEVNULL)
     assert [rank["node"] for rank in world.ranks(restarts=1)] == list("331122")
     world.finish()
     assert launcher.wait(PATIENCE_S) == 0

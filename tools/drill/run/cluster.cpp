@@ -71,12 +71,12 @@ Cluster::Cluster(const Plan& plan, const Folders& folders, Board& board, FaultLo
 }
 
 pid_t Cluster::launch_daemon(uint32_t node) const {
-  Command command{
-      {program_folder() / "psetd", "--dir", folders_.node(node), "--listen",
-       to_string(plan_.site.address(node)), "--hosts-file", folders_.disks / "hosts", "--key",
-       folders_.key, "--name", fmt::format("node{}", node), "--rack", rack_name(plan_, node)},
-      folders_.daemon_log(node),
-      {boot_variable(node)}};
+  Command command{{program_folder() / "psetd", "--dir", folders_.node(node), "--listen",
+                   to_string(plan_.site.address(node)), "--hosts-file", folders_.disks / "hosts",
+                   "--key", folders_.key, "--name", fmt::format("node{}", node), "--rack",
+                   rack_name(plan_, node), "--allow-unnamed"},
+                  folders_.daemon_log(node),
+                  {boot_variable(node)}};
   if (preload_) {
     const char* options = std::getenv("ASAN_OPTIONS");
     command.environment = {
