@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <vector>
 
+#include "crash.hpp"
+#include "deaths.hpp"
 #include "open_mpi.hpp"
 
 namespace pset::mpi {
@@ -18,6 +20,7 @@ constexpr Timeout kPatience = std::chrono::seconds(10);
 // MPI_Init may still return after a death, if the dead rank had done its part.
 constexpr Timeout kLastChance = std::chrono::seconds(10);
 constexpr Timeout kLookInterval{100};
+constexpr uint64_t kLooksPerInquiry = 20;
 
 std::mutex handlers_mutex;
 std::vector<AbortHandler*> handlers;  // one for each open handle
@@ -54,9 +57,11 @@ std::jthread watch_start() {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any sleeper;
+    uint64_t looks = 0;
     for (Timeout waited{}; waited < kLastChance;) {
       if (sleeper.wait_for(lock, started, kLookInterval, [&] { return started.stop_requested(); }))
         return;
+      if (++looks % kLooksPerInquiry == 0) inquire_about_deaths();
       if (has_any_rank_died()) waited += kLookInterval;
     }
     const End end{EX_TEMPFAIL,
@@ -90,13 +95,15 @@ void AbortHandler::handle(int code) {
   const std::vector<AbortHandler*> open = handlers;
   lock.unlock();  // an error in MPI while it looks would come here again
   const auto sees_fault = [](AbortHandler* handler) { return handler->watcher_.sees_fault(); };
-  if (open.empty() || std::ranges::any_of(open, sees_fault)) return;
+  const End end = end_for(code);
   try {
-    const End end = end_for(code);
-    open.back()->process_.end(end.status, end.reason, kPatience);
-  } catch (const Error&) {
-    return;  // it has ended already, or has gone on without this process
+    if (!open.empty() && std::ranges::none_of(open, sees_fault))
+      return open.back()->process_.end(end.status, end.reason, kPatience);
+  } catch (const Error& error) {
+    if (error.status() == PSET_ENDED) return;
   }
+  fmt::print(stderr, "pset: {}, as a crash\n", end.reason);
+  crash();
 }
 
 }  // namespace pset::mpi

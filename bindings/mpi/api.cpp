@@ -7,8 +7,12 @@
 #include <utility>
 
 #include "abort.hpp"
+#include "buffered.hpp"
+#include "crash.hpp"
 #include "derived.hpp"
+#include "freed.hpp"
 #include "open_mpi.hpp"
+#include "partitioned.hpp"
 #include "pset_mpi.h"
 #include "refusal.hpp"
 #include "transfers.hpp"
@@ -92,6 +96,8 @@ void initialize() {
   Watcher::prepare_mpi();
   AbortHandler::prepare_mpi();
   prepare_for_derived();
+  prepare_for_partitioned();
+  prepare_for_buffered();
   initialized = true;
 }
 
@@ -160,6 +166,7 @@ class Rebuilder {
   };
 
   void begin_creation(int64_t value, Clock::time_point deadline) {
+    outwait_ownerless_transfers(value, deadline);
     forget_failed_creations();
     watcher_.release();
     while (!creation_) {
@@ -177,6 +184,20 @@ class Rebuilder {
         if (meeting.set.rank(id_) == 0)
           fmt::print(stderr, "pset: {}; waiting for another version\n", mixed.what());
       }
+    }
+  }
+
+  // A send ends only once its receiver has revoked too, and that may take a new version. The call
+  // that asks for one is cancelled at once, since this process must not come to the meeting yet.
+  void outwait_ownerless_transfers(int64_t value, Clock::time_point deadline) {
+    for (;;) {
+      const bool is_current = watcher_.interrupt();
+      if (!is_any_freed_open() && !is_buffer_held()) return;
+      poll_once();
+      process_.heartbeat();
+      if (is_current) std::ignore = process_.rebuild_start(whole_, value, used_version_);
+      if (Clock::now() >= deadline)
+        throw Refusal(PSET_TIMED_OUT, "a freed or buffered transfer is still under way");
     }
   }
 
@@ -254,7 +275,9 @@ pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, M
     if (result != nullptr)
       *result = {met.view.release(), met.set.release(), met.value, met.meeting};
   };
-  return guarded(rebuild, result);
+  const pset_status status = guarded(rebuild, result);
+  if (status == PSET_OK || status == PSET_EVICTED) crash_at_failed_exit();
+  return status;
 }
 
 // For the Fortran module alone: MPI has no way to convert a handle on Fortran's side.

@@ -6,8 +6,6 @@
 
 #include "internals.hpp"
 
-extern "C" int opal_progress();
-
 namespace pset::mpi {
 namespace {
 

@@ -18,11 +18,16 @@ class Collective {
 
   void add(MPI_Request request) { requests_.insert(request); }
   void remove(MPI_Request request) { requests_.erase(request); }
-  // Takes the code of each of its sends, receives and waits.
-  void note(int error);
+  // Takes the code of each send, receive and wait, for the current one if any, and returns it.
+  static int noted(int error) {
+    if (current != nullptr) current->note(error);
+    return error;
+  }
   int error() const { return error_; }
 
  private:
+  void note(int error);
+
   MPI_Comm comm_;
   std::unordered_set<MPI_Request> requests_;
   int error_ = MPI_SUCCESS;

@@ -8,8 +8,24 @@
 #include <cstddef>
 #include <cstdint>
 
+// It needs mpi.h first.
+#include <mpi-ext.h>
+
+extern "C" {
+extern char ompi_communicator_t_class;
+int opal_progress();
+[[gnu::visibility("default")]] int ompi_request_default_wait(MPI_Request* request,
+                                                             MPI_Status* status);
 // Ends the request if its communicator is revoked or its peer is dead, and if that is safe.
-extern "C" bool ompi_request_is_failed_fn(MPI_Request request);
+bool ompi_request_is_failed_fn(MPI_Request request);
+// MPI_Isend and MPI_Irecv without their checks, so that a tag may be negative.
+[[gnu::visibility("default")]] int mca_pml_ob1_isend(const void* buffer, size_t count,
+                                                     MPI_Datatype type, int to, int tag, int mode,
+                                                     MPI_Comm comm, MPI_Request* request);
+[[gnu::visibility("default")]] int mca_pml_ob1_irecv(void* buffer, size_t count, MPI_Datatype type,
+                                                     int from, int tag, MPI_Comm comm,
+                                                     MPI_Request* request);
+}
 
 namespace pset::mpi {
 
@@ -23,14 +39,18 @@ Function* original(Function& /*stand_in*/, const char* name) {
 struct RequestFields {
   using Free = int (*)(MPI_Request*);
   using Cancel = int (*)(MPI_Request, int);
+  static constexpr int kMessage = 0;  // a `type`
+  static constexpr int kPartitioned = 8;
   static constexpr int kInactive = 1;  // a `state`
+  static constexpr int kActive = 2;
 
+  int type;
   MPI_Status status;
   std::atomic<uintptr_t> completion;  // 1 once it is complete
   int state;
   bool is_persistent;
   int fortran_handle;
-  void* start;
+  int (*start)(size_t count, MPI_Request* requests);
   Free free;
   Cancel cancel;
   void* callback;
@@ -48,7 +68,28 @@ inline RequestFields& fields_of(MPI_Request request) {
     while (words[word] >= 0 || words[word + 1] != MPI_ANY_TAG) word += 2;
     return word;
   }();
-  return *reinterpret_cast<RequestFields*>(reinterpret_cast<int*>(request) + status);
+  constexpr size_t kWordsBefore = offsetof(RequestFields, status) / sizeof(int);
+  return *reinterpret_cast<RequestFields*>(reinterpret_cast<int*>(request) + status - kWordsBefore);
+}
+
+// Whether it is complete, once it has been ended for a fault if there is one.
+inline bool has_ended(MPI_Request request) {
+  if (!fields_of(request).is_complete()) ompi_request_is_failed_fn(request);
+  return fields_of(request).is_complete();
+}
+
+inline bool is_revoked(MPI_Comm comm) {
+  int revoked = 0;
+  PMPIX_Comm_is_revoked(comm, &revoked);
+  return revoked != 0;
+}
+
+// Of a communicator or a request. The count follows the class, which is first unless Open MPI was
+// built for debugging.
+inline std::atomic_ref<int32_t> references_to(void* object) {
+  const bool is_first = *reinterpret_cast<void**>(MPI_COMM_SELF) == &ompi_communicator_t_class;
+  return std::atomic_ref(
+      *reinterpret_cast<int32_t*>(static_cast<void**>(object) + (is_first ? 1 : 2)));
 }
 
 }  // namespace pset::mpi

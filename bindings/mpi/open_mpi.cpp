@@ -3,7 +3,6 @@
 #include <mpi-ext.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <csignal>
 #include <cstddef>
@@ -16,36 +15,20 @@
 #include "chains.hpp"
 #include "collectives.hpp"
 #include "internals.hpp"
+#include "pmix.hpp"
 
-// Open MPI's packages come without these headers. The PMIx part is that standard's stable ABI.
-struct pmix_info;
-struct pmix_proc {
-  std::array<char, 256> job;
-  uint32_t rank;
-};
 extern "C" {
-extern char ompi_communicator_t_class;
 int opal_progress_register(int (*hook)());
 void opal_threads_base_wait_sync_global_wakeup_mt(int status);
-void PMIx_Load_procid(pmix_proc* process, const char* job, uint32_t rank);
-pmix_info* PMIx_Info_create(size_t count);
-int PMIx_Info_load(pmix_info* info, const char* key, const void* data, uint16_t type);
-void PMIx_Info_free(pmix_info* infos, size_t count);
-int PMIx_Job_control(const pmix_proc* targets, size_t target_count, const pmix_info* directives,
-                     size_t directive_count, pmix_info** results, size_t* result_count);
 }
 
 namespace pset::mpi {
 namespace {
 
 constexpr const char* kSignal = "pmix.jctrl.sig";  // PMIX_JOB_CTRL_SIGNAL
-constexpr uint16_t kInteger = 6;                   // PMIX_INT
 constexpr uint32_t kEveryRank = UINT32_MAX - 1;    // PMIX_RANK_WILDCARD
 constexpr uint32_t kKeepsExchanges = 1;            // OMPI_COMM_REQ_FLAG_RETAIN_SUBREQ
-// PMIX_ERR_PROC_ABORTED, PMIX_ERR_PROC_TERM_WO_SYNC and PMIX_ERR_PROC_ABORTED_BY_SIG
-constexpr std::array kDeaths{-7, -200, -402};
 
-std::atomic<bool> death_was_reported = false;
 std::atomic<int (*)(Poll)> poll_wrapper = +[](Poll poll) { return poll(); };
 std::atomic<void (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
     +[](MPI_Comm, MPI_Comm, MPI_Comm) {};
@@ -55,14 +38,6 @@ std::atomic<MPI_Request (*)(MPI_Comm, MPI_Comm, MPI_Request)> idup_hook =
     +[](MPI_Comm, MPI_Comm, MPI_Request begun) { return begun; };
 std::atomic<bool (*)(MPI_Comm)> freeing_hook = +[](MPI_Comm) { return true; };
 std::atomic<void (*)(int)> abort_hook = +[](int) {};
-
-// A communicator's count of references follows its class, which is first unless Open MPI was built
-// for debugging.
-std::atomic_ref<int32_t> references_to(MPI_Comm comm) {
-  auto* word = reinterpret_cast<void**>(comm);
-  if (*word != &ompi_communicator_t_class) ++word;
-  return std::atomic_ref(*reinterpret_cast<int32_t*>(word + 1));
-}
 
 bool is_own_group(std::string_view name) { return name.starts_with(kTagPrefix); }
 
@@ -77,8 +52,6 @@ int take_step(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge, const Step& step)
 
 const char* mpirun_job() { return std::getenv("PMIX_NAMESPACE"); }
 
-bool has_any_rank_died() { return death_was_reported; }
-
 void tune_open_mpi() {
   // The broadcast of a revocation names the communicator by the sender's own number for it. Those
   // made from groups have other numbers elsewhere, so it could hit the wrong one.
@@ -88,6 +61,8 @@ void tune_open_mpi() {
 }
 
 void call_while_waiting(int (*hook)()) { opal_progress_register(hook); }
+
+void poll_once() { opal_progress(); }
 
 void wrap_polling(int (*wrapper)(Poll)) { poll_wrapper = wrapper; }
 
@@ -119,7 +94,7 @@ void wake_stopped_ranks() {
   PMIx_Load_procid(&everyone, mpirun_job(), kEveryRank);
   const int signal = SIGCONT;
   pmix_info* directive = PMIx_Info_create(1);
-  PMIx_Info_load(directive, kSignal, &signal, kInteger);
+  PMIx_Info_load(directive, kSignal, &signal, kPmixInt);
   pmix_info* results = nullptr;
   size_t count = 0;
   PMIx_Job_control(&everyone, 1, directive, 1, &results, &count);
@@ -233,13 +208,4 @@ extern "C" [[gnu::visibility("default")]] int PMIx_Group_destruct(const char* na
                                                                   size_t count) {
   static const auto destruct = original(PMIx_Group_destruct, __func__);
   return is_own_group(name) ? 0 : destruct(name, directives, count);
-}
-
-// Open MPI gets all of mpirun's events here, on a thread of PMIx.
-extern "C" [[gnu::visibility("default")]] void ompi_errhandler_callback(
-    size_t handler, int event, const pmix_proc* source, pmix_info* details, size_t detail_count,
-    pmix_info* results, size_t result_count, void* then, void* argument) {
-  static const auto handle = original(ompi_errhandler_callback, __func__);
-  if (std::ranges::count(kDeaths, event) > 0) death_was_reported = true;
-  handle(handler, event, source, details, detail_count, results, result_count, then, argument);
 }

@@ -14,9 +14,6 @@ const char* mpirun_job();
 // The tags of the library's own creations begin with it.
 constexpr const char* kTagPrefix = "pset-";
 
-// By mpirun's word, which comes even during MPI_Init.
-bool has_any_rank_died();
-
 // Before MPI_Init.
 void tune_open_mpi();
 
@@ -26,6 +23,8 @@ void call_while_waiting(int (*hook)());
 
 // A thread that waits in MPI polls again and again, which takes in messages for all threads.
 using Poll = int (*)();
+
+void poll_once();
 
 // From now on `wrapper` runs in place of each poll. It returns what `poll` returns, or never: the
 // other threads go on without its caller.

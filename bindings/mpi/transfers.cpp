@@ -2,20 +2,20 @@
 
 #include <cstdlib>
 #include <mutex>
-#include <vector>
 
+#include "buffered.hpp"
 #include "collectives.hpp"
+#include "freed.hpp"
 #include "internals.hpp"
 
 // It needs mpi.h first.
 #include <mpi-ext.h>
 
-extern "C" int ompi_request_default_wait(MPI_Request* request, MPI_Status* status);
-
 namespace pset::mpi {
 namespace {
 
 constexpr int kOutOfResource = -2;  // OMPI_ERR_OUT_OF_RESOURCE
+constexpr int kBuffered = 2;        // MCA_PML_BASE_SEND_BUFFERED
 enum class Kind { kSend, kReceive };
 
 // A receiver's answer to the start of a long or synchronous send, as a transport hands it over.
@@ -37,12 +37,6 @@ template <Kind>
 std::atomic<RequestFields::Free> real_free = nullptr;
 std::atomic<RequestFields::Cancel> real_cancel_receive = nullptr;
 
-// Passes on the code of a send, a receive or a wait.
-int noted(int error) {
-  if (Collective::current != nullptr) Collective::current->note(error);
-  return error;
-}
-
 // Whether it has ended before its message did, so that more of that may come.
 bool is_cut_short(MPI_Request request) {
   const RequestFields& fields = fields_of(request);
@@ -53,9 +47,6 @@ bool is_cut_short(MPI_Request request) {
   const bool was_matched = fields.status.MPI_TAG != MPI_ANY_TAG;
   return was_matched && (cancelled != 0 || (error != MPI_SUCCESS && error != MPI_ERR_TRUNCATE));
 }
-
-// Marks a send that runs on without an owner, since an error in such a one is fatal.
-int already_freed(MPI_Request* request);
 
 // A request that is freed while it is under way runs on, unless it has failed or is part of a
 // collective, which then has. The revocation ends a receive that has not begun, and declines the
@@ -72,17 +63,14 @@ int free_request(MPI_Request* request) {
   }
   if (Collective::current != nullptr) Collective::current->remove(*request);
   if (fields.status.MPI_ERROR == MPI_SUCCESS) ++pieces;
-  if (kKind == Kind::kSend && !fields.is_complete()) {
-    const std::scoped_lock lock(writing);
-    if (fields.status.MPI_ERROR == MPI_SUCCESS) fields.free = already_freed;
+  if (!fields.is_complete()) {
+    keep_freed(*request);
+  } else if (!is_cut_short(*request)) {
+    return real_free<kKind>.load()(request);
   }
-  if (!is_cut_short(*request)) return real_free<kKind>.load()(request);
   *request = MPI_REQUEST_NULL;
   return MPI_SUCCESS;
 }
-
-// The mark stays if the request is used again for a send that leaves at once.
-int already_freed(MPI_Request* request) { return free_request<Kind::kSend, false>(request); }
 
 int cancel_receive(MPI_Request request, int flag) {
   const std::scoped_lock lock(writing);
@@ -93,15 +81,14 @@ int cancel_receive(MPI_Request request, int flag) {
 // below MPI_ANY_TAG.
 template <Kind kKind>
 int guard(int error, const MPI_Request* request, int tag) {
-  if (error != MPI_SUCCESS) return noted(error);
+  if (error != MPI_SUCCESS) return Collective::noted(error);
   RequestFields& fields = fields_of(*request);
   // All short sends that have left at once share one request, which belongs to no communicator.
   if (kKind == Kind::kSend && fields.is_complete() && !fields.is_persistent &&
       fields.status.MPI_ERROR == MPI_SUCCESS) {
     return MPI_SUCCESS;
   }
-  if (fields.free != free_request<kKind, false> && fields.free != free_request<kKind, true> &&
-      fields.free != already_freed) {
+  if (fields.free != free_request<kKind, false> && fields.free != free_request<kKind, true>) {
     real_free<kKind> = fields.free;
     if (kKind == Kind::kReceive) {
       real_cancel_receive = fields.cancel;
@@ -111,6 +98,13 @@ int guard(int error, const MPI_Request* request, int tag) {
   if (Collective::current != nullptr && tag < MPI_ANY_TAG) Collective::current->add(*request);
   fields.free = tag < MPI_ANY_TAG ? free_request<kKind, true> : free_request<kKind, false>;
   return MPI_SUCCESS;
+}
+
+int guard_send(decltype(mca_pml_ob1_isend)* make, const void* buffer, size_t count,
+               MPI_Datatype type, int to, int tag, int mode, MPI_Comm comm, MPI_Request* request) {
+  const auto begin = [&] { return make(buffer, count, type, to, tag, mode, comm, request); };
+  const int error = mode == kBuffered ? begin_buffered(count, type, to, request, begin) : begin();
+  return guard<Kind::kSend>(error, request, tag);
 }
 
 // The rest of a blocking call. Open MPI's own would use its request again whatever became of it.
@@ -165,13 +159,13 @@ int mca_pml_ob1_isend(const void* buffer, size_t count, MPI_Datatype type, int t
     *request = MPI_REQUEST_NULL;
     return call->error();
   }
-  return guard<Kind::kSend>(begin(buffer, count, type, to, tag, mode, comm, request), request, tag);
+  return guard_send(begin, buffer, count, type, to, tag, mode, comm, request);
 }
 
 int mca_pml_ob1_isend_init(const void* buffer, size_t count, MPI_Datatype type, int to, int tag,
                            int mode, MPI_Comm comm, MPI_Request* request) {
   static const auto make = original(mca_pml_ob1_isend_init, __func__);
-  return guard<Kind::kSend>(make(buffer, count, type, to, tag, mode, comm, request), request, tag);
+  return guard_send(make, buffer, count, type, to, tag, mode, comm, request);
 }
 
 int mca_pml_ob1_irecv(void* buffer, size_t count, MPI_Datatype type, int from, int tag,
@@ -241,43 +235,9 @@ void mca_pml_ob1_recv_frag_callback_ack(void* transport, const Delivery* deliver
   if (const Answer& answer = **delivery->segments; answer.receive == nullptr) {
     const std::scoped_lock lock(writing);
     RequestFields& fields = fields_of(answer.send);
-    if (!fields.is_complete() && fields.free != already_freed)
-      fields.status.MPI_ERROR = MPIX_ERR_REVOKED;
+    if (!fields.is_complete()) fields.status.MPI_ERROR = MPIX_ERR_REVOKED;
   }
   take(transport, delivery);
-}
-
-// Open MPI's own neither looks whether the request has failed, nor tells if it has.
-int PMPI_Request_get_status(MPI_Request request, int* is_done, MPI_Status* status) {
-  static const auto look = original(PMPI_Request_get_status, __func__);
-  const bool is_open = request != nullptr && request != MPI_REQUEST_NULL &&
-                       fields_of(request).state != RequestFields::kInactive;
-  if (is_open) ompi_request_is_failed_fn(request);
-  const int error = look(request, is_done, status);
-  return error == MPI_SUCCESS && is_open && *is_done != 0 ? fields_of(request).status.MPI_ERROR
-                                                          : error;
-}
-
-[[gnu::weak]] int MPI_Request_get_status(MPI_Request request, int* is_done, MPI_Status* status) {
-  return PMPI_Request_get_status(request, is_done, status);
-}
-
-int ompi_request_default_wait(MPI_Request* request, MPI_Status* status) {
-  static const auto wait = original(ompi_request_default_wait, __func__);
-  return noted(wait(request, status));
-}
-
-int ompi_request_default_wait_any(size_t count, MPI_Request* requests, int* index,
-                                  MPI_Status* status) {
-  static const auto wait = original(ompi_request_default_wait_any, __func__);
-  return noted(wait(count, requests, index, status));
-}
-
-int ompi_request_default_wait_all(size_t count, MPI_Request* requests, MPI_Status* statuses) {
-  static const auto wait = original(ompi_request_default_wait_all, __func__);
-  if (statuses != MPI_STATUSES_IGNORE) return noted(wait(count, requests, statuses));
-  std::vector<MPI_Status> unwanted(count);
-  return noted(wait(count, requests, unwanted.data()));
 }
 
 }  // extern "C"

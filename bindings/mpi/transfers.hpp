@@ -2,7 +2,7 @@
 // its buffers, or sends from them to a living rank, and a failed transfer never counts as a
 // success.
 //
-// Open MPI 5.0 breaks it in five ways, which the stand-ins in transfers.cpp undo:
+// Open MPI 5.0 breaks it in four ways, which the stand-ins in transfers.cpp undo:
 //
 // - A collective that fails frees its other requests, and they run on. So does MPI_Waitall with
 //   those that have failed, but have yet to end.
@@ -10,9 +10,6 @@
 //   it by its address, are still to come. They then go into the next message.
 // - Long messages are written to the buffer, or read from it, behind the request's back.
 // - A send that its receiver has declined succeeds.
-// - In releases after October 2025, MPI_Waitall without statuses succeeds if its requests have all
-// ended, failed ones
-//   included. Most collectives wait in that way.
 #pragma once
 
 #include <cstdint>

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <cstdlib>
 #include <utility>
 
+#include "crash.hpp"
 #include "open_mpi.hpp"
 #include "transfers.hpp"
 
@@ -33,7 +33,7 @@ int note_waiting() {
 
 [[noreturn]] void drop_out(const char* why) {
   std::fprintf(stderr, "pset: %s, and MPI does not let go of it\n", why);
-  std::_Exit(EXIT_FAILURE);
+  crash();
 }
 
 void turn_mpi_over() {
@@ -56,6 +56,14 @@ void Watcher::watch(Set whole, std::shared_ptr<Generation> generation) {
   generation_ = std::move(generation);
   revoked_.reset();
   look();  // the thread may have heard of the change before there was anything to watch
+}
+
+bool Watcher::interrupt() {
+  const std::scoped_lock lock(mutex_);
+  if (!generation_) return false;
+  generation_->revoke();
+  revoked_ = revoked_.value_or(Clock::now());
+  return process_.check(whole_) == PSET_STATE_UNCHANGED;
 }
 
 void Watcher::release() {

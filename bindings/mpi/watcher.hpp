@@ -27,6 +27,8 @@ class Watcher {
 
   // Interrupts `generation` as soon as `whole` is superseded or the process is evicted.
   void watch(Set whole, std::shared_ptr<Generation> generation);
+  // Revokes it now. Returns whether the other members have yet to be given a reason to do the same.
+  bool interrupt();
   // The program has come out of MPI, and is done with that generation.
   void release();
   // Whether a fault may have made one of the program's MPI calls fail since its last rebuild.

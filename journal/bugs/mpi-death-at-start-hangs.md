@@ -8,5 +8,6 @@
 - **Cost.** A very large start in which a rank dies after doing its part may be given up needlessly.
 - **On the way.** With Open MPI's fences turned off (`async_modex`, `async_mpi_init`), so as to outlive the death, the
   start still hung.
-- **Open.** `mpirun` sends no event for a rank that exits by itself before `MPI_Init`, so that start still hangs. To
-  `pset wait --stall` it looks like a program that reads its input before it attaches. Asking `mpirun` for its table of processes was not tried.
+- **Then** a rank that exited by itself still hung the start. The event for a status other than 0 is one that Open MPI does not ask for, and for
+  0 there may be none. The library asks for the first, and every 2 s for `mpirun`'s table of this node's ranks
+  (`test_an_exit_before_mpi_has_started_ends_the_job_too`). A node all of whose ranks exit with 0 is missed: the whole table for every node would be too much at scale.

@@ -4,6 +4,6 @@
   [declined sends](mpi-declined-send-succeeds.md).
 - **Cause.** The mark for a request without an owner was a function that failed. It stayed on the request when that was
   used again for a send that left at once.
-- **Fix.** The mark frees like any other.
+- **Fix.** The mark freed like any other. It has gone since the library [keeps such requests](mpi-ownerless-transfers.md).
 - **Test.** `send_after_a_free` in `tests/mpi/waits.c`. It shows the bug only over TCP.
 - **Cost.** None.

@@ -12,4 +12,4 @@
 - **Cost.** A spare for each rank that is stuck. A freed communicator with open requests lasts until a later free.
 - **On the way.** The test of `meeting_limit` then failed: an eviction was looked for only at doubling intervals, and so
   later than the 15 s. It is now looked for at every turn.
-- **Open.** A partitioned call returns no error, and costs its rank.
+- **Then** [partitioned calls](mpi-partitioned-calls.md) were made to fail too.

@@ -15,8 +15,12 @@ target_link_libraries(death-after-death PRIVATE pset::mpi m)
 add_library(deaf_mpirun MODULE deaf_mpirun.c)
 add_library(strict_pmix MODULE strict_pmix.c)
 
-foreach(program aborts derived long-messages waits)
+foreach(program aborts derived long-messages partitions waits)
   string(REPLACE "-" "_" source ${program})
   add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)
 endforeach()
+
+add_executable(mpi-wide-messages long_messages.c)
+target_compile_definitions(mpi-wide-messages PRIVATE MEMBERS=10)
+target_link_libraries(mpi-wide-messages PRIVATE pset::mpi)

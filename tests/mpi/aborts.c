@@ -1,16 +1,25 @@
 /* Rank 2 calls MPI_Abort with code 7: at the `start`, before it has attached; in the first `step`;
  * after `close`; or after the first MPI `error`, though it has closed another handle. The others
  * meet at barriers until the job ends. With `poll` nobody aborts, and no call of pset_mpi_rebuild
- * waits. */
+ * waits. With `exit` or `_exit` it fails in that way at the first step. After the job's end, rank
+ * 0 takes longest over its results. */
 #include <pset_mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
 static void abort_if(const char* when, const char* now) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  if (rank == 2 && strcmp(when, now) == 0) MPI_Abort(MPI_COMM_WORLD, 7);
+  if (rank != 2) return;
+  if (strcmp(when, now) == 0) MPI_Abort(MPI_COMM_WORLD, 7);
+  if (strcmp(now, "step") != 0) return;
+  if (strcmp(when, "_exit") == 0) _exit(7);
+  if (strcmp(when, "exit") == 0) {
+    printf("last words");
+    exit(7);
+  }
 }
 
 static pset_status rebuild(pset_mpi* mpi, int64_t timeout_ms, MPI_Comm* all, pset_result* met) {
@@ -46,7 +55,9 @@ int main(int argc, char** argv) {
     abort_if(argv[1], "error");
     pset_result_clear(&met);
   }
+  const int is_first = pset_id(me) == 1;
   pset_mpi_close(mpi);
   pset_detach(me);
+  if (is_first && sleep(2) == 0) puts("results written");
   return 0;
 }

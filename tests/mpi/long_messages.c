@@ -1,9 +1,10 @@
 /* Trades long messages in one call after another, on each kind of communicator, until the job is
  * ended. It prints WRONG if a call succeeds with other data than was sent, or if a buffer changes
- * after its call has failed. It has small.toml's layout.
+ * after its call has failed. It has small.toml's layout, or wide.toml's.
  *
  * Each version of `coupled` takes the next call, so one fault a version tries them all. The
- * argument is the number of the first. */
+ * argument is the number of the first. With a second, `all`, `some` or `any`, every version has
+ * requests and waits for them in that way. */
 #include <pset_mpi.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -11,7 +12,11 @@
 #include <string.h>
 #include <unistd.h>
 
-enum { kMembers = 6, kBlock = 1 << 17, kCells = kMembers * kBlock, kWiped = -7 };
+#ifndef MEMBERS
+#define MEMBERS 6
+#endif
+
+enum { kMembers = MEMBERS, kBlock = 1 << 17, kCells = kMembers * kBlock, kWiped = -7 };
 enum Comm { kCoupled, kLink, kComms, kDerived = kComms, kDerivedLink, kKinds };
 enum Call {
   kAlltoallv,
@@ -34,6 +39,7 @@ enum Call {
 
 /* Versions take turns with two pairs of buffers, so a failed call's lie idle during the next. */
 static int buffers[2][2][kCells];
+static const char* way_to_wait = NULL;
 
 struct Step {
   MPI_Comm comm;
@@ -92,6 +98,19 @@ static int with_root(const struct Step* step, enum Call call, const int* counts,
   return error;
 }
 
+static bool way_is(const char* way) { return way_to_wait && strcmp(way_to_wait, way) == 0; }
+
+static int wait_for_all(int count, MPI_Request* requests) {
+  if (!way_to_wait || way_is("all")) return MPI_Waitall(count, requests, MPI_STATUSES_IGNORE);
+  int error = MPI_SUCCESS;
+  int which[2 * kMembers];
+  for (int done = 0; !error && done != MPI_UNDEFINED;) {
+    error = way_is("some") ? MPI_Waitsome(count, requests, &done, which, MPI_STATUSES_IGNORE)
+                           : MPI_Waitany(count, requests, &done, MPI_STATUS_IGNORE);
+  }
+  return error;
+}
+
 static int with_requests(const struct Step* step, bool from_any) {
   MPI_Request requests[2 * kMembers];
   int count = 0;
@@ -105,8 +124,9 @@ static int with_requests(const struct Step* step, bool from_any) {
     }
     if (!error) ++count;
   }
-  if (!error) error = MPI_Waitall(count, requests, MPI_STATUSES_IGNORE);
-  for (int i = 0; error && i < count; ++i) MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
+  const bool is_whole = !error && way_is("all"); /* one MPI_Waitall must do */
+  if (!error) error = wait_for_all(count, requests);
+  for (int i = 0; error && !is_whole && i < count; ++i) MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
   return error;
 }
 
@@ -193,7 +213,7 @@ static void wipe(int (*used)[kCells]) {
 
 static void run(const MPI_Comm* comms, int version, int turn, int (*used)[kCells],
                 int (*idle)[kCells]) {
-  const enum Call call = turn % kCalls;
+  const enum Call call = way_to_wait ? kWaitall + turn % 2 : turn % kCalls;
   enum Comm kind = turn % kKinds; /* kKinds and kCalls have no common factor */
   if (call == kInPlace || call == kScan) kind -= kind % kComms; /* these need one side */
   struct Step step = {.comm = comms[kind % kComms], .sent = used[0], .got = used[1]};
@@ -204,7 +224,7 @@ static void run(const MPI_Comm* comms, int version, int turn, int (*used)[kCells
   MPI_Comm_rank(comms[kCoupled], &place);
   MPI_Comm_rank(step.comm, &step.rank);
   MPI_Comm_size(step.comm, &step.size);
-  step.in_ocean = place < 4;
+  step.in_ocean = place < kMembers - 2;
   step.has_two_sides = kind % kComms == kLink;
   step.peers = step.has_two_sides ? kMembers - step.size : step.size;
   for (int count = 0;; ++count) {
@@ -217,7 +237,8 @@ static void run(const MPI_Comm* comms, int version, int turn, int (*used)[kCells
 }
 
 int main(int argc, char** argv) {
-  if (argc != 2) return 2;
+  if (argc < 2) return 2;
+  way_to_wait = argv[2];
   setvbuf(stdout, NULL, _IOLBF, 0);
   const char* const names[kComms] = {"coupled", "ocean:atmosphere"};
   pset_process* me = NULL;

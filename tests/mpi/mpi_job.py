@@ -17,6 +17,8 @@ MPIRUN = Path(os.environ.get("PSET_MPIRUN", ROOT / ".deps/mpi/bin/mpirun"))
 LAYOUT = ROOT / "examples/tidewater-mpi/layout.toml"
 SMALL_LAYOUT = ROOT / "tests/mpi/small.toml"
 SMALL_MEMBERS = 6
+WIDE_LAYOUT = ROOT / "tests/mpi/wide.toml"
+WIDE_MEMBERS = 10
 ROLES = [f"{name}/{rank}" for name, size in [("ocean", 8), ("atmosphere", 6), ("coupler", 2)]
          for rank in range(size)]
 CREATION_LIMIT_S = 15  # the library's
@@ -54,13 +56,13 @@ class MpiJob(Transcript):
                    'PSET_DIR=$0/node$((r % 3)) exec "$@"')
         files = {"TMPDIR": str(self.folder), "OMPI_MCA_btl_sm_backing_directory": str(self.folder)}
         transport = {"OMPI_MCA_btl": "self,tcp"} if tcp else {}
-        self._mpirun = subprocess.Popen(
+        self.mpirun = subprocess.Popen(
             [MPIRUN, "--with-ft", ft, "--oversubscribe", "--bind-to", "none", "-n", str(ranks),
              "sh", "-c", wrapper, self.folder / "state", *map(str, program)],
             env=SETTINGS | os.environ | files | transport, cwd=self.folder, text=True,
             errors="replace", stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT)
-        self.follow(self._mpirun.stdout)
+        self.follow(self.mpirun.stdout)
         self.callback(self._stop)
         return self
 
@@ -103,13 +105,13 @@ class MpiJob(Transcript):
             status = Path(f"/proc/{pid}/status").read_text()
         except (FileNotFoundError, ProcessLookupError):
             return False
-        return f"\nPPid:\t{self._mpirun.pid}\n" in status and "\nState:\tZ" not in status
+        return f"\nPPid:\t{self.mpirun.pid}\n" in status and "\nState:\tZ" not in status
 
     def _stop(self):
         for started in self.find(r"^rank (\d+): pid"):
             self.send(started[1], signal.SIGKILL)
-        self._mpirun.kill()
-        self._mpirun.wait()
+        self.mpirun.kill()
+        self.mpirun.wait()
 
 
 class Tidewater(MpiJob):
@@ -182,14 +184,14 @@ def death_after_death(job, deaths, dice):
         raise Failed(f"{crashes} ranks crashed, and not {deaths}")
 
 
-def kill_in_each_version(job, kills, dice):
+def kill_in_each_version(job, kills, dice, members=SMALL_MEMBERS):
     """For a program of small.toml whose ranks say what they hold, and what is WRONG."""
     for done in range(kills + 1):
         holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$",
-                                  SMALL_MEMBERS, unless="WRONG")
+                                  members, unless="WRONG")
         time.sleep(dice.uniform(0, 0.1))
         if done < kills:  # by turns, since a rank that crashes too often stays vacant
-            victim, = (match[1] for match in holders if int(match[2]) == done % SMALL_MEMBERS)
+            victim, = (match[1] for match in holders if int(match[2]) == done % members)
             job.send(victim, signal.SIGKILL)
     if wrong := job.find("WRONG"):
         raise Failed(wrong[0].string)
@@ -201,8 +203,20 @@ def faults_on_derived(job, kills, dice, mode="churn"):
     kill_in_each_version(job, kills, dice)
 
 
-def faults_in_long_messages(job, kills, dice, tcp=True):
+def faults_in_long_messages(job, kills, dice, tcp=True, wait=()):
     """One kill for each call of long_messages.c, on its kinds of communicator by turns."""
-    job.start([BIN / "mpi-long-messages", dice.randrange(1000)], SMALL_MEMBERS + kills,
+    job.start([BIN / "mpi-long-messages", dice.randrange(1000), *wait], SMALL_MEMBERS + kills,
               SMALL_LAYOUT, tcp=tcp)
+    kill_in_each_version(job, kills, dice)
+
+
+def faults_in_wide_messages(job, kills, dice):
+    """The same with ten ranks."""
+    job.start([BIN / "mpi-wide-messages", dice.randrange(1000)], WIDE_MEMBERS + kills, WIDE_LAYOUT,
+              tcp=True)
+    kill_in_each_version(job, kills, dice, WIDE_MEMBERS)
+
+
+def faults_in_partitions(job, kills, dice):
+    job.start([BIN / "mpi-partitions"], SMALL_MEMBERS + kills, SMALL_LAYOUT)
     kill_in_each_version(job, kills, dice)

@@ -1,6 +1,7 @@
 /* In the first version, rank 0 waits for rank 1 in the kind of call that the argument names, and
  * says what that returns. Rank 1 never takes part: it asks for a new version instead. The kind
- * `second_handle` is a play of its own. */
+ * `second_handle` is a play of its own, and so is `bsend`. With `gone`, rank 1 exits with an error.
+ * With `orphans`, both have freed their requests for a huge message. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -10,6 +11,7 @@ enum { kOceanRanks = 4 };
 
 static const char* kind = "";
 static int got = 0;
+static char huge[1 << 27];
 
 static int is(const char* name) { return strcmp(kind, name) == 0; }
 
@@ -20,6 +22,15 @@ static int wait_for_rank_1(MPI_Comm comm, MPI_Request request) {
   int error = MPI_SUCCESS;
   if (is("dist_graph")) {
     return MPI_Dist_graph_create(comm, 1, &zero, &one, &one, &one, MPI_INFO_NULL, 0, &graph);
+  }
+  if (is("waitsome")) {
+    MPI_Request two[] = {request, MPI_REQUEST_NULL};
+    int which[] = {0, 0};
+    int done = 0;
+    MPI_Irecv(huge, 1, MPI_CHAR, 0, 0, MPI_COMM_SELF, &two[1]); /* which never ends */
+    error = MPI_Waitsome(2, two, &done, which, MPI_STATUSES_IGNORE);
+    if (done != 1) puts("WRONG: an open request is said to have ended");
+    return error;
   }
   for (int done = 0; is("get_status") && !done && !error;) {
     error = MPI_Request_get_status(request, &done, MPI_STATUS_IGNORE);
@@ -53,7 +64,7 @@ static void run_first_version(MPI_Comm comm) {
   MPI_Comm_rank(comm, &rank);
   send_after_a_free(comm, rank);
   MPI_Comm_dup(comm, &copy);
-  if (rank == 0 && is("issend")) {
+  if (rank == 0 && (is("issend") || is("gone"))) {
     MPI_Issend(&sent, 1, MPI_INT, 1, 0, copy, &request);
   } else if (rank == 0 && is("isendrecv")) {
     MPI_Isendrecv(&sent, 1, MPI_INT, 1, 0, &got, 1, MPI_INT, 1, 0, copy, &request);
@@ -65,7 +76,46 @@ static void run_first_version(MPI_Comm comm) {
   }
   if (is("freed")) MPI_Comm_free(&copy);
   MPI_Barrier(comm);
+  if (rank == 1 && is("gone")) _exit(3);
   if (rank == 0) puts(wait_for_rank_1(comm, request) == MPI_SUCCESS ? "succeeded" : "failed");
+}
+
+static void leave_orphans(MPI_Comm comm) {
+  int rank = 0;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_rank(comm, &rank);
+  if (rank == 0) MPI_Irecv(huge, sizeof huge, MPI_CHAR, 1, 0, comm, &request);
+  if (rank == 1)
+    MPI_Isend(memset(huge, 1, sizeof huge), sizeof huge, MPI_CHAR, 0, 0, comm, &request);
+  if (rank < 2) MPI_Request_free(&request);
+  MPI_Barrier(comm);
+  /* Only a new version ends this one, since its receiver waits for another message. */
+  if (rank == 2) MPI_Issend(&got, 1, MPI_INT, 3, 0, comm, &request);
+  if (rank == 2) MPI_Request_free(&request);
+  if (rank == 3) MPI_Recv(&got, 1, MPI_INT, 2, 1, comm, MPI_STATUS_IGNORE);
+}
+
+/* Rank 1 exits before it has taken the message. */
+static void buffer_for_the_dead(MPI_Comm comm) {
+  static char room[(1 << 20) + MPI_BSEND_OVERHEAD];
+  int rank = 0;
+  MPI_Comm_rank(comm, &rank);
+  MPI_Buffer_attach(room, sizeof room);
+  if (rank == 0) MPI_Bsend(huge, 1 << 20, MPI_CHAR, 1, 0, comm);
+  MPI_Barrier(comm);
+  if (rank == 1) _exit(0);
+  void* detached = NULL;
+  int size = 0;
+  if (rank == 0 && MPI_Buffer_detach(&detached, &size) == MPI_SUCCESS) puts("detached");
+}
+
+/* The last byte is the last to be written. */
+static void expect_no_late_write(MPI_Comm comm) {
+  int rank = 0;
+  MPI_Comm_rank(comm, &rank);
+  if (rank == 0) huge[sizeof huge - 1] = 2;
+  for (int i = 0; i < 2; ++i) MPI_Bcast(huge, sizeof huge / 2, MPI_CHAR, 1, comm);
+  if (rank == 0) puts(huge[sizeof huge - 1] == 2 ? "untouched" : "WRONG");
 }
 
 /* The ocean works by itself, for longer than a rank may be stuck, while `coupled` has changed. */
@@ -86,9 +136,10 @@ int main(int argc, char** argv) {
   pset_process* me = NULL;
   pset_mpi* mpi = NULL;
   MPI_Comm comm = MPI_COMM_NULL;
+  pset_result first;
   if (pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK ||
-      pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &comm, NULL) != PSET_OK) {
+      pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &comm, &first) != PSET_OK) {
     return 1;
   }
   if (is("second_handle")) {
@@ -96,8 +147,12 @@ int main(int argc, char** argv) {
     while (pset_wait(me, PSET_FOREVER, NULL) == PSET_OK) continue;
     return 0;
   }
-  run_first_version(comm);
+  (is("orphans") ? leave_orphans : is("bsend") ? buffer_for_the_dead : run_first_version)(comm);
+  if (is("orphans") && pset_id(me) != 3) {
+    while (pset_check(me, first.set) == PSET_STATE_UNCHANGED) usleep(1000);
+  }
   if (pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &comm, NULL) == PSET_OK) puts("rebuilt");
+  if (is("orphans")) expect_no_late_write(comm);
   while (pset_wait(me, PSET_FOREVER, NULL) == PSET_OK) continue;
   return 0;
 }

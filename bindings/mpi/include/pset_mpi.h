@@ -20,7 +20,8 @@ typedef struct pset_mpi pset_mpi;
  * revocations local and ignores SIGPIPE. Don't call MPI_Finalize: it waits for frozen ranks.
  *
  * From then on MPI_Abort ends the job with its code, unless a fault has struck since this process's
- * last rebuild. In that case it is a crash like any other. */
+ * last rebuild. In that case it is a crash like any other. So is, once this process has rebuilt, an
+ * exit with a status other than 0 before the job's end: the process then dies of SIGKILL. */
 pset_status pset_mpi_init(void);
 
 /* Names the communicators to make: "ocean" for a set's, "ocean:coupler" for an inter-communicator
@@ -41,10 +42,10 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
  * an error. Call this again then, or after any other MPI error. If `whole` has not changed, the
  * call asks for a new version, which brings the other members here too. A version with members of
  * several launches is waited out, as one with a vacant rank is. `result` is as for pset_rebuild,
- * and may be NULL.
+ * and may be NULL. On success, no request that was freed while under way touches its buffer again.
  *
  * A process that has dropped out of `whole` is dead to the others' MPI, and can't come back. After
- * PSET_EVICTED it should exit. If MPI keeps it from getting here, the library makes it exit. */
+ * PSET_EVICTED it should exit. If MPI keeps it from getting here, the library kills it. */
 pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, MPI_Comm* comms,
                              pset_result* result);
 

@@ -22,6 +22,7 @@ pytestmark = pytest.mark.skipif(
     reason="Open MPI 5 is missing; ./dev test installs it if micromamba is on PATH")
 
 STEPS = 200
+COUNTED_TWICE = pytest.mark.xfail(reason="mpirun counts a failed rank twice", strict=False)
 
 
 @pytest.fixture(scope="module")
@@ -96,7 +97,8 @@ def test_senders_that_stay_stuck_make_way_for_spares(job, expected):
     assert {match[1] for match in results} == {expected}
 
 
-@pytest.mark.parametrize("kind", ["freed", "get_status", "isendrecv", "dist_graph", "issend"])
+@pytest.mark.parametrize("kind", ["freed", "get_status", "isendrecv", "dist_graph", "issend",
+                                  "precv", "waitsome"])
 def test_every_kind_of_wait_fails_at_a_new_version(job, kind):
     start_one_loop(job, kind, program=BIN / "mpi-waits", tcp=kind == "issend")
     job.await_lines("rebuilt", 6, unless="succeeded|makes way|WRONG")
@@ -118,18 +120,59 @@ def test_a_death_before_mpi_has_started_ends_the_job_for_a_requeue(job):
     assert job.pset("wait", "--timeout", "60s").returncode == 75
 
 
-@pytest.mark.xfail(reason="mpirun tells nobody of a rank that exits before MPI_Init", strict=False)
-def test_an_exit_before_mpi_has_started_ends_the_job_too(job):
-    last_exits = '[ $OMPI_COMM_WORLD_RANK != 6 ] && exec "$@"; exit 1'
+@pytest.mark.parametrize("status", [0, 1])
+def test_an_exit_before_mpi_has_started_ends_the_job_too(job, status):
+    last_exits = f'[ $OMPI_COMM_WORLD_RANK = 6 ] && exit {status}; sleep 0.5; exec "$@"'
     start_one_loop(job, "-c", last_exits, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
-    assert job.pset("wait", "--timeout", "15s").returncode == 75
+    assert job.pset("wait", "--timeout", "60s").returncode == 75
 
 
-@pytest.mark.xfail(reason="partitioned calls use a copy of MPI_COMM_WORLD", strict=False)
-def test_a_partitioned_receive_fails_at_a_new_version(job):
-    start_one_loop(job, "precv", program=BIN / "mpi-waits")
-    eventually(lambda: job.pset("get", "coupled@2").returncode == 0)
-    eventually(lambda: job.find("failed"), 3)
+@pytest.mark.parametrize("how", ["exit", "error", pytest.param("_exit", marks=COUNTED_TWICE)])
+def test_a_failed_rank_costs_no_other_its_results(job, how):
+    start_one_loop(job, how, program=BIN / "mpi-aborts", ranks=8)
+    if how == "error":
+        job.await_lines("in coupled@1", 6)
+        job.send(4, signal.SIGKILL)
+    job.await_lines("in coupled@[2-9]", 6)
+    job.pset("end")
+    job.await_exit()
+    assert job.find("results written") and (how != "exit" or job.find("last words"))
+
+
+@COUNTED_TWICE
+def test_mpirun_exits_after_all_ranks_have_exited_with_an_error(job):
+    start_one_loop(job, "-c", '"$@"; exit 1', "sh", BIN / "mpi-aborts", "never", program="sh",
+                   ranks=8)
+    job.await_lines("in coupled@1", 6)
+    job.mpirun.send_signal(signal.SIGSTOP)  # as on busy cores, it finds all exits at once
+    job.pset("end")
+    time.sleep(3)
+    job.mpirun.send_signal(signal.SIGCONT)
+    job.mpirun.wait(5)
+
+
+def test_a_send_fails_if_its_receiver_exits_with_an_error(job):
+    start_one_loop(job, "gone", program=BIN / "mpi-waits")
+    job.await_lines("^failed", unless="succeeded|makes way")
+
+
+def test_a_buffered_send_to_the_dead_gives_its_buffer_back(job):
+    start_one_loop(job, "bsend", program=BIN / "mpi-waits")
+    job.await_lines("detached", unless="makes way")
+
+
+def test_a_freed_request_does_not_outlast_the_rebuild(job):
+    start_one_loop(job, "orphans", program=BIN / "mpi-waits")
+    job.await_lines("untouched", unless="WRONG|makes way")
+
+
+def test_partitioned_messages_go_on_with_spares(job):
+    mpi_job.faults_in_partitions(job, 6, random.Random(1))
+
+
+@pytest.mark.parametrize("way", ["all", "some", "any"])
+def test_a_fault_in_a_wait_for_several_requests_leaves_nothing_behind(job, way):
+    mpi_job.faults_in_long_messages(job, 12, random.Random(1), wait=[way])
 
 
 def test_a_creation_leaves_mpirun_no_value_and_destructs_no_group(job):
@@ -151,9 +194,10 @@ def test_derived_communicators_are_interrupted_too(job, mode):
     mpi_job.faults_on_derived(job, 8, random.Random(1), mode)
 
 
+@pytest.mark.parametrize("seed", [2, 3])
 @pytest.mark.parametrize("tcp", [True, False])
-def test_no_long_message_outlives_its_call_or_succeeds_with_other_data(job, tcp):
-    mpi_job.faults_in_long_messages(job, 22, random.Random(3), tcp)
+def test_no_long_message_outlives_its_call_or_succeeds_with_other_data(job, tcp, seed):
+    mpi_job.faults_in_long_messages(job, 22, random.Random(seed), tcp)
 
 
 def test_a_rebuild_that_times_out_goes_on_in_the_next_call(job):

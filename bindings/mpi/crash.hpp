@@ -1,0 +1,14 @@
+// A rank that fails while its job goes on must die of a signal. If it exits with a status other
+// than 0, or aborts, mpirun counts it as two ranks: it then kills those that are still at work once
+// its count is full, and may deadlock. Nor does it always tell the other ranks.
+#pragma once
+
+namespace pset::mpi {
+
+[[noreturn]] void crash();
+
+// From now on, exit() with a status other than 0 ends in crash(), unless the job has ended. All
+// else that happens at an exit comes first.
+void crash_at_failed_exit();
+
+}  // namespace pset::mpi
