@@ -179,7 +179,9 @@ class Chronicler {
       story_.problems.push_back(explain_vacancy(vacant));
     }
     for (const SetPointer& set : directory.view().sets()) {
-      if (story_.end || !is_emptied(*set, directory)) continue;
+      if (!is_emptied(*set, directory)) continue;
+      const Emptied* emptied = directory.emptied(set->id.name);
+      if (story_.end && (emptied == nullptr || !emptied->lost)) continue;
       story_.problems.push_back(set->id.name + " has no member left");
     }
     for (const std::string& name : unformed_sets(directory)) {

@@ -5,6 +5,7 @@
 
 #include "cli/daemons.hpp"
 #include "local/end_note.hpp"
+#include "storage/data_directory.hpp"
 
 namespace pset::cli {
 namespace {
@@ -82,6 +83,12 @@ JobLog::JobLog(const fs::path& dir) {
       if (end()) break;
     }
     if (!log_) throw Failure(first_error.value());
+    // A copy has no lock. A whole cluster's folder has all there is, once its daemons have gone.
+    std::error_code missing;
+    if (!end() && (fs::exists(dir / kLockName, missing) ||
+                   std::ranges::any_of(daemon_directories(dir), has_daemon))) {
+      gap_ = "this node's daemon does not answer, so its log can't tell what has become of the job";
+    }
   }
   last_ = std::min(last_, log_->state().last);
   if (log_->damage().empty()) return;

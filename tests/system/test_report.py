@@ -1,10 +1,13 @@
 """`pset report` must count, time and judge as the job went."""
 
 import json
+import os
 import shutil
+import signal
 import sys
 import time
 
+import pytest
 from harness import BIN, eventually, run_pset
 from test_cli_operations import crash, has_met
 from test_cli_truth import report
@@ -116,3 +119,20 @@ def test_nor_does_a_node_without_a_quorum(job):
     eventually(lambda: job.pset("status").returncode == 3)
     done = job.pset("report", "--json", "--output", job.folder / "page")
     assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None
+
+
+@pytest.mark.parametrize("how", [signal.SIGSTOP, signal.SIGKILL])
+def test_nor_does_a_node_whose_daemon_does_not_answer(job, how):
+    os.kill(job.daemon_pid(0), how)
+    done = run_pset("report", "--dir", job.node(0), "--json", "--output", job.folder / "page")
+    assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None
+
+
+def test_a_set_whose_last_member_was_put_out_counts_after_the_end(make_cluster):
+    job = make_cluster().up(3, '[[set]]\nname = "io"\nranks = "0"\non_failure = "shrink"\n')
+    job.start_rank(0, 2, SLEEPER)
+    eventually(lambda: job.pset("get", "io").returncode == 0)
+    job.json("retire", "--force", 2)
+    eventually(lambda: job.status()["processes"] == 0)
+    job.json("end")
+    assert report(job)[0]["problems"] == ["io has no member left"]
