@@ -65,6 +65,7 @@ end_in() { # whether the job has ended; sets `end` to the line that says so, and
 }
 
 goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})); }
+is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
 
@@ -90,7 +91,7 @@ for role in launcher daemon epilog; do install -m 700 "$0" "$shared/$role"; done
 if [[ -d $1 ]]; then # the tasks of another launch are spares
   first=$(realpath "$1")
   export PSET_JOB=${first##*/pset-} PSET_LAUNCH=$SLURM_JOB_ID adding=yes
-  if end_in "$first" || [[ ! $(squeue --noheader --jobs "${PSET_JOB%.*}") ]]; then
+  if end_in "$first" || ! is_queued "${PSET_JOB%.*}" "${PSET_JOB##*.}"; then
     echo "the job in $first is not running" >&2
     rmdir "$PSET_DIR"
     exit 1
