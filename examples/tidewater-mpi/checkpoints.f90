@@ -1,46 +1,15 @@
 ! One file for each rank and step, in a folder that all ranks share. It has the field, and then
 ! that field's digest. Files appear whole, since an evicted process may wake and write one while
 ! another reads it.
+include '../whole_files.f90'
+
 module checkpoints
-  use, intrinsic :: iso_c_binding
   use, intrinsic :: iso_fortran_env, only: int64
   use model
+  use whole_files
   implicit none
   private
   public :: save_checkpoint, load_checkpoint, mark_complete, last_complete
-
-  interface
-    integer(c_int) function c_rename(old, new) bind(c, name='rename')
-      import
-      character(kind=c_char), intent(in) :: old(*), new(*)
-    end function
-    type(c_ptr) function c_fopen(path, mode) bind(c, name='fopen')
-      import
-      character(kind=c_char), intent(in) :: path(*), mode(*)
-    end function
-    integer(c_size_t) function c_fwrite(bytes, size, count, file) bind(c, name='fwrite')
-      import
-      character(kind=c_char), intent(in) :: bytes(*)
-      integer(c_size_t), value :: size, count
-      type(c_ptr), value :: file
-    end function
-    integer(c_int) function c_fsync(descriptor) bind(c, name='fsync')
-      import
-      integer(c_int), value :: descriptor
-    end function
-    integer(c_int) function c_fflush(file) bind(c, name='fflush')
-      import
-      type(c_ptr), value :: file
-    end function
-    integer(c_int) function c_fileno(file) bind(c, name='fileno')
-      import
-      type(c_ptr), value :: file
-    end function
-    integer(c_int) function c_fclose(file) bind(c, name='fclose')
-      import
-      type(c_ptr), value :: file
-    end function
-  end interface
 
 contains
 
@@ -51,8 +20,7 @@ contains
     integer, intent(in) :: writer
     character(size(self%field)*storage_size(self%field)/8) :: bytes
     bytes = transfer(self%field, bytes)
-    call write_whole(trim(path(self, folder, step)), trim(draft(folder, writer)), &
-                     bytes//digest_of(bytes))
+    call store(trim(path(self, folder, step)), trim(draft(folder, writer)), bytes//digest_of(bytes))
   end subroutine
 
   ! Files of pset 0.3 and before have no digest.
@@ -84,7 +52,7 @@ contains
     integer, intent(in) :: writer
     character(20) :: digits
     write (digits, '(i0)') step
-    call write_whole(folder//'/complete', trim(draft(folder, writer)), trim(digits)//new_line('a'))
+    call store(folder//'/complete', trim(draft(folder, writer)), trim(digits)//new_line('a'))
   end subroutine
 
   ! The step that this job or an earlier one marked last; 0 if there is none.
@@ -101,41 +69,11 @@ contains
     if (status /= 0 .or. step < 0) call give_up('cannot read a step from '//folder//'/complete')
   end function
 
-  ! Writes through C, since gfortran reports no error when a buffered write meets a full disk. The
-  ! file is on the disk before it has its name, and its name is before anything refers to it.
-  subroutine write_whole(path, draft, bytes)
+  subroutine store(path, draft, bytes)
     character(*), intent(in) :: path, draft, bytes
-    type(c_ptr) :: file
-    integer(c_int) :: ignored
-    file = c_fopen(draft//c_null_char, 'w'//c_null_char)
-    call require(c_associated(file))
-    call require(c_fwrite(bytes, len(bytes, c_size_t), 1_c_size_t, file) == 1)
-    call require(c_fflush(file) == 0)
-    call require(c_fsync(c_fileno(file)) == 0)
-    call require(c_fclose(file) == 0)
-    call require(c_rename(draft//c_null_char, path//c_null_char) == 0)
-    file = c_fopen(path(:index(path, '/', back=.true.))//c_null_char, 'r'//c_null_char)
-    call require(c_associated(file))
-    ignored = c_fsync(c_fileno(file))  ! some file systems can't sync a folder
-    call require(c_fclose(file) == 0)
-  contains
-    subroutine require(done)
-      logical, intent(in) :: done
-      if (.not. done) call give_up('cannot write '//path//'; is the disk full?')
-    end subroutine
+    if (write_whole(path, draft, bytes)) return
+    call give_up('cannot write '//path//'; is the disk full?')
   end subroutine
-
-  ! The bytes as one number in base 256, modulo a prime.
-  character(8) function digest_of(bytes)
-    character(*), intent(in) :: bytes
-    integer(int64) :: rest
-    integer :: i
-    rest = 1
-    do i = 1, len(bytes)
-      rest = mod(256*rest + ichar(bytes(i:i)), 9007199254740881_int64)
-    end do
-    digest_of = transfer(rest, digest_of)
-  end function
 
   function draft(folder, writer)
     character(*), intent(in) :: folder
