@@ -28,6 +28,8 @@ static int wait_for_rank_1(MPI_Comm comm, MPI_Request request) {
     int which[] = {0, 0};
     int done = 0;
     MPI_Irecv(huge, 1, MPI_CHAR, 0, 0, MPI_COMM_SELF, &two[1]); /* which never ends */
+    while (MPI_Iprobe(1, 0, comm, &done, MPI_STATUS_IGNORE) == MPI_SUCCESS) continue;
+    usleep(100000); /* it meets the revocation as it begins */
     error = MPI_Waitsome(2, two, &done, which, MPI_STATUSES_IGNORE);
     if (done != 1) puts("WRONG: an open request is said to have ended");
     return error;
