@@ -11,8 +11,3 @@
   fail without the fix, and `Compacting.AStartFindsDamageAnywhereInTheArchive`.
 - **Cost.** A start reads the whole archive, and has no vote meanwhile if that takes over a second.
   Not measured.
-- **Still open.** One bad block costs a node its whole log until a peer refills it. If every node has
-  one, the job stops, though a sound copy of each block exists; the check at the start now brings that
-  about sooner than the scrub did. Mending single blocks was not tried: archives differ in their blocks
-  and in the meetings that they keep. `test_archives_that_are_damaged_in_different_blocks_mend_each_other`
-  is expected to fail.

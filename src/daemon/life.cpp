@@ -100,6 +100,7 @@ void Life::flush_node(Time now) {
     disk_->record_end(end->status);
   }
   if (effects.compact) disk_->compact(*effects.compact);
+  mender_.step(*node_, disk_->log().holes());
   local_->after_flush(now, effects);
   if (const std::string why = local_->take_refusal(); !why.empty()) {
     around_.logger.complain(now, "turned a process away", why);

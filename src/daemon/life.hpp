@@ -5,6 +5,7 @@
 #include "daemon/fence_server.hpp"
 #include "daemon/heap_trimmer.hpp"
 #include "daemon/local_server.hpp"
+#include "daemon/mender.hpp"
 #include "daemon/operations.hpp"
 #include "daemon/other_runs.hpp"
 #include "daemon/overrun_meter.hpp"
@@ -79,6 +80,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   Prober prober_;
   std::unique_ptr<LocalServer> local_;
   std::optional<FenceServer> fences_;
+  Mender mender_;
   HeapTrimmer heap_;
   OverrunMeter meter_;
   std::string body_;  // of the message being sent

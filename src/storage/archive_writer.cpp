@@ -1,6 +1,6 @@
 #include "storage/archive_writer.hpp"
 
-#include "storage/file_window.hpp"
+#include "storage/stored_archive.hpp"
 
 namespace pset {
 namespace {
@@ -57,6 +57,28 @@ Result<> ArchiveWriter::append(const Stretch& stretch) {
     written_.blocks.push_back({kept.index, file_.end() + bytes.size()});
   }
   written_.index = stretch.through;
+  return add(bytes);
+}
+
+Result<> ArchiveWriter::patch(const std::vector<Stretch>& patches) {
+  std::string bytes;
+  for (const Stretch& patch : patches) {
+    bytes += log_format::make_block({salt_, file_.end() + bytes.size()}, {patch.entries});
+    written_.blocks.push_back({written_.blocks.back().last, file_.end() + bytes.size()});
+    written_.patched.push_back(patch.through);
+  }
+  return add(bytes);
+}
+
+Result<bool> ArchiveWriter::is_intact() const {
+  Result<bool> ends_as_it_did = file_.is_intact();
+  if (ends_as_it_did.value_or(true)) return ends_as_it_did;
+  return FileWindow::open(file_.descriptor()).and_then([&](FileWindow&& file) {
+    return StoredArchive(std::move(file), salt_, written_).fits_its_log();
+  });
+}
+
+Result<> ArchiveWriter::add(std::string_view bytes) {
   if (bytes.empty()) return {};
   const Result<> synced = file_.write(file_.end(), bytes);
   // It may be what has filled the disk. The first error is the one to report.

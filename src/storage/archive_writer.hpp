@@ -25,6 +25,10 @@ class ArchiveWriter {
   [[nodiscard]] Result<> rewind();
   // The stretch must follow written(). After a failure, rewind.
   [[nodiscard]] Result<> append(const Stretch& stretch);
+  // Each stretch takes the place of the block with those bounds. After a failure, rewind.
+  [[nodiscard]] Result<> patch(const std::vector<Stretch>& patches);
+  // False if the file was cut short, or is no longer this log's. A damaged block is neither.
+  [[nodiscard]] Result<bool> is_intact() const;
   // What is durable, as the base of a log.
   [[nodiscard]] const log_format::Base& written() const { return written_; }
   [[nodiscard]] HeldFile& file() { return file_; }
@@ -37,6 +41,8 @@ class ArchiveWriter {
         base_(written),
         base_mark_(file_.mark()),
         written_(std::move(written)) {}
+
+  [[nodiscard]] Result<> add(std::string_view bytes);
 
   HeldFile file_;
   uint64_t salt_;

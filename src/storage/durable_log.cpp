@@ -170,7 +170,7 @@ Result<std::unique_ptr<DurableLog>> DurableLog::hold(const Options& options,
   const std::optional<StoredArchive>& archive = log->stored_->archive();
   if (!archive) return log;
   return ArchiveWriter::open(options.dir, archive->file().descriptor(), log->stored_->end().salt,
-                             {log->stored_->state().base, archive->blocks()})
+                             archive->base())
       .map([&](ArchiveWriter&& writer) {
         log->archive_ = std::move(writer);
         return std::move(log);
@@ -244,6 +244,22 @@ Result<> DurableLog::add_to_archive(const Stretch& stretch) {
   });
 }
 
+Result<Write> DurableLog::patch_archive(const std::vector<Stretch>& patches) {
+  const std::unique_ptr<StoredLog> old = stored_->clone();
+  auto snapshot = std::make_shared<SnapshotParts>();
+  while (snapshot->empty() || snapshot->size() < snapshot->front().count) {
+    Result<SnapshotPart> part = old->read_snapshot(snapshot->size());
+    if (!old->damage().empty()) return fail(PSET_CONFLICT, "{}", old->damage());
+    if (!part) return tl::unexpected(part.error());
+    snapshot->push_back(*std::move(part));
+  }
+  const Recovered& state = old->state();
+  ArchiveWriter& archive = archive_.value();
+  return archive.rewind().and_then([&] { return archive.patch(patches); }).map([&] {
+    return Write{state.term, state.readable, state.commit, state.last.next(), {}, {}, snapshot};
+  });
+}
+
 // The entries have a record of their own even if there are none. As the file's last record, a
 // damaged snapshot would pass for a torn write.
 Result<std::unique_ptr<DurableLog>> DurableLog::rebase(Write write) const {
@@ -275,7 +291,7 @@ Result<std::unique_ptr<DurableLog>> DurableLog::rebase(Write write) const {
 
 Result<bool> DurableLog::is_intact() const {
   return file_.is_intact().and_then([&](bool intact) {
-    return intact && archive_ ? archive_->file().is_intact() : Result<bool>(intact);
+    return intact && archive_ ? archive_->is_intact() : Result<bool>(intact);
   });
 }
 

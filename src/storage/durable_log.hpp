@@ -49,6 +49,9 @@ class DurableLog {
   // ---- These too may run on that thread, also between sync() and finish() ----
   // As a Write's `archive`, which comes before the rest of it.
   [[nodiscard]] Result<> add_to_archive(const Stretch& stretch);
+  // Each stretch is to take the place of the block with those bounds. Returns the write with which
+  // rebase() makes that so, and changes nothing else. It fails as that does.
+  [[nodiscard]] Result<Write> patch_archive(const std::vector<Stretch>& patches);
   // In place of an append, for a write with a snapshot: a new log takes this one's place, durably.
   // put_back() undoes that. Fails with PSET_CONFLICT if this file is damaged.
   [[nodiscard]] Result<std::unique_ptr<DurableLog>> rebase(Write write) const;

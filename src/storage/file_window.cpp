@@ -49,8 +49,8 @@ void FileWindow::resize(uint64_t size) {
 Result<std::string_view> FileWindow::view(uint64_t offset, uint64_t length) {
   if (offset + length > size_) return fail(PSET_SYSTEM_ERROR, "it reaches past the file's end");
   if (offset < start_ || offset + length > start_ + buffer_.size()) {
-    const Result<> filled =
-        fill(offset, std::max(length, std::min(kReadAheadBytes, size_ - offset)));
+    const uint64_t least = reads_ahead_ ? std::min(kReadAheadBytes, size_ - offset) : 0;
+    const Result<> filled = fill(offset, std::max(length, least));
     if (!filled) {
       buffer_.clear();
       return tl::unexpected(filled.error());

@@ -38,6 +38,8 @@ class FileWindow {
   // The size less any run of `byte` at the end. Later views read the file anew, so those bytes may
   // be changing.
   [[nodiscard]] Result<uint64_t> size_without_trailing(char byte);
+  // From now on a view reads no more than its own bytes.
+  void stop_reading_ahead() { reads_ahead_ = false; }
   // Gives back the memory that a long view took.
   void trim();
 
@@ -66,6 +68,7 @@ class FileWindow {
   uint64_t start_ = 0;  // of buffer_, in the file
   std::string buffer_;
   bool waits_ = true;
+  bool reads_ahead_ = true;
   int read_flags_ = RWF_NOWAIT;  // unless it waits
   ByteRange missed_;
 };

@@ -105,12 +105,19 @@ Result<std::optional<FileHeader>> parse_file_header(std::string_view bytes) {
 
 bool Base::valid() const {
   BlockEnd before;
+  size_t patches = 0;
   for (const BlockEnd& block : blocks) {
-    if (block.last <= before.last || block.offset < before.offset + kRecordHeaderBytes)
+    if (block.last < before.last || block.offset < before.offset + kRecordHeaderBytes) return false;
+    if (block.last == before.last && (patches == patched.size() || patched[patches++] > block.last))
       return false;
     before = block;
   }
-  return !blocks.empty() && before.last <= index && index.value < kMaxCounter;
+  const auto is_a_block = [&](Index last) {
+    return std::ranges::binary_search(blocks, last, {}, &BlockEnd::last);
+  };
+  return !blocks.empty() && blocks.front().last != Index() && patches == patched.size() &&
+         std::ranges::all_of(patched, is_a_block) && before.last <= index &&
+         index.value < kMaxCounter;
 }
 
 EncodedRecord make_record(Place place, const Write& write, std::optional<JobIdentity> job) {

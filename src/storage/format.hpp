@@ -53,9 +53,12 @@ struct BlockEnd {
 struct Base {
   Index index;
   std::vector<BlockEnd> blocks;
+  // A block whose `last` repeats that of the one before is a *patch*, which takes the place of a
+  // damaged block. For each patch in turn, this has that block's `last`.
+  std::vector<Index> patched;
 
   [[nodiscard]] bool valid() const;
-  PSET_FIELDS(index, blocks)
+  PSET_FIELDS(index, blocks, patched)
 };
 
 // A Write whose entries have not been decoded.

@@ -52,7 +52,12 @@ Result<EntryPointer> LogKeeper::read(Index index) {
 
 Result<IndexedEntry> LogKeeper::read_archive(Index after) {
   if (stored() == nullptr || !stored()->archive()) return LogReader::read_archive(after);
-  return defer_failure(stored()->read_archive(after), stored()->archive()->file());
+  StoredArchive& archive = *stored()->archive();
+  Result<IndexedEntry> read = archive.read(after);
+  if (read || waits_ || read.error().status == PSET_NOT_FOUND) return read;
+  if (read.error().status != PSET_PENDING) holes_.add(archive.failed());
+  if (holes_.contains(archive.failed())) return fail(PSET_PENDING, "it waits for a peer's copy");
+  return defer_failure(std::move(read), archive.file());
 }
 
 Result<SnapshotPart> LogKeeper::read_snapshot(uint32_t part) {
@@ -66,22 +71,47 @@ void LogKeeper::prepare() {
   chore_.fetch = std::exchange(missed_, std::nullopt);
   chore_.spoiled = std::exchange(spoiled_, std::nullopt);
   chore_.suspected = std::exchange(suspected_, std::nullopt);
+  chore_.holes = holes_.count();
+  chore_.patches = holes_.patches();
 }
 
 void LogKeeper::begin() {
-  if (const Result<> opened = reopen(); !opened) chore_.settlement.failure = opened.error();
+  const Result<> opened = reopen().and_then([&] { return check_whole(); });
+  if (!opened) chore_.settlement.failure = opened.error();
 }
 
 void LogKeeper::write(const Write& write) {
   discarded_.clear();
   // A retry must not write to a file that has moved away, and may be another daemon's by now.
-  if (failing_ || chore_.fetch || chore_.spoiled) inspect();
-  if (chore_.settlement.failure) return;
-  const Result<> written = (log_ ? settle_doubt() : reopen()).and_then([&] {
-    return store(log_ ? *log_ : *chore_.opened, write);
-  });
+  const Result<> written =
+      (failing_ || chore_.fetch || chore_.spoiled ? examine() : Result<>())
+          .and_then(
+              [&] { return log_ ? settle_doubt().and_then([&] { return mend(); }) : reopen(); })
+          .and_then([&] { return check_whole(); })
+          .and_then([&] { return store(chore_.opened ? *chore_.opened : *log_, write); });
   chore_.wrote = written.has_value();
   if (!written) chore_.settlement.failure = written.error();
+}
+
+Result<> LogKeeper::mend() {
+  if (chore_.patches.empty()) return {};
+  const Result<Write> write =
+      secure(*log_).and_then([&] { return log_->patch_archive(chore_.patches); });
+  if (!write && write.error().status == PSET_CONFLICT) return lose(write.error().message);
+  return write.and_then([&](const Write& same) { return rebase(*log_, same); }).map([&] {
+    chore_.mended = true;
+    chore_.settlement.note =
+        fmt::format("mended {} of the archive's blocks from peers", chore_.patches.size());
+  });
+}
+
+// A vote says that this disk holds the whole history.
+Result<> LogKeeper::check_whole() const {
+  if (chore_.holes == (chore_.mended ? chore_.patches.size() : 0) && chore_.bad_blocks.empty())
+    return {};
+  return fail(PSET_SYSTEM_ERROR,
+              "the archive in {} is damaged, and waits for a peer's copy of that part",
+              options_.dir.string());
 }
 
 Result<> LogKeeper::store(DurableLog& log, const Write& write) {
@@ -101,7 +131,7 @@ Result<> LogKeeper::rebase(DurableLog& log, const Write& write) {
   if (!fresh && fresh.error().status == PSET_CONFLICT) return lose(fresh.error().message);
   if (!fresh) return tl::unexpected(fresh.error());
   const Recovered& state = (*fresh)->stored().state();
-  if (state.base != write.archive->through ||
+  if (state.base != write.snapshot->front().index ||
       state.last.value != write.first.previous().value + write.entries.size()) {
     return fail(PSET_SYSTEM_ERROR, "the log in {} was changed while it was being compacted",
                 options_.dir.string());
@@ -112,6 +142,11 @@ Result<> LogKeeper::rebase(DurableLog& log, const Write& write) {
 
 void LogKeeper::inspect() {
   discarded_.clear();
+  const Result<> sound = examine().and_then([&] { return check_whole(); });
+  if (!sound) chore_.settlement.failure = sound.error();
+}
+
+Result<> LogKeeper::examine() {
   Result<> sound = chore_.spoiled ? lose(*chore_.spoiled) : Result<>();
   if (sound && log_) sound = secure(*log_);
   if (sound && chore_.fetch && !doubted_) {
@@ -119,7 +154,7 @@ void LogKeeper::inspect() {
       chore_.uncached = !chore_.fetch->file->read_ahead_of(chore_.fetch->range);
     });
   }
-  if (!sound) chore_.settlement.failure = sound.error();
+  return sound;
 }
 
 Result<> LogKeeper::fetch(const Miss& miss) {
@@ -137,9 +172,22 @@ Result<> LogKeeper::settle_doubt() {
     refusals_ = 0;
     return writable;
   }
-  Result<> fetched = fetch(*std::exchange(doubted_, std::nullopt));
+  const Miss miss = *std::exchange(doubted_, std::nullopt);
+  Result<> fetched = fetch(miss);
   refusals_ = doubted_ ? refusals_ + 1 : 0;
-  return refusals_ < kRefusalsOfABadSector ? fetched : lose(fetched.error().message);
+  return refusals_ < kRefusalsOfABadSector ? fetched : give_up_on(miss, fetched.error().message);
+}
+
+// The archive is read a block at a time.
+Result<> LogKeeper::give_up_on(const Miss& miss, std::string_view cause) {
+  const std::optional<StoredArchive>& archive = stored()->archive();
+  if (!archive || miss.file != &archive->file()) return lose(cause);
+  for (const StoredArchive::Block& block : archive->blocks()) {
+    if (block.bytes.offset == miss.range.offset) chore_.bad_blocks.push_back(block);
+  }
+  doubted_.reset();
+  refusals_ = 0;
+  return {};
 }
 
 void LogKeeper::scrub() {
@@ -147,6 +195,7 @@ void LogKeeper::scrub() {
   if (chore_.suspected) scrubber_.turn_to(*stored(), *chore_.suspected);
   Scrubber::Finding found = scrubber_.check_next(*stored());
   chore_.damage = std::move(found.damage);
+  chore_.bad_blocks = std::move(found.bad_blocks);
   if (found.unreadable != nullptr) chore_.unread = {found.unreadable, found.range};
 }
 
@@ -159,9 +208,8 @@ Result<> LogKeeper::reopen() {
   return DurableLog::open(options_, found_sound_ ? unopened_.get() : nullptr)
       .and_then([&](std::unique_ptr<DurableLog> log) {
         if (!is_same_log(unopened_.get(), log->stored())) return lose("it was replaced");
-        // A vote says that this disk holds the whole history.
-        const Scrubber::Finding found = scrubber_.check_archive(log->stored());
-        if (found.damage) return lose(*found.damage);
+        Scrubber::Finding found = scrubber_.check_archive(log->stored());
+        chore_.bad_blocks = std::move(found.bad_blocks);
         if (found.unreadable != nullptr) chore_.unread = {found.unreadable, found.range};
         return secure(*log).map([&] { chore_.opened = std::move(log); });
       });
@@ -202,12 +250,15 @@ LogKeeper::Settlement LogKeeper::settle() {
   }
   if (chore.unread && !chore.settlement.failure) missed_ = chore.unread;
   if (chore.damage) spoiled_ = std::move(chore.damage);
+  if (chore.mended) holes_.close(chore.patches);
+  for (const StoredArchive::Block& block : chore.bad_blocks) holes_.add(block);
   if (chore.appended) log_->finish();
   if (chore.settlement.lost) {
     discarded_.emplace_back(std::move(log_));
     discarded_.emplace_back(std::move(unopened_));
     missed_.reset();
     spoiled_.reset();
+    holes_ = {};
   }
   failing_ = chore.settlement.failure || (failing_ && !chore.wrote);
   return std::move(chore.settlement);

@@ -1,10 +1,12 @@
 // Keeps DIR/log through faults of its disk. It opens on a full disk, tries again after a failed
-// write, puts a removed or renamed file back, and begins anew if the file's contents are lost.
+// write, puts a removed or renamed file back, patches the archive's damaged blocks, and begins anew
+// if the file's contents are lost.
 #pragma once
 
 #include <functional>
 
 #include "storage/durable_log.hpp"
+#include "storage/holes.hpp"
 #include "storage/scrubber.hpp"
 
 namespace pset {
@@ -42,7 +44,9 @@ class LogKeeper final : public LogReader {
   void spoil(std::string cause) { spoiled_ = std::move(cause); }
   // Another reader could not get the entries after this one. The next scrub() looks there.
   void suspect(Index after) { suspected_ = after; }
-  [[nodiscard]] bool wants_inspection() const { return missed_ || spoiled_; }
+  // While there are any, every chore fails. A write first puts in the patches that have come.
+  [[nodiscard]] Holes& holes() { return holes_; }
+  [[nodiscard]] bool wants_inspection() const { return missed_ || spoiled_ || holes_.count() > 0; }
 
   // ---- Chores ----
   // Makes, repairs or upgrades the files, makes them durable, and checks all of the archive.
@@ -72,6 +76,10 @@ class LogKeeper final : public LogReader {
   template <class T>
   [[nodiscard]] Result<T> defer_failure(Result<T> read, FileWindow& file);
   [[nodiscard]] Result<> reopen();
+  [[nodiscard]] Result<> examine();
+  [[nodiscard]] Result<> mend();
+  [[nodiscard]] Result<> check_whole() const;
+  [[nodiscard]] Result<> give_up_on(const Miss& miss, std::string_view cause);
   [[nodiscard]] Result<> store(DurableLog& log, const Write& write);
   [[nodiscard]] Result<> rebase(DurableLog& log, const Write& write);
   [[nodiscard]] Result<> secure(DurableLog& log);
@@ -92,12 +100,17 @@ class LogKeeper final : public LogReader {
   std::optional<Miss> missed_;
   std::optional<std::string> spoiled_;  // why an entry could not be read
   std::optional<Index> suspected_;
+  Holes holes_;
 
   // ---- The chore's ----
   struct Chore {
     std::optional<Miss> fetch;
     std::optional<std::string> spoiled;
     std::optional<Index> suspected;
+    size_t holes = 0;  // that were known before
+    std::vector<Stretch> patches;
+    bool mended = false;
+    std::vector<StoredArchive::Block> bad_blocks;
     std::unique_ptr<DurableLog> opened;
     std::optional<std::string> damage;
     std::optional<Miss> unread;  // by the scrub

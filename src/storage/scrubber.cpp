@@ -37,10 +37,7 @@ Scrubber::Finding Scrubber::check_archive(StoredLog& log) {
 }
 
 void Scrubber::turn_to(StoredLog& log, Index after) {
-  if (!log.archive()) return;
-  const std::vector<log_format::BlockEnd>& blocks = log.archive()->blocks();
-  next_block_ =
-      std::ranges::upper_bound(blocks, after, {}, &log_format::BlockEnd::last) - blocks.begin();
+  if (log.archive()) next_block_ = log.archive()->block_after(after);
 }
 
 void Scrubber::check_records(StoredLog& log, Finding& found) {
@@ -78,16 +75,14 @@ void Scrubber::check_records(StoredLog& log, Finding& found) {
 
 void Scrubber::check_blocks(StoredLog& log, size_t most, Finding& found) {
   if (!log.archive()) return;
-  const std::vector<log_format::BlockEnd>& blocks = log.archive()->blocks();
+  const std::span<const StoredArchive::Block> blocks = log.archive()->blocks();
   for (size_t done = 0;
        done < std::min(most, blocks.size()) && !found.damage && found.unreadable == nullptr;
        ++done) {
-    const size_t block = next_block_++ % blocks.size();
-    const uint64_t start = block == 0 ? 0 : blocks[block - 1].offset;
-    const auto bytes =
-        read_whole(log.archive()->file(), {start, blocks[block].offset - start}, found);
-    if (bytes && !log_format::is_intact({log.end().salt, start}, *bytes)) {
-      found.damage = fmt::format("the archive's block at byte {} is damaged", start);
+    const StoredArchive::Block& block = blocks[next_block_++ % blocks.size()];
+    const auto bytes = read_whole(log.archive()->file(), block.bytes, found);
+    if (bytes && !log_format::is_intact({log.end().salt, block.bytes.offset}, *bytes)) {
+      found.bad_blocks.push_back(block);
     }
   }
 }

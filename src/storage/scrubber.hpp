@@ -11,7 +11,8 @@ namespace pset {
 class Scrubber {
  public:
   struct Finding {
-    std::optional<std::string> damage;
+    std::optional<std::string> damage;  // in the log
+    std::vector<StoredArchive::Block> bad_blocks;
     // A read has failed, which may pass.
     FileWindow* unreadable = nullptr;
     ByteRange range;

@@ -4,45 +4,77 @@
 
 namespace pset {
 
-using log_format::BlockEnd;
-
-StoredArchive::StoredArchive(FileWindow file, uint64_t salt, std::vector<BlockEnd> blocks)
-    : file_(std::move(file)), salt_(salt), blocks_(std::move(blocks)) {
-  file_.resize(std::min(file_.size(), blocks_.back().offset));
-}
-
-Result<bool> StoredArchive::has_its_end() {
-  return file_.size() < blocks_.back().offset ? false : load(blocks_.size() - 1);
-}
-
-Result<bool> StoredArchive::load(size_t block) {
-  if (loaded_ == block) return true;
-  const uint64_t start = block == 0 ? 0 : blocks_[block - 1].offset;
-  const Result<std::string_view> bytes = file_.view(start, blocks_[block].offset - start);
-  if (!bytes) return tl::unexpected(bytes.error());
-  std::optional<log_format::Block> parsed = log_format::parse_block({salt_, start}, *bytes);
-  file_.trim();
-  if (!parsed || parsed->entries.empty() || parsed->entries.back().index != blocks_[block].last) {
-    return false;
+StoredArchive::StoredArchive(FileWindow file, uint64_t salt, log_format::Base base)
+    : file_(std::move(file)), salt_(salt), base_(std::move(base)) {
+  log_format::BlockEnd before;
+  auto patched = base_.patched.begin();
+  for (const log_format::BlockEnd& end : base_.blocks) {
+    const ByteRange bytes{before.offset, end.offset - before.offset};
+    if (end.last == before.last) {
+      Block& damaged = blocks_[block_after(patched++->previous())];
+      damaged.bytes = bytes;
+      damaged.is_patch = true;
+    } else {
+      blocks_.push_back({before.last, end.last, bytes});
+    }
+    before = end;
   }
-  entries_ = std::move(parsed->entries);
-  loaded_ = block;
+  file_.resize(std::min(file_.size(), before.offset));
+  // It could meet a bad sector under a block that has been patched.
+  file_.stop_reading_ahead();
+}
+
+size_t StoredArchive::block_after(Index after) const {
+  return std::ranges::upper_bound(blocks_, after, {}, &Block::last) - blocks_.begin();
+}
+
+Result<bool> StoredArchive::fits_its_log() const {
+  if (file_.size() < base_.blocks.back().offset) return false;
+  Result<bool> none = false;
+  for (const Block& block : blocks_) {
+    const uint64_t offset = block.bytes.offset;
+    const Result<std::string> header = file_.read_afresh({offset, log_format::kRecordHeaderBytes});
+    if (!header) {
+      none = tl::unexpected(header.error());
+    } else if (header->size() == log_format::kRecordHeaderBytes &&
+               log_format::record_size({salt_, offset}, *header)) {
+      return true;
+    }
+  }
+  return none;
+}
+
+// A patch is from a peer, which may have dropped the block's last entry, or all of them.
+Result<bool> StoredArchive::load(size_t number) {
+  if (loaded_ == number) return true;
+  const Block& block = blocks_[number];
+  const Result<std::string_view> bytes = file_.view(block.bytes.offset, block.bytes.length);
+  if (!bytes) return tl::unexpected(bytes.error());
+  auto parsed = log_format::parse_block({salt_, block.bytes.offset}, *bytes);
+  file_.trim();
+  if (!parsed) return false;
+  Stretch stretch{block.after, block.last, std::move(parsed->entries)};
+  const bool ends_right = !stretch.entries.empty() && stretch.entries.back().index == block.last;
+  if (!stretch.valid() || !(ends_right || block.is_patch)) return false;
+  entries_ = std::move(stretch.entries);
+  loaded_ = number;
   return true;
 }
 
 Result<IndexedEntry> StoredArchive::read(Index after) {
-  const auto block = std::ranges::upper_bound(blocks_, after, {}, &BlockEnd::last);
-  if (block == blocks_.end()) {
-    return fail(PSET_NOT_FOUND, "the archive has no entry after {}", after.value);
+  for (size_t number = block_after(after); number < blocks_.size(); ++number) {
+    if (const Result<bool> intact = load(number); !intact.value_or(false)) {
+      failed_ = number;
+      if (!intact && intact.error().status == PSET_PENDING) return tl::unexpected(intact.error());
+      return fail(
+          PSET_SYSTEM_ERROR, "the archive's block that ends at byte {}: {}",
+          failed().bytes.offset + failed().bytes.length,
+          intact ? "its checksum is wrong, so use another node's copy" : intact.error().message);
+    }
+    const auto next = std::ranges::upper_bound(entries_, after, {}, &IndexedEntry::index);
+    if (next != entries_.end()) return *next;
   }
-  const Result<bool> intact = load(block - blocks_.begin());
-  if (!intact && intact.error().status == PSET_PENDING) return tl::unexpected(intact.error());
-  if (!intact.value_or(false)) {
-    return fail(
-        PSET_SYSTEM_ERROR, "the archive's block that ends at byte {}: {}", block->offset,
-        intact ? "its checksum is wrong, so use another node's copy" : intact.error().message);
-  }
-  return *std::ranges::find_if(entries_, [&](const auto& kept) { return kept.index > after; });
+  return fail(PSET_NOT_FOUND, "the archive has no entry after {}", after.value);
 }
 
 }  // namespace pset

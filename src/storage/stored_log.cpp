@@ -47,8 +47,8 @@ Result<> StoredLog::open_archive(const std::filesystem::path& dir, const Descrip
   Result<FileWindow> file =
       open != nullptr ? FileWindow::open(*open) : FileWindow::open(dir / log_format::kArchiveName);
   if (!file && file.error().status != PSET_NOT_FOUND) return tl::unexpected(file.error());
-  if (file) archive_.emplace(*std::move(file), end_.salt, std::move(blocks_));
-  const Result<bool> whole = archive_ ? archive_->has_its_end() : false;
+  if (file) archive_.emplace(*std::move(file), end_.salt, std::move(base_));
+  const Result<bool> whole = archive_ ? archive_->fits_its_log() : false;
   if (!whole) return tl::unexpected(whole.error());
   if (*whole) return {};
 
@@ -147,7 +147,7 @@ void StoredLog::apply(const Record& record, uint64_t size) {
   const Index base = record.base ? record.base->index : state_.base;
   if (record.job) job_ = record.job;
   if (record.base) {
-    blocks_ = record.base->blocks;
+    base_ = *record.base;
     snapshot_parts_ = record.piece_offsets;
   } else if (record.first > Index(0)) {
     entries_.truncate(record.first.previous().value - base.value);

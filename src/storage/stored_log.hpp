@@ -94,7 +94,7 @@ class StoredLog : public LogReader {
   Recovered state_;
   OffsetTable entries_;  // after the base
   std::vector<uint64_t> snapshot_parts_;
-  std::vector<log_format::BlockEnd> blocks_;  // until the archive is opened
+  log_format::Base base_;  // until the archive is opened
   std::optional<StoredArchive> archive_;
   std::string damage_;
 };

@@ -1,5 +1,6 @@
 """Real daemons whose logs have been compacted."""
 
+import json
 import os
 import re
 import shutil
@@ -136,16 +137,40 @@ def test_a_damaged_archive_is_refilled_for_whoever_reads_it(make_cluster, restar
     if restarts:
         cluster.restart_daemon(2)
         eventually(lambda: cluster.status(2)["good_standing"])
-        assert (cluster.node(2) / "archive.damaged.1").exists()
+        assert "mended 1 of the archive's blocks" in (cluster.node(2) / "psetd.log").read_text()
     assert cluster.pset("log", node=2).returncode == 0
 
 
-@pytest.mark.xfail(reason="a log is refilled only whole, from a peer with no damage", strict=False)
+def history(cluster, node):
+    return cluster.json_lines("log", "--all", node=node)
+
+
 def test_archives_that_are_damaged_in_different_blocks_mend_each_other(make_cluster):
     cluster = with_long_archives(make_cluster())
+    before = history(cluster, 0)
     for node in range(3):
         cluster.kill_daemon(node)
         damage_archive(cluster, node, 50_000 * (node + 1))
+    damage_archive(cluster, 1, 50_000)  # which leaves one sound copy
     for node in range(3):
         cluster.spawn_daemon(node)
-    eventually(lambda: cluster.status(0).get("good_standing"), 5)
+    for node in range(3):
+        eventually(lambda: cluster.status(node).get("good_standing"))
+    cluster.json("down")
+    for node in range(3):
+        assert history(cluster, node)[:len(before)] == before
+
+
+def test_a_node_has_no_vote_until_a_sound_copy_of_its_damaged_block_is_back(make_cluster):
+    cluster = with_long_archives(make_cluster())
+    job = cluster.status(0)["job"]
+    for node in range(3):
+        cluster.kill_daemon(node)
+    for node in 0, 1:
+        damage_archive(cluster, node, 100)
+        cluster.restart_daemon(node)
+    assert cluster.pset("publish", "create", "ice", "none", node=0).returncode == 3
+    status = cluster.status(0)
+    assert status["job"] == job and "is damaged" in json.dumps(status)
+    cluster.spawn_daemon(2)
+    eventually(lambda: cluster.status(0)["good_standing"])

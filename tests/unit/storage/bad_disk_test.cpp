@@ -211,7 +211,7 @@ TEST_F(BadDisk, APartThatCannotBeReadIsLostOnlyIfThatLastsWhileWritesWork) {
     reads_fail = true;
     EXPECT_EQ(keeper_->read_archive(Index()).error().status, PSET_PENDING);
     int tries = 0;
-    while (tries < 100 && !append().lost) ++tries;
+    for (; tries < 100 && keeper_->holes().count() == 0; ++tries) EXPECT_FALSE(append().lost);
     reads_fail = false;
     return tries;
   };
@@ -220,7 +220,8 @@ TEST_F(BadDisk, APartThatCannotBeReadIsLostOnlyIfThatLastsWhileWritesWork) {
   syncs_fail = false;
   EXPECT_FALSE(append().failure);
   EXPECT_EQ(found(), 22);
-  EXPECT_EQ(tries_until_lost(), 20);
+  EXPECT_EQ(tries_until_lost(), 21);
+  EXPECT_TRUE(append().failure);
 }
 
 TEST_F(BadDisk, AScrubFindsAnyWrongByteInTheLog) {

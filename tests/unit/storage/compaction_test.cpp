@@ -158,6 +158,17 @@ class Compacting : public testing::Test {
     return left;
   }
 
+  // As a peer would give them, which has kept every `step`th entry.
+  void supply_patches(uint64_t step = 2) {
+    while (std::optional<Stretch> patch = keeper_->holes().wanted()) {
+      for (Index index = patch->after.next(); index <= patch->through; index = index.next()) {
+        if ((index.value - 1) % step != 0) continue;
+        patch->entries.push_back({index, write_of(1, {batch_at(index.value)}).entries[0]});
+      }
+      keeper_->holes().supply(*patch);
+    }
+  }
+
   void flip_bit(const std::string& name, size_t at) {
     std::string bytes = scratch_.read("node/" + name);
     bytes.at(at) ^= 1;
@@ -251,16 +262,59 @@ TEST_F(Compacting, DamageInsideTheArchiveIsFoundWhenItIsRead) {
   start();
   flip_bit("archive", 100);
   EXPECT_EQ(keeper_->read_archive(Index()).error().status, PSET_PENDING);
-  EXPECT_TRUE(append(22).lost);
-  EXPECT_FALSE(append(1).failure);
-  EXPECT_EQ(found(), "0-1");
-  EXPECT_TRUE(fs::exists(dir_ / "archive.damaged.1"));
+  EXPECT_TRUE(append(22).failure);
+  EXPECT_EQ(must(keeper_->read_archive(Index(10))).index, Index(11));
+  supply_patches();
+  EXPECT_FALSE(append(22).failure);
+  EXPECT_EQ(found(), "20-22");
+}
+
+TEST_F(Compacting, AMendThatStopsAtAnySyncLeavesTheHoleOrThePatch) {
+  write(compacting(0, 20, 21));
+  const size_t size = fs::file_size(dir_ / "archive");
+  flip_bit("archive", 100);
+  for (int working = 0;; ++working) {
+    start();
+    if (keeper_->holes().count() == 0) break;
+    supply_patches();
+    may_sync = [left = working](int) mutable { return left-- > 0; };
+    EXPECT_FALSE(append(22).lost);
+    may_sync = [](int) { return true; };
+    ASSERT_LT(working, 10);
+  }
+  EXPECT_THAT(found(), testing::AnyOf("20-21", "20-22"));
+  EXPECT_LT(fs::file_size(dir_ / "archive"), size + 4 * batch_at(1).size());
+}
+
+TEST_F(Compacting, APatchCanHaveOtherEntriesAndBePatchedItself) {
+  write(compacting(0, 20, 21));
+  for (const uint64_t step : {1, 1000}) {
+    flip_bit("archive", fs::file_size(dir_ / "archive") - 1);
+    EXPECT_TRUE(start().failure);
+    supply_patches(step);
+    EXPECT_FALSE(append(21).failure);
+    EXPECT_FALSE(start().failure);
+    const Result<IndexedEntry> next = keeper_->read_archive(Index(17));
+    EXPECT_EQ(next ? next->index : Index(), Index(step == 1 ? 18 : 0));
+  }
+  EXPECT_FALSE(write(compacting(20, 30, 31)).failure);
+  EXPECT_FALSE(start().failure);
+  EXPECT_EQ(must(keeper_->read_archive(Index(17))).index, Index(21));
+}
+
+TEST_F(Compacting, DamageToTheArchivesLastBytesCostsNoLog) {
+  write(compacting(0, 20, 21));
+  flip_bit("archive", fs::file_size(dir_ / "archive") - 1);
+  EXPECT_FALSE(append(22).lost);
 }
 
 TEST_F(Compacting, AStartFindsDamageAnywhereInTheArchive) {
   write(compacting(0, 200, 201));
   flip_bit("archive", fs::file_size(dir_ / "archive") / 2);
-  EXPECT_TRUE(start().lost);
+  flip_bit("archive", 0);
+  EXPECT_TRUE(start().failure);
+  EXPECT_EQ(keeper_->holes().count(), 2);
+  EXPECT_EQ(keeper_->state().last, Index(201));
 }
 
 TEST_F(Compacting, AScrubFindsDamageThatNobodyReads) {
@@ -274,7 +328,8 @@ TEST_F(Compacting, AScrubFindsDamageThatNobodyReads) {
   EXPECT_FALSE(scrub_and_append(22).failure);
   flip_bit("archive", 100);
   EXPECT_FALSE(append(23).failure);
-  EXPECT_TRUE(scrub_and_append(24).lost);
+  EXPECT_TRUE(scrub_and_append(24).failure);
+  EXPECT_EQ(keeper_->holes().count(), 1);
 }
 
 TEST_F(Compacting, ADamagedEntryIsNotCopied) {

@@ -1,0 +1,12 @@
+# A damaged block in every archive stopped the job
+
+- **Found by** a model tester of storage, in the fix that checks the archive at a start.
+- **Showed.** Each of three archives had one bad block, and the blocks differed. All three logs were set aside,
+  and status said "no job yet".
+- **Cause.** The only answer to damage was to give up the log and refill it whole.
+- **Fix.** A bad block is a hole. The daemon keeps its log, has no vote, borrows those entries as its processes would,
+  and appends them as a patch that a new base names. The same goes for the last block, and for a bad sector.
+- **Not taken.** A peer's entries need not fit the old block, since archives keep different meetings. A new archive
+  would need two renames at once. Voting with a hole is safe for agreement, but would count a lost copy as held.
+- **Test.** The last two of `test_snapshots.py`, seen to fail without the fix, and the patches in `compaction_test.cpp`.
+- **Cost.** The base has one more field. A job with no sound copy of some block still stops.
