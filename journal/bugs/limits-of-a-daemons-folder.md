@@ -7,12 +7,7 @@ must be answered. No longer wait tells them apart. Marking an end as collected w
 wait` for the same run. A name for each run, as every scheduler gives, removes it. The test
 `test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_name` is expected to fail.
 
-**A start or an exit can block on a disk that hangs.** Syncs no longer hold up a start. But a daemon has to
-read its log, and its lock and sockets are names in that folder, so it can serve nobody before those calls
-return. At the exit its ports and sockets are closed before it touches the folder. Moving the last `unlink`
-to another thread would gain nothing, since a process is not reaped while any thread waits in the kernel.
-This is from reading; neither was tried on a device that hangs.
-
-**An emptied node can copy an earlier run's log for a while.** This takes a missed folder whose daemon has
-not heard the running job for 10 s. To both daemons that is just what a total restart with one emptied disk
-looks like, in which the copy must be made. The node gives the log up at the running job's next beat.
+**A start waits for a disk that hangs in reads.** Processes reach a daemon only through a socket in its folder,
+and it may make that only once it has locked the folder and read whose log is there. A daemon that served from memory
+without that read could be serving in another job's folder. So it keeps its port open and says nothing, and the job treats it as a paused
+node: its ranks go to spares after the process timeout. SIGTERM ends it.

@@ -46,7 +46,6 @@ Result<> Daemon::run(DirectoryLock lock) {
 
 // The admin socket comes last, so a daemon that answers there is ready.
 Result<> Daemon::start(DirectoryLock lock) {
-  for (const int signal : {SIGTERM, SIGINT}) signals_.push_back(stop_on_signal(signal));
   return Life::begin({loop_, options_, logger_, counters_}, std::move(lock))
       .and_then([&](std::unique_ptr<Life> life) {
         life_ = std::move(life);
@@ -56,7 +55,10 @@ Result<> Daemon::start(DirectoryLock lock) {
         return life_->disk().make_socket(admin::kSocketName,
                                          std::bind_front(&ExchangeServer::listen, &admin_));
       })
-      .map([&] { remove_end_note(options_->dir); });
+      .map([&] {
+        remove_end_note(options_->dir);
+        for (const int signal : {SIGTERM, SIGINT}) signals_.push_back(stop_on_signal(signal));
+      });
 }
 
 Handle Daemon::stop_on_signal(int signal) {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kInspectionInterval = std::chrono::seconds(1);
 constexpr Duration kSettledInterval = std::chrono::seconds(5);
+constexpr Duration kClosingPatience = std::chrono::seconds(1);
 // Well under a beat's leeway, and over the kernel's tick, so that the alarm costs no interrupt.
 constexpr Duration kQuickChoreTime = std::chrono::milliseconds(10);
 
@@ -37,8 +38,18 @@ Disk::Disk(uv_loop_t* loop, std::shared_ptr<Shared> shared, Logger& logger, Owne
   if (is_in_memory(shared_->folder.path())) stand_in_.emplace(loop, kQuickChoreTime);
 }
 
+// Removing a name and closing a file can both hang.
 Disk::~Disk() {
-  if (!busy_) shared_->folder.remove_sockets();
+  if (busy_) return;
+  const auto done = std::make_shared<std::promise<void>>();
+  const std::future<void> closed = done->get_future();
+  const auto last = std::make_shared<std::shared_ptr<Shared>>(std::move(shared_));
+  worker_.run([last, done] {
+    (*last)->folder.remove_sockets();
+    last->reset();
+    done->set_value();
+  });
+  closed.wait_for(kClosingPatience);
 }
 
 // The node takes what it has read for durable, so it may have no vote until that is so.

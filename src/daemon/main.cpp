@@ -72,7 +72,14 @@ void prepare_process() {
   ::mallopt(M_ARENA_MAX, 1);
 }
 
+// Until the loop runs, the daemon may be waiting for a disk that hangs. It has promised nothing
+// yet.
+void exit_on_signals() {
+  for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { std::_Exit(0); });
+}
+
 Result<> serve_once(const std::shared_ptr<const DaemonOptions>& shared, bool superseded) {
+  exit_on_signals();
   const DaemonOptions& options = *shared;
   Result<DirectoryLock> lock = [&] {
     Logger logger(STDERR_FILENO);
@@ -107,6 +114,7 @@ int serve(DaemonOptions given) {
 int main(int count, char** arguments) try {
   using namespace pset;
   prepare_process();
+  exit_on_signals();
   auto parsed = parse_daemon_options({arguments, static_cast<size_t>(count)});
   if (!parsed) return report(tl::unexpected(parsed.error()));
   if (auto* options = std::get_if<DaemonOptions>(&*parsed)) return serve(std::move(*options));

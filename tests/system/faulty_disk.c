@@ -1,9 +1,10 @@
 /* Preloaded into psetd. The files in a directory DIR take no writes while DIR.full exists, and
  * their writes and syncs don't return while DIR.hung does. For standard error, wherever it is, only
  * DIR.stalled counts, and holds up its writes. While DIR.unsynced exists only syncs wait, and while
- * DIR.unread does, only reads of entries. */
+ * DIR.unread does, only reads of entries. While DIR.frozen does, no name there can be removed. */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <libgen.h>
 #include <limits.h>
 #include <stdio.h>
@@ -48,4 +49,13 @@ int fdatasync(int descriptor) {
   while (has_fault(descriptor, "unsynced")) usleep(5000);
   wait_for_disk(descriptor);
   return (int)syscall(SYS_fdatasync, descriptor);
+}
+
+int unlink(const char* name) {
+  char folder[PATH_MAX];
+  char flag[PATH_MAX + 16];
+  snprintf(folder, sizeof folder, "%s", name);
+  snprintf(flag, sizeof flag, "%s.frozen", dirname(folder));
+  while (access(flag, F_OK) == 0) usleep(5000);
+  return unlinkat(AT_FDCWD, name, 0);
 }

@@ -146,6 +146,7 @@ class Cluster:
                                  "--allow-unnamed"],
                                 stderr=log)
         (self.node(node) / "pid").write_text(f"{daemon.pid}\n")
+        return daemon
 
     def restart_daemon(self, node):
         self.spawn_daemon(node)

@@ -111,6 +111,22 @@ def test_a_daemon_whose_sync_hangs_serves_and_can_be_stopped(job):
         eventually(lambda: not is_running(job.daemon_pid(2)))
 
 
+def test_a_daemon_exits_though_its_sockets_cannot_be_removed(job):
+    job.up(3, None)
+    with job.fault("frozen", 2):
+        os.kill(job.daemon_pid(2), signal.SIGTERM)
+        eventually(lambda: not is_running(job.daemon_pid(2)), 20)
+
+
+def test_a_daemon_can_be_stopped_while_a_hung_disk_holds_up_its_start(job):
+    job.up(3, None).kill_daemon(2)
+    with job.fault("frozen", 2):
+        daemon = job.spawn_daemon(2)
+        eventually(lambda: probe(address_of(job, 2)))
+        daemon.terminate()
+        assert daemon.wait(20) == 0
+
+
 def test_nothing_commits_while_most_disks_are_full(job):
     job.begin()
     with job.fault("full", 1, 2):
