@@ -236,7 +236,6 @@ Json describe_job(const Daemon& daemon) {
   for (uint32_t seat = 0; seat < status.roster.size(); ++seat) {
     if (status.roster[seat].retired) retired.set(NodeId(seat));
   }
-  const Bitmap drained = status.drained - retired;
   const Sets sets(daemon);
   const auto& ended = status.ended;
   return {{"job", status.job == JobId() ? Json(nullptr) : Json(to_text(status.job))},
@@ -254,12 +253,12 @@ Json describe_job(const Daemon& daemon) {
           {"quorum", describe_quorum(status)},
           {"stragglers", ranges_of(status.late)},
           {"absent", ranges_of(status.absent)},
-          {"drained", ranges_of(drained)},
+          {"drained", ranges_of(status.drained)},
           {"retired", ranges_of(retired)},
           {"hosts",
            {{"stragglers", hosts_of(status.roster, status.late)},
             {"absent", hosts_of(status.roster, status.absent)},
-            {"drained", hosts_of(status.roster, drained)},
+            {"drained", hosts_of(status.roster, status.drained)},
             {"retired", hosts_of(status.roster, retired)}}},
           {"held", status.held},
           {"processes", status.live},

@@ -175,6 +175,16 @@ def test_garbage_is_logged_once_and_stops_nothing(daemons):
     assert daemons.init().returncode == 0
 
 
+def test_a_retired_node_is_not_counted_as_drained(daemons):
+    hosts = f"{FIRST},{SECOND}"
+    daemons.start(hosts=hosts, metrics=METRICS)
+    daemons.start("b", hosts=hosts, listen=SECOND)
+    assert daemons.init().returncode == 0
+    for command, drained in ("drain", 1), ("retire", 0):
+        assert daemons.pset(command, 1).returncode == 0
+        assert metrics()["pset_drained_nodes"] == drained
+
+
 def test_a_wrong_key_is_named_at_both_ends(daemons):
     hosts = f"{FIRST},{SECOND}"
     daemons.start(hosts=hosts)
