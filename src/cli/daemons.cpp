@@ -9,6 +9,7 @@
 
 #include "base/duration.hpp"
 #include "base/own_folder.hpp"
+#include "base/stride.hpp"
 #include "cli/failure.hpp"
 #include "cli/output.hpp"
 #include "local/end_note.hpp"
@@ -21,11 +22,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMostTried = 8;
+// Of a local cluster's daemons, in search of one that has a quorum.
+constexpr size_t kMostAsked = 32;
+constexpr size_t kMostAwaited = 8;
 
 // After a restart nothing may have been applied yet.
 auto knowledge(const admin::Status& status) {
-  return std::tuple(status.self.has_value(), status.applied, status.last);
+  return std::tuple(!status.unsure, status.self.has_value(), status.applied, status.last);
 }
 
 // The note comes a moment after the end, and never if the disk is full. A copy of a log has no
@@ -136,8 +139,12 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
   const std::vector<fs::path> candidates = daemon_directories(dir);
   std::optional<Daemon> out_of_touch;
   std::optional<fs::path> slow;
-  size_t tried = 0;
-  for (const fs::path& candidate : candidates) {
+  size_t asked = 0;
+  size_t awaited = 0;
+  // Neighbours in the list share a rack, and fail together.
+  const size_t stride = scattering_stride(candidates.size());
+  for (size_t turn = 0; turn < candidates.size(); ++turn) {
+    const fs::path& candidate = candidates[turn * stride % candidates.size()];
     Result<admin::Status> status = admin::call(candidate, request, kQuickAnswer);
     // One that has been retired still counts as in touch for a moment.
     if (status && status->in_touch && status->self) return Daemon{candidate, std::move(*status)};
@@ -147,7 +154,7 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
     if (status && (!out_of_touch || knowledge(*status) > knowledge(out_of_touch->status))) {
       out_of_touch = Daemon{candidate, std::move(*status)};
     }
-    if (++tried == kMostTried) break;
+    if (status ? ++asked == kMostAsked : ++awaited == kMostAwaited) break;
   }
   if (out_of_touch) return *out_of_touch;
   if (!slow) {
@@ -157,6 +164,18 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
   return admin::call(*slow, request).map([&](admin::Status status) {
     return Daemon{*slow, std::move(status)};
   });
+}
+
+bool may_be_a_straggler(const Daemon& daemon, const fs::path& dir) {
+  return daemon.dir != dir && !daemon.status.in_touch && !daemon.status.ended;
+}
+
+void require_sure(const Daemon& daemon) {
+  if (!daemon.status.unsure) return;
+  throw Failure(PSET_NO_QUORUM,
+                "the daemon in {} has had no quorum since its disk was emptied or damaged, so what "
+                "it has copied may be an earlier run's log; ask on another node",
+                daemon.dir.string());
 }
 
 Daemon find_job(const fs::path& dir, admin::GetStatus request) {

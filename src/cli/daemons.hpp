@@ -45,5 +45,9 @@ struct Daemon {
                                          admin::GetStatus request = {});
 // The same, but the command fails unless the daemon has a job.
 [[nodiscard]] Daemon find_job(const std::filesystem::path& dir, admin::GetStatus request = {});
+// Whether it is one of the local cluster in `dir`, whose other logs may have more than it knows.
+[[nodiscard]] bool may_be_a_straggler(const Daemon& daemon, const std::filesystem::path& dir);
+// Throws if its log may be an earlier run's.
+void require_sure(const Daemon& daemon);
 
 }  // namespace pset::cli

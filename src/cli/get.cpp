@@ -66,7 +66,8 @@ Listing read_log(const std::filesystem::path& dir, const SetName& name) {
 Listing find_listing(const std::filesystem::path& dir, const SetName& name) {
   const auto has_log = [](const std::filesystem::path& node) { return exists(node / "log"); };
   const Result<Daemon> daemon = find_daemon(dir);
-  const bool saved = name.version != Version() && (!daemon || daemon->status.ended) &&
+  const bool saved = name.version != Version() &&
+                     (!daemon || daemon->status.ended || may_be_a_straggler(*daemon, dir)) &&
                      std::ranges::any_of(daemon_directories(dir), has_log);
   return saved ? read_log(dir, name) : ask_daemon(dir, name);
 }

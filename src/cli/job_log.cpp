@@ -60,6 +60,7 @@ std::unique_ptr<StoredLog> open_when_written(const Daemon& daemon) {
 JobLog::JobLog(const fs::path& dir) {
   must(check_owner(dir));
   if (const Result<Daemon> daemon = find_daemon(dir)) {
+    require_sure(*daemon);
     const admin::Status& status = daemon->status;
     if (status.in_touch && status.roster_size > 1) daemon_ = daemon->dir;
     log_ = open_when_written(*daemon);
@@ -72,16 +73,12 @@ JobLog::JobLog(const fs::path& dir) {
     } else if (!status.in_touch && !status.ended) {
       gap_ = "this node has no quorum, so its log can't tell what has become of the job";
     }
-  } else {
-    std::optional<Error> first_error;
-    for (const fs::path& candidate : likeliest_logs(dir)) {
-      auto log = StoredLog::open_read_only(candidate);
-      if (!log && !first_error) first_error = log.error();
-      if (!log || (log_ && (*log)->state().commit <= last_)) continue;
-      log_ = *std::move(log);
-      last_ = log_->state().commit;
-      if (end()) break;
+    if (may_be_a_straggler(*daemon, dir)) {
+      std::ignore = take_longest_log(dir);
+      if (end()) gap_.clear();
     }
+  } else {
+    const std::optional<Error> first_error = take_longest_log(dir);
     if (!log_) throw Failure(first_error.value());
     // A copy has no lock. A whole cluster's folder has all there is, once its daemons have gone.
     std::error_code missing;
@@ -94,6 +91,19 @@ JobLog::JobLog(const fs::path& dir) {
   if (log_->damage().empty()) return;
   gap_ = "showing the log up to its damage: " + log_->damage();
   progress(gap_);
+}
+
+std::optional<Error> JobLog::take_longest_log(const fs::path& dir) {
+  std::optional<Error> first_error;
+  for (const fs::path& candidate : likeliest_logs(dir)) {
+    auto log = StoredLog::open_read_only(candidate);
+    if (!log && !first_error) first_error = log.error();
+    if (!log || (log_ && (*log)->state().commit <= last_)) continue;
+    log_ = *std::move(log);
+    last_ = log_->state().commit;
+    if (end()) break;
+  }
+  return first_error;
 }
 
 // Damage that the daemon has not met yet is shown to it. It then fetches a sound copy.

@@ -31,6 +31,8 @@ class JobLog {
   [[nodiscard]] std::optional<End> end();
 
  private:
+  // Of those in `dir`, if it has more than `log_`. Gives the first failure to open one.
+  [[nodiscard]] std::optional<Error> take_longest_log(const std::filesystem::path& dir);
   [[nodiscard]] Result<IndexedEntry> recall(Index after);
 
   std::optional<std::filesystem::path> daemon_;  // its directory, if one has peers to mend it from

@@ -7,6 +7,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
+#include "cli/empty_watch.hpp"
 #include "cli/job_log.hpp"
 #include "cli/launch_flags.hpp"
 #include "cli/local_cluster.hpp"
@@ -33,15 +34,22 @@ struct LaunchOptions {
 admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
   if (const std::optional<End> end = await_successor(dir, patience)) return {.ended = end};
+  // Every node has a launcher, and at a job's start all of them are here.
+  EmptyWatch empty(dir, patience, std::max<Duration>(patience / 16, kPollInterval));
   for (Time heard = current_time();; std::this_thread::sleep_for(kPollInterval)) {
     const Result<admin::Status> status = admin::call(dir, admin::GetStatus{});
     if (status && status->ended) must(check_job(dir, claim, Intent::kTakePart));
-    if (status && status->self && status->applied != Index() && JobLog(dir).last() != Index()) {
+    const bool known = status && knows_its_job(*status);
+    if (known && status->self && status->applied != Index() && JobLog(dir).last() != Index()) {
       return *status;
     }
-    if (status) heard = current_time();
-    if (current_time() - heard < patience) continue;
+    const EmptyWatch::Verdict verdict =
+        status && !known ? empty.look(*status) : EmptyWatch::Verdict();
+    if (status && !verdict.lost) heard = current_time();
+    if (current_time() - heard < patience || (status && !verdict.lost)) continue;
     must(check_job(dir, claim, Intent::kTakePart));
+    if (verdict.end) return {.ended = verdict.end};
+    if (verdict.lost) throw Failure(*verdict.lost);
     if (const auto end = find_end(dir).value_or(std::nullopt)) return {.ended = end};
     throw Failure(status.error());
   }

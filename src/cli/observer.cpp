@@ -26,6 +26,7 @@ void check(pset_status status) {
 }
 
 Observer::Observer(const Daemon& daemon) {
+  require_sure(daemon);
   if (daemon.status.applied == Index() && !daemon.status.in_touch) {
     throw Failure(PSET_NO_QUORUM,
                   "the daemon has heard no quorum since it started; see pset status");

@@ -70,7 +70,7 @@ Json describe_quorum(const admin::Status& status) {
 class Sets {
  public:
   explicit Sets(const Daemon& daemon) {
-    if (daemon.status.epoch == Epoch() || daemon.status.ended) return;
+    if (daemon.status.epoch == Epoch() || daemon.status.ended || daemon.status.unsure) return;
     observer_ = std::make_unique<Observer>(daemon);
     view_ = observer_->next(1000).view;
   }

@@ -8,6 +8,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
+#include "cli/empty_watch.hpp"
 #include "cli/job_log.hpp"
 #include "cli/remote_log.hpp"
 #include "cli/stranding.hpp"
@@ -38,8 +39,9 @@ struct WaitOptions {
 // What one look at the job shows.
 struct Sight {
   std::optional<End> end;
-  std::optional<Error> lost;  // why no daemon is left, not even a paused one
-  std::string hindrance;      // why the job can't go on, as far as a daemon here can tell
+  std::optional<Error> lost;     // why no daemon is left, not even a paused one
+  std::string hindrance;         // why the job can't go on, as far as a daemon here can tell
+  std::optional<End> last_word;  // what to give in place of `lost`, when the patience is over
 };
 
 std::string hindrance_in(const admin::Status& status) {
@@ -73,13 +75,17 @@ Sight look_at_cluster(const fs::path& dir) {
 // Watches the job through one node's daemon, and through the others when that can't tell.
 class NodeWatch {
  public:
-  explicit NodeWatch(fs::path dir) : dir_(std::move(dir)) {}
+  NodeWatch(fs::path dir, Duration patience) : dir_(std::move(dir)), patience_(patience) {}
 
   Sight look() {
     if (const Result<> ours = check_directory(); !ours) return look_elsewhere(ours.error());
     const auto status = admin::call(dir_, admin::GetStatus{peers_.empty()}, kLookInterval);
     if (status && status->ended) return {status->ended};
     if (status) learn_from(*status);
+    if (status && job_ == JobId()) return look_beside_empty_daemon(*status);
+    if (status && status->end_nearby && status->end_nearby->job == job_) {
+      return {End{status->end_nearby->status}};
+    }
     if (status && status->in_touch) {
       remote_.reset();
       survey_.reset();
@@ -111,6 +117,16 @@ class NodeWatch {
  private:
   using LogStamp = std::tuple<ino_t, off_t, time_t, long>;
 
+  // A job that may have ended must not be requeued.
+  Sight look_beside_empty_daemon(const admin::Status& status) {
+    std::this_thread::sleep_for(kLookInterval);
+    const EmptyWatch::Verdict verdict =
+        (empty_ ? *empty_ : empty_.emplace(dir_, patience_, kLookInterval)).look(status);
+    return {.lost = verdict.lost,
+            .hindrance = verdict.alone || status.end_nearby ? "" : hindrance_in(status),
+            .last_word = verdict.end};
+  }
+
   // Daemons that are gone so soon after this one last heard them did not go for the job's end. Any
   // later, that looks just like their crash, or a restart of them all.
   bool may_have_missed_the_end() {
@@ -131,6 +147,7 @@ class NodeWatch {
       note_.reset();
       remote_.reset();
       survey_.reset();
+      empty_.reset();
       peers_.clear();
       job_ = {};
       known_ = {};
@@ -142,7 +159,7 @@ class NodeWatch {
   }
 
   void learn_from(const admin::Status& status) {
-    if (status.job == JobId()) return;
+    if (!knows_its_job(status)) return;
     job_ = status.job;
     sure_at_ = Time();
     if (status.since_in_touch) {
@@ -196,13 +213,20 @@ class NodeWatch {
       return {.lost = lost};
     }
     const bool alive = remote_->watch(kLookInterval);
+    // This node's log lacks that end, so nothing has waited for a new job's daemon yet.
+    if (remote_->end() && current_time() < std::min(sure_at_, began_ + patience_)) {
+      std::this_thread::sleep_for(kLookInterval);
+      return {};
+    }
     return {remote_->end(), alive ? std::nullopt : lost};
   }
 
   fs::path dir_;
+  Duration patience_;
+  Time began_ = current_time();
   std::optional<JobNote> note_;
   // Until then the note may be an earlier job's, unless its daemon has answered.
-  Time sure_at_ = current_time() + kHandoverTime;
+  Time sure_at_ = began_ + kHandoverTime;
   Time accounted_until_;  // the job can't have ended unheard before then
   JobId job_;
   std::pair<uint32_t, uint32_t> sizes_;  // voters and seats: no two rosters have both alike
@@ -211,6 +235,7 @@ class NodeWatch {
   LogStamp log_stamp_;
   std::optional<RemoteLog> remote_;
   std::optional<PortSurvey> survey_;
+  std::optional<EmptyWatch> empty_;
 };
 
 int wait(const Context& context, const WaitOptions& options) {
@@ -222,7 +247,7 @@ int wait(const Context& context, const WaitOptions& options) {
   if (const auto end = cluster ? std::nullopt : await_successor(context.dir, options.patience)) {
     return conclude(context.out, *end);
   }
-  NodeWatch node(context.dir);
+  NodeWatch node(context.dir, options.patience);
   const Time start = current_time();
   Duration lost_for{};
   Duration stalled_for{};
@@ -237,7 +262,10 @@ int wait(const Context& context, const WaitOptions& options) {
     if (sight.end) return conclude(context.out, *sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);
     lost_for = sight.lost ? lost_for + spent : Duration();
-    if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
+    if (sight.lost && lost_for >= options.patience) {
+      if (sight.last_word) return conclude(context.out, *sight.last_word);
+      throw Failure(*sight.lost);
+    }
     if (lost_for > kHandoverTime && !std::exchange(told, true)) {
       progress(fmt::format("{}; waiting up to {}", sight.lost->message,
                            format_duration(options.patience)));

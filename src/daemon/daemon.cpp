@@ -184,8 +184,9 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
 }
 
 admin::Status Daemon::status(bool with_roster) const {
-  admin::Status status{::getpid(), options_->self, counters_, life_->disk_error(),
-                       options_->is_listed()};
+  admin::Status status{::getpid(),          options_->self,        counters_,
+                       life_->disk_error(), options_->is_listed(), life_->is_unsure(),
+                       life_->end_nearby()};
   add_node_status(status, life_->node(), current_time(), with_roster);
   if (in_touch_at_) status.since_in_touch = current_time() - *in_touch_at_;
   return status;

@@ -108,6 +108,10 @@ void Disk::record_end(int32_t job_status) {
   compactor_.run([shared = shared_, job_status] { shared->folder.hurry_end(job_status); });
 }
 
+void Disk::withdraw_contest() {
+  compactor_.run([shared = shared_] { shared->folder.withdraw_contest(); });
+}
+
 void Disk::compact(const CompactionOrder& order) {
   struct Outcome {
     Result<Compaction> done;

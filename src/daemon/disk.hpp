@@ -51,6 +51,8 @@ class Disk {
   void suspect(Index after);
   // Leaves a note of the job's end, as a chore.
   void record_end(int32_t job_status);
+  // As Folder's, beside the chores.
+  void withdraw_contest();
   // One at a time, beside the chores. It only reads.
   void compact(const CompactionOrder& order);
   // Call it before each poll, and no later than deadline().

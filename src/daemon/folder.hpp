@@ -30,6 +30,8 @@ class Folder {
   void set_end(int32_t job_status) { end_ = job_status; }
   // For any thread: leaves that note now, if the directory is still there.
   void hurry_end(int32_t job_status) const;
+  // For any thread: takes back the mark that this daemon's start has left.
+  void withdraw_contest() const;
   // Takes charge of a socket's file that this daemon has just made.
   void adopt_socket(std::string_view name);
   // Claims the directory, shows cleaners that its files are in use, and adds to `made` a listener

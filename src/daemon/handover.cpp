@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/address.hpp"
 #include "daemon/held_port.hpp"
 #include "daemon/shelves.hpp"
 #include "local/end_note.hpp"
@@ -75,8 +76,17 @@ Result<> settle_in(const DaemonOptions& options, const DirectoryLock& lock, Logg
     // A full disk must not keep the daemon from its processes. It writes the note when it can.
     if (const Result<> noted = leave_note(options, lock); !noted) logger.say(noted.error().message);
     // A script that is run again must not take the first run's end for its own.
-    if (holds_an_end(options.dir)) contest(options.dir, options.claim);
+    *options.marked_for_an_end = holds_an_end(options.dir) && contest(options.dir, options.claim);
   });
+}
+
+// Jobs with ports of their own still share this one.
+Result<> await_metrics_port(const DaemonOptions& options, Logger& logger) {
+  if (!options.metrics ||
+      patiently(logger, kAfterAnEnd, [&] { return hold_port(*options.metrics); }))
+    return {};
+  return fail(PSET_CONFLICT, "cannot listen on {} for --metrics: address already in use",
+              to_string(*options.metrics));
 }
 
 }  // namespace
@@ -104,7 +114,8 @@ Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
         return settle_in(options, lock, logger)
             .and_then(
                 [&] { return port ? std::move(port) : patiently(logger, kAfterAnEnd, take_port); })
-            .map([&](const Descriptor&) { return std::move(lock); });
+            .and_then([&](const Descriptor&) { return await_metrics_port(options, logger); })
+            .map([&] { return std::move(lock); });
       });
 }
 

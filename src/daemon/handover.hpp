@@ -7,9 +7,9 @@
 
 namespace pset {
 
-// Locks the directory, and waits for the port. Each may be held for a few seconds by a daemon whose
-// job has just ended. Another job's files then go to DIR/earlier, and this job's come back from
-// there. A job without a name is refused, unless its log is here or the options allow it.
+// Locks the directory, and waits for the ports. Each may be held for a few seconds by a daemon
+// whose job has just ended. Another job's files then go to DIR/earlier, and this job's come back
+// from there. A job without a name is refused, unless its log is here or the options allow it.
 [[nodiscard]] Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger);
 
 // Writes DIR/job, unless it is there and right. take_over() does this too.

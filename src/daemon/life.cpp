@@ -101,6 +101,7 @@ void Life::flush_node(Time now) {
   }
   if (effects.compact) disk_->compact(*effects.compact);
   mender_.step(*node_, disk_->log().holes());
+  watch_run(now, effects);
   local_->after_flush(now, effects);
   if (const std::string why = local_->take_refusal(); !why.empty()) {
     around_.logger.complain(now, "turned a process away", why);
@@ -114,6 +115,19 @@ void Life::flush_node(Time now) {
   if (effects.stop) {
     verdict_ = effects.stop;
     halt();
+  }
+}
+
+void Life::watch_run(Time now, const Effects& effects) {
+  if (effects.ended_job) end_nearby_ = {effects.ended_job->job, effects.ended_job->status};
+  const bool unsure = other_runs_.is_unsure(now, *node_);
+  if (std::exchange(unsure_, unsure) != unsure) local_->keep_strangers_waiting(unsure);
+  // An admission comes after any end that the job has had.
+  bool& marked = *around_.options->marked_for_an_end;
+  if (marked && node_->in_touch(now) && !node_->is_replaying() && !node_->directory().ended() &&
+      node_->status(now).good_standing) {
+    marked = false;
+    disk_->withdraw_contest();
   }
 }
 

@@ -47,6 +47,9 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   [[nodiscard]] Disk& disk() { return *disk_; }
   // Empty, or why the node has no vote.
   [[nodiscard]] const std::string& disk_error() const { return disk_error_; }
+  // As in admin::Status.
+  [[nodiscard]] bool is_unsure() const { return unsure_; }
+  [[nodiscard]] const std::optional<admin::EndNearby>& end_nearby() const { return end_nearby_; }
 
  private:
   explicit Life(const Surroundings& around);
@@ -69,6 +72,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   void probe(Time now, Address target);
   void watch_work(Time began);
   void watch_vote(Time now);
+  void watch_run(Time now, const Effects& effects);
   void note_disk_error(Time now, std::string cause);
 
   Surroundings around_;
@@ -86,6 +90,8 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   std::string body_;  // of the message being sent
   std::string disk_error_;
   std::optional<Error> verdict_;
+  std::optional<admin::EndNearby> end_nearby_;
+  bool unsure_ = false;
   bool halted_ = false;
   bool news_ = false;  // the node has had an event since its last flush
 };

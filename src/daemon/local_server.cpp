@@ -37,6 +37,8 @@ class LocalServer::Server {
     listen();
   }
 
+  void keep_strangers_waiting(bool waiting) { desk_.keep_strangers_waiting(waiting); }
+
   void before_flush(Time now) {
     if (now >= pulses_checked_ + pulse_check_interval()) check_pulses(now);
     // Out of descriptors, the listener stays readable. It rests until the next check of pulses.
@@ -248,6 +250,8 @@ void LocalServer::before_flush(Time now) { server_->before_flush(now); }
 void LocalServer::after_flush(Time now, const Effects& effects) {
   server_->after_flush(now, effects);
 }
+
+void LocalServer::keep_strangers_waiting(bool waiting) { server_->keep_strangers_waiting(waiting); }
 
 std::string LocalServer::take_refusal() { return server_->take_refusal(); }
 

@@ -29,6 +29,9 @@ class LocalServer {
   // Takes a new client.sock in place of one that was removed. Connections stay.
   void listen(Descriptor listener);
 
+  // As the Desk's.
+  void keep_strangers_waiting(bool waiting);
+
   // Runs timers, and hands the node what processes have asked for.
   void before_flush(Time now);
   // Shows processes what has been committed, and wakes them.

@@ -19,10 +19,24 @@ bool shows_a_run_at_work(const Message& message) {
 
 }  // namespace
 
+bool OtherRuns::is_unsure(Time now, const Node& node) {
+  if (was_readable_ || seen_at_work_ || node.job() == JobId()) return false;
+  seen_at_work_ = node.in_touch(now);
+  return !seen_at_work_;
+}
+
 Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, const Node& node) {
   // An empty daemon takes the log of whoever answers first, so one that is outrun must not answer.
-  if (message.job == JobId()) return now >= outrun_until_ || node.in_touch(now);
-  if (message.job == node.job()) return true;
+  // Nor may one that has yet to find out whether its log has an end.
+  if (message.job == JobId()) {
+    return (now >= outrun_until_ && !node.is_replaying()) || node.in_touch(now);
+  }
+  if (message.job == node.job()) {
+    // A daemon without a seat hears no coordinator.
+    const auto* pulled = std::get_if<Pulled>(&message.body);
+    seen_at_work_ = seen_at_work_ || (pulled != nullptr && pulled->in_touch);
+    return true;
+  }
   if (node.job() == JobId()) return std::ranges::count(left_, message.job) == 0;
 
   if (shows_a_run_at_work(message) && !node.in_touch(now)) {

@@ -17,6 +17,9 @@ class OtherRuns {
 
   // The log is, or has been, one that its run may rely on.
   void note_readable() { was_readable_ = true; }
+  // The log may be a copy of a run that is over, so nobody may be answered from it. Only a
+  // coordinator shows that it is not, since a run that is at work may be out of reach.
+  [[nodiscard]] bool is_unsure(Time now, const Node& node);
   // Whether the node should get the message. Fails with PSET_SUPERSEDED if the daemon should put
   // its log away, and start again.
   [[nodiscard]] Result<bool> admit(Time now, Address from, const Message& message,
@@ -26,6 +29,7 @@ class OtherRuns {
   std::vector<JobId>& left_;
   Logger& logger_;
   bool was_readable_ = false;
+  bool seen_at_work_ = false;
   Time outrun_until_{};  // another run has lately been at work, while this one had no quorum
 };
 

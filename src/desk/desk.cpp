@@ -150,6 +150,7 @@ void Desk::attend(ConnectionId id, Connection& connection) {
   }
   if (node_.applied() == Index()) return;
   const JobId job = node_.job();
+  if (strangers_wait_ && connection.hello.job != job) return;
   const bool newcomer = connection.hello.job == JobId();
   if (!newcomer && connection.hello.job != job) {
     return dismiss(id, {PSET_UNREACHABLE, "this node's daemon serves another job"});

@@ -32,6 +32,8 @@ class Desk {
   void pulse(ConnectionId from) { residents_.pulse(from); }
   // Kernel::is_gone has a new answer.
   void look_again() { residents_.look_again(); }
+  // While the node's log may be an earlier run's, only that run's own processes are served.
+  void keep_strangers_waiting(bool waiting) { strangers_wait_ = waiting; }
   // Its OS process is gone.
   void closed(ConnectionId connection);
 
@@ -80,9 +82,10 @@ class Desk {
   DeskReplies replies_;
   std::string told_stuck_;
   std::optional<EndedJob> ended_job_;
-  EntryMark mark_;             // of the last applied entry
-  Index alarmed_;              // the entry of the last alarm that was passed on
-  Ticket confirmed_;           // the last ask for 'latest' that has been answered
+  EntryMark mark_;    // of the last applied entry
+  Index alarmed_;     // the entry of the last alarm that was passed on
+  Ticket confirmed_;  // the last ask for 'latest' that has been answered
+  bool strangers_wait_ = false;
   bool replayed_ = false;      // the node has once applied all that it held
   bool has_audience_ = false;  // some client has been welcomed
 };

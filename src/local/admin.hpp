@@ -80,6 +80,13 @@ struct Counters : TransportCounters {
               links_lost, links_refused, syncs, disk_failures)
 };
 
+// A peer's job, which has ended.
+struct EndNearby {
+  JobId job;
+  int32_t status = 0;
+  PSET_FIELDS(job, status)
+};
+
 struct Status {
   // ---- The daemon ----
   int32_t pid = 0;
@@ -87,6 +94,9 @@ struct Status {
   Counters counters;
   std::string disk_error;  // while the log can't be written
   bool listed = true;      // in the first host list; otherwise it joins
+  // Its log is a copy, and of a run that it has never seen at work. That may be an earlier one.
+  bool unsure = false;
+  std::optional<EndNearby> end_nearby;  // as it was told while it had no log
 
   // ---- As in NodeStatus ----
   JobId job;  // 0 before `pset init`
@@ -131,7 +141,7 @@ struct Status {
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
-              since_in_touch, hindrance, voteless)
+              since_in_touch, hindrance, voteless, unsure, end_nearby)
 };
 
 struct Failure {

@@ -134,12 +134,20 @@ Result<> check_uncontested(const fs::path& dir, const JobClaim& caller) {
               dir.string(), (dir / kContestedName).string());
 }
 
-void contest(const fs::path& dir, const JobClaim& caller) {
-  if (!check_job(dir, caller, Intent::kTakePart)) return;
+bool contest(const fs::path& dir, const JobClaim& caller) {
+  if (!check_job(dir, caller, Intent::kTakePart)) return false;
   const Result<Descriptor> folder = open_own_folder(dir);
-  if (!folder) return;
+  if (!folder) return false;
   const Descriptor names = open_in(*folder, kContestedName, O_WRONLY | O_CREAT | O_APPEND);
-  if (names) ::dprintf(names.get(), "%s\n", caller.name().c_str());
+  return names && ::dprintf(names.get(), "%s\n", caller.name().c_str()) > 0;
+}
+
+void withdraw_contest(const fs::path& dir, const JobClaim& caller) {
+  const Result<Descriptor> folder = open_own_folder(dir);
+  const Descriptor names = folder ? open_in(*folder, kContestedName, O_RDONLY) : Descriptor();
+  if (names && read_small_file(names, kContestedName).value_or("") == caller.name() + '\n') {
+    ::unlinkat(folder->get(), std::string(kContestedName).c_str(), 0);
+  }
 }
 
 Result<Descriptor> connect_to_job(const fs::path& dir, std::string_view socket,

@@ -53,7 +53,10 @@ enum class Intent : uint8_t { kLook, kTakePart, kJoin };
 [[nodiscard]] Result<> check_uncontested(const std::filesystem::path& dir, const JobClaim& caller);
 
 // Notes that the caller's job can't have the directory, so that its processes keep out.
-void contest(const std::filesystem::path& dir, const JobClaim& caller);
+// False if it has left no new mark.
+bool contest(const std::filesystem::path& dir, const JobClaim& caller);
+// Undoes that, unless another job has left a mark too.
+void withdraw_contest(const std::filesystem::path& dir, const JobClaim& caller);
 
 // connect_at(), and then check_job(). A daemon has left a note before it listens, and makes it anew
 // if it is lost. Until then a caller with a name gets PSET_UNREACHABLE.

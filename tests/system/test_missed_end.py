@@ -1,11 +1,13 @@
 """A node, a process or a command that is away when the job ends."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import time
 
+import pytest
 from by_hand import Job
 from harness import BIN, eventually
 
@@ -38,6 +40,22 @@ def test_wait_neither_guesses_nor_asks_for_a_requeue_when_nobody_is_left_to_tell
     cluster.restart_daemon(2)
     done = cluster.pset("wait", "--patience=3s", "--stall=2s", "--timeout=20s", node=2)
     assert done.returncode == 1 and "may have ended" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("name, in_time, status", [("tide", True, 7), ("tide", False, 1),
+                                                   ("", True, 1)])
+def test_beside_a_daemon_that_is_back_empty_at_the_end(make_cluster, name, in_time, status):
+    job = Job(make_cluster(), [1, 2, 3], PSET_JOB=name).begin()
+    job.kill(3)
+    shutil.rmtree(job.dir(3))
+    eventually(lambda: job.pset(1, "end", "--status=7").returncode == 0 or job.status(1)["ended"])
+    if not in_time:
+        job.kill(1, 2)
+    job.start(3)
+    for command in [job.start_pset(3, "wait", "--patience=1s", "--stall=3s", "--timeout=30s"),
+                    job.start_pset(3, "launch", "--patience=1s", "--slots=1", "--", "true")]:
+        reason = command.communicate(timeout=40)[1]
+        assert command.returncode == status and (status == 7 or "may have ended" in reason), reason
 
 
 def test_a_launcher_gives_up_when_nobody_is_left_to_tell(make_cluster):
@@ -73,6 +91,23 @@ def test_a_sleeper_that_was_lapped_learns_of_the_end_from_a_daemon_that_has_gone
     cluster.kill_daemon(0)
     sleeper.send_signal(signal.SIGCONT)
     assert sleeper.communicate(timeout=60)[0] == "7\n"
+
+
+def test_a_clusters_history_is_not_that_of_a_daemon_that_missed_the_end(cluster):
+    cluster.kill_daemon(2)
+    eventually(lambda: cluster.pset("publish", "create", "late", "none").returncode == 0
+               or cluster.version("late"))
+    cluster.json("down")
+    cluster.restart_daemon(2)
+    assert "ended with status 0" in cluster.pset("log").stdout
+    assert cluster.json("get", "late@1")["version"] == 1
+
+
+def test_a_clusters_commands_look_beyond_a_first_rack_that_does_not_answer(make_cluster):
+    cluster = make_cluster().up(17, None)
+    for node in range(8):
+        os.kill(cluster.daemon_pid(node), signal.SIGSTOP)
+    eventually(lambda: cluster.pset("ls").returncode == 0)
 
 
 def test_down_ends_the_job_just_after_a_retirement(make_cluster):

@@ -64,6 +64,58 @@ def test_an_emptied_node_that_has_copied_an_earlier_runs_log_gives_it_up(site):
     assert first.status(5)["job"] == first.id
 
 
+def test_an_emptied_node_answers_nobody_from_a_run_that_it_has_not_seen_at_work(site):
+    first = Job(site, [1, 2, 3, 4, 5]).begin()
+    assert first.pset(1, "publish", "create", "ice", "none").returncode == 0
+    eventually(lambda: "ice@1" in first.pset(5, "log").stdout)
+    first.daemons[5].terminate()  # so that its log shows that as committed
+    first.daemons[5].wait(PATIENCE_S)
+    first.kill(*first.nodes)
+    first.start(5)
+    shutil.rmtree(first.dir(4))
+    first.start(4, "--via", host(5))
+    eventually(lambda: first.status(4).get("job") == first.id)
+    observe = "import pset; pset.attach(role=pset.Role.OBSERVER, timeout=1)"
+    for node, status in (4, 3), (5, 0):
+        assert first.pset(node, "get", "ice@1").returncode == status
+        assert first.pset(node, "log").returncode == status
+    assert first.start_rank(4, command=[sys.executable, "-c", observe]).wait(PATIENCE_S) != 0
+    for node in 1, 2, 3:
+        first.start(node)
+    eventually(lambda: first.pset(4, "get", "ice@1").returncode == 0)
+
+
+def test_wait_on_a_node_that_missed_the_end_gives_the_next_jobs_daemon_time(site):
+    first = Job(site, [1, 2, 3], PSET_JOB="first").begin()
+    first.kill(3)
+    eventually(lambda: first.pset(1, "end").returncode == 0 or first.status(1)["ended"])
+    wait = Job(site, []).start_pset(3, "wait")
+    time.sleep(1)  # in which the others tell it of that end
+    second = Job(site, [3], PSET_JOB="second").begin()
+    assert second.pset(3, "end", "--status=7").returncode == 0
+    assert wait.wait(PATIENCE_S) == 7
+
+
+def test_a_log_from_before_the_end_goes_on_in_spite_of_the_note(site):
+    job = Job(site, [1], PSET_JOB="tide").begin()
+    backup = (job.dir(1) / "log").read_bytes()
+    assert job.pset(1, "end").returncode == 0
+    job.daemons[1].wait(PATIENCE_S)
+    (job.dir(1) / "log").write_bytes(backup)
+    job.start(1)
+    eventually(lambda: job.pset(1, "publish", "create", "ice", "none").returncode == 0, 20)
+
+
+def test_the_next_job_waits_for_the_port_of_the_metrics(site):
+    metrics = f"--metrics={host(1)}:9738"
+    first = Job(site, [1], "a", PSET_JOB="first").begin(metrics)
+    second = Job(site, [1], "b", PSET_JOB="second")
+    daemon = second.spawn(1, metrics)
+    eventually(lambda: "waiting for an earlier" in second.messages(1) or daemon.poll() is not None)
+    assert first.pset(1, "end").returncode == 0
+    second.init("--wait=20s")
+
+
 def test_a_missed_folders_daemon_gives_its_log_to_no_emptied_node(site):
     first = Job(site, [1, 2, 3, 4, 5]).begin()
     first.kill(*first.nodes)

@@ -1,0 +1,45 @@
+#include "cli/empty_watch.hpp"
+
+#include "base/address.hpp"
+#include "cli/daemons.hpp"
+#include "local/job_note.hpp"
+
+namespace pset::cli {
+
+EmptyWatch::EmptyWatch(std::filesystem::path dir, Duration patience, Duration step)
+    : dir_(std::move(dir)), patience_(patience), step_(step), next_at_(current_time() + step) {}
+
+bool EmptyWatch::finds_no_majority() {
+  if (survey_) return survey_->finds_no_majority();
+  const auto status = admin::call(dir_, admin::GetStatus{.roster = true}, kQuickAnswer);
+  if (!status) return false;
+  std::vector<Address> hosts;
+  for (const admin::Seat& seat : status->roster) {
+    if (!seat.retired && !is_unknown(seat.host.address)) hosts.push_back(seat.host.address);
+  }
+  return survey_.emplace(status->host.address, std::move(hosts)).finds_no_majority();
+}
+
+EmptyWatch::Verdict EmptyWatch::look(const admin::Status& status) {
+  if (const Time now = current_time(); now >= next_at_) {
+    next_at_ = now + step_;
+    alone_for_ = finds_no_majority() ? alone_for_ + step_ : Duration();
+  }
+  if (alone_for_ == Duration()) return {.alone = false};
+  // With no word of an end, a slow start is likelier, and has as long as `pset init` gives it.
+  if (!status.end_nearby && alone_for_ <= patience_) return {.alone = true};
+
+  Verdict verdict{
+      .alone = true,
+      .lost = Error{PSET_UNREACHABLE,
+                    "this node's daemon has no job, and half of its hosts have no "
+                    "daemon, so the job may have ended; another node's log would tell"}};
+  // Without a name, that may have been any job on these hosts.
+  const Result<JobNote> note = read_job_note(dir_);
+  if (status.end_nearby && note && !note->identity.name.empty()) {
+    verdict.end = End{status.end_nearby->status};
+  }
+  return verdict;
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,43 @@
+// A daemon that has come back empty at the job's end is like the first of a job that has yet to
+// begin. Only time tells them apart: the next job's other daemons would come.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "cli/stranding.hpp"
+#include "local/admin.hpp"
+
+namespace pset::cli {
+
+[[nodiscard]] inline bool knows_its_job(const admin::Status& status) {
+  return status.job != JobId() && !status.unsure;
+}
+
+class EmptyWatch {
+ public:
+  struct Verdict {
+    bool alone = false;  // no majority of the hosts has a daemon
+    // It holds once it has been given at every look for the whole of the patience.
+    std::optional<Error> lost;
+    std::optional<End> end;  // in place of that error
+  };
+
+  // It probes some of the hosts once in each `step`.
+  EmptyWatch(std::filesystem::path dir, Duration patience, Duration step);
+
+  // For a daemon that does not know its job. It does not wait for other nodes.
+  [[nodiscard]] Verdict look(const admin::Status& status);
+
+ private:
+  [[nodiscard]] bool finds_no_majority();
+
+  std::filesystem::path dir_;
+  Duration patience_;
+  Duration step_;
+  Time next_at_;
+  std::optional<PortSurvey> survey_;
+  Duration alone_for_{};  // a pause counts for one step
+};
+
+}  // namespace pset::cli
