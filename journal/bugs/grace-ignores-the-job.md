@@ -4,11 +4,9 @@
 - **Cause.** Being asked to exit was a phase of its own. Stopped ranks could not enter it, and nothing that the job did could
   end it.
 - **Fix.** It is a flag beside the phase. Such ranks stop, go on and are killed as others are, but a newer version that still
-  has their slots counts as theirs. They do run on if their own daemon has exited, since a scheduler that ends a job signals
-  daemons too; if only one node is shut down so, they can overlap the next world for the rest of their grace.
+  has their slots counts as theirs.
 - **Test.** `test_stopped_ranks_get_their_grace_once_their_world_is_confirmed`,
   `test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world`. They fail on the programs of 0.3.0.
 - **Cost.** Without a quorum, a launcher that is asked to leave takes its whole grace.
 - **Found in the fix** by a second model tester. Ranks that a pause had stopped waited for a majority's word though the daemons
-  had exited. They now go on (`RanksUseTheirGraceOnlyWhileInTouch`). A node that loses its quorum before it is signalled still
-  gives no grace: it can't tell that from being cut off and replaced.
+  had exited. The mend for that had bugs of its own: see `grace-overlaps-the-next-world.md`.

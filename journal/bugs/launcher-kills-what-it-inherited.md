@@ -11,5 +11,6 @@
 - **Wrong turns.** Forking the launcher once at its start would have hidden the real launcher from whoever stops or kills it by
   its id.
 - **Found in the fix** by a second model tester. If the warden itself was killed, a program in a session of its own lived on.
-  The launcher now kills the sessions that it saw below each rank at its last look, half a second before at most. One that no
-  longer has a rank above it is still missed then.
+  The launcher now kills the sessions that it saw below each rank at its last look, half a second before at most. That still
+  missed an orphan, so the warden now has a parent that is a subreaper too, at the cost of one more process
+  (`test_a_killed_warden_leaves_no_orphan_of_another_session`, seen to fail).

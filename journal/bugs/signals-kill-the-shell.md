@@ -11,5 +11,5 @@
   enough either: bash with a trap on EXIT catches every deadly signal, and then dies.
 - **Found in the fix** by a second model tester. SIGTERM missed a program behind `timeout`, which has a process group of its
   own; it now goes to every group of the session. And bash with traps on both EXIT and the warning no longer got the warning;
-  /proc can't tell the two apart, so the script is searched for the signal's name (`test_a_wrappers_own_trap_gets_a_warning`). A
-  trap in a file that the script sources is still missed.
+  /proc can't tell the two apart, so the script is searched for the signal's name (`test_a_wrappers_own_trap_gets_a_warning`). That
+  missed a trap in a sourced file, and took any mention for a trap, so bash's own table is now read, and the script only if that fails.

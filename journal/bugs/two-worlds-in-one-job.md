@@ -11,3 +11,5 @@
 - **Cost.** Several worlds in one job, which the manual allowed, are refused. A union with `--program` does the same work.
 - **Wrong turns.** The first fix let the lowest process id settle it, but ids follow the layout's ranks and not the order of
   coming; a second model tester showed that. A family for each set would have mended the spares, but not whose end is the job's.
+- **Found in the fix** by a model that compared the manuals. Two that came at once were both refused. A launcher that sees a rival
+  now reads in the log who attached first (`test_of_two_launchers_that_come_at_once_only_the_second_is_refused`).

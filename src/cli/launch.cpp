@@ -12,7 +12,6 @@
 #include "cli/launch_flags.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/observer.hpp"
-#include "cli/stranding.hpp"
 #include "launch/launcher.hpp"
 #include "launch/old_mpich.hpp"
 #include "launch/process.hpp"
@@ -63,6 +62,24 @@ Layout layout_of(const std::filesystem::path& dir) {
   return {};
 }
 
+// Of the processes that have attached, in the log's order, as far as this node's disk has it.
+std::vector<std::string> contacts_in(const std::filesystem::path& dir) {
+  std::vector<std::string> contacts;
+  try {
+    JobLog log(dir);
+    for (auto next = log.after(Index()); next; next = log.after(next->index)) {
+      for (const Change& change : JobLog::batch_of(*next->entry).changes) {
+        for (Attached& row : change.attached.rows()) {
+          if (!row.contact.empty()) contacts.push_back(std::move(row.contact));
+        }
+      }
+    }
+  } catch (const Failure& failure) {
+    progress(failure.what());
+  }
+  return contacts;
+}
+
 int launch(const Context& context, const LaunchOptions& options) {
   if (is_local_cluster(context.dir)) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is a whole cluster's; give one daemon's, such as {}",
@@ -94,10 +111,8 @@ int launch(const Context& context, const LaunchOptions& options) {
     progress(fmt::format("the layout has {} ranks, and {} nodes of {} slots hold only {}",
                          named_ranks(layout), status.roster_size, plan.slots, slots));
   }
-  std::optional<StrandWatch> watch;  // its thread must not start before the launcher
-  return must(launch::run_launcher(plan, [&] {
-    return (watch ? *watch : watch.emplace(context.dir, options.patience)).is_stranded();
-  }));
+  plan.contacts_in_order = [&] { return contacts_in(context.dir); };
+  return must(launch::run_launcher(plan));
 }
 
 struct CheckpointOptions {

@@ -11,7 +11,7 @@
 #include "cli/empty_watch.hpp"
 #include "cli/job_log.hpp"
 #include "cli/remote_log.hpp"
-#include "cli/stranding.hpp"
+#include "wire/port_survey.hpp"
 
 namespace pset::cli {
 namespace {

@@ -1,33 +1,19 @@
 #include "launch/audience.hpp"
 
 #include <csignal>
-#include <cstring>
-#include <sstream>
 
+#include "launch/bash_traps.hpp"
 #include "launch/proc_files.hpp"
-#include "launch/process.hpp"
 
 namespace pset::launch {
 namespace {
 
 bool has(uint32_t signals, int signal) { return (signals >> (signal - 1) & 1) != 0; }
 
-// With a trap on EXIT, bash catches every deadly signal, but only to run that and die. Only its
-// script shows whether it has one on the warning too.
+// Few but bash with a trap on EXIT catch SIGVTALRM.
 bool handles(pid_t pid, const ProcessState& state, int warning) {
-  if (!has(state.caught, warning)) return false;
-  const std::optional<std::string> script =
-      has(state.caught, SIGVTALRM) ? bash_script_of(pid) : std::nullopt;
-  if (!script) return true;
-  std::istringstream words(*script);
-  bool trapping = false;
-  for (std::string word; words >> word;) {
-    trapping = trapping || word.ends_with("trap");
-    const bool by_number = trapping && word.substr(0, word.find(';')) == std::to_string(warning);
-    if (by_number || strcasestr(word.c_str(), name_of_signal(warning)) != nullptr) return true;
-    trapping = trapping && words.peek() != '\n';
-  }
-  return false;
+  return has(state.caught, warning) &&
+         (!has(state.caught, SIGVTALRM) || bash_has_trap(pid, warning).value_or(true));
 }
 
 bool heeds(pid_t pid, const ProcessState& state, int warning) {

@@ -36,7 +36,7 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& s
   tidy();
 }
 
-void Crew::start(const World& world, const Descriptor& world_file, Time not_before) {
+void Crew::start(const World& world, const Descriptor& world_file) {
   last_fence_.reset();
   // What a spare has missed was for a world that ran elsewhere.
   if (std::exchange(next_world_, world.restarts + 1) != world.restarts) missed_warnings_.clear();
@@ -47,13 +47,16 @@ void Crew::start(const World& world, const Descriptor& world_file, Time not_befo
         })
         .map([&](fence::Client fence) {
           present_.emplace(Part{world, kit.folder, Ranks(std::move(kit.warden)),
-                                WireUp(world, std::move(fence), std::move(kit.pmix), events_),
-                                not_before});
+                                WireUp(world, std::move(fence), std::move(kit.pmix), events_)});
         });
   });
   if (started) return;
   events_.emplace_back(Unfit{started.error().message});
   events_.emplace_back(RanksGone{});
+}
+
+void Crew::release() {
+  if (present_) present_->held = false;
 }
 
 void Crew::signal(int signal) {
@@ -144,10 +147,7 @@ void Crew::tidy() {
 }
 
 Duration Crew::longest_wait(Time now) const {
-  if (!present_) return Duration::max();
-  if (present_->ranks.size() == 0) {
-    return now < present_->not_before ? present_->not_before - now : Duration::max();
-  }
+  if (!present_ || present_->ranks.size() == 0) return Duration::max();
   return std::min(next_look(), present_->wire_up.next_release()) - now;
 }
 
@@ -175,7 +175,7 @@ Result<Crew::Kit> Crew::take_kit() {
 void Crew::start_next_rank(Time now) {
   Part& part = *present_;
   // Not while there are events: one may say that the world is over.
-  if (!events_.empty() || part.stopped || now < part.not_before || !part.wire_up.is_ready() ||
+  if (!events_.empty() || part.stopped || part.held || !part.wire_up.is_ready() ||
       part.ranks.is_starting()) {
     return;
   }

@@ -19,8 +19,10 @@ class Crew {
   Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& spool,
        std::deque<Event>& events);
 
-  // `world` must stay as it is until RanksGone, which always follows.
-  void start(const World& world, const Descriptor& world_file, Time not_before);
+  // `world` must stay as it is until RanksGone, which always follows. No rank starts before
+  // release().
+  void start(const World& world, const Descriptor& world_file);
+  void release();
   void signal(int signal);
   void kill(Time now);
 
@@ -43,8 +45,8 @@ class Crew {
     std::filesystem::path folder;
     Ranks ranks;
     WireUp wire_up;
-    Time not_before;
     std::unique_ptr<Input> input;
+    bool held = true;
     bool starting = true;  // more ranks are to be started
     bool stopped = false;
     bool asked = false;  // to exit

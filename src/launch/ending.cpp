@@ -21,7 +21,7 @@ constexpr uint64_t kStatuses = 256;
 // A rank's peers may notice that it was killed, and abort, before its own launcher does. So a kill
 // comes before every failure whatever the clocks say, and so does a version that made launchers
 // kill their ranks. SIGABRT and SIGPIPE are what those peers may die of, so they are ordered by
-// time like exits.
+// time like exits. Nothing else explains that the program is gone.
 uint64_t precedence(const Ending& ending) {
   switch (ending.kind) {
     case Kind::kOutOfTouch:
@@ -33,6 +33,8 @@ uint64_t precedence(const Ending& ending) {
       return 1;
     case Kind::kOvertaken:
       return 2;
+    case Kind::kExited:
+      return ending.program_gone ? 1 : 3;
     case Kind::kDisconnected:  // any other failure explains it
       return kDisconnectedPrecedence;
     case Kind::kSuperseded:

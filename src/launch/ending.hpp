@@ -37,6 +37,8 @@ struct Ending {
   uint32_t rank = 0;
   uint8_t status = 0;    // as a shell gives it: 128 + the signal, if one killed the rank
   Duration wall_time{};  // orders failures; pack() keeps it roughly, and only within 71 minutes
+  // An exit since the program can't start where it has run before. Only its precedence is packed.
+  bool program_gone = false;
 
   // It might not happen again, so the world is restarted.
   [[nodiscard]] bool is_crash() const;

@@ -16,49 +16,38 @@ namespace {
 
 using Piece = std::array<char, PIPE_BUF>;
 
-struct stat status_of(int file) {
+mode_t mode_of_input() {
   struct stat status {};
-  fstat(file, &status);
-  return status;
-}
-
-// Moves our input into the spool, until that has this size.
-void keep_through(int spool, off_t size) {
-  Piece piece;
-  for (off_t kept = 0; (kept = status_of(spool).st_size) < size;) {
-    const ssize_t count =
-        read(STDIN_FILENO, piece.data(), std::min(size - kept, std::ssize(piece)));
-    if (count <= 0) return;
-    // What can't be kept leaves the spool too long, so that no later world goes without it.
-    const bool saved =
-        kept <= Input::kMaxKeptBytes && pwrite(spool, piece.data(), count, kept) == count;
-    if (!saved && ftruncate(spool, std::max(kept, Input::kMaxKeptBytes) + count) != 0) return;
-  }
+  fstat(STDIN_FILENO, &status);
+  return status.st_mode;
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Input>> Input::open(const Descriptor& spool) {
   std::unique_ptr<Input> input(new Input);
-  const mode_t mode = status_of(STDIN_FILENO).st_mode;
+  const mode_t mode = mode_of_input();
   Result<> opened;
   if (S_ISREG(mode)) {
     // Not by seeking: our parent shares our place. The file may be one that we can't open.
     const off_t start = lseek(STDIN_FILENO, 0, SEEK_CUR);
     input->outlet_ = Descriptor(::open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
     if (lseek(input->outlet_.get(), start, SEEK_SET) < 0) {
-      opened = input->begin_feeding(STDIN_FILENO, start, false);
+      opened = input->begin_feeding(STDIN_FILENO, start);
     }
   } else if (!S_ISFIFO(mode) && !S_ISSOCK(mode)) {
     input->outlet_ = Descriptor(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
     if (!input->outlet_) return fail_errno("pass on standard input");
-  } else if (status_of(spool.get()).st_size > kMaxKeptBytes) {
+  } else if (size_of(spool.get()) > Spooler::kMaxKeptBytes) {
     return fail(PSET_BAD_ARGUMENT,
                 "cannot give rank 0 its input again: earlier worlds read over {} MiB from a pipe; "
                 "give it as a file",
-                kMaxKeptBytes >> 20);
+                Spooler::kMaxKeptBytes >> 20);
   } else {
-    opened = input->begin_feeding(spool.get(), 0, true);
+    opened = Spooler::start(spool.get()).and_then([&](std::unique_ptr<Spooler> spooler) {
+      input->spooler_ = std::move(spooler);
+      return input->begin_feeding(spool.get(), 0);
+    });
   }
   return opened.map([&] { return std::move(input); });
 }
@@ -68,7 +57,7 @@ Input::~Input() {
   if (thread_.joinable()) thread_.join();
 }
 
-Result<> Input::begin_feeding(int file, off_t offset, bool spools) {
+Result<> Input::begin_feeding(int file, off_t offset) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe for input");
   outlet_ = Descriptor(ends[0]);
@@ -77,18 +66,24 @@ Result<> Input::begin_feeding(int file, off_t offset, bool spools) {
   fcntl(inlet_.get(), F_SETPIPE_SZ, PIPE_BUF);
   stop_ = Descriptor(eventfd(0, EFD_CLOEXEC));
   if (!stop_) return fail_errno("make a pipe for input");
-  thread_ = std::thread(&Input::feed, this, file, offset, spools);
+  thread_ = std::thread(&Input::feed, this, file, offset);
   return {};
 }
 
 // Input is taken only once the rank has read it. The rest stays for whoever reads after the job.
-void Input::feed(int file, off_t offset, bool spools) {
+void Input::feed(int file, off_t offset) {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  const off_t contested = size_of(file) + PIPE_BUF;
   for (bool going = true; going;) {
     ssize_t offered = offer_kept(file, offset);
-    if (offered == 0 && spools) offered = await(STDIN_FILENO, POLLIN) ? offer_fresh() : 0;
+    if (offered == 0 && spooler_ && await(STDIN_FILENO, POLLIN)) {
+      // An earlier world's launcher may wake at any time, and keep the last piece that it offered.
+      std::optional<SpoolLock> lock;
+      if (offset < contested) lock.emplace(file);
+      offered = size_of(file) > offset ? offer_kept(file, offset) : offer_fresh();
+    }
     if (offered < 0 && errno == EAGAIN) continue;
     if (offered <= 0) break;
     int unread = 0;
@@ -101,7 +96,7 @@ void Input::feed(int file, off_t offset, bool spools) {
       ioctl(inlet_.get(), FIONREAD, &unread);
     } while (going && unread > 0);
     offset += offered - unread;
-    if (spools) keep_through(file, offset);
+    if (spooler_) spooler_->keep_through(offset);
   }
   inlet_ = {};
 }
@@ -113,7 +108,7 @@ ssize_t Input::offer_kept(int file, off_t offset) const {
 }
 
 ssize_t Input::offer_fresh() const {
-  if (S_ISFIFO(status_of(STDIN_FILENO).st_mode)) {
+  if (S_ISFIFO(mode_of_input())) {
     return tee(STDIN_FILENO, inlet_.get(), PIPE_BUF, SPLICE_F_NONBLOCK);
   }
   Piece piece;

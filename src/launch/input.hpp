@@ -5,17 +5,14 @@
 #include <thread>
 
 #include "base/descriptor.hpp"
+#include "launch/spooler.hpp"
 
 namespace pset::launch {
 
 // One world's reading.
 class Input {
  public:
-  // No more is kept of what ranks have read from a pipe or a socket.
-  static constexpr off_t kMaxKeptBytes = off_t{64} << 20;
-
-  // `spool` is a file for that, which all launchers that share this input must share too. It must
-  // outlive the result.
+  // `spool` is for the Spooler, and must outlive the result.
   [[nodiscard]] static Result<std::unique_ptr<Input>> open(const Descriptor& spool);
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
@@ -26,12 +23,13 @@ class Input {
 
  private:
   Input() = default;
-  [[nodiscard]] Result<> begin_feeding(int file, off_t offset, bool spools);
-  void feed(int file, off_t offset, bool spools);
+  [[nodiscard]] Result<> begin_feeding(int file, off_t offset);
+  void feed(int file, off_t offset);
   [[nodiscard]] ssize_t offer_kept(int file, off_t offset) const;
   [[nodiscard]] ssize_t offer_fresh() const;
   [[nodiscard]] bool await(int descriptor, int16_t events) const;
 
+  std::unique_ptr<Spooler> spooler_;  // for a pipe or a socket
   Descriptor outlet_;
   Descriptor inlet_;  // the thread's
   Descriptor stop_;

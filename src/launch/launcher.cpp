@@ -9,6 +9,7 @@
 #include "base/overloaded.hpp"
 #include "launch/crew.hpp"
 #include "launch/environment.hpp"
+#include "launch/peer_watch.hpp"
 #include "launch/slots.hpp"
 #include "wire/stream.hpp"
 
@@ -23,21 +24,18 @@ class Launcher {
         signals_(std::move(signals)),
         relay_(relay),
         machine_(plan.policy),
-        crew_(plan, scratch, relay, spool, events_) {}
+        crew_(plan, scratch, relay, spool, events_),
+        peers_(plan.dir, plan.patience) {}
 
-  Result<int> run(const IsStranded& is_stranded) {
+  Result<int> run() {
     Result<std::unique_ptr<Slots>> slots = Slots::open(plan_, events_);
     if (!slots) return tl::unexpected(slots.error());
     slots_ = std::move(*slots);
     while (true) {
       slots_->serve(current_time());
       crew_.serve(current_time());
-      if (is_stranded()) {
-        events_.emplace_back(
-            Unfit{"most of the job's daemons have gone; it may have ended while this node was out "
-                  "of touch"});
-      }
-      events_.emplace_back(Tick{});
+      serve_peers();
+      events_.emplace_back(Tick{slots_->touch_until()});
       const bool acted = decide();
       if (status_) return *status_;
       if (std::exchange(suspending_, false)) suspend_self();
@@ -46,6 +44,16 @@ class Launcher {
   }
 
  private:
+  void serve_peers() {
+    if (peers_.is_stranded()) {
+      events_.emplace_back(
+          Unfit{"most of the job's daemons have gone; it may have ended while this node was out of "
+                "touch"});
+    }
+    if (!machine_.wants_survey()) return;
+    if (const std::optional<Time> since = peers_.look()) events_.emplace_back(Deserted{*since});
+  }
+
   // True if anything was done, which may have made more to do.
   bool decide() {
     bool acted = false;
@@ -63,8 +71,10 @@ class Launcher {
   void carry_out(const Effect& effect) {
     std::visit(Overloaded{
                    [&](StartRanks start) {
-                     crew_.start(machine_.world(), slots_->world_file(), start.not_before);
+                     crew_.start(machine_.world(), slots_->world_file());
+                     if (!start.held) crew_.release();
                    },
+                   [&](ReleaseRanks) { crew_.release(); },
                    [&](SignalRanks ranks) { crew_.signal(ranks.signal); },
                    [&](KillRanks) { crew_.kill(current_time()); },
                    [&](const Arrive& arrive) { slots_->arrive(arrive.ending); },
@@ -86,6 +96,7 @@ class Launcher {
     crew_.watch(poller);
     poller.add(signals_.get(), [this] { take_signals(); });
     poller.add(slots_->descriptor(), [] {});
+    if (machine_.wants_survey()) poller.add(peers_.descriptor(), [] {});
     poller.run(std::min(kTickInterval, crew_.longest_wait(current_time())));
   }
 
@@ -103,6 +114,7 @@ class Launcher {
   std::deque<Event> events_;
   Machine machine_;
   Crew crew_;
+  PeerWatch peers_;
   std::unique_ptr<Slots> slots_;
   std::optional<int> status_;
   bool suspending_ = false;  // once the machine has stopped the ranks
@@ -127,13 +139,11 @@ Result<Descriptor> open_shared_file(const Plan& plan) {
   return file;
 }
 
-Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& shared,
-                     const IsStranded& is_stranded) {
+Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& shared) {
   return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
     const int lock = plan.shared_file.empty() ? -1 : shared.get();
     return Relay::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Relay> relay) {
-      const Result<int> status =
-          Launcher(plan, std::move(signals), *scratch, *relay, shared).run(is_stranded);
+      const Result<int> status = Launcher(plan, std::move(signals), *scratch, *relay, shared).run();
       scratch.reset();  // before the output is waited for
       const bool whole = relay->finish();
       return status.map([&](int code) {
@@ -145,7 +155,7 @@ Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& sha
 
 }  // namespace
 
-Result<int> run_launcher(const Plan& plan, const IsStranded& is_stranded) {
+Result<int> run_launcher(const Plan& plan) {
   const sigset_t blocked = block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
   Descriptor signals(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
   rlimit files{};  // each slot takes six
@@ -154,9 +164,8 @@ Result<int> run_launcher(const Plan& plan, const IsStranded& is_stranded) {
   setrlimit(RLIMIT_NOFILE, &files);
   forget_other_managers();
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
-    return open_shared_file(plan).and_then([&](const Descriptor& shared) {
-      return run_with(plan, std::move(signals), shared, is_stranded);
-    });
+    return open_shared_file(plan).and_then(
+        [&](const Descriptor& shared) { return run_with(plan, std::move(signals), shared); });
   });
 }
 

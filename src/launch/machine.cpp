@@ -13,6 +13,8 @@ using Kind = Ending::Kind;
 // A wrapper script passes on its child's death by a signal as a status.
 bool is_signal(int status) { return status > status_for(0) && status <= status_for(SIGSYS); }
 
+uint8_t to_byte(int status) { return to_exit_status(status); }
+
 bool never_ran(const RankExited& exited) {
   return exited.stage < Stage::kInitialized &&
          (exited.status == kCannotExecute || exited.status == kNotFound ||
@@ -45,10 +47,11 @@ void Machine::on(Met& met) {
     effects_.emplace_back(EndJob{*end});
     return;
   }
+  if (doubt_) return on(Unfit{doubt_->why});
   const std::string cause = cause_of(met, has_same_members(met.world));
-  if (met.world.restarts > 0 && !has_same_members(met.world)) {
-    safe_at_ = clocks_.now + policy_.lease();
-  }
+  has_newcomers_ = met.world.restarts > 0 && !has_same_members(met.world);
+  if (has_newcomers_) held_until_ = clocks_.now + policy_.lease();
+  releasing_ = false;
   world_ = std::move(met.world);
   if (++worlds_ == 1) in_first_world_ = world_.restarts == 0;
   phase_ = Phase::kRunning;
@@ -61,7 +64,7 @@ void Machine::on(Met& met) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(StartRanks{safe_at_});
+  effects_.emplace_back(StartRanks{held_until_.has_value()});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
@@ -84,29 +87,30 @@ std::optional<End> Machine::judge(const Met& met) {
 }
 
 void Machine::on(const RankExited& exited) {
-  if (!has_ranks() || exit_status_) return;
+  if (!has_ranks() || exit_status_ || doubt_) return;
   if (never_ran(exited) && is_newcomer()) {
-    return on(Unfit{
-        fmt::format("rank {} could not start here, with status {}", exited.rank, exited.status)});
+    doubt_ = {
+        fmt::format("rank {} could not start here, with status {}", exited.rank, exited.status),
+        clocks_.now + (clocks_.now - started_) + policy_.lease()};
+    // Like any change of members, our leaving explains what fails elsewhere.
+    note({Kind::kOvertaken});
+    return kill_ranks();
   }
   if (exited.status != 0) {
-    on(RankFailed{exited.killed || is_signal(exited.status) ? Kind::kSignalled : Kind::kExited,
-                  exited.rank, exited.status, exited.ago});
+    const Kind kind = exited.killed || is_signal(exited.status) ? Kind::kSignalled : Kind::kExited;
+    fail({kind, exited.rank, to_byte(exited.status), {}, never_ran(exited) && has_newcomers_},
+         exited.ago);
   } else if (exited.stage == Stage::kInitialized) {
-    on(RankFailed{Kind::kUnfinalized, exited.rank, 1, exited.ago});
+    fail({Kind::kUnfinalized, exited.rank, 1}, exited.ago);
   } else if (exited.stage == Stage::kLoaded && world_.size() > 1) {
-    on(RankFailed{Kind::kSingleton, exited.rank});
+    fail({Kind::kSingleton, exited.rank, 1}, {});
   }
 }
 
 void Machine::on(const RankFailed& failed) {
-  if (!has_ranks() || exit_status_) return;
+  if (!has_ranks() || exit_status_ || doubt_) return;
   if (failed.kind == Kind::kServerLost && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
-  // What a rank dies of after it has aborted is no news.
-  const bool aborted = ending_.is_failure() || ending_.kind == Kind::kDisconnected;
-  if (aborted && ending_.rank == failed.rank) return;
-  note(failed.kind, failed.rank, failed.status, failed.ago);
-  kill_ranks();
+  fail({failed.kind, failed.rank, to_byte(failed.status)}, failed.ago);
 }
 
 void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.size(); }
@@ -125,37 +129,49 @@ void Machine::on(RanksGone gone) {
   if (!has_ranks()) return;
   has_run_ = has_run_ || gone.started;
   if (exit_status_) return quit();
-  phase_ = Phase::kWaiting;
-  effects_.emplace_back(Arrive{ending_});
+  if (!doubt_) return arrive();
+  phase_ = Phase::kDoubting;
 }
 
 void Machine::on(Checked checked) {
+  const bool over =
+      checked.state == PSET_STATE_EVICTED || (checked.state == PSET_STATE_CHANGED && !exit_status_);
+  if (phase_ == Phase::kDoubting && over) return arrive();
   if (phase_ != Phase::kRunning && phase_ != Phase::kStopped) return;
-  if (checked.state == PSET_STATE_EVICTED ||
-      (checked.state == PSET_STATE_CHANGED && !exit_status_)) {
-    note(checked.renewed ? Kind::kSuperseded : Kind::kOvertaken);
-    kill_ranks();
-  } else if (exit_status_ && checked.daemon_gone) {
-    // A scheduler that ends a job asks its daemons to exit too, so no majority will ever speak. The
-    // ranks must still save their state, unless the node was known to be out of touch before.
-    if (phase_ == Phase::kStopped && !lost_touch_) continue_ranks();
-  } else if (checked.state == PSET_STATE_OUT_OF_TOUCH && phase_ == Phase::kRunning) {
-    lost_touch_ = true;
-    stop_ranks();
+  if (over) {
+    note({checked.renewed ? Kind::kSuperseded : Kind::kOvertaken});
+    return kill_ranks();
   }
+  if (checked.state == PSET_STATE_OUT_OF_TOUCH) lose_touch();
 }
 
 void Machine::on(Confirmed /*confirmed*/) {
+  const bool asked = std::exchange(releasing_, false);
+  if (phase_ == Phase::kRunning && asked) {
+    held_until_.reset();
+    started_ = clocks_.now;
+    effects_.emplace_back(ReleaseRanks{});
+  }
   if (phase_ != Phase::kStopped) return;
+  // Replaced ranks may have been saving their state for as long as there was no majority.
+  if (held_until_) held_until_ = clocks_.now + policy_.lease();
   if (std::exchange(lost_touch_, false) && uses_network_)
     doubtful_until_ = clocks_.now + kAftermath;
   continue_ranks();
 }
 
+// A scheduler that ends a job signals its daemons too, so no majority will ever speak again.
+void Machine::on(Deserted deserted) {
+  if (!wants_survey()) return;
+  deserted_until_ = deserted.since + policy_.lease();
+  alone_until_ = std::max(alone_until_, deserted_until_);
+  if (phase_ == Phase::kStopped && may_save_alone()) continue_ranks();
+}
+
 // Connections that were being made have failed by now, and an MPI library may wait for ever on one.
 void Machine::on(Isolated /*isolated*/) {
   if (phase_ != Phase::kStopped || !lost_touch_ || !uses_network_ || exit_status_) return;
-  note(Kind::kOutOfTouch);
+  note({Kind::kOutOfTouch});
   kill_ranks();
 }
 
@@ -191,7 +207,18 @@ void Machine::on(Signalled signalled) {
   }
 }
 
-void Machine::on(Tick /*tick*/) {
+void Machine::on(Tick tick) {
+  touch_until_ = tick.touch_until;
+  if (phase_ == Phase::kRunning) {
+    alone_until_ = std::max(alone_until_, touch_until_ + Policy::kTimeToNotice);
+  }
+  // In their grace a check may say CHANGED for ever, of a version that has only been foretold.
+  if (exit_status_ && clocks_.now >= touch_until_) lose_touch();
+  if (phase_ == Phase::kRunning && held_until_ && clocks_.now >= *held_until_ &&
+      !std::exchange(releasing_, true)) {
+    effects_.emplace_back(Confirm{});
+  }
+  if (phase_ == Phase::kDoubting && clocks_.now >= doubt_->until) return on(Unfit{doubt_->why});
   if (exit_status_ && has_ranks() && phase_ != Phase::kKilling && in_phase_ >= policy_.grace)
     return kill_ranks();
   if (phase_ == Phase::kKilling && in_phase_ >= kTimeToDie) {
@@ -200,6 +227,12 @@ void Machine::on(Tick /*tick*/) {
                         format_duration(kTimeToDie))});
     quit();
   }
+}
+
+// It begins well before the node is out of touch, since it is of no use after a gap.
+bool Machine::wants_survey() const {
+  return (phase_ == Phase::kRunning || phase_ == Phase::kStopped) && !job_over_ &&
+         clocks_.now < alone_until_ && touch_until_ < clocks_.now + 2 * policy_.ride_through;
 }
 
 bool Machine::has_same_members(const World& next) const {
@@ -213,8 +246,12 @@ bool Machine::has_ranks() const { return phase_ >= Phase::kRunning && phase_ <= 
 
 bool Machine::is_spokesman() const { return !world_.local.empty() && world_.local[0].rank == 0; }
 
-void Machine::note(Kind kind, uint32_t rank, int status, Duration ago) {
-  Ending ending{kind, rank, static_cast<uint8_t>(to_exit_status(status)), clocks_.wall_time - ago};
+bool Machine::may_save_alone() const {
+  return exit_status_ && clocks_.now + Policy::kTimeToNotice < deserted_until_;
+}
+
+void Machine::note(Ending ending, Duration ago) {
+  ending.wall_time = clocks_.wall_time - ago;
   // Whatever happens while a node's ranks are stopped, or just after an outage, may have happened
   // because of that.
   if (phase_ == Phase::kStopped || clocks_.now < doubtful_until_) {
@@ -222,6 +259,25 @@ void Machine::note(Kind kind, uint32_t rank, int status, Duration ago) {
     ending.kind = Kind::kOutOfTouch;
   }
   if (ending.pack() < ending_.pack()) ending_ = ending;
+}
+
+void Machine::fail(const Ending& ending, Duration ago) {
+  // What a rank dies of after it has aborted is no news.
+  const bool aborted = ending_.is_failure() || ending_.kind == Kind::kDisconnected;
+  if (aborted && ending_.rank == ending.rank) return;
+  note(ending, ago);
+  kill_ranks();
+}
+
+void Machine::arrive() {
+  phase_ = Phase::kWaiting;
+  effects_.emplace_back(Arrive{ending_});
+}
+
+void Machine::lose_touch() {
+  if (phase_ != Phase::kRunning || may_save_alone()) return;
+  lost_touch_ = true;
+  stop_ranks();
 }
 
 void Machine::stop_ranks() {
@@ -251,7 +307,7 @@ void Machine::leave(int status, int signal) {
   effects_.emplace_back(Linger{});
   effects_.emplace_back(SignalRanks{signal});
   // Ranks that we have stopped may be of a world that is over, so they still wait for a majority.
-  if (phase_ == Phase::kRunning) continue_ranks();
+  if (phase_ == Phase::kRunning || may_save_alone()) continue_ranks();
 }
 
 void Machine::quit() {

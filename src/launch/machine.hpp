@@ -4,7 +4,9 @@
 // newer version, bringing its Ending. So a meeting that holds shows that no rank of the old world
 // runs on any member. If it also has the old world's shape, every launcher is still alive, and a
 // failure can't have been caused by a lost node. No timer takes part in that judgement. If it has
-// not, the next ranks start only when a launcher that is cut off has had to stop its own.
+// not, the next ranks start only when a launcher that is cut off has had to stop its own, and a
+// majority has confirmed their world after that. So a launcher that has found no majority running
+// ever since it lost touch knows that no world has followed its own.
 #pragma once
 
 #include <map>
@@ -63,7 +65,6 @@ struct RanksGone {
 struct Checked {
   pset_state state = PSET_STATE_UNCHANGED;
   bool renewed = true;  // if it has changed: only because a member asked for a new version
-  bool daemon_gone = false;
 };
 
 // The answer to Confirm: a majority says that the version is still the latest.
@@ -71,6 +72,11 @@ struct Confirmed {};
 
 // Another answer: the daemon runs, and has looked for a majority in vain.
 struct Isolated {};
+
+// Too many daemons' ports have refused calls, all made since then, for a majority to be running.
+struct Deserted {
+  Time since;
+};
 
 struct JobEnded {
   int status = 0;
@@ -89,18 +95,22 @@ struct Signalled {
 };
 
 // Comes at least every kTickInterval while the launcher runs.
-struct Tick {};
+struct Tick {
+  Time touch_until;  // the node counts as in touch, unless it hears more
+};
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
 using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Halted, RanksGone, Checked,
-                           Confirmed, Isolated, JobEnded, Unfit, Signalled, Tick>;
+                           Confirmed, Isolated, Deserted, JobEnded, Unfit, Signalled, Tick>;
 
 // ---- Effects ----
 
 // Those of Machine::world().
 struct StartRanks {
-  Time not_before;
+  bool held = false;  // until ReleaseRanks
 };
+
+struct ReleaseRanks {};
 
 struct SignalRanks {
   int signal = 0;
@@ -133,8 +143,8 @@ struct Quit {
   bool orderly = false;  // the node was asked to leave, so that is no fault
 };
 
-using Effect =
-    std::variant<StartRanks, SignalRanks, KillRanks, Arrive, Confirm, Linger, EndJob, Say, Quit>;
+using Effect = std::variant<StartRanks, ReleaseRanks, SignalRanks, KillRanks, Arrive, Confirm,
+                            Linger, EndJob, Say, Quit>;
 
 struct Policy {
   uint32_t max_crashes = 5;
@@ -144,9 +154,11 @@ struct Policy {
 
   // A launcher that has not run for this long may have been replaced.
   [[nodiscard]] Duration longest_nap() const { return kTickInterval + ride_through; }
+  // From the moment at which ranks must stop until they have: a tick, and one to spare.
+  static constexpr Duration kTimeToNotice = 2 * kTickInterval;
   // For so long after it has last heard of the job, a launcher may leave its ranks running: until
-  // pset_check says that it is out of touch, a tick more, and one to spare.
-  [[nodiscard]] Duration lease() const { return 3 * ride_through + 2 * kTickInterval; }
+  // pset_check says that it is out of touch, and it has noticed.
+  [[nodiscard]] Duration lease() const { return 3 * ride_through + kTimeToNotice; }
 };
 
 struct Clocks {
@@ -168,6 +180,8 @@ class Machine {
 
   // The last that was started.
   [[nodiscard]] const World& world() const { return world_; }
+  // Whether to look out for Deserted.
+  [[nodiscard]] bool wants_survey() const;
 
  private:
   enum class Phase : uint8_t {
@@ -175,6 +189,7 @@ class Machine {
     kRunning,   // until all have exited
     kStopped,   // the ranks are, until a majority confirms their world
     kKilling,   // until all are gone
+    kDoubting,  // they could not start here; the old members may find the same
     kDeciding,  // the job's end is on its way to the log
     kOver
   };
@@ -188,37 +203,54 @@ class Machine {
   void on(Checked checked);
   void on(Confirmed);
   void on(Isolated);
+  void on(Deserted deserted);
   void on(const JobEnded& ended);
   void on(const Unfit& unfit);
   void on(Signalled signalled);
-  void on(Tick);
+  void on(Tick tick);
 
   [[nodiscard]] bool has_same_members(const World& next) const;
   [[nodiscard]] bool is_newcomer() const;
   [[nodiscard]] bool has_ranks() const;
   [[nodiscard]] bool is_spokesman() const;
+  [[nodiscard]] bool may_save_alone() const;
   [[nodiscard]] std::optional<End> judge(const Met& met);
-  void note(Ending::Kind kind, uint32_t rank = 0, int status = 0, Duration ago = {});
+  void note(Ending ending, Duration ago = {});
+  void fail(const Ending& ending, Duration ago);
+  void arrive();
+  void lose_touch();
   void stop_ranks();
   void continue_ranks();
   void kill_ranks();
   void leave(int status, int signal);
   void quit();
 
+  // The program could not start on this node, which had just come in.
+  struct Doubt {
+    std::string why;
+    Time until;  // the old members have had the time to try
+  };
+
   Policy policy_;
   Crashes crashes_;
   Phase phase_ = Phase::kWaiting;
   World world_;
-  uint64_t worlds_ = 0;            // that this launcher has started
-  Ending ending_;                  // the weightiest that this world has had here
-  std::optional<Ending> excused_;  // a failure of that world that was put down to an outage
-  bool uses_network_ = false;      // its ranks have MPI connections to other nodes
-  bool lost_touch_ = false;        // that, and no pause of ours, is why they were last stopped
-  Time doubtful_until_;            // the aftermath of that
-  Time safe_at_;                   // no rank of an earlier world runs after this
-  bool in_first_world_ = false;    // of the job, this launcher had a part
-  bool has_run_ = false;           // ranks of an earlier world were started here
-  bool asked_ = false;             // by a signal, to leave
+  uint64_t worlds_ = 0;             // that this launcher has started
+  Ending ending_;                   // the weightiest that this world has had here
+  std::optional<Ending> excused_;   // a failure of that world that was put down to an outage
+  bool uses_network_ = false;       // its ranks have MPI connections to other nodes
+  bool lost_touch_ = false;         // that, and no pause of ours, is why they were last stopped
+  Time doubtful_until_;             // the aftermath of that
+  std::optional<Time> held_until_;  // no rank of an earlier world runs after this
+  bool releasing_ = false;          // that time has come, and a majority has been asked
+  Time touch_until_;                // as of the last Tick
+  Time alone_until_;                // no rank of a later world runs before this
+  Time deserted_until_;             // the same, as far as it follows from Deserted alone
+  bool has_newcomers_ = false;      // the world may
+  std::optional<Doubt> doubt_;
+  bool in_first_world_ = false;  // of the job, this launcher had a part
+  bool has_run_ = false;         // ranks of an earlier world were started here
+  bool asked_ = false;           // by a signal, to leave
   bool job_over_ = false;
   std::optional<int> exit_status_;  // once the node is leaving
   Clocks clocks_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,8 @@ struct Plan {
   Duration init_limit = std::chrono::minutes(5);
   // For a daemon that has gone to come back.
   Duration patience = std::chrono::seconds(60);
+  // Those of the first processes to attach to the job. It may take a while.
+  std::function<std::vector<std::string>()> contacts_in_order;
 };
 
 }  // namespace pset::launch

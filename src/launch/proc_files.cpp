@@ -9,7 +9,6 @@
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <filesystem>
 #include <map>
 #include <memory>
 #include <sstream>
@@ -18,17 +17,6 @@
 
 namespace pset::launch {
 namespace {
-
-// Neither a stream nor std::filesystem, which throw when the process goes in mid-read.
-std::string contents_of(const std::string& path) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::string text;
-  std::array<char, 4096> buffer{};
-  for (ssize_t count = 0; (count = read(file.get(), buffer.data(), buffer.size())) > 0;) {
-    text.append(buffer.data(), count);
-  }
-  return text;
-}
 
 std::vector<pid_t> numbers_in(const std::string& folder) {
   std::vector<pid_t> numbers;
@@ -89,6 +77,17 @@ bool has_mpi_linked_in(pid_t pid) {
 
 }  // namespace
 
+// Neither a stream nor std::filesystem, which throw when the process goes in mid-read.
+std::string contents_of(const std::string& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  std::array<char, 4096> buffer{};
+  for (ssize_t count = 0; (count = read(file.get(), buffer.data(), buffer.size())) > 0;) {
+    text.append(buffer.data(), count);
+  }
+  return text;
+}
+
 ProcessState state_of(pid_t pid) {
   const ProcessState first = state_in(fmt::format("/proc/{}/stat", pid));
   if (!first.dead) return first;
@@ -122,16 +121,6 @@ void signal_descendants(pid_t pid, int signal) {
   for (const pid_t member : family_of(pid)) {
     if (member != pid) kill(member, signal);
   }
-}
-
-std::optional<std::string> bash_script_of(pid_t pid) {
-  const std::filesystem::path folder = fmt::format("/proc/{}", pid);
-  std::error_code gone;
-  if (read_symlink(folder / "exe", gone).filename() != "bash") return std::nullopt;
-  std::string text = contents_of(folder / "cmdline");
-  std::ranges::replace(text, '\0', '\n');
-  const std::filesystem::path script = folder / "fd/255";  // where bash keeps it open
-  return is_regular_file(script, gone) ? text + contents_of(script) : text;
 }
 
 Descriptor watch_exit(pid_t pid) {

@@ -4,7 +4,6 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,14 +21,14 @@ struct ProcessState {
   uint32_t caught = 0;
 };
 
+// As much as can be read.
+[[nodiscard]] std::string contents_of(const std::string& path);
 [[nodiscard]] ProcessState state_of(pid_t pid);
 [[nodiscard]] std::vector<pid_t> children_of(pid_t pid);
 // The process, and then all its descendants.
 [[nodiscard]] std::vector<pid_t> family_of(pid_t pid);
 void signal_descendants(pid_t pid, int signal);
 [[nodiscard]] std::vector<pid_t> all_processes();
-// Its command line and the text of the script that it runs. Nothing unless it is bash.
-[[nodiscard]] std::optional<std::string> bash_script_of(pid_t pid);
 // Readable once the process has exited. None before Linux 5.3.
 [[nodiscard]] Descriptor watch_exit(pid_t pid);
 // This process's, but for standard input.

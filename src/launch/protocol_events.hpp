@@ -21,8 +21,9 @@ struct RankFinalized {
 struct RankAborted {
   uint32_t rank = 0;
   int32_t status = 1;
-  bool disconnected = false;  // the library has said that a connection broke
-  PSET_FIELDS(rank, status, disconnected)
+  bool by_library = false;    // it has reported a fatal error on this node
+  bool disconnected = false;  // which was that a connection broke
+  PSET_FIELDS(rank, status, by_library, disconnected)
 };
 
 // All of the node's ranks are in a fence, and give these bytes.

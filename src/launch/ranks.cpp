@@ -75,7 +75,8 @@ void Ranks::warn_late(const std::set<int>& warnings) {
 }
 
 void Ranks::signal_all_below(int signal) {
-  if (warden_->connection().is_open()) signal_descendants(warden_->pid(), signal);
+  if (!warden_->wake()) return;  // its id may be another's
+  for (const pid_t warden : children_of(warden_->pid())) signal_descendants(warden, signal);
 }
 
 void Ranks::note_in_mpi(size_t position, bool in_mpi, Time now) {
@@ -182,7 +183,7 @@ void Ranks::note_end(Rank& rank, const Exit& exit) {
   exits_.push_back({static_cast<size_t>(&rank - ranks_.data()), exit, rank.loaded_mpi, now - died});
 }
 
-// The kernel has killed its ranks, but not what they started.
+// The kernel has killed its ranks. What they started is left if the backstop was killed too.
 void Ranks::note_lost_warden() {
   for (Rank& rank : ranks_) {
     if (rank.pid != 0) {

@@ -77,30 +77,43 @@ void Slots::serve(Time now) {
   }
 }
 
-// The first world to finish would end the job under the others, so a job has one. A launcher looks
-// for another set's before it attaches, and again after: of two that come at once, the later sees
-// the earlier. So only one set's launchers ever meet, and once they have, the matter is settled.
+Time Slots::touch_until() const { return observer_->link->in_touch_until(); }
+
+// The first world to finish would end the job under the others, so a job has one: that of the first
+// launcher in the log. A launcher looks for another set's before it attaches, and again after,
+// since two may come at once. Once launchers have met, the matter is settled.
 Result<> Slots::check_only_world(uint32_t own_id) const {
   if (settled_) return {};
-  for (uint32_t id = 1;; ++id) {
+  std::optional<std::string> first;
+  for (uint32_t id = 1; first.value_or(plan_.set) == plan_.set; ++id) {
     pset_member_info info{};
     // The layout's ranks have their ids whenever they come, and spares' follow.
     const bool known = pset_describe(observer_.get(), id, &info) == PSET_OK;
-    if (!known && id > std::max(own_id, plan_.layout_ranks)) break;
-    if (!std::string_view(info.contact).starts_with(kContactPrefix)) continue;
-    const char* set = info.contact + kContactPrefix.size();
-    if (set == plan_.set) continue;
-    OwnedResult first;
-    if (std::ranges::count(plan_.layout_sets, set) == 0 &&
-        pset_history(observer_.get(), set, 1, 0, &first) == PSET_NOT_FOUND) {
-      continue;  // a misspelling
-    }
-    return fail(PSET_BAD_ARGUMENT,
-                "this job's launchers run {}, and a job has one world; to run {} too, launch a "
-                "union of both with --program",
-                set, plan_.set);
+    if (!known && id > std::max(own_id, plan_.layout_ranks)) return {};
+    first = set_claimed_by(info.contact);
   }
-  return {};
+  // Ids don't tell who came first. If the disk can't either, the other one may have gone ahead.
+  for (const std::string& contact : plan_.contacts_in_order()) {
+    const std::optional<std::string> set = set_claimed_by(contact);
+    if (set == plan_.set) return {};
+    if (!set) continue;
+    first = set;
+    break;
+  }
+  return fail(PSET_BAD_ARGUMENT,
+              "this job's launchers run {}, and a job has one world; to run {} too, launch a union "
+              "of both with --program",
+              *first, plan_.set);
+}
+
+// Nothing if it is no launcher's, or names a set that has never existed: that is a misspelling.
+std::optional<std::string> Slots::set_claimed_by(std::string_view contact) const {
+  if (!contact.starts_with(kContactPrefix)) return std::nullopt;
+  const std::string set(contact.substr(kContactPrefix.size()));
+  OwnedResult first;
+  const bool real = set == plan_.set || std::ranges::count(plan_.layout_sets, set) > 0 ||
+                    pset_history(observer_.get(), set.c_str(), 1, 0, &first) != PSET_NOT_FOUND;
+  return real ? std::optional(set) : std::nullopt;
 }
 
 void Slots::arrive(const Ending& ending) {
@@ -276,7 +289,7 @@ std::optional<Checked> Slots::check() {
     if (slot.step != Step::kHold) continue;
     const pset_state state = check_at_once(*slot.process, *set_);
     if (state == PSET_STATE_UNCHANGED) continue;
-    return Checked{state, !slot.process->link->is_overtaken(set_->set->id), daemon_gone_};
+    return Checked{state, !slot.process->link->is_overtaken(set_->set->id)};
   }
   return std::nullopt;
 }

@@ -21,6 +21,8 @@ class Slots {
   [[nodiscard]] int descriptor() const { return pset_descriptor(observer_.get()); }
   // Moves every call on, and reports what has happened.
   void serve(Time now);
+  // As of the last serve().
+  [[nodiscard]] Time touch_until() const;
 
   void arrive(const Ending& ending);
   void confirm() { confirming_ = true; }
@@ -51,6 +53,7 @@ class Slots {
   Slots(const Plan& plan, std::deque<Event>& events) : plan_(plan), events_(events) {}
 
   [[nodiscard]] Result<> check_only_world(uint32_t own_id) const;
+  [[nodiscard]] std::optional<std::string> set_claimed_by(std::string_view contact) const;
   template <class Start>
   pset_status advance(RequestHandle& request, pset_result& result, Start start);
   pset_status start(Slot& slot, pset_request** request);

@@ -27,43 +27,90 @@ struct Order {
 
 void tell(const FromWarden& message) { write_all(STDIN_FILENO, Connection::frame(message)); }
 
+Descriptor open_signals() {
+  sigset_t heeded;
+  sigemptyset(&heeded);
+  sigaddset(&heeded, SIGCHLD);
+  sigaddset(&heeded, SIGCONT);
+  return Descriptor(signalfd(-1, &heeded, SFD_NONBLOCK | SFD_CLOEXEC));
+}
+
+// True if SIGCONT was among them.
+bool take_signals(const Descriptor& signals) {
+  bool woken = false;
+  for (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) > 0;) {
+    woken = woken || info.ssi_signo == SIGCONT;
+  }
+  return woken;
+}
+
+bool await_signals(const Descriptor& signals, Duration limit) {
+  Poller poller;
+  poller.add(signals.get(), [] {});
+  poller.run(limit);
+  return take_signals(signals);
+}
+
+// Shows each child that has exited to `visit` first. False if no child is left.
+template <class Visit>
+bool reap(Visit visit) {
+  while (true) {
+    siginfo_t info{};
+    if (waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0) return false;
+    if (info.si_pid == 0) return true;
+    visit(Exit::from(info));
+    waitpid(info.si_pid, nullptr, __WALL);
+  }
+}
+
+// Over and over, since a process may fork as it is being killed.
+template <class Visit>
+void kill_all_below(const Descriptor& signals, Visit visit) {
+  while (reap(visit)) {
+    signal_descendants(getpid(), SIGKILL);
+    await_signals(signals, kKillInterval);
+  }
+}
+
+void take_post(const char* name) {
+  prctl(PR_SET_NAME, name);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  prctl(PR_SET_PDEATHSIG, SIGCONT);  // it may have been stopped with its parent
+}
+
+void be_backstop(pid_t warden) {
+  const Descriptor signals = open_signals();
+  const auto note = [&](const Exit& exit) {
+    if (exit.pid == warden) warden = 0;
+  };
+  while (reap(note) && warden != 0) {
+    if (await_signals(signals, std::chrono::hours(1))) kill(warden, SIGCONT);
+  }
+  kill_all_below(signals, note);
+}
+
 class Warden {
  public:
-  explicit Warden(Duration lapse) : lapse_(lapse) {
-    sigset_t heeded;
-    sigemptyset(&heeded);
-    sigaddset(&heeded, SIGCHLD);
-    sigaddset(&heeded, SIGCONT);
-    signals_ = Descriptor(signalfd(-1, &heeded, SFD_NONBLOCK | SFD_CLOEXEC));
-  }
+  Warden(pid_t backstop, Duration lapse) : backstop_(backstop), lapse_(lapse) {}
 
   void run() {
-    while (!dismissed_) {
+    const auto note = [this](const Exit& exit) {
+      if (ranks_.erase(exit.pid) > 0) tell(RankEnded{exit.pid, exit.status, exit.killed});
+    };
+    while (!dismissed_ && getppid() == backstop_) {
       Poller poller;
       poller.add(signals_.get(), [] {});
       poller.add(STDIN_FILENO, [this] { take_parcel(); });
       poller.run(std::min<Duration>(halt_at_ - current_time(), std::chrono::hours(1)));
       const Time now = current_time();
-      take_signals();
-      reap();
+      if (take_signals(signals_) && !ranks_.empty()) halt_at_ = current_time() + lapse_;
+      reap(note);
       if (now >= halt_at_) halt();
     }
-    // Over and over, since a process may fork as it is being killed.
-    while (reap()) {
-      signal_descendants(getpid(), SIGKILL);
-      Poller poller;
-      poller.add(signals_.get(), [this] { take_signals(); });
-      poller.run(kKillInterval);
-    }
+    kill_all_below(signals_, note);
   }
 
  private:
-  void take_signals() {
-    for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
-      if (info.ssi_signo == SIGCONT && !ranks_.empty()) halt_at_ = current_time() + lapse_;
-    }
-  }
-
   void take_parcel() {
     Result<std::optional<fence::Parcel>> parcel = fence::receive_parcel(STDIN_FILENO);
     dismissed_ = !parcel;
@@ -89,26 +136,15 @@ class Warden {
     return spawn(command);
   }
 
-  // False if no child is left.
-  bool reap() {
-    while (true) {
-      siginfo_t info{};
-      if (waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0) return false;
-      if (info.si_pid == 0) return true;
-      const Exit exit = Exit::from(info);
-      if (ranks_.erase(exit.pid) > 0) tell(RankEnded{exit.pid, exit.status, exit.killed});
-      waitpid(exit.pid, nullptr, __WALL);
-    }
-  }
-
   void halt() {
     halt_at_ = kNever;
     signal_descendants(getpid(), SIGSTOP);
     tell(RanksHalted{});
   }
 
+  pid_t backstop_;
   Duration lapse_;
-  Descriptor signals_;
+  Descriptor signals_ = open_signals();
   std::map<int, Descriptor> files_;  // of the next order
   std::set<pid_t> ranks_;
   Time halt_at_ = kNever;
@@ -141,10 +177,14 @@ Result<> order_start(Helper& warden, const Command& command) {
 
 void serve_if_warden(int argc, char** argv) {
   if (argc != 3 || argv[1] != kFlag) return;
-  prctl(PR_SET_NAME, "pset-warden");
-  prctl(PR_SET_CHILD_SUBREAPER, 1);
-  prctl(PR_SET_PDEATHSIG, SIGCONT);  // it may have been stopped with the launcher
-  Warden(Duration(std::strtoll(argv[2], nullptr, 10))).run();
+  const pid_t backstop = getpid();
+  take_post("pset-backstop");
+  const pid_t warden = fork();
+  if (warden > 0) be_backstop(warden);
+  if (warden == 0) {
+    take_post("pset-warden");
+    Warden(backstop, Duration(std::strtoll(argv[2], nullptr, 10))).run();
+  }
   std::_Exit(0);
 }
 

@@ -4,6 +4,9 @@
 //
 // When its socket closes, the warden kills all that is below it, and exits once that is gone. When
 // the launcher has not woken it for a while, it stops all that, since the node may be replaced.
+//
+// Its parent is the backstop, a subreaper too, which is the launcher's Helper and passes on its
+// wake-ups. If either is killed, the other kills all below itself. The socket closes with the last.
 #pragma once
 
 #include <variant>

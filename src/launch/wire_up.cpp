@@ -10,9 +10,9 @@ namespace pset::launch {
 using Kind = Ending::Kind;
 
 // Open MPI aborts a rank whose peer has died, and that may be heard of before the death is. But a
-// rank that has aborted through PMIx lives on and harms nobody until it is killed. So its abort
-// counts as this much later than it was, and is acted on as much later again. Then a death that
-// caused it comes before it, and those that the kill causes come after.
+// rank that has aborted through PMIx lives on and harms nobody until it is killed. So the library's
+// abort counts as this much later than it was, and any is acted on as much later again. Then a
+// death that caused it comes before it, and those that the kill causes come after.
 constexpr Duration kAbortLag = std::chrono::milliseconds(150);
 
 WireUp::WireUp(const World& world, fence::Client fence, std::unique_ptr<Helper> helper,
@@ -71,7 +71,7 @@ void WireUp::release_aborts(Time now, bool all) {
   for (; !aborts_.empty() && (all || now >= next_release()); aborts_.pop_front()) {
     const Abort& held = aborts_.front();
     events_.emplace_back(
-        RankFailed{held.kind, held.rank, held.status, now - (held.time + kAbortLag)});
+        RankFailed{held.kind, held.rank, held.status, now - (held.time + held.lag)});
   }
 }
 
@@ -132,7 +132,8 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
                    if (speaker == Speaker::kPmi)
                      return report(Kind::kAborted, aborted.rank, aborted.status);
                    const Kind kind = aborted.disconnected ? Kind::kDisconnected : Kind::kAborted;
-                   aborts_.push_back({kind, aborted.rank, aborted.status, current_time()});
+                   aborts_.push_back({kind, aborted.rank, aborted.status, current_time(),
+                                      aborted.by_library ? kAbortLag : Duration()});
                  },
                  [&](const FenceEntered& entered) { enter_fence(speaker, entered.bytes); }},
       event);

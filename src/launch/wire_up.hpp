@@ -48,6 +48,7 @@ class WireUp {
     uint32_t rank = 0;
     int status = 1;
     Time time;
+    Duration lag{};  // it counts as so much later
   };
 
   void serve_rank(size_t position);

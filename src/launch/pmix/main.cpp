@@ -28,6 +28,7 @@ struct Shared {
   std::mutex mutex;
   uint32_t world_size = 0;
   // Not for each rank, since libpmix passes on only the first of a node's equal messages.
+  std::atomic<bool> library_failed = false;
   std::atomic<bool> disconnected = false;
   std::deque<OpenFence> fences;
   std::vector<std::pair<pmix_op_cbfunc_t, void*>> logged;   // and not yet answered
@@ -67,9 +68,9 @@ void on_log(const pmix_proc_t* /*process*/, const pmix_info_t* data, size_t coun
   for (const pmix_info_t& item : std::span(data, count)) {
     if (item.value.type != PMIX_STRING || item.value.data.string == nullptr) continue;
     const std::string_view text = item.value.data.string;
-    if (text.find("An error occurred in Socket closed") != std::string_view::npos) {
-      shared().disconnected = true;
-    }
+    const auto says = [&](const char* words) { return text.find(words) != std::string_view::npos; };
+    if (says("*** An error occurred")) shared().library_failed = true;
+    if (says("An error occurred in Socket closed")) shared().disconnected = true;
     print_line(text);
   }
   // libpmix holds a lock that the answer takes, so that comes from our own thread.
@@ -92,7 +93,7 @@ pmix_status_t on_abort(const pmix_proc_t* process, void* /*object*/, int status,
                        const char* message, pmix_proc_t* /*victims*/, size_t /*count*/,
                        pmix_op_cbfunc_t /*done*/, void* /*context*/) {
   if (message && *message && message != std::string_view("N/A")) print_line(message);
-  tell(RankAborted{process->rank, status, shared().disconnected});
+  tell(RankAborted{process->rank, status, shared().library_failed, shared().disconnected});
   return PMIX_SUCCESS;
 }
 

@@ -72,23 +72,29 @@ def test_a_killed_launcher_spares_a_session_with_an_old_ranks_id(make_cluster):
     assert trial.wait(PATIENCE_S) == 0
 
 
-def test_a_killed_warden_is_a_crash_and_leaves_nothing(make_cluster):
+@pytest.mark.parametrize("with_backstop", [False, True])
+def test_a_killed_warden_is_a_crash_and_leaves_nothing(make_cluster, with_backstop):
     cluster = make_cluster().up(1, ONE_RANK)
     launcher = launch(cluster, """[ $PSET_RESTARTS = 1 ] && exit
                                   setsid sleep 30 & echo $! >child
                                   sleep 2; echo $PPID >warden; wait""")
-    os.kill(pid_in(cluster.folder / "warden"), signal.SIGKILL)
+    warden = pid_in(cluster.folder / "warden")
+    if with_backstop:
+        os.killpg(os.getpgid(warden), signal.SIGKILL)
+    else:
+        os.kill(warden, signal.SIGKILL)
     assert launcher.wait(20) == 0
     assert not is_running(pid_in(cluster.folder / "child"))
 
 
-@pytest.mark.xfail(reason="only the warden knows an orphan in another session for the world's")
-def test_a_killed_warden_leaves_no_orphan_of_another_session(make_cluster):
+@pytest.mark.parametrize("victim", ["warden", "backstop"])
+def test_a_killed_warden_leaves_no_orphan_of_another_session(make_cluster, victim):
     cluster = make_cluster().up(1, ONE_RANK)
     launcher = launch(cluster, """[ $PSET_RESTARTS = 1 ] && exit
                                   (setsid sleep 10 >/dev/null 2>&1 & echo $! >orphan)
                                   sleep 0.2; echo $PPID >warden; exec sleep 600""")
-    os.kill(pid_in(cluster.folder / "warden"), signal.SIGKILL)
+    warden = pid_in(cluster.folder / "warden")
+    os.kill(warden if victim == "warden" else int(stat_fields(warden)[1]), signal.SIGKILL)
     assert launcher.wait(PATIENCE_S) == 0
     assert not is_running(pid_in(cluster.folder / "orphan"))
 
@@ -125,7 +131,6 @@ def test_only_mpis_own_new_files_are_removed(start_world):
 HEEDS_SIGNALS = """
 import os, signal, sys, time
 def save(*_):
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     time.sleep(0.3)
     os.write(1, b"saved\\n")
     sys.exit()
@@ -136,8 +141,9 @@ time.sleep(600)
 """
 
 
-@pytest.mark.parametrize("wrapper", ["{}", "bash -c 'trap : EXIT; {}; :'", "timeout 600 {}; :"],
-                         ids=["sh", "bash", "timeout"])
+@pytest.mark.parametrize("wrapper", ["{}", "bash -c 'trap : EXIT; {}; :'", "timeout 600 {}; :",
+                                     "bash -c 'trap : EXIT; {} heeds USR1; :'"],
+                         ids=["sh", "bash", "timeout", "bash-naming-it"])
 def test_signals_pass_the_shell_in_front_of_a_program(start_world, tmp_path, wrapper):
     (tmp_path / "model").write_text(HEEDS_SIGNALS)
     command = wrapper.format(f"{sys.executable} {tmp_path}/model")
@@ -151,11 +157,9 @@ def test_signals_pass_the_shell_in_front_of_a_program(start_world, tmp_path, wra
     assert "restarting" not in world.errors.read_text()
 
 
-@pytest.mark.parametrize("trap, patience_s", [
-    ("trap 'touch stop' USR1", 20), (f"trap 'touch stop' {int(signal.SIGUSR1)}", 20),
-    pytest.param(". $TRAPS", 2, marks=pytest.mark.xfail(
-        reason="beside a trap on EXIT, one that is set in a sourced file can't be seen"))])
-def test_a_wrappers_own_trap_gets_a_warning(start_world, tmp_path, trap, patience_s):
+@pytest.mark.parametrize("trap", [
+    "trap 'touch stop' USR1", f"trap 'touch stop' {int(signal.SIGUSR1)}", ". $TRAPS"])
+def test_a_wrappers_own_trap_gets_a_warning(start_world, tmp_path, trap):
     (tmp_path / "traps").write_text("trap 'touch stop' USR1")
     (tmp_path / "wrapper").write_text(f"""trap : EXIT
         {trap}
@@ -165,7 +169,7 @@ def test_a_wrappers_own_trap_gets_a_warning(start_world, tmp_path, trap, patienc
                         env=os.environ | {"TRAPS": str(tmp_path / "traps"), "WARNING": "USR1"})
     eventually(world.output.read_text)
     world.run.send_signal(signal.SIGUSR1)
-    assert world.run.wait(patience_s) == 0 and world.output.read_text() == "ready\n"
+    assert world.run.wait(20) == 0 and world.output.read_text() == "ready\n"
 
 
 def pmix_servers(world):

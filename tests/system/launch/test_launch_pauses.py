@@ -99,6 +99,19 @@ def test_a_schedulers_warning_reaches_the_ranks(start_world, shell_rank, name):
     world.finish()
 
 
+def test_a_suspended_job_that_is_terminated_saves_its_state(start_world, shell_rank):
+    world = start_world(script='trap "sleep 0.3; echo saved; exit" TERM' + shell_rank,
+                        process_group=0)
+    world.ranks()
+    world.run.send_signal(signal.SIGTSTP)
+    eventually(lambda: is_stopped(world.run.pid))
+    time.sleep(1)
+    send([world.run.pid], signal.SIGTERM)
+    send([world.run.pid], signal.SIGCONT)
+    assert world.status() == 143
+    assert world.output.read_text().count("saved") == 6
+
+
 def test_stopped_ranks_get_their_grace_once_their_world_is_confirmed(start_world):
     world = start_world(script=('trap "echo saved; exit" TERM'
                                 + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))
@@ -123,6 +136,25 @@ def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_worl
     assert not stat_fields(old)
 
 
+def test_nor_do_those_of_a_node_that_is_shut_down_with_its_daemon(start_world):
+    world = start_world("--spare-nodes", 1, "--grace", "50s", script=(
+        '[ $PSET_RESTARTS = 0 ] && trap "" TERM' + QUIET_RANK))
+    old = world.ranks()[5]["pid"]
+    send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    world.ranks(restarts=1)
+    assert is_stopped(old)
+    os.kill(world.launcher_pid(2), signal.SIGKILL)
+
+
+def test_ranks_get_their_whole_grace_when_every_daemon_is_signalled_too(start_world):
+    world = start_world("--grace", "50s", script=('trap "sleep 2.5; echo saved; exit" TERM'
+                        + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))
+    world.ranks()
+    send([*map(world.cluster.daemon_pid, range(3)), *map(world.launcher_pid, range(3))],
+         signal.SIGTERM)
+    eventually(lambda: world.output.read_text().count("saved") == 6, 20)
+
+
 def test_a_warning_between_two_worlds_reaches_the_next(start_world, shell_rank):
     world = start_world("--spare-nodes", 1, script='trap "echo warned" USR1' + shell_rank)
     old = world.ranks()[0]["pid"]
@@ -137,7 +169,6 @@ def test_a_warning_between_two_worlds_reaches_the_next(start_world, shell_rank):
     world.finish()
 
 
-@pytest.mark.xfail(reason="the last node can't tell this from being cut off and replaced")
 def test_ranks_get_their_grace_though_their_node_is_signalled_last(start_world):
     world = start_world("--grace", "1s", script=(
         'trap "echo saved; exit" TERM' + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))

@@ -47,6 +47,19 @@ def test_each_world_reads_all_of_a_stream_on_whichever_node(start_world, make_en
     assert world.output.read_text() == "0\n" + 2 * whole
 
 
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_no_input_is_lost_with_a_launcher_that_is_passing_it_on(start_world, fault):
+    source = "seq 6000000"
+    with subprocess.Popen(source.split(), stdout=subprocess.PIPE) as writer:
+        world = start_world("--nodes", 1, "--spare-nodes", 4, "--node-timeout", "500ms",
+                            "--process-timeout", "1s", layout=ONE_RANK, stdin=writer.stdout,
+                            script=f"""[ $PSET_RESTARTS = 4 ] && exec cksum
+            head -c $((PSET_RESTARTS + 1))M >/dev/null
+            kill -{int(fault)} $(cat $PSET_DIR/launcher.pid) & cat >/dev/null; exec sleep 600""")
+        assert world.status() == 0
+    assert world.output.read_text() == subprocess.getoutput(source + " | cksum") + "\n"
+
+
 def test_input_that_no_rank_reads_stays_in_its_pipe(start_world):
     outlet, inlet = os.pipe()
     os.write(inlet, b"first\nsecond\n")

@@ -64,6 +64,25 @@ def test_a_second_set_is_refused_though_its_ranks_are_the_lower(make_cluster):
     assert launch(cluster, 0, "--set=a", "true").wait(PATIENCE_S) == 2
 
 
+def test_of_two_launchers_that_come_at_once_only_the_second_is_refused(make_cluster):
+    cluster = make_cluster().up(5, TWO_SETS)
+    cluster.json("hold")
+    nodes = [node for node in range(5) if node != cluster.status()["coordinator"]][:2]
+    # Both have looked for a rival by the time that either can attach.
+    others = [cluster.daemon_pid(node) for node in range(5) if node not in nodes]
+    for pid in others:
+        os.kill(pid, signal.SIGSTOP)
+    launchers = [launch(cluster, node, f"--set={name}", f"--first-rank={rank}", "touch", name)
+                 for rank, (node, name) in enumerate(zip(nodes, "ab"))]
+    time.sleep(0.5)
+    for pid in others:
+        os.kill(pid, signal.SIGCONT)
+    eventually(lambda: cluster.pset("release").returncode == 0 or cluster.status()["ended"])
+    statuses = [launcher.wait(PATIENCE_S) for launcher in launchers]
+    ran = [(cluster.folder / name).exists() for name in "ab"]
+    assert sorted(zip(statuses, ran)) == [(0, True), (2, False)]
+
+
 def test_a_misspelt_set_does_not_become_the_jobs_world(make_cluster):
     cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0"\n')
     assert launch(cluster, 0, "--set=al", "true").wait(PATIENCE_S) != 0
@@ -89,7 +108,7 @@ def test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer(start_world, probe):
     # Rank 5's program exits, and its wrapper tells so only after rank 0's has failed.
     world = start_world(script=f"""
         {probe} . 5 exit 42 & program=$!
-        if [ $PSET_WORLD_RANK = 0 ]; then read -r _ <gone; sleep 0.25; exit 1; fi
+        if [ $PSET_WORLD_RANK = 0 ]; then read -r _ <gone; sleep 0.1; exit 1; fi
         wait $program; status=$?
         if [ $PSET_WORLD_RANK = 5 ]; then echo >gone; sleep 1.5; fi
         exit $status""", preexec_fn=lambda: os.mkfifo("gone"))
@@ -101,13 +120,22 @@ def test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer(start_world, probe):
 def test_a_wrapper_that_never_tells_of_a_kill_does_not_end_the_job(start_world, probe):
     world = start_world("--grace", "1s", script=f"""
         {probe} . & program=$!
-        if [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ]; then read -r _ <gone; sleep 0.25; exit 1; fi
+        if [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ]; then read -r _ <gone; sleep 0.1; exit 1; fi
         wait $program; status=$?
         if [ $PSET_WORLD_RANK$status = 5137 ]; then echo >gone; sleep 600; fi
         exit $status""", preexec_fn=lambda: os.mkfifo("gone"))
     os.kill(world.ranks()[5]["pid"], signal.SIGKILL)
     world.ranks(restarts=1)
     world.finish()
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-4", "open-mpi-5"], indirect=True)
+def test_a_programs_abort_comes_before_a_later_exit(start_world, probe):
+    # Rank 0's wrapper fails 0.1 s after rank 5 has said that it aborts.
+    world = start_world(script=f"""
+        [ $PSET_WORLD_RANK = 0 ] || exec {probe} . 5 abort 42
+        {probe} . & until grep -q MPI_ABORT errors; do sleep 0.01; done; sleep 0.1; exit 1""")
+    assert world.status() == 42
 
 
 def test_a_real_time_signal_is_a_crash(start_world):
@@ -270,10 +298,23 @@ def test_a_helper_with_an_mpi_library_is_not_taken_for_the_program(start_world, 
     assert world.run.wait(30) == 42
 
 
-@pytest.mark.xfail(reason="each spare takes itself for unfit, and then the job waits for more")
 def test_a_program_that_is_gone_everywhere_ends_the_job_after_a_loss(start_world, shell_rank):
     world = start_world("--spare-nodes", 1,
                         script="[ $PSET_RESTARTS = 0 ] || exit 127" + shell_rank)
     world.ranks()
     os.kill(world.launcher_pid(2), signal.SIGKILL)
     assert world.run.wait(5) == 127
+
+
+def test_a_launcher_gives_up_beside_an_emptied_daemon_that_missed_the_end(make_cluster):
+    cluster = make_cluster().up(3, TWO_SETS)
+    launcher = launch(cluster, 2, "--set=a", "--patience=3s", "true", stderr=subprocess.PIPE)
+    eventually(lambda: cluster.status()["processes"] == 1)
+    cluster.kill_daemon(2)
+    for name in "log", "archive":
+        (cluster.node(2) / name).unlink(missing_ok=True)
+    eventually(lambda: cluster.pset("end", node=0).returncode == 0 or cluster.status(0)["ended"])
+    for node in (0, 1):
+        cluster.kill_daemon(node)
+    cluster.restart_daemon(2)
+    assert "leaves the job" in launcher.communicate(timeout=30)[1] and launcher.returncode == 1

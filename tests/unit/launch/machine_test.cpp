@@ -19,6 +19,7 @@ constexpr uint64_t kOtherShape = 2;
 std::string word_for(const Effect& effect) {
   return std::visit(
       Overloaded{[](StartRanks) -> std::string { return "start"; },
+                 [](ReleaseRanks) -> std::string { return "release"; },
                  [](SignalRanks ranks) -> std::string { return sigabbrev_np(ranks.signal); },
                  [](KillRanks) -> std::string { return "kill"; },
                  [](const Arrive&) -> std::string { return "arrive"; },
@@ -37,7 +38,7 @@ class MachineTest : public testing::Test {
     std::vector<std::string> words;
     for (const Effect& effect : machine_.step(clocks_, std::move(event))) {
       if (const auto* arrive = std::get_if<Arrive>(&effect)) brought_ = arrive->ending;
-      if (const auto* start = std::get_if<StartRanks>(&effect)) not_before_ = start->not_before;
+      if (const auto* start = std::get_if<StartRanks>(&effect)) held_ = start->held;
       words.push_back(word_for(effect));
     }
     return fmt::to_string(fmt::join(words, " "));
@@ -56,7 +57,7 @@ class MachineTest : public testing::Test {
     std::string words;
     for (const Time end = clocks_.now + time; clocks_.now < end;) {
       clocks_.now += kTickInterval;
-      words += step(Tick{});
+      words += step(Tick{touch_until_.value_or(clocks_.now + 1500ms)});
     }
     return words;
   }
@@ -74,10 +75,40 @@ class MachineTest : public testing::Test {
 
   void begin() { ASSERT_EQ(meet({}), "start"); }
 
+  void await_release() {
+    EXPECT_EQ(run_for(1600ms), "");
+    EXPECT_EQ(run_for(100ms), "confirm");
+    EXPECT_EQ(step(Confirmed{}), "release");
+  }
+
+  void end_unstarted() {
+    EXPECT_EQ(step(RankExited{2, 127}), "kill");
+    EXPECT_EQ(step(RanksGone{}), "");
+  }
+
+  // The daemon shows for the last time that it is in touch.
+  void hear_last() {
+    touch_until_ = clocks_.now + 1500ms;
+    EXPECT_EQ(step(Tick{*touch_until_}), "");
+  }
+
+  // Checks at each tick, as the launcher does.
+  std::string go_unheard(Duration time, bool deserted, pset_state state = PSET_STATE_UNCHANGED) {
+    std::string words;
+    for (const Time end = clocks_.now + time; clocks_.now < end;) {
+      words += run_for(kTickInterval);
+      const bool out = state == PSET_STATE_UNCHANGED && clocks_.now >= *touch_until_;
+      words += step(Checked{out ? PSET_STATE_OUT_OF_TOUCH : state});
+      if (deserted && machine_.wants_survey()) words += step(Deserted{clocks_.now});
+    }
+    return words;
+  }
+
   Machine machine_{Policy{}};
   Clocks clocks_;
   Ending brought_;
-  Time not_before_;
+  std::optional<Time> touch_until_;
+  bool held_ = false;
   uint64_t restarts_ = 0;
   std::optional<int64_t> checkpoint_;
 };
@@ -133,8 +164,31 @@ TEST_F(MachineTest, ANewcomerLeavesTheJudgementToThoseWhoWereThere) {
 TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramLeaves) {
   restarts_ = 3;
   begin();
-  EXPECT_EQ(step(RankExited{2, 127}), "say kill");
-  EXPECT_EQ(step(RanksGone{}), "quit:1");
+  await_release();
+  end_unstarted();
+  EXPECT_EQ(run_for(1600ms), "");
+  EXPECT_EQ(run_for(100ms), "say quit:1");
+}
+
+TEST_F(MachineTest, ANewcomerStaysToHearThatTheProgramIsGoneEverywhere) {
+  restarts_ = 3;
+  begin();
+  await_release();
+  end_unstarted();
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "arrive");
+  const Ending gone{.kind = Kind::kExited, .status = 127, .wall_time = 1h, .program_gone = true};
+  EXPECT_LT(gone.pack(), brought_.pack());
+  EXPECT_EQ(meet(gone), "end:127");
+}
+
+TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramExplainsOtherFailures) {
+  restarts_ = 3;
+  begin();
+  await_release();
+  end_unstarted();
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "arrive");
+  EXPECT_LT(brought_.pack(), (Ending{Kind::kExited, 0, 1}.pack()));
+  EXPECT_EQ(meet(brought_), "say quit:1");
 }
 
 TEST_F(MachineTest, ANodeIsNewUntilItHasStartedARank) {
@@ -143,7 +197,9 @@ TEST_F(MachineTest, ANodeIsNewUntilItHasStartedARank) {
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
   EXPECT_EQ(step(RanksGone{.started = false}), "arrive");
   EXPECT_EQ(meet(brought_, kOtherShape), "start");
-  EXPECT_EQ(step(RankExited{2, 127}), "say kill");
+  await_release();
+  end_unstarted();
+  EXPECT_EQ(run_for(1700ms), "say quit:1");
 }
 
 TEST_F(MachineTest, AProgramThatNeverRanAnywhereEndsTheJob) {
@@ -205,18 +261,30 @@ TEST_F(MachineTest, StoppedRanksGoOnOnlyOnAMajoritysWord) {
 
 TEST_F(MachineTest, AWorldWaitsUntilLostLaunchersHaveHadToStopTheirRanks) {
   begin();
-  EXPECT_LE(not_before_, clocks_.now);
+  EXPECT_FALSE(held_);
   EXPECT_EQ(crash(0, SIGKILL), "start");
-  EXPECT_LE(not_before_, clocks_.now);
+  EXPECT_FALSE(held_);
   EXPECT_EQ(step(RanksGone{}), "arrive");
   EXPECT_EQ(meet({}, kOtherShape), "start");
-  const Time safe = clocks_.now + 1700ms;
-  EXPECT_EQ(not_before_, safe);
+  EXPECT_TRUE(held_);
   // A restart in that time does not cut it short.
-  run_for(1s);
+  EXPECT_EQ(run_for(1s) + step(Confirmed{}), "");
   end_with(Checked{PSET_STATE_CHANGED});
   EXPECT_EQ(meet(brought_, kOtherShape), "start");
-  EXPECT_EQ(not_before_, safe);
+  EXPECT_TRUE(held_);
+  EXPECT_EQ(run_for(600ms), "");
+  EXPECT_EQ(run_for(100ms), "confirm");
+  EXPECT_EQ(run_for(1s), "");
+  EXPECT_EQ(step(Confirmed{}), "release");
+}
+
+TEST_F(MachineTest, ThatWaitBeginsAnewAfterAnOutage) {
+  restarts_ = 3;
+  begin();
+  EXPECT_EQ(run_for(1700ms), "confirm");
+  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(step(Confirmed{}), "CONT");
+  await_release();
 }
 
 TEST_F(MachineTest, AVersionThatNoLauncherAskedForExplainsAnAbort) {
@@ -301,9 +369,32 @@ TEST_F(MachineTest, RanksUseTheirGraceOnlyWhileInTouch) {
   EXPECT_EQ(step(Confirmed{}), "CONT");
   EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
   EXPECT_EQ(step(Confirmed{}), "CONT");
-  EXPECT_EQ(step(Checked{.state = PSET_STATE_OUT_OF_TOUCH, .daemon_gone = true}), "");
-  EXPECT_EQ(step(Halted{}), "STOP confirm");
-  EXPECT_EQ(step(Checked{.state = PSET_STATE_OUT_OF_TOUCH, .daemon_gone = true}), "CONT");
+  hear_last();
+  EXPECT_EQ(go_unheard(1400ms, false, PSET_STATE_CHANGED), "");
+  EXPECT_EQ(go_unheard(100ms, false, PSET_STATE_CHANGED), "STOP confirm");
+}
+
+TEST_F(MachineTest, RanksUseTheirGraceWhileNoMajorityRuns) {
+  begin();
+  hear_last();
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
+  EXPECT_EQ(go_unheard(5s, true), "");
+  EXPECT_EQ(go_unheard(1500ms, false), "STOP confirm");
+}
+
+TEST_F(MachineTest, StoppedRanksGetTheirGraceIfNoMajorityHasRunSince) {
+  begin();
+  hear_last();
+  EXPECT_EQ(go_unheard(30s, true), "STOP confirm");
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
+}
+
+TEST_F(MachineTest, StoppedRanksGetNoneIfAnotherWorldMayHaveRun) {
+  begin();
+  hear_last();
+  EXPECT_EQ(go_unheard(1700ms, false), "STOP confirm");
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
+  EXPECT_EQ(go_unheard(5s, true) + step(Deserted{clocks_.now}), "");
 }
 
 TEST_F(MachineTest, StoppedRanksOfTheJobsLastWorldGetTheirGrace) {

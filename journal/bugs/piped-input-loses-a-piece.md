@@ -1,0 +1,11 @@
+# After a launcher's loss, rank 0's piped input lacked 4 KiB
+
+- **Found by** a model tester of the launcher, under `pset run`. The job ended with 0.
+- **Cause.** A thread of the launcher read a piece from the pipe, and then wrote it to the shared spool. It could be killed or
+  frozen between the two.
+- **Fix.** A process of its own moves each piece, under a lock, and from a pipe with one `splice`.
+- **Test.** `test_no_input_is_lost_with_a_launcher_that_is_passing_it_on`, seen to fail.
+- **Cost.** One more process while rank 0 has a pipe or a socket, and a message each way for each 4 KiB up to 64 MiB.
+- **Wrong turns.** `splice` alone leaves a frozen launcher to take a piece when it wakes, and a lock in the launcher lets it hold
+  up the next world.
+- **What is left.** From a socket a move is two steps, so killing the spooler itself between them loses a piece.

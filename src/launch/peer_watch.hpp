@@ -1,0 +1,50 @@
+// What a launcher can find out about the job's daemons when it has lost touch with them: whether
+// too few are running for a majority. It can't tell whether they have ended or will be back.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "wire/port_survey.hpp"
+
+namespace pset::launch {
+
+class PeerWatch {
+ public:
+  // Follows the daemon in `dir`, in a thread of its own.
+  PeerWatch(const std::filesystem::path& dir, Duration patience);
+
+  // That daemon runs, and has been left without a majority's daemons for the whole of the patience.
+  [[nodiscard]] bool is_stranded() const { return stranded_; }
+  // As PortSurvey::look(), also once that daemon has gone.
+  [[nodiscard]] std::optional<Time> look();
+  // For the answers to look(); -1 before the first.
+  [[nodiscard]] int descriptor() const { return own_.ports ? own_.ports->descriptor() : -1; }
+
+ private:
+  struct Peers {
+    Address self;
+    std::vector<Address> voters;
+  };
+  // One thread's.
+  struct Survey {
+    std::shared_ptr<const Peers> peers;
+    std::optional<PortSurvey> ports;
+  };
+
+  void watch(const std::stop_token& stop, const std::filesystem::path& dir, Duration patience);
+  [[nodiscard]] std::optional<Time> look(Survey& survey);
+
+  std::mutex mutex_;
+  std::shared_ptr<const Peers> peers_;  // the last known: a daemon may come back with an empty disk
+  Survey own_;
+  std::atomic<bool> stranded_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace pset::launch

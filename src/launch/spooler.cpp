@@ -1,0 +1,90 @@
+#include "launch/spooler.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <climits>
+
+namespace pset::launch {
+namespace {
+
+constexpr std::string_view kFlag = "--spooler";
+// The spooler's descriptors.
+constexpr int kInput = 3;
+constexpr int kSpool = 4;
+
+void set_lock(int spool, int16_t type) {
+  struct flock whole {};
+  whole.l_type = type;
+  while (fcntl(spool, F_SETLKW, &whole) != 0 && errno == EINTR) continue;
+}
+
+void move_through(int input, int spool, off_t size) {
+  const SpoolLock lock(spool);
+  std::array<char, PIPE_BUF> piece{};
+  for (off_t kept = 0; (kept = size_of(spool)) < size;) {
+    const size_t wanted = std::min(size - kept, std::ssize(piece));
+    const bool fits = kept <= Spooler::kMaxKeptBytes;
+    // From a pipe that is one step, which no kill can part.
+    if (off_t end = kept; fits && splice(input, nullptr, spool, &end, wanted, 0) > 0) continue;
+    const ssize_t count = read(input, piece.data(), wanted);
+    if (count <= 0) return;
+    if (fits && pwrite(spool, piece.data(), count, kept) == count) continue;
+    if (ftruncate(spool, std::max(kept, Spooler::kMaxKeptBytes) + count) != 0) return;
+  }
+}
+
+bool send_size(int socket, off_t size) {
+  return send(socket, &size, sizeof size, MSG_NOSIGNAL) == sizeof size;
+}
+
+bool receive_size(int socket, off_t& size) {
+  return recv(socket, &size, sizeof size, MSG_WAITALL) == sizeof size;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Spooler>> Spooler::start(int spool) {
+  return Helper::start({.arguments = {"/proc/self/exe", std::string(kFlag)},
+                        .descriptors = {{1, -1}, {2, -1}, {kInput, STDIN_FILENO}, {kSpool, spool}},
+                        .outlives_us = true})
+      .map([&](std::unique_ptr<Helper> helper) {
+        return std::unique_ptr<Spooler>(new Spooler(spool, std::move(helper)));
+      });
+}
+
+void Spooler::keep_through(off_t size) {
+  const off_t kept = size_of(spool_);
+  if (kept >= size) return;
+  // Nothing is at stake once no later world can have this input. And the spooler may be killed.
+  const int socket = helper_->connection().descriptor();
+  if (off_t done = 0;
+      kept > kMaxKeptBytes || !send_size(socket, size) || !receive_size(socket, done)) {
+    move_through(STDIN_FILENO, spool_, size);
+  }
+}
+
+SpoolLock::SpoolLock(int spool) : spool_(spool) { set_lock(spool, F_WRLCK); }
+
+SpoolLock::~SpoolLock() { set_lock(spool_, F_UNLCK); }
+
+off_t size_of(int file) {
+  struct stat status {};
+  fstat(file, &status);
+  return status.st_size;
+}
+
+void serve_if_spooler(int argc, char** argv) {
+  if (argc != 2 || argv[1] != kFlag) return;
+  prctl(PR_SET_NAME, "pset-spooler");
+  prctl(PR_SET_PDEATHSIG, SIGCONT);  // it may have been stopped with the launcher
+  for (off_t size = 0; receive_size(STDIN_FILENO, size); send_size(STDIN_FILENO, size)) {
+    move_through(kInput, kSpool, size);
+  }
+  std::_Exit(0);
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,50 @@
+// Finds out whether so many daemons' ports refuse a call that no majority can be running, even
+// beyond a cut. Silence shows nothing.
+//
+// It asks in rounds. A round begins with a few ports, and each refusal adds a few more, so it is
+// cheap while the daemons are there, and quick once they have gone.
+#pragma once
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "wire/prober.hpp"
+
+namespace pset {
+
+class PortSurvey {
+ public:
+  PortSurvey(Address self, std::vector<Address> voters);
+  PortSurvey(PortSurvey&&) = delete;
+  ~PortSurvey();
+
+  // Takes the answers so far, and asks some more; it does not wait. If the last whole round found
+  // no majority, returns when that began.
+  [[nodiscard]] std::optional<Time> look();
+  [[nodiscard]] bool finds_no_majority() { return look().has_value(); }
+  // Readable when there are answers.
+  [[nodiscard]] int descriptor() const { return uv_backend_fd(&loop_); }
+
+ private:
+  struct Round {
+    Time began;
+    Time last_asked;
+    size_t asked = 0;  // the first of voters_
+    size_t answered = 0;
+    size_t refused = 0;
+  };
+
+  void take_answers();
+  [[nodiscard]] size_t wanted() const;
+
+  uv_loop_t loop_{};
+  std::optional<Prober> prober_;
+  std::vector<Address> voters_;
+  std::minstd_rand random_{std::random_device()()};
+  std::optional<Round> round_;
+  Time next_round_;
+  std::optional<Time> found_;
+};
+
+}  // namespace pset
