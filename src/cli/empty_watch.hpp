@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <optional>
 
-#include "cli/stranding.hpp"
 #include "local/admin.hpp"
+#include "wire/port_survey.hpp"
 
 namespace pset::cli {
 
