@@ -31,10 +31,16 @@ int error_of(MPI_Request chain) {
   return fields_of(chain).status.MPI_ERROR;
 }
 
+// A creation that is still waiting for its turn would take it after the rebuild, fail, and keep it.
+bool is_pointless(MPI_Request chain) {
+  MPI_Comm parent = fields_of(chain).comm;
+  return parent != nullptr && is_revoked(parent);
+}
+
 template <size_t kIndex>
 int unless_failed(MPI_Request chain) {
-  const int error = error_of(chain);
-  return error != MPI_SUCCESS ? error : links[kIndex].load()(chain);
+  if (const int error = error_of(chain); error != MPI_SUCCESS) return error;
+  return is_pointless(chain) ? MPIX_ERR_REVOKED : links[kIndex].load()(chain);
 }
 
 template <size_t... kIndexes>

@@ -11,7 +11,8 @@ namespace pset::mpi {
 
 using Link = int (*)(MPI_Request chain);
 
-// What to run in place of `link`, which may be null: it does the same, unless the chain has failed.
+// What to run in place of `link`, which may be null: it does the same, unless the chain has failed
+// or its parent communicator is revoked.
 Link guard_for(Link link);
 
 // MPI_Isendrecv is a chain too, and nobody looks whether its exchanges have failed. They must stay

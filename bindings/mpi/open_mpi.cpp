@@ -164,6 +164,14 @@ extern "C" [[gnu::visibility("default")]] int ompi_mpi_abort(MPI_Comm comm, int 
   return abort(comm, code);
 }
 
+// Chains come from a pool, and only some kinds note their parent.
+extern "C" [[gnu::visibility("default")]] MPI_Request ompi_comm_request_get() {
+  static const auto get = original(ompi_comm_request_get, __func__);
+  MPI_Request chain = get();
+  if (chain != nullptr) fields_of(chain).comm = nullptr;
+  return chain;
+}
+
 extern "C" [[gnu::visibility("default")]] int ompi_comm_request_schedule_append_w_flags(
     MPI_Request chain, Link link, MPI_Request* exchanges, int count, uint32_t flags) {
   static const auto append = original(ompi_comm_request_schedule_append_w_flags, __func__);

@@ -2,7 +2,8 @@
  * `coupled` takes the next way to derive them. It runs until the job is ended.
  *
  *   derived keep     derives once for each version
- *   derived churn    derives and frees at every step, so that faults strike inside those calls */
+ *   derived churn    derives and frees at every step, so that faults strike inside those calls
+ *   derived idups    the same, always with several MPI_Comm_idup open at once */
 #include <pset_mpi.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -10,7 +11,7 @@
 #include <string.h>
 #include <unistd.h>
 
-enum { kLongMessage = 8192 };
+enum { kLongMessage = 8192, kAtOnce = 4 };
 enum Comm { kCoupled, kOcean, kAtmosphere, kLink, kComms };
 enum Way { kCart, kDup, kSplit, kCreateGroup, kIntercomm, kMerge, kIdup, kGrandchild, kWays };
 
@@ -74,13 +75,37 @@ static int sum(MPI_Comm comm, int summand) {
   return MPI_SUCCESS;
 }
 
-static void run(pset_process* me, const pset_set* set, const MPI_Comm* comms, bool churn) {
+/* Each waits for its turn behind the one before. */
+static int derive_at_once(const MPI_Comm* parents, MPI_Comm* made) {
+  MPI_Comm copies[kAtOnce];
+  MPI_Request requests[kAtOnce];
+  int error = MPI_SUCCESS;
+  for (int i = 0; i < kAtOnce; ++i) {
+    requests[i] = MPI_REQUEST_NULL;
+    if (!error) error = MPI_Comm_idup(parents[i], &copies[i], &requests[i]);
+  }
+  if (MPI_Waitall(kAtOnce, requests, MPI_STATUSES_IGNORE) != MPI_SUCCESS || error) return 1;
+  for (int i = 1; i < kAtOnce; ++i) MPI_Comm_free(&copies[i]);
+  *made = copies[0];
+  return MPI_SUCCESS;
+}
+
+static void run(pset_process* me, const pset_set* set, const MPI_Comm* comms, const char* mode) {
+  const bool churn = strcmp(mode, "keep") != 0;
+  const bool at_once = strcmp(mode, "idups") == 0;
+  MPI_Comm parents[kAtOnce];
+  for (int i = 0; at_once && i < kAtOnce; ++i) {
+    if (MPI_Comm_dup(comms[kCoupled], &parents[i]) != MPI_SUCCESS) return;
+  }
   const int version = (int)pset_set_version(set);
   MPI_Comm made = MPI_COMM_NULL;
   int world_rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &world_rank);
   for (int step = 0;; ++step) {
-    if ((churn || step == 0) && derive((version - 1) % kWays, comms, &made) != MPI_SUCCESS) return;
+    if (churn || step == 0) {
+      const enum Way way = (version - 1) % kWays;
+      if (at_once ? derive_at_once(parents, &made) : derive(way, comms, &made)) return;
+    }
     const bool outside = made == MPI_COMM_NULL;
     const int error = sum(made, version * 1000 + step % 1000);
     if (!outside && (churn || error != MPI_SUCCESS)) MPI_Comm_free(&made);
@@ -105,7 +130,7 @@ int main(int argc, char** argv) {
   MPI_Comm comms[kComms];
   pset_result met;
   while (pset_mpi_rebuild(mpi, 0, PSET_FOREVER, comms, &met) == PSET_OK) {
-    run(me, met.set, comms, strcmp(argv[1], "churn") == 0);
+    run(me, met.set, comms, argv[1]);
     while (pset_check(me, met.set) == PSET_STATE_UNCHANGED) usleep(1000);
     pset_result_clear(&met);
   }

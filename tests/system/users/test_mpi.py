@@ -189,7 +189,7 @@ def test_a_later_job_goes_on_from_the_last_checkpoint(job, expected):
     assert {match[1] for match in job.find(r"from step (\d+)")} == {str(STEPS - 20)}
 
 
-@pytest.mark.parametrize("mode", ["keep", "churn"])
+@pytest.mark.parametrize("mode", ["keep", "churn", "idups"])
 def test_derived_communicators_are_interrupted_too(job, mode):
     mpi_job.faults_on_derived(job, 8, random.Random(1), mode)
 
