@@ -22,6 +22,13 @@ Slots members_before(const std::string& name, const Directory& before) {
   return is_first ? first_list(before, *awaited) : Slots();
 }
 
+bool has_anyone_gone(const ProcessTable& processes) {
+  for (ProcessId id(1); id <= processes.highest(); id = id.next()) {
+    if (processes.departure(id)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<Emptied> emptied_by(const SetChange& change, const Directory& before) {
@@ -69,14 +76,19 @@ Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeetin
   });
   bool emptied = false;
   bool had_members = false;
+  size_t deleted = view.name_count();
   view.for_each([&](const SetPointer& set) {
+    --deleted;
     had_members = had_members || set->members.size() != 0 || is_emptied(*set, directory);
     if (vacancy || !is_damaged(*set, directory)) return;
     (set->members.size() == 0 ? emptied : vacancy) = true;
   });
   if (vacancy) return Hindrance::kVacancy;
   const bool only_spares = directory.live_count() == directory.spare_count();
-  if (!only_spares || !had_members || !unformed_sets(directory).empty()) return Hindrance::kNone;
+  if (!only_spares || !unformed_sets(directory).empty()) return Hindrance::kNone;
+  // A deleted set no longer shows its members, but they would have gone by now.
+  had_members = had_members || (deleted != 0 && has_anyone_gone(directory.processes()));
+  if (!had_members) return Hindrance::kNone;
   return emptied ? Hindrance::kOnlySpares : Hindrance::kFinished;
 }
 

@@ -32,6 +32,18 @@ TEST(Wholeness, MembersThatLeaveHinderNothing) {
   EXPECT_EQ(hindrance(job), Hindrance::kFinished);
 }
 
+TEST(Wholeness, AJobWhoseSetsAreDeletedIsFinishedOnceItsMembersHaveGone) {
+  Job job(kOceanAndPool, 4);
+  for (const char* name : {"ocean", "pool"}) {
+    ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current(name))}), IsOk());
+  }
+  for (const uint32_t member : {1, 2, 3}) {
+    EXPECT_EQ(hindrance(job), Hindrance::kNone);
+    ASSERT_THAT(job.ask(Leave{}, member), IsOk());
+  }
+  EXPECT_EQ(hindrance(job), Hindrance::kFinished);
+}
+
 TEST(Wholeness, AVacancyHindersIfItsHolderFailedOrOthersWaitForIt) {
   Job job(kCoupled, 6);
   ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
