@@ -123,10 +123,6 @@ void Replicator::tick_round(Time now, Questions& questions) {
   announced_ = log_.commit();
 }
 
-Duration Replicator::unbacked(Time now) const {
-  return std::max(now - quorum_at_ - 2 * patience_.settings().beat_interval(), Duration());
-}
-
 Time Replicator::step_down_due() const {
   return quorum_at_ + 3 * patience_.for_election() / 2 + patience_.for_work();
 }

@@ -30,8 +30,8 @@ class Replicator {
     return now < quorum_at_ + 2 * patience_.for_reply();
   }
   [[nodiscard]] Duration beat_time() const { return beat_time_; }
-  // For how much longer than between two beats no majority has answered.
-  [[nodiscard]] Duration unbacked(Time now) const;
+  // When a majority last answered.
+  [[nodiscard]] Time quorum_at() const { return quorum_at_; }
   [[nodiscard]] bool must_step_down(Time now) const;
 
   // Only when idle.

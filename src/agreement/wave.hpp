@@ -68,7 +68,7 @@ struct Bulletin {
   Duration backlog{};           // about how long a new change would wait behind others
   std::vector<Lapse> silences;  // for its successor: see Expiry::longest()
   Duration startup_spent{};     // for its successor: see Planner::startup_spent()
-  Duration unbacked{};  // how much longer than usual it has been without a majority's answer
+  Duration unbacked{};  // for how long it has been without a majority's answer, in real time
   Index ended_by;  // once the job has ended: whoever has not committed this entry says that it ails
   bool all_told = false;  // the job has ended, and no seat has yet to hear of that
 

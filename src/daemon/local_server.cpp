@@ -51,7 +51,7 @@ class LocalServer::Server {
   void after_flush(Time now, const Effects& effects) {
     const DeskEffects out = desk_.after_flush(now, effects);
     const bool news = show(effects, out.news);
-    board_.stamp(now, node_.hears_majority(now), node_.settings().node_timeout);
+    board_.stamp(now, node_.in_touch_until(now));
     stamped_ = now;
 
     // A process that rang may have made room for more.

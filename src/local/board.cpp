@@ -51,10 +51,8 @@ void BoardWriter::post(const News& news) {
   announce(news.index);
 }
 
-void BoardWriter::stamp(Time now, bool in_touch, Duration node_timeout) {
-  const Time until =
-      in_touch ? now + node_timeout * 3 / 2 : std::min(now, board().in_touch_until.load());
-  board().in_touch_until.store(until, std::memory_order_release);
+void BoardWriter::stamp(Time now, Time in_touch_until) {
+  board().in_touch_until.store(in_touch_until, std::memory_order_release);
   board().alive.store(now, std::memory_order_release);
 }
 

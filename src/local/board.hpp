@@ -54,10 +54,7 @@ class BoardWriter {
     board().job_status.store(job_status);
     board().ended.store(true);
   }
-  // A daemon that stalls or restarts in touch is believed to be so for one and a half timeouts.
-  // That covers an outage of half a timeout, and a whole one for the next daemon to hear a
-  // majority.
-  void stamp(Time now, bool in_touch, Duration node_timeout);
+  void stamp(Time now, Time in_touch_until);
 
  private:
   BoardWriter(Descriptor file, Mapping memory)

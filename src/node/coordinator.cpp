@@ -73,13 +73,16 @@ Result<> Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
   if (planner_) hand_over(now);
   if (applier_.directory().ended() && ended_by_ == Index()) note_end();
   if (can_propose()) propose(now, wall_time);
+  if (std::exchange(backed_at_, replicator_.quorum_at()) != replicator_.quorum_at()) {
+    backed_at_wall_ = wall_time;
+  }
   replicator_.tick(
       now, judge_.silence().standing().count(),
-      [&](bool routine) { return bulletin(now, routine); }, questions);
+      [&](bool routine) { return bulletin(now, wall_time, routine); }, questions);
   return {};
 }
 
-Bulletin Coordinator::bulletin(Time now, bool routine) {
+Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
   if (routine) {
     // One that waits to be admitted is not ailing: it is the job's rounds that keep it waiting.
     judge_.heard({.alive = roster_queue_.applicants(log_.membership().committed())});
@@ -94,11 +97,10 @@ Bulletin Coordinator::bulletin(Time now, bool routine) {
     bulletin.backlog = scheduler_.backlog(now, planner_->waiting_changes());
   }
   bulletin.silences = expiry_.longest(log_.membership().committed());
-  bulletin.all_told =
-      ended_by_ != Index() && (untold_ & log_.membership().committed().voters()).empty();
+  bulletin.all_told = ended_by_ != Index() && untold_.empty();
   bulletin.ended_by = ended_by_;
   bulletin.startup_spent = planner_ ? planner_->startup_spent(now) : startup_spent_;
-  bulletin.unbacked = replicator_.unbacked(now);
+  bulletin.unbacked = wall_time - backed_at_wall_;
   bulletin.turnout = turnout_;
   bulletin.delays = patience_.seen();
   return bulletin;
@@ -226,9 +228,13 @@ void Coordinator::evict_retired() {
   }
 }
 
+// A node may have lost its seat unawares. It gets no beats, so nothing shows that it has heard.
 void Coordinator::note_end() {
   ended_by_ = applier_.index();
-  untold_ = log_.membership().committed().voters();
+  const Roster& roster = log_.membership().committed();
+  for (NodeId seat; seat.value < roster.seats(); seat = seat.next()) {
+    if (roster.seat_at(roster.host(seat).address) == seat) untold_.set(seat);
+  }
 }
 
 void Coordinator::give_up_on(Address peer) {

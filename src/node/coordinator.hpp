@@ -52,7 +52,7 @@ class Coordinator {
   void note_end();
   [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster(Duration wall_time);
   void keep_drained(const RosterChange& change);
-  [[nodiscard]] Bulletin bulletin(Time now, bool routine);
+  [[nodiscard]] Bulletin bulletin(Time now, Duration wall_time, bool routine);
   [[nodiscard]] bool can_propose() const {
     return replicator_.idle() && !applier_.behind() && log_.membership().self();
   }
@@ -70,8 +70,10 @@ class Coordinator {
   Scheduler scheduler_;
   Duration startup_spent_{};  // under earlier coordinators
   Index retired_seen_at_;
-  Index ended_by_;  // an applied entry, from the job's end on; 0 before that
-  Bitmap untold_;   // seats that have yet to say that they have it
+  Index ended_by_;             // an applied entry, from the job's end on; 0 before that
+  Bitmap untold_;              // seats that have yet to say that they have it
+  Time backed_at_ = kNever;    // by the running clock, when a majority last answered
+  Duration backed_at_wall_{};  // and by the wall clock, which counts stalls too
   Turnout turnout_;
   uint64_t turnout_wave_ = 0;
 };

@@ -35,6 +35,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       applier_(log_, std::move(config.directory)),
       compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
+      touch_(patience_.settings(), upstream_),
       enrolment_(log_, catch_up_, upstream_, self_,
                  {recovered.readable, config.reinstate,
                   std::ranges::count(config.hosts, self_.address, &Host::address) != 0}),
@@ -46,6 +47,7 @@ Time Node::Machine::enter(Time real) {
   patience_.tick(clock_.now());
   if (stall > Duration()) patience_.note_stall(stall);
   if (stall > patience_.settings().ride_through() / 2) lookout_.forget();
+  touch_.stalled(stall);
   return clock_.now();
 }
 
@@ -158,6 +160,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
   upstream_.follow(now, from, wave.segment()->term);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
+    touch_.heard_beat(clock_.real(), bulletin_.unbacked);
     bulletin_at_ = now;
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
@@ -169,6 +172,8 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     Bitmap doubtful = bulletin_.late;
     doubtful.set(wave.origin);
     tree_.avoid(std::move(doubtful));
+  } else {
+    touch_.heard_other_wave(clock_.real());
   }
 }
 
@@ -246,6 +251,7 @@ Effects Node::Machine::flush(Time now) {
     compactor_.note(now, index, *entry, batch);
   effects_.compact = compactor_.take_order(now);
   effects_.confirmed = upstream_.take_confirmed(applier_.index());
+  touch_.flush(now, clock_.real());
   clock_.expect(unfinished || applier_.busy() ? clock_.real() : next_deadline(now));
   return std::exchange(effects_, {});
 }
@@ -368,7 +374,8 @@ Time Node::Machine::next_deadline(Time now) const {
       {log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
        upstream_.deadline(), coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
        enrolment_.deadline(now), compactor_.deadline(), lookout_.deadline(), call_out_.deadline()});
-  return std::min(clock_.to_real(due), founding_ ? founding_->deadline() : kNever);
+  return std::min({clock_.to_real(due), touch_.deadline(clock_.real()),
+                   founding_ ? founding_->deadline() : kNever});
 }
 
 // Longer than an outage within the ride-through, with the time to mend the links after it.

@@ -15,6 +15,7 @@
 #include "node/lookout.hpp"
 #include "node/node.hpp"
 #include "node/running_clock.hpp"
+#include "node/touch.hpp"
 #include "node/upstream.hpp"
 #include "overlay/relay.hpp"
 
@@ -74,6 +75,7 @@ class Node::Machine {
   Applier applier_;
   Compactor compactor_;
   Upstream upstream_;
+  Touch touch_;
   Enrolment enrolment_;
   Lookout lookout_;
   CallOut call_out_;

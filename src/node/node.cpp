@@ -1,7 +1,5 @@
 #include "node/node.hpp"
 
-#include <algorithm>
-
 #include "node/machine.hpp"
 
 namespace pset {
@@ -159,10 +157,7 @@ bool Node::is_own(NodeId seat) const {
 
 bool Node::in_touch(Time now) const { return machine_->in_touch(now); }
 
-bool Node::hears_majority(Time now) const {
-  return in_touch(now +
-                  std::clamp<Duration>(machine_->bulletin_.unbacked, {}, std::chrono::hours(24)));
-}
+Time Node::in_touch_until(Time now) const { return machine_->touch_.until(now); }
 
 const std::vector<StuckMeeting>& Node::stuck_meetings() const { return machine_->bulletin_.stuck; }
 

@@ -208,9 +208,9 @@ class Node {
   [[nodiscard]] bool is_own(NodeId seat) const;
   // Whether a coordinator that has a quorum was heard lately. Advice only.
   [[nodiscard]] bool in_touch(Time now) const;
-  // As in_touch(), but it does not count the beats of a coordinator that has lost its majority, and
-  // has yet to step down. This is what processes are told.
-  [[nodiscard]] bool hears_majority(Time now) const;
+  // What processes are told, after a flush: until when pset_check may find them in touch, should
+  // this daemon say no more. Zero until it has heard a majority.
+  [[nodiscard]] Time in_touch_until(Time now) const;
   [[nodiscard]] const std::vector<StuckMeeting>& stuck_meetings() const;
   // About how long a new change would wait behind others, as the coordinator last said.
   [[nodiscard]] Duration backlog() const;

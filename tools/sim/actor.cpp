@@ -9,7 +9,7 @@ constexpr Duration kRetryPause = 100ms;
 
 Actor::Actor(Cluster& cluster, Process& process, Manner manner)
     : timeline_(cluster.timeline()), random_(cluster.random()), process_(process), manner_(manner) {
-  if (!manner.watchful) process.on_waking([this] { look_for_change(); });
+  if (!manner.watchful && !manner.plodding) process.on_waking([this] { look_for_change(); });
   soon([this] { join(); });
 }
 

@@ -16,6 +16,7 @@ class Actor {
     // A second thread waits for each new view. Otherwise it checks whenever its program wakes.
     bool watchful = false;
     bool offering = false;  // it makes a standing offer, and so brings no values
+    bool plodding = false;  // while it computes it notices nothing, until check() is called
   };
 
   Actor(Cluster& cluster, Process& process, Manner manner);
@@ -31,6 +32,7 @@ class Actor {
   void check();
 
   [[nodiscard]] Process& process() const { return process_; }
+  [[nodiscard]] bool plods() const { return manner_.plodding; }
   [[nodiscard]] bool attached() const { return process_.id() != ProcessId(); }
   // The version on which it last met, while it computes.
   [[nodiscard]] const SetName* computing_on() const { return computing_ ? &held_ : nullptr; }

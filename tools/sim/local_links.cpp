@@ -45,8 +45,7 @@ void LocalLinks::before_flush(Time now) {
 
 void LocalLinks::after_flush(Time now, const Effects& effects) {
   DeskEffects out = desk_.after_flush(now, effects);
-  *in_touch_until_ = node_.hears_majority(now) ? now + node_.settings().node_timeout * 3 / 2
-                                               : std::min(now, *in_touch_until_);
+  *in_touch_until_ = node_.in_touch_until(now);
   if (out.news.empty() && out.replies.empty()) return;
   for (const auto& [connection, peer] : peers_) {
     std::vector<ToClient> replies;

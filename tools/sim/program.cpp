@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kLocalDelay = 20us;  // fixed, which keeps each connection in order
 constexpr Duration kReconnectInterval = 50ms;
+constexpr Duration kKeepersInterval = 500ms;
+constexpr size_t kMailInTheRing = 4;
 constexpr double kShareOverrun = 0.01;  // of entries: gone from shared memory before they are read
 
 constexpr const char* kCallNames[] = {"join", "leave",   "end",     "latest", "lookup", "wait",
@@ -29,6 +31,7 @@ void Process::call(Call call, Duration timeout, Then then) {
 }
 
 pset_state Process::check(const SetName& set) {
+  program_.read_unread();
   Client& client = program_.client_;
   if (program_.in_touch_until_) client.observe_touch(*program_.in_touch_until_);
   const pset_state state = client.advise(program_.daemon_.now(), *attachment_, set);
@@ -76,18 +79,36 @@ void Program::resume() {
 }
 
 void Program::hear(std::vector<News> news, std::vector<ToClient> replies) {
-  timeline_.after(kLocalDelay,
-                  [this, news = std::move(news), replies = std::move(replies)]() mutable {
-                    post([this, news = std::move(news), replies = std::move(replies)]() mutable {
-                      for (const News& entry : news) {
-                        if (entry.alarm || !cluster_.random().chance(kShareOverrun))
-                          client_.learn(entry);
-                        announced_ = entry.index;
-                      }
-                      for (ToClient& reply : replies)
-                        client_.receive(daemon_.now(), std::move(reply));
-                    });
-                  });
+  timeline_.after(kLocalDelay, [this, mail = Mail{std::move(news), std::move(replies)}]() mutable {
+    if (is_computing()) {
+      unread_.push_back(std::move(mail));
+      return alarm_.ring_by(timeline_.now() + kKeepersInterval);
+    }
+    post([this, mail = std::move(mail)]() mutable { read(std::move(mail), false); });
+  });
+}
+
+bool Program::is_computing() const {
+  const Session& session = client_.session();
+  return takes_long_steps_ && awake() && calls_.empty() &&
+         session.stage == Session::Stage::kWelcomed && !session.behind();
+}
+
+void Program::read(Mail mail, bool lapped) {
+  for (const News& entry : mail.news) {
+    if (entry.alarm || !(lapped || cluster_.random().chance(kShareOverrun))) client_.learn(entry);
+    announced_ = entry.index;
+  }
+  for (ToClient& reply : mail.replies) client_.receive(daemon_.now(), std::move(reply));
+}
+
+void Program::read_unread() {
+  if (unread_.empty()) return;
+  for (; !unread_.empty(); unread_.pop_front()) {
+    read(std::move(unread_.front()), unread_.size() > kMailInTheRing);
+  }
+  client_.observe(announced_, Time());
+  alarm_.ring_by(timeline_.now() + kLocalDelay);
 }
 
 void Program::hung_up() {
@@ -102,6 +123,7 @@ void Program::hung_up() {
 void Program::post(Timeline::Action event) {
   if (!alive_) return;
   if (paused_) return backlog_.push_back(std::move(event));
+  read_unread();
   event();
   alarm_.ring_by(timeline_.now() + kLocalDelay);
 }
@@ -116,6 +138,7 @@ void Program::start(Process& process, Call call, Duration timeout, Process::Then
 
 void Program::step() {
   if (!awake()) return;
+  read_unread();
   const Time now = daemon_.now();
   if (connection_ == ConnectionId()) connect();
   client_.observe(announced_, daemon_.awake() ? now : Time());

@@ -56,6 +56,9 @@ class Program : public LocalPeer {
   void resume();
   // A pause that is too short to excuse an eviction.
   void stall();
+  // From now on nobody sleeps on its descriptor. Between calls only the library's thread reads
+  // what the daemon has left: twice a second, or at once while it has to catch up.
+  void take_long_steps() { takes_long_steps_ = true; }
 
   [[nodiscard]] Machine machine() const { return daemon_.machine(); }
   [[nodiscard]] bool alive() const override { return alive_; }
@@ -77,6 +80,14 @@ class Program : public LocalPeer {
     Process::Then then;
   };
 
+  struct Mail {
+    std::vector<News> news;
+    std::vector<ToClient> replies;
+  };
+
+  [[nodiscard]] bool is_computing() const;
+  void read(Mail mail, bool lapped);
+  void read_unread();
   void post(Timeline::Action event);
   void start(Process& process, Call call, Duration timeout, Process::Then then);
   void step();
@@ -95,6 +106,8 @@ class Program : public LocalPeer {
   bool alive_ = true;
   bool paused_ = false;
   bool harmed_ = false;
+  bool takes_long_steps_ = false;
+  std::deque<Mail> unread_;
   std::vector<Timeline::Action> backlog_;
   ConnectionId connection_;  // 0 while there is none
   Incarnation connected_to_;

@@ -1,4 +1,5 @@
 #include "sim/run.hpp"
+#include "node/parting.hpp"
 
 #include "sim/faults.hpp"
 #include "sim/last_blow.hpp"
@@ -221,11 +222,20 @@ class Run {
     }
   }
 
+  [[nodiscard]] bool has_seatless_host() {
+    return std::ranges::any_of(cluster_.all_but({}), [&](Machine machine) {
+      const auto seat = roster().seat_at(address_of(machine));
+      return seat && !roster().voters().test(*seat);
+    });
+  }
+
   void end_job() {
     timeline_.trace("phase", "end");
     workload_.end_job(faults_.draw_stayer());
     const auto over = [&] { return cluster_.select(&Daemon::running).empty(); };
-    require(timeline_.run_until(over, kHealingLimit, 50ms), "a daemon outlives the job");
+    // Daemons wait in vain for a node that has lost its seat and has taken no other.
+    const Duration limit = kHealingLimit + (has_seatless_host() ? Parting::kLongest : 0s);
+    require(timeline_.run_until(over, limit, 50ms), "a daemon outlives the job");
   }
 
   // A delayed request can seat a daemon that has since exited as retired. It is started like any

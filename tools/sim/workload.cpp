@@ -5,6 +5,8 @@
 namespace pset::sim {
 namespace {
 
+constexpr Duration kShortestStep = 100ms;
+constexpr Duration kLongestStep = 30s;
 const std::vector<std::string> kScratchNames = {"a", "b", "c"};
 const std::vector<std::string> kAllNames = {"ocean", "air", kCoupled, "a", "b", "c"};
 
@@ -38,7 +40,9 @@ Workload::Workload(Cluster& cluster, Population& population)
       checking_(random_.chance(0.5)),
       share_watchful_(random_.pick({0.0, 0.0, 0.2, 1.0})),
       share_offering_(random_.chance(0.15) ? random_.pick({0.5, 1.0}) : 0.0),
-      layout_(draw_layout(random_, cluster.size() * programs_per_machine_ * ranks_per_program_)) {}
+      layout_(draw_layout(random_, cluster.size() * programs_per_machine_ * ranks_per_program_)),
+      pace_(Random(random_).next()),
+      share_plodding_(pace_.chance(0.15) ? 0.5 : 0.0) {}
 
 void Workload::begin() {
   for (uint32_t round = 0; round < programs_per_machine_; ++round) {
@@ -56,11 +60,24 @@ void Workload::refill(Machine machine) {
 
 void Workload::start_program(Machine machine) {
   Program& program = population_.start_program(machine);
+  const bool plodding = pace_.chance(share_plodding_);
+  if (plodding) program.take_long_steps();
   for (uint32_t count = 0; count < ranks_per_program_; ++count) {
-    const Actor::Manner manner{random_.chance(0.5), random_.chance(share_watchful_),
-                               random_.chance(share_offering_)};
-    actors_.emplace_back(cluster_, program.open(next_rank_++), manner);
+    const Actor::Manner manner{random_.chance(0.5), random_.chance(share_watchful_) && !plodding,
+                               random_.chance(share_offering_), plodding};
+    Actor& actor = actors_.emplace_back(cluster_, program.open(next_rank_++), manner);
+    if (plodding) plod(actor, Time());
   }
+}
+
+// Once the faults are over its steps are short, or no limit would hold for the next meeting.
+void Workload::plod(Actor& actor, Time step_ends) {
+  if (!actor.process().program().alive()) return;
+  if (const Time now = cluster_.timeline().now(); now >= step_ends || !active_) {
+    actor.check();
+    step_ends = now + pace_.spread(kShortestStep, kLongestStep);
+  }
+  cluster_.timeline().after(kShortestStep, [=, this, &actor] { plod(actor, step_ends); });
 }
 
 void Workload::act() {
@@ -68,7 +85,9 @@ void Workload::act() {
   cluster_.timeline().after(random_.spread(longest_gap_ / 256, longest_gap_), [this] { act(); });
   const uint64_t percent = random_.below(100);
   if (checking_) {
-    for (Actor& actor : actors_) actor.check();
+    for (Actor& actor : actors_) {
+      if (!actor.plods()) actor.check();
+    }
   }
   if (percent < 4) {
     for (Actor& actor : actors_) actor.meet_again();
@@ -84,7 +103,7 @@ void Workload::act() {
 }
 
 void Workload::act_alone(Actor& actor) {
-  if (!actor.attached()) return;
+  if (!actor.attached() || (actor.plods() && actor.computing_on())) return;
   const uint64_t percent = random_.below(100);
   if (percent < 50) {
     actor.call(LatestCall{}, draw_timeout());

@@ -26,6 +26,7 @@ class Workload {
 
  private:
   void start_program(Machine machine);
+  void plod(Actor& actor, Time step_ends);
   void act();
   void act_alone(Actor& actor);
   void publish(Actor& actor, const SubmissionPointer& submission);
@@ -45,6 +46,8 @@ class Workload {
   double share_watchful_;  // of the actors
   double share_offering_;
   Layout layout_;
+  Random pace_;            // a stream of its own, for long steps
+  double share_plodding_;  // of the programs
   std::deque<Actor> actors_;
   uint32_t next_rank_ = 0;
   uint32_t probes_ = 0;

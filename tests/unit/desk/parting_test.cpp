@@ -40,6 +40,20 @@ TEST_F(JobsEnd, ANodeThatIsBackWithinTenSecondsIsTold) {
   EXPECT_EQ(stopped(), 3);
 }
 
+TEST_F(JobsEnd, ANodeThatHasBeenRetiredUnawaresIsToldToo) {
+  const NodeId seat = job.node(0).self().value();
+  cut_off();
+  run(2s);
+  job.node(1).retire(job.now(), {seat}, true);
+  run(1s);
+  ASSERT_FALSE(job.node(1).roster().voters().test(seat));
+  end();
+  run(10s);
+  heal();
+  run(2s);
+  EXPECT_TRUE(directory().ended());
+}
+
 TEST_F(JobsEnd, ANodeThatAnswersButHasYetToGetTheEntriesIsWaitedFor) {
   cut_off();
   run(2s);

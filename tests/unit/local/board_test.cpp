@@ -72,12 +72,12 @@ TEST_F(Board, DescribesEachMemberOfACohort) {
 
 TEST_F(Board, ADaemonThatStopsStampingFallsOutOfTouch) {
   const Time now(1h);
-  writer.stamp(now, false, 2s);
+  writer.stamp(now, Time());
   reader.compare_clocks([&] { return now; });
   EXPECT_EQ(reader.in_touch_until(), Time());
-  writer.stamp(now, true, 2s);
+  writer.stamp(now, now + 3s);
   EXPECT_EQ(reader.in_touch_until(), now + 3s);
-  writer.stamp(now + 1s, false, 2s);
+  writer.stamp(now + 1s, now + 1s);
   EXPECT_EQ(reader.in_touch_until(), now + 1s);
 }
 
@@ -85,7 +85,7 @@ TEST_F(Board, TimesAreByTheReadersClock) {
   const Time now(1h);
   for (const Duration skew : {Duration(-100s), Duration(100s)}) {
     must(reader.reopen(writer.file()));
-    writer.stamp(now, true, 2s);
+    writer.stamp(now, now + 3s);
     for (const Duration delay : {5s, 0s, 30s}) {
       reader.compare_clocks([&] { return now + skew + delay; });
     }

@@ -94,14 +94,5 @@ TEST(StartUpLimit, StartsAgainAfterAHold) {
   EXPECT_EQ(stage.version("ocean"), 1);
 }
 
-TEST(Touch, IsNotKeptUpByACoordinatorThatHasLostItsMajority) {
-  Stage stage({.nodes = 5}, ocean_of(1));
-  Process& process = stage.attach(stage.coordinator(), 0);
-  stage.settle();
-  for (const Machine machine : stage.leaves()) stage.power_off(machine);
-  stage.run_for(1250ms);
-  EXPECT_EQ(process.check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
-}
-
 }  // namespace
 }  // namespace pset::sim

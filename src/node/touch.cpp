@@ -1,0 +1,42 @@
+#include "node/touch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pset {
+
+Duration touch_span(const Settings& settings) {
+  return std::max(settings.node_timeout,
+                  settings.ride_through() + settings.beat_interval() + settings.election_timeout);
+}
+
+// A coordinator that has lost its majority beats on for a while, and so takes back its last beats.
+void Touch::heard_beat(Time real, Duration unbacked) {
+  doubted_ = unbacked > 2 * settings_.beat_interval();
+  if (is_proving()) return;
+  backed_at_ = doubted_ ? std::max(proven_at_, real - std::min(unbacked, span())) : real;
+}
+
+void Touch::heard_other_wave(Time real) {
+  if (!doubted_ && !is_proving()) backed_at_ = real;
+}
+
+void Touch::stalled(Duration length) {
+  needs_proof_ = needs_proof_ || (backed_at_ && length > settings_.ride_through());
+}
+
+// One ask at a time, so that a daemon that stalls again and again still gets its answers.
+void Touch::flush(Time now, Time real) {
+  if (proof_ && upstream_.confirmed() >= proof_->ticket) {
+    backed_at_ = proven_at_ = std::exchange(proof_, std::nullopt)->asked_at;
+  }
+  if (!proof_ && std::exchange(needs_proof_, false)) proof_ = {upstream_.ask(now), real};
+}
+
+Time Touch::until(Time real) const {
+  if (!backed_at_) return {};
+  if (real >= lost_at() && !is_proving()) return lost_at();
+  return std::min(lost_at(), real + settings_.node_timeout) + settings_.ride_through();
+}
+
+}  // namespace pset

@@ -1,0 +1,133 @@
+// When pset_check tells of an outage, and when it must not.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+const SetName kOcean{"ocean", Version(1)};
+
+// The hold keeps every process in the job. The parameter is how far into a beat the fault comes.
+class Touch : public testing::TestWithParam<int> {
+ protected:
+  Touch() {
+    stage.staff.submit(0, Hold{true});
+    EXPECT_TRUE(stage.eventually([&] { return stage.cluster.held(); }));
+    stage.settle();
+    stage.run_for(GetParam() * 1ms);
+  }
+
+  void stall(const Machines& machines, Duration length) {
+    for (const Machine machine : machines) stage.daemon(machine).pause();
+    stage.run_for(length);
+    for (const Machine machine : machines) stage.daemon(machine).resume();
+  }
+  void expect_for(Duration span, const Machines& machines, pset_state state) {
+    for (Duration passed{}; passed < span; passed += 5ms) {
+      stage.run_for(5ms);
+      for (const Machine machine : machines) {
+        ASSERT_EQ(ranks[machine]->check(kOcean), state) << "n" << machine << ", " << passed / 1ms;
+      }
+    }
+  }
+
+  Stage stage{{.nodes = 5}, ocean_of(5)};
+  std::vector<Process*> ranks = stage.attach_ranks(5);
+  Machines all = stage.cluster.all_but({});
+  Machine chief = stage.coordinator();
+  Machine leaf = stage.leaves().at(0);
+};
+INSTANTIATE_TEST_SUITE_P(Phases, Touch, testing::Values(0, 35, 70));
+
+TEST_P(Touch, EndsAfterTheNodeTimeoutOnTheCoordinatorsSideOfACut) {
+  stage.cluster.isolate({chief, leaf});
+  stage.run_for(1s);
+  expect_for(2s, {chief, leaf}, PSET_STATE_OUT_OF_TOUCH);
+}
+
+TEST_P(Touch, EndsAfterTheNodeTimeoutThoughDelaysHaveLengthenedTheElectionTimeout) {
+  stall({leaf}, 700ms);
+  stage.run_for(500ms);
+  stage.cluster.isolate({leaf});
+  stage.run_for(1s);
+  expect_for(2s, {leaf}, PSET_STATE_OUT_OF_TOUCH);
+}
+
+TEST_P(Touch, IsNotProlongedByADaemonThatFreezesDuringACut) {
+  stage.cluster.isolate({leaf});
+  stage.run_for(800ms);
+  stage.daemon(leaf).pause();
+  stage.run_for(700ms);
+  expect_for(1s, {leaf}, PSET_STATE_OUT_OF_TOUCH);
+}
+
+TEST_P(Touch, IsNotProlongedByTheShortStallsOfACoordinator) {
+  stage.cluster.isolate({chief});
+  for (int count = 0; count < 4; ++count) {
+    stall({chief}, 240ms);
+    stage.run_for(10ms);
+  }
+  expect_for(2s, {chief}, PSET_STATE_OUT_OF_TOUCH);
+}
+
+// A coordinator hears its own beats, and any other daemon those that have waited for it.
+TEST_P(Touch, IsNotRegainedByADaemonThatWakesInACut) {
+  for (const Machine sleeper : {leaf, chief}) {
+    stage.daemon(sleeper).pause();
+    stage.run_for(300ms);
+    const auto cut = stage.cluster.isolate({sleeper});
+    stage.run_for(3s);
+    stage.daemon(sleeper).resume();
+    expect_for(2s, {sleeper}, PSET_STATE_OUT_OF_TOUCH);
+    stage.cluster.mend(cut);
+    stage.run_for(2s);
+    expect_for(200ms, all, PSET_STATE_UNCHANGED);
+  }
+}
+
+TEST_P(Touch, OutlastsACutOfHalfTheNodeTimeout) {
+  for (const Machines& side : {Machines{leaf}, Machines{chief, leaf}}) {
+    const auto cut = stage.cluster.isolate(side);
+    expect_for(500ms, all, PSET_STATE_UNCHANGED);
+    stage.cluster.mend(cut);
+    expect_for(2s, all, PSET_STATE_UNCHANGED);
+  }
+}
+
+TEST_P(Touch, OutlastsAStallOfTheNodeTimeout) {
+  for (const Machines& stalled : {Machines{leaf}, all}) {
+    stall(stalled, 1s);
+    expect_for(2s, all, PSET_STATE_UNCHANGED);
+  }
+}
+
+TEST_P(Touch, IsBackWithinHalfTheNodeTimeoutOfASuspension) {
+  stall(all, 30s);
+  stage.run_for(500ms);
+  expect_for(2s, all, PSET_STATE_UNCHANGED);
+}
+
+TEST(LongSteps, AProcessThatOnlyComputesKeepsUpThroughWritesAndRestarts) {
+  for (const Duration step : {100ms, 3000ms, 30'000ms}) {
+    Stage stage({.nodes = 3}, ocean_of(1));
+    const Machine home = stage.leaves().at(0);
+    Process& rank = stage.attach(home, 0);
+    Process& writer = stage.observer(stage.coordinator());
+    rank.program().take_long_steps();
+    const Timeline& timeline = stage.cluster.timeline();
+    Time check_at = timeline.now() + step;
+    for (int turn = 1; turn <= 700; ++turn) {
+      const Epoch written = stage.publish(writer, create(fmt::format("s{}", turn))).view->epoch();
+      if (turn % 50 == 0) stage.kill_daemon(home);
+      if (turn % 50 == 8) stage.daemon(home).start();
+      stage.run_for(50ms);
+      // Two seconds' worth.
+      ASSERT_GE(rank.program().client().session().replica.view().epoch().value + 40, written.value);
+      if (timeline.now() < check_at) continue;
+      ASSERT_EQ(rank.check(kOcean), PSET_STATE_UNCHANGED) << turn;
+      check_at += step;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pset::sim
