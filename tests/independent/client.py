@@ -5,6 +5,7 @@ member    meets on `coupled`, and meanwhile reads, waits and publishes from four
 looper    runs the README's loop on `coupled`, and mostly sleeps on pset_descriptor
 scribe    an observer that commits values on `coupled`, some of them on old versions
 reader    an observer that only asks for 'latest'
+stepper   makes no call for 0.1 to 30 s, and then checks its version of `coupled`
 listener  only waits: it never polls, and writes only to rejoin
 auditor   an observer that asks for every version and token in the records, and exits
 inspector an observer that asks for every version that was seen before its 'latest', and exits
@@ -30,7 +31,7 @@ from typing import Any, Callable, Iterator
 
 import libpset
 from libpset import FOREVER, NO_VALUE, Library, Result, member_array, parent_arrays
-from record import CLOCKS, SET_LINE, TOKEN_PREFIX, lines, read_set
+from record import CLOCKS, SET_LINE, STEPS, TOKEN_PREFIX, lines, read_set
 from session import Session
 
 LONG_MS = 6000  # well above the promised 2 s, so that the library's own limit is what shows
@@ -247,6 +248,18 @@ def listen(session: Session) -> None:
         time.sleep(0.2)
 
 
+def take_steps(session: Session, seconds: float) -> None:
+    held = Result()
+    session.call("latest", LONG_MS)
+    version = session.view["coupled"].version if session.view else 1
+    found = session.call("lookup", b"coupled", version, LONG_MS, keep=held, name="coupled",
+                         version=version)
+    time.sleep(seconds)
+    while found.status == "OK" and session.is_unchanged(held, always_noted=True):
+        time.sleep(seconds)
+    session.library.result_clear(byref(held))
+
+
 def await_end(session: Session) -> None:
     def views() -> None:
         while session.call("wait", FOREVER).status == "OK":
@@ -295,7 +308,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("role", choices=["member", "looper", "scribe", "reader", "listener",
-                                         *BRIEF_ROLES])
+                                         "stepper", *BRIEF_ROLES])
     parser.add_argument("--dir", required=True, help="the node's daemon directory")
     parser.add_argument("--node", type=int, required=True, help="the node's number")
     parser.add_argument("--records", type=Path, required=True, help="the folder to record in")
@@ -339,7 +352,7 @@ def main() -> int:
     signal.signal(signal.SIGUSR1, lambda *_: member.loud.clear())
     signal.signal(signal.SIGUSR2, lambda *_: member.loud.set())
     signal.signal(signal.SIGHUP, lambda *_: member.leaving.set())
-    launch = OTHER_LAUNCH if options.role == "listener" else 0
+    launch = OTHER_LAUNCH if options.role in ("listener", "stepper") else 0
     role = libpset.ROLE_OBSERVER if options.role in OBSERVERS else libpset.ROLE_LAYOUT
     attached = session.attach(options.dir, launch, options.rank, role, FOREVER)
     if attached.status != "OK":
@@ -353,6 +366,7 @@ def main() -> int:
         "looper": [member.loop_once],
         "scribe": [member.ask_latest, member.commit],
         "reader": [member.ask_latest],
+        "stepper": [lambda: take_steps(session, STEPS[options.rank % len(STEPS)])],
         "listener": [lambda: listen(session)]}
     for step in [session.watch_for_stalls, *steps[options.role]]:
         repeat_in_thread(step)

@@ -162,6 +162,24 @@ def rides_through(record: Record) -> Verdicts:
             yield f"{noticed[0]} in {span}" if noticed else None
 
 
+def steppers_keep_up(record: Record) -> Verdicts:
+    """Each learns of a change within 10 s, and no quick restart puts one out of touch."""
+    seen = [(call.end, call.sets["coupled"].version) for call in record.calls
+            if "coupled" in call.sets]
+    slow = [down for down in record.during("down") if down.end - down.start > RIDE_THROUGH]
+    for span in record.during("stepping"):
+        if any(span.start <= down.start <= span.end for down in slow):
+            continue
+        for check in record.ops("check"):
+            if record.roles[check.client] != "stepper" or not span.start < check.end < span.end:
+                continue
+            is_stale = check.status == "UNCHANGED" and any(
+                version > check.args["version"] and at < check.start - LEARNING_LIMIT
+                for at, version in seen)
+            is_out = check.status in ("OUT_OF_TOUCH", "EVICTED")
+            yield f"{check} in {span}" if is_stale or is_out else None
+
+
 def declared_dead_go(record: Record) -> Verdicts:
     """Once `pset dead` has returned, even under a hold, no process of that node holds a rank."""
     entries = _entries(record)

@@ -4,6 +4,7 @@ from contextlib import contextmanager
 from typing import Iterator
 
 from injector import FULL_CALM, Injector
+from record import STEPS
 
 ABSENT_AFTER = 6  # twice the three node timeouts after which a silent seat is recorded absent
 
@@ -21,6 +22,22 @@ def quick_restart(job: Injector) -> None:
             job.cluster.start_client(holder.role, holder.node)
         job.cluster.settle()
     job.calm(FULL_CALM)
+
+
+def long_steps(job: Injector) -> None:
+    """Under steady writes, their daemons restart in turn. Each step's length comes twice."""
+    job.cluster.settle()
+    nodes = job.pick(2)
+    steppers = [job.cluster.start_client("stepper", node) for node in nodes for _ in STEPS]
+    time.sleep(2)
+    with job.span("stepping"), job.ballast(job.cluster.roster):
+        end = time.monotonic() + max(STEPS) + 2
+        while time.monotonic() < end:
+            with job.down([job.random.choice(nodes)]):
+                pass
+            job.cluster.settle()
+            time.sleep(job.random.uniform(1, 3))
+    job.cluster.kill_clients(steppers)
 
 
 def back_at_the_timeout(job: Injector) -> None:
@@ -175,5 +192,5 @@ def disks_come_back(job: Injector) -> None:
 
 EPISODES = [quick_restart, back_at_the_timeout, restart_with_bad_disks, power_cut,
             lose_all_that_may_be_lost, forgetful_majority, empty_daemon_ends_the_wait,
-            recover_ends_the_wait, disks_come_back]
+            recover_ends_the_wait, disks_come_back, long_steps]
 FROM_TEN_NODES = [power_cut_with_absentees, forgetful_majority_with_absentees]

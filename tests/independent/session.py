@@ -65,12 +65,12 @@ class Session:
             self.library.result_clear(byref(result))
         return call
 
-    def is_unchanged(self, met: Result) -> bool:
-        """Only a pset_check that says anything else is noted."""
+    def is_unchanged(self, met: Result, always_noted: bool = False) -> bool:
+        """As a rule, only a pset_check that says anything else is noted."""
         call = Call(self._name, self._node, "check", self.id, self.now(),
                     args={"version": self.library.set_version(met.set)})
         call.status = STATES[self.library.check(self.handle, met.set)]
-        if call.status != "UNCHANGED":
+        if always_noted or call.status != "UNCHANGED":
             call.end = self.now()
             self._note(next(self._numbers), call)
         return call.status == "UNCHANGED"

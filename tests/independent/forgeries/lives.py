@@ -2,7 +2,7 @@
 from dataclasses import replace
 
 from forgeries.means import add_eviction, alter_set, breaks, good, last_calm
-from record import Record, Span
+from record import Call, Record, Span
 
 
 @breaks("no_false_eviction")
@@ -120,6 +120,23 @@ def a_stranger_taken_in(record: Record) -> None:
 def restarted_for_a_hiccup(record: Record) -> None:
     world = record.ops("world")[0]
     record.spans.append(Span("hiccups", world.start, world.end + 1e-6))
+
+
+def _a_step(record: Record) -> Call:
+    span = record.during("stepping")[0]
+    record.spans = [span]
+    return [call for call in record.ops("check") if call.end < span.end][-1]
+
+
+@breaks("steppers_keep_up", "stepper")
+def out_of_touch_after_a_step(record: Record) -> None:
+    _a_step(record).status = "OUT_OF_TOUCH"
+
+
+@breaks("steppers_keep_up", "stepper")
+def unchanged_long_after_a_change(record: Record) -> None:
+    check = _a_step(record)
+    check.status, check.args["version"] = "UNCHANGED", 0
 
 
 @breaks("no_false_eviction", "rank", "killed")
