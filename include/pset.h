@@ -24,7 +24,7 @@ extern "C" {
 typedef enum pset_status {
   PSET_OK = 0,
   PSET_PENDING = 1,    /* pset_test: not finished yet */
-  PSET_NO_QUORUM = 2,  /* no majority is in reach; nothing was sent */
+  PSET_NO_QUORUM = 2,  /* no majority is in reach, or too much waits; nothing was sent */
   PSET_UNKNOWN = 3,    /* a change was sent; publish the same change again to learn its fate */
   PSET_CONFLICT = 4,   /* a condition of the change does not hold; nothing changed */
   PSET_SUPERSEDED = 5, /* a newer version has taken this one's place */
@@ -89,7 +89,7 @@ pset_status pset_attach(const pset_options* options, int64_t timeout_ms, pset_pr
 /* Leaves cleanly: the process's ranks are given up and use no spare. */
 pset_status pset_leave(pset_process* process, int64_t timeout_ms);
 /* Comes back as a spare with a new id. A process that is still in the job leaves first.
- * PSET_EVICTED means that its node has been retired, so it can't come back. */
+ * PSET_EVICTED means that an operator has retired its node, so it can't come back. */
 pset_status pset_rejoin(pset_process* process, int64_t timeout_ms);
 /* Frees the handle. If the process has not left, the job treats it as crashed. */
 void pset_detach(pset_process* process);
@@ -104,8 +104,8 @@ void pset_heartbeat(pset_process* process);
 
 /* A view no older than any change committed before this call. A minority refuses within 2 s. */
 pset_status pset_latest(pset_process* process, int64_t timeout_ms, pset_result* result);
-/* A committed version, from this node alone. PSET_SUPERSEDED if the process has been given a newer
- * one. The timeout covers only the daemon's answer: it does not wait for the version to exist. */
+/* A committed version; PSET_SUPERSEDED if the process has been given a newer one. It waits only for
+ * its daemon's answer, and for a version that pset_check has foretold. */
 pset_status pset_lookup(pset_process* process, const char* name, uint64_t version,
                         int64_t timeout_ms, pset_result* result);
 /* Any committed version, marked as history: it can't be met on. */
@@ -120,8 +120,8 @@ typedef enum pset_state {
   PSET_STATE_EVICTED = 2,
   PSET_STATE_OUT_OF_TOUCH = 3 /* the daemon has been gone, or heard no majority, for a while */
 } pset_state;
-/* For every time step: makes no system call, and waits only after a suspension. It is advice,
- * never a 'latest'. */
+/* For every time step: makes no system call unless the process is far behind, and waits only after
+ * a suspension. It is advice, never a 'latest'. */
 pset_state pset_check(pset_process* process, const pset_set* set);
 
 /* ---- Meeting ---- */

@@ -8,4 +8,6 @@
 - **Fix.** Commits and ends are kept by their arguments until their outcome has been given. The author is fixed at the first call. A request that may
   have left the node gives its outcome or `UNKNOWN`, after a detach or a retirement too.
 - **Tests.** `ClientInDoubt.*` in `tests/unit/client`.
-- **Cost.** An attachment keeps up to 4,096 commits in doubt, and forgets the oldest beyond that. Not measured.
+- **Wrong at first.** Only 4,096 commits in doubt were kept, so the repeat of an older one could still be `SUPERSEDED` after it had taken effect. Now only those are forgotten that never can.
+  A model tester of the core showed that on a retired node a repeat gave `UNKNOWN` for ever. It gives `EVICTED` if the log has put its author out, and otherwise `UNKNOWN` only once.
+- **Cost.** 16 bytes for each commit that took effect and was never asked about again.

@@ -11,6 +11,8 @@
 - **Wrong at first.** A seat counted as told once it answered a beat; a model tester of this fix showed that the others then left in the midst of a long entry. The same tester showed that
   `pset init` did not outwait the daemons that stayed, that a restarted daemon must also wait for processes that have yet to come back, that an emptied one must pass the end on to its
   processes, and that a node which had been silent for a minute must be waited for too. An existing test showed that they must not wait for a seat whose address the next run has taken.
+  A model tester of the core showed that a node which had been retired while it was cut off was not waited for. Nothing shows that a node without a seat has heard, so it costs the whole 15 s,
+  and the simulator allows that where there is one. A process that slept through its last daemon's life got `UNREACHABLE`; the note of the end now names its job, so that such a process can believe it.
 - **Tests.** `JobsEnd.*` in `tests/unit/desk`, the two `ClientInDoubt` tests with a Farewell, and `tests/system/test_missed_end.py`.
-- **Cost.** If a lost node still has its seat, or a process is frozen, daemons hold their ports and folders for 15 s, not 1.5 s. A daemon whose port is taken exits after 17 s, not 5 s.
+- **Cost.** If a node is lost or retired, or a process is frozen, daemons hold their ports and folders for 15 s, not 1.5 s. A daemon whose port is taken exits after 17 s, not 5 s.
   Processes and `pset wait` are told as soon as before.

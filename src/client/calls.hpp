@@ -26,6 +26,7 @@ struct Attachment {
   State state = State::kOutside;
   ProcessId id;
   Cause cause = Cause::kCrashed;  // of its eviction
+  bool dismissed = false;         // the daemon has said that it is out, though no entry has
   Marks marks;
   Attendance attendance;
   SubmissionPointer joining;

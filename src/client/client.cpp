@@ -107,7 +107,10 @@ void Client::part() {
   if (farewell.status == PSET_ENDED) return shut(ended(farewell.job_status, farewell.message));
   if (farewell.status == PSET_EVICTED) {
     Departed all{.cause = Cause::kNodeRetired};
-    for (const ProcessId process : member_ids_) append(all.processes, process.value);
+    for (const auto& [id, member] : members_) {
+      append(all.processes, id.value);
+      member->dismissed = true;
+    }
     depart(all);
   }
   shut({farewell.status, farewell.message});
@@ -151,6 +154,11 @@ void Client::observe(Index index, Time alive) {
   if (session_.stage != Stage::kWelcomed) return;
   session_.announced = std::max(session_.announced, index);
   session_.heard = std::max(session_.heard, alive);
+}
+
+void Client::note_sleep(Time now, Duration length) {
+  if (session_.stage == Stage::kDisconnected)
+    session_.heard = std::min(now, session_.heard + length);
 }
 
 void Client::observe_touch(Time until) {

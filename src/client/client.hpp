@@ -32,6 +32,8 @@ class Client {
   // The daemon can be taken to hear a majority until then; zero if it can't say yet. Tell it after
   // observe().
   void observe_touch(Time until);
+  // This OS process has not run for `length`, so it has not looked for a daemon either.
+  void note_sleep(Time now, Duration length);
   // No further answer can come. Waiting calls return this error.
   void shut(Answer reason);
 

@@ -118,7 +118,7 @@ void Client::retry(OpenCall& open, const Submission::Action& action) {
   Retries& retries = open.attachment->retries;
   const SubmissionPointer submission = retries.take_up(action);
   pursue(open, submission);
-  if (open.immediate) retries.put_down(submission, false);
+  if (open.immediate) retries.put_down(submission, false, session_.replica.view());
 }
 
 void Client::advance(Time now, OpenCall& open) {
@@ -211,6 +211,9 @@ std::optional<Answer> Client::poll(Time now, CallId id) {
   if (answer->status == PSET_UNKNOWN && open.meeting_name) {
     attachment.attendance.drop(*open.meeting_name);
   }
+  if (answer->status == PSET_UNKNOWN && open.submission && session_.closed) {
+    open.submission->hopeless = true;
+  }
   give(attachment, *answer);
   end_call(id, open.submission && open.submission->outcome);
   return answer;
@@ -241,7 +244,9 @@ void Client::end_call(CallId id, bool told_outcome) {
     const bool forgettable = open.submission->callers == 0 && open.submission->exposures == 0;
     if (forgettable) joining_.erase(open.submission->request.id);
   }
-  if (is_retried(open)) open.attachment->retries.put_down(open.submission, told_outcome);
+  if (is_retried(open)) {
+    open.attachment->retries.put_down(open.submission, told_outcome, session_.replica.view());
+  }
   if (open.meeting_name) {
     Attendance& attendance = open.attachment->attendance;
     stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());

@@ -149,7 +149,6 @@ pset_state DaemonLink::check(Member& member, const SetName& set, std::atomic<uin
 // A process that wakes can't tell whether the whole job was suspended, or went on without its node.
 // Either answer could be wrong, so it gives none until its daemon has had the time to find out.
 bool DaemonLink::is_waking(Time now, const Member& member, const SetName& set) {
-  notice_sleep(now);
   const Session& session = client_.session();
   if (session.closed || now < session.in_touch_until) return false;
   const pset_state state = client_.check(*member.attachment, set);
@@ -214,6 +213,7 @@ void DaemonLink::read_board() {
 }
 
 void DaemonLink::take_in(Time now) {
+  notice_sleep(now);
   if (!endpoint_ || !endpoint_->greeted() || client_.session().closed) return;
   // A Farewell comes after the last entries, which may hold a meeting's outcome.
   const Result<> received = endpoint_->receive([&](ToClient message) {

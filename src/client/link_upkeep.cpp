@@ -58,10 +58,15 @@ void DaemonLink::connect(Time now, Poller& poller) {
           });
   if (connected) return;
   disconnect(now, poller, connected.error());
-  // The note does not say which job ended, so it is only for a process that has been in none.
-  if (!newcomer || !check_job(directory_, claim_, Intent::kLook)) return;
-  const std::optional<int32_t> status = read_end_note(directory_);
+  if (newcomer && !check_job(directory_, claim_, Intent::kLook)) return;
+  const std::optional<int32_t> status = read_end_note(directory_, job());
   if (!status) return;
+  if (!newcomer) {
+    // It has slept through a daemon's life, and so has missed at least the entry with the end.
+    const Index missed = client_.session().replica.index().next();
+    client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, missed});
+    return wakers_.nudge();
+  }
   if (const Result<> ours = check_job(directory_, claim_, intent_); !ours) {
     return fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
   }
@@ -145,11 +150,13 @@ void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
 // The keeper's thread has missed its turn by far.
 void DaemonLink::notice_sleep(Time now) {
   const bool kept = beaten_ != Time();
-  if (kept && now > std::max(beaten_, woke_at_) + longest_usual_gap()) woke_at_ = now;
+  const Duration gap = now - std::max(beaten_, woke_at_);
+  if (!kept || gap <= longest_usual_gap()) return;
+  woke_at_ = now;
+  client_.note_sleep(now, gap - beat_interval() / 8);
 }
 
 void DaemonLink::show_life(Time now) {
-  notice_sleep(now);
   if (endpoint_ && endpoint_->greeted()) endpoint_->beat();
   // While this thread was stopped, the program was too, and it may have run for none of that gap.
   // A little counts all the same, or no hang would be caught on a starved machine.

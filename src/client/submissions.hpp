@@ -29,6 +29,7 @@ struct Submission {
   uint32_t callers = 0;
   uint32_t attempt = 0;
   uint32_t exposures = 0;  // attempts that may have reached a coordinator
+  bool hopeless = false;   // a caller has been told that its fate can no longer be learned
   bool at_desk = false;
   bool refused = false;   // the last attempt found no majority
   bool busy = false;      // or rather, too many changes before it

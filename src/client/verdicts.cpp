@@ -190,15 +190,30 @@ bool lacks_majority(const Session& session, const OpenCall& open) {
          (owed || !session.queries.confirmed(open.ask, session.announced));
 }
 
+// No request takes effect after the entry that puts its author out.
+bool has_seen_authors_end(const OpenCall& open) {
+  const Attachment& attachment = *open.attachment;
+  const bool out = attachment.state == State::kEvicted || attachment.state == State::kLeft;
+  return open.submission->author != attachment.id || (out && !attachment.dismissed);
+}
+
 // The session has closed, and the log has shown no outcome. Some reasons for that say that what the
 // call asked for is so, one way or another.
 bool is_left_in_doubt(const Session& session, const OpenCall& open) {
   if (!can_be_in_doubt(open) || open.submission->exposures == 0) return false;
   const pset_status reason = session.closed->status;
+  if (has_seen_authors_end(open)) return false;
   if (std::holds_alternative<EndCall>(open.call)) return reason != PSET_ENDED;
   if (std::holds_alternative<LeaveCall>(open.call))
     return reason != PSET_ENDED && reason != PSET_EVICTED;
   return reason != PSET_ENDED || session.behind();
+}
+
+// A caller repeats a call until it is no longer UNKNOWN, so that is said once.
+Answer give_up_on_fate(const Answer& reason, const Submission& submission) {
+  Answer answer = submission.hopeless ? reason : Answer{PSET_UNKNOWN, reason.message};
+  answer.message += "; this process can no longer learn whether its request took effect";
+  return answer;
 }
 
 }  // namespace
@@ -210,7 +225,8 @@ std::optional<Answer> judge(const Session& session, const OpenCall& open, Time n
     return withhold(open, std::move(*verdict), now);
   }
   if (session.closed) {
-    return is_left_in_doubt(session, open) ? unknown_fate(session.closed->message) : session.closed;
+    if (!is_left_in_doubt(session, open)) return session.closed;
+    return give_up_on_fate(*session.closed, *open.submission);
   }
   if (now < give_up_time(session, open)) return std::nullopt;
   return excuse(session, open, now);

@@ -100,12 +100,12 @@ void Disk::suspect(Index after) {
   if (inspect_at_ != kNever) inspect_at_ = Time();
 }
 
-void Disk::record_end(int32_t job_status) {
-  if (std::exchange(end_, job_status)) return;
+void Disk::record_end(EndNote end) {
+  if (std::exchange(end_, end)) return;
   end_is_due_ = true;
   if (!busy_) return run_chore();
   // The note needs no sync, and the daemon may exit before the one under way returns.
-  compactor_.run([shared = shared_, job_status] { shared->folder.hurry_end(job_status); });
+  compactor_.run([shared = shared_, end] { shared->folder.hurry_end(end); });
 }
 
 void Disk::withdraw_contest() {

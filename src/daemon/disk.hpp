@@ -50,7 +50,7 @@ class Disk {
   // Checks at once the part of the archive that follows this entry.
   void suspect(Index after);
   // Leaves a note of the job's end, as a chore.
-  void record_end(int32_t job_status);
+  void record_end(EndNote end);
   // As Folder's, beside the chores.
   void withdraw_contest();
   // One at a time, beside the chores. It only reads.
@@ -94,7 +94,7 @@ class Disk {
   std::function<Result<>()> quick_chore_;
   std::map<std::string, OnSocket> on_sockets_;
   std::optional<Write> waiting_;  // for an inspection to end
-  std::optional<int32_t> end_;
+  std::optional<EndNote> end_;
   bool end_is_due_ = false;
   Time inspect_at_{};
   bool busy_ = false;

@@ -29,9 +29,7 @@ Result<> Folder::claim() {
   return lock_.renew().map([&] { std::ignore = keep_notes(); });
 }
 
-void Folder::hurry_end(int32_t job_status) const {
-  std::ignore = leave_end_note(lock_.directory(), job_status);
-}
+void Folder::hurry_end(EndNote end) const { std::ignore = leave_end_note(lock_.directory(), end); }
 
 Result<> Folder::keep_notes() {
   Result<> ended = end_ && !end_is_noted_ ? leave_end_note(lock_.directory(), *end_) : Result<>();

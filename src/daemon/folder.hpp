@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "daemon/options.hpp"
+#include "local/end_note.hpp"
 #include "storage/data_directory.hpp"
 
 namespace pset {
@@ -27,9 +28,9 @@ class Folder {
   [[nodiscard]] Result<> claim();
   // The next claim() or restore() leaves a note of it. After that nothing is made anew, since
   // whoever removes the directory then is clearing it for the next job.
-  void set_end(int32_t job_status) { end_ = job_status; }
+  void set_end(EndNote end) { end_ = end; }
   // For any thread: leaves that note now, if the directory is still there.
-  void hurry_end(int32_t job_status) const;
+  void hurry_end(EndNote end) const;
   // For any thread: takes back the mark that this daemon's start has left.
   void withdraw_contest() const;
   // Takes charge of a socket's file that this daemon has just made.
@@ -60,7 +61,7 @@ class Folder {
   std::shared_ptr<const DaemonOptions> options_;
   DirectoryLock lock_;
   std::vector<Socket> sockets_;
-  std::optional<int32_t> end_;
+  std::optional<EndNote> end_;
   std::optional<Stamp> seen_;
   bool end_is_noted_ = false;
   bool settled_ = false;

@@ -97,7 +97,7 @@ void Life::flush_node(Time now) {
   if (const std::optional<End>& end = node_->directory().ended()) {
     // A scheduler may kill the daemon, or a script copy its log, as soon as the end is known.
     if (std::optional<Write> last = node_->last_write(now)) disk_->start(std::move(*last));
-    disk_->record_end(end->status);
+    disk_->record_end({node_->job(), end->status});
   }
   if (effects.compact) disk_->compact(*effects.compact);
   mender_.step(*node_, disk_->log().holes());

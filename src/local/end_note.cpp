@@ -8,14 +8,19 @@
 #include "base/own_folder.hpp"
 
 namespace pset {
+namespace {
 
-Result<> leave_end_note(const Descriptor& folder, int32_t job_status) {
-  return replace_in(folder, kEndNoteName, fmt::format("{}\n", job_status));
+std::string ending_for(JobId job) { return fmt::format("\n{:016x}\n", job.value); }
+
+}  // namespace
+
+Result<> leave_end_note(const Descriptor& folder, EndNote note) {
+  return replace_in(folder, kEndNoteName, fmt::format("{}{}", note.status, ending_for(note.job)));
 }
 
 void remove_end_note(const std::filesystem::path& dir) { ::unlink((dir / kEndNoteName).c_str()); }
 
-std::optional<int32_t> read_end_note(const std::filesystem::path& dir) {
+std::optional<int32_t> read_end_note(const std::filesystem::path& dir, JobId job) {
   const Result<Descriptor> folder = open_own_folder(dir);
   if (!folder || ::faccessat(folder->get(), "log", F_OK, 0) != 0) return std::nullopt;
   const Descriptor note = open_in(*folder, kEndNoteName, O_RDONLY);
@@ -23,6 +28,7 @@ std::optional<int32_t> read_end_note(const std::filesystem::path& dir) {
   int32_t status = 0;
   const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), status);
   if (error != std::errc{} || *rest != '\n') return std::nullopt;
+  if (job != JobId() && rest != ending_for(job)) return std::nullopt;
   return status;
 }
 

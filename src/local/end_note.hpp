@@ -8,17 +8,24 @@
 #include <string_view>
 
 #include "base/descriptor.hpp"
+#include "base/ids.hpp"
 
 namespace pset {
 
 constexpr std::string_view kEndNoteName = "ended";
 
+struct EndNote {
+  JobId job;
+  int32_t status = 0;
+};
+
 // `folder` is the daemon's. Without the note, late processes wait until their deadlines.
-[[nodiscard]] Result<> leave_end_note(const Descriptor& folder, int32_t job_status);
+[[nodiscard]] Result<> leave_end_note(const Descriptor& folder, EndNote note);
 // A starting daemon calls this before it opens or makes its log.
 void remove_end_note(const std::filesystem::path& dir);
 // The job's status. A note without a log is void, since that directory is free for a new job.
-// So is one in another user's directory.
-[[nodiscard]] std::optional<int32_t> read_end_note(const std::filesystem::path& dir);
+// So is one in another user's directory, and if `job` is given, one that does not name that job.
+[[nodiscard]] std::optional<int32_t> read_end_note(const std::filesystem::path& dir,
+                                                   JobId job = {});
 
 }  // namespace pset

@@ -110,6 +110,43 @@ def test_a_clusters_commands_look_beyond_a_first_rack_that_does_not_answer(make_
     eventually(lambda: cluster.pset("ls").returncode == 0)
 
 
+def test_a_process_that_sleeps_through_its_last_daemons_life_learns_of_the_end(cluster):
+    cluster.json("hold")
+    sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", SLEEPER], stdout=subprocess.PIPE)
+    os.waitpid(sleeper.pid, os.WUNTRACED)
+    cluster.kill_daemon(0)
+    cluster.restart_daemon(0)
+    eventually(lambda: cluster.pset("end", "--status", 7, node=0).returncode == 0
+               or cluster.status(0)["ended"])
+    eventually((cluster.node(0) / "ended").exists)
+    cluster.kill_daemon(0)
+    sleeper.send_signal(signal.SIGCONT)
+    assert sleeper.communicate(timeout=60)[0] == "7\n"
+
+
+WAKER = """
+import pset
+me = pset.attach()
+me.latest()
+print(flush=True)
+me.wait()
+"""
+
+
+def test_a_sleep_does_not_use_up_the_wait_for_a_daemon(cluster):
+    cluster.json("hold")
+    waker = cluster.start_rank(0, 0, [sys.executable, "-c", WAKER], stdout=subprocess.PIPE)
+    waker.stdout.readline()
+    cluster.kill_daemon(0)
+    time.sleep(0.5)
+    waker.send_signal(signal.SIGSTOP)
+    time.sleep(10)
+    waker.send_signal(signal.SIGCONT)
+    cluster.restart_daemon(0)
+    cluster.json("publish", "create", "late", "none", node=1)
+    assert waker.wait(60) == 0
+
+
 def test_down_ends_the_job_just_after_a_retirement(make_cluster):
     cluster = make_cluster().up(5)
     cluster.json("retire", 0, node=1)

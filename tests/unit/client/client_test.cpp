@@ -342,12 +342,31 @@ TEST_F(ClientInDoubt, ACommitLearnsItsFateWhateverWasCommittedSince) {
   EXPECT_NE(sent<Submit>().at(0).request.id, fifth);
 }
 
-TEST_F(ClientInDoubt, OnlyTheOldestOfVeryManyCommitsIsForgotten) {
-  const RequestId first = leave_in_doubt(commit(0));
-  const RequestId second = leave_in_doubt(commit(1));
-  for (size_t value = 2; value <= Retries::kMostInDoubt; ++value) leave_in_doubt(commit(value));
-  EXPECT_EQ(leave_in_doubt(commit(1)), second);
-  EXPECT_NE(leave_in_doubt(commit(0)), first);
+TEST_F(ClientInDoubt, NoneOfVeryManyCommitsLosesItsFate) {
+  constexpr int64_t kMany = 5000;
+  const RequestId unsettled = leave_in_doubt(commit(-1));
+  for (int64_t value = 0; value < kMany; ++value) {
+    const RequestId request = leave_in_doubt(commit(value));
+    client.learn(entry({.outcomes = {{request, value % 7 == 0 ? PSET_CONFLICT : PSET_OK}}}));
+  }
+  EXPECT_LT(members[0]->retries.size(), 100U);
+  EXPECT_EQ(leave_in_doubt(commit(-1)), unsettled);
+  client.learn(entry(version(2)));
+  for (int64_t value = 0; value < kMany; ++value) {
+    client.cancel(start(commit(value)));
+    const CallId repeat = start(commit(value));
+    for (const Submit& submit : sent<Submit>()) {
+      client.learn(entry({.outcomes = {{submit.request.id, PSET_SUPERSEDED}}}));
+    }
+    ASSERT_EQ(status(repeat), value % 7 == 0 ? PSET_SUPERSEDED : PSET_OK) << value;
+  }
+  EXPECT_EQ(status(start(commit(1))), PSET_PENDING);  // it has been told, so this is a new one
+}
+
+TEST_F(ClientInDoubt, CommitsThatCanNoLongerTakeEffectAreLetGo) {
+  client.learn(entry(version(2)));
+  for (int64_t value = 0; value < 1000; ++value) leave_in_doubt(commit(value));
+  EXPECT_LT(members[0]->retries.size(), 100U);
 }
 
 TEST_F(ClientInDoubt, AnEndWithAnotherStatusIsAnotherRequest) {
@@ -442,6 +461,31 @@ TEST_F(ClientInDoubt, AMeetingWhoseOutcomeCanNoLongerBeFetchedIsUnknown) {
   const Answer next = answer(start(meet));
   EXPECT_EQ(next.status, PSET_ENDED);
   EXPECT_EQ(next.value, 7);
+}
+
+TEST_F(ClientInDoubt, ARequestWhoseAuthorTheLogHasPutOutIsNoLongerInDoubtOnARetiredNode) {
+  leave_in_doubt(commit(5));
+  evict();
+  client.receive(now, Farewell{PSET_EVICTED, "retired", 0, last});
+  EXPECT_EQ(status(start(commit(5))), PSET_EVICTED);
+}
+
+TEST_F(ClientInDoubt, AFateThatIsOutOfReachIsUnknownOnceAndThenGivesTheReason) {
+  leave_in_doubt(commit(5));
+  client.receive(now, Farewell{PSET_EVICTED, "retired", 0, last.next()});
+  client.disconnected(now, "gone");
+  EXPECT_EQ(status(start(commit(5))), PSET_UNKNOWN);
+  const Answer repeat = answer(start(commit(5)));
+  EXPECT_EQ(repeat.status, PSET_EVICTED);
+  EXPECT_THAT(repeat.message, testing::HasSubstr("whether its request took effect"));
+}
+
+TEST_F(ClientTest, ASleepIsNoPartOfTheWaitForADaemon) {
+  const CallId call = start(RebuildCall{"a"});
+  client.disconnected(now, "gone");
+  now += 4s + 1min;
+  client.note_sleep(now, 1min);
+  EXPECT_EQ(client.give_up_time(call), now + 6s);
 }
 
 class ClientOutOfTouch : public ClientTest {
