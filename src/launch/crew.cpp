@@ -38,8 +38,10 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& s
 
 void Crew::start(const World& world, const Descriptor& world_file) {
   last_fence_.reset();
-  // What a spare has missed was for a world that ran elsewhere.
-  if (std::exchange(next_world_, world.restarts + 1) != world.restarts) missed_warnings_.clear();
+  // What a spare has missed may have been for a world that ran elsewhere.
+  if (std::exchange(next_world_, world.restarts + 1) != world.restarts) {
+    std::erase_if(missed_warnings_, [&](const auto& one) { return one.second < world.restarts; });
+  }
   const Result<> started = take_kit().and_then([&](Kit kit) {
     return copy_world(world_file, world_file_in(kit.folder))
         .and_then([&] {
@@ -59,9 +61,11 @@ void Crew::release() {
   if (present_) present_->held = false;
 }
 
-void Crew::signal(int signal) {
-  if (is_warning(signal) && (!present_ || present_->starting || present_->kill_all_at != kNever)) {
-    missed_warnings_.insert(signal);
+void Crew::signal(int signal, uint64_t latest) {
+  const bool running =
+      present_ && !present_->starting && !present_->stopped && present_->kill_all_at == kNever;
+  if (is_warning(signal) && !running) {
+    missed_warnings_[signal] = latest;
     return;
   }
   if (!present_) return;
@@ -212,7 +216,9 @@ void Crew::look(Time now) {
   const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
   if (present_->stopped) return;
   if (!present_->starting && present_->kill_all_at == kNever) {
-    present_->ranks.warn_late(std::exchange(missed_warnings_, {}));
+    for (const auto& missed : std::exchange(missed_warnings_, {}))
+      present_->ranks.owe(missed.first);
+    present_->ranks.warn_late();
   }
   if (const Helper* helper = present_->wire_up.helper()) helper->wake();
   const World& world = present_->world;

@@ -23,7 +23,8 @@ class Crew {
   // release().
   void start(const World& world, const Descriptor& world_file);
   void release();
-  void signal(int signal);
+  // `latest` is the number of the world that is running or is to come, wherever that is.
+  void signal(int signal, uint64_t latest);
   void kill(Time now);
 
   void watch(Poller& poller);
@@ -74,8 +75,8 @@ class Crew {
   // Other nodes may still be in its last fence, which a restarted daemon must be given again.
   std::optional<fence::Client> last_fence_;
   std::vector<std::filesystem::path> litter_;
-  std::set<int> missed_warnings_;  // that came while no world was whole
-  uint64_t next_world_ = 0;        // the number after that of our last
+  std::map<int, uint64_t> missed_warnings_;  // that came while no ranks ran here; for which world
+  uint64_t next_world_ = 0;                  // the number after that of our last
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };

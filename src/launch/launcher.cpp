@@ -75,7 +75,7 @@ class Launcher {
                      if (!start.held) crew_.release();
                    },
                    [&](ReleaseRanks) { crew_.release(); },
-                   [&](SignalRanks ranks) { crew_.signal(ranks.signal); },
+                   [&](SignalRanks ranks) { crew_.signal(ranks.signal, slots_->latest_world()); },
                    [&](KillRanks) { crew_.kill(current_time()); },
                    [&](const Arrive& arrive) { slots_->arrive(arrive.ending); },
                    [&](Confirm) { slots_->confirm(); },

@@ -62,9 +62,12 @@ void Ranks::signal(const Rank& rank, int signal) {
   if (asks) asked_.push_back(rank.pid);
 }
 
-void Ranks::warn_late(const std::set<int>& warnings) {
+void Ranks::owe(int warning) {
+  for (Rank& rank : ranks_) rank.owed.insert(warning);
+}
+
+void Ranks::warn_late() {
   for (Rank& rank : ranks_) {
-    rank.owed.insert(warnings.begin(), warnings.end());
     if (rank.pid == 0) continue;
     std::erase_if(rank.owed, [&](int warning) {
       const std::vector<pid_t> handlers = handlers_of(rank.pid, warning);

@@ -36,9 +36,10 @@ class Ranks {
   // SIGSTOP and SIGCONT go to all that ranks have started, a warning to its audience, and any other
   // to each rank's process groups.
   void signal(int signal);
-  // Each rank gets these once it has a handler, since it may only just have started. Call it again
-  // and again.
-  void warn_late(const std::set<int>& warnings);
+  // Each rank gets it once it has a handler, since it may only just have started.
+  void owe(int warning);
+  // Gives what is owed. Call it again and again.
+  void warn_late();
   // Call it whenever a rank may have entered MPI, or left it.
   void note_in_mpi(size_t position, bool in_mpi, Time now);
   // All but those that are dying already, whose status may tell why the world ends. A wrapper whose

@@ -46,8 +46,10 @@ Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& 
   }
   if (status == PSET_OK) {
     OwnedResult first;
-    slots->settled_ =
-        pset_wait(process, 0, &first) == PSET_OK && first.view->view->all_meetings(plan.set) > 0;
+    if (pset_wait(process, 0, &first) == PSET_OK) {
+      slots->settled_ = first.view->view->all_meetings(plan.set) > 0;
+      slots->follow(*first.view);
+    }
     if (Result<> alone = slots->check_only_world(0); !alone) return tl::unexpected(alone.error());
   }
   options.role = PSET_ROLE_LAYOUT;
@@ -268,6 +270,7 @@ void Slots::serve_observer(Time now) {
 }
 
 void Slots::follow(const pset_view& view) {
+  latest_world_ = view.view->all_meetings(plan_.set) - view.view->meetings(plan_.set);
   if (!lingering_ || !running_) return;
   pset_set* found = nullptr;
   pset_view_set(&view, plan_.set.c_str(), &found);

@@ -31,6 +31,8 @@ class Slots {
   void leave();
   void end_job(const End& end) { end_ = end; }
 
+  // The World::restarts of the set's newest version, whether or not it has met.
+  [[nodiscard]] uint64_t latest_world() const { return latest_world_; }
   // The meeting of the last Met, as pset_world() reads it.
   [[nodiscard]] const Descriptor& world_file() const { return world_file_; }
 
@@ -79,6 +81,7 @@ class Slots {
   bool running_ = false;             // from a Met until arrive()
   SetHandle set_;                    // of the last Met
   Descriptor world_file_;
+  uint64_t latest_world_ = 0;
   bool settled_ = false;   // launchers had met on our set when we came
   bool admitted_ = false;  // the first slot has attached
   bool daemon_gone_ = false;

@@ -129,7 +129,7 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
                  },
                  [&](RankFinalized last) { stages_[position_of(last.rank)] = Stage::kFinalized; },
                  [&](RankAborted aborted) {
-                   if (speaker == Speaker::kPmi)
+                   if (speaker == Speaker::kPmi && !aborted.disconnected)
                      return report(Kind::kAborted, aborted.rank, aborted.status);
                    const Kind kind = aborted.disconnected ? Kind::kDisconnected : Kind::kAborted;
                    aborts_.push_back({kind, aborted.rank, aborted.status, current_time(),

@@ -1,4 +1,4 @@
-add_library(pset-mpich MODULE finalize.cpp)
+add_library(pset-mpich MODULE connections.cpp finalize.cpp)
 set_target_properties(pset-mpich PROPERTIES PREFIX ""
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 # It goes into other people's programs, so it brings no runtime along.

@@ -4,17 +4,15 @@
 //
 // Here a rank first waits in a barrier in which it does answer. After that every rank has received
 // all that it wanted, so the endpoints need no closing: they go with their worker.
-//
-// Behind a script it is loaded into any program, so it passes other libraries' calls on untouched.
-#include <dlfcn.h>
 #include <poll.h>
 #include <unistd.h>
 
 #include <array>
-#include <cstdlib>
-#include <cstring>
 #include <string_view>
 
+#include "callers.hpp"
+
+namespace pset::mend {
 namespace {
 
 // UCX's types are opaque pointers and a one-byte status.
@@ -23,29 +21,9 @@ using Worker = void*;
 std::array<Worker, 64> workers;  // MPICH has one for each virtual interface, and no more than this
 size_t worker_count = 0;
 
-// `caller` is an address in the calling library.
-const char* library_of(const void* caller) {
-  Dl_info info{};
-  return ::dladdr(caller, &info) != 0 && info.dli_fname != nullptr ? info.dli_fname : "";
-}
-
-bool is_old_mpich(const void* caller) {
-  return std::strstr(library_of(caller), "/libmpich.so.12") != nullptr;
-}
-
-// A caller that was loaded by dlopen, as in Python, may have a UCX that only it can see.
-template <typename Function>
-Function* from_ucx(const void* caller, const char* name) {
-  void* found = ::dlsym(RTLD_NEXT, name);
-  if (found == nullptr)
-    found = ::dlsym(::dlopen(library_of(caller), RTLD_LAZY | RTLD_NOLOAD), name);
-  return reinterpret_cast<Function*>(found);
-}
-
 bool await_all_ranks(const void* caller) {
-  const char* descriptor = std::getenv("PMI_FD");
-  if (descriptor == nullptr) return false;
-  pollfd manager{.fd = static_cast<int>(std::strtol(descriptor, nullptr, 10)), .events = POLLIN};
+  is_finalizing = true;
+  pollfd manager{.fd = manager_socket(), .events = POLLIN};
   constexpr std::string_view kRequest = "cmd=barrier_in\n";
   if (::write(manager.fd, kRequest.data(), kRequest.size()) < 0) return false;
   auto* const progress = from_ucx<unsigned(Worker)>(caller, "ucp_worker_progress");
@@ -80,3 +58,5 @@ extern "C" [[gnu::visibility("default")]] void* ucp_disconnect_nb(void* endpoint
   }
   return from_ucx<decltype(ucp_disconnect_nb)>(caller, __func__)(endpoint);
 }
+
+}  // namespace pset::mend

@@ -169,6 +169,23 @@ def test_a_warning_between_two_worlds_reaches_the_next(start_world, shell_rank):
     world.finish()
 
 
+@pytest.mark.parametrize("wakes", [False, True], ids=["spare", "sleeper"])
+def test_so_it_does_on_a_spare_or_a_node_that_slept_through_the_end(start_world, shell_rank, wakes):
+    world = start_world("--spare-nodes", 1, script='trap "echo warned" USR1' + shell_rank)
+    ranks = [rank["pid"] for rank in world.ranks()]
+    world.cluster.json("hold")
+    os.kill(world.launcher_pid(0), signal.SIGSTOP)
+    eventually(lambda: is_stopped(ranks[0]))
+    os.kill(ranks[2], signal.SIGKILL)
+    eventually(lambda: not stat_fields(ranks[5]))
+    eventually(lambda: world.cluster.version("coupled", node=3) == 2)
+    send(map(world.launcher_pid, range(4)), signal.SIGUSR1)
+    os.kill(world.launcher_pid(0), signal.SIGCONT if wakes else signal.SIGKILL)
+    world.cluster.json("release")
+    eventually(lambda: world.output.read_text().count("warned") == 6, 20)
+    world.finish()
+
+
 def test_ranks_get_their_grace_though_their_node_is_signalled_last(start_world):
     world = start_world("--grace", "1s", script=(
         'trap "echo saved; exit" TERM' + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))

@@ -272,14 +272,11 @@ def test_mpich_is_mended_behind_a_script(start_world, probe):
     world.finish()
 
 
-@pytest.mark.parametrize("probe", ["open-mpi-5", pytest.param("open-mpi-4", marks=pytest.mark.xfail(
-    reason="Open MPI 4.1 and MPICH hang on a broken connection, and a hang is not noticed"))],
-    indirect=True)
 def test_a_failure_of_mpis_network_alone_restarts_the_world(start_world, probe):
-    world = start_world(program=[probe, ".", "5", "sever"])
+    world = start_world(program=[probe, ".", "5", "sever"],
+                        env=os.environ | {"UCX_TLS": "tcp,self", "UCX_NET_DEVICES": "lo"})
     world.ranks()
-    eventually(lambda: "lost a connection" in world.errors.read_text(),
-               3 if probe.name == "open-mpi-4" else PATIENCE_S)
+    eventually(lambda: "lost a connection" in world.errors.read_text())
     world.ranks(restarts=1)
     world.finish()
 

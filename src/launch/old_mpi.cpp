@@ -1,6 +1,7 @@
-#include "launch/old_mpich.hpp"
+#include "launch/old_mpi.hpp"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <sstream>
 
@@ -12,8 +13,11 @@ namespace {
 // A program names its libraries near its start.
 constexpr size_t kHeadBytes = size_t{4} << 20;
 
+constexpr std::array kOldLibraries{"libmpich.so.12", "libmpichfort.so.12", "libmpi.so.40",
+                                   "libmpi_mpifh.so.40"};
+
 // What a word of a command tells; the greatest decides.
-enum class Clue : uint8_t { kNone, kOtherMpi, kOldMpich };
+enum class Clue : uint8_t { kNone, kOtherMpi, kOldMpi };
 
 std::string head_of(const std::filesystem::path& file) {
   std::error_code missing;
@@ -23,18 +27,24 @@ std::string head_of(const std::filesystem::path& file) {
   return head;
 }
 
+bool names_old_mpi(std::string_view bytes) {
+  return std::ranges::any_of(kOldLibraries, [&](const char* library) {
+    return bytes.find(library) != std::string_view::npos;
+  });
+}
+
 Clue clue_in(const std::string& word) {
   const bool is_path = word.find('/') != std::string::npos;
   const std::string head = head_of(is_path ? word : find_program(word).value_or(""));
   const auto names = [&](const char* library) { return head.find(library) != std::string::npos; };
   if (!head.starts_with("\177ELF")) return Clue::kNone;
-  if (names("libmpich.so.12") || names("libmpichfort.so.12")) return Clue::kOldMpich;
+  if (names_old_mpi(head)) return Clue::kOldMpi;
   return names("libmpi.so") || names("libmpi_mpifh.so") ? Clue::kOtherMpi : Clue::kNone;
 }
 
 }  // namespace
 
-bool may_use_old_mpich(std::span<const Program> programs) {
+bool may_use_old_mpi(std::span<const Program> programs) {
   Clue clue = Clue::kNone;
   for (const Program& program : programs) {
     for (const std::string& argument : program.arguments) {
@@ -45,8 +55,8 @@ bool may_use_old_mpich(std::span<const Program> programs) {
       }
     }
   }
-  if (clue != Clue::kNone) return clue == Clue::kOldMpich;
-  return head_of("/etc/ld.so.cache").find("libmpich.so.12") != std::string::npos;
+  if (clue != Clue::kNone) return clue == Clue::kOldMpi;
+  return names_old_mpi(head_of("/etc/ld.so.cache"));
 }
 
 }  // namespace pset::launch

@@ -1,0 +1,39 @@
+// This library is loaded into any program behind a script, so it goes by who calls it, and passes
+// other libraries' calls on untouched. `caller` is an address in the calling library.
+#pragma once
+
+#include <dlfcn.h>
+
+#include <cstdlib>
+#include <cstring>
+
+namespace pset::mend {
+
+inline const char* library_of(const void* caller) {
+  Dl_info info{};
+  return ::dladdr(caller, &info) != 0 && info.dli_fname != nullptr ? info.dli_fname : "";
+}
+
+inline bool is_old_mpich(const void* caller) {
+  return std::strstr(library_of(caller), "/libmpich.so.12") != nullptr;
+}
+
+// A caller that was loaded by dlopen, as in Python, may have a UCX that only it can see.
+template <typename Function>
+Function* from_ucx(const void* caller, const char* name) {
+  void* found = ::dlsym(RTLD_NEXT, name);
+  if (found == nullptr)
+    found = ::dlsym(::dlopen(library_of(caller), RTLD_LAZY | RTLD_NOLOAD), name);
+  return reinterpret_cast<Function*>(found);
+}
+
+// The rank's socket to its launcher; -1 if it has none.
+inline int manager_socket() {
+  const char* number = std::getenv("PMI_FD");
+  return number == nullptr ? -1 : static_cast<int>(std::strtol(number, nullptr, 10));
+}
+
+// MPICH has reached the part of MPI_Finalize after which its peers close their connections.
+inline bool is_finalizing = false;
+
+}  // namespace pset::mend

@@ -1,0 +1,96 @@
+// MPICH 4.0 and Open MPI 4.1 drop what was under way on a connection that breaks, and then wait for
+// it for ever. Here they tell the launcher, which restarts the world.
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <string_view>
+
+#include "callers.hpp"
+
+namespace pset::mend {
+namespace {
+
+void report_break() {
+  constexpr std::string_view kReport = "cmd=pset_disconnected\n";
+  // Under Open MPI a wrapper may have closed it, and the number be another's by now.
+  int family = 0;
+  socklen_t size = sizeof family;
+  if (::getsockopt(manager_socket(), SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 &&
+      family == AF_UNIX) {
+    ::send(manager_socket(), kReport.data(), kReport.size(), MSG_NOSIGNAL);
+  }
+}
+
+// The first fields of ucp_ep_params_t.
+struct EndpointParameters {
+  static constexpr uint64_t kHasAddress = 1;
+  static constexpr uint64_t kHasHandler = 4;
+
+  uint64_t fields;
+  const void* address;
+  int error_mode;
+  void (*handler)(void*, void*, signed char);
+  void* argument;
+};
+
+void on_endpoint_error(void* /*argument*/, void* /*endpoint*/, signed char /*status*/) {
+  if (!is_finalizing) report_break();
+}
+
+// Its peers close their connections only after a barrier, by when this says yes.
+bool has_open_mpi_finalized() {
+  auto* const ask = reinterpret_cast<int (*)(int*)>(::dlsym(RTLD_DEFAULT, "PMPI_Finalized"));
+  int finalized = 1;
+  if (ask != nullptr) ask(&finalized);
+  return finalized != 0;
+}
+
+using Transfer = ssize_t(int, const iovec*, int);
+
+// Looked up at the start, since a signal handler may call them.
+Transfer* const kReadv = reinterpret_cast<Transfer*>(::dlsym(RTLD_NEXT, "readv"));
+Transfer* const kWritev = reinterpret_cast<Transfer*>(::dlsym(RTLD_NEXT, "writev"));
+
+// Open MPI's TCP component uses these calls only once a connection has been agreed on.
+ssize_t check_transfer(const void* caller, ssize_t count) {
+  if (count >= 0) return count;
+  const int error = errno;
+  const bool broken = error == ECONNRESET || error == ETIMEDOUT || error == EPIPE ||
+                      error == EHOSTUNREACH || error == ENETUNREACH || error == ECONNABORTED;
+  if (broken && std::strstr(library_of(caller), "/mca_btl_tcp.so") != nullptr &&
+      !has_open_mpi_finalized()) {
+    report_break();
+  }
+  errno = error;
+  return count;
+}
+
+}  // namespace
+
+extern "C" [[gnu::visibility("default")]] signed char ucp_ep_create(
+    void* worker, const EndpointParameters* parameters, void** endpoint) {
+  const void* caller = __builtin_return_address(0);
+  auto* const create = from_ucx<decltype(ucp_ep_create)>(caller, __func__);
+  if (!is_old_mpich(caller) || parameters->fields != EndpointParameters::kHasAddress) {
+    return create(worker, parameters, endpoint);
+  }
+  const EndpointParameters handled{parameters->fields | EndpointParameters::kHasHandler,
+                                   parameters->address, 0, on_endpoint_error, nullptr};
+  return create(worker, &handled, endpoint);
+}
+
+// Another library's constructor may call these before ours has run.
+extern "C" [[gnu::visibility("default")]] ssize_t readv(int file, const iovec* parts, int count) {
+  if (kReadv == nullptr) return ::syscall(SYS_readv, file, parts, count);
+  return check_transfer(__builtin_return_address(0), kReadv(file, parts, count));
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t writev(int file, const iovec* parts, int count) {
+  if (kWritev == nullptr) return ::syscall(SYS_writev, file, parts, count);
+  return check_transfer(__builtin_return_address(0), kWritev(file, parts, count));
+}
+
+}  // namespace pset::mend
