@@ -52,11 +52,31 @@ contains
     integer, intent(in) :: writer
     character(20) :: digits
     write (digits, '(i0)') step
+    call store(folder//'/complete-'//trim(digits), trim(draft(folder, writer)), new_line('a'))
     call store(folder//'/complete', trim(draft(folder, writer)), trim(digits)//new_line('a'))
   end subroutine
 
-  ! The step that this job or an earlier one marked last; 0 if there is none.
-  integer(int64) function last_complete(folder) result(step)
+  ! The highest step that this job or an earlier one has marked; 0 if there is none. An evicted
+  ! process may have set `complete` back, so the later checkpoints' own marks are looked for too.
+  integer(int64) function last_complete(folder, interval) result(step)
+    character(*), intent(in) :: folder
+    integer, intent(in) :: interval
+    character(20) :: digits
+    integer(int64) :: later
+    logical :: found
+    step = last_written(folder)
+    later = step
+    do
+      later = later + interval
+      write (digits, '(i0)') later
+      inquire (file=folder//'/'//trim(comm_names(OCEAN))//'-0-'//trim(digits), exist=found)
+      if (.not. found) return
+      inquire (file=folder//'/complete-'//trim(digits), exist=found)
+      if (found) step = later
+    end do
+  end function
+
+  integer(int64) function last_written(folder) result(step)
     character(*), intent(in) :: folder
     integer :: unit, status
     logical :: marked

@@ -91,7 +91,7 @@ contains
   ! The folder knows more than the meeting if no member survived, or if this is a later job.
   subroutine choose_first_step()
     integer(int64) :: on_disk
-    if (is_speaker()) on_disk = last_complete(trim(folder))
+    if (is_speaker()) on_disk = last_complete(trim(folder), checkpoint_interval)
     call MPI_Bcast(on_disk, 1, MPI_INTEGER8, 0, comms(COUPLED), ierr)
     if (ierr /= MPI_SUCCESS) return
     saved = merge(on_disk, max(saved, on_disk), saved == PSET_NO_VALUE)

@@ -5,6 +5,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <fstream>
 #include <memory>
@@ -14,6 +15,8 @@
 
 namespace tidewater {
 namespace {
+
+constexpr std::string_view kMark = "complete.";  // and the step
 
 using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
@@ -50,17 +53,22 @@ void Checkpoints::save(const Key& key, std::span<const double> field) const {
 
 void Checkpoints::mark_complete(int64_t step) const {
   const std::string line = fmt::format("{}\n", step);
-  write(directory_ / "complete", std::as_bytes(std::span(line)));
+  write(directory_ / fmt::format("{}{}", kMark, step), std::as_bytes(std::span(line)));
 }
 
 int64_t Checkpoints::last_complete() const {
-  const auto mark = directory_ / "complete";
-  if (!std::filesystem::exists(mark)) return 0;
-  int64_t step = 0;
-  if (!(std::ifstream(mark) >> step) || step < 0) {
-    throw std::runtime_error("can't read a step from " + mark.string());
+  int64_t last = 0;
+  for (const auto& file : std::filesystem::directory_iterator(directory_)) {
+    const std::string name = file.path().filename();
+    // In pset 0.3 and before there was only one mark.
+    if (!name.starts_with(kMark) && name != "complete") continue;
+    int64_t step = 0;
+    if (!(std::ifstream(file.path()) >> step) || step < 0) {
+      throw std::runtime_error("can't read a step from " + file.path().string());
+    }
+    last = std::max(last, step);
   }
-  return step;
+  return last;
 }
 
 void Checkpoints::write(const std::filesystem::path& target,

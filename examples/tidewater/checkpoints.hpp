@@ -25,9 +25,10 @@ class Checkpoints {
   void save(const Key& key, std::span<const double> field) const;
   void load(const Key& key, std::span<double> field) const;
 
-  // Notes that every rank has saved `step`, for those who have no survivor to tell them.
+  // Notes that every rank has saved `step`, for those who have no survivor to tell them. Each
+  // step has a mark of its own, so that one who has been evicted can't set the folder back.
   void mark_complete(int64_t step) const;
-  // The step that this job or an earlier one marked last; 0 if there is none.
+  // The highest step that this job or an earlier one has marked; 0 if there is none.
   int64_t last_complete() const;
 
  private:

@@ -81,5 +81,6 @@ def test_tidewater_keeps_its_last_checkpoint_on_a_full_disk_and_notices_damage(t
     (tmp_path / "draft-3").symlink_to("/dev/full")
     assert status_of_job(20) == 1
     assert (tmp_path / "complete").read_text() == "10\n"
+    (tmp_path / "complete").write_text("0\n")  # as by a speaker that wakes after its eviction
     flip_a_bit(tmp_path / "ocean-0-10")
     assert status_of_job(11) == 1

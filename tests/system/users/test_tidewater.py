@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -67,6 +68,14 @@ def test_a_later_job_goes_on_from_the_last_checkpoint(launch, tmp_path, expected
     job = launch(LAYOUT, *tidewater(tmp_path, steps=300))
     job.await_line("is at step 400 already")
     assert job.finish() == 1
+
+
+def test_a_speaker_that_wakes_after_its_eviction_does_not_set_the_folder_back(launch, tmp_path):
+    checksum(launch(LAYOUT, *tidewater(tmp_path / "late", step_ms=0, steps=50)))
+    checksum(launch(LAYOUT, *tidewater(tmp_path / "run", step_ms=0, steps=200)))
+    shutil.copytree(tmp_path / "late", tmp_path / "run", dirs_exist_ok=True)  # its writes land now
+    job = launch(LAYOUT, *tidewater(tmp_path / "run", step_ms=0))
+    assert job.await_line(r"runs from step (\d+)")[1] == "200"
 
 
 def test_a_damaged_checkpoint_is_refused(launch, tmp_path):
