@@ -181,8 +181,8 @@ void Client::apply(const Change& change) {
       return !session_.replica.find(set.name, set.version);
     });
   }
-  for (const Departed& departed : change.departed) depart(departed);
   for (const Attached& attached : change.attached.rows()) admit(attached);
+  for (const Departed& departed : change.departed) depart(departed);
   if (!change.sets.empty()) {
     for (const auto& [id, member] : members_) member->attendance.redeem_offer(id, session_.replica);
     truants_.expect();

@@ -82,7 +82,7 @@ void Client::begin_join(OpenCall& open) {
     if (!collectable) joining_[open.submission->request.id] = open.attachment;
   } else if (attachment.state != State::kOutside) {
     open.immediate = refusal(PSET_BAD_ARGUMENT, "an observer can't rejoin: it was never a member");
-  } else if (session_.job == JobId()) {
+  } else if (session_.stage != Session::Stage::kWelcomed) {
     early_observers_.push_back(open.attachment);
   } else {
     attachment.state = State::kObserving;

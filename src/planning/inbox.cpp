@@ -5,11 +5,17 @@ namespace {
 
 constexpr size_t kMaxWaitingBytes = (4U << 20) + Inbox::kKeptForAttaches;
 
+bool is_forced_drain(const Request& request) {
+  const auto* drain = std::get_if<Drain>(&request.action);
+  return drain != nullptr && drain->forced;
+}
+
 }  // namespace
 
 void Inbox::push(Request request) {
   if (request.base < floor_ || !known_.insert(request.id).second) return;
   waiting_bytes_ += weight_of(request);
+  if (is_forced_drain(request)) ++forced_drains_;
   queue(urgency_of(request)).push_back(std::move(request));
 }
 
@@ -19,6 +25,7 @@ Request Inbox::pop(Urgency kind, Index index) {
   Request oldest = std::move(queue(kind).front());
   queue(kind).pop_front();
   waiting_bytes_ -= weight_of(oldest);
+  if (is_forced_drain(oldest)) --forced_drains_;
   answered_.push_back({oldest.id, index});
   if (answered_.size() > kRememberedOutcomes) {
     // Whoever has seen that entry without finding an outcome in it is not repeating this request.

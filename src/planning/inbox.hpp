@@ -24,6 +24,7 @@ class Inbox {
   [[nodiscard]] size_t size(Urgency kind) const {
     return waiting_[static_cast<size_t>(kind)].size();
   }
+  [[nodiscard]] bool has_forced_drain() const { return forced_drains_ != 0; }
   // Takes the oldest request of its kind, whose outcome will be in entry `index`.
   [[nodiscard]] Request pop(Urgency kind, Index index);
   // Forgets the node's waiting attaches as if they had been lost on the way.
@@ -41,6 +42,7 @@ class Inbox {
 
   std::array<std::deque<Request>, 3> waiting_;
   size_t waiting_bytes_ = 0;
+  size_t forced_drains_ = 0;
   std::deque<Answered> answered_;        // every outcome in an entry after floor_, and maybe more
   std::unordered_set<RequestId> known_;  // those waiting and those answered
   Index floor_;

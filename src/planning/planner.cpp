@@ -30,6 +30,9 @@ class Round {
     const uint64_t epoch = directory_.view().epoch().value;
     while (has_room(epoch + kMaxEpochsPerBatch) && !state_.renewals.empty()) renew_one();
     serve_all(Urgency::kUrgent, epoch + kMaxEpochsPerBatch);
+    // The drain of a node that joins again must share its entry, since no successor would repeat
+    // it.
+    while (state_.inbox.has_forced_drain()) serve_one(Urgency::kUrgent);
     if (bulk) serve_all(Urgency::kChange, epoch + moment_.epochs);
     state_.lacking.reset();
     return std::move(batch_.writer()).finish();
@@ -43,11 +46,13 @@ class Round {
 
   // Vacancies are filled first, so that no request takes the spares that they wait for.
   void serve_all(Urgency kind, uint64_t last_epoch) {
-    while (has_room(last_epoch) && state_.inbox.size(kind) != 0) {
-      batch_.settle();
-      serve(state_.inbox.pop(kind, moment_.index), state_, moment_, batch_);
-      batch_.settle();
-    }
+    while (has_room(last_epoch) && state_.inbox.size(kind) != 0) serve_one(kind);
+  }
+
+  void serve_one(Urgency kind) {
+    batch_.settle();
+    serve(state_.inbox.pop(kind, moment_.index), state_, moment_, batch_);
+    batch_.settle();
   }
 
   void take_deaths() {

@@ -56,6 +56,10 @@ class Server {
                            .boots = shared_by(attached.process, attach.boot),
                            .families = shared_by(attached.process, attach.family)});
       if (attached.spare) state_.spares.push_back(attached.process);
+      // As if it had come before the drain.
+      if (!attached.spare && directory_.drained().test(request.node)) {
+        batch_.depart(attached.process, Cause::kDrained);
+      }
       batch_.unsettle();
     });
   }

@@ -480,6 +480,24 @@ TEST_F(ClientInDoubt, AFateThatIsOutOfReachIsUnknownOnceAndThenGivesTheReason) {
   EXPECT_THAT(repeat.message, testing::HasSubstr("whether its request took effect"));
 }
 
+TEST_F(ClientTest, OneChangeCanAdmitAProcessAndPutItOut) {
+  members.push_back(Client::open({}));
+  const CallId join = start(JoinCall{}, 16);
+  client.learn(entry({.attached = {{sent<Submit>().at(0).request.id, ProcessId(17)}},
+                      .departed = {{{{17, 1}}, Cause::kDrained}}}));
+  EXPECT_EQ(status(join), PSET_OK);
+  EXPECT_EQ(status(start(RebuildCall{"a"}, 16)), PSET_EVICTED);
+}
+
+TEST_F(ClientTest, AnObserverDoesNotAttachToAJobWhoseDaemonHasGone) {
+  client.disconnected(now, "gone");
+  members.push_back(Client::open({.role = PSET_ROLE_OBSERVER}));
+  const CallId join = start(JoinCall{}, 16);
+  EXPECT_EQ(status(join), PSET_PENDING);
+  reconnect();
+  EXPECT_EQ(status(join), PSET_OK);
+}
+
 TEST_F(ClientTest, ASleepIsNoPartOfTheWaitForADaemon) {
   const CallId call = start(RebuildCall{"a"});
   client.disconnected(now, "gone");

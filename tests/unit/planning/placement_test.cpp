@@ -212,6 +212,25 @@ TEST(Drain, CountsTheSetsThatStillWaitForARank) {
   EXPECT_EQ(job.view().find("world")->members.vacancies(), 0);
 }
 
+TEST(Drain, AlsoReplacesARankThatAttachesThereLater) {
+  Job job(R"(set = [{name = "world", ranks = "0-1"}])", 1);
+  const uint32_t spare = job.attach({.spare = true}, 9);
+  ASSERT_THAT(job.ask(Drain{NodeId(1)}), IsOk());
+  EXPECT_EQ(job.attach_rank(1), 2);
+  EXPECT_THAT(ids_of(*job.view().find("world")), ElementsAre(1, spare));
+  EXPECT_EQ(job.directory.processes().departure(ProcessId(2)), Cause::kDrained);
+}
+
+// A node that joins again is drained by such a request, which no successor would repeat.
+TEST(Drain, ThatIsForcedIsInTheNextEntryHoweverFull) {
+  Job job(R"(set = [{name = "world", ranks = "0-59999"}])", 60'000);
+  for (uint32_t id = 1; id <= 60'000; id += 2) job.planner->evict({ProcessId(id), Cause::kCrashed});
+  job.send(Drain{.node = NodeId(3000), .forced = true}, 0, 3000);
+  job.step();
+  ASSERT_GT(job.log.back().size(), 60U << 10);
+  EXPECT_TRUE(job.directory.drained().test(NodeId(3000)));
+}
+
 TEST(Vacancy, IsFilledOnceAPublishHasLiftedWhatKeptASpareOut) {
   Job job(R"(set = [{name = "ocean", ranks = "0-1"},
                     {name = "mpi", ranks = "1", same_launch = true}])",
