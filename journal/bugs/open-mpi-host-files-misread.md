@@ -6,4 +6,5 @@
 - **Fix.** It skips `//` comments, bare numbers, spaces around `=` and the other keys, and refuses a name with `/` or
   `^`. A rack whose name is a number is written `rack=4`.
 - **Test.** `tests/unit/wire/hosts_test.cpp`.
-- **Cost.** A hosts file with bare numbers for racks must be changed, or its hosts have none.
+- **A bug in that fix,** found by a model tester: a file with numbers for racks silently lost them. Numbers are now racks unless all are equal
+  (`Hosts.NumbersThatTell…`). **Cost:** unequal bare counts of slots pass for racks, as they always did.

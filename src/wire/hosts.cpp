@@ -120,6 +120,7 @@ std::string close_up(std::string_view line) {
 struct Details {
   std::string_view rack;
   std::string_view address;
+  std::string_view number;  // a rack, or Open MPI's short form of `slots`
 
   Result<> add(std::string_view word) {
     // How many processes an MPI launcher is to start there, and how. Its `port` is that of ssh.
@@ -148,8 +149,9 @@ struct Details {
     if (word.size() > kMaxNameBytes) {
       return too_long();
     }
-    if (parse_number(word)) return {};  // Open MPI's short form of `slots`
-    if (rack.empty() && (equals == kNowhere || (key == "rack" && !word.ends_with('=')))) {
+    if (parse_number(word)) {
+      number = word;
+    } else if (rack.empty() && (equals == kNowhere || (key == "rack" && !word.ends_with('=')))) {
       rack = word.substr(equals + 1);
     } else if (equals != kNowhere && (key == "address" || key == "ifhn") && !word.ends_with('=')) {
       address = word.substr(equals + 1);
@@ -177,6 +179,7 @@ class HostCollector {
       Result<> added = parse_host(name, default_port_).and_then([&](ListedHost host) {
         host.rack = details.rack;
         if (!details.address.empty()) host.address = details.address;
+        if (!details.number.empty()) numbers_.try_emplace(place_of(host), details.number);
         return add(std::move(host));
       });
       if (!added) return added;
@@ -200,10 +203,21 @@ class HostCollector {
 
   Result<HostList> take(std::string_view origin) {
     if (hosts_.empty()) return fail(PSET_BAD_ARGUMENT, "{} names no host", origin);
+    take_numbers_for_racks();
     return std::move(hosts_);
   }
 
  private:
+  // One number for all is a count of slots, and as a rack it would tell no hosts apart.
+  void take_numbers_for_racks() {
+    const auto is_first = [&](const auto& item) { return item.second == numbers_.begin()->second; };
+    if (std::ranges::all_of(numbers_, is_first)) return;
+    for (const auto& [place, number] : numbers_) {
+      std::string& rack = hosts_[positions_.at(place)].rack;
+      if (rack.empty()) rack = number;
+    }
+  }
+
   Result<> add(ListedHost host) {
     const auto [known, fresh] = positions_.emplace(place_of(host), hosts_.size());
     if (fresh) {
@@ -223,6 +237,7 @@ class HostCollector {
   size_t from_ranges_ = 0;
   HostList hosts_;
   std::unordered_map<std::string, size_t> positions_;
+  std::unordered_map<std::string, std::string> numbers_;
 };
 
 }  // namespace

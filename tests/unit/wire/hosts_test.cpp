@@ -68,6 +68,12 @@ TEST(Hosts, AFileMayComeFromAnyEditor) {
                           FieldsAre("127.1.0.9:8000", "127.1.0.9", 8000, "127.1.0.9", "")));
 }
 
+TEST(Hosts, NumbersThatTellHostsApartAreRacks) {
+  EXPECT_THAT(lines_of("n1 1\nn2 2\nn3 2 rack=a\n"),
+              ElementsAre("n1 n1 7000 1", "n2 n2 7000 2", "n3 n3 7000 a"));
+  EXPECT_THAT(lines_of("n1 16\nn2 16\n"), ElementsAre("n1 n1 7000 ", "n2 n2 7000 "));
+}
+
 TEST(Hosts, ARackWhoseNameIsANumberHasAKey) {
   EXPECT_THAT(lines_of("n1 16 rack=4\n"), ElementsAre("n1 n1 7000 4"));
 }
