@@ -256,7 +256,8 @@ TEST_P(Eviction, IsFalseWithoutAnExcuse) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Eviction,
-                         testing::Values(Excuse{FaultKind::kDaemonDead, 0.1, 0, true},
+                         testing::Values(Excuse{FaultKind::kDaemonDead, 0.6, 0, true},
+                                         Excuse{FaultKind::kDaemonDead, 0.4, 0, false},
                                          Excuse{FaultKind::kFullDisk, 2, 1, false},
                                          Excuse{FaultKind::kProcessFrozen, 2.6, 0, true},
                                          Excuse{FaultKind::kProcessFrozen, 2.4, 0, false},

@@ -39,8 +39,7 @@ bool is_excused(const Evidence& evidence, const Life& life, Nanos time) {
   const Nanos least = node.cut_off.touches(since, time)
                           ? std::min(cluster.node_timeout, cluster.process_timeout)
                           : cluster.process_timeout;
-  return node.dead.touches(since, time) ||
-         lasted(slot.frozen, since, time, cluster.process_timeout / 2) ||
+  return lasted(slot.frozen, since, time, cluster.process_timeout / 2) ||
          lasted(node.unheard, since, time, least / 2);
 }
 
