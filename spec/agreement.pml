@@ -42,10 +42,16 @@ inline take(source) {
 }
 
 /* An Append, or a pull from a peer that has matched the coordinator of term t. A daemon without a
- * seat also takes entries of past terms, since a candidate that adds it may need its vote. */
+ * seat also takes entries of past terms, since a candidate that adds it may need its vote. So does
+ * any daemon whose log is worse, since the one that has them may be unable to stand. */
+#ifdef STALLS
+#define is_better(t) (sent[t] > me.log)
+#else
+#define is_better(t) false
+#endif
 #define seatless (!has(roster[me.change].voters | roster[me.settled].voters, me.seat))
 #define can_follow(t) (t < TERMS && !within(sent[t], me.log) && \
-  (t >= me.term || (seatless && has(sent[t], me.settled))))
+  (t >= me.term || ((seatless || is_better(t)) && has(sent[t], me.settled))))
 inline follow(t) {
   printf("%d follows term %d\n", _pid, t);
   adopt(t);
@@ -191,7 +197,7 @@ inline record_absent(seats, admitting) {
   daemon[c].term >= me.term && within(daemon[c].log, me.log) && news(c, _pid))
 inline acknowledge(c) {
   adopt(daemon[c].term);
-  say_yes(c, me.standing)
+  agree(c, me.standing)
 }
 
 /* ---- Elections ---- */
@@ -218,7 +224,7 @@ inline vote(c) {
   adopt(daemon[c].term);
   me.unpledged = false;
   daemon[c].backers = daemon[c].backers | bit(_pid);
-  say_yes(c, (me.standing && listed_by(c)))
+  agree(c, (me.standing && listed_by(c)))
 }
 
 #define can_stand(t) (t < TERMS && t > me.term && has(CANDIDATES, _pid) && me.seat != NONE && \
@@ -289,10 +295,25 @@ inline restart() {
   check_bound()
 }
 
+#ifdef STALLS
+/* The disk is full or hangs. The daemon goes on from memory, which a restart loses. */
+#define can_stall (has(STALLS, _pid) && !me.stalled && me.role != APPENDING)
+inline set_stalled(is) {
+  printf("%d's disk: stalled %d\n", _pid, is);
+  me.stalled = is;
+  me.disk_log = me.log * is;
+  me.disk_term = me.term * is;
+  me.disk_readable = me.readable && is
+}
+#endif
+
 /* A coordinator sends an entry before it has synced it. */
 inline lose_unsynced() {
   if
-  :: me.role == APPENDING && !has(tally[_pid].yes, me.seat) ->
+#ifdef STALLS
+  :: me.stalled -> me.log = me.disk_log; me.term = me.disk_term; me.readable = me.disk_readable
+#endif
+  :: !is_stalled(_pid) && me.role == APPENDING && !has(tally[_pid].yes, me.seat) ->
      find_last(me.log, entry);
      me.log = me.log & ~bit(entry)
   :: else
@@ -305,6 +326,9 @@ inline lose_disk(e, is_readable) {
   me.term = term_of(e);
   me.log = sent[me.term] & through(e);
   me.readable = is_readable;
+#ifdef STALLS
+  set_stalled(me.stalled);
+#endif
 #ifdef BOUNDED
   lost = lost | bit(_pid)
 #endif
@@ -433,6 +457,10 @@ active [DAEMONS] proctype psetd() provided (me.incarnation != 0 && !beyond) {
        d_step { give_word(x); x = 0 }
      }
   :: atomic { pick(can_hear); d_step { hear(x); x = 0 } }
+#endif
+#ifdef STALLS
+  :: d_step { can_stall -> set_stalled(true) }
+  :: d_step { me.stalled -> set_stalled(false); derive(_pid) }
 #endif
 #ifdef INTACT
   :: d_step { can_restart -> lose_unsynced(); restart() }

@@ -4,9 +4,9 @@
 #define nearly_all(set, voters) (100 * count((set) & (voters)) >= PERCENT * count(voters))
 
 #ifdef DROP_READABLE
-#define enough_readable(w, voters) true
+#define enough_readable(w, voters, absent) true
 #else
-#define enough_readable(w, voters) majority(tally[w].readable, voters)
+#define enough_readable(w, voters, absent) majority(tally[w].readable & ~(absent), voters)
 #endif
 
 #ifdef DROP_PRESENT
@@ -16,24 +16,39 @@
 #endif
 
 #ifdef DROP_EVERY_SEAT
-#define every_seat(w, voters, absent) true
+#define every_seat(heard, voters, absent) true
 #else
-#define every_seat(w, voters, absent) within((voters) & ~(absent), tally[w].yes)
+#define every_seat(heard, voters, absent) within((voters) & ~(absent), heard)
 #endif
 
 #ifdef DROP_NEARLY_ALL
-#define enough_yes(w, voters) true
+#define enough_heard(heard, voters) true
 #else
-#define enough_yes(w, voters) nearly_all(tally[w].yes, voters)
+#define enough_heard(heard, voters) nearly_all(heard, voters)
 #endif
 
-#define second_case(w, voters, absent) \
-  (every_seat(w, voters, absent) && enough_yes(w, voters) && enough_readable(w, voters))
+#define everyone(heard, voters, absent) \
+  (every_seat(heard, voters, absent) && enough_heard(heard, voters))
+
+#if !defined(STALLS)
+#define by_assent(w, voters, absent) false
+#elif defined(DROP_SYNCED_PRESENT)
+#define by_assent(w, voters, absent) \
+  (everyone(assenting(w), voters, absent) && enough_readable(w, voters, 0))
+#elif defined(DROP_ASSENT)
+#define by_assent(w, voters, absent) enough_readable(w, voters, absent)
+#else
+#define by_assent(w, voters, absent) \
+  (everyone(assenting(w), voters, absent) && enough_readable(w, voters, absent))
+#endif
+
+#define second_case(w, voters, absent) (by_assent(w, voters, absent) || \
+  (everyone(tally[w].yes, voters, absent) && enough_readable(w, voters, 0)))
 
 #ifdef DROP_EVERY_NAMED
 #define every_named(w, voters) true
 #else
-#define every_named(w, voters) within(tally[w].named & (voters), tally[w].yes)
+#define every_named(w, voters) within(tally[w].named & (voters), assenting(w))
 #endif
 
 #ifdef DROP_VOUCHED_PRESENT
@@ -80,6 +95,9 @@ inline clear(w) {
   tally[w].yes = 0;
   tally[w].standing = 0;
   tally[w].readable = 0;
+#ifdef STALLS
+  tally[w].assent = 0;
+#endif
 #if WORDS > 0
   tally[w].vouched = 0;
   tally[w].named = 0;
@@ -98,6 +116,27 @@ inline say_yes(w, in_good_standing) {
   tally[w].named = tally[w].named | me.vouched;
 #endif
   tally[w].readable = tally[w].readable | me.readable << me.seat
+}
+
+/* To a Vote or an Append, whose yes needs the disk. Assent counts only in a repeat of the wave, which
+ * began once it was all that a quorum lacked. */
+inline agree(w, in_good_standing) {
+#ifdef STALLS
+  if
+  :: me.stalled ->
+     suspect = tally[w].assent;
+     tally[w].assent = 255;
+     weigh(w, w);
+#ifdef DROP_SYNCED_FIRST
+     met = true;
+#endif
+     printf("%d assents in tally %d as seat %d: counted %d\n", _pid, w, me.seat, met);
+     tally[w].assent = suspect | met << me.seat
+  :: else -> say_yes(w, in_good_standing)
+  fi
+#else
+  say_yes(w, in_good_standing)
+#endif
 }
 
 #if WORDS > 0

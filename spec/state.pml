@@ -93,6 +93,12 @@ typedef Daemon {
 #if WORDS > 0
   byte vouched; /* all the seats in the operator's last word for it; 0 if there was none */
 #endif
+#ifdef STALLS
+  bool stalled; /* its disk takes no writes, and still holds the next three */
+  int disk_log;
+  byte disk_term;
+  bool disk_readable;
+#endif
   /* These follow from the above. */
   bool standing;
   byte change;      /* the last roster change in its log */
@@ -108,6 +114,9 @@ typedef Tally {
   byte yes;
   byte standing;
   byte readable;
+#ifdef STALLS
+  byte assent; /* a yes, but for the disk */
+#endif
 #if WORDS > 0
   byte vouched;
   byte named; /* by the words that those hold */
@@ -170,6 +179,14 @@ inline find_seat(at, machine, result) {
   skip
 }
 
+#ifdef STALLS
+#define is_stalled(d) daemon[d].stalled
+#define assenting(w) (tally[w].yes | tally[w].assent)
+#else
+#define is_stalled(d) false
+#define assenting(w) tally[w].yes
+#endif
+
 #define machine(d) machine_of(daemon[d].incarnation)
 #define seat_is_new(d) (daemon[d].seat != NONE && daemon[d].settled_seat == NONE)
 #define lists(at, s, d) (roster[at].holder[s] == daemon[d].incarnation)
@@ -201,7 +218,8 @@ inline derive(d) {
   daemon[d].readable = daemon[d].readable || daemon[d].standing || seat_is_new(d);
 #ifdef BOUNDED
   if
-  :: has(lost, d) && daemon[d].standing && daemon[d].settled_seat != NONE -> mend(d)
+  :: has(lost, d) && daemon[d].standing && daemon[d].settled_seat != NONE && !is_stalled(d) ->
+     mend(d)
   :: else
   fi
 #endif

@@ -8,6 +8,6 @@
 - **Tests.** `Paths.*` in `tests/unit/sim`, whose firewall now drops links too, each seen to fail without its fix; `scenarios/hard/firewall-with-hiccups.toml`.
   No unit test has a stuck link, which needs a packet filter.
 - **Cost.** A dead node behind a firewall goes after 5 s, not 0.5 s. Each daemon is probed every 1.6 s, and a walled one every 150 ms.
-  A firewall that begins less than 2 s before a cut can still make that cut look like a death.
+  A firewall that begins less than 2 s before a cut was [a bug of its own](cut-behind-a-new-firewall.md).
 - **The planted bug `deaf-witness`** dropped a probe's answer before anything saw it. Every node then passed for walled, and nobody was evicted falsely.
   It now makes only the watch deaf, to both kinds of answer, and must still show as a false eviction.

@@ -9,6 +9,6 @@
 | It ignored the best log if that was read-only | A daemon without a vote was not named, so its refusal counted for nothing | A poll tells of the best log with and without a vote. Nobody is vouched for until a voter has the best |
 
 - **Tests.** `Recover.HearsOf…`, `Recover.ElectsNobody…` and `Recover.TakesTheBestLog…` in `tests/unit/sim/election_test.cpp`, each seen to fail without its fix.
-- **Cost.** If the best log can't be written and its uncommitted end can't be pulled, the recovery waits until that disk is mended or its daemon is stopped.
+- **Cost.** The recovery waits until the best log has been pulled, [its uncommitted end too](one-disk-holds-up-a-restart.md).
 - **A failed attempt.** So that a daemon with lost commits could not stop a puller, a peer answered in its last committed entry's term. A joiner then never
   took the uncommitted entry that adds it, and an election that needed it hung (one seed in 7,000). `CatchUpTest.AJoinerIsGiven…` pins that.

@@ -204,8 +204,11 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
   const Duration interval = 2 * settings_.beat_interval();
   const bool seated = !log_.empty() && log_.membership().self();
   if (seated && !behind() && turn_.seat >= kUsualPeers) turn_.seat = 0;
-  const auto peer = source_ ? std::exchange(source_, std::nullopt) : next_peer(turn_);
-  pull_at_ = now + interval * std::min(attempts_ + 1, longest_pause());
+  // Sources that are named again and again, and never answer, must not keep the rota from its
+  // turns.
+  const bool rota_first = source_ && attempts_ % 2 == 1 && !behind();
+  const auto peer = source_ && !rota_first ? std::exchange(source_, {}) : next_peer(turn_);
+  pull_at_ = rota_first ? now : now + interval * std::min(attempts_ + 1, longest_pause());
   if (++attempts_ > 2) more_ = false;
   if (!peer) return std::nullopt;
   const bool seatless = !log_.empty() && !log_.membership().self();
@@ -253,8 +256,10 @@ std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
   Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
   pulled.more = pulled.log.last() < usable;
   if (pulled.more && pulled.log.entries.empty() && !overdue) return std::nullopt;
-  if (pull.seatless && log_.matched() < log_.last()) {
-    pulled.unmatched = read(log_.matched(), log_.last());
+  // A daemon without a vote can't stand, and its refusal bars all whose logs are worse.
+  const Index taken = pull.seatless ? log_.matched() : usable;
+  if ((pull.seatless || log_.voteless()) && taken < log_.last()) {
+    pulled.unmatched = read(taken, log_.last());
   }
   return pulled;
 }

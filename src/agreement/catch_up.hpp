@@ -29,8 +29,9 @@ struct Pull {
 struct Pulled {
   Segment log;
   bool more = false;
-  std::optional<Segment> unmatched;  // the rest of the sender's log, for a daemon without a seat
-  bool refill = false;               // `log` answers such a pull, and need not be matched
+  // The rest of the sender's log, if the puller has no seat or the sender no vote.
+  std::optional<Segment> unmatched;
+  bool refill = false;  // `log` answers such a pull, and need not be matched
   // With either of these, `log` has only the sender's term.
   std::optional<SnapshotPart> part;
   std::optional<Stretch> archive;

@@ -59,6 +59,11 @@ void Election::give_way(Time now) {
   std::get<Waiting>(phase_).gave_way = true;
 }
 
+void Election::stand_aside(Time now) {
+  give_way(now);
+  wait(now + 3 * timeout(), after_);
+}
+
 void Election::wait(Time now, NodeId after) {
   phase_ = Waiting{now + timeout()};
   after_ = after;
@@ -240,7 +245,7 @@ bool Election::count(Time now, Duration wall_time, const Wave& wave, const Tally
     voting->news_at = now;
   }
   voting->hopeful |= membership.quorum(at_best(votes));
-  return membership.quorum(votes);
+  return gate_.is_quorum(now, wave, votes, membership);
 }
 
 Time Election::deadline() const {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <variant>
 
+#include "agreement/assent.hpp"
 #include "agreement/log.hpp"
 #include "agreement/patience.hpp"
 #include "agreement/quorum.hpp"
@@ -22,6 +23,8 @@ class Election {
   void heard(Time now, const Wave& wave);
   // Starts the wait again, with this daemon last in the order.
   void give_way(Time now);
+  // The same for longer, and a candidate that it has refused does not bring it forward.
+  void stand_aside(Time now);
   void stand(Time now, Questions& questions, std::optional<NodeId> deposes = {});
   // Whether it is among the first to stand if that coordinator fails.
   [[nodiscard]] bool is_heir(NodeId coordinator, const Bitmap& late) const;
@@ -77,6 +80,7 @@ class Election {
   const Patience& patience_;
   std::variant<Waiting, PreVoting, Voting> phase_;
   NodeId after_;
+  AssentGate gate_;
   // Its last pre-vote has failed, but the tree may still be finding voters. Their yeses count until
   // a coordinator or a vote is heard.
   struct Lapsed {

@@ -159,7 +159,9 @@ bool Log::contradicts(Index commit, const std::vector<LogPosition>& term_starts)
 }
 
 void Log::speculate(const Segment& segment) {
-  if (empty() || membership_.self() || segment.term > term_) return;
+  if (empty() || segment.entries.empty() || segment.term > term_) return;
+  const LogPosition offered{segment.entries.back()->term, segment.last()};
+  if (membership_.self() && offered <= end()) return;
   const Index matched = matched_;
   if (splice(segment, segment.last())) matched_ = std::max(matched, commit_);
 }

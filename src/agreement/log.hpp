@@ -67,8 +67,9 @@ class Log {
   void append(EntryPointer entry);
   // Takes what it can of a segment of any term, and adopts that term. False if there is a gap.
   bool accept(const Segment& segment);
-  // For a daemon without a seat: takes entries that a peer holds but can't vouch for. A candidate
-  // whose log adds this daemon may need its vote, and until then it has nothing to lose.
+  // Takes entries that a peer holds but can't vouch for, if they make a better log: that has every
+  // commit that this one has. A daemon without a seat takes any. A candidate whose log adds it may
+  // need its vote, and until then it has nothing to lose.
   void speculate(const Segment& segment);
   // The entry after matched() is on its way, here or further up the tree. Unless it comes, or that
   // is said again, it is expected for one election timeout.

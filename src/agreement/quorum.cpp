@@ -16,6 +16,7 @@ bool Tally::merge(const Tally& other) {
   news |= readable.merge(other.readable);
   news |= no.merge(other.no);
   news |= vouched.merge(other.vouched);
+  news |= assent.merge(other.assent);
   named.merge(other.named);
   ailing.merge(other.ailing);
   voteless.merge(other.voteless);
@@ -40,12 +41,14 @@ Tally Tally::with_ballots(const Roster& roster) const {
     if (ballot.readable) tally.readable.set(seat);
     if (ballot.no) tally.no.set(seat);
     if (ballot.vouched) tally.vouched.set(seat);
+    if (ballot.assent) tally.assent.set(seat);
   }
   return tally;
 }
 
 Tally::Encoded Tally::encoded() const {
   Encoded encoded{*this};
+  if (!assent.empty()) encoded.assent = assent - yes;
   encoded.yes ^= alive;
   encoded.standing ^= yes;
   encoded.readable ^= yes;
@@ -73,11 +76,15 @@ Bitmap awaited(const Bitmap& heard, const Roster& roster) {
 
 bool is_quorum(const Tally& tally, const Roster& roster) {
   if (is_majority(tally.standing - roster.absent(), roster.voters())) return true;
+  Bitmap assenting = tally.yes;
+  assenting.merge(tally.assent);
   if (is_majority(tally.vouched - roster.absent(), roster.voters()) &&
-      ((tally.named & roster.voters()) - tally.yes).empty()) {
+      ((tally.named & roster.voters()) - assenting).empty()) {
     return true;
   }
-  return is_majority(tally.readable, roster.voters()) && awaited(tally.yes, roster).empty();
+  const bool synced = is_majority(tally.readable - roster.absent(), roster.voters());
+  return is_majority(tally.readable, roster.voters()) &&
+         awaited(synced ? assenting : tally.yes, roster).empty();
 }
 
 }  // namespace pset

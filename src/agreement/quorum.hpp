@@ -19,11 +19,12 @@ struct Ballot {
   bool readable = false;
   bool no = false;
   bool vouched = false;
+  bool assent = false;
 
   auto operator<=>(const Ballot&) const = default;
   static constexpr bool kPacked = true;
   [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
-  PSET_FIELDS(node, incarnation, yes, standing, readable, no, vouched)
+  PSET_FIELDS(node, incarnation, yes, standing, readable, no, vouched, assent)
 };
 
 // Replies to one wave. Tallies of different waves are never merged.
@@ -44,6 +45,7 @@ struct Tally {
   LogPosition best;
   LogPosition best_voteless;
   Bitmap diverged;  // for a PreVote: hold other entries as committed than the candidate does
+  Bitmap assent;    // would say yes, but their disks have yet to take the write
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -59,7 +61,7 @@ struct Tally {
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
-              ballots, voteless, best, best_voteless, diverged)
+              ballots, voteless, best, best_voteless, diverged, assent)
 };
 struct Tally::Encoded : Tally {};
 
@@ -74,7 +76,9 @@ struct Tally::Encoded : Tally {};
 // operator has vouched, and all who answered the operator.
 //
 // Any restarted daemon's disk may be old, so a commit may survive on one disk alone. The second
-// case therefore hears from every seat that a commit could have rested on.
+// case therefore hears from every seat that a commit could have rested on. Beside a majority that
+// has synced and is not absent, the rest need only assent: an assent that a restart undoes was
+// given in the same wave as a sound disk's yes, and every later restart must hear that disk.
 [[nodiscard]] bool is_quorum(const Tally& tally, const Roster& roster);
 // The seats that the second case still lacks: those that are not absent, or if there are none and
 // too many are absent, those.

@@ -112,6 +112,7 @@ void Replicator::tick_round(Time now, Questions& questions) {
     // A repeat has no entry: whoever lacks it pulls it.
     Segment round = segment();
     if (unsent_) {
+      round_began_ = now;
       round.after = log_.position(log_.last().previous());
       round.entries.push_back(std::exchange(unsent_, nullptr));
     }
@@ -121,6 +122,11 @@ void Replicator::tick_round(Time now, Questions& questions) {
     questions.push_back({Decision{segment(), std::exchange(unsounded_, nullptr)}});
   }
   announced_ = log_.commit();
+}
+
+bool Replicator::is_unheeded() const {
+  return !idle() && !unsent_ &&
+         quorum_at_ - round_began_ >= 2 * patience_.settings().election_timeout;
 }
 
 Time Replicator::step_down_due() const {

@@ -29,6 +29,10 @@ class Replicator {
   [[nodiscard]] bool was_working(Time now) const {
     return now < quorum_at_ + 2 * patience_.for_reply();
   }
+  // Its beats have long found a quorum while its entry has not, as when long packets are lost.
+  [[nodiscard]] bool is_unheeded() const;
+  // Since a majority last answered.
+  [[nodiscard]] Duration outage(Time now) const { return now - quorum_at_; }
   [[nodiscard]] Duration beat_time() const { return beat_time_; }
   // When a majority last answered.
   [[nodiscard]] Time quorum_at() const { return quorum_at_; }
@@ -67,6 +71,7 @@ class Replicator {
   Index first_;          // this term's first entry
   EntryPointer unsent_;  // proposed, and not yet in a wave
   std::shared_ptr<const Alarm> unsounded_;
+  Time round_began_ = kNever;
   Time repeat_round_at_{};
   Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;

@@ -85,6 +85,14 @@ std::optional<NodeId> Roster::seat_at(Address address) const {
   return std::prev(after)->second;
 }
 
+std::optional<NodeId> Roster::seat_named(std::string_view name) const {
+  for (NodeId seat(seats()); seat != NodeId();) {
+    seat = seat.previous();
+    if (host(seat).name == name) return seat;
+  }
+  return std::nullopt;
+}
+
 bool Roster::Encoded::valid() const {
   bool known = seats.size() <= kMaxNodes && (absent - voters).empty();
   for (const Bitmap* some : {&voters, &expired}) {

@@ -16,7 +16,8 @@ void leave_to_candidate(Tally& tally, const Membership& membership, NodeId self)
                       !tally.standing.empty(),
                       !tally.readable.empty(),
                       !tally.no.empty(),
-                      !tally.vouched.empty()};
+                      !tally.vouched.empty(),
+                      !tally.assent.empty()};
   if (membership.seat_is_new()) {
     tally = {.term = tally.term, .named = tally.named, .ballots = {ballot}};
   } else if (ballot.standing) {
@@ -35,8 +36,8 @@ std::optional<LogPosition> last_of_candidate(const Wave& wave) {
 
 Reply Voter::consider(Time now, const Wave& wave) {
   Answer given = answer(now, wave);
-  if (log_.voteless() && given != Answer::kNo) given = Answer::kAbstain;
-  Reply reply{.settled = given != Answer::kNotYet};
+  if (log_.voteless() && given == Answer::kYes) given = Answer::kAssent;
+  Reply reply{.settled = log_.voteless() || (given != Answer::kNotYet && given != Answer::kAssent)};
   const Membership& membership = log_.membership();
   const auto self = membership.self();
   if (!wave.wants_reply()) return reply;
@@ -68,6 +69,7 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   if (pre_vote && log_.contradicts(pre_vote->commit, pre_vote->term_starts))
     tally.diverged = tally.alive;
   if (given == Answer::kNo) tally.no = tally.alive;
+  if (given == Answer::kAssent) tally.assent = tally.alive;
   if (given != Answer::kYes) return;
 
   tally.yes = tally.alive;
@@ -111,8 +113,8 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
                         [&](const Vote& asked) { return vote(asked, wave.id.origin); },
                         [&](const Append& asked) {
                           const bool synced = log_.durable() >= asked.log.last();
-                          return log_.matched() >= asked.log.last() && synced ? Answer::kYes
-                                                                              : Answer::kNotYet;
+                          if (log_.matched() < asked.log.last()) return Answer::kNotYet;
+                          return synced ? Answer::kYes : Answer::kAssent;
                         },
                         [&](const Vouch& vouch) {
                           take_note(now, wave, vouch);
@@ -137,12 +139,13 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   progress_.at += std::max(gap - 2 * settings_.beat_interval(), Duration());
   const Index end = beat.log.last();
   const uint64_t lag = end.value - std::min(end, log_.matched()).value;
-  if (progress_.term != beat.log.term || log_.matched() >= progress_.goal || lag < progress_.lag) {
-    progress_ = {beat.log.term, end, lag, now, log_.matched()};
-  }
+  const bool same_term = progress_.term == beat.log.term;
+  const bool gained = same_term && (log_.matched() >= progress_.goal || lag < progress_.lag);
+  if (gained || !same_term) progress_ = {beat.log.term, end, lag, now, log_.matched()};
+  if (gained || lag == 0 || now < log_.expected_until()) presumed_stuck_ = false;
   // One message alone is waited for, or a link that is slower than the log would pass for sound.
   if (now < log_.expected_until() && log_.matched() == progress_.matched) progress_.at = now;
-  progress_.stuck = is_long_ago(now, progress_.at);
+  progress_.stuck = presumed_stuck_ || is_long_ago(now, progress_.at);
   return log_.matched() >= beat.roster_index && !progress_.stuck ? Answer::kYes : Answer::kAbstain;
 }
 
@@ -185,7 +188,7 @@ Voter::Answer Voter::vote(const Vote& vote, Incarnation candidate) {
   const bool promised =
       vote.term == log_.term() && vote.term == voted_in_ && candidate == voted_for_;
   if (!promised || vote.last < log_.end()) return Answer::kNo;
-  return log_.durable_term() >= vote.term ? Answer::kYes : Answer::kNotYet;
+  return log_.durable_term() >= vote.term ? Answer::kYes : Answer::kAssent;
 }
 
 // A little under the election timeout, since the candidate may have had the last beat sooner.

@@ -36,13 +36,16 @@ class Voter {
   // The job whose census this daemon has lately said yes to, while it has no log.
   [[nodiscard]] std::optional<JobId> reserved_for(Time now) const;
   [[nodiscard]] bool is_vouched_for(Time now) const;
+  // As the coordinator, it could send no entries. It counts as stuck until it has received one.
+  void presume_stuck() { presumed_stuck_ = true; }
   // Whether it has long had beats, but none of the entries that they tell of.
   [[nodiscard]] bool is_stuck() const {
     return progress_.stuck && progress_.term == log_.term() && log_.matched() < progress_.goal;
   }
 
  private:
-  enum class Answer { kYes, kNo, kNotYet, kAbstain };
+  // kAssent is a yes that the disk does not back, or not yet.
+  enum class Answer { kYes, kAssent, kNo, kNotYet, kAbstain };
 
   // When this daemon last gained on the coordinator's log, put off by its time without beats.
   struct Progress {
@@ -80,6 +83,7 @@ class Voter {
   Time vouched_at_{};
   LogPosition vouched_from_;  // the end of the log of the daemon that the operator asked
   Progress progress_;
+  bool presumed_stuck_ = false;
   std::optional<Time> first_beat_at_;
   Time beat_at_{};
 };

@@ -7,6 +7,7 @@
 #include "cli/job_log.hpp"
 #include "cli/node_names.hpp"
 #include "cli/observer.hpp"
+#include "cli/shortfall.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -24,33 +25,6 @@ const char* state_of(const admin::Status& status) {
 Json host_of(const admin::Status& status, std::optional<NodeId> node) {
   if (!node || node->value >= status.roster.size()) return nullptr;
   return status.roster[node->value].host.name;
-}
-
-// In the terms of the quorum rule, as agreement/quorum.hpp has it.
-std::string what_is_missing(const admin::Status& status) {
-  const uint32_t majority = majority_of(status.roster_size);
-  if (status.answering == 0) return "not known yet: no count of the daemons has ended";
-  if (status.answering < majority) {
-    return fmt::format("{} more must answer: restart them, or mend the network",
-                       counted(majority - status.answering, "daemon"));
-  }
-  if (status.standing < majority && status.awaited.empty() && !status.voteless.empty()) {
-    const bool others_suffice = status.answering >= majority + status.voteless.count();
-    return fmt::format("the log can't be written on {} ({}): make room there, or mend the disks{}",
-                       name_nodes(status.voteless),
-                       list_some(hosts_of(status.roster, status.voteless)),
-                       others_suffice ? "; or see pset recover" : "");
-  }
-  if (status.standing >= majority || (status.awaited.empty() && status.readable >= majority)) {
-    return "nothing that this daemon knows of: an election should end soon";
-  }
-  if (!status.awaited.empty()) {
-    return fmt::format(
-        "too many have restarted or been absent, so the job waits for {} ({}); or see pset recover",
-        name_nodes(status.awaited), list_some(hosts_of(status.roster, status.awaited)));
-  }
-  return fmt::format("too many logs are lost: {} more must be readable; or see pset recover",
-                     majority - status.readable);
 }
 
 Json describe_quorum(const admin::Status& status) {

@@ -133,7 +133,9 @@ void Life::watch_run(Time now, const Effects& effects) {
 
 void Life::probe(Time now, Address target) {
   if (!prober_.probe(now, target)) node_->probed(now, target, Probed::kUnsent);
-  if (const auto ago = transport_->acknowledged_ago(target)) node_->acknowledged(now, target, *ago);
+  if (const auto ages = transport_->link_ages(target)) {
+    node_->link_open(now, target, ages->acknowledged, ages->sent);
+  }
 }
 
 // Beats and their slack take up the other half of the election timeout.

@@ -15,12 +15,15 @@ void Evidence::add(Time now, const Testimony& testimony) {
   word.at = now;
   if (testimony.ended) {
     const bool watched = word.until > word.since() && now < word.until + 2 * patience_.for_reply();
-    if (watched && word.until < word.since() + patience_.for_kernel()) {
+    if (watched && (word.awaits_retry || word.until < word.since() + patience_.for_kernel())) {
       patience_.note_outage(now - word.since());
     }
     file = {.alive_at = now};
-  } else if (const auto& sample = testimony.sample;
-             sample && sample->term == term_ && Time(sample->started) > word.until) {
+    return;
+  }
+  word.awaits_retry = testimony.awaits_retry;
+  if (const auto& sample = testimony.sample;
+      sample && sample->term == term_ && Time(sample->started) > word.until) {
     word.until = Time(sample->started);
     word.watched = sample->watched;
   }
@@ -56,6 +59,7 @@ Time Evidence::due(NodeId node, const File& file, Time since) const {
 bool Evidence::shows_death(NodeId node, const File& file, uint32_t witnesses) const {
   Time end = kNever;
   for (const auto& [witness, word] : file.words) {
+    if (word.awaits_retry) return false;
     const Time needed = due(node, file, word.since());
     if (witness != self_ && word.until >= needed) end = std::min(end, needed);
   }

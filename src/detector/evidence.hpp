@@ -40,7 +40,8 @@ class Evidence {
   };
   // A node is dead if one watch spans the wait for a kernel, and two more witnesses found it silent
   // after the same beat. Nobody may have heard it since the beginning, and a beat from beyond the
-  // end must have found a quorum: the witnesses may be cut off with this daemon.
+  // end must have found a quorum: the witnesses may be cut off with this daemon. And no witness
+  // may be waiting for TCP's retry.
   [[nodiscard]] Findings weigh(Time now, const Bitmap& roster);
 
  private:
@@ -50,6 +51,7 @@ class Evidence {
     Time at;
     Time until = Time::min();  // with `watched`, the last sample
     Duration watched{};
+    bool awaits_retry = false;
 
     [[nodiscard]] Time since() const { return std::min(first_at, in_touch_at()); }
     [[nodiscard]] Time in_touch_at() const {

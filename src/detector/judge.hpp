@@ -26,7 +26,9 @@ class Judge {
         Time now);
 
   // Goes on from the last coordinator's beat, which is `age` old.
-  void inherit(const Bulletin& last, Duration age) { silence_.inherit(last.lapses, age); }
+  void inherit(const Bulletin& last, Duration age) {
+    silence_.inherit(last.lapses, last.late, age);
+  }
   // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& fresh) { silence_.heard(fresh); }
   void add(Time now, const Testimony& testimony) { evidence_.add(now, testimony); }

@@ -18,8 +18,9 @@ class Silence {
   // `settings` and `patience` must outlive it.
   Silence(const Settings& settings, const Patience& patience, Time now);
 
-  // Goes on from the last coordinator's counts, which are `age` old.
-  void inherit(const std::vector<Lapse>& lapses, Duration age);
+  // Goes on from the last coordinator's counts, which are `age` old. Those who were not `late`
+  // were ailing, and not silent.
+  void inherit(const std::vector<Lapse>& lapses, const Bitmap& late, Duration age);
   // For a successor, of the nodes that `matter`.
   [[nodiscard]] std::vector<Lapse> lapses(const std::function<bool(NodeId)>& matters) const;
 

@@ -33,9 +33,11 @@ struct Testimony {
   std::optional<Sample> sample;  // none in a watch's first word
   bool ended = false;            // the node has answered
   bool walled = false;  // it tells of no watch, but that the node is behind a firewall: see Walls
+  // TCP has yet to try the witness's open link after the ride-through, so no verdict may come.
+  bool awaits_retry = false;
 
   [[nodiscard]] bool valid() const { return witness.value < kMaxNodes && node.value < kMaxNodes; }
-  PSET_FIELDS(witness, node, watch, sample, ended, walled)
+  PSET_FIELDS(witness, node, watch, sample, ended, walled, awaits_retry)
 };
 
 // Passed up the tree at once. Witnesses repeat themselves, so it may be lost.

@@ -10,6 +10,9 @@ namespace {
 
 // A fifth of the packets may be lost each way, and all these probes then fail once in 3,500 times.
 constexpr int kProbesInASample = 8;
+// Linux's least time before TCP's first retry, and a little over its delay of an acknowledgement.
+constexpr Duration kFirstRetry = std::chrono::milliseconds(200);
+constexpr Duration kAcknowledgementDelay = std::chrono::milliseconds(45);
 
 }  // namespace
 
@@ -43,12 +46,24 @@ void Witness::heard(Time now, Address peer) {
   end(now, peer);
 }
 
-void Witness::acknowledged(Time now, Address peer, Time at) {
-  walls_.heard(at, peer);
-  const auto is_ended = [&](const auto& item) {
-    return item.second.address == peer && item.second.told && at > item.second.began;
-  };
-  if (std::ranges::any_of(watches_, is_ended)) heard(now, peer);
+void Witness::link_open(Time now, Address peer, Time acknowledged, Time sent) {
+  walls_.heard(acknowledged, peer);
+  // Beats keep the link busy, so the outage began within one of the last acknowledgement.
+  const Time ridden_through = acknowledged + settings_.beat_interval() + settings_.ride_through();
+  for (auto& [node, watch] : watches_) {
+    if (watch.address != peer) continue;
+    if (watch.told && acknowledged > watch.began) return heard(now, peer);
+    watch.retry_failed |= sent >= ridden_through && now >= sent + kAcknowledgementDelay;
+    watch.retry_due = !watch.retry_failed;
+  }
+}
+
+// A firewall that has only just begun is not known yet. Behind it, the end of an outage shows only
+// when TCP next tries a link that was open before. TCP's waits at most double, which sets the
+// limit.
+bool Witness::awaits_retry(Time now, const Watch& watch) const {
+  const Duration longest = 2 * (settings_.beat_interval() + settings_.ride_through()) + kFirstRetry;
+  return watch.alone && watch.retry_due && now < watch.began + longest;
 }
 
 void Witness::failed_to_probe(Address peer) {
@@ -145,12 +160,17 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
       word.sample->watched = std::max(beat_at_ - watch.in_touch_at.value_or(beat_at_), Duration());
     }
     const bool due = now >= watch.probe_at;
-    if (word.sample || (due && !watch.told && now >= tell_at(watch))) {
+    // Between a probe and the link's report there is no news of the retry.
+    word.awaits_retry = due ? awaits_retry(now, watch) : watch.told_of_retry;
+    const bool first = due && !watch.told && now >= tell_at(watch);
+    if (word.sample || first || (watch.told && word.awaits_retry != watch.told_of_retry)) {
       watch.told = true;
+      watch.told_of_retry = word.awaits_retry;
       testimony.push_back(word);
     }
     if (!due) continue;
     probes.push_back(watch.address);
+    watch.retry_due = false;
     const bool close = is_at_an_end(now, watch);
     if (watch.told && (close || now >= watch.ping_at)) {
       pings_.push_back(watch.address);

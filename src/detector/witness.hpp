@@ -32,8 +32,9 @@ class Witness {
   // A message has come from `peer`; its port has accepted a probe.
   void heard(Time now, Address peer);
   void accepted(Time now, Address peer);
-  // Its kernel acknowledged something on an open link, `at` that time.
-  void acknowledged(Time now, Address peer, Time at);
+  // With each probe: when its kernel last acknowledged something on an open link, and when TCP last
+  // sent or resent something there.
+  void link_open(Time now, Address peer, Time acknowledged, Time sent);
   // A probe could not be sent, so the node's silence shows nothing.
   void failed_to_probe(Address peer);
   // Looks for a firewall in front of a node that is not in doubt.
@@ -67,9 +68,13 @@ class Witness {
     bool told = false;
     bool alone = false;
     Time ping_at{};
+    bool retry_due = false;  // as the link has said since the last probe
+    bool retry_failed = false;
+    bool told_of_retry = false;  // by the last word
   };
 
   void end(Time now, Address peer);
+  [[nodiscard]] bool awaits_retry(Time now, const Watch& watch) const;
   [[nodiscard]] bool is_at_an_end(Time now, const Watch& watch) const;
   [[nodiscard]] bool has_outlasted(Time now, const Watch& watch) const;
   // For how long a sample's probes go out.

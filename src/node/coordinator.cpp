@@ -52,16 +52,23 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
                                                bool quorum) {
   if (!is_own(wave)) return std::nullopt;
   const auto* beat = std::get_if<Beat>(&wave.question);
-  if (beat && beat->routine && wave.id.number >= turnout_wave_) {
-    turnout_wave_ = wave.id.number;
-    turnout_ = log_.membership().shortfall(tally).turnout;
-  }
+  if (beat && beat->routine) note_turnout(now, Time(wave.started), tally);
   if (beat && beat->routine && quorum) {
     judge_.backed(now, Time(wave.started));
     scheduler_.count(now, Time(wave.started), tally.alive.count(),
                      judge_.silence().standing().count());
   }
   return quorum ? replicator_.count(now, wave) : std::nullopt;
+}
+
+// Beats can overlap, and the newest then has few of its replies yet.
+void Coordinator::note_turnout(Time now, Time started, const Tally& tally) {
+  const Turnout turnout = log_.membership().shortfall(tally).turnout;
+  const bool outdated = now >= turnout_at_ + patience_.for_election();
+  if (started < turnout_at_ && turnout.answering <= turnout_.answering) return;
+  if (turnout.answering < turnout_.answering && !outdated) return;
+  turnout_ = turnout;
+  turnout_at_ = started;
 }
 
 Result<> Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
@@ -92,6 +99,9 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
     if (applier_.directory().held()) expiry_.reset();
   }
   Bulletin bulletin = judge_.bulletin();
+  if (const auto self = log_.membership().self(); self && is_unheeded() && !was_working(now)) {
+    bulletin.lapses.push_back({*self, replicator_.outage(now)});
+  }
   if (planner_) {
     bulletin.stuck = planner_->stuck_meetings(now);
     bulletin.backlog = scheduler_.backlog(now, planner_->waiting_changes());
@@ -182,13 +192,18 @@ std::shared_ptr<const RosterChange> Coordinator::plan_roster(Duration wall_time)
   return change;
 }
 
-// An operator's drain outlasts a seat that the job gave up by itself.
+// An operator's drain outlasts a seat that the job gave up by itself, or whose host has moved.
 void Coordinator::keep_drained(const RosterChange& change) {
   const Roster& roster = log_.membership().committed();
-  const Bitmap barred = applier_.directory().drained() & roster.expired();
+  Bitmap left = judge_.silence().late();
+  left.merge(roster.expired());
+  const Bitmap barred = applier_.directory().drained() & left;
+  if (barred.empty()) return;
   NodeId seat(roster.seats());
   for (const NewSeat& added : change.added) {
-    if (const auto last = roster.seat_at(added.host.address); last && barred.test(*last)) {
+    std::optional<NodeId> last = roster.seat_named(added.host.name);
+    if (!last) last = roster.seat_at(added.host.address);
+    if (last && barred.test(*last)) {
       planner_->submit({.id = RequestId(hash_number(added.incarnation.value, seat.value)),
                         .base = log_.last(),
                         .node = seat,

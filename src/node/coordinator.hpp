@@ -38,10 +38,12 @@ class Coordinator {
   [[nodiscard]] Result<> tick(Time now, Duration wall_time, Questions& questions);
   [[nodiscard]] Time deadline(Time now) const;
   [[nodiscard]] bool was_working(Time now) const { return replicator_.was_working(now); }
+  [[nodiscard]] bool is_unheeded() const { return replicator_.is_unheeded(); }
   [[nodiscard]] bool must_step_down(Time now) const { return replicator_.must_step_down(now); }
 
  private:
   [[nodiscard]] bool is_own(const Wave& wave) const;
+  void note_turnout(Time now, Time started, const Tally& tally);
   void hand_over(Time now);
   void propose(Time now, Duration wall_time);
   [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
@@ -75,7 +77,7 @@ class Coordinator {
   Time backed_at_ = kNever;    // by the running clock, when a majority last answered
   Duration backed_at_wall_{};  // and by the wall clock, which counts stalls too
   Turnout turnout_;
-  uint64_t turnout_wave_ = 0;
+  Time turnout_at_{};  // when its beat began
 };
 
 }  // namespace pset

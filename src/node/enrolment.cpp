@@ -19,15 +19,12 @@ bool Enrolment::is_retired() const {
 // Whatever has become of its disk, or of its address.
 bool Enrolment::is_host_retired() const {
   const Membership& membership = log_.membership();
-  if (start_.reinstate || membership.self() || membership.expired()) return false;
+  if (start_.reinstate || membership.self()) return false;
   const Roster& roster = membership.committed();
   const bool nameless = self_.name.starts_with(ip_to_string(ip_of(self_.address)));
   if (membership.retired() && (start_.listed || nameless)) return true;
-  for (NodeId seat(roster.seats()); seat != NodeId();) {
-    seat = seat.previous();
-    if (roster.host(seat).name == self_.name) return roster.is_retired(seat);
-  }
-  return false;
+  const std::optional<NodeId> last = roster.seat_named(self_.name);
+  return last && roster.is_retired(*last);
 }
 
 void Enrolment::ask_for_seat(Time now, bool in_touch) {
@@ -54,6 +51,9 @@ void Enrolment::ask_for_seat(Time now, bool in_touch) {
       return;
     }
     doubt_.reset();
+    // Only a write shows that the disk works, and the job may need this seat's vote at once.
+    if (!pulled_) pulled_ = log_.commit();
+    if (log_.durable() < *pulled_) return;
     ask(now, {.join = {{{self_, incarnation}, roster.seats(), membership.expired()}}});
   }
 }

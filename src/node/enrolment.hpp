@@ -46,6 +46,7 @@ class Enrolment {
   std::optional<Ticket> doubt_;          // its ask for 'latest', since its host seems to be retired
   std::pair<Spell, std::string> asked_;  // the last request, encoded
   std::optional<NodeId> seat_;           // the last that it has had
+  std::optional<Index> pulled_;          // what was committed when it had first caught up
   Parting parting_;
   bool has_processes_ = false;
 };

@@ -28,7 +28,9 @@ class Lookout {
   void beat(Time now, Address from, const Wave& wave, bool heir);
   void heard(Time now, Address peer) { witness_.heard(now, peer); }
   void accepted(Time now, Address peer) { witness_.accepted(now, peer); }
-  void acknowledged(Time now, Address peer, Time at) { witness_.acknowledged(now, peer, at); }
+  void link_open(Time now, Address peer, Time acknowledged, Time sent) {
+    witness_.link_open(now, peer, acknowledged, sent);
+  }
   void failed_to_probe(Address peer) { witness_.failed_to_probe(peer); }
   // After a long stall of this daemon's, what it finds may be another outage.
   void forget() { witness_.forget(); }

@@ -213,15 +213,20 @@ void Node::Machine::force_recovery(Time now) {
   // What is coming may add seats, whose daemons have yet to be asked.
   if (catch_up_.is_fetching(now)) vouch = {};
   vouch.last = log_.end();
-  std::vector<Address> holders;
-  (recovery_.holders() & roster.voters()).for_each([&](NodeId seat) {
-    holders.push_back(roster.host(seat).address);
-  });
-  if (!holders.empty())
-    catch_up_.hurry(now, holders[hash_number(now.time_since_epoch().count()) % holders.size()]);
+  pull_from_one_of(now, recovery_.holders());
   const bool first = !vouch.seats.empty() && !voter_.is_vouched_for(now);
   questions_.push_back({std::move(vouch)});
   if (first && !in_touch() && !election_.is_standing()) election_.stand(now, questions_);
+}
+
+void Node::Machine::pull_from_one_of(Time now, const Bitmap& seats) {
+  const Roster& roster = log_.membership().committed();
+  std::vector<Address> peers;
+  (seats & roster.voters()).for_each([&](NodeId seat) {
+    peers.push_back(roster.host(seat).address);
+  });
+  if (peers.empty()) return;
+  catch_up_.hurry(now, peers[hash_number(now.time_since_epoch().count()) % peers.size()]);
 }
 
 Effects Node::Machine::flush(Time now) {
@@ -286,6 +291,7 @@ void Node::Machine::deny_lapse() {
 void Node::Machine::drop_lapse(Address peer) {
   if (bulletin_.lapses.empty()) return;
   const auto seat = log_.membership().latest().seat_at(peer);
+  if (!seat || !bulletin_.late.test(*seat)) return;  // an answer does not show that it is well
   std::erase_if(bulletin_.lapses, [&](const Lapse& lapse) { return lapse.node == seat; });
 }
 
@@ -325,7 +331,7 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
   if (std::holds_alternative<Vouch>(wave.question)) {
     recovery_.count(now, tally);
   } else if (coordinator_) {
-    const bool quorum = log_.membership().quorum(tally);
+    const bool quorum = gate_.is_quorum(now, wave, tally, log_.membership());
     if (const auto confirmed = coordinator_->count(now, wave, tally, quorum)) {
       upstream_.answer({{wave.id.origin, confirmed->ticket}, confirmed->index});
     }
@@ -347,10 +353,14 @@ void Node::Machine::run_role(Time now) {
   if (founding_ && founding_->tick(clock_.real(), questions_)) election_.stand(now, questions_);
   if (coordinator_ && coordinator_->must_step_down(now)) {
     const bool deposed = coordinator_->term() != log_.term() && coordinator_->was_working(now);
+    const bool unheeded = coordinator_->is_unheeded() && !deposed;
     coordinator_.reset();
     effects_.notes.emplace_back("no longer the coordinator");
-    // If only a failed candidate's term deposed it, the others will have it back at once.
-    if (deposed) {
+    if (unheeded) {
+      voter_.presume_stuck();
+      election_.stand_aside(now);
+    } else if (deposed) {
+      // If only a failed candidate's term deposed it, the others will have it back at once.
       election_.stand(now, questions_);
     } else {
       election_.give_way(now);
@@ -363,7 +373,11 @@ void Node::Machine::run_role(Time now) {
   }
   election_.tick(now, bulletin_.late, questions_);
   for (const NewWave& started : questions_) {
-    if (const auto* shortfall = std::get_if<Shortfall>(&started.question)) last_count_ = *shortfall;
+    const auto* shortfall = std::get_if<Shortfall>(&started.question);
+    if (!shortfall) continue;
+    last_count_ = *shortfall;
+    // The others who have refused will stand themselves.
+    pull_from_one_of(now, shortfall->refused & shortfall->voteless);
   }
 }
 

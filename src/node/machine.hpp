@@ -46,6 +46,7 @@ class Node::Machine {
 
   void receive_wave(Time now, Address from, const Down& down);
   void follow_coordinator(Time now, Address from, const Wave& wave);
+  void pull_from_one_of(Time now, const Bitmap& seats);
   void look_out(Time now);
   void deny_lapse();
   void drop_lapse(Address peer);
@@ -89,6 +90,7 @@ class Node::Machine {
   Shortfall last_count_;  // of the last beat, or of a later failed election
   WaveId newest_;         // of the coordinator's waves
   Recovery recovery_;
+  AssentGate gate_;
   uint64_t elections_won_ = 0;
 };
 

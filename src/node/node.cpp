@@ -28,9 +28,9 @@ void Node::probed(Time now, Address peer, Probed answer) {
   if (answer == Probed::kUnsent) machine_->lookout_.failed_to_probe(peer);
 }
 
-void Node::acknowledged(Time now, Address peer, Duration ago) {
+void Node::link_open(Time now, Address peer, Duration acknowledged, Duration sent) {
   const Time running = machine_->enter(now);
-  machine_->lookout_.acknowledged(running, peer, running - ago);
+  machine_->lookout_.link_open(running, peer, running - acknowledged, running - sent);
 }
 
 void Node::write_finished(Time /*now*/) { machine_->log_.write_finished(); }

@@ -128,8 +128,9 @@ class Node {
   // A hint that messages to or from `peer` may have been lost: a link broke or could not be made.
   void link_lost(Time now, Address peer);
   void probed(Time now, Address peer, Probed answer);
-  // With each probe: the peer's kernel last acknowledged something on an open link so long ago.
-  void acknowledged(Time now, Address peer, Duration ago);
+  // With each probe: on an open link, the peer's kernel last acknowledged something so long ago,
+  // and TCP last sent or resent something so long ago.
+  void link_open(Time now, Address peer, Duration acknowledged, Duration sent);
   void write_finished(Time now);
   // In its place, or whenever the disk is found wanting. It still holds its first `intact` entries.
   // The node goes on without a vote, and writes again twice a second.

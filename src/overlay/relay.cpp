@@ -234,9 +234,12 @@ void Relay::flush(Time now) {
 
 void Relay::report(Time now, Passage& passage) {
   const bool reporting = !passage.parents.empty() && passage.wave->wants_reply();
-  // A leaf that waits for its disk has nothing to say meanwhile, except to a candidate: there are
-  // no beats to tell that one a slow disk from a dead daemon.
-  const bool leaf = passage.served.empty() && !std::holds_alternative<Vote>(passage.wave->question);
+  // A leaf that waits for its disk says nothing meanwhile, as most rounds need no assent. One that
+  // is repeated may. And there are no beats to tell a candidate a slow disk from a dead daemon.
+  const Segment* segment = passage.wave->segment();
+  const bool wants_assent =
+      std::holds_alternative<Vote>(passage.wave->question) || (segment && segment->entries.empty());
+  const bool leaf = passage.served.empty() && !wants_assent;
   if (!reporting || leaf) passage.partial_at = kNever;
   if (!reporting) return;
 

@@ -136,8 +136,10 @@ bool Link::stuck(Time now) const {
   return now >= heard_ + kLeastStuck && facts_of(descriptor()).tcpi_retransmits > 1;
 }
 
-Duration Link::acknowledged_ago() const {
-  return std::chrono::milliseconds(facts_of(descriptor()).tcpi_last_ack_recv);
+Link::Ages Link::ages() const {
+  const tcp_info facts = facts_of(descriptor());
+  return {std::chrono::milliseconds(facts.tcpi_last_ack_recv),
+          std::chrono::milliseconds(facts.tcpi_last_data_sent)};
 }
 
 Link::Outflow Link::outflow() const {

@@ -43,6 +43,12 @@ class Link final : private Stream, private Channel::Listener {
     size_t queued = 0;          // what it has sent, and is still in this node's own queue
   };
 
+  // How long ago the peer's kernel last acknowledged anything, and TCP last sent or resent data.
+  struct Ages {
+    Duration acknowledged{};
+    Duration sent{};
+  };
+
   // It may be called from any of the link's methods, and must not destroy the link there.
   class Owner {
    public:
@@ -88,7 +94,7 @@ class Link final : private Stream, private Channel::Listener {
   [[nodiscard]] bool stalled() const;
   // TCP has tried twice in vain, and would wait ever longer.
   [[nodiscard]] bool stuck(Time now) const;
-  [[nodiscard]] Duration acknowledged_ago() const;
+  [[nodiscard]] Ages ages() const;
   [[nodiscard]] Outflow outflow() const;
   [[nodiscard]] Time started() const { return started_; }
   [[nodiscard]] Time established() const { return established_; }

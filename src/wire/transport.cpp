@@ -126,10 +126,10 @@ void Transport::path_works(Time now, Address address, Time asked) {
   dial(now, address, peer);
 }
 
-std::optional<Duration> Transport::acknowledged_ago(Address peer) const {
+std::optional<Link::Ages> Transport::link_ages(Address peer) const {
   const auto known = peers_.find(peer);
   if (known == peers_.end() || !known->second.reachable()) return std::nullopt;
-  return known->second.current->acknowledged_ago();
+  return known->second.current->ages();
 }
 
 void Transport::flush(Time now) {

@@ -54,8 +54,8 @@ class Transport final : private Link::Owner {
   // The peer's kernel has answered a probe that was sent at `asked`. So a cut is over, and a link
   // or a dial that it has stalled is not worth waiting for.
   void path_works(Time now, Address peer, Time asked);
-  // How long ago the peer's kernel last acknowledged anything; nothing without an open link.
-  [[nodiscard]] std::optional<Duration> acknowledged_ago(Address peer) const;
+  // Nothing without an open link.
+  [[nodiscard]] std::optional<Link::Ages> link_ages(Address peer) const;
   // Runs timers, writes once to each link that has output, and reports losses. Call it before each
   // poll, and no later than deadline().
   void flush(Time now);

@@ -7,10 +7,6 @@ from harness import BIN, PATIENCE_S
 
 SCRIPTS = BIN.parent / "test/test_sim"
 FAULTS = {
-    "ACoordinatorThatCanSendNoEntries": "its successor counts the process timeout afresh",
-    "ARestartDoesNotWaitForOneFullDisk": "a restart needs every daemon to sync the term",
-    "ARecoveryDoesNotWaitForOneHungDisk": "it needs the vote of all who answer the operator",
-    "AShortCutJustAfterANewFirewall": "until the firewall is known, that looks like a death",
     "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",
 }
 

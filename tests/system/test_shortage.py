@@ -42,15 +42,23 @@ def test_a_daemon_turns_processes_away_and_keeps_descriptors_for_an_election(mak
     eventually(lambda: job.status(survivors[0])["coordinator"] in seats)
 
 
-def test_status_names_the_node_whose_disk_holds_up_a_restart(make_cluster):
+def test_a_restart_goes_on_beside_one_unwritable_disk(make_cluster):
     job = Job(make_cluster(), [1, 2, 3]).begin()
-    seat = job.status(3)["node"]
     resource.prlimit(job.daemons[3].pid, resource.RLIMIT_FSIZE, (0, 0))
     job.kill(1, 2)
     for node in (1, 2):
         job.start(node)
-    eventually(lambda: job.status(1)["quorum"]["voteless"] == str(seat))
-    assert f"can't be written on node {seat}" in job.status(1)["quorum"]["missing"]
+    eventually(lambda: job.pset(1, "ls").returncode == 0)
+
+
+def test_status_names_the_nodes_whose_disks_hold_up_a_restart(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    for node in (2, 3):
+        resource.prlimit(job.daemons[node].pid, resource.RLIMIT_FSIZE, (0, 0))
+    job.kill(1)
+    job.start(1)
+    eventually(lambda: job.status(1)["quorum"]["voteless"] == "1-2")
+    assert "can't be written on nodes 1-2" in job.status(1)["quorum"]["missing"]
 
 
 def can_shape_links():

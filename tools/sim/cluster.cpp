@@ -163,7 +163,7 @@ bool Cluster::in_minority_since(Machine machine, Time since) const {
 }
 
 void Cluster::configure(NodeConfig& config) {
-  config.reinstate = true;  // so that a retired node whose disk is emptied joins again
+  config.reinstate = shape_.reinstate;
   if (ledger_.last() > Index()) {
     for (const Machine machine : {voters().back(), voters()[voters().size() / 2]}) {
       if (machine >= shape_.nodes && address_of(machine) != config.self.address)

@@ -19,7 +19,8 @@ struct Shape {
   Duration wall_skew{};       // at most, between wall clocks
   bool cold_reads = false;    // the first read of a part of the log finds it not in memory
   bool boot_ids = false;
-  bool tethers = false;  // a restarted daemon learns from the kernel which processes have died
+  bool tethers = false;    // a restarted daemon learns from the kernel which processes have died
+  bool reinstate = false;  // a retired node whose disk is emptied joins again
   size_t unwritten_bytes = kUnwrittenBytes;
   CompactionPolicy compaction;
   // Daemons share what they can, and nothing is checked that would cost each of them the whole job.

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kWallTimeAtStart = 24h * 365 * 57;
 constexpr Duration kLongestCompaction = 300ms;
 constexpr Duration kLinkIdleTime = 3s;
+constexpr Duration kFirstRetry = 204ms;
 constexpr double kShareEncoded = 1.0 / 32;
 constexpr size_t kLargestMessage = 1 << 20;
 constexpr uint64_t kEntriesInAPage = 8;
@@ -253,10 +254,30 @@ bool Daemon::use_link(Machine peer) {
   const Network& network = cluster_.network();
   const bool answers =
       other.running() && network.passes(machine_, peer) && network.passes(peer, machine_);
-  if (cluster_.shape().giant || !answers) return true;
+  if (cluster_.shape().giant) return true;
+  if (open && !answers && links_.at(peer).stalled_at == kNever) {
+    links_.at(peer).stalled_at = links_.at(peer).tried_at = timeline_.now();
+    retry_link(peer);
+  }
+  if (!answers) return true;
+  // Otherwise a new link takes the stalled one's place.
+  if (open && other.firewall_ && links_.at(peer).stalled_at != kNever) return false;
   links_[peer] = {other.incarnation_, timeline_.now()};
   other.links_[machine_] = {incarnation_, timeline_.now()};
   return true;
+}
+
+// Each of TCP's waits is twice the last.
+void Daemon::retry_link(Machine peer) {
+  const Time since = links_.at(peer).stalled_at;
+  timeline_.after(timeline_.now() - since + kFirstRetry, [this, peer, since] {
+    if (!has_link(peer) || links_.at(peer).stalled_at != since) return;
+    OpenLink& link = links_.at(peer);
+    link.tried_at = timeline_.now();
+    const Network& network = cluster_.network();
+    if (!network.passes(machine_, peer) || !network.passes(peer, machine_)) return retry_link(peer);
+    link = {link.peer, timeline_.now()};
+  });
 }
 
 void Daemon::transmit(Machine peer, Message message) {
@@ -305,7 +326,9 @@ void Daemon::deliver(Machine from, const Message& message) {
 void Daemon::probe(Machine peer) {
   require(peer < cluster_.size(), "{} probes a machine that nobody named", name());
   if (has_link(peer)) {
-    node_->acknowledged(now(), address_of(peer), timeline_.now() - links_.at(peer).used_at);
+    const OpenLink& link = links_.at(peer);
+    node_->link_open(now(), address_of(peer), timeline_.now() - link.used_at,
+                     timeline_.now() - std::max(link.used_at, link.tried_at));
   }
   Network& network = cluster_.network();
   const std::optional<Duration> there = network.delay(machine_, peer);

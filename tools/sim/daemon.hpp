@@ -113,6 +113,7 @@ class Daemon : private LogReader {
   [[nodiscard]] bool has_link(Machine peer) const;
   // False if there is none, and none can be opened.
   [[nodiscard]] bool use_link(Machine peer);
+  void retry_link(Machine peer);
   void deliver(Machine from, const Message& message);
   void probe(Machine peer);
   [[nodiscard]] std::optional<Probed> answer_probe() const;
@@ -155,6 +156,9 @@ class Daemon : private LogReader {
   struct OpenLink {
     Incarnation peer;
     Time used_at;  // and acknowledged
+    // While a cut has stalled it: when TCP first and last sent what it holds.
+    Time stalled_at = kNever;
+    Time tried_at{};
   };
   std::map<Machine, OpenLink> links_;
   std::map<uint64_t, bool> pages_;  // of the log, that it has asked for: whether each has come

@@ -109,13 +109,14 @@ Machine Faults::draw_stayer() {
 
 bool Faults::roster_settled() const {
   const Machines outside = cluster_.all_but(cluster_.voters());
-  // A retired node with an emptied disk joins again. Its disk counts as sound from the moment that
+  // A retired node with an emptied disk may be reinstated. Its disk counts as sound from when
   // it holds the entry which makes its new seat, although that may not be committed.
   const auto gone = [&](Machine machine) {
     const Daemon& daemon = cluster_.daemon(machine);
     const std::optional<NodeId> seat = daemon.running() ? daemon.status().self : std::nullopt;
     const bool joining = seat && seat->value >= cluster_.ledger().roster().seats();
-    return cluster_.was_retired(machine) && !daemon.disk_lost() && !joining;
+    const bool returns = cluster_.shape().reinstate && daemon.disk_lost();
+    return cluster_.was_retired(machine) && !returns && !joining;
   };
   // One that was retired before and has joined again is not gone.
   const auto left = [&](Machine machine) { return std::ranges::count(outside, machine) != 0; };

@@ -27,7 +27,7 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean) {
     case Blow::kNarrowPath:
       // As a coordinator or a relay it first holds up the rounds, which can take several elections.
       return std::max(settings.process_timeout, 2 * settings.node_timeout) +
-             20 * settings.election_timeout;
+             10 * settings.election_timeout;
   }
   return {};
 }

@@ -42,6 +42,7 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
                         .part_bytes = random.pick<size_t>({400, 1 << 18}) * (1 + shape.nodes / 10)};
   }
   if (random.chance(0.5)) shape.settings.retire_after = 1s;
+  shape.reinstate = random.chance(0.5);
   return shape;
 }
 

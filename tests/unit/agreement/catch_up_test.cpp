@@ -45,6 +45,22 @@ TEST(CatchUpTest, EveryContactHasItsTurn) {
   }
 }
 
+// `pset wait` pulls like a daemon that is ahead, and answers no pull.
+TEST(CatchUpTest, ASourceThatNeverAnswersDoesNotKeepThePeersFromBeingAsked) {
+  MemoryDisk disk;
+  Log log = disk.found(0, genesis(3));
+  CatchUp catch_up(log, log.genesis().settings, address_of(0), kStart);
+  std::map<Address, int> pulls;
+  for (int round = 0; round < 10; ++round) {
+    const Time now = kStart + round * std::chrono::milliseconds(150);
+    catch_up.hurry(now, address_of(9));
+    while (const auto pull = catch_up.take_pull(now, false)) ++pulls[pull->first];
+  }
+  EXPECT_EQ(pulls[address_of(9)], 10);
+  EXPECT_GT(pulls[address_of(1)], 0);
+  EXPECT_GT(pulls[address_of(2)], 0);
+}
+
 // A candidate whose log adds the joiner may need its vote.
 TEST(CatchUpTest, AJoinerIsGivenAnUncommittedEntryByAPeerOfALaterTerm) {
   std::array<MemoryDisk, 2> disks;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "agreement/assent.hpp"
 #include "agreement/roster_requests.hpp"
 #include "fixtures.hpp"
 
@@ -87,6 +88,33 @@ RC_GTEST_PROP(Quorum, AgreesWithCountingOneByOne, ()) {
   const bool restart = unexcused == 0 && yes >= roster * 0.9 - 1e-9 && readable > roster / 2;
   RC_ASSERT(is_quorum(tally, roster_of(size).changed(change)) ==
             (standing > roster / 2 || restart));
+}
+
+TEST(Quorum, AssentCountsOnlyBesideASyncedMajorityThatIsNotAbsent) {
+  const auto holds = [](const Roster& roster, const Bitmap& synced, const Bitmap& assent) {
+    return is_quorum({.yes = synced, .readable = synced, .assent = assent}, roster);
+  };
+  const Roster roster = roster_of(11);
+  EXPECT_TRUE(holds(roster, first_seats(6), first_seats(11)));
+  EXPECT_FALSE(holds(roster, first_seats(6), first_seats(10)));
+  EXPECT_FALSE(holds(roster, first_seats(5), first_seats(11)));
+  EXPECT_FALSE(holds(roster.changed({.absent = seats({0})}), first_seats(6), first_seats(11)));
+}
+
+TEST(Quorum, AssentCountsOnlyInAWaveThatBeganAfterTheMajorityHadSynced) {
+  using namespace std::chrono_literals;
+  MemoryDisk disk;
+  const Log log = disk.found(0, genesis(3));
+  const Tally tally{.yes = seats({0, 1}), .readable = seats({0, 1}), .assent = seats({2})};
+  AssentGate gate;
+  const auto holds = [&](uint64_t term, Duration started, Duration now) {
+    const Wave wave{.started = started, .question = Vote{Term(term)}};
+    return gate.is_quorum(Time(now), wave, tally, log.membership());
+  };
+  EXPECT_FALSE(holds(5, 1s, 3s));
+  EXPECT_FALSE(holds(5, 2s, 4s));
+  EXPECT_TRUE(holds(5, 4s, 5s));
+  EXPECT_FALSE(holds(6, 6s, 7s));
 }
 
 TEST(Quorum, AnExactHalfIsNone) {

@@ -72,7 +72,7 @@ TEST_F(SilenceTest, ATermWhoseFirstBeatFindsItsQuorumLateVouchesForNoTimeBefore)
 }
 
 TEST_F(SilenceTest, CountsThatMayHaveMissedARestLeaveRoomForAnotherOutage) {
-  silence_.inherit({{NodeId(2), 4700ms}}, 700ms);
+  silence_.inherit({{NodeId(2), 4700ms}}, seats({2}), 700ms);
   pass(600ms, {.alive = most_, .standing = most_});
   EXPECT_TRUE(silence_.broken().empty());
 }

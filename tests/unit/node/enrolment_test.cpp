@@ -16,15 +16,13 @@ struct Fate {
 
 // Five seconds of an emptied daemon at the address of seat 2, which is retired. Observers still
 // serve it, every pull is answered, and every request for a seat is lost.
-Fate fate_of(NodeConfig config, bool quorum = true) {
+Fate fate_of(NodeConfig config, bool quorum = true,
+             const RosterChange& change = {.retired = {NodeId(2)}}) {
   MemoryDisk disk;
   config.incarnation = Incarnation(9);
   Node node(std::move(config), {}, disk, kStart);
   auto recorded = std::make_shared<const Entry>(Entry{.term = Term(1), .committed = Index(2)});
-  const Segment log{Term(1),
-                    {},
-                    {genesis(3), entry(1, RosterChange{.retired = {NodeId(2)}}), recorded},
-                    Index(3)};
+  const Segment log{Term(1), {}, {genesis(3), entry(1, change), recorded}, Index(3)};
   const Beat beat{{Term(1), {Term(1), Index(3)}, {}, Index(3)}};
   node.receive(kStart, address_of(0), {kJob, Pulled{log}});
 
@@ -43,6 +41,7 @@ Fate fate_of(NodeConfig config, bool quorum = true) {
       if (upward && upward->ask && quorum)
         node.receive(now, send.to, {kJob, AskAnswer{*upward->ask, Index(3)}});
     }
+    if (effects.write) node.write_finished(now);
     fate.stop = effects.stop;
   }
   return fate;
@@ -65,6 +64,16 @@ TEST(Enrolment, ARetiredHostStaysOutWithAnEmptyDisk) {
 
 TEST(Enrolment, ARetiredHostStaysOutAtAnotherAddress) {
   const Fate fate = fate_of({{address_of(7), new_seat(2).host.name}, {new_seat(0).host}});
+  EXPECT_EQ(fate.last_request, Time());
+  EXPECT_EQ(fate.stop.value_or(Error()).status, PSET_EVICTED);
+}
+
+TEST(Enrolment, ARetiredHostStaysOutAtTheAddressOfASeatThatHasExpired) {
+  const Host first = new_seat(2).host;
+  const RosterChange moved{.added = {{{address_of(7), first.name}, Incarnation(7)}},
+                           .retired = {NodeId(3)},
+                           .expired = seats({2})};
+  const Fate fate = fate_of({first, {new_seat(0).host}}, true, moved);
   EXPECT_EQ(fate.last_request, Time());
   EXPECT_EQ(fate.stop.value_or(Error()).status, PSET_EVICTED);
 }

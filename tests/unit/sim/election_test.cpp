@@ -138,15 +138,112 @@ TEST(Recover, TheWordLapsesWhenTheCommandHasGivenUp) {
   EXPECT_FALSE(elects(stage, 5s));
 }
 
+// Whoever takes that log is briefly without a vote, for lack of memory for it.
+TEST(Restart, TheOneBestLogSpreadsAtOnce) {
+  constexpr uint32_t kNodes = 199;
+  Stage stage({.nodes = kNodes, .settings = {.fanout = 3}, .unwritten_bytes = 200}, ocean_of(1));
+  Process& author = stage.observer(0);
+  stage.run_for(2s);
+  std::vector<size_t> records;
+  for (Daemon& daemon : stage.cluster.daemons()) records.push_back(daemon.disk().records());
+  for (Machine machine = 100; machine < kNodes; ++machine) stage.power_off(machine);
+  for (const char* name : {"ice", "land", "river", "wave", "snow"}) {
+    ASSERT_EQ(stage.publish(author, create(name)).status, PSET_OK);
+  }
+  black_out(stage);
+  for (Machine machine = 0; machine < 99; ++machine) {
+    stage.daemon(machine).disk().roll_back(records[machine]);
+  }
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  EXPECT_TRUE(elects(stage, 2s));
+}
+
 TEST(Restart, NamesTheDaemonsThatCannotWriteTheirLogs) {
   Stage stage(5);
   black_out(stage);
-  stage.daemon(3).set_disk_full(true);
+  for (const Machine machine : {1, 3, 4}) stage.daemon(machine).set_disk_full(true);
   for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
-  stage.run_for(5s);
+  EXPECT_FALSE(elects(stage, 5s));
   const Bitmap voteless = stage.daemon(0).status().voteless;
-  EXPECT_EQ(voteless.count(), 1);
-  EXPECT_TRUE(voteless.test(NodeId(3)));
+  EXPECT_EQ(voteless.count(), 3);
+  for (const uint32_t seat : {1, 3, 4}) EXPECT_TRUE(voteless.test(NodeId(seat)));
+}
+
+// With 40 nodes some of those disks are a relay's, and some a leaf's below it.
+TEST(Restart, DoesNotWaitForAMinorityOfFullOrHungDisks) {
+  for (const uint32_t nodes : {5, 40}) {
+    for (const bool hung : {false, true}) {
+      Stage stage(nodes);
+      black_out(stage);
+      for (Machine machine = 0; machine < nodes - 2; machine += 2) {
+        Daemon& daemon = stage.daemon(machine);
+        hung ? daemon.set_disk_hung(true) : daemon.set_disk_full(true);
+      }
+      for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+      ASSERT_TRUE(elects(stage, 3s)) << nodes << " " << hung;
+      EXPECT_EQ(stage.publish(stage.observer(0), create("ice")).status, PSET_OK);
+    }
+  }
+}
+
+// Node 0 alone has the entry, and the others have moved on to a term in which nobody was elected.
+TEST(Restart, TakesAnUncommittedEntryFromADaemonThatCannotWrite) {
+  Stage stage(21);
+  Process& author = stage.observer(0);
+  stage.run_for(2s);
+  const Machines others = stage.cluster.all_but({0});
+  const auto cut = stage.cluster.isolate({0});
+  stage.start(author, create("ice"));
+  const Term term = stage.daemon(0).status().term;
+  const auto has_voted = [&](Daemon& daemon) { return daemon.disk().state().term > term; };
+  while (std::ranges::none_of(others, [&](Machine m) { return has_voted(stage.daemon(m)); })) {
+    stage.run_for(10us);
+  }
+  black_out(stage);
+  stage.cluster.mend(cut);
+  Daemon& holder = stage.daemon(0);
+  ASSERT_GT(holder.disk().state().last, stage.daemon(1).disk().state().last);
+  holder.set_disk_full(true);
+  holder.start();
+  holder.node().write_failed(holder.now(), holder.disk().state().last);
+  holder.pause();
+  for (const Machine machine : others) stage.daemon(machine).start();
+  stage.run_for(5s);
+  holder.resume();
+  EXPECT_TRUE(elects(stage, 3s));
+}
+
+TEST(Joins, ANodeWhoseDiskIsFullOrHangsGetsNoSeat) {
+  for (const bool hung : {false, true}) {
+    Stage stage(3);
+    stage.power_off(2);
+    Daemon& joiner = stage.cluster.add_machine();
+    hung ? joiner.set_disk_hung(true) : joiner.set_disk_full(true);
+    joiner.start();
+    stage.run_for(2s);
+    EXPECT_TRUE(elects(stage, 1s)) << hung;
+    hung ? joiner.set_disk_hung(false) : joiner.set_disk_full(false);
+    EXPECT_TRUE(stage.eventually([&] { return stage.cluster.voters().size() == 4; }));
+  }
+}
+
+TEST(Turnout, IsWholeThoughBeatsOverlap) {
+  Stage stage(5);
+  stage.cluster.network().set_weather({.jitter = 250ms});
+  stage.run_for(3s);
+  for (int look = 0; look < 20; ++look) {
+    stage.run_for(100ms);
+    EXPECT_GE(stage.daemon(stage.coordinator()).status().answering, 3);
+  }
+}
+
+TEST(Recover, DoesNotWaitForOneHungDisk) {
+  Stage stage(5);
+  black_out(stage);
+  for (const Machine machine : {1, 2, 3, 4}) stage.daemon(machine).start();
+  stage.run_for(2s);
+  stage.daemon(1).set_disk_hung(true);
+  EXPECT_TRUE(recover(stage, 2));
 }
 
 }  // namespace

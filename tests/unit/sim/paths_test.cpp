@@ -33,6 +33,30 @@ TEST_F(Paths, APauseBehindANewFirewallEvictsNobody) {
   EXPECT_EQ(stage.version("ocean"), 1);
 }
 
+// No new link opens, so nothing is heard until TCP's second retry, some 600 ms into the cut.
+TEST_F(Paths, AShortCutJustAfterANewFirewallEvictsNobody) {
+  for (Duration phase{}; phase < 100ms; phase += 25ms) {
+    for (const Machines& side : {Machines{20}, {0}, {24, 25, 26, 27}}) {
+      Stage& stage = begin(40);
+      stage.run_for(phase);
+      for (Daemon& daemon : stage.cluster.daemons()) daemon.set_firewall(true);
+      const auto cut = stage.cluster.isolate(side);
+      stage.run_for(500ms);
+      stage.cluster.mend(cut);
+      stage.run_for(2s);
+      EXPECT_EQ(stage.version("ocean"), 1) << side[0] << " " << phase.count();
+    }
+  }
+}
+
+TEST_F(Paths, ALongCutIsJudgedAsSoonAsTheRetryHasFailed) {
+  Stage& stage = begin(5);
+  const Machine lost = stage.leaves().at(0);
+  stage.population.excuse(lost);
+  stage.cluster.isolate({lost});
+  EXPECT_TRUE(stage.eventually([&] { return stage.version("ocean") == 2; }, 800ms));
+}
+
 // TCP's back-off can make a short cut that long, when no other link can open.
 TEST_F(Paths, ASilenceBehindAKnownFirewallIsGivenTheProcessTimeout) {
   Stage& stage = begin(5);
@@ -76,6 +100,17 @@ TEST_F(Paths, ANodeThatReachesOnlyTheCoordinatorStays) {
   stage.cluster.cut({kLonely}, stage.cluster.all_but({kLonely, stage.coordinator()}));
   stage.run_for(8s);
   EXPECT_EQ(stage.version("ocean"), 1);
+}
+
+TEST_F(Paths, ACoordinatorThatCanSendNoEntriesIsOutWithinTheProcessTimeoutAndTwoSeconds) {
+  Stage stage({.nodes = 5}, ocean_of(5));
+  const std::vector<Process*> ranks = stage.attach_ranks(5);
+  const Machine narrow = stage.coordinator();
+  stage.population.excuse(narrow);
+  stage.cluster.network().set_narrow(narrow, true);
+  stage.start(*ranks[stage.leaves().at(0)], create("ice"));
+  stage.run_for(stage.cluster.shape().settings.process_timeout + 2s);
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(narrow + 1)));
 }
 
 // One witness can't reach the node between its two outages, and the coordinator that could is gone.

@@ -169,7 +169,7 @@ TEST(Regression, NoWaveCirclesBetweenTwoDaemonsThatObserveEachOther) {
 }
 
 TEST(Regression, AnEmptiedDaemonThatObserversStillServeJoinsAgain) {
-  Stage stage(5);
+  Stage stage({.nodes = 5, .reinstate = true}, ocean_of(1));
   const Machine orphan = stage.leaves().front();
   stage.cluster.network().cut({stage.coordinator()}, {orphan}, true);
   stage.run_for(1s);

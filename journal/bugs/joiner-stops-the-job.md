@@ -1,0 +1,11 @@
+# A joiner could stop a job that had no vote to spare
+
+- **Found by** a model tester of the core, with one node of three dead.
+
+| Showed as | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A joiner with a full disk got a seat, and the job stopped | It asked before its first write had been tried | It asks once its disk has what was committed when it caught up | `Joins.ANodeWhoseDiskIsFull…` |
+| The joiner died, and status said that an election should end soon | Status went by the committed roster alone | It names the join, and whom to start | `Shortfall.NamesAJoin…` |
+
+The stop in the second case stays: two of four seats are dead, just as if the joiner had died a moment after its join. Giving up the dead node's seat in the same
+entry would avoid it, but would retire a node that is only rebooting, against `--retire-after`. **Cost:** a join waits for one sync.

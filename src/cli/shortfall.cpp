@@ -1,0 +1,56 @@
+#include "cli/shortfall.hpp"
+
+#include "agreement/quorum.hpp"
+#include "cli/node_names.hpp"
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+// The roster that a daemon shows is the committed one, and a join needs a quorum of the next too.
+std::optional<std::string> unfinished_join(const admin::Status& status) {
+  Bitmap lacking = status.awaited;
+  lacking.merge(status.voteless);
+  Bitmap joiners;
+  lacking.for_each([&](NodeId node) {
+    if (node.value >= status.roster.size()) joiners.set(node);
+  });
+  if (joiners.empty()) return std::nullopt;
+  const Bitmap others = lacking - joiners;
+  return fmt::format(
+      "a join is under way, and needs a majority that counts the new {}: start it again{}",
+      name_nodes(joiners),
+      others.empty() ? ""
+                     : fmt::format(", or else {} ({})", name_nodes(others),
+                                   list_some(hosts_of(status.roster, others))));
+}
+
+}  // namespace
+
+std::string what_is_missing(const admin::Status& status) {
+  const uint32_t majority = majority_of(status.roster_size);
+  if (status.answering == 0) return "not known yet: no count of the daemons has ended";
+  if (status.answering < majority) {
+    return fmt::format("{} more must answer: restart them, or mend the network",
+                       counted(majority - status.answering, "daemon"));
+  }
+  if (const std::optional<std::string> join = unfinished_join(status)) return *join;
+  if (status.standing < majority && status.readable < majority && status.awaited.empty() &&
+      !status.voteless.empty()) {
+    return fmt::format("the log can't be written on {} ({}): make room there, or mend the disks",
+                       name_nodes(status.voteless),
+                       list_some(hosts_of(status.roster, status.voteless)));
+  }
+  if (status.standing >= majority || (status.awaited.empty() && status.readable >= majority)) {
+    return "nothing that this daemon knows of: an election should end soon";
+  }
+  if (!status.awaited.empty()) {
+    return fmt::format(
+        "too many have restarted or been absent, so the job waits for {} ({}); or see pset recover",
+        name_nodes(status.awaited), list_some(hosts_of(status.roster, status.awaited)));
+  }
+  return fmt::format("too many logs are lost: {} more must be readable; or see pset recover",
+                     majority - status.readable);
+}
+
+}  // namespace pset::cli
