@@ -9,6 +9,7 @@
 | In the next term it had a fresh 1.2 s to count as stuck, and as a relay it could bring its successor down meanwhile | It counts as stuck until it has received an entry |
 | Its successor counted from nothing | Its last Beats give it a lapse of its own |
 | An inherited lapse counted as silence. So an ailing node that answered had "come back", which cleared its count and tripled the wait | Only a late node's lapse is silence |
+| A stuck relay fell silent in order to be replaced, but its processes' asks made it count as working. It brought down a dozen coordinators in a row (seed 10303884) | It says that it is stuck |
 
-- **Test.** `Paths.ACoordinatorThatCanSendNoEntries…`, seen to fail without the fix. The simulator's limit is 10 timeouts again.
+- **Tests.** `Paths.ACoordinatorThatCanSendNoEntries…` and `Paths.ABusyRelay…`, seen to fail without the fix. The simulator's limit is 10 timeouts again.
 - **Cost.** If such a coordinator alone can win, the election takes 1.6 s.

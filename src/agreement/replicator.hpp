@@ -31,8 +31,6 @@ class Replicator {
   }
   // Its beats have long found a quorum while its entry has not, as when long packets are lost.
   [[nodiscard]] bool is_unheeded() const;
-  // Since a majority last answered.
-  [[nodiscard]] Duration outage(Time now) const { return now - quorum_at_; }
   [[nodiscard]] Duration beat_time() const { return beat_time_; }
   // When a majority last answered.
   [[nodiscard]] Time quorum_at() const { return quorum_at_; }

@@ -100,7 +100,7 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
   }
   Bulletin bulletin = judge_.bulletin();
   if (const auto self = log_.membership().self(); self && is_unheeded() && !was_working(now)) {
-    bulletin.lapses.push_back({*self, replicator_.outage(now)});
+    bulletin.lapses.push_back({*self, now - replicator_.quorum_at()});
   }
   if (planner_) {
     bulletin.stuck = planner_->stuck_meetings(now);

@@ -65,7 +65,8 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
     effects_.ended_job = {message.job, *pong->ended};
     return;
   }
-  // A relay that has stopped relaying may still be a witness, and must be replaced all the same.
+  if (const auto* up = std::get_if<Up>(&message.body)) tree_.note_stuck(now, from, up->stuck);
+  // A relay that hears no waves may still be a witness, and must be replaced all the same.
   if (!std::holds_alternative<Ping>(message.body) &&
       !std::holds_alternative<Testimonies>(message.body))
     tree_.heard(from);
@@ -128,10 +129,6 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
         segment->commit <= log_.matched() && log_.matched() < segment->last();
     if (segment->term == log_.term() && lacks_only_that) log_.expect_next(now);
   }
-  // A relay that gets no entries keeps them from all below it. In silence it is replaced.
-  const bool as_relay = down.arc.end - down.arc.begin > 1;
-  if (as_relay && voter_.is_stuck() && wave.segment() && wave.segment()->term == log_.term())
-    return;
   if (!relay_.receive(now, from, down) || wave.job == JobId()) return;
   if (!log_.empty() && wave.job != log_.genesis().job) return;
   if (log_.empty()) {

@@ -55,7 +55,8 @@ struct Up {
   Tally tally;
   bool complete = false;  // no more is expected from this part of the tree
   bool orphan = false;    // only observers reach the sender, so they should go on
-  PSET_FIELDS(wave, tally, complete, orphan)
+  bool stuck = false;     // the sender gets no entries, so it relays nothing
+  PSET_FIELDS(wave, tally, complete, orphan, stuck)
 };
 
 // Looks for a relay to take over an arc.

@@ -77,7 +77,8 @@ bool Relay::receive(Time now, Address from, const Down& down) {
   if (!voter_.worth_relaying(now, wave)) return fresh;
   const bool by_tree = wave.segment() && down.arc != Arc();
   if (by_tree) in_tree_at_ = now;
-  spread(now, *passage, down.arc, Reach::kEveryone);
+  // One that gets no entries would keep them from all below it. Its parent finds another relay.
+  if (!wave.segment() || !voter_.is_stuck()) spread(now, *passage, down.arc, Reach::kEveryone);
   // Two daemons can be each other's observers. They must not pass a forgotten wave back and forth.
   if (fresh && wave.segment()) tend_wards(now, *passage, by_tree);
   return fresh;
@@ -250,7 +251,7 @@ void Relay::report(Time now, Passage& passage) {
   if (!complete && now < passage.partial_at) return;
   const bool orphan = now >= in_tree_at_ + 3 * patience_.for_reply() / 2;
   for (const Address parent : passage.parents) {
-    outbox_.send(parent, Up{passage.wave->id, passage.tally, complete, orphan});
+    outbox_.send(parent, Up{passage.wave->id, passage.tally, complete, orphan, voter_.is_stuck()});
   }
   passage.news = false;
   passage.complete = complete;

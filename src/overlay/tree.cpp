@@ -133,10 +133,19 @@ std::vector<NodeId> Tree::take_doubts(Time now) {
 void Tree::heard(Address peer) {
   for (Branch& branch : branches_) {
     if (branch.address != peer) continue;
+    branch.doubt_at = kNever;
+    if (branch.stuck) continue;
     branch.late = false;
     branch.proven = true;
-    branch.due = branch.doubt_at = kNever;
+    branch.due = kNever;
     branch.pinged = 0;
+  }
+}
+
+void Tree::note_stuck(Time now, Address peer, bool stuck) {
+  for (Branch& branch : branches_) {
+    if (branch.address == peer) branch.stuck = stuck && branch.arc.end - branch.arc.begin > 1;
+    if (branch.address == peer && branch.stuck && !branch.late) branch.due = now;
   }
 }
 

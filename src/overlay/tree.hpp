@@ -36,6 +36,8 @@ class Tree {
   void await(Time now, Arc arc, bool beat);
   [[nodiscard]] std::vector<NodeId> take_doubts(Time now);
   void heard(Address peer);
+  // A relay that says that it is stuck stays late, whatever else is heard of it.
+  void note_stuck(Time now, Address peer, bool stuck);
   void lost(Time now, Address peer);
   // The arcs that `peer` takes over by answering a ping.
   [[nodiscard]] std::vector<Child> adopt(Address peer);
@@ -62,6 +64,7 @@ class Tree {
     uint32_t pinged = 0;
     Time doubt_at = kNever;
     bool proven = false;  // the relay has been heard since it was chosen
+    bool stuck = false;
   };
 
   void split(Time now, Arc arc, NodeId origin, std::vector<Child>& children);

@@ -113,6 +113,23 @@ TEST_F(Paths, ACoordinatorThatCanSendNoEntriesIsOutWithinTheProcessTimeoutAndTwo
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(narrow + 1)));
 }
 
+TEST_F(Paths, ABusyRelayThatGetsNoEntriesIsReplaced) {
+  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
+  const std::vector<Process*> ranks = stage.attach_ranks(7);
+  const Machine narrow = stage.relays().at(0);
+  const Term term = stage.daemon(stage.coordinator()).status().term;
+  stage.population.excuse(narrow);
+  stage.cluster.network().set_narrow(narrow, true);
+  stage.start(*ranks[stage.coordinator()], create("ice"));
+  for (Duration spent{}; spent < 7s; spent += 20ms) {
+    stage.daemon(narrow).post(
+        [&] { std::ignore = stage.daemon(narrow).node().ask_latest(stage.daemon(narrow).now()); });
+    stage.run_for(20ms);
+  }
+  EXPECT_EQ(stage.daemon(stage.coordinator()).status().term, term);
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(narrow + 1)));
+}
+
 // One witness can't reach the node between its two outages, and the coordinator that could is gone.
 TEST_F(Paths, AWatchDoesNotAddUpTwoOutagesAcrossAnElection) {
   for (size_t witness = 1; witness < 6; ++witness) {
