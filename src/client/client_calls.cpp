@@ -22,6 +22,13 @@ bool is_retried(const OpenCall& open) {
                              std::holds_alternative<EndCall>(open.call));
 }
 
+// A rejoin with a timeout of 0 is over before it is sent, so one such call's request stays wanted.
+bool outlives_its_call(const OpenCall& open) {
+  const State state = open.attachment->state;
+  return std::holds_alternative<JoinCall>(open.call) && open.deadline <= open.started &&
+         (state == State::kEvicted || state == State::kLeft) && open.submission->callers == 1;
+}
+
 }  // namespace
 
 CallId Client::start(Time now, AttachmentPointer attachment, Call call, Time deadline) {
@@ -239,7 +246,7 @@ void Client::end_call(CallId id, bool told_outcome) {
   const auto extracted = calls_.extract(id);
   const OpenCall& open = extracted.mapped();
   if (open.recall != 0) session_.queries.forget(open.recall);
-  if (open.submission) {
+  if (open.submission && !outlives_its_call(open)) {
     submissions_.abandon(*open.submission);
     const bool forgettable = open.submission->callers == 0 && open.submission->exposures == 0;
     if (forgettable) joining_.erase(open.submission->request.id);

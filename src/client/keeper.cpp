@@ -2,6 +2,7 @@
 
 #include <link.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/random.h>
 
 #include <algorithm>
@@ -99,6 +100,17 @@ size_t stack_bytes() {
   return bytes;
 }
 
+// A new thread inherits its maker's real-time priority, and at the same one it would get no turn
+// beside a program that computes. The kernel keeps a little of each core for ordinary threads.
+void make_way_for(pthread_t thread) {
+  sched_param rank{};
+  if (::sched_getscheduler(0) != SCHED_FIFO || ::sched_getparam(0, &rank) != 0) return;
+  ++rank.sched_priority;
+  if (::pthread_setschedparam(thread, SCHED_FIFO, &rank) == 0) return;
+  rank.sched_priority = 0;
+  ::pthread_setschedparam(thread, SCHED_OTHER, &rank);
+}
+
 Result<> start_thread(Keeper& self) {
   pthread_attr_t attributes;
   ::pthread_attr_init(&attributes);
@@ -108,6 +120,7 @@ Result<> start_thread(Keeper& self) {
   pthread_t thread{};
   errno = ::pthread_create(&thread, &attributes, keep, &self);
   Result<> started = errno == 0 ? Result<>() : fail_errno("start the library's thread");
+  if (started) make_way_for(thread);
   ::pthread_attr_destroy(&attributes);
   return started;
 }

@@ -1,5 +1,6 @@
 #include "client/submissions.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/hash.hpp"
@@ -23,7 +24,9 @@ void Submissions::pursue(const SubmissionPointer& submission, Duration timeout) 
   submission->timeout = timeout;
   submission->refused = false;
   submission->underway &= submission->at_desk;  // the desk says it once for each attempt
-  if (!submission->outcome) unsent_.push_back(submission);
+  const auto is_this = [&](const auto& unsent) { return unsent.lock() == submission; };
+  const bool queued = submission->callers > 1 && std::ranges::any_of(unsent_, is_this);
+  if (!submission->outcome && !queued) unsent_.push_back(submission);
 }
 
 void Submissions::abandon(Submission& submission) {

@@ -1,6 +1,9 @@
 #include <pthread.h>
+#include <sched.h>
+#include <unistd.h>
 
 #include <atomic>
+#include <filesystem>
 #include <thread>
 
 #include "job.hpp"
@@ -28,6 +31,29 @@ TEST_F(Threads, EachAttachmentRebuildsInItsOwnThread) {
   }
   for (const std::vector<uint64_t>& seen : stamps) EXPECT_EQ(seen, stamps[0]);
   EXPECT_EQ(latest(ranks[0]).view.version("coupled"), kRounds / 2U);
+}
+
+TEST_F(Threads, ARealTimeProgramDoesNotKeepTheLibrarysThreadFromItsCore) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer lets no child of a threaded process start a thread";
+#endif
+  constexpr int kRefused = 77;
+  begin();
+  const int status =
+      Child([&] {
+        const sched_param own{.sched_priority = 1};
+        if (::sched_setscheduler(0, SCHED_FIFO, &own) != 0) ::_exit(kRefused);
+        const Process process = observe(0);
+        for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+          const pid_t thread = std::stoi(task.path().filename());
+          sched_param its{};
+          ::sched_getparam(thread, &its);
+          if (thread != ::getpid() && its.sched_priority == own.sched_priority) ::_exit(2);
+        }
+        ::_exit(0);
+      }).join();
+  if (status == kRefused) GTEST_SKIP() << "this user may not run in real time";
+  EXPECT_EQ(status, 0);
 }
 
 TEST_F(Threads, ACancellationWaitsForTheCallToReturn) {

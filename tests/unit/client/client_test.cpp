@@ -411,6 +411,19 @@ TEST_F(ClientInDoubt, ADetachmentHidesNothingThatWasSent) {
   EXPECT_TRUE(sent<Submit>().empty());
 }
 
+TEST_F(ClientInDoubt, ARejoinThatIsPolledWithNoTimeoutGoesOnBetweenItsCalls) {
+  evict();
+  const auto poll = [&] { return status(client.start(now, members[0], JoinCall{}, now)); };
+  EXPECT_EQ(poll(), PSET_TIMED_OUT);
+  const std::vector<Submit> submits = sent<Submit>();
+  ASSERT_EQ(submits.size(), 1U);
+  EXPECT_EQ(poll(), PSET_TIMED_OUT);
+  EXPECT_TRUE(client.flush(now).empty());
+  client.learn(entry({.attached = {{submits[0].request.id, ProcessId(17)}}}));
+  EXPECT_EQ(poll(), PSET_OK);
+  EXPECT_EQ(members[0]->id, ProcessId(17));
+}
+
 TEST_F(ClientInDoubt, ARebuildDoesNotGoOnUnderTheNextId) {
   const CallId call = start(RebuildCall{"a", 7});
   evict();
