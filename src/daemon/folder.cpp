@@ -7,6 +7,7 @@
 #include <ctime>
 
 #include "daemon/handover.hpp"
+#include "daemon/shelves.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "local/tether.hpp"
@@ -22,18 +23,31 @@ constexpr time_t kMarkIntervalSeconds = 3600;
 
 // restore() reports a note that can't be written. It must not cost the vote.
 Result<> Folder::claim() {
+  const std::lock_guard guard(*mutex_);
   if (end_is_noted_ && !(leads_to(path(), lock_.directory()) && read_end_note(path()))) {
     return fail(PSET_ENDED, "the job has ended, and its files in {} have been removed",
                 path().string());
   }
-  return lock_.renew().map([&] { std::ignore = keep_notes(); });
+  return renew().map([&] { std::ignore = keep_notes(); });
 }
 
-void Folder::hurry_end(EndNote end) const { std::ignore = leave_end_note(lock_.directory(), end); }
+// Another job may have come and gone since the directory was removed.
+Result<> Folder::renew() {
+  is_another_ = is_another_ || !leads_to(path(), lock_.directory());
+  return lock_.renew()
+      .and_then([&] { return is_another_ ? make_way(path(), options_->job) : Result<>(); })
+      .map([&] { is_another_ = false; });
+}
+
+void Folder::hurry_end(EndNote end) {
+  const std::lock_guard guard(*mutex_);
+  const bool in_place = leads_to(path(), lock_.directory());
+  if (leave_end_note(lock_.directory(), end) && in_place) end_is_noted_ = true;
+}
 
 Result<> Folder::keep_notes() {
   Result<> ended = end_ && !end_is_noted_ ? leave_end_note(lock_.directory(), *end_) : Result<>();
-  end_is_noted_ = end_ && ended;
+  end_is_noted_ = end_is_noted_ || (end_ && ended);
   return leave_note(*options_, lock_).and_then([&] { return ended; });
 }
 
@@ -67,6 +81,7 @@ std::optional<Folder::Stamp> Folder::stamp() const {
 
 // Two changes can bear one time, so a stamp is trusted only after a second look.
 Result<> Folder::restore(std::vector<NewSocket>& made) {
+  const std::lock_guard guard(*mutex_);
   if (end_is_noted_) return {};
   const std::optional<Stamp> before = std::exchange(seen_, stamp());
   const bool unchanged = seen_ && seen_ == before;
@@ -78,7 +93,7 @@ Result<> Folder::restore(std::vector<NewSocket>& made) {
 
 // A disk without room for the note may still take sockets.
 Result<> Folder::remake(std::vector<NewSocket>& made) {
-  if (Result<> locked = lock_.renew(); !locked) return locked;
+  if (Result<> locked = renew(); !locked) return locked;
   mark_as_used();
   for (Socket& socket : sockets_) {
     if (is_in_place(socket)) continue;

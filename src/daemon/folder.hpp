@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -30,7 +31,7 @@ class Folder {
   // whoever removes the directory then is clearing it for the next job.
   void set_end(EndNote end) { end_ = end; }
   // For any thread: leaves that note now, if the directory is still there.
-  void hurry_end(EndNote end) const;
+  void hurry_end(EndNote end);
   // For any thread: takes back the mark that this daemon's start has left.
   void withdraw_contest() const;
   // Takes charge of a socket's file that this daemon has just made.
@@ -53,17 +54,21 @@ class Folder {
   using Stamp = std::tuple<dev_t, ino_t, time_t, int64_t>;
 
   [[nodiscard]] std::optional<Stamp> stamp() const;
+  [[nodiscard]] Result<> renew();
   [[nodiscard]] Result<> remake(std::vector<NewSocket>& made);
   void mark_as_used();
   [[nodiscard]] Result<> keep_notes();
   [[nodiscard]] bool is_in_place(const Socket& socket) const;
 
   std::shared_ptr<const DaemonOptions> options_;
+  // Whoever sees the note of the end may remove the directory, so no claim may be under way then.
+  std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
   DirectoryLock lock_;
   std::vector<Socket> sockets_;
   std::optional<EndNote> end_;
   std::optional<Stamp> seen_;
   bool end_is_noted_ = false;
+  bool is_another_ = false;  // the directory, which has yet to be cleared
   bool settled_ = false;
   time_t mark_at_ = 0;
 };

@@ -197,11 +197,15 @@ bool is_blank(const fs::path& dir) {
          read_log_header(dir);
 }
 
+Result<> shelve(const fs::path& dir, const fs::path& shelf) {
+  return vacate(shelf).and_then([&] { return move_job(dir, shelf); });
+}
+
 Result<> set_aside(const fs::path& dir, const std::optional<JobIdentity>& owner, Logger& logger) {
   const fs::path shelf = shelf_for(dir, owner);
   return is_there(dir / kFileName).and_then([&](bool there) -> Result<> {
     if (!there) return {};
-    return vacate(shelf).and_then([&] { return move_job(dir, shelf); }).map([&] {
+    return shelve(dir, shelf).map([&] {
       logger.say(fmt::format(
           "the log here was of {}, with another name or host list; it is now in {}, and comes back "
           "if a daemon is started here with that job's --job and hosts",
@@ -259,6 +263,16 @@ Result<> clear_for(const fs::path& dir, const JobIdentity& job, Logger& logger) 
   }
   ::unlink((dir / kBriefNoteName).c_str());
   return bring_back(dir, job, logger);
+}
+
+Result<> make_way(const fs::path& dir, const JobIdentity& job) {
+  return recorded_owner(dir).and_then([&](const std::optional<JobIdentity>& owner) -> Result<> {
+    if (!owner || owner == job || !id_of(dir / kFileName)) {
+      remove_end_note(dir);
+      return {};
+    }
+    return shelve(dir, shelf_for(dir, owner));
+  });
 }
 
 Result<> put_away(const fs::path& dir, const JobIdentity& job, Logger& logger) {

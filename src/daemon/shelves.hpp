@@ -17,6 +17,9 @@ namespace pset {
 [[nodiscard]] Result<> clear_for(const std::filesystem::path& dir, const JobIdentity& job,
                                  Logger& logger);
 
+// For a running daemon that is about to put its files back: moves another job's to a shelf.
+[[nodiscard]] Result<> make_way(const std::filesystem::path& dir, const JobIdentity& job);
+
 // Moves this job's own files to a shelf from which they don't come back.
 [[nodiscard]] Result<> put_away(const std::filesystem::path& dir, const JobIdentity& job,
                                 Logger& logger);

@@ -63,6 +63,21 @@ def test_a_second_log_of_one_identity_does_not_replace_the_first(site):
     assert all(job.id in logs for job in jobs)
 
 
+def test_a_daemon_that_puts_its_log_back_shelves_that_of_a_job_in_between(site):
+    first = Job(site, [1], PSET_JOB="tide").begin()
+    first.daemons[1].send_signal(signal.SIGSTOP)
+    shutil.rmtree(first.dir(1))
+    second = Job(site, [1], PSET_JOB="ebb").begin()
+    assert second.pset(1, "end", "--status=7").returncode == 0
+    second.daemons[1].wait(PATIENCE_S)
+    first.daemons[1].send_signal(signal.SIGCONT)
+    eventually(lambda: "put it back" in first.messages(1))
+    first.kill(1)
+    assert first.pset(1, "wait", "--patience=0").returncode == 1
+    assert second.spawn(1).wait(PATIENCE_S) == 0
+    assert second.pset(1, "log").stdout.count("ended with status 7") == 1
+
+
 def test_a_note_that_does_not_read_is_written_again(site):
     job = Job(site, [1], PSET_JOB="tide").begin()
     (job.dir(1) / "empty").touch()
