@@ -23,6 +23,7 @@ constexpr uint32_t kFirstFormatWithNames = 3;
 constexpr uint32_t kFirstFormatThatNamesItsJob = 5;
 // The shelf of a log whose job is not known.
 constexpr std::string_view kUnknown = "unknown";
+constexpr std::string_view kTagName = "log.owner";
 
 // An error must not pass for a missing file.
 Result<bool> is_there(const fs::path& path) {
@@ -38,18 +39,55 @@ Result<> move(const fs::path& from, const fs::path& to) {
 
 // ---- Whose log it is ----
 
-// As the log says, or else the note. Old logs can be long, and are not read for this.
-Result<std::optional<JobIdentity>> recorded_owner(const fs::path& dir) {
+struct Owner {
+  std::string shelf;  // its name, which is a digest of the job's identity
+  std::string description;
+
+  [[nodiscard]] static Owner of(const JobIdentity& job) {
+    return {fmt::format("{:016x}", hash_bytes(job.name, job.hosts)), describe_job(job.name)};
+  }
+  [[nodiscard]] bool is(const JobIdentity& job) const { return shelf == of(job).shelf; }
+};
+
+// The salt ties the tag to one log.
+std::string start_of_tag(const log_format::FileHeader& header) {
+  return fmt::format("{:016x}.", header.salt);
+}
+
+// An old log's shelf is all that says whose it is. Before it leaves, that goes into a link's text,
+// which needs no room and is synced with the directory.
+Result<> tag_old_log(const fs::path& shelf, const fs::path& dir, const JobIdentity& job) {
+  const std::optional<log_format::FileHeader> header = read_log_header(shelf);
+  if (!header || header->version >= kFirstFormatThatNamesItsJob) return {};
+  const fs::path tag = dir / kTagName;
+  ::unlink(tag.c_str());
+  if (::symlink((start_of_tag(*header) + Owner::of(job).shelf).c_str(), tag.c_str()) != 0) {
+    return fail_errno("make " + tag.string());
+  }
+  return sync_directory(dir);
+}
+
+// As the log says, or else the note or the tag. Old logs can be long, and are not read for this.
+Result<std::optional<Owner>> recorded_owner(const fs::path& dir) {
   const std::optional<log_format::FileHeader> header = read_log_header(dir);
   if (!header || header->version >= kFirstFormatThatNamesItsJob) {
     const auto log = StoredLog::open_read_only(dir);
-    if (log && (*log)->job()) return (*log)->job();
+    if (log && (*log)->job()) return Owner::of(*(*log)->job());
     if (!log && log.error().status == PSET_SYSTEM_ERROR) return tl::unexpected(log.error());
   }
   const Result<JobNote> note = read_job_note(dir);
-  if (note) return note->identity;
-  if (note.error().status == PSET_NOT_FOUND || !header) return std::nullopt;
-  return tl::unexpected(note.error());
+  if (note) return Owner::of(note->identity);
+  if (!header) return std::nullopt;
+  if (note.error().status != PSET_NOT_FOUND) return tl::unexpected(note.error());
+  std::error_code missing;
+  const std::string tag = fs::read_symlink(dir / kTagName, missing);
+  const std::string start = start_of_tag(*header);
+  if (!tag.starts_with(start) || tag.find('/') != std::string::npos) return std::nullopt;
+  return Owner{tag.substr(start.size()), "an older release's job"};
+}
+
+fs::path shelf_for(const fs::path& dir, const std::optional<Owner>& owner) {
+  return dir / kEarlierName / (owner ? std::string_view(owner->shelf) : kUnknown);
 }
 
 std::optional<std::vector<Host>> first_roster(StoredLog& log) {
@@ -103,9 +141,12 @@ Result<bool> may_be_of(const fs::path& dir, const JobIdentity& job) {
          ((*log)->header().value().version >= kFirstFormatWithNames && !shows_an_end(**log));
 }
 
-Result<bool> is_of(const fs::path& dir, const std::optional<JobIdentity>& owner,
-                   const JobIdentity& job) {
-  return owner ? Result<bool>(*owner == job) : may_be_of(dir, job);
+// A guess must not keep a job from a log that is known to be its own.
+Result<bool> is_of(const fs::path& dir, const std::optional<Owner>& owner, const JobIdentity& job) {
+  if (owner) return owner->is(job);
+  return is_there(shelf_for(dir, Owner::of(job)) / kFileName).and_then([&](bool has_its_own) {
+    return has_its_own ? false : may_be_of(dir, job);
+  });
 }
 
 Result<bool> is_of(const fs::path& dir, const JobIdentity& job) {
@@ -113,11 +154,6 @@ Result<bool> is_of(const fs::path& dir, const JobIdentity& job) {
 }
 
 // ---- Shelves ----
-
-fs::path shelf_for(const fs::path& dir, const std::optional<JobIdentity>& job) {
-  if (!job) return dir / kEarlierName / kUnknown;
-  return dir / kEarlierName / fmt::format("{:016x}", hash_bytes(job->name, job->hosts));
-}
 
 std::vector<fs::path> all_shelves(const fs::path& dir) {
   std::vector<fs::path> shelves;
@@ -201,7 +237,7 @@ Result<> shelve(const fs::path& dir, const fs::path& shelf) {
   return vacate(shelf).and_then([&] { return move_job(dir, shelf); });
 }
 
-Result<> set_aside(const fs::path& dir, const std::optional<JobIdentity>& owner, Logger& logger) {
+Result<> set_aside(const fs::path& dir, const std::optional<Owner>& owner, Logger& logger) {
   const fs::path shelf = shelf_for(dir, owner);
   return is_there(dir / kFileName).and_then([&](bool there) -> Result<> {
     if (!there) return {};
@@ -209,13 +245,13 @@ Result<> set_aside(const fs::path& dir, const std::optional<JobIdentity>& owner,
       logger.say(fmt::format(
           "the log here was of {}, with another name or host list; it is now in {}, and comes back "
           "if a daemon is started here with that job's --job and hosts",
-          owner ? describe_job(owner->name) : "an older release's job", shelf.string()));
+          owner ? owner->description : "an older release's job", shelf.string()));
     });
   });
 }
 
 Result<std::optional<fs::path>> find_shelf(const fs::path& dir, const JobIdentity& job) {
-  const fs::path own = shelf_for(dir, job);
+  const fs::path own = shelf_for(dir, Owner::of(job));
   const Result<bool> shelved = is_there(own / kFileName);
   if (!shelved) return tl::unexpected(shelved.error());
   if (*shelved) return own;
@@ -234,7 +270,7 @@ Result<> bring_back(const fs::path& dir, const JobIdentity& job, Logger& logger)
   remove_end_note(dir);  // one that has lost its log says nothing of the next
   return find_shelf(dir, job).and_then([&](const std::optional<fs::path>& shelf) -> Result<> {
     if (!shelf) return {};
-    return move_job(*shelf, dir).map([&] {
+    return tag_old_log(*shelf, dir, job).and_then([&] { return move_job(*shelf, dir); }).map([&] {
       ::rmdir(shelf->c_str());
       logger.say(fmt::format("took this job's log back from {}", shelf->string()));
     });
@@ -244,7 +280,7 @@ Result<> bring_back(const fs::path& dir, const JobIdentity& job, Logger& logger)
 }  // namespace
 
 Result<> clear_for(const fs::path& dir, const JobIdentity& job, Logger& logger) {
-  const Result<std::optional<JobIdentity>> owner = recorded_owner(dir);
+  const Result<std::optional<Owner>> owner = recorded_owner(dir);
   const Result<bool> ours =
       owner.and_then([&](const auto& known) { return is_of(dir, known, job); });
   if (!ours) return tl::unexpected(ours.error());
@@ -266,8 +302,8 @@ Result<> clear_for(const fs::path& dir, const JobIdentity& job, Logger& logger) 
 }
 
 Result<> make_way(const fs::path& dir, const JobIdentity& job) {
-  return recorded_owner(dir).and_then([&](const std::optional<JobIdentity>& owner) -> Result<> {
-    if (!owner || owner == job || !id_of(dir / kFileName)) {
+  return recorded_owner(dir).and_then([&](const std::optional<Owner>& owner) -> Result<> {
+    if (!owner || owner->is(job) || !id_of(dir / kFileName)) {
       remove_end_note(dir);
       return {};
     }
@@ -276,7 +312,7 @@ Result<> make_way(const fs::path& dir, const JobIdentity& job) {
 }
 
 Result<> put_away(const fs::path& dir, const JobIdentity& job, Logger& logger) {
-  const fs::path shelf = numbered(shelf_for(dir, job));
+  const fs::path shelf = numbered(shelf_for(dir, Owner::of(job)));
   return move_job(dir, shelf).map([&] {
     logger.say("the log that was here is now in " + shelf.string());
   });

@@ -64,7 +64,9 @@ Opened repair(const DurableLog::Options& options, const StoredLog& damaged, std:
   const fs::path path = log_path(options.dir);
   const Result<fs::path> aside = keep_aside(path);
   if (!aside) return tl::unexpected(aside.error());
-  Opened log = damaged.header() ? renew(options, damaged) : create(options);
+  // Another daemon's file gets this far if none of its records counts.
+  const bool is_own = damaged.header() && damaged.header()->owner == options.owner;
+  Opened log = is_own ? renew(options, damaged) : create(options);
   if (log && damaged.state().base == Index()) {
     const Result<> moved = move_aside(options.dir / log_format::kArchiveName);
     if (!moved) return tl::unexpected(moved.error());

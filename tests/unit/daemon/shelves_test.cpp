@@ -2,6 +2,8 @@
 #include "daemon/shelves.hpp"
 
 #include "base/address.hpp"
+#include "base/own_folder.hpp"
+#include "local/job_note.hpp"
 #include "storage/durable_log.hpp"
 #include "support/results.hpp"
 #include "support/scratch.hpp"
@@ -45,6 +47,25 @@ TEST_F(UnmarkedLog, IsKnownByItsHostsEvenIfSomeHadNoAddress) {
   EXPECT_TRUE(std::filesystem::exists(dir_.path() / "earlier/unknown/log"));
   EXPECT_FALSE(is_there_for(job_on("n1,n2")));
   EXPECT_TRUE(is_there_for(job_on("n1,n2,n3:7000")));
+}
+
+// No note is written here, as after a kill or on a full disk.
+TEST(OldLog, KeepsItsOwnerWhenItLeavesItsShelf) {
+  const Scratch dir;
+  Logger logger(STDERR_FILENO);
+  const uint64_t hosts = digest_of(must(parse_host_list("127.77.23.1", 17738)));
+  const JobIdentity tide{"tide", hosts};
+  const JobIdentity ebb{"ebb", hosts};
+  for (const char* file : {"log", "archive"}) {
+    std::filesystem::copy(
+        std::filesystem::path(__FILE__).replace_filename(fmt::format("format_4_{}.bin", file)),
+        dir.path() / file);
+  }
+  must(leave_job_note(must(open_own_folder(dir.path())), {tide}));
+  for (const JobIdentity& job : {ebb, tide, ebb, tide, tide}) {
+    must(clear_for(dir.path(), job, logger));
+    EXPECT_EQ(std::filesystem::exists(dir.path() / "log"), job == tide);
+  }
 }
 
 }  // namespace

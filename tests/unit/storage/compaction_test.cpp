@@ -257,6 +257,13 @@ TEST_F(Compacting, AMissingShortOrForeignArchiveIsADamagedDisk) {
   }
 }
 
+TEST_F(Compacting, AnotherDaemonsLogWithoutItsArchiveBecomesThisOnes) {
+  write(compacting(0, 20, 21));
+  fs::remove(dir_ / "archive");
+  must(must(DurableLog::open({dir_, kOwner.next()}))->append(write_of(1, {batch_at(1)})));
+  EXPECT_EQ(must(DurableLog::open({dir_, kOwner.next()}))->stored().state().last, Index(1));
+}
+
 TEST_F(Compacting, DamageInsideTheArchiveIsFoundWhenItIsRead) {
   write(compacting(0, 20, 21));
   start();
