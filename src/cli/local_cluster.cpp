@@ -10,13 +10,16 @@
 #include <fstream>
 #include <random>
 #include <regex>
+#include <thread>
 
 #include "base/address.hpp"
 #include "base/own_folder.hpp"
 #include "cli/daemons.hpp"
 #include "cli/output.hpp"
+#include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "local/unix_socket.hpp"
+#include "node/parting.hpp"
 #include "storage/data_directory.hpp"
 #include "storage/stored_log.hpp"
 
@@ -125,6 +128,15 @@ bool is_daemon_of(pid_t pid, const fs::path& dir) {
   return false;
 }
 
+// False if it is still running. After its end, daemons stay a while for nodes that have not heard.
+bool await_last_job(const fs::path& state) {
+  if (!is_running(state)) return true;
+  const auto has_ended = [](const fs::path& dir) { return read_end_note(dir).has_value(); };
+  if (std::ranges::none_of(daemon_directories(state), has_ended)) return false;
+  progress("waiting for the last job's daemons to leave");
+  return await_exits(state, Parting::kLongest + kHandoverTime);
+}
+
 }  // namespace
 
 void ClusterPlan::add_flags(CLI::App& app) {
@@ -145,7 +157,7 @@ LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
   if (!is_local_cluster(state_)) require_no_foreign_files(state_);
   lock_ = open_in(folder, kClusterLockName, O_RDWR | O_CREAT);
   if (!lock_) throw system_failure("write in " + state_.string());
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 || is_running(state_)) {
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 || !await_last_job(state_)) {
     throw Failure(PSET_BAD_ARGUMENT,
                   "a cluster is already running in {}; end it with pset down, or choose another "
                   "--dir",
@@ -175,9 +187,16 @@ JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Chil
     children.pause(Duration::zero());
   }
   await_daemons(children, init.patience, false);
-  const JobId job = must(begin_job(node_directory(state_, 0), init)).job;
-  await_daemons(children, init.patience, true);
-  return job;
+  // If this command is killed from here on, a job that outlives it may yet be used.
+  if (outlive_us) fs::remove(state_ / kStarting / kCleared);
+  try {
+    const JobId job = must(begin_job(node_directory(state_, 0), init)).job;
+    await_daemons(children, init.patience, true);
+    return job;
+  } catch (...) {
+    const std::ofstream cleared(state_ / kStarting / kCleared);
+    throw;
+  }
 }
 
 std::optional<uint32_t> LocalCluster::node_of(pid_t pid) const {
@@ -243,6 +262,15 @@ fs::path state_directory(const fs::path& dir) {
 bool is_running(const fs::path& state) {
   return std::ranges::any_of(daemon_directories(state), has_daemon) ||
          !running_daemons(state).empty();
+}
+
+bool await_exits(const fs::path& state, Duration limit) {
+  const Time deadline = current_time() + limit;
+  while (is_running(state)) {
+    if (current_time() > deadline) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
 }
 
 // Only `pset up` and `pset run` write pid files. A socket names even a frozen daemon.

@@ -56,6 +56,8 @@ class LocalCluster {
 [[nodiscard]] std::filesystem::path state_directory(const std::filesystem::path& dir);
 // Whether any of the cluster's daemons is running now, frozen or not, whoever has started them.
 [[nodiscard]] bool is_running(const std::filesystem::path& state);
+// False if it still is after `limit`.
+bool await_exits(const std::filesystem::path& state, Duration limit);
 // Those whose process ids can be found.
 [[nodiscard]] std::vector<pid_t> running_daemons(const std::filesystem::path& state);
 

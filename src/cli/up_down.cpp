@@ -1,6 +1,4 @@
 // pset up, pset down
-#include <thread>
-
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/local_cluster.hpp"
@@ -26,15 +24,6 @@ int up(const Context& context, const ClusterPlan& plan) {
   } catch (const Interrupted& interrupted) {
     return interrupted.exit_code();
   }
-}
-
-bool await_exits(const std::filesystem::path& state, Duration limit) {
-  const Time deadline = current_time() + limit;
-  while (is_running(state)) {
-    if (current_time() > deadline) return false;
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return true;
 }
 
 void signal_daemons(const std::filesystem::path& state, int signal) {

@@ -172,6 +172,27 @@ def test_a_start_that_fails_deletes_no_jobs_log(site):
     assert (site.dir / "previous.failed").exists()
 
 
+def test_up_waits_for_the_daemons_of_a_job_that_has_ended(site):
+    site.up(3, None).json("end")
+    assert site.pset("wait").returncode == 0
+    eventually((site.node(0) / "ended").exists)
+    site.up(3, None)
+
+
+def test_a_cluster_whose_up_was_killed_is_kept_like_any_other(site):
+    up = site.start_pset("up", "--nodes=30")
+    log = site.node(0) / "log"
+    deadline = time.monotonic() + PATIENCE_S
+    while not (log.exists() and b"127." in log.read_bytes()):  # the first roster
+        assert time.monotonic() < deadline
+    up.kill()
+    eventually(lambda: site.pset("ls").returncode == 0)
+    job = site.status()["job"]
+    site.json("down")
+    site.up(1, None)
+    assert job in run_pset("log", "--dir", site.dir / "previous").stdout
+
+
 def test_up_and_down_know_daemons_that_were_restarted_by_hand(site):
     site.up(1)
     pid = site.daemon_pid(0)
