@@ -20,6 +20,7 @@ using log_format::kArchiveName;
 using log_format::kFileName;
 
 constexpr uint32_t kFirstFormatWithNames = 3;
+constexpr uint32_t kFirstCompactedFormat = 4;
 constexpr uint32_t kFirstFormatThatNamesItsJob = 5;
 // The shelf of a log whose job is not known.
 constexpr std::string_view kUnknown = "unknown";
@@ -330,7 +331,7 @@ bool holds_an_end(const fs::path& dir) {
   if (read_end_note(dir)) return true;
   // An older release has left the note if it could, and its log can be long.
   const std::optional<log_format::FileHeader> header = read_log_header(dir);
-  if (!header || header->version < kFirstFormatThatNamesItsJob) return false;
+  if (!header || header->version < kFirstCompactedFormat) return false;
   const auto log = StoredLog::open_read_only(dir);
   return log && shows_an_end(**log);
 }

@@ -49,6 +49,19 @@ TEST_F(UnmarkedLog, IsKnownByItsHostsEvenIfSomeHadNoAddress) {
   EXPECT_TRUE(is_there_for(job_on("n1,n2,n3:7000")));
 }
 
+TEST_F(UnmarkedLog, ShowsItsEndWithoutANoteInFormat4) {
+  log_format::FileHeader header = read_log_header(dir_.path()).value_or(log_format::FileHeader());
+  const Entry last{.batch = encode(Batch{{Change{.end = End{7}}}})};
+  must(
+      must(DurableLog::open({dir_.path(), header.owner}))
+          ->append(
+              {.commit = Index(2), .first = Index(2), .entries = {std::make_shared<Entry>(last)}}));
+  header.version = 4;
+  dir_.write("log", dir_.read("log").replace(0, log_format::kFileHeaderBytes,
+                                             log_format::make_file_header(header)));
+  EXPECT_TRUE(holds_an_end(dir_.path()));
+}
+
 // No note is written here, as after a kill or on a full disk.
 TEST(OldLog, KeepsItsOwnerWhenItLeavesItsShelf) {
   const Scratch dir;
