@@ -25,9 +25,21 @@ std::shared_ptr<Generation> origin(MPI_Comm parent, MPI_Comm bridge) {
   return owner_of(parent == MPI_COMM_SELF ? bridge : parent);
 }
 
+void free_idle(Generation& generation) {
+  for (MPI_Comm idle : generation.take_idle()) {
+    {
+      const std::scoped_lock lock(mutex);
+      owners.erase(idle);
+    }
+    PMPI_Comm_free(&idle);
+  }
+}
+
 std::optional<int> take_step(MPI_Comm parent, MPI_Comm bridge, const Step& step) {
   const auto generation = origin(parent, bridge);
-  return generation ? generation->attempt(step) : step();
+  if (!generation) return step();
+  free_idle(*generation);
+  return generation->attempt(step);
 }
 
 void note_creation(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge) {
@@ -57,6 +69,7 @@ MPI_Request manual_request(int* code) {
 MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   const auto generation = owner_of(parent);
   if (!generation) return begun;
+  free_idle(*generation);
   auto* const code = new int(MPI_SUCCESS);
   MPI_Request request = manual_request(code);
   std::thread([=] {
@@ -70,12 +83,8 @@ MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
 
 bool may_free(MPI_Comm comm) {
   const auto generation = owner_of(comm);
-  if (!generation) return true;
-  for (MPI_Comm idle : generation->take_idle()) PMPI_Comm_free(&idle);
-  if (!generation->disown(comm)) return false;
-  const std::scoped_lock lock(mutex);
-  owners.erase(comm);
-  return true;
+  if (generation) generation->disown(comm);
+  return !generation;
 }
 
 }  // namespace

@@ -145,25 +145,18 @@ bool Generation::adopt(MPI_Comm derived) {
   return true;
 }
 
-// With no error so far, this process has taken every message that was meant for it there.
-bool Generation::disown(MPI_Comm comm) {
-  if (is_damaged()) return false;
+void Generation::disown(MPI_Comm comm) {
   const std::scoped_lock lock(mutex_);
-  const auto found = derived_.find(comm);
-  if (found == derived_.end()) return false;
-  if (count_references(comm) > found->second) {
-    kept_.insert(comm);
-    return false;
-  }
-  derived_.erase(found);
-  return true;
+  if (derived_.contains(comm)) kept_.insert(comm);
 }
 
 std::vector<MPI_Comm> Generation::take_idle() {
-  const std::scoped_lock lock(mutex_);
   std::vector<MPI_Comm> idle;
+  if (is_damaged()) return idle;
+  const std::scoped_lock lock(mutex_);
   std::erase_if(kept_, [&](MPI_Comm comm) {
     if (count_references(comm) > derived_.at(comm)) return false;
+    derived_.erase(comm);
     idle.push_back(comm);
     return true;
   });

@@ -52,10 +52,11 @@ class Generation : public std::enable_shared_from_this<Generation> {
   // Takes in a communicator that the program has derived; all its members call this together. False
   // if this process is not in it, or if it reaches beyond the meeting's members.
   bool adopt(MPI_Comm derived);
-  // Lets go of a derived communicator so that it can be freed, or returns false if it must not be,
-  // or not yet: one with open requests is kept, so that a revocation ends those.
-  bool disown(MPI_Comm comm);
-  // Those that were kept for their requests, and have none left.
+  // The program has freed it. It may have done so on its way to a rebuild, with messages still to
+  // come, so it is kept for now, and revoked with the rest.
+  void disown(MPI_Comm comm);
+  // For when the program goes on with this generation: lets go of those that it has freed and that
+  // have no open request, so that they can really be freed. None after a fault.
   std::vector<MPI_Comm> take_idle();
 
  private:

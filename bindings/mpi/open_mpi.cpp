@@ -29,6 +29,8 @@ constexpr const char* kSignal = "pmix.jctrl.sig";  // PMIX_JOB_CTRL_SIGNAL
 constexpr uint32_t kEveryRank = UINT32_MAX - 1;    // PMIX_RANK_WILDCARD
 constexpr uint32_t kKeepsExchanges = 1;            // OMPI_COMM_REQ_FLAG_RETAIN_SUBREQ
 
+constexpr int kAttributesOnly = INT32_MIN;  // an error that stops a free after its first step
+thread_local MPI_Comm seemingly_freed = nullptr;
 std::atomic<int (*)(Poll)> poll_wrapper = +[](Poll poll) { return poll(); };
 std::atomic<void (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
     +[](MPI_Comm, MPI_Comm, MPI_Comm) {};
@@ -116,7 +118,7 @@ extern "C" [[gnu::visibility("default")]] int opal_progress() {
   return events;
 }
 
-// The next five stand in front of functions that all of Open MPI's bindings lead to. The
+// The next six stand in front of functions that all of Open MPI's bindings lead to. The
 // standard's profiling interface would not do: it misses Fortran, and belongs to the user's tools.
 
 extern "C" [[gnu::visibility("default")]] int ompi_comm_nextcid(MPI_Comm made, MPI_Comm parent,
@@ -154,8 +156,27 @@ extern "C" [[gnu::visibility("default")]] int ompi_comm_idup_with_info(MPI_Comm 
 extern "C" [[gnu::visibility("default")]] int ompi_comm_free(MPI_Comm* comm) {
   static const auto free = original(ompi_comm_free, __func__);
   if (freeing_hook.load()(*comm)) return free(comm);
+  // The program's attributes still go now. Open MPI's own begins with those, if there are any.
+  static const int key = [] {
+    int made = MPI_KEYVAL_INVALID;
+    PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &made, nullptr);
+    return made;
+  }();
+  int error = PMPI_Comm_set_attr(*comm, key, nullptr);
+  if (error != MPI_SUCCESS) return error;
+  MPI_Comm outer = std::exchange(seemingly_freed, *comm);  // a deletion may free another
+  error = free(comm);
+  seemingly_freed = outer;
+  if (error != kAttributesOnly) return error;
   *comm = MPI_COMM_NULL;
   return MPI_SUCCESS;
+}
+
+extern "C" [[gnu::visibility("default")]] int ompi_attr_delete_all(int kind, void* object,
+                                                                   void* attributes) {
+  static const auto erase = original(ompi_attr_delete_all, __func__);
+  const int error = erase(kind, object, attributes);
+  return error == MPI_SUCCESS && object == seemingly_freed ? kAttributesOnly : error;
 }
 
 extern "C" [[gnu::visibility("default")]] int ompi_mpi_abort(MPI_Comm comm, int code) {

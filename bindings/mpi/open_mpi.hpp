@@ -44,7 +44,7 @@ void call_after_creation(void (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Comm b
 // `hook` runs as MPI_Comm_idup returns, and gives the request that the program gets in place of
 // `begun`.
 void call_after_idup(MPI_Request (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Request begun));
-// If `hook` returns false, the communicator only seems to be freed.
+// If `hook` returns false, the communicator only loses its attributes, and seems to be freed.
 void ask_before_freeing(bool (*hook)(MPI_Comm comm));
 // Each request that is open on it adds one.
 int count_references(MPI_Comm comm);

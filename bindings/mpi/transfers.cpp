@@ -32,6 +32,7 @@ struct Delivery {
 // Held while a request takes in what has come for it, and while it is cancelled or let go.
 std::recursive_mutex writing;
 std::atomic<uint64_t> pieces = 0;
+std::atomic<bool> declined = false;
 
 template <Kind>
 std::atomic<RequestFields::Free> real_free = nullptr;
@@ -134,6 +135,10 @@ void tune_transfers() {
 
 uint64_t pieces_moved() { return pieces; }
 
+bool was_send_declined() { return declined; }
+
+void forget_declined_sends() { declined = false; }
+
 bool are_transfers_guarded() {
   MPI_Request request = MPI_REQUEST_NULL;
   PMPI_Recv_init(nullptr, 0, MPI_BYTE, 0, 0, MPI_COMM_SELF, &request);
@@ -234,6 +239,7 @@ void mca_pml_ob1_recv_frag_callback_ack(void* transport, const Delivery* deliver
   static const auto take = original(mca_pml_ob1_recv_frag_callback_ack, __func__);
   if (const Answer& answer = **delivery->segments; answer.receive == nullptr) {
     const std::scoped_lock lock(writing);
+    declined = true;
     RequestFields& fields = fields_of(answer.send);
     if (!fields.is_complete()) fields.status.MPI_ERROR = MPIX_ERR_REVOKED;
   }

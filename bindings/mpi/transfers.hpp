@@ -22,6 +22,10 @@ void tune_transfers();
 // After MPI_Init: whether Open MPI's messages really pass through the stand-ins.
 bool are_transfers_guarded();
 
+// A receiver that has revoked declines a send. That may be the first news of a fault here.
+bool was_send_declined();
+void forget_declined_sends();
+
 // It rises as long as any message makes progress.
 uint64_t pieces_moved();
 

@@ -52,6 +52,7 @@ void Watcher::watch(Set whole, std::shared_ptr<Generation> generation) {
   const std::scoped_lock lock(mutex_);
   stuck_after_ = kStuckAfter;
   standstill_ = {};
+  forget_declined_sends();
   whole_ = std::move(whole);
   generation_ = std::move(generation);
   revoked_.reset();
@@ -78,7 +79,7 @@ bool Watcher::sees_fault() {
   if (is_watcher) return true;  // it is in MPI only after a revocation, and holds the mutex then
   const std::scoped_lock lock(mutex_);
   look();
-  return generation_ && generation_->is_damaged();
+  return generation_ && (generation_->is_damaged() || was_send_declined());
 }
 
 void Watcher::run(const std::stop_token& stop) {

@@ -1,13 +1,16 @@
 /* Rank 2 calls MPI_Abort with code 7: at the `start`, before it has attached; in the first `step`;
- * after `close`; or after the first MPI `error`, though it has closed another handle. The others
- * meet at barriers until the job ends. With `poll` nobody aborts, and no call of pset_mpi_rebuild
- * waits. With `exit` or `_exit` it fails in that way at the first step. After the job's end, rank
- * 0 takes longest over its results. */
+ * after `close`; after a `declined` send; or after the first MPI `error`, though it has closed
+ * another handle. The others meet at barriers until the job ends. With `poll` nobody aborts, and no
+ * call of pset_mpi_rebuild waits. With `exit` or `_exit` it fails in that way at the first step.
+ * After the job's end, rank 0 takes longest over its results. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
+
+/* It needs mpi.h first. */
+#include <mpi-ext.h>
 
 static void abort_if(const char* when, const char* now) {
   int rank = 0;
@@ -20,6 +23,16 @@ static void abort_if(const char* when, const char* now) {
     printf("last words");
     exit(7);
   }
+}
+
+/* As if rank 0 had heard of a new version before rank 2. */
+static void decline(MPI_Comm all) {
+  int rank = 0;
+  MPI_Comm_rank(all, &rank);
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Comm_dup(all, &copy);
+  if (rank == 0) MPIX_Comm_revoke(copy);
+  if (rank == 2 && MPI_Ssend(NULL, 0, MPI_INT, 0, 0, copy) != MPI_SUCCESS) MPI_Abort(all, 7);
 }
 
 static pset_status rebuild(pset_mpi* mpi, int64_t timeout_ms, MPI_Comm* all, pset_result* met) {
@@ -51,6 +64,7 @@ int main(int argc, char** argv) {
       MPI_Abort(MPI_COMM_WORLD, 7);
     }
     printf("in coupled@%d\n", (int)pset_set_version(met.set));
+    if (strcmp(argv[1], "declined") == 0 && pset_set_version(met.set) == 1) decline(all);
     while (MPI_Barrier(all) == MPI_SUCCESS) continue;
     abort_if(argv[1], "error");
     pset_result_clear(&met);

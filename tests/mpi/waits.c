@@ -1,7 +1,7 @@
 /* In the first version, rank 0 waits for rank 1 in the kind of call that the argument names, and
  * says what that returns. Rank 1 never takes part: it asks for a new version instead. The kind
- * `second_handle` is a play of its own, and so is `bsend`. With `gone`, rank 1 exits with an error.
- * With `orphans`, both have freed their requests for a huge message. */
+ * `second_handle` is a play of its own, and so are `bsend` and `late`. With `gone`, rank 1 exits
+ * with an error. With `orphans`, both have freed their requests for a huge message. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -111,6 +111,30 @@ static void buffer_for_the_dead(MPI_Comm comm) {
   if (rank == 0 && MPI_Buffer_detach(&detached, &size) == MPI_SUCCESS) puts("detached");
 }
 
+static int count_deletion(MPI_Comm comm, int key, void* value, void* count) {
+  (void)comm, (void)key, (void)value;
+  return ++*(int*)count, MPI_SUCCESS;
+}
+
+/* Rank 1 has left its step, and freed the communicator on which rank 0 then sends to it. */
+static void send_too_late(MPI_Comm comm) {
+  int rank = 0;
+  int key = 0;
+  int deletions = 0;
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Comm_rank(comm, &rank);
+  MPI_Comm_dup(comm, &copy);
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, count_deletion, &key, &deletions);
+  MPI_Comm_set_attr(copy, key, NULL);
+  MPI_Barrier(copy);
+  if (rank == 1) MPI_Comm_free(&copy);
+  if (rank == 1 && deletions != 1) puts("WRONG: an attribute outlived its communicator");
+  MPI_Barrier(comm);
+  if (rank == 0) MPI_Send(&got, 1, MPI_INT, 1, 0, copy);
+  MPI_Barrier(comm);
+  if (rank == 0) puts(MPI_Ssend(&got, 1, MPI_INT, 1, 0, copy) ? "failed" : "succeeded");
+}
+
 /* The last byte is the last to be written. */
 static void expect_no_late_write(MPI_Comm comm) {
   int rank = 0;
@@ -149,7 +173,11 @@ int main(int argc, char** argv) {
     while (pset_wait(me, PSET_FOREVER, NULL) == PSET_OK) continue;
     return 0;
   }
-  (is("orphans") ? leave_orphans : is("bsend") ? buffer_for_the_dead : run_first_version)(comm);
+  void (*play)(MPI_Comm) = run_first_version;
+  if (is("orphans")) play = leave_orphans;
+  if (is("bsend")) play = buffer_for_the_dead;
+  if (is("late")) play = send_too_late;
+  play(comm);
   if (is("orphans") && pset_id(me) != 3) {
     while (pset_check(me, first.set) == PSET_STATE_UNCHANGED) usleep(1000);
   }

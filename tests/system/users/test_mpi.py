@@ -98,7 +98,7 @@ def test_senders_that_stay_stuck_make_way_for_spares(job, expected):
 
 
 @pytest.mark.parametrize("kind", ["freed", "get_status", "isendrecv", "dist_graph", "issend",
-                                  "precv", "waitsome"])
+                                  "precv", "waitsome", "late"])
 def test_every_kind_of_wait_fails_at_a_new_version(job, kind):
     start_one_loop(job, kind, program=BIN / "mpi-waits", tcp=kind == "issend")
     job.await_lines("rebuilt", 6, unless="succeeded|makes way|WRONG")
@@ -220,6 +220,11 @@ def test_an_abort_after_a_fault_is_only_a_crash(job):
     job.await_lines("in coupled@1", 6)
     job.send(4, signal.SIGKILL)
     job.await_lines("in coupled@[2-9]", 6)
+
+
+def test_so_is_one_after_a_peer_has_seen_a_fault_first(job):
+    start_one_loop(job, "declined", program=BIN / "mpi-aborts", ranks=8)
+    job.await_lines("in coupled@2", 6, unless="MPI_ABORT")
 
 
 def test_a_spare_of_another_launch_takes_no_rank(job):
