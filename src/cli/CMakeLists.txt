@@ -1,4 +1,4 @@
-pset_library(cli pset_launch pset::static pset_local pset_layout_file pset_storage pset_wire pset_agreement
+pset_library(cli pset_launch pset::static pset_local pset_layout_file pset_storage pset_wire pset_node
              CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_compile_definitions(pset_cli PRIVATE PSET_VERSION="${PROJECT_VERSION}")
 

@@ -34,6 +34,9 @@ wait
 """
 SETTINGS = {"PATH": f"{BIN}:{os.environ['PATH']}:/usr/sbin", "OMPI_MCA_mpi_yield_when_idle": "1"}
 
+# How a rank's shell starts the program.
+STARTS = {"exec": "exec {}", "wrapper": "{}; status=$?; sleep 0.2; exit $status", "program": "{}"}
+
 _numbers = itertools.count()
 
 
@@ -72,7 +75,7 @@ class Node:
         self._machine = subprocess.Popen(
             ["unshare", "--net", "--uts", "--ipc", "--pid", "--mount-proc", "--kill-child",
              "sh", "-ec", BOOT, self.name, address_of(index), job.folder,
-             "--slots", str(SLOTS), "--", *job.command],
+             "--slots", str(SLOTS), *job.words],
             env=os.environ | SETTINGS, cwd=job.folder, text=True, errors="replace",
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         self._machine.stdout.readline()
@@ -93,14 +96,16 @@ class Node:
         return sorted(found)
 
     def ranks(self):
-        """The process of each rank that runs here."""
-        found = {}
+        """The process of each rank that runs here; behind a shell, the program's."""
+        found, shells = {}, {}
         for pid in self.processes() if self.alive else []:
             with contextlib.suppress(OSError):
+                is_shell = Path(f"/proc/{pid}/comm").read_text() in ("sh\n", "sleep\n")
                 for setting in Path(f"/proc/{pid}/environ").read_bytes().split(b"\0"):
                     if setting.startswith(b"PSET_WORLD_RANK="):
-                        found.setdefault(int(setting.partition(b"=")[2]), pid)
-        return found
+                        rank = int(setting.partition(b"=")[2])
+                        (shells if is_shell else found).setdefault(rank, pid)
+        return shells | found
 
     def describe(self):
         return f"{self.name}: alive {self.alive}, its first process's status {self._machine.poll()}"
@@ -130,15 +135,22 @@ class Node:
 class LaunchedJob(Transcript):
     """Leaving its `with` block stops whatever is left of the job."""
 
+    def __init__(self, how="exec"):
+        super().__init__()
+        self._how = how
+
     def start(self, command, nodes, late_rank=None):
         """The first world's `late_rank` does not begin until release_late_rank()."""
         self.bridge = f"job{next(_numbers)}"
         ip("link", "add", self.bridge, "up", "type", "bridge")
         self.callback(ip, "link", "delete", self.bridge)
         doze = shlex.quote(str(BIN.parent / "lib/libdoze.so"))
-        self.command = ["sh", "-c", f"[ $PSET_WORLD_RANK != {late_rank} ] || "
-                        "until [ -e released ]; do sleep 0.01; done; "
-                        f'LD_PRELOAD=$LD_PRELOAD:{doze} exec "$@"', "rank", *map(str, command)]
+        script = (f"[ $PSET_WORLD_RANK != {late_rank} ] || "
+                  "until [ -e released ]; do sleep 0.01; done; "
+                  f"LD_PRELOAD=$LD_PRELOAD:{doze} "
+                  + STARTS[self._how].format(shlex.join(map(str, command))))
+        self.words = (["--program", f"coupled={script}"] if self._how == "program"
+                      else ["--", "sh", "-c", script])
         (self.folder / "hosts").write_text(
             "".join(f"{address_of(index)} rack{index // RACK_SIZE}\n" for index in range(nodes)))
         self.nodes = []
