@@ -1,7 +1,9 @@
-# A spare node that could not run the program ended the job
+# A spare that lacked the program ended the job after a second restart
 
-- **Found by** a model tester of this round's fixes, with a second loss half a second after the first. The wait before a new
-  world had opened the window.
-- **Cause.** A node counted as new only in its first world, even if no rank of that ever started.
-- **Fix.** It is new until it has started a rank.
-- **Test.** `ANodeIsNewUntilItHasStartedARank`. It uses a new field, so it was not seen to fail; the tester's script was.
+- **Found by** a model tester of the launcher's fixes, with a slow wrapper.
+- **Cause.** A node stopped being new once it had started a rank, though that was killed before it had tried the program. And a
+  `pset-pmix` that was killed on a new node was taken for one that can't start, so the node left.
+- **Fix.** It is new until all of a world's ranks have reached `MPI_Init` there, or have run for `--init-limit`. Only a server that
+  never registered its world makes it leave.
+- **Test.** `test_a_spare_is_new_until_the_program_has_started_there`.
+- **Cost.** A program without MPI that exits with 127 on such a node costs the node, and not the job.

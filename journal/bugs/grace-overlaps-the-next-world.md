@@ -12,5 +12,7 @@
   0.1 s and one read more. A node that has not heard the job for half a node timeout sends 16 probes each 0.1 s, for 1.2 s.
 - **No fix is possible** for a node that was asleep or cut off for longer than the lease, and then finds the daemons gone: it sees
   the same whether or not a later world has written checkpoints. Its ranks get no grace, as in 0.3.0.
-- **What is left.** A firewall that rejects calls passes for daemons that have gone. So does a majority that restarts within a node
+- **Found in the fix** by a model tester. Just after a retirement or a join, half of the roster that the launcher knew was no longer
+  half. Now no other node's daemon may be listening either (`...[just-after-a-retirement]`).
+- **What is left.** A roster that has more than doubled within a second. A firewall that rejects calls passes for daemons that have gone. So does a majority that restarts within a node
   timeout, for as long as a lease.

@@ -8,4 +8,6 @@
 - **Cost.** One more process while rank 0 has a pipe or a socket, and a message each way for each 4 KiB up to 64 MiB.
 - **Wrong turns.** `splice` alone leaves a frozen launcher to take a piece when it wakes, and a lock in the launcher lets it hold
   up the next world.
+- **Found in the fix** by a model tester. A spooler that was frozen with its whole node kept the lock. Whoever wants it now wakes
+  the holder (`test_a_frozen_holder_of_the_inputs_lock_holds_nobody_up`).
 - **What is left.** From a socket a move is two steps, so killing the spooler itself between them loses a piece.

@@ -115,7 +115,7 @@ void Crew::serve(Time now) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
     litter_.push_back(present_->folder);
-    events_.emplace_back(RanksGone{ranks.size() > 0});
+    events_.emplace_back(RanksGone{have_ranks_run()});
     present_.reset();
     return;
   }
@@ -241,6 +241,16 @@ void Crew::look(Time now) {
 Time Crew::next_look() const {
   return present_->looked +
          std::clamp((present_->looked - present_->started) / 2, kFirstLook, kLookInterval);
+}
+
+// A wrapper may take long to find that the program is missing.
+bool Crew::have_ranks_run() const {
+  const Duration lived = present_->looked - present_->started;
+  if (plan_.init_limit != Duration() && lived >= plan_.init_limit) return true;
+  for (size_t position = 0; position < present_->world.local.size(); ++position) {
+    if (present_->wire_up.stage(position) < Stage::kInitialized) return false;
+  }
+  return true;
 }
 
 bool Crew::is_held() const {

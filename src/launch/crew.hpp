@@ -63,6 +63,7 @@ class Crew {
   [[nodiscard]] Result<> start_rank(size_t position);
   void look(Time now);
   [[nodiscard]] Time next_look() const;
+  [[nodiscard]] bool have_ranks_run() const;
   [[nodiscard]] bool is_held() const;
 
   const Plan& plan_;

@@ -49,8 +49,10 @@ void Machine::on(Met& met) {
   }
   if (doubt_) return on(Unfit{doubt_->why});
   const std::string cause = cause_of(met, has_same_members(met.world));
-  has_newcomers_ = met.world.restarts > 0 && !has_same_members(met.world);
-  if (has_newcomers_) held_until_ = clocks_.now + policy_.lease();
+  if (met.world.restarts > 0 && !has_same_members(met.world)) {
+    has_newcomers_ = true;
+    held_until_ = clocks_.now + policy_.lease();
+  }
   releasing_ = false;
   world_ = std::move(met.world);
   if (++worlds_ == 1) in_first_world_ = world_.restarts == 0;
@@ -109,7 +111,7 @@ void Machine::on(const RankExited& exited) {
 
 void Machine::on(const RankFailed& failed) {
   if (!has_ranks() || exit_status_ || doubt_) return;
-  if (failed.kind == Kind::kServerLost && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
+  if (failed.at_start && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
   fail({failed.kind, failed.rank, to_byte(failed.status)}, failed.ago);
 }
 
@@ -127,7 +129,7 @@ void Machine::on(Halted /*halted*/) {
 
 void Machine::on(RanksGone gone) {
   if (!has_ranks()) return;
-  has_run_ = has_run_ || gone.started;
+  has_run_ = has_run_ || gone.ran;
   if (exit_status_) return quit();
   if (!doubt_) return arrive();
   phase_ = Phase::kDoubting;

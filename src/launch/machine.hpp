@@ -48,6 +48,7 @@ struct RankFailed {
   uint32_t rank = 0;
   int status = 1;
   Duration ago{};
+  bool at_start = false;  // of a PMIx server: it never worked
 };
 
 // A rank has called MPI_Init.
@@ -58,7 +59,7 @@ struct Halted {};
 
 // No rank is left, nor anything that one started.
 struct RanksGone {
-  bool started = true;  // any rank was
+  bool ran = true;  // each has shown that its program can start here
 };
 
 // What the node knows of the running world's version.
@@ -247,10 +248,10 @@ class Machine {
   Time touch_until_;                // as of the last Tick
   Time alone_until_;                // no rank of a later world runs before this
   Time deserted_until_;             // the same, as far as it follows from Deserted alone
-  bool has_newcomers_ = false;      // the world may
+  bool has_newcomers_ = false;      // some world has had, and they may still be new
   std::optional<Doubt> doubt_;
   bool in_first_world_ = false;  // of the job, this launcher had a part
-  bool has_run_ = false;         // ranks of an earlier world were started here
+  bool has_run_ = false;         // ranks of an earlier world did, here
   bool asked_ = false;           // by a signal, to leave
   bool job_over_ = false;
   std::optional<int> exit_status_;  // once the node is leaving

@@ -12,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kLooksInAPatience = 16;
-// A retired daemon stays for longer, so its port refuses only once its seat no longer counts here.
 constexpr Duration kLongestStep = 1s;
 constexpr Duration kLongestAnswer = 250ms;
 
@@ -41,7 +40,7 @@ std::optional<Time> PeerWatch::look() { return look(own_); }
 std::optional<Time> PeerWatch::look(Survey& survey) {
   if (const std::lock_guard lock(mutex_); survey.peers != peers_) {
     survey.peers = peers_;
-    survey.ports.emplace(peers_->self, peers_->voters);
+    survey.ports.emplace(peers_->self, peers_->voters, survey.proof);
   }
   return survey.ports ? survey.ports->look() : std::nullopt;
 }
@@ -53,7 +52,7 @@ void PeerWatch::watch(const std::stop_token& stop, const std::filesystem::path& 
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stopping;
-  Survey survey;
+  Survey survey{PortSurvey::Proof::kHalfRefuse};
   std::pair<uint32_t, uint32_t> known;  // voters and seats: no two rosters have both alike
   Duration alone_for{};
   do {

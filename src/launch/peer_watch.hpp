@@ -21,7 +21,8 @@ class PeerWatch {
 
   // That daemon runs, and has been left without a majority's daemons for the whole of the patience.
   [[nodiscard]] bool is_stranded() const { return stranded_; }
-  // As PortSurvey::look(), also once that daemon has gone.
+  // As PortSurvey::look(), also once that daemon has gone. The roster may be a second old, so no
+  // other daemon may be listening.
   [[nodiscard]] std::optional<Time> look();
   // For the answers to look(); -1 before the first.
   [[nodiscard]] int descriptor() const { return own_.ports ? own_.ports->descriptor() : -1; }
@@ -33,6 +34,7 @@ class PeerWatch {
   };
   // One thread's.
   struct Survey {
+    PortSurvey::Proof proof;
     std::shared_ptr<const Peers> peers;
     std::optional<PortSurvey> ports;
   };
@@ -42,7 +44,7 @@ class PeerWatch {
 
   std::mutex mutex_;
   std::shared_ptr<const Peers> peers_;  // the last known: a daemon may come back with an empty disk
-  Survey own_;
+  Survey own_{PortSurvey::Proof::kAndNoOtherListens};
   std::atomic<bool> stranded_ = false;
   std::jthread thread_;
 };

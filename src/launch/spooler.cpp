@@ -1,12 +1,14 @@
 #include "launch/spooler.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <array>
 #include <climits>
+#include <thread>
 
 namespace pset::launch {
 namespace {
@@ -16,10 +18,15 @@ constexpr std::string_view kFlag = "--spooler";
 constexpr int kInput = 3;
 constexpr int kSpool = 4;
 
+// A holder that has been stopped with its node is woken, since it has only one step to finish.
 void set_lock(int spool, int16_t type) {
   struct flock whole {};
   whole.l_type = type;
-  while (fcntl(spool, F_SETLKW, &whole) != 0 && errno == EINTR) continue;
+  while (fcntl(spool, F_SETLK, &whole) != 0 && (errno == EAGAIN || errno == EACCES)) {
+    struct flock held = whole;
+    if (fcntl(spool, F_GETLK, &held) == 0 && held.l_pid > 0) kill(held.l_pid, SIGCONT);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 void move_through(int input, int spool, off_t size) {
@@ -60,11 +67,15 @@ void Spooler::keep_through(off_t size) {
   const off_t kept = size_of(spool_);
   if (kept >= size) return;
   // Nothing is at stake once no later world can have this input. And the spooler may be killed.
-  const int socket = helper_->connection().descriptor();
-  if (off_t done = 0;
-      kept > kMaxKeptBytes || !send_size(socket, size) || !receive_size(socket, done)) {
-    move_through(STDIN_FILENO, spool_, size);
-  }
+  if (kept > kMaxKeptBytes || !ask(size)) move_through(STDIN_FILENO, spool_, size);
+}
+
+bool Spooler::ask(off_t size) {
+  constexpr int kWakeIntervalMs = 100;
+  pollfd answer{helper_->connection().descriptor(), POLLIN};
+  if (!send_size(answer.fd, size)) return false;
+  while (poll(&answer, 1, kWakeIntervalMs) <= 0) helper_->wake();
+  return receive_size(answer.fd, size);
 }
 
 SpoolLock::SpoolLock(int spool) : spool_(spool) { set_lock(spool, F_WRLCK); }

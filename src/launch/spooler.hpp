@@ -21,6 +21,8 @@ class Spooler {
 
  private:
   Spooler(int spool, std::unique_ptr<Helper> helper) : spool_(spool), helper_(std::move(helper)) {}
+  // False if the process has gone.
+  [[nodiscard]] bool ask(off_t size);
 
   int spool_;
   std::unique_ptr<Helper> helper_;

@@ -100,7 +100,8 @@ void WireUp::serve_helper() {
                *message);
   }
   if (!helper_->connection().is_open() && speaker_ != Speaker::kPmi) {
-    report(Kind::kServerLost, world_.local[0].rank);
+    events_.emplace_back(RankFailed{
+        .kind = Kind::kServerLost, .rank = world_.local[0].rank, .at_start = !registered_});
   }
 }
 

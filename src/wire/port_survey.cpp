@@ -12,12 +12,14 @@ constexpr Duration kRoundInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
-PortSurvey::PortSurvey(Address self, std::vector<Address> voters) : voters_(std::move(voters)) {
+PortSurvey::PortSurvey(Address self, std::vector<Address> voters, Proof proof)
+    : voters_(std::move(voters)), proof_(proof) {
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
-  prober_.emplace(&loop_, self, [this](const Prober::Answer& answer) {
+  prober_.emplace(&loop_, self, [this, self](const Prober::Answer& answer) {
     if (!round_ || answer.asked < round_->began) return;
     ++round_->answered;
     if (!answer.listening) ++round_->refused;
+    if (answer.listening && answer.from != self) round_->other_listens = true;
   });
 }
 
@@ -49,10 +51,12 @@ void PortSurvey::take_answers() {
   const Time now = current_time();
   prober_->tick(now);
   if (!round_) return;
-  const bool none = 2 * round_->refused >= voters_.size();
+  const bool half = 2 * round_->refused >= voters_.size();
   const bool awaited =
       round_->answered < round_->asked && now < round_->last_asked + ProberLimits().patience;
-  if (!none && (awaited || round_->asked < wanted())) return;
+  const bool decided = proof_ == Proof::kHalfRefuse ? half : round_->other_listens;
+  if (!decided && (awaited || round_->asked < wanted())) return;
+  const bool none = half && (proof_ == Proof::kHalfRefuse || !round_->other_listens);
   found_ = none ? std::optional(round_->began) : std::nullopt;
   round_.reset();
 }

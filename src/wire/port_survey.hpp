@@ -15,7 +15,12 @@ namespace pset {
 
 class PortSurvey {
  public:
-  PortSurvey(Address self, std::vector<Address> voters);
+  enum class Proof : uint8_t {
+    kHalfRefuse,
+    kAndNoOtherListens  // than `self`; this still holds if the roster has changed a little since
+  };
+
+  PortSurvey(Address self, std::vector<Address> voters, Proof proof = Proof::kHalfRefuse);
   PortSurvey(PortSurvey&&) = delete;
   ~PortSurvey();
 
@@ -33,6 +38,7 @@ class PortSurvey {
     size_t asked = 0;  // the first of voters_
     size_t answered = 0;
     size_t refused = 0;
+    bool other_listens = false;
   };
 
   void take_answers();
@@ -41,6 +47,7 @@ class PortSurvey {
   uv_loop_t loop_{};
   std::optional<Prober> prober_;
   std::vector<Address> voters_;
+  Proof proof_;
   std::minstd_rand random_{std::random_device()()};
   std::optional<Round> round_;
   Time next_round_;

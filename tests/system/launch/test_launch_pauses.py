@@ -136,10 +136,15 @@ def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_worl
     assert not stat_fields(old)
 
 
-def test_nor_do_those_of_a_node_that_is_shut_down_with_its_daemon(start_world):
-    world = start_world("--spare-nodes", 1, "--grace", "50s", script=(
+@pytest.mark.parametrize("retired", [(), (4, 5)], ids=["plain", "just-after-a-retirement"])
+def test_nor_do_those_of_a_node_that_is_shut_down_with_its_daemon(start_world, retired):
+    world = start_world("--spare-nodes", 1 + len(retired), "--grace", "50s", script=(
         '[ $PSET_RESTARTS = 0 ] && trap "" TERM' + QUIET_RANK))
     old = world.ranks()[5]["pid"]
+    for node in retired:
+        world.lose_node(node)
+    if retired:
+        eventually(lambda: world.cluster.pset("retire", "--force", "4,5", node=0).returncode == 0)
     send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
     world.ranks(restarts=1)
     assert is_stopped(old)

@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually
@@ -58,6 +59,22 @@ def test_no_input_is_lost_with_a_launcher_that_is_passing_it_on(start_world, fau
             kill -{int(fault)} $(cat $PSET_DIR/launcher.pid) & cat >/dev/null; exec sleep 600""")
         assert world.status() == 0
     assert world.output.read_text() == subprocess.getoutput(source + " | cksum") + "\n"
+
+
+def test_a_frozen_holder_of_the_inputs_lock_holds_nobody_up(start_world):
+    outlet, inlet = os.pipe()
+    world = start_world("--nodes", 1, layout=ONE_RANK, stdin=outlet, script="echo ready; cat")
+    os.close(outlet)
+    eventually(world.output.read_text)
+    words = Path(f"/proc/{world.launcher_pid(0)}/cmdline").read_text().split("\0")
+    [spool] = [word.partition("=")[2] for word in words if word.startswith("--shared-file=")]
+    holder = world.cluster.start([sys.executable, "-c", f"""import fcntl, os, signal
+fcntl.lockf(os.open("{spool}", os.O_RDWR), fcntl.LOCK_EX)
+os.kill(os.getpid(), signal.SIGSTOP)"""])
+    os.waitpid(holder.pid, os.WUNTRACED)
+    os.write(inlet, b"deck\n")
+    os.close(inlet)
+    assert world.run.wait(20) == 0 and world.output.read_text() == "ready\ndeck\n"
 
 
 def test_input_that_no_rank_reads_stays_in_its_pipe(start_world):

@@ -303,6 +303,17 @@ def test_a_program_that_is_gone_everywhere_ends_the_job_after_a_loss(start_world
     assert world.run.wait(5) == 127
 
 
+def test_a_spare_is_new_until_the_program_has_started_there(start_world, shell_rank):
+    # The first spare's wrapper is killed with its first world before it finds the program missing.
+    world = start_world("--spare-nodes", 2, script="""
+        [ $PSET_RESTARTS$PSET_WORLD_RANK = 24 ] && exit 127""" + shell_rank)
+    world.ranks()
+    os.kill(world.launcher_pid(2), signal.SIGKILL)
+    os.kill(world.ranks(restarts=1)[0]["pid"], signal.SIGKILL)
+    world.ranks(restarts=3)
+    world.finish()
+
+
 def test_a_launcher_gives_up_beside_an_emptied_daemon_that_missed_the_end(make_cluster):
     cluster = make_cluster().up(3, TWO_SETS)
     launcher = launch(cluster, 2, "--set=a", "--patience=3s", "true", stderr=subprocess.PIPE)
@@ -313,5 +324,5 @@ def test_a_launcher_gives_up_beside_an_emptied_daemon_that_missed_the_end(make_c
     eventually(lambda: cluster.pset("end", node=0).returncode == 0 or cluster.status(0)["ended"])
     for node in (0, 1):
         cluster.kill_daemon(node)
-    cluster.restart_daemon(2)
+    cluster.spawn_daemon(2)
     assert "leaves the job" in launcher.communicate(timeout=30)[1] and launcher.returncode == 1

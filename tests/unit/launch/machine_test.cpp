@@ -191,11 +191,11 @@ TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramExplainsOtherFailures) {
   EXPECT_EQ(meet(brought_), "say quit:1");
 }
 
-TEST_F(MachineTest, ANodeIsNewUntilItHasStartedARank) {
+TEST_F(MachineTest, ANodeIsNewUntilItsRanksHaveRun) {
   restarts_ = 3;
   begin();
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
-  EXPECT_EQ(step(RanksGone{.started = false}), "arrive");
+  EXPECT_EQ(step(RanksGone{.ran = false}), "arrive");
   EXPECT_EQ(meet(brought_, kOtherShape), "start");
   await_release();
   end_unstarted();
