@@ -257,11 +257,13 @@ Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
   if (std::ranges::count(text, ':') > 1) {
     return fail(PSET_BAD_ARGUMENT, "{:?} is not HOST[:PORT]; IPv6 is not supported", text);
   }
-  if (text.find('/') != kNowhere || text.starts_with('^')) {
-    return fail(PSET_BAD_ARGUMENT, "{:?} is not a host's name", text);
-  }
+  const std::string_view written = text;
   text.remove_prefix(text.rfind('@') + 1);  // Open MPI's USER@HOST
   const std::string host(text.substr(0, text.find(':')));
+  if (host.empty() || host.starts_with('^') || written.starts_with('^') ||
+      written.find('/') != kNowhere) {
+    return fail(PSET_BAD_ARGUMENT, "{:?} is not a host's name", written);
+  }
   if (host == text) return ListedHost{host, host, default_port, host};
   const auto number = parse_number(text.substr(host.size() + 1));
   if (!number || *number == 0 || *number > UINT16_MAX) {

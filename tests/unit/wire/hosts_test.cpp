@@ -84,6 +84,12 @@ TEST(Hosts, OpenMpisOtherCommentsAndExclusionsAreRefused) {
   }
 }
 
+TEST(Hosts, WhatFollowsAUserMustBeAHostToo) {
+  for (const char* file : {"me@^n1\n", "me@\n", "me@:7000\n"}) {
+    EXPECT_ERROR(parse_hosts_file(file, "hosts"), "is not a host's name");
+  }
+}
+
 TEST(Hosts, TheFilesOfPbsMpichAndOpenMpiWillDo) {
   for (const char* file :
        {"n1\nn1\nn2\nn1\nn2\n", "n1:16\nn2:16 binding=rr\n",
