@@ -9,6 +9,7 @@
 - **Fix.** The client keeps up to 1 MiB of such entries. The library's thread hears both of the daemon's bells while the client is
   unwelcomed, behind or amid a long message, and only then. The daemon's word that it is in touch also counts once the replica has
   what the daemon had at that moment, so one that is always an entry behind is not out of touch.
-- **Tests.** `Computing.*` in `tests/api`; `EntriesFromBeyondAGapAreKeptSoThatOneFetchIsEnough` and
+  The first check after a change too large for the board could still say `UNCHANGED`, since nothing had begun the fetch. The daemon now wakes the thread through the socket for each half of a board.
+- **Tests.** `test_summons.py`; `Computing.*` in `tests/api`; `EntriesFromBeyondAGapAreKeptSoThatOneFetchIsEnough` and
   `OneThatIsAlwaysALittleBehindIsInTouch` in `tests/unit/client`.
 - **Cost.** An idle process wakes as before. One that catches up wakes its thread for each 16 KiB. Not measured.

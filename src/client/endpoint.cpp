@@ -31,10 +31,13 @@ Result<> Endpoint::receive(const std::function<void(ToClient)>& take) {
   });
 }
 
-// The daemon says nothing after its greeting, except why it hangs up.
+// After its greeting the daemon sends only zeros, to wake this thread, and why it hangs up.
 bool Endpoint::hung_up() const {
-  char byte = 0;
-  return ::recv(socket_.get(), &byte, 1, MSG_PEEK) >= 0 || errno != EAGAIN;
+  for (char byte = 0; byte == 0;) {
+    const ssize_t size = ::recv(socket_.get(), &byte, 1, 0);
+    if (size <= 0) return size == 0 || errno != EAGAIN;
+  }
+  return true;
 }
 
 void Endpoint::wake_daemon() {

@@ -101,6 +101,9 @@ Result<bool> LocalConnection::send() {
 
 void LocalConnection::wake() const { ring_bell(bell_.get()); }
 
+// If the socket is full, earlier bytes have yet to do the same.
+void LocalConnection::summon() const { ::send(socket_.get(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT); }
+
 void LocalConnection::complain(const Error& error) const {
   const std::string line = error.message + '\n';
   ::send(socket_.get(), line.data(), line.size(), MSG_NOSIGNAL);

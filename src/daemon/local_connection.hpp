@@ -42,6 +42,8 @@ class LocalConnection {
   // True if the process should be woken.
   [[nodiscard]] Result<bool> send();
   void wake() const;
+  // Wakes the library's own thread, which as a rule hears no bell.
+  void summon() const;
   // The last words to a peer that is not libpset.
   void complain(const Error& error) const;
 

@@ -53,6 +53,7 @@ class LocalServer::Server {
     const bool news = show(effects, out.news);
     board_.stamp(now, node_.in_touch_until(now));
     stamped_ = now;
+    keep_from_lapping(effects, out.news);
 
     // A process that rang may have made room for more.
     std::vector<ConnectionId>& active = readable_;
@@ -167,6 +168,15 @@ class LocalServer::Server {
            std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
   }
 
+  // A process that computes reads the board only twice a second. What does not fit there it must
+  // fetch, and should have by the program's next check.
+  void keep_from_lapping(const Effects& effects, const std::vector<News>& entries) {
+    for (const News& news : entries) unsummoned_bytes_ += news.batch.size();
+    if (!effects.restored && unsummoned_bytes_ < decltype(BoardLayout::news)::kCapacity / 2) return;
+    unsummoned_bytes_ = 0;
+    for (const auto& [id, connection] : connections_) connection->summon();
+  }
+
   void send_and_wake(const std::vector<ConnectionId>& active, bool news) {
     std::vector<ConnectionId> answered;
     for (const ConnectionId id : active) {
@@ -222,6 +232,7 @@ class LocalServer::Server {
   ConnectionId last_connection_;
   Time pulses_checked_;
   Time stamped_;
+  size_t unsummoned_bytes_ = 0;
   Places places_;
   std::string refusal_;
   bool exhausted_ = false;
