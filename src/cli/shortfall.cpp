@@ -15,14 +15,13 @@ std::optional<std::string> unfinished_join(const admin::Status& status) {
   lacking.for_each([&](NodeId node) {
     if (node.value >= status.roster.size()) joiners.set(node);
   });
-  if (joiners.empty()) return std::nullopt;
+  const bool one_answers = status.answering + status.awaited.count() > status.roster_size;
+  if (joiners.empty() && !(one_answers && !lacking.empty())) return std::nullopt;
+  const std::string cause = "a join is under way, and needs a majority that counts the new node";
   const Bitmap others = lacking - joiners;
-  return fmt::format(
-      "a join is under way, and needs a majority that counts the new {}: start it again{}",
-      name_nodes(joiners),
-      others.empty() ? ""
-                     : fmt::format(", or else {} ({})", name_nodes(others),
-                                   list_some(hosts_of(status.roster, others))));
+  if (others.empty()) return cause + ": start it again, or mend its disk";
+  return fmt::format("{}: bring back {} ({}); or see pset recover, with the new node running",
+                     cause, name_nodes(others), list_some(hosts_of(status.roster, others)));
 }
 
 }  // namespace

@@ -182,6 +182,8 @@ void Relay::pass_on_life(Time now, Address from, const Bitmap& alive) {
   if (newest == passages_.rend()) return;
   Tally life;
   life.alive.set(*sender);
+  // Nor does it show that its sender has the job's end.
+  if (std::get<Beat>(newest->wave->question).bulletin.ended_by != Index()) life.ailing = life.alive;
   add(now, *newest, life);
 }
 

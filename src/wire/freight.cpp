@@ -48,9 +48,11 @@ Piece Freight::take(size_t most_bytes) {
   return {load.message, load.topic, static_cast<uint32_t>(load.body.size()), offset, bytes};
 }
 
-void Freight::confirm(size_t outstanding_bytes) {
+size_t Freight::confirm(size_t outstanding_bytes) {
+  const uint64_t before = confirmed_;
   confirmed_ = std::max(confirmed_, sent_ - std::min<uint64_t>(sent_, outstanding_bytes));
   while (!loads_.empty() && loads_.front().end() <= confirmed_) loads_.pop_front();
+  return confirmed_ - before;
 }
 
 bool Assembly::add(const Piece& piece) {

@@ -38,8 +38,8 @@ class Freight {
   [[nodiscard]] bool is_between_messages() const { return next().begin == sent_; }
   // Valid until the next change.
   [[nodiscard]] Piece take(size_t most_bytes);
-  // All that was taken has arrived, but for so many bytes at most.
-  void confirm(size_t outstanding_bytes);
+  // All that was taken has arrived, but for so many bytes at most. Returns how many that adds.
+  size_t confirm(size_t outstanding_bytes);
   // What is not confirmed will be taken again.
   void rewind() { sent_ = confirmed_; }
 

@@ -150,8 +150,8 @@ Link::Outflow Link::outflow() const {
   ::ioctl(descriptor(), SIOCOUTQ, &unacknowledged);
   ::ioctl(descriptor(), SIOCOUTQNSD, &unsent);
   ::getsockopt(descriptor(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  return {backlog_bytes() + unacknowledged, backlog_bytes() + unsent,
-          memory[SK_MEMINFO_WMEM_ALLOC]};
+  return {backlog_bytes() + unacknowledged, backlog_bytes() + unsent, memory[SK_MEMINFO_WMEM_ALLOC],
+          2 * size_t{facts_of(descriptor()).tcpi_snd_mss}};
 }
 
 Time Link::deadline() const {

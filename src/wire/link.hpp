@@ -41,6 +41,7 @@ class Link final : private Stream, private Channel::Listener {
     size_t unacknowledged = 0;  // all that the peer's kernel may lack
     size_t unsent = 0;          // of those, what TCP has yet to send
     size_t queued = 0;          // what it has sent, and is still in this node's own queue
+    size_t delayable = 0;       // so much may have arrived, and yet wait to be acknowledged
   };
 
   // How long ago the peer's kernel last acknowledged anything, and TCP last sent or resent data.

@@ -1,6 +1,7 @@
 #include "wire/pacer.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace pset {
 namespace {
@@ -14,6 +15,8 @@ constexpr size_t kHeraldBytes = 256;
 constexpr size_t kMostQueuedBytes = size_t{32} << 10;
 // What has not left by then is in no common queue: it waits for a dead neighbour's address.
 constexpr Duration kLongestQueue = 200ms;
+// A queue further on shows only in what is not acknowledged. It is kept to about this long.
+constexpr Duration kDistantQueue = 50ms;
 // Pieces double while they leave within the first time, and halve if they take the second.
 constexpr Duration kQuick = 2ms;
 constexpr Duration kSlow = 10ms;
@@ -56,7 +59,25 @@ bool Pacer::drained() const {
 void Pacer::look_at(Route& route) {
   if (route.link == nullptr) return;
   route.outflow = route.link->outflow();
-  route.freight.confirm(route.outflow.unacknowledged);
+  arrived_bytes_ += static_cast<double>(route.freight.confirm(route.outflow.unacknowledged));
+}
+
+// What is on a long cable is in no queue. The quickest handshake bounds that time.
+void Pacer::forget_arrivals(Time now) {
+  std::optional<Duration> trip;
+  for (const Route& route : routes_) {
+    if (route.link == nullptr) continue;
+    const Duration handshake = route.link->established() - route.link->started();
+    trip = std::min(trip.value_or(handshake), handshake);
+  }
+  const std::chrono::duration<double> elapsed = now - std::exchange(forgotten_at_, now);
+  arrived_bytes_ *= std::exp(-elapsed / (kDistantQueue + trip.value_or(Duration())));
+}
+
+bool Pacer::is_network_full() const {
+  size_t bytes = 0;
+  for (const Route& route : routes_) bytes += route.bytes_on_the_way();
+  return bytes >= kMostQueuedBytes + static_cast<size_t>(arrived_bytes_);
 }
 
 bool Pacer::has_room(Time now) const {
@@ -74,7 +95,8 @@ bool Pacer::send_piece(Time now, Route& route) {
       route.piece_bytes == kMostPieceBytes && route.outflow.unsent <= kMostPieceBytes;
   if (!gone && !ahead) return false;
   size_t bytes = kHeraldBytes;
-  const bool room = has_room(now);
+  // A link with nothing on its way goes on, so that no dead peer can hold up the others.
+  const bool room = has_room(now) && (route.bytes_on_the_way() == 0 || !is_network_full());
   if (room) {
     if (gone && now < route.written_at + kQuick) route.piece_bytes *= 2;
     if (route.written_at != Time() && now > route.written_at + kSlow) route.piece_bytes /= 2;
@@ -90,7 +112,8 @@ bool Pacer::send_piece(Time now, Route& route) {
 
 void Pacer::flush(Time now) {
   if (now < due_) return;
-  std::ranges::for_each(routes_, look_at);
+  forget_arrivals(now);
+  for (Route& route : routes_) look_at(route);
   bool progress = false;
   for (bool again = true; std::exchange(again, false);) {
     auto route = routes_.begin();

@@ -1,6 +1,6 @@
 // Hands freight to the kernel no faster than it leaves. A kernel would take megabytes for each
 // link, and whatever came next would wait behind them: beats on the same link, and in this node's
-// own queue even its answers to probes.
+// own queue, or that of its switch's port, even its answers to probes.
 #pragma once
 
 #include <list>
@@ -41,9 +41,15 @@ class Pacer {
     Link::Outflow outflow;  // at the last look
 
     [[nodiscard]] bool has_work() const { return link != nullptr && freight.unsent_bytes() > 0; }
+    [[nodiscard]] size_t bytes_on_the_way() const {
+      return outflow.unacknowledged - std::min(outflow.unacknowledged, outflow.delayable);
+    }
   };
 
-  static void look_at(Route& route);
+  void look_at(Route& route);
+  void forget_arrivals(Time now);
+  // Whether more is on its way than the network has lately delivered in a short time.
+  [[nodiscard]] bool is_network_full() const;
   // Whether this node's own queue has room.
   [[nodiscard]] bool has_room(Time now) const;
   // False if the route must wait.
@@ -53,6 +59,8 @@ class Pacer {
   uint64_t next_message_;
   Time due_ = kNever;
   Duration pause_{};
+  double arrived_bytes_ = 0;  // lately, over all links
+  Time forgotten_at_{};
 };
 
 }  // namespace pset

@@ -11,8 +11,12 @@ TEST(Shortfall, NamesAJoinThatHoldsUpTheJob) {
   status.roster[2].host.name = "gone";
   status.answering = status.standing = status.readable = 2;
   for (const uint32_t seat : {2, 3}) status.awaited.set(NodeId(seat));
-  EXPECT_THAT(what_is_missing(status),
-              testing::EndsWith("the new node 3: start it again, or else node 2 (gone)"));
+  const auto names_it = testing::HasSubstr("the new node: bring back node 2 (gone)");
+  EXPECT_THAT(what_is_missing(status), names_it);
+  // Started again, it is in no good standing.
+  status.awaited.clear(NodeId(3));
+  status.answering = status.readable = 3;
+  EXPECT_THAT(what_is_missing(status), names_it);
 }
 
 }  // namespace
