@@ -11,6 +11,8 @@ namespace {
 constexpr int kLongestVoteInTimeouts = 25;
 constexpr ptrdiff_t kTermsInAPreVote = 64;
 constexpr uint32_t kHeirs = 7;  // the first three groups
+constexpr int kCrowd = 12;      // candidates in one timeout
+constexpr int kWidestSpacing = 16;
 
 // Candidates stand in this order, round and round. Steps of the golden ratio put neighbours in the
 // host list, which share racks, far apart.
@@ -81,6 +83,8 @@ void Election::heard(Time now, const Wave& wave) {
   const auto* vote = std::get_if<Vote>(&wave.question);
   const auto* pre_vote = std::get_if<PreVote>(&wave.question);
   const Segment* segment = wave.segment();
+  if (pre_vote) note_candidate(now);
+  if (segment && segment->term >= log_.term()) crowd_ = {};
   if ((segment && segment->term >= log_.term()) ||
       (vote && vote->term >= log_.term() && vote->last >= log_.end())) {
     after_ = wave.origin;
@@ -90,6 +94,12 @@ void Election::heard(Time now, const Wave& wave) {
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
     come_forward(now, shortfall->refused);
   }
+}
+
+// Their waves starve the daemons that the election waits for, and so bring more candidates.
+void Election::note_candidate(Time now) {
+  if (now >= crowd_.since + timeout()) crowd_ = {now, 0, crowd_.spacing};
+  if (++crowd_.candidates == kCrowd) crowd_.spacing = std::min(4 * crowd_.spacing, kWidestSpacing);
 }
 
 // A restart needs the very best log, and its turn in the whole roster may be many seconds away.
@@ -160,7 +170,8 @@ Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
   // The second term bounds the rate of new candidates: on a machine too busy to spread the first
   // one's wave in time, doubling alone would have every daemon send a wave to every other.
   return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1) +
-         timeout() * (timeout() / patience_.settings().election_timeout) * rank / 64;
+         timeout() * (timeout() / patience_.settings().election_timeout) * crowd_.spacing * rank /
+             64;
 }
 
 PreVote Election::pre_vote(std::optional<NodeId> deposes, bool early) const {

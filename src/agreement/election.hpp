@@ -66,6 +66,7 @@ class Election {
   bool begin_pre_vote(Time now);
   void wait(Time now, NodeId after);
   void come_forward(Time now, const Bitmap& refused);
+  void note_candidate(Time now);
   void draw_patience(Time now);
   void call_vote(Time now, Term term, Questions& questions);
   void ask_early(Time now, PreVoting& pre_voting, Questions& questions);
@@ -88,6 +89,13 @@ class Election {
     Time until;
   };
   std::optional<Lapsed> lapsed_;
+  // Many candidates at once show that a wave takes longer than their turns are apart.
+  struct Crowd {
+    Time since{};
+    int candidates = 0;  // heard since then
+    int spacing = 1;     // turns are so many times further apart, until a coordinator is heard
+  };
+  Crowd crowd_;
   // Candidates that can't win may take turns for ever, so at this time a daemon stops giving way.
   Time patient_until_;
 };

@@ -15,6 +15,7 @@ void CallOut::beat(Time now, Address from, NodeId coordinator) {
   parent_ = from;
   beat_at_ = now;
   steps_ = 0;
+  parent_is_up_ = false;
   // Mending takes one wait for a reply after the beat that is missed, and mostly succeeds.
   const Duration mended = 3 * patience_.settings().beat_interval() / 2 + patience_.for_reply();
   step_at_ = coordinator == membership_.self() ? kNever : now + mended;
@@ -47,10 +48,15 @@ std::vector<Address> CallOut::take_pings(Time now, const Bulletin& last) {
       add_once(pings, roster.host(observer).address);
     }
   }
-  if (step / 2 + 2 >= kCalls && coordinator_.value < roster.seats()) {
+  if (step / 2 + 2 >= kCalls && !parent_is_up_ && coordinator_.value < roster.seats()) {
     add_once(pings, roster.host(coordinator_).address);
   }
   return pings;
+}
+
+// Only the last calls depend on the answer.
+bool CallOut::wants_probe(Address pinged) const {
+  return pinged == parent_ && steps_ > 1 && !parent_is_up_;
 }
 
 bool CallOut::asks_for_beats(Address peer) const {

@@ -268,6 +268,7 @@ void Node::Machine::look_out(Time now) {
   if (now >= call_out_.deadline()) deny_lapse();
   for (const Address peer : call_out_.take_pings(now, bulletin_)) {
     outbox_.send(peer, Ping{call_out_.asks_for_beats(peer)});
+    if (call_out_.wants_probe(peer)) effects_.probes.push_back(peer);
   }
   // Answers to probes wait in the same queue as a long entry.
   const auto silent = lookout_.silent_coordinator(now);

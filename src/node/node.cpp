@@ -24,7 +24,10 @@ void Node::link_lost(Time now, Address peer) { machine_->link_lost(machine_->ent
 // A refusal is as good as silence: the daemon is gone, though it may come back.
 void Node::probed(Time now, Address peer, Probed answer) {
   const Time running = machine_->enter(now);
-  if (answer == Probed::kListening) machine_->lookout_.accepted(running, peer);
+  if (answer == Probed::kListening) {
+    machine_->lookout_.accepted(running, peer);
+    machine_->call_out_.accepted(peer);
+  }
   if (answer == Probed::kUnsent) machine_->lookout_.failed_to_probe(peer);
 }
 

@@ -1,10 +1,12 @@
 """Daemons that are short of descriptors, of room or of bandwidth."""
 
+import json
 import os
 import resource
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from by_hand import Job, host
@@ -61,38 +63,69 @@ def test_status_names_the_nodes_whose_disks_hold_up_a_restart(make_cluster):
     assert "can't be written on nodes 1-2" in job.status(1)["quorum"]["missing"]
 
 
-def can_shape_links():
-    probe = ["unshare", "-n", "tc", "qdisc", "add", "dev", "lo", "root", "htb"]
-    return shutil.which("tc") and subprocess.run(probe, capture_output=True).returncode == 0
+# Each node's link, in its own queue; or on its switch's port, where the sender can't see the queue.
+OWN_QUEUE = "true"
+SWITCH = ("ip link add name port up type ifb && tc qdisc add dev lo ingress && tc filter add "
+          "dev lo parent ffff: u32 match u32 0 0 action mirred egress redirect dev port")
 
 
-def test_a_change_that_takes_seconds_to_send_is_committed(make_cluster, request):
-    if "PSET_TEST_OWN_NETWORK" not in os.environ:
-        if not can_shape_links():
-            pytest.skip("it needs root, and tc with htb")
-        test = f"{request.path}::{request.node.name}"
-        inside = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-        done = subprocess.run([*inside, sys.executable, "-m", "pytest", "-q", test],
-                              env=os.environ | {"PSET_TEST_OWN_NETWORK": "1"})
-        assert done.returncode == 0
-        return
-    subprocess.run("ip link set lo mtu 1500 gso_max_segs 1".split(), check=True)
-    job = Job(make_cluster(), range(1, 10)).begin()
-    rules = ["qdisc add dev lo root handle 1: htb"]
+def ran_in_own_network(request, setup):
+    """Runs the calling test again in a network namespace, unless this is that run."""
+    if "PSET_TEST_OWN_NETWORK" in os.environ:
+        return False
+    probe = ["unshare", "-n", "sh", "-c", f"tc qdisc add dev lo root htb && {setup}"]
+    if not shutil.which("tc") or subprocess.run(probe, capture_output=True).returncode != 0:
+        pytest.skip("it needs root, and tc with htb and ifb")
+    inside = f'ip link set lo up mtu 1500 gso_max_segs 1 && {setup} && exec "$@"'
+    done = subprocess.run(["unshare", "-n", "sh", "-c", inside, "sh", sys.executable,
+                           "-m", "pytest", "-q", f"{request.path}::{request.node.name}"],
+                          env=os.environ | {"PSET_TEST_OWN_NETWORK": "1"})
+    assert done.returncode == 0
+    return True
+
+
+def limit_rates(job, device):
+    rules = [f"qdisc add dev {device} root handle 1: htb"]
     for node in job.nodes:
-        rules += [f"class add dev lo parent 1: classid 1:{node} htb rate 10mbit quantum 1514",
-                  f"filter add dev lo parent 1: protocol ip u32 match ip src {host(node)} "
+        rules += [f"class add dev {device} parent 1: classid 1:{node} htb rate 10mbit quantum 1514",
+                  f"qdisc add dev {device} parent 1:{node} pfifo limit 1000",
+                  f"filter add dev {device} parent 1: protocol ip u32 match ip src {host(node)} "
                   f"flowid 1:{node}"]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
 
+
+def publish_a_long_change(job):
     change = pset.Change()
     for number in range(4000):
         change.create(f"{number}-".ljust(41, "x"), [])
     with pset.attach(str(job.dir(1)), role=pset.Role.OBSERVER) as me:
-        term = job.status(1)["term"]
         eventually(lambda: published(me, change))
+
+
+def test_a_change_that_takes_seconds_to_send_is_committed(make_cluster, request):
+    if ran_in_own_network(request, OWN_QUEUE):
+        return
+    job = Job(make_cluster(), range(1, 10)).begin()
+    limit_rates(job, "lo")
+    term = job.status(1)["term"]
+    publish_a_long_change(job)
     seats = 2 ** 20
     assert job.status(1)["term"] // seats - term // seats < 4, "it deposed coordinators in turn"
+
+
+def test_a_long_change_does_not_fill_the_queue_of_a_switch(make_cluster, request):
+    if ran_in_own_network(request, SWITCH):
+        return
+    job = Job(make_cluster(), range(1, 10)).begin()
+    limit_rates(job, "port")
+    queued = []
+    with ThreadPoolExecutor() as pool:
+        publishing = pool.submit(publish_a_long_change, job)
+        while not wait([publishing], timeout=0.05).done:
+            shown = subprocess.check_output("tc -s -j qdisc show dev port".split())
+            queued += [queue["backlog"] for queue in json.loads(shown) if queue["kind"] == "pfifo"]
+    publishing.result()
+    assert max(queued) < 500_000, "a beat would wait for over the election timeout"
 
 
 def published(me, change):

@@ -24,5 +24,22 @@ TEST(ElectionTest, ACoordinatorThatGaveWayStandsAtOnceIfItsLogBarsAnother) {
   EXPECT_TRUE(election.is_standing());
 }
 
+TEST(ElectionTest, TurnsAreFurtherApartOnceACrowdHasStood) {
+  MemoryDisk disk;
+  const Log log = disk.found(0, genesis(1000));
+  const Patience patience(log.genesis().settings);
+  const auto wait_after = [&](int candidates) {
+    Election election(log, patience, kStart);
+    for (int heard = 0; heard < candidates; ++heard) {
+      election.heard(kStart, {.origin = NodeId(2), .question = PreVote{log.end()}});
+    }
+    Questions questions;
+    election.tick(election.deadline(), {}, questions);
+    return election.deadline() - kStart;
+  };
+  EXPECT_EQ(wait_after(7), wait_after(1));
+  EXPECT_GT(wait_after(12), 2 * wait_after(1));
+}
+
 }  // namespace
 }  // namespace pset::test

@@ -37,6 +37,15 @@ TEST_F(CallOutTest, ItsLastCallsGoToTheCoordinatorToo) {
   EXPECT_TRUE(call_out_.asks_for_beats(address_of(0)));
 }
 
+TEST_F(CallOutTest, SparesTheCoordinatorWhileItsParentsKernelAnswers) {
+  while (call_out_.deadline() != kNever) {
+    for (const Address peer : next_pings()) {
+      EXPECT_NE(peer, address_of(0));
+      if (call_out_.wants_probe(peer)) call_out_.accepted(peer);
+    }
+  }
+}
+
 TEST_F(CallOutTest, CallsNobodyWhileItsParentHasNoBeatsEither) {
   while (call_out_.deadline() != kNever) {
     EXPECT_THAT(next_pings(), ElementsAre(address_of(8)));

@@ -55,6 +55,16 @@ TEST(Relay, AReplyToAForgottenWaveShowsThatItsSenderIsAlive) {
   EXPECT_EQ(all.yes, seats({0}));
 }
 
+TEST(Relay, AReplyToAForgottenWaveDoesNotShowThatItsSenderHasTheEnd) {
+  Relaying node(0, genesis(5));
+  node.relay.start(kStart,
+                   {Beat{.log = {Term(), node.log.end()}, .bulletin = {.ended_by = Index(1)}}});
+  node.relay.receive(kStart, address_of(3), Up{{Incarnation(77), 1}, {.alive = seats({3})}});
+  Tally all;
+  node.relay.collect([&](const Wave&, const Tally& tally, const Tally&) { all.merge(tally); });
+  EXPECT_EQ(all.alive - all.ailing, seats({0}));
+}
+
 TEST(Relay, TellsOfMostOfItsArcsSyncsWithoutWaitingForTheRest) {
   Relaying node(1, genesis(16));
   const auto wave =
