@@ -2,6 +2,7 @@
 
 #include "base/address.hpp"
 #include "cli/daemons.hpp"
+#include "launch/peer_watch.hpp"
 #include "local/job_note.hpp"
 
 namespace pset::cli {
@@ -17,7 +18,10 @@ bool EmptyWatch::finds_no_majority() {
   for (const admin::Seat& seat : status->roster) {
     if (!seat.retired && !is_unknown(seat.host.address)) hosts.push_back(seat.host.address);
   }
-  return survey_.emplace(status->host.address, std::move(hosts)).finds_no_majority();
+  survey_.emplace(status->host.address, std::move(hosts));
+  const Result<Identity> identity = read_job_note(dir_).and_then(launch::identity_in);
+  if (identity && knows_its_job(*status)) survey_->greet_as(*identity);
+  return survey_->finds_no_majority();
 }
 
 EmptyWatch::Verdict EmptyWatch::look(const admin::Status& status) {
@@ -32,8 +36,9 @@ EmptyWatch::Verdict EmptyWatch::look(const admin::Status& status) {
   Verdict verdict{
       .alone = true,
       .lost = Error{PSET_UNREACHABLE,
-                    "this node's daemon has no job, and half of its hosts have no "
-                    "daemon, so the job may have ended; another node's log would tell"}};
+                    fmt::format("this node's daemon has no {}, and half of its hosts have no "
+                                "daemon, so the job may have ended; another node's log would tell",
+                                knows_its_job(status) ? "quorum" : "job")}};
   // Without a name, that may have been any job on these hosts.
   const Result<JobNote> note = read_job_note(dir_);
   if (status.end_nearby && note && !note->identity.name.empty()) {

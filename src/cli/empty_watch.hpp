@@ -26,7 +26,8 @@ class EmptyWatch {
   // It probes some of the hosts once in each `step`.
   EmptyWatch(std::filesystem::path dir, Duration patience, Duration step);
 
-  // For a daemon that does not know its job. It does not wait for other nodes.
+  // For a daemon that does not know its job, or is out of touch before it has caught up. It does
+  // not wait for other nodes.
   [[nodiscard]] Verdict look(const admin::Status& status);
 
  private:

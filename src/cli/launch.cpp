@@ -44,7 +44,7 @@ admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
       return *status;
     }
     const EmptyWatch::Verdict verdict =
-        status && !known ? empty.look(*status) : EmptyWatch::Verdict();
+        status && (!known || !status->in_touch) ? empty.look(*status) : EmptyWatch::Verdict();
     if (status && !verdict.lost) heard = current_time();
     if (current_time() - heard < patience || (status && !verdict.lost)) continue;
     must(check_job(dir, claim, Intent::kTakePart));

@@ -8,6 +8,7 @@
 #include "cli/failure.hpp"
 #include "cli/job_log.hpp"
 #include "directory/applied_state.hpp"
+#include "launch/peer_watch.hpp"
 #include "overlay/message.hpp"
 
 namespace pset::cli {
@@ -36,8 +37,8 @@ Address with_free_port(Address address) {
 
 RemoteLog::RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers, Index known)
     : job_(job), peers_(std::move(peers)), known_(known) {
-  const Identity self{with_free_port(note.address), must(load_key(note.key_file)),
-                      note.identity.digests()};
+  Identity self = must(launch::identity_in(note));
+  self.address = with_free_port(self.address);
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
   transport_ = must(Transport::open(&loop_, self, *this, counters_));
   timer_ = make_handle(&loop_, this, uv_timer_init);

@@ -11,6 +11,7 @@
 #include "cli/empty_watch.hpp"
 #include "cli/job_log.hpp"
 #include "cli/remote_log.hpp"
+#include "launch/peer_watch.hpp"
 #include "wire/port_survey.hpp"
 
 namespace pset::cli {
@@ -130,7 +131,10 @@ class NodeWatch {
   // Daemons that are gone so soon after this one last heard them did not go for the job's end. Any
   // later, that looks just like their crash, or a restart of them all.
   bool may_have_missed_the_end() {
-    if (!survey_ && note_ && !peers_.empty()) survey_.emplace(note_->address, peers_);
+    if (!survey_ && note_ && !peers_.empty()) {
+      survey_.emplace(note_->address, peers_);
+      if (const auto identity = launch::identity_in(*note_)) survey_->greet_as(*identity);
+    }
     if (!survey_ || !survey_->finds_no_majority()) return false;
     const Time now = current_time();
     if (now < accounted_until_) accounted_until_ = now + kSurelyTold;

@@ -62,13 +62,19 @@ void Crew::release() {
 }
 
 void Crew::signal(int signal, uint64_t latest) {
-  const bool running =
-      present_ && !present_->starting && !present_->stopped && present_->kill_all_at == kNever;
-  if (is_warning(signal) && !running) {
+  const bool whole = present_ && !present_->starting && present_->kill_all_at == kNever;
+  if (is_warning(signal) && (!whole || present_->stopped)) {
     missed_warnings_[signal] = latest;
+    if (whole) present_->deferred.insert(signal);
     return;
   }
   if (!present_) return;
+  if (signal == SIGCONT && whole) {
+    for (const int warning : std::exchange(present_->deferred, {})) {
+      missed_warnings_.erase(warning);
+      present_->ranks.signal(warning);
+    }
+  }
   present_->ranks.signal(signal);
   if (signal == SIGSTOP || signal == SIGCONT) {
     present_->stopped = signal == SIGSTOP;

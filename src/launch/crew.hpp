@@ -50,7 +50,8 @@ class Crew {
     bool held = true;
     bool starting = true;  // more ranks are to be started
     bool stopped = false;
-    bool asked = false;  // to exit
+    bool asked = false;      // to exit
+    std::set<int> deferred;  // warnings that came while the ranks were stopped
     Time started;
     Time looked;
     Time kill_all_at = kNever;

@@ -25,6 +25,12 @@ std::vector<Address> voters_in(const admin::Status& status) {
 
 }  // namespace
 
+Result<Identity> identity_in(const JobNote& note) {
+  return load_key(note.key_file).map([&](const Key& key) {
+    return Identity{note.address, key, note.identity.digests()};
+  });
+}
+
 // The launcher's signals are for its own thread.
 PeerWatch::PeerWatch(const std::filesystem::path& dir, Duration patience) {
   sigset_t all;
@@ -41,6 +47,7 @@ std::optional<Time> PeerWatch::look(Survey& survey) {
   if (const std::lock_guard lock(mutex_); survey.peers != peers_) {
     survey.peers = peers_;
     survey.ports.emplace(peers_->self, peers_->voters, survey.proof);
+    if (survey.greeter) survey.ports->greet_as(*survey.greeter);
   }
   return survey.ports ? survey.ports->look() : std::nullopt;
 }
@@ -53,6 +60,7 @@ void PeerWatch::watch(const std::stop_token& stop, const std::filesystem::path& 
   std::unique_lock lock(mutex);
   std::condition_variable_any stopping;
   Survey survey{PortSurvey::Proof::kHalfRefuse};
+  if (const auto identity = read_job_note(dir).and_then(identity_in)) survey.greeter = *identity;
   std::pair<uint32_t, uint32_t> known;  // voters and seats: no two rosters have both alike
   Duration alone_for{};
   do {

@@ -10,9 +10,13 @@
 #include <thread>
 #include <vector>
 
+#include "local/job_note.hpp"
 #include "wire/port_survey.hpp"
 
 namespace pset::launch {
+
+// That of the daemon which left the note.
+[[nodiscard]] Result<Identity> identity_in(const JobNote& note);
 
 class PeerWatch {
  public:
@@ -35,6 +39,7 @@ class PeerWatch {
   // One thread's.
   struct Survey {
     PortSurvey::Proof proof;
+    std::optional<Identity> greeter;
     std::shared_ptr<const Peers> peers;
     std::optional<PortSurvey> ports;
   };

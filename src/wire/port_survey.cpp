@@ -12,21 +12,57 @@ constexpr Duration kRoundInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
+// The start of a handshake, which is never finished.
+class PortSurvey::Greeting final : private Stream {
+ public:
+  Greeting(PortSurvey& survey, const Identity& self, Address peer)
+      : survey_(survey), handshake_(Handshake::dial(self, peer, Nonce(), hello_)) {
+    if (connect(&survey.loop_, self.address, peer) != 0) close();
+  }
+
+ private:
+  void on_connected() override {
+    reset_on_close();
+    survey_.round_->last_asked = current_time();
+    if (write(hello_) != 0) close();
+  }
+  void on_bytes(std::string_view bytes) override {
+    std::string unsent;
+    const bool refused = !handshake_.receive(bytes, unsent);
+    close();
+    survey_.count(refused, true);
+  }
+  void on_error(int /*error*/) override { close(); }
+
+  PortSurvey& survey_;
+  std::string hello_;
+  Handshake handshake_;
+};
+
 PortSurvey::PortSurvey(Address self, std::vector<Address> voters, Proof proof)
     : voters_(std::move(voters)), proof_(proof) {
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
   prober_.emplace(&loop_, self, [this, self](const Prober::Answer& answer) {
     if (!round_ || answer.asked < round_->began) return;
-    ++round_->answered;
-    if (!answer.listening) ++round_->refused;
-    if (answer.listening && answer.from != self) round_->other_listens = true;
+    if (!answer.listening || !identity_ || answer.from == self) {
+      return count(!answer.listening, answer.from != self);
+    }
+    greetings_.emplace_back(*this, *identity_, answer.from);
+    round_->last_asked = current_time();
   });
 }
 
 PortSurvey::~PortSurvey() {
   prober_.reset();
+  greetings_.clear();
   uv_run(&loop_, UV_RUN_DEFAULT);
   uv_loop_close(&loop_);
+}
+
+void PortSurvey::count(bool refused, bool by_other) {
+  ++round_->answered;
+  if (refused) ++round_->refused;
+  if (!refused && by_other) round_->other_listens = true;
 }
 
 std::optional<Time> PortSurvey::look() {
@@ -59,6 +95,7 @@ void PortSurvey::take_answers() {
   const bool none = half && (proof_ == Proof::kHalfRefuse || !round_->other_listens);
   found_ = none ? std::optional(round_->began) : std::nullopt;
   round_.reset();
+  greetings_.clear();
 }
 
 size_t PortSurvey::wanted() const {

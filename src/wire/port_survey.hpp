@@ -5,10 +5,12 @@
 // cheap while the daemons are there, and quick once they have gone.
 #pragma once
 
+#include <list>
 #include <optional>
 #include <random>
 #include <vector>
 
+#include "wire/handshake.hpp"
 #include "wire/prober.hpp"
 
 namespace pset {
@@ -24,6 +26,10 @@ class PortSurvey {
   PortSurvey(PortSurvey&&) = delete;
   ~PortSurvey();
 
+  // From now on a port also refuses if what listens there turns down this daemon's Hello, as the
+  // next job's daemon does.
+  void greet_as(const Identity& daemon) { identity_ = daemon; }
+
   // Takes the answers so far, and asks some more; it does not wait. If the last whole round found
   // no majority, returns when that began.
   [[nodiscard]] std::optional<Time> look();
@@ -32,6 +38,7 @@ class PortSurvey {
   [[nodiscard]] int descriptor() const { return uv_backend_fd(&loop_); }
 
  private:
+  class Greeting;
   struct Round {
     Time began;
     Time last_asked;
@@ -41,11 +48,14 @@ class PortSurvey {
     bool other_listens = false;
   };
 
+  void count(bool refused, bool by_other);
   void take_answers();
   [[nodiscard]] size_t wanted() const;
 
   uv_loop_t loop_{};
   std::optional<Prober> prober_;
+  std::optional<Identity> identity_;
+  std::list<Greeting> greetings_;  // of this round
   std::vector<Address> voters_;
   Proof proof_;
   std::minstd_rand random_{std::random_device()()};

@@ -68,6 +68,19 @@ def test_a_launcher_gives_up_when_nobody_is_left_to_tell(make_cluster):
     assert "may have ended" in launcher.communicate(timeout=60)[1] and launcher.returncode == 1
 
 
+def test_so_do_it_and_wait_when_the_next_job_has_the_other_ports(make_cluster):
+    site = make_cluster()
+    first = Job(site, [1, 2, 3], PSET_JOB="first").begin()
+    first.kill(3)
+    eventually(lambda: first.pset(1, "end").returncode == 0 or first.status(1)["ended"])
+    first.kill(1, 2)
+    Job(site, [1, 2], PSET_JOB="second").begin()
+    first.start(3)
+    for command in (first.start_pset(3, "launch", "--patience=2s", "--", "true"),
+                    first.start_pset(3, "wait", "--patience=2s")):
+        assert "may have ended" in command.communicate(timeout=30)[1] and command.returncode == 1
+
+
 SLEEPER = """
 import os, pset, signal
 me = pset.attach()

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -189,6 +190,21 @@ def test_so_it_does_on_a_spare_or_a_node_that_slept_through_the_end(start_world,
     world.cluster.json("release")
     eventually(lambda: world.output.read_text().count("warned") == 6, 20)
     world.finish()
+
+
+def test_a_warning_to_stopped_ranks_reaches_one_that_has_no_handler(start_world):
+    world = start_world(program=[sys.executable, "-c", """import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print('{"rank": %s, "pid": %s, "restarts": 0}' % (os.environ["PSET_WORLD_RANK"], os.getpid()))
+signal.sigwait([signal.SIGUSR1])
+print("warned")"""])
+    rank = world.ranks()[5]["pid"]
+    world.cluster.json("hold")
+    os.kill(world.cluster.daemon_pid(2), signal.SIGSTOP)
+    eventually(lambda: is_stopped(rank))
+    os.kill(world.launcher_pid(2), signal.SIGUSR1)
+    os.kill(world.cluster.daemon_pid(2), signal.SIGCONT)
+    eventually(lambda: world.output.read_text().count("warned") == 2, 20)
 
 
 def test_ranks_get_their_grace_though_their_node_is_signalled_last(start_world):
