@@ -56,12 +56,20 @@ class Server {
                            .boots = shared_by(attached.process, attach.boot),
                            .families = shared_by(attached.process, attach.family)});
       if (attached.spare) state_.spares.push_back(attached.process);
-      // As if it had come before the drain.
-      if (!attached.spare && directory_.drained().test(request.node)) {
-        batch_.depart(attached.process, Cause::kDrained);
-      }
+      if (!attached.spare && directory_.drained().test(request.node)) drain_late(request.node);
       batch_.unsettle();
     });
+  }
+
+  // As if a rank had come before the drain, and that had not been forced.
+  void drain_late(NodeId node) {
+    const Bitmap nodes = Drain{node}.nodes();
+    if (!check_drain(nodes, directory_, state_.startup, batch_.spare_picker(), moment_.wall_time,
+                     batch_.spent())) {
+      return;
+    }
+    for (const ProcessId member : members_on(nodes, directory_))
+      batch_.depart(member, Cause::kDrained);
   }
 
   Result<> carry_out(const Request& request, const Leave& /*leave*/) {

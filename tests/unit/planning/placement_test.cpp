@@ -221,6 +221,18 @@ TEST(Drain, AlsoReplacesARankThatAttachesThereLater) {
   EXPECT_EQ(job.directory.processes().departure(ProcessId(2)), Cause::kDrained);
 }
 
+TEST(Drain, LeavesALateRankThatNobodyCouldReplace) {
+  for (const std::string repair : {"replace", "shrink"}) {
+    Job job(R"(set = [{name = "ocean", ranks = "0"},
+                      {name = "io", ranks = "1", on_failure = ")" +
+                repair + "\"}]",
+            1);
+    ASSERT_THAT(job.ask(Drain{NodeId(1)}), IsOk());
+    job.attach_rank(1);
+    EXPECT_THAT(ids_of(*job.view().find("io")), ElementsAre(2)) << repair;
+  }
+}
+
 // A node that joins again is drained by such a request, which no successor would repeat.
 TEST(Drain, ThatIsForcedIsInTheNextEntryHoweverFull) {
   Job job(R"(set = [{name = "world", ranks = "0-59999"}])", 60'000);
