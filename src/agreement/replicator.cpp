@@ -129,8 +129,10 @@ bool Replicator::is_unheeded() const {
          quorum_at_ - round_began_ >= 2 * patience_.settings().election_timeout;
 }
 
+// It outlasts TCP's second retry, so that a cut within the ride-through costs no election.
 Time Replicator::step_down_due() const {
-  return quorum_at_ + 3 * patience_.for_election() / 2 + patience_.for_work();
+  const Duration least = 2 * patience_.settings().election_timeout;
+  return quorum_at_ + std::max(least, 3 * patience_.for_election() / 2) + patience_.for_work();
 }
 
 // One that has retired itself first tells the others so.

@@ -13,12 +13,17 @@ Duration touch_span(const Settings& settings) {
 // A coordinator that has lost its majority beats on for a while, and so takes back its last beats.
 void Touch::heard_beat(Time real, Duration unbacked) {
   doubted_ = unbacked > 2 * settings_.beat_interval();
-  if (is_proving()) return;
+  if (!believes(real)) return;
   backed_at_ = doubted_ ? std::max(proven_at_, real - std::min(unbacked, span())) : real;
 }
 
 void Touch::heard_other_wave(Time real) {
-  if (!doubted_ && !is_proving()) backed_at_ = real;
+  if (!doubted_ && believes(real)) backed_at_ = real;
+}
+
+bool Touch::believes(Time real) {
+  if (backed_at_ && real >= lost_at() && !is_proving()) lost_ = needs_proof_ = true;
+  return !is_proving();
 }
 
 void Touch::stalled(Duration length) {
@@ -29,14 +34,15 @@ void Touch::stalled(Duration length) {
 void Touch::flush(Time now, Time real) {
   if (proof_ && upstream_.confirmed() >= proof_->ticket) {
     backed_at_ = proven_at_ = std::exchange(proof_, std::nullopt)->asked_at;
+    lost_ = false;
   }
   if (!proof_ && std::exchange(needs_proof_, false)) proof_ = {upstream_.ask(now), real};
 }
 
 Time Touch::until(Time real) const {
   if (!backed_at_) return {};
-  if (real >= lost_at() && !is_proving()) return lost_at();
-  return std::min(lost_at(), real + settings_.node_timeout) + settings_.ride_through();
+  const bool lost = lost_ || (real >= lost_at() && !is_proving());
+  return lost ? lost_at() : lost_at() + settings_.ride_through();
 }
 
 }  // namespace pset

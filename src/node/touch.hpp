@@ -23,7 +23,8 @@ class Touch {
   void heard_beat(Time real, Duration unbacked);
   void heard_other_wave(Time real);
   // What a daemon hears after a long stall may have waited for it, or be its own beats. So nothing
-  // counts until it has asked for 'latest', and has applied that.
+  // counts until it has asked for 'latest', and has applied that. The same holds once it is out of
+  // touch, since a relay may have stalled.
   void stalled(Duration length);
   void flush(Time now, Time real);
 
@@ -40,6 +41,8 @@ class Touch {
 
   [[nodiscard]] Time lost_at() const { return backed_at_.value_or(Time::min()) + span(); }
   [[nodiscard]] Duration span() const { return touch_span(settings_); }
+  // Whether a wave that has just come can be taken at its word.
+  [[nodiscard]] bool believes(Time real);
   [[nodiscard]] bool is_proving() const { return needs_proof_ || proof_; }
 
   const Settings& settings_;
@@ -49,6 +52,7 @@ class Touch {
       Time::min();        // the beat that brings a proof may still say that none has answered
   bool doubted_ = false;  // the last beat's coordinator lacked its majority
   bool needs_proof_ = false;
+  bool lost_ = false;  // processes have been told so, and no proof has come since
   std::optional<Proof> proof_;
 };
 

@@ -47,7 +47,8 @@ class ReplicatorTest : public testing::Test {
 };
 
 TEST_F(ReplicatorTest, WaitsLongerForAQuorumOnlyAfterABeatThatWasSlow) {
-  EXPECT_TRUE(replicator_->must_step_down(kStart + 608ms));
+  EXPECT_FALSE(replicator_->must_step_down(kStart + 799ms));
+  EXPECT_TRUE(replicator_->must_step_down(kStart + 808ms));
   const Wave slow{
       {Incarnation(1), 2}, kJob, NodeId(0), kStart.time_since_epoch() + 100ms, beat(100ms)};
   ASSERT_EQ(replicator_->count(kStart + 300ms, slow), std::nullopt);

@@ -106,6 +106,50 @@ TEST_P(Touch, IsBackWithinHalfTheNodeTimeoutOfASuspension) {
   expect_for(2s, all, PSET_STATE_UNCHANGED);
 }
 
+// TCP's back-off makes a cut of 0.5 s that long, and then delivers what has waited.
+TEST_P(Touch, OutlastsACutOfABareMajority) {
+  const Machines others = stage.cluster.all_but({chief, leaf});
+  for (const Machine dead : {others[0], others[1]}) stage.power_off(dead);
+  stage.run_for(2s);
+  stall({leaf}, 690ms);
+  expect_for(2s, {chief, leaf, others[2]}, PSET_STATE_UNCHANGED);
+}
+
+TEST(OldBeats, ThatARelayPassesOnAsItWakesPutNobodyBackInTouch) {
+  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
+  const std::vector<Process*> ranks = stage.attach_ranks(7);
+  stage.run_for(1s);
+  const Machine relay = stage.relays().at(0);
+  const Machines rack = stage.cluster.all_but({stage.coordinator(), stage.relays().at(1)});
+  stage.daemon(relay).pause();
+  stage.run_for(110ms);
+  stage.population.excuse_all();
+  for (const Machine machine : rack) {
+    if (machine != relay) stage.cluster.cut({machine}, stage.cluster.all_but({machine, relay}));
+  }
+  stage.cluster.cut({relay}, stage.cluster.all_but(rack));
+  stage.run_for(3s);
+  stage.daemon(relay).resume();
+  stage.run_for(50ms);
+  for (const Machine machine : rack) {
+    EXPECT_EQ(ranks[machine]->check(kOcean), PSET_STATE_OUT_OF_TOUCH) << "n" << machine;
+  }
+}
+
+TEST(ShortNodeTimeout, StillRidesOutARestartOfTheCoordinator) {
+  Stage stage({.nodes = 3, .settings = {.node_timeout = 200ms}}, ocean_of(3));
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  stage.run_for(1s);
+  const Machine chief = stage.coordinator();
+  ASSERT_EQ(ranks[chief]->check(kOcean), PSET_STATE_UNCHANGED);
+  stage.kill_daemon(chief);
+  stage.daemon(chief).start();
+  for (int look = 0; look < 200; ++look) {
+    stage.run_for(5ms);
+    ASSERT_EQ(ranks[chief]->check(kOcean), PSET_STATE_UNCHANGED) << look;
+  }
+}
+
 TEST(LongSteps, AProcessThatOnlyComputesKeepsUpThroughWritesAndRestarts) {
   for (const Duration step : {100ms, 3000ms, 30'000ms}) {
     Stage stage({.nodes = 3}, ocean_of(1));
