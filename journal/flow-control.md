@@ -38,5 +38,5 @@ the view for one child that still owes some, and asks again only when that one h
 ## What went wrong
 
 - One seed in a thousand left a joiner without a seat. I took the cause to be a sponsor that still followed the last coordinator, and so delivered the request to nobody.
-  Parcels now name their term, and the failure has not come again; no script pins it.
+  Parcels now name their term, and the failure has not come again. `Upstream.APastCoordinator…` pins that cause.
 - At first every daemon asked for 'latest' again in a new term, which broke the bound on a storm's messages. Only those with a new parent need to.

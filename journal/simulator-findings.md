@@ -58,7 +58,7 @@ the disks emptied is safe but can never recover, so a majority is also kept read
 once broke this itself (1 seed in 50,000): it wiped a joiner whose join was under way and a voter, two
 of the four seats to come. It now counts every node that may yet join.
 
-## Two slow elections that are not fixed
+## Two slow elections, [since fixed](bugs/searches-give-up-early.md)
 
 Seeds 1 to 100,000 on da7b85c gave two failures, where the 10,000 or so that each change had been run on gave none.
 

@@ -188,7 +188,7 @@ TEST(Restart, DoesNotWaitForAMinorityOfFullOrHungDisks) {
 
 // Node 0 alone has the entry, and the others have moved on to a term in which nobody was elected.
 TEST(Restart, TakesAnUncommittedEntryFromADaemonThatCannotWrite) {
-  Stage stage(21);
+  Stage stage(3);
   Process& author = stage.observer(0);
   stage.run_for(2s);
   const Machines others = stage.cluster.all_but({0});
@@ -196,20 +196,19 @@ TEST(Restart, TakesAnUncommittedEntryFromADaemonThatCannotWrite) {
   stage.start(author, create("ice"));
   const Term term = stage.daemon(0).status().term;
   const auto has_voted = [&](Daemon& daemon) { return daemon.disk().state().term > term; };
-  while (std::ranges::none_of(others, [&](Machine m) { return has_voted(stage.daemon(m)); })) {
+  while (!std::ranges::all_of(others, [&](Machine m) { return has_voted(stage.daemon(m)); })) {
     stage.run_for(10us);
   }
   black_out(stage);
   stage.cluster.mend(cut);
   Daemon& holder = stage.daemon(0);
-  ASSERT_GT(holder.disk().state().last, stage.daemon(1).disk().state().last);
   holder.set_disk_full(true);
   holder.start();
   holder.node().write_failed(holder.now(), holder.disk().state().last);
-  holder.pause();
-  for (const Machine machine : others) stage.daemon(machine).start();
-  stage.run_for(5s);
-  holder.resume();
+  for (const Machine machine : others) {
+    ASSERT_LT(stage.daemon(machine).disk().state().last, holder.disk().state().last);
+    stage.daemon(machine).start();
+  }
   EXPECT_TRUE(elects(stage, 3s));
 }
 

@@ -114,20 +114,24 @@ TEST_F(Paths, ACoordinatorThatCanSendNoEntriesIsOutWithinTheProcessTimeoutAndTwo
 }
 
 TEST_F(Paths, ABusyRelayThatGetsNoEntriesIsReplaced) {
-  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
-  const std::vector<Process*> ranks = stage.attach_ranks(7);
-  const Machine narrow = stage.relays().at(0);
-  const Term term = stage.daemon(stage.coordinator()).status().term;
-  stage.population.excuse(narrow);
-  stage.cluster.network().set_narrow(narrow, true);
-  stage.start(*ranks[stage.coordinator()], create("ice"));
-  for (Duration spent{}; spent < 7s; spent += 20ms) {
-    stage.daemon(narrow).post(
-        [&] { std::ignore = stage.daemon(narrow).node().ask_latest(stage.daemon(narrow).now()); });
-    stage.run_for(20ms);
+  for (size_t relay = 0;; ++relay) {
+    Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
+    const std::vector<Process*> ranks = stage.attach_ranks(7);
+    if (relay == stage.relays().size()) break;
+    const Machine narrow = stage.relays().at(relay);
+    const Term term = stage.daemon(stage.coordinator()).status().term;
+    stage.population.excuse(narrow);
+    stage.cluster.network().set_narrow(narrow, true);
+    stage.start(*ranks[stage.coordinator()], create("ice"));
+    for (Duration spent{}; spent < 7s; spent += 20ms) {
+      stage.daemon(narrow).post([&] {
+        std::ignore = stage.daemon(narrow).node().ask_latest(stage.daemon(narrow).now());
+      });
+      stage.run_for(20ms);
+    }
+    EXPECT_EQ(stage.daemon(stage.coordinator()).status().term, term);
+    EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(narrow + 1)));
   }
-  EXPECT_EQ(stage.daemon(stage.coordinator()).status().term, term);
-  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(narrow + 1)));
 }
 
 // One witness can't reach the node between its two outages, and the coordinator that could is gone.
