@@ -356,6 +356,12 @@ TEST_F(Compacting, AnArchiveThatVanishesIsPutBack) {
   EXPECT_TRUE(append(24).lost);
 }
 
+TEST_F(Compacting, FilesThatArePutBackSurviveAPowerCut) {
+  write(compacting(0, 10, 21));
+  for (const char* name : {"log", "archive"}) fs::remove(dir_ / name);
+  cut_power_during(write_of(22, {batch_at(22)}), "10-22");
+}
+
 TEST_F(Compacting, TheArchiveOfADeletedLogIsKept) {
   write(compacting(0, 10, 21));
   const std::string archive = scratch_.read("node/archive");
