@@ -8,5 +8,7 @@
   and appends them as a patch that a new base names. The same goes for the last block, and for a bad sector.
 - **Not taken.** A peer's entries need not fit the old block, since archives keep different meetings. A new archive
   would need two renames at once. Voting with a hole is safe for agreement, but would count a lost copy as held.
+- **A tester then found** that a bad sector under the last 64 bytes was never counted, so the vote never came back. That gives up the log, since a patch would
+  share the sector. And a second bad block was left to the scrub; a mend now checks them all.
 - **Test.** The last two of `test_snapshots.py`, seen to fail without the fix, and the patches in `compaction_test.cpp`.
 - **Cost.** The base has one more field. A job with no sound copy of some block still stops.

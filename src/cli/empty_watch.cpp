@@ -31,7 +31,7 @@ EmptyWatch::Verdict EmptyWatch::look(const admin::Status& status) {
   }
   if (alone_for_ == Duration()) return {.alone = false};
   // With no word of an end, a slow start is likelier, and has as long as `pset init` gives it.
-  if (!status.end_nearby && alone_for_ <= patience_) return {.alone = true};
+  if (!was_told_of_its_end(status) && alone_for_ <= patience_) return {.alone = true};
 
   Verdict verdict{
       .alone = true,
@@ -41,7 +41,7 @@ EmptyWatch::Verdict EmptyWatch::look(const admin::Status& status) {
                                 knows_its_job(status) ? "quorum" : "job")}};
   // Without a name, that may have been any job on these hosts.
   const Result<JobNote> note = read_job_note(dir_);
-  if (status.end_nearby && note && !note->identity.name.empty()) {
+  if (status.end_nearby && was_told_of_its_end(status) && note && !note->identity.name.empty()) {
     verdict.end = End{status.end_nearby->status};
   }
   return verdict;

@@ -14,6 +14,10 @@ namespace pset::cli {
   return status.job != JobId() && !status.unsure;
 }
 
+[[nodiscard]] inline bool was_told_of_its_end(const admin::Status& status) {
+  return status.end_nearby && !status.next_run_shows;
+}
+
 class EmptyWatch {
  public:
   struct Verdict {

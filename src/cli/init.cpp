@@ -67,7 +67,7 @@ Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
     const bool taken = ended || (daemon.error().status == PSET_CONFLICT && has_daemon(dir));
     if (waited > patience || (taken && current_time() - freed > kHandoverTime)) {
       // Otherwise the rest of the script would take that job's end for its own.
-      if (ended) contest(dir, claim);
+      if (ended) contest(dir, claim, Obstacle::kAnEnd);
       throw Failure(daemon.error());
     }
     if ((ended || waited > kProgressInterval) && !std::exchange(told, true)) {

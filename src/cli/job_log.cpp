@@ -60,7 +60,7 @@ std::unique_ptr<StoredLog> open_when_written(const Daemon& daemon) {
 JobLog::JobLog(const fs::path& dir) {
   must(check_owner(dir));
   if (const Result<Daemon> daemon = find_daemon(dir)) {
-    require_sure(*daemon);
+    if (daemon->dir == dir) require_sure(*daemon);
     const admin::Status& status = daemon->status;
     if (status.in_touch && status.roster_size > 1) daemon_ = daemon->dir;
     log_ = open_when_written(*daemon);
@@ -119,6 +119,7 @@ Result<IndexedEntry> JobLog::recall(Index after) {
     if (!mended || (*mended)->job() != log_->job() || (*mended)->state().commit < last_) continue;
     if (Result<IndexedEntry> found = (*mended)->recall(after)) {
       log_ = *std::move(mended);
+      daemon_ = dir;
       return found;
     }
   }
@@ -147,7 +148,12 @@ Result<std::optional<End>> find_end(const fs::path& dir) {
   candidates.resize(std::min(candidates.size(), kMostLogs));
   for (const fs::path& candidate : candidates) {
     if (!fs::exists(candidate / "log")) continue;
-    if (std::optional<End> end = JobLog(candidate).end()) return end;
+    try {
+      if (std::optional<End> end = JobLog(candidate).end()) return end;
+    } catch (const Failure& failure) {
+      // A node that is being refilled or mended says nothing of a job that has daemons.
+      if (!daemon && failure.status() != PSET_NO_QUORUM) throw;
+    }
   }
   if (daemon) return std::nullopt;
   return fail(PSET_UNREACHABLE, "no daemon answers in {}, and no log there shows the job's end",

@@ -124,7 +124,7 @@ class NodeWatch {
     const EmptyWatch::Verdict verdict =
         (empty_ ? *empty_ : empty_.emplace(dir_, patience_, kLookInterval)).look(status);
     return {.lost = verdict.lost,
-            .hindrance = verdict.alone || status.end_nearby ? "" : hindrance_in(status),
+            .hindrance = verdict.alone || was_told_of_its_end(status) ? "" : hindrance_in(status),
             .last_word = verdict.end};
   }
 

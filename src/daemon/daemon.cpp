@@ -159,6 +159,7 @@ void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
 }
 
 void Daemon::dispatch(const admin::Request& request, const Operations::Answer& answer) {
+  if (std::holds_alternative<admin::Init>(request)) life_->note_next_run();
   const auto serving = [&] {
     if (exit_by_ != kNever) answer(fail(PSET_UNREACHABLE, "the daemon is stopping"));
     return exit_by_ == kNever;
@@ -184,9 +185,9 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
 }
 
 admin::Status Daemon::status(bool with_roster) const {
-  admin::Status status{::getpid(),          options_->self,        counters_,
-                       life_->disk_error(), options_->is_listed(), life_->is_unsure(),
-                       life_->end_nearby()};
+  admin::Status status{::getpid(),          options_->self,         counters_,
+                       life_->disk_error(), options_->is_listed(),  life_->is_unsure(),
+                       life_->end_nearby(), life_->next_run_shows()};
   add_node_status(status, life_->node(), current_time(), with_roster);
   if (in_touch_at_) status.since_in_touch = current_time() - *in_touch_at_;
   return status;

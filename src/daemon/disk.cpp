@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "local/job_note.hpp"
 #include "local/unix_socket.hpp"
 #include "wire/key.hpp"
 
@@ -109,7 +110,7 @@ void Disk::record_end(EndNote end) {
 }
 
 void Disk::withdraw_contest() {
-  compactor_.run([shared = shared_] { shared->folder.withdraw_contest(); });
+  compactor_.run([dir = shared_->folder.path()] { pset::withdraw_contest(dir); });
 }
 
 void Disk::compact(const CompactionOrder& order) {

@@ -51,7 +51,7 @@ class Disk {
   void suspect(Index after);
   // Leaves a note of the job's end, as a chore.
   void record_end(EndNote end);
-  // As Folder's, beside the chores.
+  // As in job_note.hpp, beside the chores.
   void withdraw_contest();
   // One at a time, beside the chores. It only reads.
   void compact(const CompactionOrder& order);

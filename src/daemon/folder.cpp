@@ -51,8 +51,6 @@ Result<> Folder::keep_notes() {
   return leave_note(*options_, lock_).and_then([&] { return ended; });
 }
 
-void Folder::withdraw_contest() const { pset::withdraw_contest(path(), options_->claim); }
-
 // Cleaners go by age, and not all respect a lock. An access time in the future keeps them off at no
 // cost, and unlike the sticky bit it lapses once the daemon has gone.
 void Folder::mark_as_used() {

@@ -32,8 +32,6 @@ class Folder {
   void set_end(EndNote end) { end_ = end; }
   // For any thread: leaves that note now, if the directory is still there.
   void hurry_end(EndNote end);
-  // For any thread: takes back the mark that this daemon's start has left.
-  void withdraw_contest() const;
   // Takes charge of a socket's file that this daemon has just made.
   void adopt_socket(std::string_view name);
   // Claims the directory, shows cleaners that its files are in use, and adds to `made` a listener

@@ -34,6 +34,12 @@ auto patiently(Logger& logger, Duration limit, Attempt attempt) {
   }
 }
 
+// The job's callers have the daemon's environment, or else the name that --job has given it.
+void keep_callers_out(const DaemonOptions& options, Obstacle obstacle) {
+  contest(options.dir, options.claim, obstacle);
+  contest(options.dir, {options.job.name}, obstacle);
+}
+
 // The processes of a job that is refused the directory will still look for their daemon there.
 Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
   Result<DirectoryLock> lock = lock_directory(options.dir);
@@ -41,7 +47,9 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
   const Result<JobNote> holder = read_job_note(options.dir);
   const bool same = holder && holder->identity == options.job;
   // Nor may they take an end for their own, while its daemon has yet to go.
-  if (holder && (!same || read_end_note(options.dir))) contest(options.dir, options.claim);
+  if (holder && (!same || read_end_note(options.dir))) {
+    keep_callers_out(options, same ? Obstacle::kAnEnd : Obstacle::kAnotherJob);
+  }
   if (!holder || same) return lock;
   const std::string& name = holder->identity.name;
   return fail(PSET_CONFLICT, "{}, for {}{}; give each job a directory of its own",
@@ -52,7 +60,7 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
 // Commands would look at the cluster's nodes, and not at this daemon.
 Result<> check_not_a_cluster(const DaemonOptions& options) {
   if (!id_of(options.dir / kClusterLockName) || read_log_header(options.dir)) return {};
-  contest(options.dir, options.claim);
+  keep_callers_out(options, Obstacle::kAnotherJob);
   return fail(PSET_BAD_ARGUMENT,
               "{} is a whole cluster's, of pset up or pset run; give the daemon another --dir",
               options.dir.string());
@@ -64,7 +72,7 @@ Result<> check_named(const DaemonOptions& options) {
   const Result<bool> begun = has_log_of(options.dir, options.job);
   if (!begun || *begun) return begun.map([](bool) {});
   // The rest of its script must not take an earlier job's end for its own.
-  if (holds_an_end(options.dir)) contest(options.dir, options.claim);
+  if (holds_an_end(options.dir)) keep_callers_out(options, Obstacle::kAnEnd);
   return fail(PSET_BAD_ARGUMENT,
               "the job needs a name: export PSET_JOB=NAME for its daemons and processes, with a "
               "new one for each run; to join a job that has none, give --allow-unnamed");
@@ -76,7 +84,7 @@ Result<> settle_in(const DaemonOptions& options, const DirectoryLock& lock, Logg
     // A full disk must not keep the daemon from its processes. It writes the note when it can.
     if (const Result<> noted = leave_note(options, lock); !noted) logger.say(noted.error().message);
     // A script that is run again must not take the first run's end for its own.
-    *options.marked_for_an_end = holds_an_end(options.dir) && contest(options.dir, options.claim);
+    if (holds_an_end(options.dir)) keep_callers_out(options, Obstacle::kAnEnd);
   });
 }
 

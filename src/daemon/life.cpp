@@ -3,6 +3,7 @@
 #include "base/address.hpp"
 #include "fence/parcel.hpp"
 #include "local/greeting.hpp"
+#include "local/job_note.hpp"
 
 namespace pset {
 namespace {
@@ -47,6 +48,7 @@ Result<> Life::read_log(DirectoryLock lock) {
   return Disk::open(around_.loop, around_.options, std::move(lock), around_.logger, *this)
       .map([&](std::unique_ptr<Disk> disk) {
         disk_ = std::move(disk);
+        contested_ = id_of(around_.options->dir / kContestedName).has_value();
         const Recovered stored = disk_->log().state();
         node_.emplace(make_config(*around_.options), stored, disk_->log(), current_time());
         if (stored.readable) other_runs_.note_readable();
@@ -123,10 +125,9 @@ void Life::watch_run(Time now, const Effects& effects) {
   const bool unsure = other_runs_.is_unsure(now, *node_);
   if (std::exchange(unsure_, unsure) != unsure) local_->keep_strangers_waiting(unsure);
   // An admission comes after any end that the job has had.
-  bool& marked = *around_.options->marked_for_an_end;
-  if (marked && node_->in_touch(now) && !node_->is_replaying() && !node_->directory().ended() &&
+  if (contested_ && node_->in_touch(now) && !node_->is_replaying() && !node_->directory().ended() &&
       node_->status(now).good_standing) {
-    marked = false;
+    contested_ = false;
     disk_->withdraw_contest();
   }
 }
@@ -194,6 +195,7 @@ void Life::on_message(Time now, Address from, std::string_view body) {
     return around_.logger.complain(now, "ignored a message from " + to_string(from),
                                    "it is malformed");
   }
+  if (message->job == JobId()) note_next_run();
   const Result<bool> admitted = other_runs_.admit(now, from, *message, *node_);
   if (!admitted) {
     verdict_ = admitted.error();

@@ -50,6 +50,8 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   // As in admin::Status.
   [[nodiscard]] bool is_unsure() const { return unsure_; }
   [[nodiscard]] const std::optional<admin::EndNearby>& end_nearby() const { return end_nearby_; }
+  [[nodiscard]] bool next_run_shows() const { return next_run_shows_; }
+  void note_next_run() { next_run_shows_ = true; }
 
  private:
   explicit Life(const Surroundings& around);
@@ -91,6 +93,8 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   std::string disk_error_;
   std::optional<Error> verdict_;
   std::optional<admin::EndNearby> end_nearby_;
+  bool next_run_shows_ = false;
+  bool contested_ = false;  // the directory was, at the start
   bool unsure_ = false;
   bool halted_ = false;
   bool news_ = false;  // the node has had an event since its last flush

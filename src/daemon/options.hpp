@@ -29,8 +29,6 @@ struct DaemonOptions {
   std::vector<std::string> remarks;  // for the daemon's messages
   // The runs whose logs this OS process has put away. It grows, and only the event loop uses it.
   std::shared_ptr<std::vector<JobId>> left_runs = std::make_shared<std::vector<JobId>>();
-  // Its start found an end in the directory, and marked that as contested. Used likewise.
-  std::shared_ptr<bool> marked_for_an_end = std::make_shared<bool>(false);
 
   [[nodiscard]] Identity identity() const { return {self.address, key, job.digests()}; }
   // Whether `self` is one of `hosts`.

@@ -97,6 +97,8 @@ struct Status {
   // Its log is a copy, and of a run that it has never seen at work. That may be an earlier one.
   bool unsure = false;
   std::optional<EndNearby> end_nearby;  // as it was told while it had no log
+  // It has met `pset init` or a peer without a log, so that end may be of the run before its own.
+  bool next_run_shows = false;
 
   // ---- As in NodeStatus ----
   JobId job;  // 0 before `pset init`
@@ -141,7 +143,7 @@ struct Status {
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
-              since_in_touch, hindrance, voteless, unsure, end_nearby)
+              since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows)
 };
 
 struct Failure {

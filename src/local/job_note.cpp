@@ -16,6 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kForAnEnd = "\tended";  // after a name in kContestedName
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
 // All that tells a caller whether it belongs, as digests.
@@ -80,7 +81,7 @@ Result<> check_intent(const fs::path& dir, const JobClaim& caller, Intent intent
 bool is_contested_by(const fs::path& dir, const std::string& name) {
   std::ifstream names(dir / kContestedName);
   for (std::string line; std::getline(names, line);) {
-    if (line == name) return true;
+    if (line == name || line == name + kForAnEnd) return true;
   }
   return false;
 }
@@ -134,19 +135,29 @@ Result<> check_uncontested(const fs::path& dir, const JobClaim& caller) {
               dir.string(), (dir / kContestedName).string());
 }
 
-bool contest(const fs::path& dir, const JobClaim& caller) {
-  if (!check_job(dir, caller, Intent::kTakePart)) return false;
+void contest(const fs::path& dir, const JobClaim& caller, Obstacle obstacle) {
+  if (!check_job(dir, caller, Intent::kTakePart)) return;
   const Result<Descriptor> folder = open_own_folder(dir);
-  if (!folder) return false;
+  if (!folder) return;
   const Descriptor names = open_in(*folder, kContestedName, O_WRONLY | O_CREAT | O_APPEND);
-  return names && ::dprintf(names.get(), "%s\n", caller.name().c_str()) > 0;
+  const char* suffix = obstacle == Obstacle::kAnEnd ? kForAnEnd : "";
+  if (names) ::dprintf(names.get(), "%s%s\n", caller.name().c_str(), suffix);
 }
 
-void withdraw_contest(const fs::path& dir, const JobClaim& caller) {
+void withdraw_contest(const fs::path& dir) {
+  std::ifstream names(dir / kContestedName);
+  std::string rest;
+  bool any = false;
+  for (std::string line; std::getline(names, line);) {
+    any = any || line.ends_with(kForAnEnd);
+    if (!line.ends_with(kForAnEnd)) rest += line + '\n';
+  }
   const Result<Descriptor> folder = open_own_folder(dir);
-  const Descriptor names = folder ? open_in(*folder, kContestedName, O_RDONLY) : Descriptor();
-  if (names && read_small_file(names, kContestedName).value_or("") == caller.name() + '\n') {
+  if (!any || !folder) return;
+  if (rest.empty()) {
     ::unlinkat(folder->get(), std::string(kContestedName).c_str(), 0);
+  } else {
+    std::ignore = replace_in(*folder, kContestedName, rest);
   }
 }
 

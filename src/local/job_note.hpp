@@ -52,11 +52,12 @@ enum class Intent : uint8_t { kLook, kTakePart, kJoin };
 // The second part of that alone.
 [[nodiscard]] Result<> check_uncontested(const std::filesystem::path& dir, const JobClaim& caller);
 
+enum class Obstacle : uint8_t { kAnotherJob, kAnEnd };
+
 // Notes that the caller's job can't have the directory, so that its processes keep out.
-// False if it has left no new mark.
-bool contest(const std::filesystem::path& dir, const JobClaim& caller);
-// Undoes that, unless another job has left a mark too.
-void withdraw_contest(const std::filesystem::path& dir, const JobClaim& caller);
+void contest(const std::filesystem::path& dir, const JobClaim& caller, Obstacle obstacle);
+// Takes away the marks for an end, since the job goes on after all.
+void withdraw_contest(const std::filesystem::path& dir);
 
 // connect_at(), and then check_job(). A daemon has left a note before it listens, and makes it anew
 // if it is lost. Until then a caller with a name gets PSET_UNREACHABLE.

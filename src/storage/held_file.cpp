@@ -131,7 +131,7 @@ void HeldFile::extend(std::string_view bytes) {
 Result<std::string> HeldFile::read_ending(uint64_t length) const {
   std::string bytes(length, '\0');
   const ssize_t count = ::pread(file_.get(), bytes.data(), length, mark_.end - length);
-  if (count < 0 && errno != ESTALE) return fail_errno("read " + path_.string());
+  if (count < 0 && errno != ESTALE) return fail_errno("read " + path_.string(), kUnreadableEnding);
   bytes.resize(std::max<ssize_t>(count, 0));
   return bytes;
 }

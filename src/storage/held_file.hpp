@@ -30,6 +30,9 @@ namespace pset {
 // The same, if there is such a file, and takes away its first name.
 [[nodiscard]] Result<> move_aside(const std::filesystem::path& path);
 
+// A HeldFile's failure to read its own last bytes.
+constexpr pset_status kUnreadableEnding = PSET_UNKNOWN;
+
 class HeldFile {
  public:
   // Where the bytes end that never change, and the last few of them.

@@ -83,12 +83,17 @@ void LogKeeper::begin() {
 void LogKeeper::write(const Write& write) {
   discarded_.clear();
   // A retry must not write to a file that has moved away, and may be another daemon's by now.
-  const Result<> written =
+  Result<> written =
       (failing_ || chore_.fetch || chore_.spoiled ? examine() : Result<>())
           .and_then(
               [&] { return log_ ? settle_doubt().and_then([&] { return mend(); }) : reopen(); })
           .and_then([&] { return check_whole(); })
           .and_then([&] { return store(chore_.opened ? *chore_.opened : *log_, write); });
+  // No patch can follow a bad sector that it would share. An open has written the log by then.
+  const bool refused =
+      !written && written.error().status == kUnreadableEnding && (!log_ || log_->try_writing());
+  refused_endings_ = refused ? refused_endings_ + 1 : 0;
+  if (refused_endings_ == kRefusalsOfABadSector) written = lose(written.error().message);
   chore_.wrote = written.has_value();
   if (!written) chore_.settlement.failure = written.error();
 }
@@ -100,6 +105,7 @@ Result<> LogKeeper::mend() {
   if (!write && write.error().status == PSET_CONFLICT) return lose(write.error().message);
   return write.and_then([&](const Write& same) { return rebase(*log_, same); }).map([&] {
     chore_.mended = true;
+    check_archive(chore_.opened->stored());  // damage seldom comes alone
     chore_.settlement.note =
         fmt::format("mended {} of the archive's blocks from peers", chore_.patches.size());
   });
@@ -208,11 +214,17 @@ Result<> LogKeeper::reopen() {
   return DurableLog::open(options_, found_sound_ ? unopened_.get() : nullptr)
       .and_then([&](std::unique_ptr<DurableLog> log) {
         if (!is_same_log(unopened_.get(), log->stored())) return lose("it was replaced");
-        Scrubber::Finding found = scrubber_.check_archive(log->stored());
-        chore_.bad_blocks = std::move(found.bad_blocks);
-        if (found.unreadable != nullptr) chore_.unread = {found.unreadable, found.range};
-        return secure(*log).map([&] { chore_.opened = std::move(log); });
+        return secure(*log).map([&] {
+          chore_.opened = std::move(log);
+          check_archive(chore_.opened->stored());
+        });
       });
+}
+
+void LogKeeper::check_archive(StoredLog& log) {
+  const Scrubber::Finding found = scrubber_.check_archive(log);
+  std::ranges::copy(found.bad_blocks, std::back_inserter(chore_.bad_blocks));
+  if (found.unreadable != nullptr) chore_.unread = {found.unreadable, found.range};
 }
 
 Result<> LogKeeper::secure(DurableLog& log) {

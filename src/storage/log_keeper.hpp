@@ -82,6 +82,7 @@ class LogKeeper final : public LogReader {
   [[nodiscard]] Result<> give_up_on(const Miss& miss, std::string_view cause);
   [[nodiscard]] Result<> store(DurableLog& log, const Write& write);
   [[nodiscard]] Result<> rebase(DurableLog& log, const Write& write);
+  void check_archive(StoredLog& log);
   [[nodiscard]] Result<> secure(DurableLog& log);
   [[nodiscard]] Result<> fetch(const Miss& miss);
   [[nodiscard]] Result<> settle_doubt();
@@ -121,8 +122,9 @@ class LogKeeper final : public LogReader {
   };
   Chore chore_;
   Scrubber scrubber_{options_.salt};
-  std::optional<Miss> doubted_;  // a read of it has failed
-  unsigned refusals_ = 0;        // since then, while the disk took writes
+  std::optional<Miss> doubted_;   // a read of it has failed
+  unsigned refusals_ = 0;         // since then, while the disk took writes
+  unsigned refused_endings_ = 0;  // in a row, likewise
   bool failing_ = false;
   bool must_set_aside_ = false;
   // Closing a deleted file can block, so the next chore does it.

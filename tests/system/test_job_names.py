@@ -44,6 +44,14 @@ def test_a_process_of_a_second_unnamed_job_stays_out(site):
     assert first.pset(1, "wait", "--patience=0").returncode == 7
 
 
+def test_a_refused_daemon_keeps_out_callers_with_the_name_of_its_flag(site):
+    Job(site, [1], **DEFAULTS).begin("--job=tide")
+    second = Job(site, [1, 2], **DEFAULTS)
+    second.spawn(1, "--job=tide")
+    eventually(lambda: "waiting for an earlier" in second.messages(1))
+    assert "a second job has tried" in Job(site, [1, 2], PSET_JOB="tide").pset(1, "end").stderr
+
+
 def test_a_process_under_a_scheduler_needs_the_name_that_was_given_outside_it(site):
     Job(site, [1], **DEFAULTS).begin("--job=41.0")
     attach = [sys.executable, "-c", "import pset; pset.attach(timeout=0.5)"]

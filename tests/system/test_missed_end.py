@@ -58,6 +58,34 @@ def test_beside_a_daemon_that_is_back_empty_at_the_end(make_cluster, name, in_ti
         assert command.returncode == status and (status == 7 or "may have ended" in reason), reason
 
 
+@pytest.mark.parametrize("others, status", [([], 1), ([1, 2], 75)])
+def test_the_next_run_of_one_name_does_not_get_the_last_ones_end(make_cluster, others, status):
+    first = Job(make_cluster(), [1, 2, 3], "a", PSET_JOB="tide").begin()
+    first.kill(3)
+    eventually(lambda: first.pset(1, "end").returncode == 0 or first.status(1)["ended"])
+    second = Job(first.cluster, first.nodes, "b", PSET_JOB="tide")
+    second.start(3)
+    for node in 1, 2:
+        first.daemons[node].wait(60)
+    for node in others:
+        second.start(node)
+    if not others:
+        assert second.pset(3, "init", "--wait=100ms").returncode == 3
+    done = second.pset(3, "wait", "--patience=1s", "--stall=3s", "--timeout=30s")
+    assert done.returncode == status, done.stderr
+
+
+def test_wait_outlasts_an_emptied_node_in_a_cluster_without_a_quorum(make_cluster):
+    cluster = make_cluster().up(5, None)
+    for node in 2, 3, 4:
+        cluster.kill_daemon(node)
+    eventually(lambda: all(cluster.status(node)["state"] == "no quorum" for node in (0, 1)))
+    (cluster.node(2) / "log").unlink()
+    cluster.restart_daemon(2)
+    eventually(lambda: cluster.status(2).get("job"))
+    assert "has not ended" in cluster.pset("wait", "--timeout=1s").stderr
+
+
 def test_a_launcher_gives_up_when_nobody_is_left_to_tell(make_cluster):
     cluster = make_cluster().up(3, '[[set]]\nname = "world"\nranks = "0"\n')
     launcher = cluster.start([BIN / "pset", "launch", "--dir", cluster.node(2), "--slots=1",

@@ -97,12 +97,16 @@ def test_wait_on_a_node_that_missed_the_end_gives_the_next_jobs_daemon_time(site
 
 
 def test_a_log_from_before_the_end_goes_on_in_spite_of_the_note(site):
-    job = Job(site, [1], PSET_JOB="tide").begin()
-    backup = (job.dir(1) / "log").read_bytes()
+    job = Job(site, [1, 2], PSET_JOB="tide").begin()
+    backups = {node: (job.dir(node) / "log").read_bytes() for node in job.nodes}
     assert job.pset(1, "end").returncode == 0
-    job.daemons[1].wait(PATIENCE_S)
-    (job.dir(1) / "log").write_bytes(backup)
+    for node, backup in backups.items():
+        job.daemons[node].wait(PATIENCE_S)
+        (job.dir(node) / "log").write_bytes(backup)
     job.start(1)
+    job.kill(1)
+    for node in job.nodes:
+        job.start(node)
     eventually(lambda: job.pset(1, "publish", "create", "ice", "none").returncode == 0, 20)
 
 

@@ -133,11 +133,12 @@ def test_a_damaged_archive_is_refilled_for_whoever_reads_it(make_cluster, restar
     cluster = with_long_archives(make_cluster())
     if restarts:
         cluster.kill_daemon(2)
-    damage_archive(cluster, 2, 100_000)
+    for offset in 100_000, 600_000:
+        damage_archive(cluster, 2, offset)
     if restarts:
         cluster.restart_daemon(2)
         eventually(lambda: cluster.status(2)["good_standing"])
-        assert "mended 1 of the archive's blocks" in (cluster.node(2) / "psetd.log").read_text()
+        assert "mended 2 of the archive's blocks" in (cluster.node(2) / "psetd.log").read_text()
     assert cluster.pset("log", node=2).returncode == 0
 
 

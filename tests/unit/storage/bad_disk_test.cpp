@@ -12,6 +12,7 @@ namespace {
 std::function<void(int file, std::string_view bytes, off_t offset)> on_write;
 std::function<void()> on_rename;
 bool reads_fail = false;     // those of the archive's first page
+off_t bad_from = 0;          // or of the page from here
 bool misses_give_0 = false;  // and every read that may not wait is a miss
 
 std::string name_of(int file) {
@@ -19,7 +20,7 @@ std::string name_of(int file) {
 }
 
 bool is_bad(int file, off_t offset) {
-  return reads_fail && offset < 4096 && name_of(file) == "archive";
+  return reads_fail && offset >= bad_from && offset < bad_from + 4096 && name_of(file) == "archive";
 }
 
 }  // namespace
@@ -67,6 +68,7 @@ class BadDisk : public testing::Test {
     may_sync = [](int) { return true; };
     on_write = nullptr;
     on_rename = nullptr;
+    bad_from = 0;
     syncs_fail = reads_fail = misses_give_0 = false;
   }
 
@@ -222,6 +224,20 @@ TEST_F(BadDisk, APartThatCannotBeReadIsLostOnlyIfThatLastsWhileWritesWork) {
   EXPECT_EQ(found(), 22);
   EXPECT_EQ(tries_until_lost(), 21);
   EXPECT_TRUE(append().failure);
+}
+
+TEST_F(BadDisk, AnArchiveWhoseLastBytesCannotBeReadIsGivenUp) {
+  for (const bool starting : {false, true}) {
+    compact(keeper_->state().last.value);
+    bad_from = static_cast<off_t>(fs::file_size(dir_ / "archive")) - 100;
+    reads_fail = true;
+    if (starting) start();
+    int tries = 1;
+    while (tries < 100 && !append().lost) ++tries;
+    EXPECT_EQ(tries, 20);
+    reads_fail = false;
+    for (int more = 0; more < 20; ++more) EXPECT_FALSE(append().failure);
+  }
 }
 
 TEST_F(BadDisk, AScrubFindsAnyWrongByteInTheLog) {

@@ -309,6 +309,18 @@ TEST_F(Compacting, APatchCanHaveOtherEntriesAndBePatchedItself) {
   EXPECT_EQ(must(keeper_->read_archive(Index(17))).index, Index(21));
 }
 
+TEST_F(Compacting, OneMendedBlockBringsNoVoteBackWhileAnotherIsBad) {
+  write(compacting(0, 200, 201));
+  flip_bit("archive", 100);
+  flip_bit("archive", fs::file_size(dir_ / "archive") / 2);
+  EXPECT_FALSE(keeper_->read_archive(Index()));
+  for (const bool is_whole : {false, true}) {
+    supply_patches();
+    EXPECT_EQ(!append(202).failure, is_whole);
+  }
+  EXPECT_EQ(found(), "200-202");
+}
+
 TEST_F(Compacting, DamageToTheArchivesLastBytesCostsNoLog) {
   write(compacting(0, 20, 21));
   flip_bit("archive", fs::file_size(dir_ / "archive") - 1);
