@@ -22,11 +22,15 @@ Slots members_before(const std::string& name, const Directory& before) {
   return is_first ? first_list(before, *awaited) : Slots();
 }
 
-bool has_anyone_gone(const ProcessTable& processes) {
+// Where the sets no longer show who their members were. A job in which some left was finishing.
+Hindrance hindrance_by_departures(const ProcessTable& processes) {
+  Hindrance found = Hindrance::kNone;
   for (ProcessId id(1); id <= processes.highest(); id = id.next()) {
-    if (processes.departure(id)) return true;
+    const std::optional<Cause> cause = processes.departure(id);
+    if (cause == Cause::kLeft) return Hindrance::kFinished;
+    if (cause) found = Hindrance::kOnlySpares;
   }
-  return false;
+  return found;
 }
 
 }  // namespace
@@ -86,9 +90,9 @@ Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeetin
   if (vacancy) return Hindrance::kVacancy;
   const bool only_spares = directory.live_count() == directory.spare_count();
   if (!only_spares || !unformed_sets(directory).empty()) return Hindrance::kNone;
-  // A deleted set no longer shows its members, but they would have gone by now.
-  had_members = had_members || (deleted != 0 && has_anyone_gone(directory.processes()));
-  if (!had_members) return Hindrance::kNone;
+  if (!had_members) {
+    return deleted != 0 ? hindrance_by_departures(directory.processes()) : Hindrance::kNone;
+  }
   return emptied ? Hindrance::kOnlySpares : Hindrance::kFinished;
 }
 

@@ -44,6 +44,13 @@ TEST(Wholeness, AJobWhoseSetsAreDeletedIsFinishedOnceItsMembersHaveGone) {
   EXPECT_EQ(hindrance(job), Hindrance::kFinished);
 }
 
+TEST(Wholeness, MembersOfADeletedSetThatCrashHaveNotFinished) {
+  Job job(R"(set = [{name = "ocean", ranks = "0-1"}])", 2);
+  ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
+  job.kill({1, 2});
+  EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
+}
+
 TEST(Wholeness, AVacancyHindersIfItsHolderFailedOrOthersWaitForIt) {
   Job job(kCoupled, 6);
   ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
