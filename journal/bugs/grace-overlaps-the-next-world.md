@@ -13,6 +13,7 @@
 - **No fix is possible** for a node that was asleep or cut off for longer than the lease, and then finds the daemons gone: it sees
   the same whether or not a later world has written checkpoints. Its ranks get no grace, as in 0.3.0.
 - **Found in the fix** by a model tester. Just after a retirement or a join, half of the roster that the launcher knew was no longer
-  half. Now no other node's daemon may be listening either (`...[just-after-a-retirement]`).
-- **What is left.** A roster that has more than doubled within a second. A firewall that rejects calls passes for daemons that have gone. So does a majority that restarts within a node
+  half. The first mend asked that no other daemon listen; the tester showed that one late node then cost all the
+  others their grace. Now that is asked only if the node's log may hold a change since (`...[just-after-a-retirement]`, `...[all-but-one]`).
+- **What is left.** A change of the roster that the node's log never got. A firewall that rejects calls passes for daemons that have gone. So does a majority that restarts within a node
   timeout, for as long as a lease.

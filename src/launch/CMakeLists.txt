@@ -1,4 +1,4 @@
-pset_library(launch pset::static pset_fence pset_wire Threads::Threads util)
+pset_library(launch pset::static pset_fence pset_storage pset_wire Threads::Threads util)
 
 add_subdirectory(mpich)
 if(PSET_PMIX)

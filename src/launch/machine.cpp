@@ -59,6 +59,7 @@ void Machine::on(Met& met) {
   phase_ = Phase::kRunning;
   ending_ = {.kind = Kind::kFinished};
   excused_.reset();
+  spent_.clear();
   uses_network_ = false;
   doubtful_until_ = {};
   started_ = clocks_.now;
@@ -265,8 +266,10 @@ void Machine::note(Ending ending, Duration ago) {
 
 void Machine::fail(const Ending& ending, Duration ago) {
   // What a rank dies of after it has aborted is no news.
-  const bool aborted = ending_.is_failure() || ending_.kind == Kind::kDisconnected;
-  if (aborted && ending_.rank == ending.rank) return;
+  if (spent_.contains(ending.rank)) return;
+  if (ending.kind == Kind::kAborted || ending.kind == Kind::kDisconnected)
+    spent_.insert(ending.rank);
+  if (ending_.is_failure() && ending_.rank == ending.rank) return;
   note(ending, ago);
   kill_ranks();
 }

@@ -11,6 +11,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -240,6 +241,7 @@ class Machine {
   uint64_t worlds_ = 0;             // that this launcher has started
   Ending ending_;                   // the weightiest that this world has had here
   std::optional<Ending> excused_;   // a failure of that world that was put down to an outage
+  std::set<uint32_t> spent_;        // its ranks that have aborted, or lost a connection
   bool uses_network_ = false;       // its ranks have MPI connections to other nodes
   bool lost_touch_ = false;         // that, and no pause of ours, is why they were last stopped
   Time doubtful_until_;             // the aftermath of that

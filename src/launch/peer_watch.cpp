@@ -1,10 +1,10 @@
 #include "launch/peer_watch.hpp"
 
 #include <algorithm>
-#include <condition_variable>
 #include <csignal>
 
 #include "local/admin.hpp"
+#include "storage/stored_log.hpp"
 
 namespace pset::launch {
 namespace {
@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr int kLooksInAPatience = 16;
 constexpr Duration kLongestStep = 1s;
 constexpr Duration kLongestAnswer = 250ms;
+constexpr Duration kCheckLife = 1s;
 
 std::vector<Address> voters_in(const admin::Status& status) {
   std::vector<Address> voters;
@@ -21,6 +22,18 @@ std::vector<Address> voters_in(const admin::Status& status) {
     if (!seat.retired) voters.push_back(seat.host.address);
   }
   return voters;
+}
+
+// Whether the log has all entries up to `known`, and no change of the roster after them.
+bool keeps_roster_after(const std::filesystem::path& dir, Index known) {
+  const auto log = StoredLog::open_read_only(dir);
+  if (!log || !(*log)->damage().empty() || (*log)->state().last < known) return false;
+  for (Index index = known; index < (*log)->state().last;) {
+    const Result<IndexedEntry> next = (*log)->recall(index);
+    if (!next || next->entry->roster) return false;
+    index = next->index;
+  }
+  return true;
 }
 
 }  // namespace
@@ -41,7 +54,17 @@ PeerWatch::PeerWatch(const std::filesystem::path& dir, Duration patience) {
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
-std::optional<Time> PeerWatch::look() { return look(own_); }
+std::optional<Time> PeerWatch::look() {
+  const std::optional<Time> since = look(own_);
+  if (!since) return std::nullopt;
+  {
+    const std::lock_guard lock(mutex_);
+    const Time now = current_time();
+    if (now > checked_ + kCheckLife / 2 && !std::exchange(wants_check_, true)) bell_.notify_one();
+    if (now < checked_ + kCheckLife && own_.peers == peers_) return since;
+  }
+  return look(strict_);
+}
 
 std::optional<Time> PeerWatch::look(Survey& survey) {
   if (const std::lock_guard lock(mutex_); survey.peers != peers_) {
@@ -52,35 +75,54 @@ std::optional<Time> PeerWatch::look(Survey& survey) {
   return survey.ports ? survey.ports->look() : std::nullopt;
 }
 
-// Each look counts for one step however late it comes, so a suspension counts for little.
+// Each look counts for one step at most, however late it comes, so a suspension counts for little.
 void PeerWatch::watch(const std::stop_token& stop, const std::filesystem::path& dir,
                       Duration patience) {
   const Duration step = std::clamp<Duration>(patience / kLooksInAPatience, 100ms, kLongestStep);
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopping;
   Survey survey{PortSurvey::Proof::kHalfRefuse};
   if (const auto identity = read_job_note(dir).and_then(identity_in)) survey.greeter = *identity;
-  std::pair<uint32_t, uint32_t> known;  // voters and seats: no two rosters have both alike
   Duration alone_for{};
-  do {
-    auto status = admin::call(dir, admin::GetStatus{known.second == 0}, kLongestAnswer);
-    const auto is_news = [&] {
-      return status && status->seats > 0 && status->seats >= known.second &&
-             std::pair(status->roster_size, status->seats) != known;
-    };
-    if (is_news() && status->roster.empty()) {
-      status = admin::call(dir, admin::GetStatus{true}, kLongestAnswer);
-    }
-    if (is_news()) {
-      known = {status->roster_size, status->seats};
-      const std::lock_guard guard(mutex_);
-      peers_ = std::make_shared<const Peers>(Peers{status->host.address, voters_in(*status)});
-    }
+  for (Time looked = current_time(); !stop.stop_requested();) {
+    const Result<admin::Status> status = follow_roster(dir);
     const bool alone = status && !status->in_touch && !status->ended && look(survey);
-    alone_for = alone ? alone_for + step : Duration();
+    const Time now = current_time();
+    alone_for = alone ? alone_for + std::min(now - looked, step) : Duration();
+    looked = now;
     stranded_ = alone_for > patience;
-  } while (!stopping.wait_for(lock, stop, step, [&] { return stop.stop_requested(); }));
+
+    std::unique_lock lock(mutex_);
+    if (!bell_.wait_for(lock, stop, step, [this] { return wants_check_; })) continue;
+    lock.unlock();
+    std::ignore = follow_roster(dir);
+    const Time began = current_time();
+    const bool kept = known_at_ && keeps_roster_after(dir, *known_at_);
+    lock.lock();
+    if (kept) checked_ = began;
+    if (!kept) bell_.wait_for(lock, stop, kCheckLife / 2, [] { return false; });
+    wants_check_ = false;
+  }
+}
+
+Result<admin::Status> PeerWatch::follow_roster(const std::filesystem::path& dir) {
+  auto status = admin::call(dir, admin::GetStatus{sizes_.second == 0}, kLongestAnswer);
+  const auto is_news = [&] {
+    return status && status->seats > 0 && status->seats >= sizes_.second &&
+           std::pair(status->roster_size, status->seats) != sizes_;
+  };
+  if (is_news() && status->roster.empty()) {
+    status = admin::call(dir, admin::GetStatus{true}, kLongestAnswer);
+  }
+  if (is_news()) {
+    sizes_ = {status->roster_size, status->seats};
+    const std::lock_guard lock(mutex_);
+    peers_ = std::make_shared<const Peers>(Peers{status->host.address, voters_in(*status)});
+    checked_ = {};
+  }
+  if (status) {
+    const bool sound = status->disk_error.empty() && status->seats == sizes_.second;
+    known_at_ = sound ? std::optional(status->applied) : std::nullopt;
+  }
+  return status;
 }
 
 }  // namespace pset::launch

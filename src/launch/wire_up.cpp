@@ -56,8 +56,7 @@ Stage WireUp::note_exit(size_t position, bool quietly) {
   serve_rank(position);
   if (helper_) helper_->connection().exchange();
   serve_helper();
-  const auto is_own = [&](const Abort& held) { return held.rank == world_.local[position].rank; };
-  if (std::ranges::any_of(aborts_, is_own)) release_aborts(current_time(), true);
+  release_aborts_for(world_.local[position].rank);
   if (quietly && stages_[position] == Stage::kUnknown && !without_mpi_) {
     // That is fine if no rank uses MPI. Those that do are told, or they would wait for ever.
     without_mpi_ = world_.local[position].rank;
@@ -73,6 +72,10 @@ void WireUp::release_aborts(Time now, bool all) {
     events_.emplace_back(
         RankFailed{held.kind, held.rank, held.status, now - (held.time + held.lag)});
   }
+}
+
+void WireUp::release_aborts_for(uint32_t rank) {
+  if (std::ranges::count(aborts_, rank, &Abort::rank) > 0) release_aborts(current_time(), true);
 }
 
 Time WireUp::next_release() const {
@@ -130,8 +133,10 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
                  },
                  [&](RankFinalized last) { stages_[position_of(last.rank)] = Stage::kFinalized; },
                  [&](RankAborted aborted) {
-                   if (speaker == Speaker::kPmi && !aborted.disconnected)
+                   if (speaker == Speaker::kPmi && !aborted.disconnected) {
+                     release_aborts_for(aborted.rank);  // a broken connection, which explains it
                      return report(Kind::kAborted, aborted.rank, aborted.status);
+                   }
                    const Kind kind = aborted.disconnected ? Kind::kDisconnected : Kind::kAborted;
                    aborts_.push_back({kind, aborted.rank, aborted.status, current_time(),
                                       aborted.by_library ? kAbortLag : Duration()});

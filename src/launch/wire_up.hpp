@@ -51,6 +51,8 @@ class WireUp {
     Duration lag{};  // it counts as so much later
   };
 
+  // All, if one is that rank's.
+  void release_aborts_for(uint32_t rank);
   void serve_rank(size_t position);
   void serve_helper();
   void serve_fence();

@@ -152,11 +152,12 @@ def test_nor_do_those_of_a_node_that_is_shut_down_with_its_daemon(start_world, r
     os.kill(world.launcher_pid(2), signal.SIGKILL)
 
 
-def test_ranks_get_their_whole_grace_when_every_daemon_is_signalled_too(start_world):
+@pytest.mark.parametrize("nodes", [3, 2], ids=["all", "all-but-one"])
+def test_ranks_get_their_whole_grace_when_the_daemons_are_signalled_too(start_world, nodes):
     world = start_world("--grace", "50s", script=('trap "sleep 2.5; echo saved; exit" TERM'
                         + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))
     world.ranks()
-    send([*map(world.cluster.daemon_pid, range(3)), *map(world.launcher_pid, range(3))],
+    send([*map(world.cluster.daemon_pid, range(nodes)), *map(world.launcher_pid, range(3))],
          signal.SIGTERM)
     eventually(lambda: world.output.read_text().count("saved") == 6, 20)
 

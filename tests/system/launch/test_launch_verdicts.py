@@ -281,6 +281,19 @@ def test_a_failure_of_mpis_network_alone_restarts_the_world(start_world, probe):
     world.finish()
 
 
+def test_an_abort_over_a_broken_connection_restarts_the_world(start_world):
+    world = start_world(program=["bash", "-c", f"""[ $PSET_RESTARTS = 1 ] && exit
+        {PMI_INIT}; printf 'cmd=pset_disconnected\\ncmd=abort exitcode=9\\n' >&$PMI_FD; exit 9"""])
+    assert world.status() == 0 and "lost a connection" in world.errors.read_text()
+
+
+@pytest.mark.xfail(reason="Open MPI also drops a handshake when both ranks have begun one")
+@pytest.mark.parametrize("probe", ["open-mpi-4", "open-mpi-5"], indirect=True)
+def test_so_does_a_reset_before_the_peer_has_answered(start_world, probe):
+    world = start_world(program=[probe, ".", "5", "knock"])
+    eventually(lambda: '"rank"' in world.output.read_text(), 5)
+
+
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
 def test_a_helper_with_an_mpi_library_is_not_taken_for_the_program(start_world, probe):
     world = start_world("--grace", "1s", script=f"""

@@ -146,6 +146,16 @@ TEST_F(MachineTest, AnAbortIsTheProgramsOwnOnlyIfNobodyWasLost) {
   }
 }
 
+TEST_F(MachineTest, ABrokenConnectionExplainsTheAbortOfEachRankThatHadOne) {
+  begin();
+  EXPECT_EQ(step(RankFailed{Kind::kDisconnected, 2}), "kill");
+  step(RankFailed{Kind::kDisconnected, 3});
+  step(RankFailed{Kind::kAborted, 3});
+  step(RankExited{3, 1, Stage::kInitialized});
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet(brought_), "start");
+}
+
 TEST_F(MachineTest, AKillExplainsAnAbortThatWasSeenFirst) {
   begin();
   EXPECT_EQ(step(RankFailed{Kind::kAborted, 2, 1}), "kill");
