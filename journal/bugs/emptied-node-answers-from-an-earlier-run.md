@@ -8,5 +8,7 @@
 - **Not taken.** Asking all hosts before the copy. It fails when the running job is cut off, and slows a total restart.
 - **The fix had a bug,** which a model tester found: the refusal was thrown through `find_end`, and `pset run` ended a job that only lacked
   a quorum. `test_wait_outlasts_an_emptied_node_in_a_cluster_without_a_quorum` shows it.
+- **So did an ended run's coordinator count** as one at work, and the node took that run's end. It now starts again empty
+  (`test_an_emptied_node_does_not_take_an_end_that_it_has_reached_by_a_missed_folder`).
 - **Test.** `test_an_emptied_node_answers_nobody_from_a_run_that_it_has_not_seen_at_work`, seen to fail. The guard on replays has none.
 - **Cost.** While there is no quorum, old versions must be read on another node. With its daemon stopped, the folder shows the run that it holds.

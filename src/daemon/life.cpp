@@ -85,6 +85,7 @@ void Life::step(Time now) {
     return;
   }
   transport_->flush(now);
+  if (is_superseded()) return;
   if (std::optional<Write> last = node_->last_write(now)) disk_->start(std::move(*last));
 }
 
@@ -94,6 +95,10 @@ void Life::flush_node(Time now) {
   const Effects effects = node_->flush(now);
   news_ = false;
 
+  if (const Result<> own = other_runs_.check_end(now, *node_); !own) {
+    verdict_ = own.error();
+    return halt();
+  }
   send(now, effects.sends);
   if (effects.write) disk_->start(*effects.write);
   if (const std::optional<End>& end = node_->directory().ended()) {

@@ -38,6 +38,9 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   // Why the node wants the daemon to exit, if it does. With PSET_SUPERSEDED it should put its log
   // away, and start again.
   [[nodiscard]] const std::optional<Error>& verdict() const { return verdict_; }
+  [[nodiscard]] bool is_superseded() const {
+    return verdict_ && verdict_->status == PSET_SUPERSEDED;
+  }
   // From now on step() only finishes the sends and the write under way, and records the commits.
   void halt();
   [[nodiscard]] bool quiet() const { return !disk_->busy() && transport_->drained(); }
@@ -48,7 +51,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   // Empty, or why the node has no vote.
   [[nodiscard]] const std::string& disk_error() const { return disk_error_; }
   // As in admin::Status.
-  [[nodiscard]] bool is_unsure() const { return unsure_; }
+  [[nodiscard]] bool is_unsure() const { return unsure_ || is_superseded(); }
   [[nodiscard]] const std::optional<admin::EndNearby>& end_nearby() const { return end_nearby_; }
   [[nodiscard]] bool next_run_shows() const { return next_run_shows_; }
   void note_next_run() { next_run_shows_ = true; }

@@ -10,10 +10,14 @@ namespace {
 // Longer than the other run's elections.
 constexpr Duration kOutrunTime = std::chrono::seconds(10);
 
+const Beat* beat_in(const Message& message) {
+  const auto* down = std::get_if<Down>(&message.body);
+  return down != nullptr ? std::get_if<Beat>(&down->wave->question) : nullptr;
+}
+
 // A first entry counts as committed on sight, so it shows nothing.
 bool shows_a_run_at_work(const Message& message) {
-  const auto* down = std::get_if<Down>(&message.body);
-  const auto* beat = down != nullptr ? std::get_if<Beat>(&down->wave->question) : nullptr;
+  const Beat* beat = beat_in(message);
   return beat != nullptr && beat->log.commit > Index(1);
 }
 
@@ -21,8 +25,25 @@ bool shows_a_run_at_work(const Message& message) {
 
 bool OtherRuns::is_unsure(Time now, const Node& node) {
   if (was_readable_ || seen_at_work_ || node.job() == JobId()) return false;
-  seen_at_work_ = node.in_touch(now);
+  seen_at_work_ = node.in_touch(now) && !heard_of_its_end_;
   return !seen_at_work_;
+}
+
+Result<> OtherRuns::check_end(Time now, const Node& node) {
+  was_empty_ = was_empty_ || node.job() == JobId();
+  if (!was_empty_ || was_readable_ || seen_before_its_end_) return {};
+  if (!node.directory().ended()) {
+    // A daemon without a seat hears no beats.
+    seen_before_its_end_ =
+        std::exchange(caught_up_, false) && !node.is_replaying() && !node.status(now).self;
+    return {};
+  }
+  seen_before_its_end_ = node.status(now).good_standing;
+  if (seen_before_its_end_) return {};
+  left_.push_back(node.job());
+  return fail(PSET_SUPERSEDED,
+              "job {:016x} ended before this daemon had a part in it, so it starts again empty",
+              node.job().value);
 }
 
 Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, const Node& node) {
@@ -34,10 +55,19 @@ Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, co
   if (message.job == node.job()) {
     // A daemon without a seat hears no coordinator.
     const auto* pulled = std::get_if<Pulled>(&message.body);
-    seen_at_work_ = seen_at_work_ || (pulled != nullptr && pulled->in_touch);
+    if (pulled != nullptr && pulled->in_touch) {
+      seen_at_work_ = seen_at_work_ || !heard_of_its_end_;
+      caught_up_ = caught_up_ || !pulled->more;
+    }
+    if (const Beat* beat = beat_in(message)) {
+      (beat->bulletin.ended_by == Index() ? seen_before_its_end_ : heard_of_its_end_) = true;
+    }
     return true;
   }
-  if (node.job() == JobId()) return std::ranges::count(left_, message.job) == 0;
+  if (node.job() == JobId()) {
+    const auto* pong = std::get_if<Pong>(&message.body);
+    return (pong != nullptr && pong->ended) || std::ranges::count(left_, message.job) == 0;
+  }
 
   if (shows_a_run_at_work(message) && !node.in_touch(now)) {
     outrun_until_ = now + kOutrunTime;

@@ -20,6 +20,9 @@ class OtherRuns {
   // The log may be a copy of a run that is over, so nobody may be answered from it. Only a
   // coordinator shows that it is not, since a run that is at work may be out of reach.
   [[nodiscard]] bool is_unsure(Time now, const Node& node);
+  // Call it after each flush. Fails as admit() does if the daemon began empty, and has copied a run
+  // that it never saw before its end. It must then be told of that as any empty daemon is.
+  [[nodiscard]] Result<> check_end(Time now, const Node& node);
   // Whether the node should get the message. Fails with PSET_SUPERSEDED if the daemon should put
   // its log away, and start again.
   [[nodiscard]] Result<bool> admit(Time now, Address from, const Message& message,
@@ -30,7 +33,11 @@ class OtherRuns {
   Logger& logger_;
   bool was_readable_ = false;
   bool seen_at_work_ = false;
-  Time outrun_until_{};  // another run has lately been at work, while this one had no quorum
+  bool was_empty_ = false;
+  bool seen_before_its_end_ = false;
+  bool heard_of_its_end_ = false;
+  bool caught_up_ = false;  // with a peer that has a coordinator, since the last flush
+  Time outrun_until_{};     // another run has lately been at work, while this one had no quorum
 };
 
 }  // namespace pset

@@ -85,6 +85,23 @@ def test_an_emptied_node_answers_nobody_from_a_run_that_it_has_not_seen_at_work(
     eventually(lambda: first.pset(4, "get", "ice@1").returncode == 0)
 
 
+def test_an_emptied_node_does_not_take_an_end_that_it_has_reached_by_a_missed_folder(site):
+    first = Job(site, [1, 2, 3, 4, 5], PSET_JOB="tide").begin()
+    first.kill(4, 5)
+    eventually(lambda: first.pset(1, "end").returncode == 0 or first.status(1)["ended"])
+    for node in 1, 2, 3:
+        first.daemons[node].send_signal(signal.SIGSTOP)
+    shutil.rmtree(first.dir(4))
+    first.start(5)
+    first.start(4, "--via", host(5))
+    eventually(lambda: first.status(4).get("job") == first.id)
+    for node in 1, 2, 3:
+        first.daemons[node].send_signal(signal.SIGCONT)
+    eventually(lambda: "stopping" in first.messages(4))
+    eventually(lambda: first.status(4).get("job", first.id) is None, 20)
+    assert not (first.dir(4) / "ended").exists()
+
+
 def test_wait_on_a_node_that_missed_the_end_gives_the_next_jobs_daemon_time(site):
     first = Job(site, [1, 2, 3], PSET_JOB="first").begin()
     first.kill(3)
