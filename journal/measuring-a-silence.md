@@ -144,7 +144,7 @@ the node itself wins the election, hands on its own lapse in its first Beat, and
 **13628: cuts that counted twice.** The guess had been that loss hid a rest. But the coordinator heard the node all through that rest, as *ailing*. It had gained no entry since 3.72 s, and of its 13 pulls
 eight fell into its own cuts and five were lost. Two cuts filled most of the 1.2 s that make a daemon stuck, and the second and third counted as silence too. Now a gap between Beats adds at most two beats to the 1.2 s.
 
-Loss can still defeat both rules, if it takes every Pong, or about eight pulls in a row. A successor that is not among the seven gets no Pong, and a restarted daemon's 1.2 s for its admission still include its cuts.
+Loss can still defeat both rules, if it takes every Pong, or about eight pulls in a row. A successor that is not among the seven gets no Pong, but as a rule its counts are then over a ride-through old, and leave room for another outage. A restarted daemon's 1.2 s for its admission included its cuts, and now leave them out in the same way.
 No seed has shown any of these.
 
 ## The last hour of hiccups

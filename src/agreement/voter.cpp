@@ -133,10 +133,11 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   if (beat.bulletin.turnout.standing >= majority_of(voters)) vouched_.reset();
   if (is_vouched_for(now)) vouched_at_ = now;
 
-  if (!first_beat_at_) first_beat_at_ = now;
-  // While no beats came, no pull could have been answered either.
+  // While no beats came, no pull or request could have been answered either.
   const Duration gap = now - std::exchange(beat_at_, now);
-  progress_.at += std::max(gap - 2 * settings_.beat_interval(), Duration());
+  const Duration away = std::max(gap - 2 * settings_.beat_interval(), Duration());
+  progress_.at += away;
+  first_beat_at_ = first_beat_at_ ? *first_beat_at_ + away : now;
   const Index end = beat.log.last();
   const uint64_t lag = end.value - std::min(end, log_.matched()).value;
   const bool same_term = progress_.term == beat.log.term;

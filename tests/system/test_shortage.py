@@ -4,6 +4,7 @@ import json
 import os
 import resource
 import shutil
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -19,10 +20,26 @@ import sys, pset
 try:
     me = pset.attach(role=pset.Role.SPARE, timeout=30)
     print("in", flush=True)
-    sys.stdin.read()
+    for line in sys.stdin:
+        me.latest()
+        print("in", flush=True)
 except pset.Error as error:
     print(error, flush=True)
 """
+
+
+def fill(job, node):
+    """Cuts the daemon's limit, and starts processes until one is turned away. Returns the rest."""
+    resource.prlimit(job.daemons[node].pid, resource.RLIMIT_NOFILE, (64, 64))
+    members = []
+    for _ in range(16):
+        process = job.start_rank(node, command=[sys.executable, "-c", ATTACH],
+                                 stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        if (said := process.stdout.readline()) != "in\n":
+            break
+        members.append(process)
+    assert "limit of 64 open files" in said
+    return members
 
 
 def test_a_daemon_turns_processes_away_and_keeps_descriptors_for_an_election(make_cluster):
@@ -30,18 +47,31 @@ def test_a_daemon_turns_processes_away_and_keeps_descriptors_for_an_election(mak
     coordinator = job.status(1)["coordinator"]
     survivors = [node for node in job.nodes if job.status(node)["node"] != coordinator]
     for node in survivors:
-        resource.prlimit(job.daemons[node].pid, resource.RLIMIT_NOFILE, (64, 64))
-        for _ in range(16):
-            process = job.start_rank(node, command=[sys.executable, "-c", ATTACH],
-                                     stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-            if (said := process.stdout.readline()) != "in\n":
-                break
-        assert "limit of 64 open files" in said
+        fill(job, node)
         eventually(lambda: "turned a process away" in job.messages(node))
         eventually(lambda: job.pset(node, "ls").returncode == 0)
     job.kill(*set(job.nodes) - set(survivors))
     seats = [job.status(node)["node"] for node in survivors]
     eventually(lambda: job.status(survivors[0])["coordinator"] in seats)
+
+
+def test_a_restarted_daemon_keeps_its_members_places(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    members = fill(job, 3)
+    assert members and job.pset(1, "hold").returncode == 0
+    for member in members:
+        member.send_signal(signal.SIGSTOP)
+    job.kill(3)
+    job.start(3)
+    job.await_standing(3)
+    assert not fill(job, 3)
+    for member in members:
+        member.send_signal(signal.SIGCONT)
+        print(file=member.stdin, flush=True)
+        assert member.stdout.readline() == "in\n"
+
+    members[0].kill()
+    assert len(eventually(lambda: fill(job, 3))) == 1
 
 
 def test_a_restart_goes_on_beside_one_unwritable_disk(make_cluster):

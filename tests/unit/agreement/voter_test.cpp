@@ -77,8 +77,13 @@ TEST_F(VoterTest, ARestartedDaemonIsAilingOnlyOnceItHasHadTimeToRepeatItsRequest
   Log log = disk_.open(kSelf.value, Incarnation(9));
   Voter voter(log, log.genesis().settings);
   const Wave beat = wave(Beat{{Term(5), log.end()}});
+  using namespace std::chrono_literals;
   EXPECT_TRUE(voter.consider(kStart, beat).tally.ailing.empty());
-  EXPECT_EQ(voter.consider(kStart + std::chrono::seconds(2), beat).tally.ailing, seats({1}));
+  // The time without beats is an outage, in which it could ask for nothing.
+  for (Time now = kStart + 2s; now < kStart + 3s; now += 100ms) {
+    EXPECT_TRUE(voter.consider(now, beat).tally.ailing.empty());
+  }
+  EXPECT_EQ(voter.consider(kStart + 3s, beat).tally.ailing, seats({1}));
 }
 
 TEST_F(VoterTest, AnEarlyPreVoteNeedsAMissedBeatAndNoVoteUnderWay) {
