@@ -20,6 +20,7 @@ from record import Writer
 HERE = Path(__file__).resolve().parent
 PATIENCE = 60
 PORT = 7738
+WAIT_FOR_LOST_NODES = 15  # at the job's end, since a retired one may only have been cut off
 SLOTS, SPARE_NODES = 2, 2  # under the launcher
 LAYOUT = """
 [[set]]
@@ -83,6 +84,7 @@ class Cluster:
         self.surprises: list[str] = []  # exits that nobody asked for
         self.share_offering = 0.0  # of the loopers
         self._first = set(self.roster)
+        self._started: set[int] = set()
         self._ranks = 0
         self._disks: dict[int, Disk] = {}
 
@@ -135,6 +137,7 @@ class Cluster:
 
     def start_daemons(self, nodes: list[int]) -> None:
         """Returns once they listen: until then they are gone, as far as others can tell."""
+        self._started.update(nodes)
         for node in nodes:
             disk = {"LD_PRELOAD": str(self.folder / "disk.so"), "DISK_NODE": str(node),
                     **self.disk(node).start(),
@@ -300,7 +303,8 @@ class Cluster:
         self.start_client("ender", first)
         self.await_clients(self.clients)
         with self.writer.span("stopping") as found:
-            deadline = time.monotonic() + 10
+            has_lost_nodes = not self._started <= set(self.roster)
+            deadline = time.monotonic() + 10 + WAIT_FOR_LOST_NODES * has_lost_nodes
             found["nodes"] = [node for node, daemon in self.daemons.items()
                               if _exit_status(daemon, deadline) != 0]
         self.daemons = {node: self.daemons[node] for node in found["nodes"]}
