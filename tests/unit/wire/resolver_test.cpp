@@ -42,9 +42,10 @@ const auto kAsOthersSeeThem = ElementsAre("10.9.0.1:7000", "10.9.0.2:7000", "10.
 
 TEST(Resolver, OnlyPlainAddressesAreTaken) {
   EXPECT_EQ(to_string(must(resolve(must(parse_host("localhost:9000"))))), "127.0.0.1:9000");
-  for (const char* host : {"127.0.0.010", "127.1", "127.0.0.256", ":7000"}) {
+  for (const char* host : {"127.0.0.010", "127.1", "127.0.0.256"}) {
     EXPECT_ERROR(resolve_list(host), "not a host's name");
   }
+  EXPECT_ERROR(parse_host_list(":7000", 7000), "not a host's name");
   EXPECT_ERROR(resolve_list("localhost,127.0.0.1"), "127.0.0.1:7000 is listed twice");
   EXPECT_ERROR(resolve_list("0.0.0.0"), "not one host's address");
 }
