@@ -45,6 +45,16 @@ extern "C" [[gnu::visibility("default")]] int ompi_errhandler_invoke(void* handl
   return invoke(handler, object, kind, error, message);
 }
 
+// MPI_Intercomm_create ignores a failure to get the other side's list of members.
+extern "C" [[gnu::visibility("default")]] int ompi_proc_unpack(void* packed, int count,
+                                                               void* members, int* new_count,
+                                                               void* new_members) {
+  static const auto unpack = pset::mpi::original(ompi_proc_unpack, __func__);
+  const pset::mpi::Collective* call = pset::mpi::Collective::current;
+  if (call != nullptr && call->error() != MPI_SUCCESS) return call->error();
+  return unpack(packed, count, members, new_count, new_members);
+}
+
 // C calls the first name and Fortran the second. A profiling tool's own first one is still reached.
 #define PSET_FOLLOW_AS(name, parameters, arguments)                          \
   extern "C" [[gnu::weak, gnu::visibility("default")]] int name parameters { \
@@ -115,4 +125,14 @@ PSET_FOLLOW_REDUCTION(Reduce_scatter, const int*)
 PSET_FOLLOW_REDUCTION(Reduce_scatter_block, int)
 PSET_FOLLOW_REDUCTION(Scan, int)
 PSET_FOLLOW_REDUCTION(Exscan, int)
+// These run collectives of their own before they make a communicator.
+PSET_FOLLOW(Comm_split, (MPI_Comm comm, int color, int key, MPI_Comm* made),
+            (comm, color, key, made))
+PSET_FOLLOW(Comm_split_type, (MPI_Comm comm, int type, int key, MPI_Info info, MPI_Comm* made),
+            (comm, type, key, info, made))
+PSET_FOLLOW(Comm_create, (MPI_Comm comm, MPI_Group group, MPI_Comm* made), (comm, group, made))
+PSET_FOLLOW(Intercomm_merge, (MPI_Comm comm, int high, MPI_Comm* made), (comm, high, made))
+PSET_FOLLOW(Intercomm_create,
+            (MPI_Comm comm, int leader, MPI_Comm bridge, int other_leader, int tag, MPI_Comm* made),
+            (comm, leader, bridge, other_leader, tag, made))
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

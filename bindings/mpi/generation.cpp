@@ -131,7 +131,7 @@ std::optional<int> Generation::attempt(const Step& step) {
 }
 
 // As in add(), nobody may use it until every member has it. Here the barrier can't be on the new
-// communicator: a member whose creation has failed gives that number to a later one.
+// communicator: a member whose creation has failed would never revoke that.
 bool Generation::adopt(MPI_Comm derived) {
   const std::vector<int> members = ranks_within(derived, comms_.back());
   if (members.empty()) return false;

@@ -18,6 +18,10 @@
 #include "pmix.hpp"
 
 extern "C" {
+int ompi_comm_nextcid_nb(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge, const void* first,
+                         const void* second, bool send_first, int mode, MPI_Request* chain);
+int ompi_comm_activate_nb(MPI_Comm* made, MPI_Comm parent, MPI_Comm bridge, const void* first,
+                          const void* second, bool send_first, int mode, MPI_Request* chain);
 int opal_progress_register(int (*hook)());
 void opal_threads_base_wait_sync_global_wakeup_mt(int status);
 }
@@ -43,10 +47,24 @@ std::atomic<void (*)(int)> abort_hook = +[](int) {};
 
 bool is_own_group(std::string_view name) { return name.starts_with(kTagPrefix); }
 
-// A step that is left behind still refers to `made`, which its caller is about to release.
+// As Open MPI's blocking forms do, but without their kind of wait; see waits.cpp.
+int finish_chain(int error, MPI_Request* chain) {
+  if (error != MPI_SUCCESS) return error;
+  while (!fields_of(*chain).is_complete()) opal_progress();
+  error = fields_of(*chain).status.MPI_ERROR;
+  fields_of(*chain).free(chain);
+  return error;
+}
+
+// After a failure the caller releases `made`, which must stay. A step that is left behind still
+// refers to it, and a member whose step has succeeded may send to its number.
 int take_step(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge, const Step& step) {
+  Collective* const collective =
+      std::exchange(Collective::current, nullptr);  // polls end its requests
+  ++references_to(made);
   const std::optional<int> code = step_wrapper.load()(parent, bridge, step);
-  if (!code) ++references_to(made);
+  Collective::current = collective;
+  if (code == MPI_SUCCESS) --references_to(made);
   return code.value_or(MPIX_ERR_REVOKED);
 }
 
@@ -125,19 +143,24 @@ extern "C" [[gnu::visibility("default")]] int ompi_comm_nextcid(MPI_Comm made, M
                                                                 MPI_Comm bridge, const void* first,
                                                                 const void* second, bool send_first,
                                                                 int mode) {
-  static const auto number = original(ompi_comm_nextcid, __func__);
-  return take_step(made, parent, bridge,
-                   [=] { return number(made, parent, bridge, first, second, send_first, mode); });
+  return take_step(made, parent, bridge, [=] {
+    MPI_Request chain = MPI_REQUEST_NULL;
+    return finish_chain(
+        ompi_comm_nextcid_nb(made, parent, bridge, first, second, send_first, mode, &chain),
+        &chain);
+  });
 }
 
 extern "C" [[gnu::visibility("default")]] int ompi_comm_activate(MPI_Comm* made, MPI_Comm parent,
                                                                  MPI_Comm bridge, const void* first,
                                                                  const void* second,
                                                                  bool send_first, int mode) {
-  static const auto activate = original(ompi_comm_activate, __func__);
   const auto place = std::make_shared<MPI_Comm>(*made);  // the step may outlive the caller's
   const int error = take_step(*made, parent, bridge, [=] {
-    return activate(place.get(), parent, bridge, first, second, send_first, mode);
+    MPI_Request chain = MPI_REQUEST_NULL;
+    return finish_chain(
+        ompi_comm_activate_nb(place.get(), parent, bridge, first, second, send_first, mode, &chain),
+        &chain);
   });
   *made = *place;
   if (error == MPI_SUCCESS) creation_hook.load()(*made, parent, bridge);

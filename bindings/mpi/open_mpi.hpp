@@ -54,7 +54,7 @@ void call_before_abort(void (*hook)(int code));
 // After a call that derives a communicator has failed, all later ones would wait for it for ever.
 void forget_failed_creations();
 
-// Makes each thread that waits in MPI look again whether its call has failed. A revocation does
+// Makes each thread that waits in a probe look again whether its call has failed. A revocation does
 // that once, which a thread misses if it has just looked and is not waiting yet.
 void rouse_waiting_threads();
 

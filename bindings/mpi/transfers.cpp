@@ -96,7 +96,7 @@ int guard(int error, const MPI_Request* request, int tag) {
       fields.cancel = cancel_receive;
     }
   }
-  if (Collective::current != nullptr && tag < MPI_ANY_TAG) Collective::current->add(*request);
+  if (Collective::current != nullptr) Collective::current->add(*request);
   fields.free = tag < MPI_ANY_TAG ? free_request<kKind, true> : free_request<kKind, false>;
   return MPI_SUCCESS;
 }

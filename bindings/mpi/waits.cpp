@@ -1,9 +1,9 @@
 // Stand-ins for the waits that all of Open MPI's bindings and collectives use.
 //
-// Its own waits for several requests hang a structure of their stack on each. After a fault they
-// can return while one still points to it, or while another thread is signalling it. And in
-// releases after October 2025, MPI_Waitall without statuses succeeds if its requests have all
-// ended, failed ones included. These poll instead, as every waiting thread does anyway.
+// Its own waits hang a structure of their stack on each request. After a fault they can return
+// while one still points to it, or while another thread is signalling it. And in releases after
+// October 2025, MPI_Waitall without statuses succeeds if its requests have all ended, failed ones
+// included. These poll instead, as every waiting thread does anyway.
 #include <algorithm>
 #include <span>
 
@@ -23,13 +23,18 @@ namespace {
 // A look costs a call for each request.
 constexpr unsigned kPollsPerLook = 16;
 
-int wait_for_one(MPI_Request* request, MPI_Status* status) {
-  static const auto wait = original(ompi_request_default_wait, "ompi_request_default_wait");
-  return wait(request, status);
-}
-
 bool is_open(MPI_Request request) {
   return fields_of(request).state != RequestFields::kInactive && !fields_of(request).is_complete();
+}
+
+// Open MPI's own then has nothing left to wait for.
+int wait_for_one(MPI_Request* request, MPI_Status* status) {
+  static const auto wait = original(ompi_request_default_wait, "ompi_request_default_wait");
+  for (unsigned polls = 0; is_open(*request); ++polls) {
+    if (polls % kPollsPerLook == 0 && ompi_request_is_failed_fn(*request)) break;
+    opal_progress();
+  }
+  return wait(request, status);
 }
 
 // A receive from any source fails at a death, and yet stays open until the revocation.

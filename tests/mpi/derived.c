@@ -3,7 +3,9 @@
  *
  *   derived keep     derives once for each version
  *   derived churn    derives and frees at every step, so that faults strike inside those calls
- *   derived idups    the same, always with several MPI_Comm_idup open at once */
+ *   derived idups    the same, always with several MPI_Comm_idup open at once
+ *   derived split    does nothing but derive and free, with MPI_Comm_split_type
+ *   derived inter    the same, with MPI_Intercomm_create */
 #include <pset_mpi.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -13,7 +15,18 @@
 
 enum { kLongMessage = 8192, kAtOnce = 4 };
 enum Comm { kCoupled, kOcean, kAtmosphere, kLink, kComms };
-enum Way { kCart, kDup, kSplit, kCreateGroup, kIntercomm, kMerge, kIdup, kGrandchild, kWays };
+enum Way {
+  kCart,
+  kDup,
+  kSplit,
+  kCreateGroup,
+  kIntercomm,
+  kMerge,
+  kIdup,
+  kGrandchild,
+  kWays,
+  kSplitType
+};
 
 static int derive(enum Way way, const MPI_Comm* comms, MPI_Comm* made) {
   const MPI_Comm all = comms[kCoupled];
@@ -43,6 +56,8 @@ static int derive(enum Way way, const MPI_Comm* comms, MPI_Comm* made) {
                                   0, made);
     case kMerge:
       return MPI_Intercomm_merge(comms[kLink], in_ocean, made);
+    case kSplitType: /* keys that differ make it use the new one at once */
+      return MPI_Comm_split_type(all, MPI_COMM_TYPE_SHARED, rank, MPI_INFO_NULL, made);
     case kIdup:
       error = MPI_Comm_idup(all, made, &request);
       return error != MPI_SUCCESS ? error : MPI_Wait(&request, MPI_STATUS_IGNORE);
@@ -93,6 +108,7 @@ static int derive_at_once(const MPI_Comm* parents, MPI_Comm* made) {
 static void run(pset_process* me, const pset_set* set, const MPI_Comm* comms, const char* mode) {
   const bool churn = strcmp(mode, "keep") != 0;
   const bool at_once = strcmp(mode, "idups") == 0;
+  const bool only_derives = strcmp(mode, "split") == 0 || strcmp(mode, "inter") == 0;
   MPI_Comm parents[kAtOnce];
   for (int i = 0; at_once && i < kAtOnce; ++i) {
     if (MPI_Comm_dup(comms[kCoupled], &parents[i]) != MPI_SUCCESS) return;
@@ -103,11 +119,14 @@ static void run(pset_process* me, const pset_set* set, const MPI_Comm* comms, co
   MPI_Comm_rank(MPI_COMM_WORLD, &world_rank);
   for (int step = 0;; ++step) {
     if (churn || step == 0) {
-      const enum Way way = (version - 1) % kWays;
+      enum Way way = (version - 1) % kWays;
+      if (strcmp(mode, "split") == 0) way = kSplitType;
+      if (strcmp(mode, "inter") == 0) way = kIntercomm;
       if (at_once ? derive_at_once(parents, &made) : derive(way, comms, &made)) return;
     }
     const bool outside = made == MPI_COMM_NULL;
-    const int error = sum(made, version * 1000 + step % 1000);
+    const int error =
+        only_derives && step > 1 ? MPI_SUCCESS : sum(made, version * 1000 + step % 1000);
     if (!outside && (churn || error != MPI_SUCCESS)) MPI_Comm_free(&made);
     if (error != MPI_SUCCESS || (outside && !churn && step > 1)) return;
     if (step == 1) {

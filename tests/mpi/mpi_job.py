@@ -203,6 +203,16 @@ def faults_on_derived(job, kills, dice, mode="churn"):
     kill_in_each_version(job, kills, dice)
 
 
+def versions_on_derived(job, versions, dice, mode):
+    """New versions with the same members, which come quicker than deaths."""
+    job.start([BIN / "mpi-derived", mode], SMALL_MEMBERS, SMALL_LAYOUT)
+    for version in range(1, versions + 1):
+        job.await_lines(rf"holds \d+ in coupled@{version}$", SMALL_MEMBERS, "WRONG|Signal:|^pset:")
+        time.sleep(dice.uniform(0, 0.02))
+        job.pset("publish", "remove", "atmosphere", "atmosphere/0", "add", "atmosphere",
+                 "atmosphere/0").check_returncode()
+
+
 def faults_in_long_messages(job, kills, dice, tcp=True, wait=()):
     """One kill for each call of long_messages.c, on its kinds of communicator by turns."""
     job.start([BIN / "mpi-long-messages", dice.randrange(1000), *wait], SMALL_MEMBERS + kills,

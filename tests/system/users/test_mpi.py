@@ -194,6 +194,11 @@ def test_derived_communicators_are_interrupted_too(job, mode):
     mpi_job.faults_on_derived(job, 8, random.Random(1), mode)
 
 
+@pytest.mark.parametrize("mode", ["split", "inter"])
+def test_a_new_version_within_a_derivation_harms_no_rank(job, mode):
+    mpi_job.versions_on_derived(job, 150, random.Random(1), mode)
+
+
 @pytest.mark.parametrize("seed", [2, 3])
 @pytest.mark.parametrize("tcp", [True, False])
 def test_no_long_message_outlives_its_call_or_succeeds_with_other_data(job, tcp, seed):
