@@ -7,27 +7,12 @@
 #include "internals.hpp"
 
 namespace pset::mpi {
-namespace {
-
-template <typename Call>
-int follow(MPI_Comm comm, Call call) {
-  if (Collective::current != nullptr) return call();  // MPI_Bcast may lead to PMPI_Bcast
-  Collective collective(comm);
-  Collective::current = &collective;
-  const int error = call();
-  Collective::current = nullptr;
-  if (error != MPI_SUCCESS || collective.error() == MPI_SUCCESS) return error;
-  PMPI_Comm_call_errhandler(comm, collective.error());
-  return collective.error();
-}
-
-}  // namespace
 
 // This can't wait for the call's return: on its way there it frees buffers of its own.
 void Collective::note(int error) {
   if (error == MPI_SUCCESS || error_ != MPI_SUCCESS) return;
   error_ = MPIX_ERR_REVOKED;
-  PMPIX_Comm_revoke(comm_);
+  if (comm_ != MPI_COMM_NULL) PMPIX_Comm_revoke(comm_);
   for (MPI_Request request : requests_) {
     while (!fields_of(request).is_complete() && !ompi_request_is_failed_fn(request))
       opal_progress();

@@ -33,4 +33,17 @@ class Collective {
   int error_ = MPI_SUCCESS;
 };
 
+// `comm` is MPI_COMM_NULL for a call that has none yet.
+template <typename Call>
+int follow(MPI_Comm comm, Call call) {
+  if (Collective::current != nullptr) return call();  // MPI_Bcast may lead to PMPI_Bcast
+  Collective collective(comm);
+  Collective::current = &collective;
+  const int error = call();
+  Collective::current = nullptr;
+  if (error != MPI_SUCCESS || collective.error() == MPI_SUCCESS) return error;
+  if (comm != MPI_COMM_NULL) PMPI_Comm_call_errhandler(comm, collective.error());
+  return collective.error();
+}
+
 }  // namespace pset::mpi

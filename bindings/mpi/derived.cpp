@@ -81,7 +81,10 @@ MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   return request;
 }
 
+// A creation that fails frees the communicators that it had made on the way, while other members
+// may still send on them.
 bool may_free(MPI_Comm comm) {
+  if (Generation::is_thread_creating()) return false;
   const auto generation = owner_of(comm);
   if (generation) generation->disown(comm);
   return !generation;

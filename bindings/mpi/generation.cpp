@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "collectives.hpp"
 #include "groups.hpp"
 
 namespace pset::mpi {
@@ -51,13 +52,17 @@ int create_one(const Blueprint& blueprint, MPI_Comm* comm) {
   if (blueprint.remote.empty()) {
     return MPI_Comm_create_from_group(local, tag, MPI_INFO_NULL, MPI_ERRORS_RETURN, comm);
   }
-  return MPI_Intercomm_create_from_groups(local, 0, group_of(blueprint.remote), 0, tag,
-                                          MPI_INFO_NULL, MPI_ERRORS_RETURN, comm);
+  return follow(MPI_COMM_NULL, [&] {
+    return MPI_Intercomm_create_from_groups(local, 0, group_of(blueprint.remote), 0, tag,
+                                            MPI_INFO_NULL, MPI_ERRORS_RETURN, comm);
+  });
 }
 
 }  // namespace
 
 void Generation::prepare_mpi() { wrap_polling(poll_unless_abandoned); }
+
+bool Generation::is_thread_creating() { return being_created != nullptr; }
 
 void Generation::start(std::vector<Blueprint> blueprints) {
   std::thread(&Generation::create, shared_from_this(), std::move(blueprints)).detach();

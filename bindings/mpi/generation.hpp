@@ -29,6 +29,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
   // Whether any handle of this process has communicators that are in use.
   static bool is_any_unrevoked() { return unrevoked_ > 0; }
 
+  static bool is_thread_creating();
+
   // Once, after MPI_Init.
   static void prepare_mpi();
 

@@ -9,3 +9,6 @@
 - **Test.** `test_a_new_version_within_a_derivation_harms_no_rank`. The race has none but `trials derived` and `idups` under load.
 - **Cost.** A communicator's memory for each failed creation.
 - **On the way.** Following `MPI_Comm_split_type` did not cure it. The test passed without the fix until its loop did nothing but derive.
+- **Then** one job of `trials series` hung on starved cores, with a message lost between two living ranks. One of them had been in a creation of an
+  inter-communicator that failed, which frees its helper communicators. Open MPI keeps a late message by the number alone, so I take that for the cause, and perhaps for
+  that of the old stalls too. The library's creations now free nothing, and are followed too.
