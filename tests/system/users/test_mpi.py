@@ -229,7 +229,7 @@ def test_an_abort_after_a_fault_is_only_a_crash(job):
 
 def test_so_is_one_after_a_peer_has_seen_a_fault_first(job):
     start_one_loop(job, "declined", program=BIN / "mpi-aborts", ranks=8)
-    job.await_lines("in coupled@2", 6, unless="MPI_ABORT")
+    job.await_lines("in coupled@2", 6)
 
 
 def test_a_spare_of_another_launch_takes_no_rank(job):
