@@ -97,8 +97,9 @@ It is not fixed. Skipping the destruction might avoid it, at the price of a leak
 
 **On starved cores the 15 s wait is still there.** The test of 16 deaths had two such waits once, beside seven other tests and a build, and none in 47
 further runs of it, up to twelve at a time. With 60 busy loops and six such jobs on 13 cores, two jobs stood still for 9 s. In both, pset's meeting had held; the
-dumps of one had the members inside Open MPI's creations and their barriers. I did not find out whether they were slow or hung, nor whether the shorter repair made this likelier. The
-test is unchanged, and runs by itself as it did before the others ran side by side.
+dumps of one had the members inside Open MPI's creations and their barriers. I did not find out whether they were slow or hung, nor whether the shorter repair made this likelier. A
+[likely cause](bugs/mpi-faults-within-derivations.md) has been fixed since, and the test runs beside the others again: 108 jobs, three quarters of them such series, had no stall of 12 s,
+four at a time beside four busy loops on four cores.
 
 ## Losing a node
 
