@@ -61,7 +61,9 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
       !listed && !log_.voteless() && first_beat_at_ && is_long_ago(now, *first_beat_at_);
   const auto* beat = std::get_if<Beat>(&wave.question);
   const bool untold = beat && log_.commit() < beat->bulletin.ended_by;
-  if (progress_.stuck || unadmitted || untold) tally.ailing = tally.alive;
+  // An entry that is not committed may have reached nobody, by the coordinator's fault.
+  const bool lags = presumed_stuck_ || (wave.segment() && log_.matched() < wave.segment()->commit);
+  if ((progress_.stuck && lags) || unadmitted || untold) tally.ailing = tally.alive;
   const bool polled = std::holds_alternative<Vouch>(wave.question);
   if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
   if (log_.voteless() && !wave.segment()) tally.voteless = tally.alive;

@@ -134,6 +134,28 @@ TEST_F(Paths, ABusyRelayThatGetsNoEntriesIsReplaced) {
   }
 }
 
+// The coordinator keeps its quorum for longer, since one follower begins to wait later.
+TEST_F(Paths, AFollowerIsNotEvictedForAnEntryThatReachedNobody) {
+  for (Duration heal = 2200ms; heal < 2800ms; heal += 100ms) {
+    Stage stage({.nodes = 3, .settings = {.process_timeout = 1s}}, ocean_of(3));
+    const std::vector<Process*> ranks = stage.attach_ranks(3);
+    const Machine narrow = stage.coordinator();
+    const Machines others = stage.leaves();
+    stage.population.excuse(narrow);
+    stage.population.excuse(others[0]);
+    stage.daemon(others[0]).pause();
+    stage.run_for(200ms);
+    stage.cluster.network().set_narrow(narrow, true);
+    stage.start(*ranks[narrow], create("ice"));
+    stage.run_for(1100ms);
+    stage.daemon(others[0]).resume();
+    stage.run_for(heal - 1100ms);
+    stage.cluster.network().set_narrow(narrow, false);
+    stage.run_for(2s);
+    EXPECT_THAT(stage.members("ocean"), testing::Contains(others[1] + 1));
+  }
+}
+
 // One witness can't reach the node between its two outages, and the coordinator that could is gone.
 TEST_F(Paths, AWatchDoesNotAddUpTwoOutagesAcrossAnElection) {
   for (size_t witness = 1; witness < 6; ++witness) {
