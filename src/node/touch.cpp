@@ -13,17 +13,17 @@ Duration touch_span(const Settings& settings) {
 // A coordinator that has lost its majority beats on for a while, and so takes back its last beats.
 void Touch::heard_beat(Time real, Duration unbacked) {
   doubted_ = unbacked > 2 * settings_.beat_interval();
-  if (!believes(real)) return;
-  backed_at_ = doubted_ ? std::max(proven_at_, real - std::min(unbacked, span())) : real;
+  claim(real, doubted_ ? real - std::min(unbacked, span()) : real);
 }
 
 void Touch::heard_other_wave(Time real) {
-  if (!doubted_ && believes(real)) backed_at_ = real;
+  if (!doubted_) claim(real, real);
 }
 
-bool Touch::believes(Time real) {
+void Touch::claim(Time real, Time backed_at) {
+  claimed_at_ = backed_at;
   if (backed_at_ && real >= lost_at() && !is_proving()) lost_ = needs_proof_ = true;
-  return !is_proving();
+  if (!is_proving()) backed_at_ = std::max(proven_at_, backed_at);
 }
 
 void Touch::stalled(Duration length) {
@@ -33,7 +33,9 @@ void Touch::stalled(Duration length) {
 // One ask at a time, so that a daemon that stalls again and again still gets its answers.
 void Touch::flush(Time now, Time real) {
   if (proof_ && upstream_.confirmed() >= proof_->ticket) {
-    backed_at_ = proven_at_ = std::exchange(proof_, std::nullopt)->asked_at;
+    proven_at_ = std::exchange(proof_, std::nullopt)->asked_at;
+    // The answer may have taken long. Old waves came before it, unless there has been a new stall.
+    backed_at_ = needs_proof_ ? proven_at_ : std::max(proven_at_, claimed_at_);
     lost_ = false;
   }
   if (!proof_ && std::exchange(needs_proof_, false)) proof_ = {upstream_.ask(now), real};

@@ -41,13 +41,14 @@ class Touch {
 
   [[nodiscard]] Time lost_at() const { return backed_at_.value_or(Time::min()) + span(); }
   [[nodiscard]] Duration span() const { return touch_span(settings_); }
-  // Whether a wave that has just come can be taken at its word.
-  [[nodiscard]] bool believes(Time real);
+  // A wave says that a majority was heard then.
+  void claim(Time real, Time backed_at);
   [[nodiscard]] bool is_proving() const { return needs_proof_ || proof_; }
 
   const Settings& settings_;
   Upstream& upstream_;
   std::optional<Time> backed_at_;
+  Time claimed_at_ = Time::min();  // by the last wave, believed or not
   Time proven_at_ =
       Time::min();        // the beat that brings a proof may still say that none has answered
   bool doubted_ = false;  // the last beat's coordinator lacked its majority

@@ -235,8 +235,10 @@ class Run {
     workload_.end_job(faults_.draw_stayer());
     const auto over = [&] { return cluster_.select(&Daemon::running).empty(); };
     // Daemons wait in vain for a node that has lost its seat and has taken no other.
-    const Duration limit = kHealingLimit + (has_seatless_host() ? Parting::kLongest : 0s);
-    require(timeline_.run_until(over, limit, 50ms), "a daemon outlives the job");
+    const bool stopped =
+        timeline_.run_until(over, kHealingLimit, 50ms) ||
+        (has_seatless_host() && timeline_.run_until(over, Parting::kLongest, 50ms));
+    require(stopped, "a daemon outlives the job");
   }
 
   // A delayed request can seat a daemon that has since exited as retired. It is started like any

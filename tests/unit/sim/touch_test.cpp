@@ -136,6 +136,21 @@ TEST(OldBeats, ThatARelayPassesOnAsItWakesPutNobodyBackInTouch) {
   }
 }
 
+TEST(FarNodes, DoNotKeepADaemonOutOfTouchThoughItsProofTakesOverTheNodeTimeout) {
+  Stage stage({.nodes = 7, .settings = {.fanout = 2}, .latency = 100ms}, ocean_of(7));
+  const std::vector<Process*> ranks = stage.attach_ranks(7);
+  stage.run_for(3s);
+  const Machine leaf = stage.leaves().at(0);
+  stage.daemon(leaf).pause();
+  stage.run_for(2s);
+  stage.daemon(leaf).resume();
+  stage.run_for(4s);
+  for (int look = 0; look < 50; ++look) {
+    stage.run_for(100ms);
+    ASSERT_EQ(ranks[leaf]->check(kOcean), PSET_STATE_UNCHANGED) << look;
+  }
+}
+
 TEST(ShortNodeTimeout, StillRidesOutARestartOfTheCoordinator) {
   Stage stage({.nodes = 3, .settings = {.node_timeout = 200ms}}, ocean_of(3));
   const std::vector<Process*> ranks = stage.attach_ranks(3);
