@@ -160,6 +160,19 @@ def test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_nam
     assert job.pset(1, "wait", "--patience=200ms").returncode != 0
 
 
+@pytest.mark.xfail(reason="it has no job id by which to ask the others", strict=True)
+def test_wait_follows_a_job_that_began_after_its_daemon_had_died(site):
+    job = Job(site, [1, 2, 3], PSET_JOB="tide")
+    for node in job.nodes:
+        job.start(node)
+    wait = job.start_pset(3, "wait", "--patience=3s")
+    time.sleep(0.5)  # for its first look
+    job.kill(3)
+    job.init("--wait=500ms")
+    assert job.pset(1, "end", "--status=7").returncode == 0
+    assert wait.wait(PATIENCE_S) == 7
+
+
 def test_nobody_with_a_name_gets_in_while_the_note_is_gone(site):
     job = Job(site, [1], PSET_JOB="tide").begin()
     other = Job(site, [1], PSET_JOB="ebb")
