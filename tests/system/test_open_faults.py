@@ -7,6 +7,7 @@ from harness import BIN, PATIENCE_S
 
 SCRIPTS = BIN.parent / "test/test_sim"
 FAULTS = {
+    "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
     "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",
 }
 
