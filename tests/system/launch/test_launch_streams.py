@@ -54,7 +54,7 @@ def test_no_input_is_lost_with_a_launcher_that_is_passing_it_on(start_world, fau
     with subprocess.Popen(source.split(), stdout=subprocess.PIPE) as writer:
         world = start_world("--nodes", 1, "--spare-nodes", 4, "--node-timeout", "500ms",
                             "--process-timeout", "1s", layout=ONE_RANK, stdin=writer.stdout,
-                            script=f"""[ $PSET_RESTARTS = 4 ] && exec cksum
+                            script=f"""[ $PSET_RESTARTS -ge 4 ] && exec cksum
             head -c $((PSET_RESTARTS + 1))M >/dev/null
             kill -{int(fault)} $(cat $PSET_DIR/launcher.pid) & cat >/dev/null; exec sleep 600""")
         assert world.status() == 0
