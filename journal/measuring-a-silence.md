@@ -158,3 +158,5 @@ No seed has shown any of these.
 | 1,985 s | A daemon was killed, and started again after 0.2 s | Not explained |
 
 The daemons' logs were not read, so the last three may be starvation or faults of the detector.
+
+With [the fixes for firewalls](bugs/cut-behind-a-new-firewall.md), a copy cut to its first 12 minutes passed on two cores: 36 quick restarts, 108 cuts and 72 pauses evicted nobody. The whole hour has not been run again.
