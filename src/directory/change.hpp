@@ -97,7 +97,8 @@ struct Emptied {
   std::string name;
   std::optional<Family> family;  // if they had one in common
   bool lost = false;             // one failed or was put out; they did not all leave or make way
-  PSET_FIELDS(name, family, lost)
+  bool unused = false;           // rather, it has had none, though its version is not the first
+  PSET_FIELDS(name, family, lost, unused)
 };
 
 // Its parts take effect together. It is a new epoch if it has any `sets`.

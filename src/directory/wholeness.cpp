@@ -41,14 +41,19 @@ std::optional<Emptied> emptied_by(const SetChange& change, const Directory& befo
   const std::string& name = change.set.name;
   if (const Emptied* already = before.emptied(name)) return *already;
   const Slots last = members_before(name, before);
-  if (last.empty()) return std::nullopt;
+  if (last.empty()) {
+    const SetPointer set = before.view().find(name);
+    if (change.set.version == Version(1) || (set && is_emptied(*set, before))) return std::nullopt;
+    return Emptied{.name = name, .unused = true};
+  }
   return Emptied{name, common_family(before, last),
                  std::ranges::any_of(last, [&](Slot slot) { return is_lost(slot, before); })};
 }
 
 bool is_emptied(const Set& set, const Directory& directory) {
-  return set.parents.empty() && set.members.size() == 0 &&
-         (set.id.version > Version(1) || directory.emptied(set.id.name) != nullptr);
+  if (!set.parents.empty() || set.members.size() > 0) return false;
+  const Emptied* emptied = directory.emptied(set.id.name);
+  return emptied != nullptr ? !emptied->unused : set.id.version > Version(1);  // as in older logs
 }
 
 bool is_damaged(const Set& set, const Directory& directory) {

@@ -136,3 +136,11 @@ def test_a_set_whose_last_member_was_put_out_counts_after_the_end(make_cluster):
     eventually(lambda: job.status()["processes"] == 0)
     job.json("end")
     assert report(job)[0]["problems"] == ["io has no member left"]
+
+
+def test_a_name_that_is_used_again_for_an_empty_set_is_not_emptied(make_cluster):
+    job = make_cluster().up(1)
+    for edit in (["create", "pool", "none"], ["delete", "pool"], ["create", "pool", "none"]):
+        job.json("publish", *edit)
+    assert not job.status()["emptied"]
+    assert "pool has no member left" not in report(job)[0]["problems"]
