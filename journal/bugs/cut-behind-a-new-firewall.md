@@ -7,7 +7,7 @@
 - **After it,** 11 such cuts, three of a whole rack, evicted nobody.
 - **Tests.** `Paths.AShortCutJustAfterANewFirewall…`, for which the simulator's links now stall and retry as TCP's do, and `scenarios/hard/new-firewall.toml`.
   The first replaces a script that stood for the stall with a real cut of 0.7 s, which may evict. The simulator still closes a dead node's links at once, so its limits don't include the wait.
-- **Cost.** A node that falls silent is judged about 0.15 s later: the median repair of `silent-node` at 100 nodes went from 667 to 813 ms. A killed daemon, whose links are reset, is not.
+- **Cost.** A node that falls silent is judged about 0.16 s later: in three alternating runs of `silent-node` at 2,500 nodes, the medians went from 665 to 671 ms to 802 to 862. A killed daemon, whose links are reset, is not.
 
 | Not built | Why |
 | --- | --- |

@@ -15,3 +15,8 @@
 
 Both are denser than the 80 nodes a core that count; 420 nodes passed before the change, in 4.2 s. What is left there is that the callers alone fill the cores, and the
 coordinator gets 5 to 20 ms of CPU a second, like any other process. **Cost:** a node whose parent is paused and whose observers are out of reach is not saved by the coordinator.
+
+**It is still open at full size.** Three alternating runs on a quiet machine of 32 cores took 10.9 to 11.9 s on 2d1fe0e, and 10.05 to 11.6 s with these fixes.
+
+The share of CPU is the cause that is left: with the daemons under `nice -n -10`, the 560 nodes took 5.7 and 3.2 s. That was not tried at full size, and is not built in,
+since an ordinary user may not raise a priority.

@@ -1,9 +1,15 @@
 """The scenarios that hold the restart rule to both of its sides: it recovers, and loses nothing."""
 
 import json
+import os
 import subprocess
 
+import pytest
 from harness import BIN, ROOT
+
+
+whole_machine = pytest.mark.skipif("PSET_TEST_WHOLE_MACHINE" not in os.environ,
+                                   reason="it fills every core; set PSET_TEST_WHOLE_MACHINE")
 
 
 def play(name, folder):
@@ -37,3 +43,17 @@ def test_commits_that_few_remember_are_waited_for(tmp_path):
     assert not ops_served(restart, heal)
     assert report["events"][-1]["settled"]
     assert report["audit"]["versions_read_back"] == report["audit"]["versions_seen"]
+
+
+@whole_machine
+@pytest.mark.xfail(reason="the coordinator gets no more of a core than each caller does")
+def test_a_blackout_under_a_flood_ends_in_time():
+    scenario = ROOT / "scenarios/speed/flooded-blackout.toml"
+    subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=300)
+
+
+@whole_machine
+@pytest.mark.xfail(reason="it failed when it was last run whole")
+def test_an_hour_of_hiccups_evicts_nobody():
+    scenario = ROOT / "scenarios/long/hiccups.toml"
+    subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=4000)
