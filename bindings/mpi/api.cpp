@@ -13,6 +13,7 @@
 #include "freed.hpp"
 #include "open_mpi.hpp"
 #include "partitioned.hpp"
+#include "probed.hpp"
 #include "pset_mpi.h"
 #include "refusal.hpp"
 #include "transfers.hpp"
@@ -192,6 +193,7 @@ class Rebuilder {
   void outwait_ownerless_transfers(int64_t value, Clock::time_point deadline) {
     for (;;) {
       const bool is_current = watcher_.interrupt();
+      discard_probed();
       if (!is_any_freed_open() && !is_buffer_held()) return;
       poll_once();
       process_.heartbeat();

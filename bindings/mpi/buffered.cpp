@@ -19,8 +19,8 @@ constexpr unsigned kPollsPerLook = 64;
 
 std::mutex mutex;
 // Both have the receivers. Open MPI keeps its requests in pools, so the first stays small.
-std::unordered_map<MPI_Request, int> persistent;
-std::unordered_map<MPI_Request, int> holders;
+auto& persistent = lasting<std::unordered_map<MPI_Request, int>>();
+auto& holders = lasting<std::unordered_map<MPI_Request, int>>();
 std::atomic<bool> any_holder = false;
 thread_local std::optional<int> receiver;  // of the send that is being begun
 

@@ -18,7 +18,8 @@ constexpr size_t kMostLinks = 64;
 std::array<std::atomic<Link>, kMostLinks> links;
 
 std::mutex mutex;
-std::unordered_map<MPI_Request, std::vector<MPI_Request>> watched;  // by their chain
+auto& watched =
+    lasting<std::unordered_map<MPI_Request, std::vector<MPI_Request>>>();  // by their chain
 std::atomic<bool> any_watched = false;
 
 // It runs once the exchanges before it have ended.

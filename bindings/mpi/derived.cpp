@@ -4,15 +4,17 @@
 
 #include <thread>
 #include <unordered_map>
+#include <utility>
 
 #include "chains.hpp"
+#include "internals.hpp"
 #include "open_mpi.hpp"
 
 namespace pset::mpi {
 namespace {
 
 std::mutex mutex;
-std::unordered_map<MPI_Comm, std::shared_ptr<Generation>> owners;
+auto& owners = lasting<std::unordered_map<MPI_Comm, std::shared_ptr<Generation>>>();
 
 std::shared_ptr<Generation> owner_of(MPI_Comm comm) {
   const std::scoped_lock lock(mutex);
@@ -69,6 +71,7 @@ MPI_Request manual_request(int* code) {
 MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   const auto generation = owner_of(parent);
   if (!generation) return begun;
+  ++references_to(parent);  // Open MPI takes none, and the program may free it
   free_idle(*generation);
   auto* const code = new int(MPI_SUCCESS);
   MPI_Request request = manual_request(code);
@@ -76,9 +79,33 @@ MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
     const auto wait = [begun]() mutable { return MPI_Wait(&begun, MPI_STATUS_IGNORE); };
     *code = generation->attempt(wait).value_or(MPIX_ERR_REVOKED);
     if (*code == MPI_SUCCESS) note_creation(made, parent, nullptr);
+    --references_to(parent);
     MPI_Grequest_complete(request);
   }).detach();
   return request;
+}
+
+std::atomic<RequestFields::Free> free_collective = nullptr;
+
+int let_go_of_comm(MPI_Request* request) {
+  RequestFields& fields = fields_of(*request);
+  MPI_Comm comm = fields.comm;
+  fields.free = free_collective;
+  const int error = fields.free(request);
+  if (error == MPI_SUCCESS) {
+    --references_to(comm);
+  } else {
+    fields.free = let_go_of_comm;
+  }
+  return error;
+}
+
+// A persistent collective does not count as a reference to its communicator.
+void hold_comm(MPI_Request request, MPI_Comm comm) {
+  if (!owner_of(comm)) return;
+  ++references_to(comm);
+  fields_of(request).comm = comm;
+  free_collective = std::exchange(fields_of(request).free, let_go_of_comm);
 }
 
 // A creation that fails frees the communicators that it had made on the way, while other members
@@ -100,6 +127,11 @@ void prepare_for_derived() {
   call_while_waiting(end_failed_exchanges);
 }
 
+bool are_revoked_together(MPI_Comm one, MPI_Comm other) {
+  const auto generation = owner_of(one);
+  return generation && generation == owner_of(other);
+}
+
 void follow_derived(const std::shared_ptr<Generation>& generation) {
   const std::vector<MPI_Comm> comms = generation->comms();
   const std::scoped_lock lock(mutex);
@@ -109,3 +141,15 @@ void follow_derived(const std::shared_ptr<Generation>& generation) {
 }
 
 }  // namespace pset::mpi
+
+// Makes the request of every collective that does not block.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] int NBC_Schedule_request(void* schedule, MPI_Comm comm,
+                                                                   void* module, bool is_persistent,
+                                                                   MPI_Request* request,
+                                                                   void* scratch) {
+  static const auto make = pset::mpi::original(NBC_Schedule_request, __func__);
+  const int error = make(schedule, comm, module, is_persistent, request, scratch);
+  if (error == MPI_SUCCESS && is_persistent) pset::mpi::hold_comm(*request, comm);
+  return error;
+}

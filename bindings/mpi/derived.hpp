@@ -11,6 +11,9 @@ namespace pset::mpi {
 // Once, after MPI_Init.
 void prepare_for_derived();
 
+// Whether both are of one generation.
+bool are_revoked_together(MPI_Comm one, MPI_Comm other);
+
 // `generation` is ready, and the program is about to get its communicators.
 void follow_derived(const std::shared_ptr<Generation>& generation);
 

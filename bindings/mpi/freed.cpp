@@ -10,7 +10,7 @@ namespace pset::mpi {
 namespace {
 
 std::recursive_mutex mutex;
-std::vector<MPI_Request> kept;
+auto& kept = lasting<std::vector<MPI_Request>>();
 size_t left_by_sweep = 0;
 
 void sweep() {

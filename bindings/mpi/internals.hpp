@@ -18,16 +18,31 @@ int opal_progress();
                                                              MPI_Status* status);
 // Ends the request if its communicator is revoked or its peer is dead, and if that is safe.
 bool ompi_request_is_failed_fn(MPI_Request request);
-// MPI_Isend and MPI_Irecv without their checks, so that a tag may be negative.
+// MPI_Isend and its like without their checks, so that a tag may be negative.
 [[gnu::visibility("default")]] int mca_pml_ob1_isend(const void* buffer, size_t count,
                                                      MPI_Datatype type, int to, int tag, int mode,
                                                      MPI_Comm comm, MPI_Request* request);
 [[gnu::visibility("default")]] int mca_pml_ob1_irecv(void* buffer, size_t count, MPI_Datatype type,
                                                      int from, int tag, MPI_Comm comm,
                                                      MPI_Request* request);
+[[gnu::visibility("default")]] int mca_pml_ob1_isend_init(const void* buffer, size_t count,
+                                                          MPI_Datatype type, int to, int tag,
+                                                          int mode, MPI_Comm comm,
+                                                          MPI_Request* request);
+[[gnu::visibility("default")]] int mca_pml_ob1_irecv_init(void* buffer, size_t count,
+                                                          MPI_Datatype type, int from, int tag,
+                                                          MPI_Comm comm, MPI_Request* request);
+[[gnu::visibility("default")]] int mca_pml_ob1_imrecv(void* buffer, size_t count, MPI_Datatype type,
+                                                      MPI_Message* message, MPI_Request* request);
 }
 
 namespace pset::mpi {
+
+// For a global that is never destroyed: other threads are still in MPI while the process exits.
+template <typename Container>
+Container& lasting() {
+  return *new Container;
+}
 
 // Open MPI's own function of the name that `stand_in` has taken.
 template <typename Function>
@@ -40,6 +55,8 @@ struct RequestFields {
   using Free = int (*)(MPI_Request*);
   using Cancel = int (*)(MPI_Request, int);
   static constexpr int kMessage = 0;  // a `type`
+  static constexpr int kCollective = 4;
+  static constexpr int kChain = 7;
   static constexpr int kPartitioned = 8;
   static constexpr int kInactive = 1;  // a `state`
   static constexpr int kActive = 2;

@@ -28,6 +28,8 @@ namespace {
 constexpr int kStandardMode = 4;  // MCA_PML_BASE_SEND_STANDARD
 // From -INT_MAX up. Neither the program nor Open MPI's own collectives use these.
 constexpr uint32_t kChannels = 1U << 29;
+// Above those. The program's tags are folded into them.
+constexpr int kGreetingTags = 1 << 28;
 
 // Both ends match in the order of their making, whatever the order of their starts. So the sender
 // first tells the receiver a tag of its own for the data.
@@ -39,7 +41,10 @@ struct Transfer {
   int peer = 0;
   MPI_Comm comm = MPI_COMM_NULL;
   MPI_Datatype type = MPI_DATATYPE_NULL;  // a copy, since the program may free its own
-  int channel = 0;
+  struct {
+    int channel = 0;
+    int tag = 0;
+  } told;
   MPI_Request greeting = MPI_REQUEST_NULL;  // while it exists, so does `comm`
   MPI_Request data = MPI_REQUEST_NULL;
   MPI_Request outer = MPI_REQUEST_NULL;  // the program's, until it frees that
@@ -51,7 +56,7 @@ struct Transfer {
 // Recursive, since a send may poll.
 std::recursive_mutex mutex;
 bool is_advancing = false;
-std::list<Transfer> transfers;
+auto& transfers = lasting<std::list<Transfer>>();
 std::atomic<bool> any_transfer = false;
 uint32_t made = 0;
 
@@ -73,11 +78,11 @@ void complete(Transfer& transfer, int error) {
 
 int begin_data(Transfer& transfer) {
   const size_t count = transfer.partitions * transfer.count;
-  return transfer.is_send
-             ? mca_pml_ob1_isend(transfer.buffer, count, transfer.type, transfer.peer,
-                                 transfer.channel, kStandardMode, transfer.comm, &transfer.data)
-             : mca_pml_ob1_irecv(transfer.buffer, count, transfer.type, transfer.peer,
-                                 transfer.channel, transfer.comm, &transfer.data);
+  return transfer.is_send ? mca_pml_ob1_isend(transfer.buffer, count, transfer.type, transfer.peer,
+                                              transfer.told.channel, kStandardMode, transfer.comm,
+                                              &transfer.data)
+                          : mca_pml_ob1_irecv(transfer.buffer, count, transfer.type, transfer.peer,
+                                              transfer.told.channel, transfer.comm, &transfer.data);
 }
 
 void advance(Transfer& transfer) {
@@ -86,6 +91,7 @@ void advance(Transfer& transfer) {
     if (is_revoked(transfer.comm)) return complete(transfer, MPIX_ERR_REVOKED);
     if (transfer.unready > 0 || !has_ended(transfer.greeting)) return;
     int error = fields_of(transfer.greeting).status.MPI_ERROR;
+    if (error == MPI_SUCCESS && transfer.told.tag != transfer.tag) error = MPI_ERR_TAG;
     if (error == MPI_SUCCESS) error = begin_data(transfer);
     if (error != MPI_SUCCESS) return complete(transfer, error);
   }
@@ -155,6 +161,23 @@ void make_outer(Transfer& transfer) {
   transfer.free_outer = std::exchange(outer.free, free_transfer);
 }
 
+int greet(Transfer& transfer) {
+  int has_two_sides = 0;
+  int peers = 0;
+  PMPI_Comm_test_inter(transfer.comm, &has_two_sides);
+  (has_two_sides != 0 ? PMPI_Comm_remote_size : PMPI_Comm_size)(transfer.comm, &peers);
+  if (transfer.peer < 0 || transfer.peer >= peers) return MPI_ERR_RANK;
+  if (transfer.tag < 0) return MPI_ERR_TAG;
+  transfer.told = {-INT_MAX + static_cast<int>(made++ % kChannels), transfer.tag};
+  const int tag = -INT_MAX + static_cast<int>(kChannels) + transfer.tag % kGreetingTags;
+  const int error = transfer.is_send
+                        ? mca_pml_ob1_isend_init(&transfer.told, 2, MPI_INT, transfer.peer, tag,
+                                                 kStandardMode, transfer.comm, &transfer.greeting)
+                        : mca_pml_ob1_irecv_init(&transfer.told, 2, MPI_INT, transfer.peer, tag,
+                                                 transfer.comm, &transfer.greeting);
+  return error != MPI_SUCCESS ? error : PMPI_Start(&transfer.greeting);
+}
+
 template <bool kIsSend>
 int make(void* buffer, size_t partitions, size_t count, MPI_Datatype type, int peer, int tag,
          MPI_Comm comm, MPI_Info /*info*/, MPI_Request* request) {
@@ -167,14 +190,10 @@ int make(void* buffer, size_t partitions, size_t count, MPI_Datatype type, int p
                            .tag = tag}};
   Transfer& transfer = one.front();
   const std::scoped_lock lock(mutex);
-  transfer.channel = -INT_MAX + static_cast<int>(made++ % kChannels);
   int error = PMPI_Type_contiguous(1, type, &transfer.type);
   if (error != MPI_SUCCESS) return error;
   PMPI_Type_commit(&transfer.type);
-  error = kIsSend
-              ? PMPI_Send_init(&transfer.channel, 1, MPI_INT, peer, tag, comm, &transfer.greeting)
-              : PMPI_Recv_init(&transfer.channel, 1, MPI_INT, peer, tag, comm, &transfer.greeting);
-  if (error == MPI_SUCCESS) error = PMPI_Start(&transfer.greeting);
+  error = greet(transfer);
   if (error != MPI_SUCCESS) {
     PMPI_Type_free(&transfer.type);
     return error;

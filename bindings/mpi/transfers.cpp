@@ -7,6 +7,7 @@
 #include "collectives.hpp"
 #include "freed.hpp"
 #include "internals.hpp"
+#include "probed.hpp"
 
 // It needs mpi.h first.
 #include <mpi-ext.h>
@@ -188,6 +189,7 @@ int mca_pml_ob1_irecv_init(void* buffer, size_t count, MPI_Datatype type, int fr
 int mca_pml_ob1_imrecv(void* buffer, size_t count, MPI_Datatype type, MPI_Message* message,
                        MPI_Request* request) {
   static const auto begin = original(mca_pml_ob1_imrecv, __func__);
+  forget_probed(*message);
   return guard<Kind::kReceive>(begin(buffer, count, type, message, request), request, MPI_ANY_TAG);
 }
 

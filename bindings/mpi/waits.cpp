@@ -8,6 +8,7 @@
 #include <span>
 
 #include "collectives.hpp"
+#include "derived.hpp"
 #include "internals.hpp"
 
 extern "C" {
@@ -37,25 +38,47 @@ int wait_for_one(MPI_Request* request, MPI_Status* status) {
   return wait(request, status);
 }
 
-// A receive from any source fails at a death, and yet stays open until the revocation.
-void revoke_at_a_fault(MPI_Request request) {
-  const RequestFields& fields = fields_of(request);
-  if (fields.state == RequestFields::kInactive || fields.type != RequestFields::kMessage) return;
-  ompi_request_is_failed_fn(request);
-  const int error = fields.status.MPI_ERROR;
-  const bool is_fault = error == MPIX_ERR_PROC_FAILED || error == MPIX_ERR_PROC_FAILED_PENDING ||
-                        error == MPIX_ERR_REVOKED;
-  if (is_fault && !is_revoked(fields.comm)) PMPIX_Comm_revoke(fields.comm);
+// Null for a kind of request that has none.
+MPI_Comm comm_of(const RequestFields& fields) {
+  const bool has_one = fields.type == RequestFields::kMessage ||
+                       fields.type == RequestFields::kCollective ||
+                       fields.type == RequestFields::kPartitioned;
+  return has_one && fields.state != RequestFields::kInactive ? fields.comm : nullptr;
 }
 
-// The standard would let it return at the first failure. Few programs then wait for the rest.
+// Returns the communicator on which one has met a fault, if any. A receive from any source fails at
+// a death, and yet stays open until the revocation.
+MPI_Comm revoke_at_faults(std::span<MPI_Request> requests) {
+  MPI_Comm struck = nullptr;
+  for (MPI_Request request : requests) {
+    MPI_Comm comm = comm_of(fields_of(request));
+    if (comm == nullptr) continue;
+    ompi_request_is_failed_fn(request);
+    const int error = fields_of(request).status.MPI_ERROR;
+    if (error != MPIX_ERR_PROC_FAILED && error != MPIX_ERR_PROC_FAILED_PENDING &&
+        error != MPIX_ERR_REVOKED)
+      continue;
+    if (!is_revoked(comm)) PMPIX_Comm_revoke(comm);
+    struck = comm;
+  }
+  return struck;
+}
+
+// The standard would let it return at the first failure. Few programs then wait for the rest, so it
+// waits for all that the fault will end. Another handle's may never end.
 void await_all(std::span<MPI_Request> requests) {
   auto first_open = requests.begin();
   for (unsigned polls = 0;; ++polls) {
     first_open = std::find_if(first_open, requests.end(), is_open);
     if (first_open == requests.end()) return;
-    if (polls % kPollsPerLook == 0)
-      std::for_each(requests.begin(), requests.end(), revoke_at_a_fault);
+    MPI_Comm struck = polls % kPollsPerLook == 0 ? revoke_at_faults(requests) : nullptr;
+    const auto is_doomed = [&](MPI_Request request) {
+      if (!is_open(request)) return false;
+      MPI_Comm comm = comm_of(fields_of(request));
+      if (comm == nullptr) return fields_of(request).type == RequestFields::kChain;
+      return is_revoked(comm) || are_revoked_together(comm, struck);
+    };
+    if (struck != nullptr && std::none_of(first_open, requests.end(), is_doomed)) return;
     opal_progress();
   }
 }
@@ -94,7 +117,7 @@ int ompi_request_default_wait_all(size_t count, MPI_Request* requests, MPI_Statu
   for (size_t i = 0; i < count; ++i) {
     MPI_Status unwanted;
     MPI_Status& status = statuses == MPI_STATUSES_IGNORE ? unwanted : statuses[i];
-    status.MPI_ERROR = wait_for_one(&requests[i], &status);
+    status.MPI_ERROR = is_open(requests[i]) ? MPI_ERR_PENDING : wait_for_one(&requests[i], &status);
     if (status.MPI_ERROR != MPI_SUCCESS) outcome = MPI_ERR_IN_STATUS;
   }
   return Collective::noted(outcome);

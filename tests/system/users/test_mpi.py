@@ -166,6 +166,12 @@ def test_a_freed_request_does_not_outlast_the_rebuild(job):
     job.await_lines("untouched", unless="WRONG|makes way")
 
 
+@pytest.mark.parametrize("play", ["partitioned", "probed", "unrelated", "freed"])
+def test_a_request_or_message_that_is_left_open_harms_no_rank(job, play):
+    start_one_loop(job, play, program=BIN / "mpi-corners")
+    job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
+
+
 def test_partitioned_messages_go_on_with_spares(job):
     mpi_job.faults_in_partitions(job, 6, random.Random(1))
 

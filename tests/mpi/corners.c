@@ -1,0 +1,95 @@
+/* Each play, which the argument names, ends with every rank saying "done". */
+#include <pset_mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+static pset_process* me;
+static pset_mpi* mpi;
+static MPI_Comm all;
+static int rank;
+static int cells[1 << 17];
+
+static void expect(int condition, const char* otherwise) {
+  if (condition) return;
+  printf("WRONG: %s\n", otherwise);
+  fflush(stdout);
+}
+
+static void rebuild(void) {
+  expect(pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &all, NULL) == PSET_OK, "no rebuild");
+}
+
+/* It runs after the library's own globals have had their turn. */
+__attribute__((destructor)) static void exit_slowly(void) { usleep(100000); }
+
+/* The requests are still there at the exit, and the library polls, since the job has ended. */
+static void partitioned(void) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  int size = 42;
+  if (rank == 0) MPI_Psend_init(cells, 1, size, MPI_INT, 1, 0, all, MPI_INFO_NULL, &request);
+  if (rank == 0) MPI_Send(&size, 1, MPI_INT, 1, 0, all);
+  if (rank == 1) MPI_Recv(&size, 1, MPI_INT, 0, 0, all, MPI_STATUS_IGNORE);
+  expect(size == 42, "a plain receive got part of a partitioned message");
+  if (rank == 1) MPI_Precv_init(cells, 1, 42, MPI_INT, 0, 0, all, MPI_INFO_NULL, &request);
+  pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+  pset_end(me, 0, "", PSET_FOREVER);
+  usleep(300000);
+}
+
+static void probed(void) {
+  MPI_Message message = MPI_MESSAGE_NULL;
+  if (rank == 0) MPI_Send(cells, sizeof cells, MPI_BYTE, 1, 0, all);
+  if (rank == 1) MPI_Mprobe(0, 0, all, &message, MPI_STATUS_IGNORE);
+  if (rank > 1) MPI_Recv(NULL, 0, MPI_BYTE, 1, 0, all, MPI_STATUS_IGNORE);
+  rebuild();
+}
+
+static void unrelated(void) {
+  MPI_Request requests[2];
+  if (rank == 0) {
+    MPI_Irecv(&cells[0], 1, MPI_INT, 1, 0, all, &requests[0]);
+    MPI_Irecv(&cells[1], 1, MPI_INT, 0, 0, MPI_COMM_SELF, &requests[1]);
+  }
+  MPI_Barrier(all);
+  if (rank == 0) expect(MPI_Waitall(2, requests, MPI_STATUSES_IGNORE), "a wait succeeded");
+  rebuild();
+}
+
+/* The next derivation would really free the communicator that the request needs. */
+static void freed(void) {
+  for (int turn = 0; turn < 20; ++turn) {
+    MPI_Comm copies[3];
+    MPI_Request request = MPI_REQUEST_NULL;
+    int sum = 0;
+    MPI_Comm_dup(all, &copies[0]);
+    if (rank != 0) usleep(3000);
+    if (turn % 2) {
+      MPI_Comm_idup(copies[0], &copies[1], &request);
+    } else {
+      MPI_Allreduce_init(&turn, &sum, 1, MPI_INT, MPI_SUM, copies[0], MPI_INFO_NULL, &request);
+    }
+    MPI_Comm_free(&copies[0]);
+    MPI_Comm_dup(all, &copies[2]);
+    if (turn % 2 == 0) MPI_Start(&request);
+    expect(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS, "a wait failed");
+    if (turn % 2 == 0) expect(!MPI_Request_free(&request) && sum == 6 * turn, "a wrong sum");
+  }
+}
+
+int main(int argc, char** argv) {
+  if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
+      pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
+    return 1;
+  }
+  setvbuf(stdout, NULL, _IOFBF, BUFSIZ); /* so that "done" needs a whole exit */
+  rebuild();
+  MPI_Comm_rank(all, &rank);
+  if (strcmp(argv[1], "partitioned") == 0) partitioned();
+  if (strcmp(argv[1], "probed") == 0) probed();
+  if (strcmp(argv[1], "unrelated") == 0) unrelated();
+  if (strcmp(argv[1], "freed") == 0) freed();
+  pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+  puts("done");
+  return 0;
+}
