@@ -5,4 +5,5 @@
 - **Cause.** The shelf's name was the only record of the owner, and the note came after the move.
 - **Fix.** Before the move, a link records the owner and the log's salt. A job with a log on its shelf adopts no other.
 - **Not taken.** Writing the note first. It needs room, and is not synced.
+- **Likewise,** any job adopted such a log if its first roster was in a damaged block (`OldLog.IsNobodysWhileItsFirstRosterCannotBeRead`).
 - **Test.** `OldLog.KeepsItsOwnerWhenItLeavesItsShelf`, seen to fail.

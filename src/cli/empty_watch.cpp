@@ -33,18 +33,17 @@ EmptyWatch::Verdict EmptyWatch::look(const admin::Status& status) {
   // With no word of an end, a slow start is likelier, and has as long as `pset init` gives it.
   if (!was_told_of_its_end(status) && alone_for_ <= patience_) return {.alone = true};
 
-  Verdict verdict{
-      .alone = true,
-      .lost = Error{PSET_UNREACHABLE,
-                    fmt::format("this node's daemon has no {}, and half of its hosts have no "
-                                "daemon, so the job may have ended; another node's log would tell",
-                                knows_its_job(status) ? "quorum" : "job")}};
-  // Without a name, that may have been any job on these hosts.
-  const Result<JobNote> note = read_job_note(dir_);
-  if (status.end_nearby && was_told_of_its_end(status) && note && !note->identity.name.empty()) {
-    verdict.end = End{status.end_nearby->status};
-  }
-  return verdict;
+  // Two runs can have one name, so that end is no more than a hint.
+  const std::string hint = status.end_nearby && was_told_of_its_end(status)
+                               ? fmt::format(", as one of its name and hosts has, with status {}",
+                                             status.end_nearby->status)
+                               : "";
+  return {.alone = true,
+          .lost = Error{
+              PSET_UNREACHABLE,
+              fmt::format("this node's daemon has no {}, and half of its hosts have no "
+                          "daemon, so the job may have ended{}; another node's log would tell",
+                          knows_its_job(status) ? "quorum" : "job", hint)}};
 }
 
 }  // namespace pset::cli

@@ -24,7 +24,6 @@ class EmptyWatch {
     bool alone = false;  // no majority of the hosts has a daemon
     // It holds once it has been given at every look for the whole of the patience.
     std::optional<Error> lost;
-    std::optional<End> end;  // in place of that error
   };
 
   // It probes some of the hosts once in each `step`.

@@ -21,6 +21,7 @@ class JobLog {
   [[nodiscard]] Index last() const { return last_; }
   // Why the job is known to have more than that; empty if it is not.
   [[nodiscard]] const std::string& gap() const { return gap_; }
+  [[nodiscard]] bool is_damaged() const { return !log_->damage().empty(); }
   // The next one that is kept. Compaction drops entries that have only meetings, or nothing.
   [[nodiscard]] std::optional<IndexedEntry> after(Index index);
   // One that is kept.

@@ -48,7 +48,6 @@ admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
     if (status && !verdict.lost) heard = current_time();
     if (current_time() - heard < patience || (status && !verdict.lost)) continue;
     must(check_job(dir, claim, Intent::kTakePart));
-    if (verdict.end) return {.ended = verdict.end};
     if (verdict.lost) throw Failure(*verdict.lost);
     if (const auto end = find_end(dir).value_or(std::nullopt)) return {.ended = end};
     throw Failure(status.error());

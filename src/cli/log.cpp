@@ -99,7 +99,7 @@ int log(const Context& context, const LogOptions& options) {
   if (!wanted.name.empty()) replay.require_name(wanted.name);
   if (wanted.version != Version()) std::ignore = replay.history(wanted);
   for (const Json& event : tail) context.out.print(event, render_event);
-  return kExitOk;
+  return replay.is_damaged() ? kExitFailure : kExitOk;
 }
 
 }  // namespace

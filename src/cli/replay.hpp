@@ -58,6 +58,7 @@ class Replay {
   [[nodiscard]] const View& before() const { return before_; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] const std::string& gap() const { return log_.gap(); }
+  [[nodiscard]] bool is_damaged() const { return log_.is_damaged(); }
   [[nodiscard]] JobId job() const { return job_; }
   [[nodiscard]] std::optional<NodeId> coordinator() const;
 

@@ -40,9 +40,8 @@ struct WaitOptions {
 // What one look at the job shows.
 struct Sight {
   std::optional<End> end;
-  std::optional<Error> lost;     // why no daemon is left, not even a paused one
-  std::string hindrance;         // why the job can't go on, as far as a daemon here can tell
-  std::optional<End> last_word;  // what to give in place of `lost`, when the patience is over
+  std::optional<Error> lost;  // why no daemon is left, not even a paused one
+  std::string hindrance;      // why the job can't go on, as far as a daemon here can tell
 };
 
 std::string hindrance_in(const admin::Status& status) {
@@ -124,8 +123,7 @@ class NodeWatch {
     const EmptyWatch::Verdict verdict =
         (empty_ ? *empty_ : empty_.emplace(dir_, patience_, kLookInterval)).look(status);
     return {.lost = verdict.lost,
-            .hindrance = verdict.alone || was_told_of_its_end(status) ? "" : hindrance_in(status),
-            .last_word = verdict.end};
+            .hindrance = verdict.alone || was_told_of_its_end(status) ? "" : hindrance_in(status)};
   }
 
   // Daemons that are gone so soon after this one last heard them did not go for the job's end. Any
@@ -266,10 +264,7 @@ int wait(const Context& context, const WaitOptions& options) {
     if (sight.end) return conclude(context.out, *sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);
     lost_for = sight.lost ? lost_for + spent : Duration();
-    if (sight.lost && lost_for >= options.patience) {
-      if (sight.last_word) return conclude(context.out, *sight.last_word);
-      throw Failure(*sight.lost);
-    }
+    if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
     if (lost_for > kHandoverTime && !std::exchange(told, true)) {
       progress(fmt::format("{}; waiting up to {}", sight.lost->message,
                            format_duration(options.patience)));

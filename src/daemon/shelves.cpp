@@ -136,7 +136,7 @@ Result<bool> may_be_of(const fs::path& dir, const JobIdentity& job) {
   const auto log = StoredLog::open_read_only(dir);
   if (!log && log.error().status == PSET_SYSTEM_ERROR) return tl::unexpected(log.error());
   const auto roster = log ? first_roster(**log) : std::nullopt;
-  if (!roster) return true;
+  if (!roster) return !log || (*log)->state().last == Index();
   if (!was_listed_for(*roster, job)) return false;
   return job.name.empty() ||
          ((*log)->header().value().version >= kFirstFormatWithNames && !shows_an_end(**log));

@@ -42,10 +42,9 @@ def test_wait_neither_guesses_nor_asks_for_a_requeue_when_nobody_is_left_to_tell
     assert done.returncode == 1 and "may have ended" in done.stderr, done.stderr
 
 
-@pytest.mark.parametrize("name, in_time, status", [("tide", True, 7), ("tide", False, 1),
-                                                   ("", True, 1)])
-def test_beside_a_daemon_that_is_back_empty_at_the_end(make_cluster, name, in_time, status):
-    job = Job(make_cluster(), [1, 2, 3], PSET_JOB=name).begin()
+@pytest.mark.parametrize("in_time", [True, False])
+def test_beside_a_daemon_that_is_back_empty_at_the_end(make_cluster, in_time):
+    job = Job(make_cluster(), [1, 2, 3], PSET_JOB="tide").begin()
     job.kill(3)
     shutil.rmtree(job.dir(3))
     eventually(lambda: job.pset(1, "end", "--status=7").returncode == 0 or job.status(1)["ended"])
@@ -55,7 +54,8 @@ def test_beside_a_daemon_that_is_back_empty_at_the_end(make_cluster, name, in_ti
     for command in [job.start_pset(3, "wait", "--patience=1s", "--stall=3s", "--timeout=30s"),
                     job.start_pset(3, "launch", "--patience=1s", "--slots=1", "--", "true")]:
         reason = command.communicate(timeout=40)[1]
-        assert command.returncode == status and (status == 7 or "may have ended" in reason), reason
+        assert command.returncode == 1 and "may have ended" in reason, reason
+        assert ("with status 7" in reason) == in_time
 
 
 @pytest.mark.parametrize("others, status", [([], 1), ([1, 2], 75)])

@@ -111,6 +111,8 @@ def test_a_damaged_copy_gets_no_verdict(job):
     done = run_pset("report", "--dir", saved, "--json", "--output", saved / "page")
     assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None
     assert "The log is incomplete" in (saved / "page").read_text()
+    done = run_pset("log", "--dir", saved)
+    assert done.returncode == 1 and "began on" in done.stdout
 
 
 def test_nor_does_a_node_without_a_quorum(job):

@@ -62,6 +62,14 @@ TEST_F(UnmarkedLog, ShowsItsEndWithoutANoteInFormat4) {
   EXPECT_TRUE(holds_an_end(dir_.path()));
 }
 
+void copy_format_4_to(const Scratch& dir) {
+  for (const char* file : {"log", "archive"}) {
+    std::filesystem::copy(
+        std::filesystem::path(__FILE__).replace_filename(fmt::format("format_4_{}.bin", file)),
+        dir.path() / file);
+  }
+}
+
 // No note is written here, as after a kill or on a full disk.
 TEST(OldLog, KeepsItsOwnerWhenItLeavesItsShelf) {
   const Scratch dir;
@@ -69,16 +77,21 @@ TEST(OldLog, KeepsItsOwnerWhenItLeavesItsShelf) {
   const uint64_t hosts = digest_of(must(parse_host_list("127.77.23.1", 17738)));
   const JobIdentity tide{"tide", hosts};
   const JobIdentity ebb{"ebb", hosts};
-  for (const char* file : {"log", "archive"}) {
-    std::filesystem::copy(
-        std::filesystem::path(__FILE__).replace_filename(fmt::format("format_4_{}.bin", file)),
-        dir.path() / file);
-  }
+  copy_format_4_to(dir);
   must(leave_job_note(must(open_own_folder(dir.path())), {tide}));
   for (const JobIdentity& job : {ebb, tide, ebb, tide, tide}) {
     must(clear_for(dir.path(), job, logger));
     EXPECT_EQ(std::filesystem::exists(dir.path() / "log"), job == tide);
   }
+}
+
+TEST(OldLog, IsNobodysWhileItsFirstRosterCannotBeRead) {
+  const Scratch dir;
+  Logger logger(STDERR_FILENO);
+  copy_format_4_to(dir);
+  dir.write("archive", dir.read("archive").replace(100, 2, "??"));
+  must(clear_for(dir.path(), job_on("n1"), logger));
+  EXPECT_TRUE(std::filesystem::exists(dir.path() / "earlier/unknown/log"));
 }
 
 }  // namespace
