@@ -10,4 +10,6 @@
   up the next world.
 - **Found in the fix** by a model tester. A spooler that was frozen with its whole node kept the lock. Whoever wants it now wakes
   the holder (`test_a_frozen_holder_of_the_inputs_lock_holds_nobody_up`).
-- **What is left.** From a socket a move is two steps, so killing the spooler itself between them loses a piece.
+- **Found in the fix** by a model that read it. A piece was lost in silence if the spool could not be written, or the spooler was
+  killed between a socket and the spool. The spool is now marked during such a move, and a mark that stays ends the job with 1
+  (`test_input_that_cannot_be_kept_ends_the_job`).

@@ -109,6 +109,10 @@ void Crew::serve(Time now) {
   Ranks& ranks = present_->ranks;
   WireUp& wire_up = present_->wire_up;
   for (const Ranks::Exited& exited : ranks.collect(now)) report(exited);
+  if (present_->input && present_->input->take_break()) {
+    relay_.say(std::string(Input::kLostPiece));
+    events_.emplace_back(RankFailed{Ending::Kind::kExited, 0});
+  }
   if (ranks.take_halt()) events_.emplace_back(Halted{});
   wire_up.release_aborts(now, present_->kill_all_at != kNever);
   for (size_t position = 0; position < ranks.size(); ++position) {

@@ -38,6 +38,8 @@ Result<std::unique_ptr<Input>> Input::open(const Descriptor& spool) {
   } else if (!S_ISFIFO(mode) && !S_ISSOCK(mode)) {
     input->outlet_ = Descriptor(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
     if (!input->outlet_) return fail_errno("pass on standard input");
+  } else if (has_lost_a_piece(spool.get())) {
+    return fail(PSET_BAD_ARGUMENT, "{}", kLostPiece);
   } else if (size_of(spool.get()) > Spooler::kMaxKeptBytes) {
     return fail(PSET_BAD_ARGUMENT,
                 "cannot give rank 0 its input again: earlier worlds read over {} MiB from a pipe; "
@@ -96,7 +98,10 @@ void Input::feed(int file, off_t offset) {
       ioctl(inlet_.get(), FIONREAD, &unread);
     } while (going && unread > 0);
     offset += offered - unread;
-    if (spooler_) spooler_->keep_through(offset);
+    if (spooler_ && !spooler_->keep_through(offset)) {
+      broken_ = true;
+      return;  // and the rank must see no end
+    }
   }
   inlet_ = {};
 }

@@ -1,6 +1,7 @@
 // The launcher's standard input, as each world's rank 0 reads it: from the same place.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <thread>
 
@@ -12,6 +13,9 @@ namespace pset::launch {
 // One world's reading.
 class Input {
  public:
+  static constexpr std::string_view kLostPiece =
+      "a piece of rank 0's input could not be kept; give it as a file";
+
   // `spool` is for the Spooler, and must outlive the result.
   [[nodiscard]] static Result<std::unique_ptr<Input>> open(const Descriptor& spool);
   Input(const Input&) = delete;
@@ -20,6 +24,8 @@ class Input {
 
   // For the rank's standard input.
   [[nodiscard]] int descriptor() const { return outlet_.get(); }
+  // True once, when a piece has been lost. The rank gets no more.
+  [[nodiscard]] bool take_break() { return broken_.exchange(false); }
 
  private:
   Input() = default;
@@ -33,6 +39,7 @@ class Input {
   Descriptor outlet_;
   Descriptor inlet_;  // the thread's
   Descriptor stop_;
+  std::atomic<bool> broken_ = false;
   std::thread thread_;
 };
 

@@ -29,18 +29,29 @@ void set_lock(int spool, int16_t type) {
   }
 }
 
+// The spool has this bit in its mode while a piece is in neither place.
+constexpr mode_t kPieceOut = S_ISVTX;
+constexpr mode_t kWhole = 0600;
+
+bool is_piece_out(int spool) {
+  struct stat status {};
+  return fstat(spool, &status) != 0 || (status.st_mode & kPieceOut) != 0;
+}
+
 void move_through(int input, int spool, off_t size) {
   const SpoolLock lock(spool);
   std::array<char, PIPE_BUF> piece{};
-  for (off_t kept = 0; (kept = size_of(spool)) < size;) {
+  for (off_t kept = 0; (kept = size_of(spool)) < size && !is_piece_out(spool);) {
     const size_t wanted = std::min(size - kept, std::ssize(piece));
     const bool fits = kept <= Spooler::kMaxKeptBytes;
     // From a pipe that is one step, which no kill can part.
     if (off_t end = kept; fits && splice(input, nullptr, spool, &end, wanted, 0) > 0) continue;
+    fchmod(spool, kWhole | kPieceOut);
     const ssize_t count = read(input, piece.data(), wanted);
+    const bool moved = count <= 0 || (fits ? pwrite(spool, piece.data(), count, kept) == count
+                                           : ftruncate(spool, kept + count) == 0);
+    if (moved) fchmod(spool, kWhole);
     if (count <= 0) return;
-    if (fits && pwrite(spool, piece.data(), count, kept) == count) continue;
-    if (ftruncate(spool, std::max(kept, Spooler::kMaxKeptBytes) + count) != 0) return;
   }
 }
 
@@ -63,11 +74,12 @@ Result<std::unique_ptr<Spooler>> Spooler::start(int spool) {
       });
 }
 
-void Spooler::keep_through(off_t size) {
+bool Spooler::keep_through(off_t size) {
   const off_t kept = size_of(spool_);
-  if (kept >= size) return;
+  if (kept >= size) return true;
   // Nothing is at stake once no later world can have this input. And the spooler may be killed.
   if (kept > kMaxKeptBytes || !ask(size)) move_through(STDIN_FILENO, spool_, size);
+  return size_of(spool_) >= size || !has_lost_a_piece(spool_);
 }
 
 bool Spooler::ask(off_t size) {
@@ -81,6 +93,11 @@ bool Spooler::ask(off_t size) {
 SpoolLock::SpoolLock(int spool) : spool_(spool) { set_lock(spool, F_WRLCK); }
 
 SpoolLock::~SpoolLock() { set_lock(spool_, F_UNLCK); }
+
+bool has_lost_a_piece(int spool) {
+  const SpoolLock lock(spool);
+  return is_piece_out(spool);
+}
 
 off_t size_of(int file) {
   struct stat status {};

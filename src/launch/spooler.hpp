@@ -11,13 +11,13 @@ namespace pset::launch {
 
 class Spooler {
  public:
-  // No more is kept. What can't be leaves the spool longer than this.
+  // No more is kept. Any more leaves the spool longer than this.
   static constexpr off_t kMaxKeptBytes = off_t{64} << 20;
 
   [[nodiscard]] static Result<std::unique_ptr<Spooler>> start(int spool);
 
-  // Returns when the spool has this size.
-  void keep_through(off_t size);
+  // Returns when the spool has this size. False if it has lost a piece.
+  [[nodiscard]] bool keep_through(off_t size);
 
  private:
   Spooler(int spool, std::unique_ptr<Helper> helper) : spool_(spool), helper_(std::move(helper)) {}
@@ -40,6 +40,8 @@ class SpoolLock {
   int spool_;
 };
 
+// It could not be written, or its mover was killed between a socket and the spool.
+[[nodiscard]] bool has_lost_a_piece(int spool);
 [[nodiscard]] off_t size_of(int file);
 
 // The spooler is this same program, which must call this first. Returns if this is no spooler.

@@ -152,6 +152,22 @@ def test_nor_do_those_of_a_node_that_is_shut_down_with_its_daemon(start_world, r
     os.kill(world.launcher_pid(2), signal.SIGKILL)
 
 
+@pytest.mark.xfail(reason="half of the roster that the node knows has gone")
+def test_nor_though_that_node_has_missed_a_retirement(start_world):
+    world = start_world("--spare-nodes", 3, "--grace", "50s", script=(
+        '[ $PSET_RESTARTS = 0 ] && trap "" TERM' + QUIET_RANK))
+    old = world.ranks()[5]["pid"]
+    eventually(lambda: world.cluster.status()["spares"] == 6)
+    os.kill(world.cluster.daemon_pid(2), signal.SIGSTOP)
+    world.cluster.json("retire", "--force", "4,5", node=0)
+    send(map(world.cluster.daemon_pid, (2, 4, 5)), signal.SIGKILL)
+    os.kill(world.launcher_pid(2), signal.SIGTERM)
+    world.ranks(restarts=1)
+    stopped = is_stopped(old)
+    os.kill(world.launcher_pid(2), signal.SIGKILL)
+    assert stopped
+
+
 @pytest.mark.parametrize("nodes", [3, 2], ids=["all", "all-but-one"])
 def test_ranks_get_their_whole_grace_when_the_daemons_are_signalled_too(start_world, nodes):
     world = start_world("--grace", "50s", script=('trap "sleep 2.5; echo saved; exit" TERM'

@@ -1,6 +1,7 @@
 """What launched ranks read, and what becomes of what they print."""
 
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -75,6 +76,21 @@ os.kill(os.getpid(), signal.SIGSTOP)"""])
     os.write(inlet, b"deck\n")
     os.close(inlet)
     assert world.run.wait(20) == 0 and world.output.read_text() == "ready\ndeck\n"
+
+
+def test_input_that_cannot_be_kept_ends_the_job(start_world):
+    outlet, inlet = os.pipe()
+    world = start_world("--nodes", 1, layout=ONE_RANK, stdin=outlet, script="""
+        echo ready; cat; [ $PSET_RESTARTS = 1 ] || kill -KILL $$""")
+    os.close(outlet)
+    eventually(world.output.read_text)
+    launcher = world.launcher_pid(0)
+    for child in Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split():
+        if "--spooler" in Path(f"/proc/{child}/cmdline").read_text():
+            resource.prlimit(int(child), resource.RLIMIT_FSIZE, (0, 0))
+    os.write(inlet, b"deck\n")
+    os.close(inlet)
+    assert world.status() == 1 and "could not be kept" in world.errors.read_text()
 
 
 def test_input_that_no_rank_reads_stays_in_its_pipe(start_world):
