@@ -5,6 +5,7 @@
 | Showed as | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A joiner with a full disk got a seat, and the job stopped | It asked before its first write had been tried | It asks once its disk has what was committed when it caught up | `Joins.ANodeWhoseDiskIsFull…` |
+| The same at a daemon's second join, found by a model tester of that fix | What it had pulled was noted once in its life | It is noted anew after each seat | `DeadSeats.ANodeThatJoinsForTheSecond…` |
 | The joiner died, and status said that an election should end soon | Status went by the committed roster alone | It names the join, and whom to start | `Shortfall.NamesAJoin…` |
 
 The stop in the second case stays: two of four seats are dead, just as if the joiner had died a moment after its join. Giving up the dead node's seat in the same

@@ -195,15 +195,13 @@ std::shared_ptr<const RosterChange> Coordinator::plan_roster(Duration wall_time)
 // An operator's drain outlasts a seat that the job gave up by itself, or whose host has moved.
 void Coordinator::keep_drained(const RosterChange& change) {
   const Roster& roster = log_.membership().committed();
-  Bitmap left = judge_.silence().late();
-  left.merge(roster.expired());
-  const Bitmap barred = applier_.directory().drained() & left;
+  const Bitmap& barred = applier_.directory().drained();
   if (barred.empty()) return;
   NodeId seat(roster.seats());
   for (const NewSeat& added : change.added) {
     std::optional<NodeId> last = roster.seat_named(added.host.name);
     if (!last) last = roster.seat_at(added.host.address);
-    if (last && barred.test(*last)) {
+    if (last && barred.test(*last) && !roster.is_retired(*last)) {
       planner_->submit({.id = RequestId(hash_number(added.incarnation.value, seat.value)),
                         .base = log_.last(),
                         .node = seat,

@@ -32,6 +32,7 @@ void Enrolment::ask_for_seat(Time now, bool in_touch) {
   // The coordinator has dropped whatever came from the last seat.
   if (const auto self = membership.self(); self && !membership.seat_is_new()) {
     if (std::exchange(seat_, self).value_or(*self) != *self) upstream_.begin_spell();
+    pulled_.reset();
   }
   // An admission would end its absence, and a new seat would only raise the majority.
   if (log_.voteless()) return;

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -105,10 +106,11 @@ def ran_in_own_network(request, setup):
         return False
     probe = ["unshare", "-n", "sh", "-c", f"tc qdisc add dev lo root htb && {setup}"]
     if not shutil.which("tc") or subprocess.run(probe, capture_output=True).returncode != 0:
-        pytest.skip("it needs root, and tc with htb and ifb")
+        pytest.skip("it needs root, nft, and tc with htb and ifb")
     inside = f'ip link set lo up mtu 1500 gso_max_segs 1 && {setup} && exec "$@"'
     done = subprocess.run(["unshare", "-n", "sh", "-c", inside, "sh", sys.executable,
-                           "-m", "pytest", "-q", f"{request.path}::{request.node.name}"],
+                           "-m", "pytest", "-q", "--runxfail",
+                           f"{request.path}::{request.node.name}"],
                           env=os.environ | {"PSET_TEST_OWN_NETWORK": "1"})
     assert done.returncode == 0
     return True
@@ -156,6 +158,25 @@ def test_a_long_change_does_not_fill_the_queue_of_a_switch(make_cluster, request
             queued += [queue["backlog"] for queue in json.loads(shown) if queue["kind"] == "pfifo"]
     publishing.result()
     assert max(queued) < 500_000, "a beat would wait for over the election timeout"
+
+
+@pytest.mark.xfail(reason="a change that can't reach the coordinator never shows it to be at fault")
+def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    narrow = job.nodes[job.status(1)["coordinator"]]
+    drops = "; ".join(f"ip {end} {host(narrow)} meta length > 1000 drop"
+                      for end in ("saddr", "daddr"))
+    rules = f"table ip t {{ chain c {{ type filter hook input priority 0; {drops}; }}; }}"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    change = pset.Change()
+    for number in range(60):
+        change.create(f"{number}-".ljust(41, "x"), [])
+    with pset.attach(str(job.dir(narrow % 3 + 1)), role=pset.Role.OBSERVER) as me:
+        deadline = time.monotonic() + 10
+        while not published(me, change):
+            assert time.monotonic() < deadline
 
 
 def published(me, change):

@@ -132,6 +132,19 @@ TEST_F(DeadSeats, ADrainedNodeThatComesBackIsStillDrained) {
   EXPECT_TRUE(stage.daemon(0).node().directory().drained().test(NodeId(6)));
 }
 
+TEST_F(DeadSeats, ANodeThatJoinsForTheSecondTimeMustShowAgainThatItsDiskWorks) {
+  const Machine joiner = add_node();
+  stage.population.excuse(joiner);
+  const auto cut = stage.cluster.isolate({joiner});
+  ASSERT_TRUE(stage.eventually([&] { return !votes(joiner); }));
+  stage.daemon(joiner).set_disk_hung(true);
+  stage.cluster.mend(cut);
+  stage.run_for(4s);
+  EXPECT_FALSE(votes(joiner));
+  stage.daemon(joiner).set_disk_hung(false);
+  EXPECT_TRUE(stage.eventually([&] { return votes(joiner); }));
+}
+
 TEST_F(DeadSeats, AnOperatorsRetirementHoldsWheneverTheNodeComesBack) {
   replace_node_4();
   stage.daemon(4).start();
