@@ -11,6 +11,9 @@ FAULTS = {
     "ASleeperFinds": "the job never calls an expired seat",
     "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
     "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",
+    "AnElectionOnSlowDisks": "no beat comes until the vote has been synced",
+    "HeavyLossInADeepTree": "a daemon calls out for beats too late for the node timeout",
+    "ARelayThatWakesEarly": "a beat counts from its arrival",
 }
 
 

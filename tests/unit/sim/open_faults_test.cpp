@@ -57,5 +57,60 @@ TEST(OpenFaults, DISABLED_AnUntetheredProcessThatDiedWithItsDaemonIsOutWithinTen
   EXPECT_THAT(stage.members("ocean"), Not(Contains(home + 1)));
 }
 
+bool is_ever_out_of_touch(Stage& stage, const std::vector<Process*>& ranks, Duration span) {
+  const auto is_out = [](Process* rank) {
+    return rank->check({"ocean", Version(1)}) == PSET_STATE_OUT_OF_TOUCH;
+  };
+  for (Duration passed{}; passed < span; passed += 10ms) {
+    stage.run_for(10ms);
+    if (std::ranges::any_of(ranks, is_out)) return true;
+  }
+  return false;
+}
+
+TEST(OpenFaults, DISABLED_AnElectionOnSlowDisksDoesNotReportAShortPause) {
+  Stage stage({.nodes = 3, .sync_time = 300ms}, ocean_of(3));
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  for (int turn = 0; turn < 10; ++turn) {
+    stage.run_for(7s + turn * 10ms);
+    Daemon& chief = stage.daemon(stage.coordinator());
+    chief.pause();
+    stage.run_for(490ms);
+    chief.resume();
+    ASSERT_FALSE(is_ever_out_of_touch(stage, ranks, 3s));
+  }
+}
+
+// The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.
+TEST(OpenFaults, DISABLED_HeavyLossInADeepTreeRollsNobodyBack) {
+  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
+  const std::vector<Process*> ranks = stage.attach_ranks(7);
+  stage.run_for(1s);
+  stage.population.excuse_all();
+  stage.cluster.network().set_weather({.loss = 0.2});
+  EXPECT_FALSE(is_ever_out_of_touch(stage, ranks, 300s));
+}
+
+TEST(OpenFaults, DISABLED_ARelayThatWakesEarlyInACutKeepsNobodyInTouch) {
+  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
+  const std::vector<Process*> ranks = stage.attach_ranks(7);
+  stage.run_for(1s);
+  stage.population.excuse_all();
+  const Machine relay = stage.relays().at(0);
+  const Machines rack = stage.cluster.all_but({stage.coordinator(), stage.relays().at(1)});
+  stage.daemon(relay).pause();
+  stage.run_for(110ms);
+  for (const Machine machine : rack) {
+    if (machine != relay) stage.cluster.cut({machine}, stage.cluster.all_but({machine, relay}));
+  }
+  stage.cluster.cut({relay}, stage.cluster.all_but(rack));
+  stage.run_for(600ms);
+  stage.daemon(relay).resume();
+  stage.run_for(800ms);
+  for (const Machine machine : rack) {
+    EXPECT_EQ(ranks[machine]->check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+  }
+}
+
 }  // namespace
 }  // namespace pset::sim

@@ -1,0 +1,43 @@
+"""What a process is told when its majority or its daemon has gone."""
+
+import time
+
+import pset
+import pytest
+from harness import eventually
+
+
+def test_a_lost_majority_is_reported_in_time(job):
+    """The simulator's scripts have the exact times. This one holds for a starved daemon too."""
+    with pset.attach(job.node(0), role=pset.Role.OBSERVER) as tool:
+        job.json("hold")
+        ocean = tool.latest()["ocean"]
+        eventually(lambda: tool.check(ocean) == pset.State.UNCHANGED)
+        for node in (1, 2):
+            job.kill_daemon(node)
+        time.sleep(1.5)
+        assert tool.check(ocean) == pset.State.OUT_OF_TOUCH
+
+
+@pytest.mark.xfail(reason="the attach shares the old handle's link, which the new daemon refuses")
+def test_a_handle_to_a_dead_job_does_not_keep_an_attach_from_the_next(make_cluster):
+    cluster = make_cluster().up(1, None)
+    old = pset.attach(cluster.node(0), role=pset.Role.OBSERVER)
+    cluster.kill_daemon(0)
+    new, coming = pset.attach_start(cluster.node(0), role=pset.Role.OBSERVER, timeout=30)
+    try:
+        cluster.up(1, None)
+        coming.result()
+    finally:
+        old.close()
+        new.close()
+
+
+@pytest.mark.xfail(reason="nothing records who a deleted set's members were")
+def test_a_spare_that_left_does_not_make_a_deleted_sets_crash_a_finish(make_cluster):
+    cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0"\n')
+    member = pset.attach(cluster.node(0), rank=0)
+    pset.attach(cluster.node(0), rank=5).leave()
+    cluster.json("publish", "delete", "all")
+    member.close()
+    assert cluster.pset("wait", "--stall", "1s", "--timeout", "20s").returncode == 75
