@@ -9,6 +9,7 @@
 - **Fix.** [Freight](../../docs/protocol.md#long-messages): paced pieces that short messages overtake, with a topic by which neither end makes a second copy.
 - **A case that this missed,** found by a model tester of the core: with the bottleneck in the switch the node's own queue stays empty, and 1 MB took over a minute and up to 16 elections.
   What is unacknowledged is now bounded too, but for the two segments whose acknowledgement a kernel may delay. It then took 23 s and no election (`test_a_long_change_does_not_fill_the_queue_of_a_switch`).
+  That bound at first counted a silent peer's bytes for ever, which slowed the rest sevenfold at a round trip of 60 ms. They now count for 1 s. Only the tester's script shows that, since it needs a link with latency.
 - **Not taken.** Counting an arriving frame as contact leaves the lower levels of the tree without Beats. A window paced by the daemons' own
   acknowledgements takes a starved daemon for a slow link. The kernel's counts of unsent and queued bytes tell the two apart.
 - **Tests.** `SlowLinks.*` in `tests/unit/sim`, `snapshot_fetch_test.cpp`, `freight_test.cpp`, `Transports.ShortMessagesPassFreight…`, `tests/system/test_shortage.py`, and the simulator's

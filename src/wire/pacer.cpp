@@ -17,6 +17,8 @@ constexpr size_t kMostQueuedBytes = size_t{32} << 10;
 constexpr Duration kLongestQueue = 200ms;
 // A queue further on shows only in what is not acknowledged. It is kept to about this long.
 constexpr Duration kDistantQueue = 50ms;
+// So what is still not acknowledged by then is in no queue, but has gone to a silent peer.
+constexpr Duration kLongestWay = 1s;
 // Pieces double while they leave within the first time, and halve if they take the second.
 constexpr Duration kQuick = 2ms;
 constexpr Duration kSlow = 10ms;
@@ -74,9 +76,11 @@ void Pacer::forget_arrivals(Time now) {
   arrived_bytes_ *= std::exp(-elapsed / (kDistantQueue + trip.value_or(Duration())));
 }
 
-bool Pacer::is_network_full() const {
+bool Pacer::is_network_full(Time now) const {
   size_t bytes = 0;
-  for (const Route& route : routes_) bytes += route.bytes_on_the_way();
+  for (const Route& route : routes_) {
+    if (now < route.written_at + kLongestWay) bytes += route.bytes_on_the_way();
+  }
   return bytes >= kMostQueuedBytes + static_cast<size_t>(arrived_bytes_);
 }
 
@@ -96,7 +100,7 @@ bool Pacer::send_piece(Time now, Route& route) {
   if (!gone && !ahead) return false;
   size_t bytes = kHeraldBytes;
   // A link with nothing on its way goes on, so that no dead peer can hold up the others.
-  const bool room = has_room(now) && (route.bytes_on_the_way() == 0 || !is_network_full());
+  const bool room = has_room(now) && (route.bytes_on_the_way() == 0 || !is_network_full(now));
   if (room) {
     if (gone && now < route.written_at + kQuick) route.piece_bytes *= 2;
     if (route.written_at != Time() && now > route.written_at + kSlow) route.piece_bytes /= 2;

@@ -49,7 +49,7 @@ class Pacer {
   void look_at(Route& route);
   void forget_arrivals(Time now);
   // Whether more is on its way than the network has lately delivered in a short time.
-  [[nodiscard]] bool is_network_full() const;
+  [[nodiscard]] bool is_network_full(Time now) const;
   // Whether this node's own queue has room.
   [[nodiscard]] bool has_room(Time now) const;
   // False if the route must wait.
