@@ -263,6 +263,7 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
     require(names != nullptr && count > 0 && std::count(names, names + count, nullptr) == 0,
             "at least one communicator must be named, and no name may be NULL");
     *mpi = new pset_mpi(process, whole, {names, names + count});
+    crash_at_failed_exit(true);
   });
 }
 
@@ -278,7 +279,7 @@ pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, M
       *result = {met.view.release(), met.set.release(), met.value, met.meeting};
   };
   const pset_status status = guarded(rebuild, result);
-  if (status == PSET_OK || status == PSET_EVICTED) crash_at_failed_exit();
+  crash_at_failed_exit(status != PSET_BAD_ARGUMENT);  // every rank makes that mistake
   return status;
 }
 

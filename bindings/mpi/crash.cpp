@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -15,6 +16,7 @@ namespace {
 constexpr Timeout kPatience = std::chrono::seconds(1);
 
 pid_t rank_pid = 0;  // a child of it is no rank
+std::atomic<bool> is_on = false;
 bool is_crashing = false;
 
 // The program's own attachment may have gone by now.
@@ -30,7 +32,7 @@ bool has_job_ended() {
 }
 
 void judge_exit(int status, void* /*unused*/) {
-  is_crashing = (status & 0xff) != 0 && ::getpid() == rank_pid && !has_job_ended();
+  is_crashing = is_on && (status & 0xff) != 0 && ::getpid() == rank_pid && !has_job_ended();
   if (is_crashing) std::fprintf(stderr, "pset: this rank exits with %d, as a crash\n", status);
 }
 
@@ -53,7 +55,8 @@ void crash() {
   std::_Exit(EXIT_FAILURE);
 }
 
-void crash_at_failed_exit() {
+void crash_at_failed_exit(bool on) {
+  is_on = on;
   static std::once_flag once;
   std::call_once(once, [] {
     rank_pid = ::getpid();

@@ -7,8 +7,8 @@ namespace pset::mpi {
 
 [[noreturn]] void crash();
 
-// From now on, exit() with a status other than 0 ends in crash(), unless the job has ended. All
-// else that happens at an exit comes first.
-void crash_at_failed_exit();
+// While this is on, exit() with a status other than 0 ends in crash(), unless the job has ended.
+// All else that happens at an exit comes first.
+void crash_at_failed_exit(bool on);
 
 }  // namespace pset::mpi

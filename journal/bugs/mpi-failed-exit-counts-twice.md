@@ -8,5 +8,6 @@
 - **Fix.** `crash.cpp`: while the job goes on, those exits and aborts end in SIGKILL. `deaths.cpp` asks for the event as well.
 - **Test.** `test_a_failed_rank_costs_no_other_its_results`, `test_a_send_fails_if_its_receiver_exits_with_an_error`.
 - **Cost.** Such a rank's status is only printed, and `mpirun` exits with 0 where it gave that status.
-- **Open.** `_exit` and a wrapper's exit are out of the library's reach. `mpirun`'s `error-nonzero-status=false` would, by its source, stop the
+- **On the way.** A tester showed that an exit before the first rebuild was missed. It now counts from `pset_mpi_open`.
+- **Open.** An earlier exit keeps its status, since pset may know nothing of that rank. `_exit` and a wrapper's exit are out of the library's reach. `mpirun`'s `error-nonzero-status=false` would, by its source, stop the
   double count, but also the event.

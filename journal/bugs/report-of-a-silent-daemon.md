@@ -7,3 +7,5 @@
 - **Cost.** For a job that was killed, a verdict takes a copy of `log` and `archive`, or a whole local cluster's folder.
 - **Also** from that tester: an empty set under a name that had been used before passed for emptied, by the rule for older logs. Its entry now says that it has had no
   member (`test_a_name_that_is_used_again_for_an_empty_set_is_not_emptied`).
+- **Then** a tester of this fix killed a whole local cluster just after a fault. The disks' commit index lags, so the fault was left out. Entries beyond it now mean no verdict
+  (`test_a_cluster_that_was_killed_just_after_a_fault_is_not_whole`).

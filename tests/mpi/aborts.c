@@ -1,8 +1,9 @@
 /* Rank 2 calls MPI_Abort with code 7: at the `start`, before it has attached; in the first `step`;
  * after `close`; after a `declined` send; or after the first MPI `error`, though it has closed
  * another handle. The others meet at barriers until the job ends. With `poll` nobody aborts, and no
- * call of pset_mpi_rebuild waits. With `exit` or `_exit` it fails in that way at the first step.
- * After the job's end, rank 0 takes longest over its results. */
+ * call of pset_mpi_rebuild waits. With `exit` or `_exit` it fails in that way at the first step,
+ * and with `early` before it rebuilds. After the job's end, rank 0 takes longest over its results.
+ */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -51,6 +52,7 @@ int main(int argc, char** argv) {
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
     return 1;
   }
+  if (strcmp(argv[1], "early") == 0 && pset_id(me) == 3) return 7;
   pset_mpi* other = NULL;
   if (strcmp(argv[1], "error") == 0)
     pset_mpi_open(me, "ocean", (const char*[]){"ocean"}, 1, &other);

@@ -146,3 +146,16 @@ def test_a_name_that_is_used_again_for_an_empty_set_is_not_emptied(make_cluster)
         job.json("publish", *edit)
     assert not job.status()["emptied"]
     assert "pool has no member left" not in report(job)[0]["problems"]
+
+
+def test_a_cluster_that_was_killed_just_after_a_fault_is_not_whole(make_cluster):
+    job = make_cluster().up(3, '[[set]]\nname = "io"\nranks = "0"\n')
+    process = job.start_rank(0, 0, SLEEPER)
+    eventually(lambda: job.pset("get", "io").returncode == 0)
+    time.sleep(2)  # until the disks know that this much is committed
+    process.kill()
+    eventually(lambda: "vacant" in job.pset("get", "io").stdout)
+    for node in range(3):
+        job.kill_daemon(node)
+    done = job.pset("report", "--json", "--output", job.folder / "page")
+    assert not json.loads(done.stdout)["whole"]

@@ -20,7 +20,7 @@ typedef struct pset_mpi pset_mpi;
  * revocations local and ignores SIGPIPE. Don't call MPI_Finalize: it waits for frozen ranks.
  *
  * From then on MPI_Abort ends the job with its code, unless a fault has struck since this process's
- * last rebuild. In that case it is a crash like any other. So is, once this process has rebuilt, an
+ * last rebuild. In that case it is a crash like any other. So is, after pset_mpi_open, an
  * exit with a status other than 0 before the job's end: the process then dies of SIGKILL. */
 pset_status pset_mpi_init(void);
 

@@ -127,13 +127,21 @@ def test_an_exit_before_mpi_has_started_ends_the_job_too(job, status):
     assert job.pset("wait", "--timeout", "60s").returncode == 75
 
 
-@pytest.mark.parametrize("how", ["exit", "error", pytest.param("_exit", marks=COUNTED_TWICE)])
+@pytest.mark.xfail(reason="it looks like a slow start")
+def test_a_freeze_before_mpi_has_started_counts_as_a_stall(job):
+    last_stops = '[ $OMPI_COMM_WORLD_RANK = 6 ] && kill -STOP $$; exec "$@"'
+    start_one_loop(job, "-c", last_stops, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
+    assert job.pset("wait", "--stall", "1s", "--timeout", "5s").returncode == 75
+
+
+@pytest.mark.parametrize("how", ["exit", "early", "error",
+                                 pytest.param("_exit", marks=COUNTED_TWICE)])
 def test_a_failed_rank_costs_no_other_its_results(job, how):
     start_one_loop(job, how, program=BIN / "mpi-aborts", ranks=8)
     if how == "error":
         job.await_lines("in coupled@1", 6)
         job.send(4, signal.SIGKILL)
-    job.await_lines("in coupled@[2-9]", 6)
+    job.await_lines("in coupled@" if how == "early" else "in coupled@[2-9]", 6)
     job.pset("end")
     job.await_exit()
     assert job.find("results written") and (how != "exit" or job.find("last words"))
