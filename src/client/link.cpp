@@ -20,7 +20,11 @@ Time deadline_after(Time now, int64_t timeout_ms) {
 }  // namespace
 
 DaemonLink::DaemonLink(std::filesystem::path directory, uint64_t seed, int keeper_bell)
-    : directory_(std::move(directory)), keeper_bell_(keeper_bell), client_(seed), tether_(seed) {}
+    : directory_(std::move(directory)),
+      keeper_bell_(keeper_bell),
+      client_(seed),
+      tether_(seed),
+      connect_at_(kNever) {}
 
 DaemonLink::~DaemonLink() { leave_bells(); }
 
@@ -30,6 +34,11 @@ void DaemonLink::attach(Member& member, AttachOptions options) {
     intent_ = Intent::kJoin;
     const Result<> allowed = endpoint_ ? check_job(directory_, claim_, intent_) : Result<>();
     if (!allowed) fail_for_good({PSET_BAD_ARGUMENT, allowed.error().message});
+  }
+  // Whether it may use the directory depends on the intent, so the first connection waits for that.
+  if (connect_at_ == kNever) {
+    connect_at_ = Time();
+    call_keeper();
   }
   member.attachment = Client::open(std::move(options));
   if (member.attachment->options.manual_heartbeat) manual_.insert(&member);

@@ -77,5 +77,23 @@ TEST_F(LinkTest, NeitherTheKeeperNorALaterCallTakesBackAnAlarmThatHasRung) {
   EXPECT_EQ(await(call), PSET_UNREACHABLE);
 }
 
+TEST(Link, TakesNoEndForItsOwnBeforeItKnowsWhoAttaches) {
+  const Scratch dir;
+  dir.write("log", "");
+  dir.write("ended", "0\n");
+  dir.write("contested", JobClaim::from_environment().name() + '\n');
+  const Descriptor bell = create_bell().value();
+  Poller poller = Poller::create().value();
+  DaemonLink link(dir.path(), 1, bell.get());
+  Member member;
+  ASSERT_TRUE(link.open());
+  std::ignore = link.tend(poller, false);
+  link.attach(member, {});
+  std::ignore = link.tend(poller, false);
+  LastTest last;
+  const std::optional<Answer> answer = link.test(link.start(member, JoinCall{}, kMinuteMs), last);
+  EXPECT_EQ(answer ? answer->status : PSET_PENDING, PSET_BAD_ARGUMENT);
+}
+
 }  // namespace
 }  // namespace pset
