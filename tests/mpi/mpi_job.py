@@ -89,7 +89,11 @@ class MpiJob(Transcript):
                 os.kill(pid, number)
 
     def await_exit(self):
-        """Of every rank. mpirun itself sometimes deadlocks once they have gone."""
+        if not self.await_last_line(PATIENCE_S):
+            raise Failed("mpirun did not exit")
+
+    def await_ranks(self):
+        """For a job in which one exits with an error, after which mpirun can deadlock."""
         deadline = time.monotonic() + PATIENCE_S
         while not self.await_last_line(0.2):
             pids = [int(match[1]) for match in self.find(r"^rank \d+: pid (\d+)")]
@@ -97,7 +101,7 @@ class MpiJob(Transcript):
                 self.await_last_line(5)
                 return
             if time.monotonic() > deadline:
-                raise Failed("the job did not exit")
+                raise Failed("the ranks did not exit")
 
     def _is_running(self, pid):
         """The pid of a rank that has gone may be another's by now."""

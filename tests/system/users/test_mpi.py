@@ -120,11 +120,22 @@ def test_a_death_before_mpi_has_started_ends_the_job_for_a_requeue(job):
     assert job.pset("wait", "--timeout", "60s").returncode == 75
 
 
-@pytest.mark.parametrize("status", [0, 1])
-def test_an_exit_before_mpi_has_started_ends_the_job_too(job, status):
-    last_exits = f'[ $OMPI_COMM_WORLD_RANK = 6 ] && exit {status}; sleep 0.5; exec "$@"'
+def test_an_exit_before_mpi_has_started_ends_the_job_too(job):
+    last_exits = '[ $OMPI_COMM_WORLD_RANK != 6 ] && exec "$@"; exit 1'
     start_one_loop(job, "-c", last_exits, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
+    assert job.pset("wait", "--timeout", "15s").returncode == 75
+
+
+def test_so_does_an_exit_with_0_of_which_mpirun_tells_nobody(job):
+    first_exits = '[ $OMPI_COMM_WORLD_RANK = 6 ] && exit 0; sleep 0.5; exec "$@"'
+    start_one_loop(job, "-c", first_exits, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
     assert job.pset("wait", "--timeout", "60s").returncode == 75
+
+
+def test_a_partitioned_receive_fails_at_a_new_version(job):
+    start_one_loop(job, "precv", program=BIN / "mpi-waits")
+    eventually(lambda: job.pset("get", "coupled@2").returncode == 0)
+    eventually(lambda: job.find("failed"), 3)
 
 
 @pytest.mark.xfail(reason="it looks like a slow start")
@@ -143,7 +154,7 @@ def test_a_failed_rank_costs_no_other_its_results(job, how):
         job.send(4, signal.SIGKILL)
     job.await_lines("in coupled@" if how == "early" else "in coupled@[2-9]", 6)
     job.pset("end")
-    job.await_exit()
+    (job.await_ranks if how == "_exit" else job.await_exit)()
     assert job.find("results written") and (how != "exit" or job.find("last words"))
 
 
@@ -231,7 +242,7 @@ def test_an_abort_ends_the_job_with_its_code(job, when):
     assert ended.returncode == 7
     assert "MPI rank 2 aborted with code 7" in ended.stdout + ended.stderr
     assert not job.find("in coupled@2")
-    job.await_exit()
+    job.await_ranks()
 
 
 def test_an_abort_after_a_fault_is_only_a_crash(job):
