@@ -14,3 +14,14 @@
 The machine's host was busy in all but the last run, and grew quieter as they went, which favours the later commit. So this shows no gain,
 and could hide a cost of a third. The one quiet run is near the published 51 ms for a crash and 29 ms for a publish. No fix was timed by itself
 in this way.
+
+## After the later fixes
+
+`pset-drill run` on a quiet 32-core machine, at 2,500 nodes of 16. 2d1fe0e and 2fa3b2c took turns, three times.
+
+| Scenario in `scenarios/speed` | 2d1fe0e | 2fa3b2c |
+| --- | --- | --- |
+| `silent-node.toml`: rebuilt, median of ten losses, ms | 665, 667, 671 | 862, 802, 829 |
+| `flooded-blackout.toml`: settled, s. All six miss the 10 s | 11.9, 10.9, 11.3 | 10.05, 10.8, 11.6 |
+
+The 0.16 s is the wait for TCP's retry, which keeps a short cut behind a new firewall from evicting. Crashes, publishes and 'latest' were not timed again.
