@@ -6,7 +6,7 @@
 namespace pset::cli {
 
 const char* to_text(Recovery::State state) {
-  constexpr std::array kWords{"not needed",    "repaired",     "recovered",
+  constexpr std::array kWords{"not needed",    "repaired",     "recovered",    "set deleted",
                               "not met again", "not repaired", "ended the job"};
   return kWords.at(static_cast<size_t>(state));
 }
@@ -56,8 +56,12 @@ void Recoveries::advance(Duration time, const Change& change, const View& view) 
     }
   }
   for (Loss& loss : open_) {
-    loss.repaired = loss.repaired || are_whole(loss.sets, view);
-    std::erase_if(loss.owed, [&](const std::string& set) { return !view.find(set); });
+    const auto is_gone = [&](const std::string& set) { return !view.find(set); };
+    if (!loss.repaired && are_whole(loss.sets, view)) {
+      loss.repaired = true;
+      loss.deleted = std::ranges::any_of(loss.sets, is_gone);
+    }
+    std::erase_if(loss.owed, is_gone);
   }
   open_.remove_if([&](const Loss& loss) {
     if (!loss.met || !loss.owed.empty() || !are_whole(loss.sets, view)) return false;
@@ -74,7 +78,8 @@ std::vector<Recovery> Recoveries::finish(const View& view) && {
     return ever_met_.contains(set) && view.find(set);
   };
   for (const Loss& loss : open_) {
-    const Recovery::State whole = std::ranges::any_of(loss.sets, meets) ? kUnmet : kRepaired;
+    const Recovery::State settled = loss.deleted ? kDeleted : kRepaired;
+    const Recovery::State whole = std::ranges::any_of(loss.sets, meets) ? kUnmet : settled;
     Recovery::State& state = recoveries_[loss.fault].state;
     state = std::max(state, loss.repaired || are_whole(loss.sets, view) ? whole : kBroken);
   }

@@ -17,9 +17,10 @@ struct Recovery {
     kNotNeeded,  // no set lost a member
     kRepaired,   // its sets are whole, and none of them has ever met
     kRecovered,
-    kUnmet,   // its sets are whole, but have not met again
-    kBroken,  // one has a vacancy, or no member
-    kFatal    // launchers ended the job for it
+    kDeleted,  // one was deleted before all were whole
+    kUnmet,    // its sets are whole, but have not met again
+    kBroken,   // one has a vacancy, or no member
+    kFatal     // launchers ended the job for it
   };
   State state = State::kNotNeeded;
   Duration taken{};  // with kRecovered: from the verdict
@@ -56,6 +57,7 @@ class Recoveries {
     std::set<std::string> owed;  // those that were meeting regularly, and have not since
     bool met = false;
     bool repaired = false;  // its sets have been whole, whatever has struck them since
+    bool deleted = false;   // one of them had been by then
   };
 
   [[nodiscard]] bool are_whole(const std::vector<std::string>& names, const View& view) const;

@@ -140,6 +140,16 @@ def test_a_set_whose_last_member_was_put_out_counts_after_the_end(make_cluster):
     assert report(job)[0]["problems"] == ["io has no member left"]
 
 
+def test_deleting_a_set_does_not_repair_it(make_cluster):
+    job = make_cluster().up(1, '[[set]]\nname = "io"\nranks = "0"\n')
+    process = job.start_rank(0, 0, SLEEPER)
+    eventually(lambda: job.pset("get", "io").returncode == 0)
+    process.kill()
+    eventually(lambda: "vacant" in job.pset("get", "io").stdout)
+    job.json("publish", "delete", "io")
+    assert [fault["recovery"] for fault in report(job)[0]["faults"]] == ["set deleted"]
+
+
 def test_a_name_that_is_used_again_for_an_empty_set_is_not_emptied(make_cluster):
     job = make_cluster().up(1)
     for edit in (["create", "pool", "none"], ["delete", "pool"], ["create", "pool", "none"]):
