@@ -9,4 +9,4 @@ Each has a script in `tests/unit/sim/open_faults_test.cpp`.
 | A restart waits if the emptied and the unwritable disks together make half | A model tester of the fixes | The readable majority must have synced. Counting an assenter's readable log needs the model first; found too late, and not tried |
 | A long change never gets past a coordinator or relay on a narrow path (its test is in `tests/system/test_shortage.py`) | A model tester of the fixes | The parcel blocks its link, and its sender looks late. It never becomes an entry, so nothing blames the narrow node. Found too late, and not tried |
 | A daemon wakes when all whom it knew are gone | A model that read the limits | It was taken for beyond fixing, but the job could call its expired seats now and then. Not tried |
-| A restart of 0.42 s evicted at a round trip of 400 ms, once in six; a node that can send but not hear went after up to 9.9 s at 40 to 160 ms | A model tester of the core | Neither was traced, and neither has a test: the kernel had no netem, and the simulator has no limit on probes and no TCP windows |
+| [A far daemon's restart evicts](far-restart-evicts.md) (its test is in `tests/system/test_far_nodes.py`), and [a far node that can't hear goes late](deaf-node-goes-late.md) | A model tester of the core | Found too late, and not tried |

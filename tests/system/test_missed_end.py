@@ -9,7 +9,9 @@ import time
 
 import pytest
 from by_hand import Job
-from harness import BIN, eventually
+from harness import BIN, PATIENCE_S, eventually, is_running
+
+import pset
 
 
 def test_a_daemon_that_is_down_at_the_end_is_told_when_it_is_back(job):
@@ -121,13 +123,18 @@ except pset.Ended as end:
 """
 
 
+def lap_sleepers(cluster):
+    """Publishes more than a daemon keeps in shared memory."""
+    for turn in range(3):
+        cluster.json("publish", *(word for number in range(2000)
+                                  for word in ("create", f"{turn}-{number:038}", "none")))
+
+
 def test_a_sleeper_that_was_lapped_learns_of_the_end_from_a_daemon_that_has_gone(cluster):
     cluster.json("hold")
     sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", SLEEPER], stdout=subprocess.PIPE)
     os.waitpid(sleeper.pid, os.WUNTRACED)
-    for turn in range(3):
-        cluster.json("publish", *(word for number in range(2000)
-                                  for word in ("create", f"{turn}-{number:038}", "none")))
+    lap_sleepers(cluster)
     cluster.json("end", "--status", 7, node=0)
     cluster.kill_daemon(0)
     sleeper.send_signal(signal.SIGCONT)
@@ -204,3 +211,33 @@ def test_the_next_job_waits_for_daemons_that_wait_for_a_lost_node(make_cluster):
     for node in second.nodes:
         second.spawn(node)
     assert second.init().id != first.id
+
+
+MEETER = """
+import os, pset, signal
+me = pset.attach()
+meeting = me.meet_start(me.rebuild("pair").set)
+me.latest()  # its arrival has gone out before this
+os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    print(meeting.result().number)
+except pset.Error as error:
+    print(repr(error))
+"""
+
+
+@pytest.mark.xfail(reason="the library does not read the log that its daemon has left")
+def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_cluster):
+    cluster = make_cluster().up(1, '[[set]]\nname = "pair"\nranks = "0-1"\n')
+    cluster.json("hold")
+    sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", MEETER], stdout=subprocess.PIPE)
+    with pset.attach(cluster.node(0), rank=1) as peer:
+        pair = peer.rebuild("pair").set
+        os.waitpid(sleeper.pid, os.WUNTRACED)
+        lap_sleepers(cluster)
+        held = peer.meet(pair, timeout=PATIENCE_S)
+        daemon = cluster.daemon_pid(0)
+        peer.end()
+    eventually(lambda: not is_running(daemon))
+    sleeper.send_signal(signal.SIGCONT)
+    assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"

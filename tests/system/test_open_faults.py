@@ -14,6 +14,8 @@ FAULTS = {
     "AnElectionOnSlowDisks": "no beat comes until the vote has been synced",
     "HeavyLossInADeepTree": "a daemon calls out for beats too late for the node timeout",
     "ARelayThatWakesEarly": "a beat counts from its arrival",
+    "ACutIsReportedWithin": "the beats keep to the election timeout, not to the node timeout",
+    "AFarNodeThatCannotHear": "its own messages put off the verdict",
 }
 
 

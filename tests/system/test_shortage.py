@@ -106,7 +106,7 @@ def ran_in_own_network(request, setup):
         return False
     probe = ["unshare", "-n", "sh", "-c", f"tc qdisc add dev lo root htb && {setup}"]
     if not shutil.which("tc") or subprocess.run(probe, capture_output=True).returncode != 0:
-        pytest.skip("it needs root, nft, and tc with htb and ifb")
+        pytest.skip("it needs root, nft, TUN devices, and tc with htb and ifb")
     inside = f'ip link set lo up mtu 1500 gso_max_segs 1 && {setup} && exec "$@"'
     done = subprocess.run(["unshare", "-n", "sh", "-c", inside, "sh", sys.executable,
                            "-m", "pytest", "-q", "--runxfail",

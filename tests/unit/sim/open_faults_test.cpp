@@ -112,5 +112,29 @@ TEST(OpenFaults, DISABLED_ARelayThatWakesEarlyInACutKeepsNobodyInTouch) {
   }
 }
 
+TEST(OpenFaults, DISABLED_ACutIsReportedWithinAShortNodeTimeout) {
+  constexpr Duration kNodeTimeout = 500ms;
+  Stage stage({.nodes = 3, .settings = {.node_timeout = kNodeTimeout}}, ocean_of(3));
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  stage.run_for(1s);
+  const Machine leaf = stage.leaves().at(0);
+  ASSERT_EQ(ranks[leaf]->check({"ocean", Version(1)}), PSET_STATE_UNCHANGED);
+  stage.population.excuse_all();
+  stage.cluster.isolate({leaf});
+  stage.run_for(kNodeTimeout);
+  EXPECT_EQ(ranks[leaf]->check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+}
+
+TEST(OpenFaults, DISABLED_AFarNodeThatCannotHearIsOutSoonAfterTheProcessTimeout) {
+  Stage stage({.nodes = 7, .latency = 20ms}, ocean_of(7));
+  stage.attach_ranks(7);
+  stage.run_for(3s);
+  stage.population.excuse_all();
+  const Machine deaf = stage.leaves().at(0);
+  stage.cluster.cut(stage.cluster.all_but({deaf}), {deaf}, /*both_ways=*/false);
+  stage.run_for(Settings().process_timeout + 1s);
+  EXPECT_THAT(stage.members("ocean"), Not(Contains(deaf + 1)));
+}
+
 }  // namespace
 }  // namespace pset::sim
