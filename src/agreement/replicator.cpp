@@ -124,6 +124,14 @@ void Replicator::tick_round(Time now, Questions& questions) {
   announced_ = log_.commit();
 }
 
+// Followers that get no entries stop backing beats, and may depose it one election timeout later.
+// They know nothing of its stalls, so then it goes by its last beat and not by its patience.
+bool Replicator::was_working(Time now) const {
+  const Duration usual = std::max(patience_.settings().beat_interval(), 2 * beat_time_);
+  const Duration patient = patience_.for_reply();
+  return now < quorum_at_ + 2 * (is_unheeded() ? std::min(usual, patient) : patient);
+}
+
 bool Replicator::is_unheeded() const {
   return !idle() && !unsent_ &&
          quorum_at_ - round_began_ >= 2 * patience_.settings().election_timeout;

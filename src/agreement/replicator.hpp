@@ -26,9 +26,7 @@ class Replicator {
   [[nodiscard]] bool has_quorum(Time now) const {
     return now < quorum_at_ + patience_.for_election();
   }
-  [[nodiscard]] bool was_working(Time now) const {
-    return now < quorum_at_ + 2 * patience_.for_reply();
-  }
+  [[nodiscard]] bool was_working(Time now) const;
   // Its beats have long found a quorum while its entry has not, as when long packets are lost.
   [[nodiscard]] bool is_unheeded() const;
   [[nodiscard]] Duration beat_time() const { return beat_time_; }

@@ -113,6 +113,25 @@ TEST_F(Paths, ACoordinatorThatCanSendNoEntriesIsOutWithinTheProcessTimeoutAndTwo
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(narrow + 1)));
 }
 
+// Its stall makes it more patient than those below its relays, who depose it before it gives up.
+TEST_F(Paths, ACoordinatorThatHasStalledAndCanSendNoEntriesIsNotElectedAgain) {
+  Stage stage({.nodes = 13, .settings = {.fanout = 4}, .sync_time = 10ms}, ocean_of(13));
+  const std::vector<Process*> ranks = stage.attach_ranks(13);
+  stage.run_for(1s);
+  const Machine narrow = stage.coordinator();
+  stage.daemon(narrow).pause();
+  stage.run_for(290ms);
+  stage.daemon(narrow).resume();
+  stage.run_for(100ms);
+  ASSERT_EQ(stage.coordinator(), narrow);
+  stage.population.excuse(narrow);
+  stage.cluster.network().set_narrow(narrow, true);
+  stage.start(*ranks[stage.leaves().at(0)], create("ice"));
+  stage.run_for(stage.cluster.shape().settings.process_timeout + 2s);
+  EXPECT_EQ(stage.daemon(narrow).status().elections_won, 1);
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(narrow + 1)));
+}
+
 TEST_F(Paths, ABusyRelayThatGetsNoEntriesIsReplaced) {
   for (size_t relay = 0;; ++relay) {
     Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
