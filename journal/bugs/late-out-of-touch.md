@@ -12,4 +12,4 @@
 - **What can't be had.** A beat that a stalled relay passes on within the node timeout can't be dated without a round trip, and counts from its arrival. With a node timeout under 2.5 election timeouts, beats and elections are too slow both to tell within it and to ride out half of it. The ride-through wins, as it always has.
 - **Tests.** `tests/unit/sim/touch_test.cpp`. They replace a system test that timed the same by the real clock.
 - **Cost.** An election of over a node timeout now rolls the job back even where delays had lengthened the patience. One 'latest' after each long stall or outage.
-  At 20% loss, seven nodes with a fan-out of 2 roll back 5 to 12 times a minute, against once. Calling other daemons sooner might mend that, but was not tried: such calls have just been slowed to end a storm on starved cores.
+  It also brought out [rollbacks under packet loss](packet-loss-rolls-the-job-back.md).

@@ -4,10 +4,15 @@
 #include <utility>
 
 namespace pset {
+namespace {
+
+constexpr Duration kPromptRemembered = std::chrono::seconds(2);  // several of TCP's retries
+
+}  // namespace
 
 void Patience::tick(Time now) {
   const Duration elapsed = now - std::exchange(ticked_at_, now);
-  for (Delay* delay : {&seen_.reply, &seen_.outage, &stall_, &overrun_}) {
+  for (Delay* delay : {&seen_.reply, &seen_.outage, &seen_.prompt, &stall_, &overrun_}) {
     delay->lasts -= elapsed;
     if (delay->lasts <= Duration()) *delay = {};
   }
@@ -19,6 +24,11 @@ void Patience::note(Delay& longest, Delay seen) {
   if (renews || seen.length > longest.length) longest = seen;
 }
 
+void Patience::note_reply(Duration delay) {
+  note(seen_.reply, {delay, Delay::kRemembered});
+  if (2 * delay <= settings_.beat_interval()) seen_.prompt = {delay, kPromptRemembered};
+}
+
 // It must outlast the successor's turn at the same work.
 void Patience::note_overrun(Duration length) {
   length = std::min<Duration>(length, std::chrono::minutes(1));
@@ -28,11 +38,18 @@ void Patience::note_overrun(Duration length) {
 void Patience::adopt(const Delays& told) {
   note(seen_.reply, told.reply);
   note(seen_.outage, told.outage);
+  if (told.prompt.lasts > seen_.prompt.lasts) seen_.prompt = told.prompt;
 }
 
-Duration Patience::for_reply() const {
+Duration Patience::allow_for(Duration delay) const {
   const Duration beat = settings_.beat_interval();
-  return std::clamp(2 * std::max(seen_.reply.length, stall_.length), beat, 5 * beat);
+  return std::clamp(2 * std::max(delay, stall_.length), beat, 5 * beat);
+}
+
+Duration Patience::for_reply() const { return allow_for(seen_.reply.length); }
+
+Duration Patience::for_path() const {
+  return allow_for((seen_.prompt.lasts > Duration() ? seen_.prompt : seen_.reply).length);
 }
 
 Duration Patience::for_election() const {

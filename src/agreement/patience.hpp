@@ -23,8 +23,9 @@ struct Delay {
 struct Delays {
   Delay reply;   // a beat's wait for its quorum
   Delay outage;  // a kernel's silence
+  Delay prompt;  // the last beat whose wait was too short to call for any patience
 
-  PSET_FIELDS(reply, outage)
+  PSET_FIELDS(reply, outage, prompt)
 };
 
 class Patience {
@@ -35,7 +36,7 @@ class Patience {
   [[nodiscard]] const Settings& settings() const { return settings_; }
   // Call it before the others, whenever time has passed.
   void tick(Time now);
-  void note_reply(Duration delay) { note(seen_.reply, {delay, Delay::kRemembered}); }
+  void note_reply(Duration delay);
   void note_outage(Duration length) { note(seen_.outage, {length, Delay::kRemembered}); }
   // This daemon was stalled. That may be all of them, but it is no reason for others to wait for
   // it.
@@ -47,6 +48,9 @@ class Patience {
 
   // For a daemon's reply to a wave: one beat interval, to five.
   [[nodiscard]] Duration for_reply() const;
+  // Before a wave is sought another way. Slow beats among prompt ones come from lost packets, which
+  // another path mends, and not from load, which it would add to. So they don't lengthen this.
+  [[nodiscard]] Duration for_path() const;
   // For a coordinator or a candidate: the election timeout, to two and a half.
   [[nodiscard]] Duration for_election() const;
   // What a coordinator whose kernel answers is given beyond that: mostly nothing.
@@ -61,6 +65,7 @@ class Patience {
 
  private:
   static void note(Delay& longest, Delay seen);
+  [[nodiscard]] Duration allow_for(Duration delay) const;
 
   const Settings& settings_;
   Delays seen_;

@@ -107,7 +107,7 @@ void Silence::update(Time now, NodeId node, Duration step, bool backed) {
 
   if (watch.silent >= settings_.ride_through()) away_.set(node);
   if (watch.unwell >= stretch * patience_.for_daemon()) broken_.set(node);
-  if (watch.silent + settings_.beat_interval() / 2 > patience_.for_reply() || broken_.test(node)) {
+  if (watch.silent + settings_.beat_interval() / 2 > patience_.for_path() || broken_.test(node)) {
     late_.set(node);
   }
   if (watch.out_of_standing >= patience_.for_election()) standing_.clear(node);

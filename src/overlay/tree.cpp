@@ -112,7 +112,7 @@ void Tree::delegate(Time now, Arc arc, NodeId origin, std::vector<Child>& childr
 void Tree::await(Time now, Arc arc, bool beat) {
   const auto branch = std::ranges::find(branches_, arc, &Branch::arc);
   if (branch == branches_.end()) return;
-  if (!branch->late) branch->due = std::min(branch->due, now + patience());
+  if (!branch->late) branch->due = std::min(branch->due, now + patience_.for_path());
   if (!beat) return;
   // A leaf waits for no children, so a short ride-through need not give it as long as a relay.
   const Settings& settings = patience_.settings();
@@ -216,7 +216,7 @@ void Tree::look_for_relay(Time now, Branch& branch) {
   // But a bare majority may need the one live seat of a block.
   const size_t quick =
       seats.size() <= 2 * kBlockSeats ? std::max<size_t>(seats.size(), kQuickPings) : kQuickPings;
-  branch.due = now + patience() * (branch.pinged < quick ? 1 : 3);
+  branch.due = now + patience_.for_path() * (branch.pinged < quick ? 1 : 3);
   // Successive roots try the same members first, and so tend to find the links already open.
   const bool picky = branch.pinged < seats.size();
   const uint64_t stride = scattering_stride(seats.size());

@@ -36,6 +36,16 @@ TEST_F(SilenceTest, ADaemonThatAnswersButIsNeverAdmittedIsBroken) {
   EXPECT_EQ(silence_.broken(), seats({2}));
 }
 
+TEST_F(SilenceTest, SlowBeatsPutOffLatenessOnlyIfNoneWasPrompt) {
+  const Tally replies{.alive = most_, .standing = most_};
+  patience_.note_reply(400ms);
+  pass(200ms, replies);
+  EXPECT_TRUE(silence_.late().empty());
+  patience_.note_reply(1ms);
+  pass(100ms, replies);
+  EXPECT_EQ(silence_.late(), seats({2}));
+}
+
 TEST_F(SilenceTest, ADaemonWithoutAVoteIsGoneButNotBroken) {
   pass(10s, {.alive = all_, .standing = most_});
   EXPECT_EQ(silence_.gone(), seats({2}));

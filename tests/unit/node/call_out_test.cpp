@@ -30,6 +30,20 @@ TEST_F(CallOutTest, CallsItsObserversIfItsParentIsSilentOrHasBeats) {
   EXPECT_THAT(next_pings(), SizeIs(6));
 }
 
+TEST_F(CallOutTest, CallsLaterAfterSlowBeatsOnlyIfNoneWasPrompt) {
+  using namespace std::chrono_literals;
+  const Time usual = call_out_.deadline();
+  Patience coordinators(log_.genesis().settings);
+  const auto calls_at = [&](Duration beat_time) {
+    coordinators.note_reply(beat_time);
+    patience_.adopt(coordinators.seen());
+    call_out_.beat(kStart, address_of(8), NodeId(0));
+    return call_out_.deadline();
+  };
+  EXPECT_EQ(calls_at(400ms), usual + 400ms);
+  EXPECT_EQ(calls_at(1ms), usual);
+}
+
 TEST_F(CallOutTest, ItsLastCallsGoToTheCoordinatorToo) {
   std::vector<Address> pings;
   while (call_out_.deadline() != kNever) pings = next_pings();

@@ -78,6 +78,27 @@ TEST(Tree, ARelayThatWasPassedOverForItsOwnWaveGetsTheNextOne) {
   EXPECT_EQ(tree.children(kStart, kWholeRing, NodeId(1)).at(3).address, first.address);
 }
 
+TEST(Tree, IsPatientWithARelayOnlyWhileNoBeatIsPrompt) {
+  using namespace std::chrono_literals;
+  MemoryDisk disk;
+  const Log log = disk.found(0, genesis(100));
+  Patience patience(log.genesis().settings);
+  const auto searches_after = [&](Duration wait) {
+    Outbox outbox;
+    Tree tree(log.membership(), patience, outbox);
+    tree.await(kStart, tree.children(kStart, kWholeRing, NodeId(0)).at(3).arc, false);
+    tree.tick(kStart + wait);
+    return !outbox.take(kJob).empty();
+  };
+  patience.tick(kStart);
+  patience.note_reply(1ms);
+  patience.note_reply(400ms);
+  EXPECT_TRUE(searches_after(100ms));
+  patience.tick(kStart + 2s);
+  EXPECT_FALSE(searches_after(499ms));
+  EXPECT_TRUE(searches_after(500ms));
+}
+
 TEST(Tree, HandsALateRelaysArcToTheMemberThatAnswers) {
   MemoryDisk disk;
   const Log log = disk.found(0, genesis(100));

@@ -88,7 +88,7 @@ TEST(OpenFaults, DISABLED_HeavyLossInADeepTreeRollsNobodyBack) {
   stage.run_for(1s);
   stage.population.excuse_all();
   stage.cluster.network().set_weather({.loss = 0.2});
-  EXPECT_FALSE(is_ever_out_of_touch(stage, ranks, 300s));
+  EXPECT_FALSE(is_ever_out_of_touch(stage, ranks, 3600s));
 }
 
 TEST(OpenFaults, DISABLED_ARelayThatWakesEarlyInACutKeepsNobodyInTouch) {

@@ -1,0 +1,19 @@
+# 20% packet loss rolled the job back every few seconds
+
+- **Found by** a model tester of processes, in trees of three levels, once `OUT_OF_TOUCH` kept to the node timeout.
+- **Cause,** traced beat by beat. TCP's retries stall a hop for 0.2 to 0.9 s. The slow beats raised the patience to its 500 ms, and all the ways round a bad link waited for it:
+  another relay, a daemon's calls, and observers. So the coordinator's majority came late, the next beats came late too, and the two added up to a second.
+- **Fix.** Those three waits are `Patience::for_path()`, which slow beats don't lengthen while some beat of the last 2 s was prompt. Load slows every beat, and loss only some. `Touch` is unchanged.
+- **Tests.** One each in the suites `Tree`, `CallOutTest` and `SilenceTest`; all fail without the fix.
+
+| Tried, with real daemons at 20% loss | Rollbacks in 45 s, 7 nodes | 40 nodes |
+| --- | --- | --- |
+| Nothing | 3 to 9 | |
+| `TCP_RTO_MIN_US` of 100 ms; of 40 ms. It needs Linux 6.15, and moves the retries that verdicts wait for | 1 to 5; 0 to 1 | |
+| `for_path()` for relays only | 0 to 1 | |
+| For calls too | 0 to 2 | 5 |
+| For observers too, which is the fix | 0 | 0 |
+
+- **Left.** Random loss can still silence every path for a second. In the simulator, which repeats nothing that is lost, that first came after 815 s, so the open fault's script now runs for an hour.
+  A tree so large that no beat is prompt under loss gains nothing; over 40 nodes were not tried.
+- **Cost.** When load sets in, the tree is as quick to look for other paths as a healthy one for 2 s more. One run of `flooded-blackout` with 420 nodes on five cores passed, rebuilt in 4.9 s; it was not compared side by side.
