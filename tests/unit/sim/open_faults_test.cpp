@@ -57,6 +57,22 @@ TEST(OpenFaults, DISABLED_AnUntetheredProcessThatDiedWithItsDaemonIsOutWithinTen
   EXPECT_THAT(stage.members("ocean"), Not(Contains(home + 1)));
 }
 
+TEST(OpenFaults, DISABLED_TwoNarrowPathsOfThreeDoNotEvictTheSoundNode) {
+  for (Duration span = 1s; span <= 6s; span += 250ms) {
+    Stage stage({.nodes = 3, .settings = {.process_timeout = 1s}}, ocean_of(3));
+    const std::vector<Process*> ranks = stage.attach_ranks(3);
+    const Machine sound = stage.coordinator();
+    const Machines narrow = stage.cluster.all_but({sound});
+    stage.population.excuse_all();
+    for (const Machine machine : narrow) stage.cluster.network().set_narrow(machine, true);
+    stage.start(*ranks[sound], create("ice"));
+    stage.run_for(span);
+    for (const Machine machine : narrow) stage.cluster.network().set_narrow(machine, false);
+    stage.run_for(3s);
+    EXPECT_THAT(stage.members("ocean"), Contains(sound + 1)) << span.count();
+  }
+}
+
 bool is_ever_out_of_touch(Stage& stage, const std::vector<Process*>& ranks, Duration span) {
   const auto is_out = [](Process* rank) {
     return rank->check({"ocean", Version(1)}) == PSET_STATE_OUT_OF_TOUCH;
