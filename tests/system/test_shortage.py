@@ -179,6 +179,46 @@ def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, re
             assert time.monotonic() < deadline
 
 
+# About 0.9 MB of log in each second.
+CHURN = """
+import time, pset
+me, due = pset.attach(role=pset.Role.OBSERVER), time.monotonic()
+names = [f"{number}-".ljust(41, "x") for number in range(600)]
+while True:
+    made, unmade = pset.Change(), pset.Change()
+    for name in names:
+        made.create(name, [])
+    view = me.publish(made)
+    for name in names:
+        unmade.delete(view[name])
+    me.publish(unmade)
+    due += 0.125
+    time.sleep(max(0, due - time.monotonic()))
+"""
+
+
+@pytest.mark.xfail(reason="catching up fills the link, and does not gain on the log")
+def test_a_paused_daemon_catches_up_over_a_link_that_is_a_third_full(make_cluster, request):
+    if ran_in_own_network(request, OWN_QUEUE):
+        return
+    job = Job(make_cluster(), range(1, 6)).begin()
+    first = job.nodes[job.status(1)["coordinator"]]
+    slow = first % 5 + 1
+    rules = ["qdisc add dev lo root handle 1: htb",
+             "class add dev lo parent 1: classid 1:1 htb rate 20mbit burst 32k quantum 65536",
+             "qdisc add dev lo parent 1:1 bfifo limit 125000",
+             f"filter add dev lo parent 1: protocol ip u32 match ip dst {host(slow)} flowid 1:1"]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
+    load = job.start_rank(first, command=[sys.executable, "-c", CHURN])
+    time.sleep(5)
+    job.daemons[slow].send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    job.daemons[slow].send_signal(signal.SIGCONT)
+    time.sleep(10)
+    assert load.poll() is None
+    assert job.status(slow)["commit"] + 10 > job.status(first)["commit"]
+
+
 def published(me, change):
     try:
         me.publish(change)
