@@ -11,3 +11,4 @@
   requeued it. The older test of the first node's loss caught that.
 - **Limit.** Slurm takes a job's status from its batch script, and sends its steps' output through that node. So the loss of
   that node loses both, and only a requeue brings a script back.
+- **Seen again once,** at 010657d on busy cores: the job had been cancelled and none of its processes was left, but Slurm still had it `COMPLETING` after 45 s. Not traced.
