@@ -53,7 +53,6 @@ def test_a_blackout_under_a_flood_ends_in_time():
 
 
 @whole_machine
-@pytest.mark.xfail(reason="it failed when it was last run whole")
 def test_an_hour_of_hiccups_evicts_nobody():
     scenario = ROOT / "scenarios/long/hiccups.toml"
     subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=4000)

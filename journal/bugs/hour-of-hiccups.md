@@ -1,0 +1,7 @@
+# The hour of hiccups evicted live nodes
+
+- **Found by** `scenarios/long/hiccups.toml`, [before firewalls were noticed](../measuring-a-silence.md#the-last-hour-of-hiccups).
+- **Fix.** See [the firewall](firewall-evicts.md) and [a cut behind a new one](cut-behind-a-new-firewall.md), which also give the cost.
+- **Test.** The hour passed unchanged at c71b0e3, once, on three cores of its own: 586,472 operations, 180 restarts and no false eviction. The machine's
+  wall clock jumped by about 95 s during it. 6db6fac has changed the detector since.
+- **Not explained:** the one eviction after a quick restart in the earlier run. It did not come again.
