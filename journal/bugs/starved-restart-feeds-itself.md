@@ -20,3 +20,6 @@ coordinator gets 5 to 20 ms of CPU a second, like any other process. **Cost:** a
 
 The share of CPU is the cause that is left: with the daemons under `nice -n -10`, the 560 nodes took 5.7 and 3.2 s. That was not tried at full size, and is not built in,
 since an ordinary user may not raise a priority.
+
+A profile of 420 nodes on four cores, which took 11.4 s, found nothing to cut. No call of the flood was made before the attaches committed, 5 s after the election. Until then
+the drill's own timers took half of the cores, and the daemons the other half, with no function over 3%. Each daemon used about twice what an idle one does.
