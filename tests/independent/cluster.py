@@ -20,7 +20,8 @@ from record import Writer
 HERE = Path(__file__).resolve().parent
 PATIENCE = 60
 PORT = 7738
-WAIT_FOR_LOST_NODES = 15  # at the job's end, since a retired one may only have been cut off
+# A retired node may only have been cut off. So at the job's end daemons stay for 15 s, not 1.5 s.
+WAIT_FOR_LOST_NODES = 15 - 1.5
 SLOTS, SPARE_NODES = 2, 2  # under the launcher
 LAYOUT = """
 [[set]]

@@ -235,9 +235,10 @@ class Run {
     workload_.end_job(faults_.draw_stayer());
     const auto over = [&] { return cluster_.select(&Daemon::running).empty(); };
     // Daemons wait in vain for a node that has lost its seat and has taken no other.
-    const bool stopped =
-        timeline_.run_until(over, kHealingLimit, 50ms) ||
-        (has_seatless_host() && timeline_.run_until(over, Parting::kLongest, 50ms));
+    // They would have waited for the shortest time anyway.
+    const Duration in_vain = Parting::kLongest - Parting::kShortest;
+    const bool stopped = timeline_.run_until(over, kHealingLimit, 50ms) ||
+                         (has_seatless_host() && timeline_.run_until(over, in_vain, 50ms));
     require(stopped, "a daemon outlives the job");
   }
 
