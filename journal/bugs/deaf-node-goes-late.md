@@ -1,6 +1,8 @@
-# A far node that can send but not hear goes late (open)
+# A far node that could send but not hear went late
 
 - **Found by** a model tester of the core: after 5.9 to 9.9 s in 10 of 18 cuts, with round trips of 40 to 160 ms. Without latency it takes about 5 s, the process timeout.
-- **Cause.** Not traced to the end. The node's own messages keep ending the watches on it. `Silence::update` also counts afresh for a node that is heard after a ride-through of silence, which may be the rest.
-  The first guess was full TCP windows, but the simulator has none, and takes 6.9 s with round trips of 40 to 80 ms. No fix was tried.
-- **Test.** `AFarNodeThatCannotHear…` in `tests/unit/sim/open_faults_test.cpp`, expected to fail. It passes without the latency, and with a cut both ways.
+- **Cause.** The time between two beats counted towards the timeout only if a beat had found its quorum in it. With such round trips the next beat often goes out first, and that time was dropped.
+- **Fix.** It counts with the next beat, up to two intervals of it.
+- **Wrong guesses.** Full TCP windows, and the node's own messages, which do end the watches on it but not this count.
+- **Not taken.** Counting every beat that finds a quorum at last. After a stall of the network, a node would be charged for beats from before its last answer.
+- **Test.** `Paths.AFarNodeThatCannotHear…`, seen to fail without the fix.

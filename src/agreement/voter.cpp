@@ -61,8 +61,10 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
       !listed && !log_.voteless() && first_beat_at_ && is_long_ago(now, *first_beat_at_);
   const auto* beat = std::get_if<Beat>(&wave.question);
   const bool untold = beat && log_.commit() < beat->bulletin.ended_by;
-  // An entry that is not committed may have reached nobody, by the coordinator's fault.
-  const bool lags = presumed_stuck_ || (wave.segment() && log_.matched() < wave.segment()->commit);
+  // An entry that is not committed may have reached nobody, by the coordinator's fault. So a
+  // presumption serves only for a term's first beat, which can't yet tell of a commit.
+  const bool lags = (presumed_stuck_ && progress_.first_beat) ||
+                    (wave.segment() && log_.matched() < wave.segment()->commit);
   if ((progress_.stuck && lags) || unadmitted || untold) tally.ailing = tally.alive;
   const bool polled = std::holds_alternative<Vouch>(wave.question);
   if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
@@ -148,6 +150,7 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   if (gained || lag == 0 || now < log_.expected_until()) presumed_stuck_ = false;
   // One message alone is waited for, or a link that is slower than the log would pass for sound.
   if (now < log_.expected_until() && log_.matched() == progress_.matched) progress_.at = now;
+  progress_.first_beat = !same_term;
   progress_.stuck = presumed_stuck_ || is_long_ago(now, progress_.at);
   return log_.matched() >= beat.roster_index && !progress_.stuck ? Answer::kYes : Answer::kAbstain;
 }

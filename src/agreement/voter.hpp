@@ -55,6 +55,7 @@ class Voter {
     Time at;
     Index matched;  // at that time
     bool stuck = false;
+    bool first_beat = false;  // the last beat was the first that it had in this term
   };
 
   Answer answer_beat(Time now, const Beat& beat);

@@ -65,12 +65,18 @@ void Silence::heard(const Tally& tally) {
 }
 
 void Silence::beat(Time now, const Bitmap& roster, bool has_quorum) {
-  const Duration gap = std::min(now - std::exchange(beat_at_, now), 2 * settings_.beat_interval());
+  const Duration longest = 2 * settings_.beat_interval();
+  const Duration gap = std::min(now - std::exchange(beat_at_, now), longest);
+  const Duration step = has_quorum ? gap : Duration();
   const bool backed = std::exchange(counted_to_, backed_at_) != backed_at_;
+  const Duration backed_step = backed ? step + uncounted_ : Duration();
+  // A beat may go out before the last one can have been answered. That time counts with the next.
+  const bool too_soon = has_quorum && !backed && gap < longest;
+  uncounted_ = too_soon ? std::min(uncounted_ + step, longest) : Duration();
   late_ = away_ = broken_ = missing_ = gone_ = {};
   roster.for_each([&](NodeId node) {
     if (!has_quorum) watch(node).asked_at = now;
-    update(now, node, has_quorum ? gap : Duration(), backed);
+    update(now, node, step, backed_step);
   });
   standing_ = standing_ - late_;
   heard_ = heard_well_ = heard_standing_ = {};
@@ -88,12 +94,12 @@ void Silence::backed(Time now, Time started) {
   backed_at_ = started;
 }
 
-void Silence::update(Time now, NodeId node, Duration step, bool backed) {
+void Silence::update(Time now, NodeId node, Duration step, Duration backed_step) {
   Watch& watch = this->watch(node);
   const auto count = [&](Duration& length, const Bitmap& heard) {
     length = heard.test(node) ? Duration() : length + step;
   };
-  if (backed || heard_well_.test(node)) count(watch.unwell, heard_well_);
+  watch.unwell = heard_well_.test(node) ? Duration() : watch.unwell + backed_step;
   // One that was away has had no chance to catch up, or to be admitted.
   if (heard_.test(node) && watch.silent >= settings_.ride_through()) {
     watch.unwell = {};

@@ -64,7 +64,7 @@ class Silence {
   };
 
   Watch& watch(NodeId node);
-  void update(Time now, NodeId node, Duration step, bool backed);
+  void update(Time now, NodeId node, Duration step, Duration backed_step);
 
   const Settings& settings_;
   const Patience& patience_;
@@ -75,6 +75,7 @@ class Silence {
   Time reached_at_;       // about when that beat found its quorum
   Time crowded_until_{};  // daemons have lately come back from long silences
   Time counted_to_;       // backed_at_, at the last beat
+  Duration uncounted_{};  // the last beats' gaps, while backed_at_ has not moved
   std::vector<Watch> watches_;
   Bitmap heard_;  // since the last beat
   Bitmap heard_well_;

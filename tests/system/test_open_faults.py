@@ -15,8 +15,6 @@ FAULTS = {
     "HeavyLossInADeepTree": "now and then, no path carries a beat for a node timeout",
     "ARelayThatWakesEarly": "a beat counts from its arrival",
     "ACutIsReportedWithin": "the beats keep to the election timeout, not to the node timeout",
-    "TwoNarrowPathsOfThree": "a coordinator that can send no entries blames whoever lacks them",
-    "AFarNodeThatCannotHear": "its own messages put off the verdict",
 }
 
 

@@ -57,22 +57,6 @@ TEST(OpenFaults, DISABLED_AnUntetheredProcessThatDiedWithItsDaemonIsOutWithinTen
   EXPECT_THAT(stage.members("ocean"), Not(Contains(home + 1)));
 }
 
-TEST(OpenFaults, DISABLED_TwoNarrowPathsOfThreeDoNotEvictTheSoundNode) {
-  for (Duration span = 1s; span <= 6s; span += 250ms) {
-    Stage stage({.nodes = 3, .settings = {.process_timeout = 1s}}, ocean_of(3));
-    const std::vector<Process*> ranks = stage.attach_ranks(3);
-    const Machine sound = stage.coordinator();
-    const Machines narrow = stage.cluster.all_but({sound});
-    stage.population.excuse_all();
-    for (const Machine machine : narrow) stage.cluster.network().set_narrow(machine, true);
-    stage.start(*ranks[sound], create("ice"));
-    stage.run_for(span);
-    for (const Machine machine : narrow) stage.cluster.network().set_narrow(machine, false);
-    stage.run_for(3s);
-    EXPECT_THAT(stage.members("ocean"), Contains(sound + 1)) << span.count();
-  }
-}
-
 bool is_ever_out_of_touch(Stage& stage, const std::vector<Process*>& ranks, Duration span) {
   const auto is_out = [](Process* rank) {
     return rank->check({"ocean", Version(1)}) == PSET_STATE_OUT_OF_TOUCH;
@@ -139,17 +123,6 @@ TEST(OpenFaults, DISABLED_ACutIsReportedWithinAShortNodeTimeout) {
   stage.cluster.isolate({leaf});
   stage.run_for(kNodeTimeout);
   EXPECT_EQ(ranks[leaf]->check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
-}
-
-TEST(OpenFaults, DISABLED_AFarNodeThatCannotHearIsOutSoonAfterTheProcessTimeout) {
-  Stage stage({.nodes = 7, .latency = 20ms}, ocean_of(7));
-  stage.attach_ranks(7);
-  stage.run_for(3s);
-  stage.population.excuse_all();
-  const Machine deaf = stage.leaves().at(0);
-  stage.cluster.cut(stage.cluster.all_but({deaf}), {deaf}, /*both_ways=*/false);
-  stage.run_for(Settings().process_timeout + 1s);
-  EXPECT_THAT(stage.members("ocean"), Not(Contains(deaf + 1)));
 }
 
 }  // namespace

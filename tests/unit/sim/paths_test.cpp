@@ -175,6 +175,37 @@ TEST_F(Paths, AFollowerIsNotEvictedForAnEntryThatReachedNobody) {
   }
 }
 
+TEST_F(Paths, TwoNarrowPathsOfThreeDoNotEvictTheSoundNode) {
+  for (Duration span = 1s; span <= 6s; span += 250ms) {
+    Stage stage({.nodes = 3, .settings = {.process_timeout = 1s}}, ocean_of(3));
+    const std::vector<Process*> ranks = stage.attach_ranks(3);
+    const Machine sound = stage.coordinator();
+    const Machines narrow = stage.cluster.all_but({sound});
+    stage.population.excuse_all();
+    for (const Machine machine : narrow) stage.cluster.network().set_narrow(machine, true);
+    stage.start(*ranks[sound], create("ice"));
+    stage.run_for(span);
+    for (const Machine machine : narrow) stage.cluster.network().set_narrow(machine, false);
+    stage.run_for(3s);
+    EXPECT_THAT(stage.members("ocean"), testing::Contains(sound + 1)) << span.count();
+  }
+}
+
+// Beats then follow each other sooner than they are answered.
+TEST_F(Paths, AFarNodeThatCannotHearIsOutSoonAfterTheProcessTimeout) {
+  for (const Duration latency : {10ms, 20ms, 30ms, 40ms, 60ms}) {
+    Stage stage({.nodes = 7, .latency = latency}, ocean_of(7));
+    stage.attach_ranks(7);
+    stage.run_for(3s);
+    stage.population.excuse_all();
+    const Machine deaf = stage.leaves().at(0);
+    stage.cluster.cut(stage.cluster.all_but({deaf}), {deaf}, /*both_ways=*/false);
+    stage.run_for(Settings().process_timeout + 1s);
+    EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(deaf + 1)))
+        << latency.count();
+  }
+}
+
 // One witness can't reach the node between its two outages, and the coordinator that could is gone.
 TEST_F(Paths, AWatchDoesNotAddUpTwoOutagesAcrossAnElection) {
   for (size_t witness = 1; witness < 6; ++witness) {
