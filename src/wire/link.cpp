@@ -5,6 +5,8 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include <utility>
+
 #include "wire/sodium.hpp"
 
 namespace pset {
@@ -14,6 +16,8 @@ namespace {
 constexpr std::string_view kGoodbye;
 // Two of TCP's retries take longer.
 constexpr Duration kLeastStuck = std::chrono::milliseconds(400);
+// TCP's default, for packets of 576 bytes.
+constexpr int kNarrowSegmentBytes = 536;
 // TCP_RTO_MAX_MS, from Linux 6.15 on, and the least that it accepts.
 constexpr int kLongestRetryOption = 44;
 constexpr int kLongestRetryMs = 1000;
@@ -23,6 +27,12 @@ tcp_info facts_of(int socket) {
   socklen_t size = sizeof facts;
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &facts, &size);
   return facts;
+}
+
+int unacknowledged_on(int socket) {
+  int bytes = 0;
+  ::ioctl(socket, SIOCOUTQ, &bytes);
+  return bytes;
 }
 
 Nonce fresh_nonce() {
@@ -42,8 +52,9 @@ Link::Link(Owner& owner, const Identity& self, std::optional<Address> peer, cons
       started_(now),
       active_(now) {}
 
-void Link::dial(uv_loop_t* loop, Address self) {
-  if (connect(loop, self, peer()) != 0) return end(Ending::kRefused);
+void Link::dial(uv_loop_t* loop, Address self, bool narrow) {
+  if (connect(loop, self, peer(), narrow ? kNarrowSegmentBytes : 0) != 0)
+    return end(Ending::kRefused);
   owner_.on_changed(*this);
 }
 
@@ -111,6 +122,7 @@ void Link::send(std::string_view body, Time now) {
 void Link::send(const FileMessage& message, Time now) {
   channel_.send_header(message.size(), message.digest);
   channel_.output() += message.head;
+  wrote_long_ = true;
   active_ = now;
   if (const int error = write(channel_.output(), message.rest); error != 0) on_error(error);
 }
@@ -125,6 +137,7 @@ void Link::send(const Piece& piece, Time now) {
 
 void Link::flush() {
   if (phase_ == Phase::kConnecting || ended() || channel_.output().empty()) return;
+  wrote_long_ |= channel_.output().size() > kNarrowSegmentBytes;
   if (const int error = write(channel_.output()); error != 0) on_error(error);
 }
 
@@ -132,8 +145,20 @@ bool Link::stalled() const {
   return phase_ == Phase::kConnecting || facts_of(descriptor()).tcpi_retransmits > 0;
 }
 
-bool Link::stuck(Time now) const {
-  return now >= heard_ + kLeastStuck && facts_of(descriptor()).tcpi_retransmits > 1;
+// On a path that loses only long packets, the peer is still heard.
+bool Link::stuck(Time now) {
+  const bool in_doubt = now >= heard_ + kLeastStuck || holds_long_packets();
+  return in_doubt && facts_of(descriptor()).tcpi_retransmits > 1;
+}
+
+bool Link::may_be_too_wide() {
+  return holds_long_packets() && stalled() &&
+         facts_of(descriptor()).tcpi_snd_mss > kNarrowSegmentBytes;
+}
+
+bool Link::holds_long_packets() {
+  wrote_long_ = wrote_long_ && unacknowledged_on(descriptor()) > kNarrowSegmentBytes;
+  return wrote_long_;
 }
 
 Link::Ages Link::ages() const {
@@ -143,11 +168,10 @@ Link::Ages Link::ages() const {
 }
 
 Link::Outflow Link::outflow() const {
-  int unacknowledged = 0;
+  const int unacknowledged = unacknowledged_on(descriptor());
   int unsent = 0;
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
-  ::ioctl(descriptor(), SIOCOUTQ, &unacknowledged);
   ::ioctl(descriptor(), SIOCOUTQNSD, &unsent);
   ::getsockopt(descriptor(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
   return {backlog_bytes() + unacknowledged, backlog_bytes() + unsent, memory[SK_MEMINFO_WMEM_ALLOC],
@@ -157,7 +181,7 @@ Link::Outflow Link::outflow() const {
 Time Link::deadline() const {
   switch (phase_) {
     case Phase::kConnecting:
-      return started_ + times_.connect;
+      return started_ + times_.connect + (overdue_ ? times_.overdue : Duration());
     case Phase::kHandshaking:
       return std::min(started_ + times_.handshake, dialed_ ? active_ + times_.nudge : kNever);
     case Phase::kOpen:
@@ -180,6 +204,8 @@ void Link::tick(Time now) {
     Handshake::nudge(channel_.output());
     active_ = now;
     owner_.on_changed(*this);
+  } else if (phase_ == Phase::kConnecting && !std::exchange(overdue_, true)) {
+    owner_.on_overdue(*this);
   } else {
     end(phase_ == Phase::kLeaving ? Ending::kIdle : Ending::kUnanswered);
   }

@@ -10,6 +10,8 @@ namespace pset {
 struct LinkTimes {
   // Shorter than TCP's first retry of a SYN, which comes after 1 s and then ever later.
   Duration connect = std::chrono::milliseconds(400);
+  // For so much longer an overdue dial may yet be answered, by a peer that is far away.
+  Duration overdue = std::chrono::seconds(2);
   // Long, since it waits for the peer's process and not only for its kernel.
   Duration handshake = std::chrono::seconds(10);
   Duration nudge = std::chrono::milliseconds(200);
@@ -54,6 +56,8 @@ class Link final : private Stream, private Channel::Listener {
   class Owner {
    public:
     virtual ~Owner() = default;
+    // A dial has had no answer in the usual time. It goes on, unless it is ended now.
+    virtual void on_overdue(Link& link) = 0;
     virtual void on_established(Link& link) = 0;
     virtual void on_message(Link& link, const Frame& frame, Time now) = 0;
     // Garbage or a wrong key. on_ended() follows.
@@ -68,7 +72,8 @@ class Link final : private Stream, private Channel::Listener {
   // To be followed by dial() if there is a `peer`, and otherwise by answer().
   Link(Owner& owner, const Identity& self, std::optional<Address> peer, const LinkTimes& times,
        Time now);
-  void dial(uv_loop_t* loop, Address self);
+  // A `narrow` link has only packets that every path must carry.
+  void dial(uv_loop_t* loop, Address self, bool narrow);
   void answer(uv_stream_t* listener);
 
   // While open(). An empty body is reserved.
@@ -94,7 +99,9 @@ class Link final : private Stream, private Channel::Listener {
   // failed.
   [[nodiscard]] bool stalled() const;
   // TCP has tried twice in vain, and would wait ever longer.
-  [[nodiscard]] bool stuck(Time now) const;
+  [[nodiscard]] bool stuck(Time now);
+  // It is stalled, and a path that loses long packets would explain that.
+  [[nodiscard]] bool may_be_too_wide();
   [[nodiscard]] Ages ages() const;
   [[nodiscard]] Outflow outflow() const;
   [[nodiscard]] Time started() const { return started_; }
@@ -113,12 +120,15 @@ class Link final : private Stream, private Channel::Listener {
   void on_frame(const Frame& frame) override;
 
   void begin_handshake();
+  [[nodiscard]] bool holds_long_packets();
 
   Owner& owner_;
   const LinkTimes& times_;
   Channel channel_;
   Phase phase_ = Phase::kConnecting;
   bool dialed_;
+  bool overdue_ = false;
+  bool wrote_long_ = false;  // since it was last seen to hold little
   Time started_;
   Time established_;
   Time heard_{};

@@ -88,7 +88,7 @@ int Stream::accept(uv_stream_t* listener) {
   return error != 0 ? error : start_reading();
 }
 
-int Stream::connect(uv_loop_t* loop, Address from, Address to) {
+int Stream::connect(uv_loop_t* loop, Address from, Address to, int segment_bytes) {
   handle_ = make_handle(loop, this, uv_tcp_init);
   const int socket = ::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (socket < 0) return uv_translate_sys_error(errno);
@@ -96,6 +96,7 @@ int Stream::connect(uv_loop_t* loop, Address from, Address to) {
     ::close(socket);
     return error;
   }
+  if (segment_bytes != 0) set_tcp_option(socket, TCP_MAXSEG, segment_bytes);
   // Leaves the choice of a port to connect(), which can give one port to many destinations.
   const int on = 1;
   ::setsockopt(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);

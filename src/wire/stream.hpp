@@ -59,7 +59,8 @@ class Stream {
  protected:
   // These return libuv's error, or 0.
   [[nodiscard]] int accept(uv_stream_t* listener);
-  [[nodiscard]] int connect(uv_loop_t* loop, Address from, Address to);
+  // `segment_bytes` limits the segments of both directions, unless it is 0.
+  [[nodiscard]] int connect(uv_loop_t* loop, Address from, Address to, int segment_bytes = 0);
   // Empties `bytes`. What the socket can't take now is kept and sent later.
   [[nodiscard]] int write(std::string& bytes);
   // The same, with `rest` behind them. The process must ignore SIGPIPE.

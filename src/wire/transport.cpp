@@ -59,8 +59,7 @@ void Transport::send(Time now, Address to, const FileMessage& message) {
     std::string body(message.head);
     return message.rest.append_to(body) ? send(now, to, body) : note_loss(to);
   }
-  if (peer.dialing == nullptr && now >= peer.hold_until && peer.current->stuck(now))
-    dial(now, to, peer);
+  dial_if_stuck(now, to, peer);
   if (admit(to, peer, message.size())) peer.current->send(message, now);
 }
 
@@ -80,13 +79,12 @@ void Transport::send(Time now, Address to, std::string_view body) {
 void Transport::send_freight(Time now, Address to, uint64_t topic, std::string_view body) {
   const Freight* ahead = pacer_.find(to);
   const size_t backlog = ahead != nullptr ? ahead->unsent_bytes() : 0;
-  if (body.size() <= Pacer::kLeastPieceBytes) {
-    if (backlog == 0) return send(now, to, body);
-  } else if (ahead != nullptr && ahead->has(topic)) {
-    return;
-  }
-  if (!admit(to, backlog, body.size())) return;
+  const bool is_long = body.size() > Pacer::kLeastPieceBytes;
+  if (!is_long && backlog == 0) return send(now, to, body);
   Peer& peer = peers_[to];
+  dial_if_stuck(now, to, peer);
+  if (is_long && ahead != nullptr && ahead->has(topic)) return;
+  if (!admit(to, backlog, body.size())) return;
   pacer_.add(now, to, peer.reachable() ? peer.current : nullptr, topic, body);
   dial_if_due(now, to, peer);
 }
@@ -101,16 +99,38 @@ void Transport::set_current(Address address, Peer& peer, Link* link) {
   if (needs_link(address, peer)) tick_by(Time());
 }
 
+void Transport::dial_if_stuck(Time now, Address address, Peer& peer) {
+  if (peer.dialing != nullptr || now < peer.hold_until || !peer.reachable()) return;
+  if (peer.current->stuck(now)) dial(now, address, peer);
+}
+
 void Transport::dial_if_due(Time now, Address address, Peer& peer) {
   if (peer.dialing != nullptr || !needs_link(address, peer)) return;
   if (now < peer.hold_until) return tick_by(peer.hold_until);
   dial(now, address, peer);
 }
 
+// Linux looks for a path's limit by itself only with net.ipv4.tcp_mtu_probing, which is mostly off.
+// A narrow link that stalls too has another cause, so its successor is wide again.
 void Transport::dial(Time now, Address address, Peer& peer) {
+  const bool narrow = peer.reachable() && peer.current->may_be_too_wide();
   peer.dialing =
       &links_.emplace_back(static_cast<Owner&>(*this), self_, address, limits_.times, now);
-  peer.dialing->dial(loop_, self_.address);
+  peer.dialing->dial(loop_, self_.address, narrow);
+}
+
+void Transport::give_up_dial(Address address, Peer& peer) {
+  peer.dialing = nullptr;
+  peer.waiting.clear();
+  peer.waiting_bytes = 0;
+  if (peer.reachable()) return;
+  pacer_.drop(address);
+  note_loss(address);
+}
+
+void Transport::release_overdue(Peer& peer) {
+  peer.overdue = nullptr;
+  --overdue_dials_;
 }
 
 void Transport::path_works(Time now, Address address, Time asked) {
@@ -160,7 +180,7 @@ void Transport::tick(Time now) {
   }
   std::erase_if(peers_, [&](const auto& known) {
     const Peer& peer = known.second;
-    return peer.links == 0 && !peer.dialing && !needs_link(known.first, peer) &&
+    return peer.links == 0 && !peer.dialing && !peer.overdue && !needs_link(known.first, peer) &&
            now >= std::max(peer.hold_until, peer.assembly_until);
   });
 }
@@ -194,13 +214,29 @@ void Transport::evict_stranger() {
 
 // ---- News from links ----
 
+// A lost packet calls for a new dial soon, and a far peer for a long wait. Nothing tells the two
+// apart yet, so one dial waits on beside the new ones.
+void Transport::on_overdue(Link& link) {
+  Peer& peer = peers_.at(link.peer());
+  if (peer.overdue != nullptr || overdue_dials_ >= limits_.overdue_dials) {
+    return link.end(Link::Ending::kUnanswered);
+  }
+  peer.overdue = &link;
+  ++overdue_dials_;
+  give_up_dial(link.peer(), peer);
+}
+
 void Transport::on_established(Link& link) {
   Peer& peer = peers_[link.peer()];
-  if (link.dialed()) {
+  if (&link == peer.overdue) {
+    release_overdue(peer);
+    if (peer.dialing != nullptr) peer.dialing->end(Link::Ending::kIdle);
+  } else if (link.dialed()) {
     peer.dialing = nullptr;
   } else {
     --strangers_;
   }
+  if (peer.overdue != nullptr) peer.overdue->end(Link::Ending::kIdle);
   if (peer.links++ == 0) counters_.peak_peers = std::max(counters_.peak_peers, ++counters_.peers);
   // It would bring stale messages at TCP's next retry.
   if (peer.reachable() && peer.current->stuck(link.established())) peer.current->abort();
@@ -267,14 +303,11 @@ void Transport::on_ended(Link& link, Link::Ending ending) {
     if (ending == Link::Ending::kBroken) note_loss(link.peer());
     return;
   }
+  if (&link == peer.overdue) return release_overdue(peer);
   peer.dialing = nullptr;
   if (ending == Link::Ending::kIdle) return;
   if (ending == Link::Ending::kRefused) peer.hold_until = current_time() + limits_.times.hold_down;
-  peer.waiting.clear();
-  peer.waiting_bytes = 0;
-  if (peer.reachable()) return;
-  pacer_.drop(link.peer());
-  note_loss(link.peer());
+  give_up_dial(link.peer(), peer);
 }
 
 void Transport::on_changed(Link& link) {

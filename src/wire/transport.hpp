@@ -15,6 +15,7 @@ struct TransportLimits {
   LinkTimes times;
   size_t backlog_bytes = size_t{4} << 20;  // for one peer; messages that find more are dropped
   size_t strangers = 512;                  // accepted connections that have proved nothing yet
+  size_t overdue_dials = 16;               // that are kept, each to another peer
 };
 
 class Transport final : private Link::Owner {
@@ -67,6 +68,7 @@ class Transport final : private Link::Owner {
   struct Peer {
     Link* current = nullptr;  // for sending; a simultaneous open leaves a second link
     Link* dialing = nullptr;
+    Link* overdue = nullptr;           // an earlier dial
     uint32_t links = 0;                // established ones
     std::vector<std::string> waiting;  // for a link, or for one in place of a stuck one
     size_t waiting_bytes = 0;
@@ -80,6 +82,7 @@ class Transport final : private Link::Owner {
   Transport(uv_loop_t* loop, const Identity& self, Receiver& receiver, TransportCounters& counters,
             const TransportLimits& limits);
 
+  void on_overdue(Link& link) override;
   void on_established(Link& link) override;
   void on_message(Link& link, const Frame& frame, Time now) override;
   void on_bad_input(Address from, const Error& error) override;
@@ -95,8 +98,11 @@ class Transport final : private Link::Owner {
   void deliver(Time now, Address from, std::string_view body, const Digest& digest);
   void answer();
   void evict_stranger();
+  void dial_if_stuck(Time now, Address address, Peer& peer);
   void dial_if_due(Time now, Address address, Peer& peer);
   void dial(Time now, Address address, Peer& peer);
+  void give_up_dial(Address address, Peer& peer);
+  void release_overdue(Peer& peer);
   [[nodiscard]] bool supersedes(const Link& fresh, const Link& current) const;
   void note_loss(Address peer);
   void tick(Time now);
@@ -116,6 +122,7 @@ class Transport final : private Link::Owner {
   std::vector<Link*> unflushed_;
   std::vector<Address> lost_;
   size_t strangers_ = 0;
+  size_t overdue_dials_ = 0;
   bool any_ended_ = false;
   Time next_tick_ = kNever;
 };

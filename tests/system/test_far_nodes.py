@@ -9,7 +9,6 @@ import threading
 import time
 
 import by_hand
-import pytest
 from by_hand import Job
 from harness import eventually
 from test_shortage import ran_in_own_network
@@ -49,7 +48,6 @@ class Wire:
                 os.write(self._device, held.popleft()[1])
 
 
-@pytest.mark.xfail(reason="a new link gives up after 400 ms, so the daemon never gets back in")
 def test_a_quick_restart_of_a_far_daemon_evicts_nobody(make_cluster, monkeypatch, request):
     if ran_in_own_network(request, WIRE):
         return

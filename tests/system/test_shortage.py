@@ -160,7 +160,6 @@ def test_a_long_change_does_not_fill_the_queue_of_a_switch(make_cluster, request
     assert max(queued) < 500_000, "a beat would wait for over the election timeout"
 
 
-@pytest.mark.xfail(reason="a change that can't reach the coordinator never shows it to be at fault")
 def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, request):
     if ran_in_own_network(request, "nft list tables"):
         return

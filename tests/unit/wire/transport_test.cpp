@@ -266,6 +266,25 @@ TEST_F(Transports, AnAnsweredProbeRenewsADialThatHangsAndLosesNothing) {
   EXPECT_THAT(b_.got, ElementsAre("held up"));
 }
 
+// TCP's retry of the first packet stands for a long round trip.
+TEST_F(Transports, ADialThatIsAnsweredLateStillMakesALink) {
+  TransportLimits limits = patient();
+  limits.times.connect = 10ms;
+  limits.times.overdue = 1h;
+  start(a_, limits);
+  b_.transport.reset();
+  Handle far = silent_port(frozen_.get(), b_.address);
+  for (size_t dials = 1; dials <= 2; ++dials) {
+    a_.send(b_, "given up");
+    run_until([&] { return a_.lost.size() == dials; });
+  }
+  far.reset();
+  start(b_);
+  run_until([&] { return b_.counters.peers == 1; });
+  deliver(a_, b_, "through");
+  EXPECT_THAT(b_.got, ElementsAre("through"));
+}
+
 TEST_F(Transports, APortInUseIsNamed) {
   EXPECT_ERROR(Transport::open(loop_.get(), {a_.address}, b_, b_.counters),
                to_string(a_.address) + ": address already in use");
