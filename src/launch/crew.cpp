@@ -121,7 +121,7 @@ void Crew::serve(Time now) {
   if (now >= present_->kill_all_at) ranks.kill_all();
   if (present_->starting) {
     start_next_rank(now);
-  } else if (ranks.clear()) {
+  } else if (ranks.clear(present_->input ? present_->input->descriptor() : -1)) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
     litter_.push_back(present_->folder);
@@ -225,6 +225,7 @@ void Crew::look(Time now) {
   // Time in which we did not run, as when the whole job is suspended, counts against nobody.
   const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
   if (present_->stopped) return;
+  if (present_->ranks.awaits_filters()) await_filters(elapsed);
   if (!present_->starting && present_->kill_all_at == kNever) {
     for (const auto& missed : std::exchange(missed_warnings_, {}))
       present_->ranks.owe(missed.first);
@@ -245,6 +246,14 @@ void Crew::look(Time now) {
       events_.emplace_back(RankFailed{Ending::Kind::kSingleton, rank});
     }
   }
+}
+
+void Crew::await_filters(Duration elapsed) {
+  present_->filtered_for += elapsed;
+  if (present_->filtered_for < std::max(plan_.policy.grace, time_for_wrappers(plan_.policy)))
+    return;
+  relay_.say("killing what still reads from a pipe, --grace after this node's ranks have exited");
+  present_->ranks.kill_all();
 }
 
 // Often at first, to see the MPI library of a program that runs only for a moment.

@@ -54,6 +54,7 @@ class Crew {
     std::set<int> deferred;  // warnings that came while the ranks were stopped
     Time started;
     Time looked;
+    Duration filtered_for{};  // of running time, since the last rank exited
     Time kill_all_at = kNever;
   };
 
@@ -63,6 +64,7 @@ class Crew {
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
   void look(Time now);
+  void await_filters(Duration elapsed);
   [[nodiscard]] Time next_look() const;
   [[nodiscard]] bool have_ranks_run() const;
   [[nodiscard]] bool is_held() const;

@@ -31,6 +31,7 @@ std::vector<pid_t> numbers_in(const std::string& folder) {
 
 ProcessState state_in(const std::string& file) {
   constexpr uint64_t kExiting = 0x4 | 0x400;  // or killed by a signal, and perhaps dumping core
+  constexpr uint64_t kForkedOnly = 0x40;
   constexpr int kFieldsBeforePending = 21;
   const std::string text = contents_of(file);
   if (text.empty()) return {.dying = true, .dead = true};
@@ -46,6 +47,7 @@ ProcessState state_in(const std::string& file) {
   found.stopped = state == 'T';
   found.dying = (flags & kExiting) != 0 || (pending >> (SIGKILL - 1) & 1) != 0;
   found.dead = state == 'Z';
+  found.forked = (flags & kForkedOnly) != 0;
   return found;
 }
 
@@ -131,6 +133,23 @@ Descriptor watch_exit(pid_t pid) {
 std::vector<pid_t> all_processes() { return numbers_in("/proc"); }
 
 std::vector<int> open_descriptors() { return numbers_in("/proc/self/fd"); }
+
+bool is_filter(pid_t pid, int input) {
+  struct stat ours {};
+  fstat(input, &ours);
+  const auto is_pipe_to_read = [&](int number) {
+    const std::string path = fmt::format("/proc/{}/fd/{}", pid, number);
+    struct stat file {};
+    struct stat link {};
+    return stat(path.c_str(), &file) == 0 && S_ISFIFO(file.st_mode) &&
+           (file.st_ino != ours.st_ino || file.st_dev != ours.st_dev) &&
+           lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) == 0;
+  };
+  // Standard input last, since a shell moves the pipe there.
+  return (state_of(pid).forked &&
+          std::ranges::any_of(numbers_in(fmt::format("/proc/{}/fd", pid)), is_pipe_to_read)) ||
+         is_pipe_to_read(STDIN_FILENO);
+}
 
 MpiLibrary mpi_library_of(pid_t pid) {
   const std::string maps = contents_of(fmt::format("/proc/{}/maps", pid));

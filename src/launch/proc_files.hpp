@@ -15,6 +15,7 @@ struct ProcessState {
   bool stopped = false;  // by a signal, and not by a debugger
   bool dying = false;    // or dead
   bool dead = false;     // reaped or not
+  bool forked = false;   // it has run no program of its own yet
   pid_t group = 0;
   pid_t session = 0;
   uint32_t ignored = 0;  // of signals 1 to 31; the lowest bit is 1's
@@ -33,6 +34,8 @@ void signal_descendants(pid_t pid, int signal);
 [[nodiscard]] Descriptor watch_exit(pid_t pid);
 // This process's, but for standard input.
 [[nodiscard]] std::vector<int> open_descriptors();
+// Whether its standard input is a pipe, or may be about to become one, other than our `input`.
+[[nodiscard]] bool is_filter(pid_t pid, int input);
 
 enum class MpiLibrary : uint8_t {
   kNone,

@@ -200,10 +200,12 @@ void Ranks::note_lost_warden() {
   starting_ = false;
 }
 
-bool Ranks::clear() {
+bool Ranks::clear(int input) {
   if (starting_ || !exits_.empty() || std::ranges::any_of(ranks_, &Rank::pid)) return false;
   if (warden_->connection().is_open()) {
-    if (!has_grace()) shutdown(warden_->connection().descriptor(), SHUT_WR);
+    if (has_grace()) return false;
+    awaits_filters_ = spare_filters(input);
+    if (!awaits_filters_) shutdown(warden_->connection().descriptor(), SHUT_WR);
     return false;
   }
   if (strays_.empty()) return true;
@@ -215,6 +217,25 @@ bool Ranks::clear() {
 // A shell dies at once of what asks the program behind it to save its state.
 bool Ranks::has_grace() const {
   return !asked_.empty() && !in_sessions(family_of(warden_->pid()), asked_).empty();
+}
+
+// False if there are none. Anything else is killed, since it may hold their pipes open.
+bool Ranks::spare_filters(int input) {
+  std::vector<pid_t> left;
+  for (const pid_t warden : children_of(warden_->pid())) {
+    const std::vector<pid_t> family = family_of(warden);
+    left.insert(left.end(), family.begin() + 1, family.end());
+  }
+  std::set<pid_t> spared;
+  for (const pid_t pid : left) {
+    if (spared.contains(pid) || state_of(pid).dying || !is_filter(pid, input)) continue;
+    const std::vector<pid_t> family = family_of(pid);
+    spared.insert(family.begin(), family.end());
+  }
+  for (const pid_t pid : left) {
+    if (!spared.contains(pid)) kill(pid, SIGKILL);
+  }
+  return !spared.empty();
 }
 
 std::vector<Ranks::Look> Ranks::look(Duration elapsed, const std::function<bool(size_t)>& wanted) {

@@ -52,9 +52,11 @@ class Ranks {
   [[nodiscard]] std::vector<Exited> collect(Time now);
   // Whether the warden has stopped the ranks since the last call.
   [[nodiscard]] bool take_halt() { return std::exchange(halted_, false); }
-  // Once every rank has exited, kills what they have left, unless that is using its grace. True
-  // when nothing is left.
-  [[nodiscard]] bool clear();
+  // Once every rank has exited, kills what they have left, unless that is using its grace or is a
+  // filter. True when nothing is left. `input` is rank 0's, or -1.
+  [[nodiscard]] bool clear(int input);
+  // Only filters are left, such as a wrapper's `tee`. They end once they have passed all on.
+  [[nodiscard]] bool awaits_filters() const { return awaits_filters_; }
 
   // Looks at each running rank, `elapsed` after the last look; for an MPI library only if `wanted`.
   [[nodiscard]] std::vector<Look> look(Duration elapsed, const std::function<bool(size_t)>& wanted);
@@ -87,6 +89,7 @@ class Ranks {
   void signal(const Rank& rank, int signal);
   void signal_all_below(int signal);
   [[nodiscard]] bool has_grace() const;
+  [[nodiscard]] bool spare_filters(int input);
 
   std::unique_ptr<Helper> warden_;
   std::vector<Rank> ranks_;
@@ -95,6 +98,7 @@ class Ranks {
   std::vector<pid_t> asked_;   // sessions that have been asked to exit, until they are killed
   std::vector<pid_t> strays_;  // sessions whose warden was killed
   std::vector<Exited> exits_;
+  bool awaits_filters_ = false;
   bool halted_ = false;
   Time woken_;  // the warden, last
 };

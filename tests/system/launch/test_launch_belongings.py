@@ -207,3 +207,31 @@ def test_another_user_cannot_block_the_pmix_server(start_world, probe):
         stranger.connect(("127.0.0.1", port))
         assert stranger.recv(1) == b""
         world.finish()
+
+
+@pytest.mark.parametrize("status", [0, 3])
+@pytest.mark.parametrize("wrapper", [
+    "exec > >(sleep 0.3; tee log); seq 1000",
+    "seq 1000 > >(sleep 0.3 </dev/null; gzip | gunzip | tee log)",
+    "exec > >(tac | tac | tee log); sleep 600 & seq 1000"], ids=["tee", "chain", "held-open"])
+def test_a_wrappers_filter_passes_on_all_output(start_world, wrapper, status):
+    world = start_world("--nodes", 1, "--grace", "10m", layout=ONE_RANK,
+                        program=["bash", "-c", f"{wrapper}; exit {status}"])
+    assert world.status() == status
+    lines = "".join(f"{number + 1}\n" for number in range(1000))
+    assert world.output.read_text() == (world.cluster.folder / "log").read_text() == lines
+
+
+def test_a_filter_that_never_ends_has_only_the_grace(start_world):
+    world = start_world("--nodes", 1, "--grace", "1s", layout=ONE_RANK, script="""
+        : | sh -c 'echo $$ >filter; exec sleep 600' & until [ -s filter ]; do sleep 0.05; done""")
+    assert world.status() == 0
+    assert world.errors.read_text().count("killing what still reads from a pipe") == 1
+    assert not is_running(pid_in(world.cluster.folder / "filter"))
+
+
+def test_a_helper_with_rank_0s_input_is_no_filter(start_world):
+    world = start_world("--nodes", 1, "--grace", "10m", layout=ONE_RANK, stdin=subprocess.PIPE,
+                        program=["bash", "-c", "sleep 600 <&0 & sleep 0.2"])
+    with world.run.stdin:
+        assert world.status() == 0
