@@ -1,5 +1,7 @@
 // MPICH 4.0 and Open MPI 4.1 drop what was under way on a connection that breaks, and then wait for
-// it for ever. Here they tell the launcher, which restarts the world.
+// it for ever; so does Open MPI 5 during a handshake. Here they tell the launcher, which restarts
+// the world.
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -53,19 +55,39 @@ using Transfer = ssize_t(int, const iovec*, int);
 // Looked up at the start, since a signal handler may call them.
 Transfer* const kReadv = reinterpret_cast<Transfer*>(::dlsym(RTLD_NEXT, "readv"));
 Transfer* const kWritev = reinterpret_cast<Transfer*>(::dlsym(RTLD_NEXT, "writev"));
+auto* const kRecv =
+    reinterpret_cast<ssize_t (*)(int, void*, size_t, int)>(::dlsym(RTLD_NEXT, "recv"));
+
+bool is_break(int error) {
+  return error == ECONNRESET || error == ETIMEDOUT || error == EPIPE || error == EHOSTUNREACH ||
+         error == ENETUNREACH || error == ECONNABORTED;
+}
+
+bool is_in(const void* caller, const char* library) {
+  return std::strstr(library_of(caller), library) != nullptr;
+}
 
 // Open MPI's TCP component uses these calls only once a connection has been agreed on.
 ssize_t check_transfer(const void* caller, ssize_t count) {
   if (count >= 0) return count;
   const int error = errno;
-  const bool broken = error == ECONNRESET || error == ETIMEDOUT || error == EPIPE ||
-                      error == EHOSTUNREACH || error == ENETUNREACH || error == ECONNABORTED;
-  if (broken && std::strstr(library_of(caller), "/mca_btl_tcp.so") != nullptr &&
-      !has_open_mpi_finalized()) {
+  if (is_break(error) && is_in(caller, "/mca_btl_tcp.so") && !has_open_mpi_finalized()) {
     report_break();
   }
   errno = error;
   return count;
+}
+
+// It uses recv only for the handshake, and never calls again if that fails. When two ranks call
+// each other at once, the one that is called may see a reset; but a caller's greeting is always
+// read first, so it sees a plain close. Only a caller's socket is non-blocking by then.
+void check_handshake(const void* caller, int socket) {
+  const int error = errno;
+  if (is_break(error) && (is_in(caller, "/mca_btl_tcp.so") || is_in(caller, "/libopen-pal.so")) &&
+      (::fcntl(socket, F_GETFL) & O_NONBLOCK) != 0 && !has_open_mpi_finalized()) {
+    report_break();
+  }
+  errno = error;
 }
 
 }  // namespace
@@ -91,6 +113,26 @@ extern "C" [[gnu::visibility("default")]] ssize_t readv(int file, const iovec* p
 extern "C" [[gnu::visibility("default")]] ssize_t writev(int file, const iovec* parts, int count) {
   if (kWritev == nullptr) return ::syscall(SYS_writev, file, parts, count);
   return check_transfer(__builtin_return_address(0), kWritev(file, parts, count));
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t recv(int socket, void* bytes, size_t size,
+                                                       int flags) {
+  if (kRecv == nullptr) return ::recvfrom(socket, bytes, size, flags, nullptr, nullptr);
+  const ssize_t count = kRecv(socket, bytes, size, flags);
+  if (count < 0 && flags == 0) check_handshake(__builtin_return_address(0), socket);
+  return count;
+}
+
+// How Open MPI 4.1 learns that a call has failed before it could send its greeting.
+extern "C" [[gnu::visibility("default")]] int getsockopt(int socket, int level, int name,
+                                                         void* value, socklen_t* size) noexcept {
+  const auto result = static_cast<int>(::syscall(SYS_getsockopt, socket, level, name, value, size));
+  if (result == 0 && level == SOL_SOCKET && name == SO_ERROR &&
+      is_in(__builtin_return_address(0), "/mca_btl_tcp.so") &&
+      is_break(*static_cast<const int*>(value)) && !has_open_mpi_finalized()) {
+    report_break();
+  }
+  return result;
 }
 
 }  // namespace pset::mend

@@ -3,7 +3,7 @@
  * Once all ranks have met, each prints a line. They then keep meeting until FOLDER/stop exists.
  * RANK does its ACTION instead: abort, exit or crash; or in the first world sever, which breaks its
  * connections as a fault of the network would, or knock, which does that to its first message's
- * before the peer has answered. */
+ * before the peer has answered, after STATUS turns of progress. */
 #include <mpi.h>
 #include <netinet/in.h>
 #include <signal.h>
@@ -30,12 +30,12 @@ static void sever(void) {
 
 static int is_first_world(void) { return strcmp(getenv("PSET_RESTARTS"), "0") == 0; }
 
-static void knock(int rank, int knocker) {
+static void knock(int rank, int knocker, int turns) {
   int word = 0;
   if (rank == knocker) {
     MPI_Request sending;
     MPI_Isend(&word, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, &sending);
-    for (int turn = 0, done = 0; turn < 30; ++turn, usleep(10000)) {
+    for (int turn = 0, done = 0; turn < turns; ++turn, usleep(10000)) {
       MPI_Test(&sending, &done, MPI_STATUS_IGNORE);
     }
     sever();
@@ -75,7 +75,9 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
-  if (argc > 3 && strcmp(argv[3], "knock") == 0 && is_first_world()) knock(rank, atoi(argv[2]));
+  if (argc > 4 && strcmp(argv[3], "knock") == 0 && is_first_world()) {
+    knock(rank, atoi(argv[2]), atoi(argv[4]));
+  }
   MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
   const double met = seconds();
   MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);

@@ -287,11 +287,13 @@ def test_an_abort_over_a_broken_connection_restarts_the_world(start_world):
     assert world.status() == 0 and "lost a connection" in world.errors.read_text()
 
 
-@pytest.mark.xfail(reason="Open MPI also drops a handshake when both ranks have begun one")
 @pytest.mark.parametrize("probe", ["open-mpi-4", "open-mpi-5"], indirect=True)
-def test_so_does_a_reset_before_the_peer_has_answered(start_world, probe):
-    world = start_world(program=[probe, ".", "5", "knock"])
-    eventually(lambda: '"rank"' in world.output.read_text(), 5)
+@pytest.mark.parametrize("turns", ["0", "30"], ids=["before-the-greeting", "after-it"])
+def test_so_does_a_reset_before_the_peer_has_answered(start_world, probe, turns):
+    world = start_world(program=[probe, ".", "5", "knock", turns])
+    world.ranks(restarts=1)
+    assert "rank 5 (atmosphere/1, on node 2) lost a connection" in world.errors.read_text()
+    world.finish()
 
 
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
