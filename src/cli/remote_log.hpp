@@ -23,6 +23,8 @@ class RemoteLog final : private Transport::Receiver {
   // its kernel has taken the call, as that of a paused daemon does.
   [[nodiscard]] bool watch(Duration time);
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
+  // Since `known`.
+  [[nodiscard]] bool has_new_roster() const { return has_new_roster_; }
 
  private:
   void on_message(Time now, Address from, std::string_view body) override;
@@ -45,6 +47,7 @@ class RemoteLog final : private Transport::Receiver {
   Index known_;
   SnapshotFetch snapshot_;
   std::optional<End> end_;
+  bool has_new_roster_ = false;
 };
 
 }  // namespace pset::cli

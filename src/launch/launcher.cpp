@@ -25,7 +25,7 @@ class Launcher {
         relay_(relay),
         machine_(plan.policy),
         crew_(plan, scratch, relay, spool, events_),
-        peers_(plan.dir, plan.patience) {}
+        peers_(plan) {}
 
   Result<int> run() {
     Result<std::unique_ptr<Slots>> slots = Slots::open(plan_, events_);
@@ -50,8 +50,9 @@ class Launcher {
           Unfit{"most of the job's daemons have gone; it may have ended while this node was out of "
                 "touch"});
     }
+    peers_.tend(slots_->touch_until());
     if (!machine_.wants_survey()) return;
-    if (const std::optional<Time> since = peers_.look()) events_.emplace_back(Deserted{*since});
+    if (const std::optional<Deserted> deserted = peers_.look()) events_.emplace_back(*deserted);
   }
 
   // True if anything was done, which may have made more to do.

@@ -35,7 +35,8 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   const bool slept = gap > policy_.longest_nap();
   if (slept) lost_touch_ = false;
   if (slept && phase_ == Phase::kRunning) stop_ranks();
-  if (!slept) in_phase_ += gap;
+  const bool awaits_proof = phase_ == Phase::kStopped && is_desertion_unbroken();
+  if (!slept && !awaits_proof) in_phase_ += gap;
   std::visit([&](auto& alternative) { on(alternative); }, event);
   return std::exchange(effects_, {});
 }
@@ -166,6 +167,14 @@ void Machine::on(Confirmed /*confirmed*/) {
 // A scheduler that ends a job signals its daemons too, so no majority will ever speak again.
 void Machine::on(Deserted deserted) {
   if (!wants_survey()) return;
+  if (!is_desertion_unbroken() || deserted.majority_seen > desertion_->noticed) {
+    desertion_.reset();
+    if (clocks_.now >= alone_until_) return;
+    desertion_ = {.noticed = clocks_.now};
+  }
+  desertion_->last = deserted.since;
+  // Launchers that wait to start a world may ride out a shorter outage, such as a quick restart.
+  if (deserted.since < desertion_->noticed + policy_.lease()) return;
   deserted_until_ = deserted.since + policy_.lease();
   alone_until_ = std::max(alone_until_, deserted_until_);
   if (phase_ == Phase::kStopped && may_save_alone()) continue_ranks();
@@ -212,6 +221,7 @@ void Machine::on(Signalled signalled) {
 
 void Machine::on(Tick tick) {
   touch_until_ = tick.touch_until;
+  if (hears_the_job()) desertion_.reset();
   if (phase_ == Phase::kRunning) {
     alone_until_ = std::max(alone_until_, touch_until_ + Policy::kTimeToNotice);
   }
@@ -235,7 +245,11 @@ void Machine::on(Tick tick) {
 // It begins well before the node is out of touch, since it is of no use after a gap.
 bool Machine::wants_survey() const {
   return (phase_ == Phase::kRunning || phase_ == Phase::kStopped) && !job_over_ &&
-         clocks_.now < alone_until_ && touch_until_ < clocks_.now + 2 * policy_.ride_through;
+         (clocks_.now < alone_until_ || is_desertion_unbroken()) && !hears_the_job();
+}
+
+bool Machine::hears_the_job() const {
+  return touch_until_ >= clocks_.now + 2 * policy_.ride_through;
 }
 
 bool Machine::has_same_members(const World& next) const {
@@ -251,6 +265,11 @@ bool Machine::is_spokesman() const { return !world_.local.empty() && world_.loca
 
 bool Machine::may_save_alone() const {
   return exit_status_ && clocks_.now + Policy::kTimeToNotice < deserted_until_;
+}
+
+// A round of the survey may be slow, or come to nothing for a lost probe.
+bool Machine::is_desertion_unbroken() const {
+  return desertion_ && clocks_.now < desertion_->last + policy_.lease() - Policy::kTimeToNotice;
 }
 
 void Machine::note(Ending ending, Duration ago) {

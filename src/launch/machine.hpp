@@ -5,8 +5,9 @@
 // runs on any member. If it also has the old world's shape, every launcher is still alive, and a
 // failure can't have been caused by a lost node. No timer takes part in that judgement. If it has
 // not, the next ranks start only when a launcher that is cut off has had to stop its own, and a
-// majority has confirmed their world after that. So a launcher that has found no majority running
-// ever since it lost touch knows that no world has followed its own.
+// majority has confirmed their world after that. That wait begins anew after an outage. So a
+// launcher that has found no majority running ever since it lost touch, and for so long that all
+// others must have noticed, knows that no world has followed its own.
 #pragma once
 
 #include <map>
@@ -78,6 +79,7 @@ struct Isolated {};
 // Too many daemons' ports have refused calls, all made since then, for a majority to be running.
 struct Deserted {
   Time since;
+  Time majority_seen;  // the last time that they did not
 };
 
 struct JobEnded {
@@ -217,6 +219,8 @@ class Machine {
   [[nodiscard]] bool has_ranks() const;
   [[nodiscard]] bool is_spokesman() const;
   [[nodiscard]] bool may_save_alone() const;
+  [[nodiscard]] bool hears_the_job() const;
+  [[nodiscard]] bool is_desertion_unbroken() const;
   [[nodiscard]] std::optional<End> judge(const Met& met);
   void note(Ending ending, Duration ago = {});
   void fail(const Ending& ending, Duration ago);
@@ -232,6 +236,12 @@ class Machine {
   struct Doubt {
     std::string why;
     Time until;  // the old members have had the time to try
+  };
+
+  // A series of Deserted, which began while no later world could run.
+  struct Desertion {
+    Time noticed;
+    Time last;  // its `since`
   };
 
   Policy policy_;
@@ -251,6 +261,7 @@ class Machine {
   Time alone_until_;                // no rank of a later world runs before this
   Time deserted_until_;             // the same, as far as it follows from Deserted alone
   bool has_newcomers_ = false;      // some world has had, and they may still be new
+  std::optional<Desertion> desertion_;
   std::optional<Doubt> doubt_;
   bool in_first_world_ = false;  // of the job, this launcher had a part
   bool has_run_ = false;         // ranks of an earlier world did, here

@@ -11,6 +11,8 @@
 #include <thread>
 #include <vector>
 
+#include "launch/plan.hpp"
+#include "launch/witnesses.hpp"
 #include "local/admin.hpp"
 #include "local/job_note.hpp"
 #include "wire/port_survey.hpp"
@@ -22,14 +24,17 @@ namespace pset::launch {
 
 class PeerWatch {
  public:
-  // Follows the daemon in `dir`, in a thread of its own.
-  PeerWatch(const std::filesystem::path& dir, Duration patience);
+  // Follows the daemon of `plan`, in a thread of its own.
+  explicit PeerWatch(const Plan& plan);
 
   // That daemon runs, and has been left without a majority's daemons for the whole of the patience.
   [[nodiscard]] bool is_stranded() const { return stranded_; }
-  // As PortSurvey::look(), also once that daemon has gone. The roster may be a second old, so its
-  // log must show no change since, or else no other daemon may be listening.
-  [[nodiscard]] std::optional<Time> look();
+  // Call it at each tick.
+  void tend(Time touch_until);
+  // As PortSurvey::look(), also once that daemon has gone, but nothing while daemons are hidden. If
+  // other daemons tell of a roster that this node has missed, none of them may be listening. That
+  // takes a moment to show, so only a series of looks is to be believed.
+  [[nodiscard]] std::optional<Deserted> look();
   // For the answers to look(); -1 before the first.
   [[nodiscard]] int descriptor() const { return own_.ports ? own_.ports->descriptor() : -1; }
 
@@ -46,21 +51,25 @@ class PeerWatch {
     std::optional<PortSurvey> ports;
   };
 
-  void watch(const std::stop_token& stop, const std::filesystem::path& dir, Duration patience);
-  [[nodiscard]] Result<admin::Status> follow_roster(const std::filesystem::path& dir);
+  void watch(const std::stop_token& stop);
+  [[nodiscard]] Result<admin::Status> follow_roster();
   [[nodiscard]] std::optional<Time> look(Survey& survey);
 
+  const Plan& plan_;
   std::mutex mutex_;
   std::shared_ptr<const Peers> peers_;  // the last known: a daemon may come back with an empty disk
   std::condition_variable_any bell_;
-  bool wants_check_ = false;  // of the log
-  Time checked_;              // it showed then that peers_ is the roster
+  bool wants_check_ = false;  // of the roster
+  bool outdated_ = false;     // one has shown that peers_ is
+  std::optional<Witnesses> witnesses_;
+  std::shared_ptr<const Peers> witnessed_;
   Survey own_{PortSurvey::Proof::kHalfRefuse};
   Survey strict_{PortSurvey::Proof::kAndNoOtherListens};
   std::atomic<bool> stranded_ = false;
   // The thread's own.
   std::pair<uint32_t, uint32_t> sizes_;  // voters and seats: no two rosters have both alike
-  std::optional<Index> known_at_;        // peers_ has the changes up to here
+  JobId job_;
+  Index known_at_;  // peers_ has the changes up to here
   std::jthread thread_;
 };
 

@@ -7,7 +7,6 @@
 namespace pset {
 namespace {
 
-constexpr std::string_view kMagic = "pset";
 constexpr uint32_t kWireVersion = 8;
 constexpr size_t kCodeBytes = sizeof(Key::bytes);
 

@@ -30,6 +30,8 @@ struct LinkKeys {
 // Bytes for the peer are appended to `output`.
 class Handshake {
  public:
+  static constexpr std::string_view kMagic = "pset";  // how a Hello begins
+
   [[nodiscard]] static Handshake dial(const Identity& self, Address peer, const Nonce& nonce,
                                       std::string& output);
   [[nodiscard]] static Handshake accept(const Identity& self, const Nonce& nonce);

@@ -94,6 +94,7 @@ void PortSurvey::take_answers() {
   if (!decided && (awaited || round_->asked < wanted())) return;
   const bool none = half && (proof_ == Proof::kHalfRefuse || !round_->other_listens);
   found_ = none ? std::optional(round_->began) : std::nullopt;
+  if (2 * (round_->answered - round_->refused) > round_->asked) majority_seen_ = now;
   round_.reset();
   greetings_.clear();
 }

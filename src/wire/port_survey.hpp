@@ -34,6 +34,8 @@ class PortSurvey {
   // no majority, returns when that began.
   [[nodiscard]] std::optional<Time> look();
   [[nodiscard]] bool finds_no_majority() { return look().has_value(); }
+  // When the last round ended in which most of the ports that were asked listened.
+  [[nodiscard]] Time majority_seen() const { return majority_seen_; }
   // Readable when there are answers.
   [[nodiscard]] int descriptor() const { return uv_backend_fd(&loop_); }
 
@@ -62,6 +64,7 @@ class PortSurvey {
   std::optional<Round> round_;
   Time next_round_;
   std::optional<Time> found_;
+  Time majority_seen_;
 };
 
 }  // namespace pset

@@ -2,12 +2,14 @@
 
 import os
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
 from harness import BIN, eventually, stat_fields
+from test_shortage import ran_in_own_network
 
 # One process, which never forks.
 QUIET_RANK = r"""
@@ -127,10 +129,24 @@ def test_stopped_ranks_get_their_grace_once_their_world_is_confirmed(start_world
     eventually(lambda: world.output.read_text().count("saved") == 2)
 
 
-def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_world):
-    world = start_world("--spare-nodes", 1, "--grace", "50s", script=(
+def start_stubborn_world(start_world, spare_nodes, *flags):
+    """Its first ranks use all of a long grace. Also returns the id of one on node 2."""
+    world = start_world("--spare-nodes", spare_nodes, "--grace", "50s", *flags, script=(
         '[ $PSET_RESTARTS = 0 ] && trap "" TERM' + QUIET_RANK))
-    old = world.ranks()[5]["pid"]
+    return world, world.ranks()[5]["pid"]
+
+
+def check_next_world_finds_it_stopped(world, old):
+    world.ranks(restarts=1)
+    stopped = is_stopped(old)
+    time.sleep(1)
+    still = is_stopped(old)
+    os.kill(world.launcher_pid(2), signal.SIGKILL)
+    assert stopped and still
+
+
+def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_world):
+    world, old = start_stubborn_world(start_world, 1)
     os.kill(world.launcher_pid(2), signal.SIGTERM)
     world.cluster.json("drain", 2)
     world.ranks(restarts=1)
@@ -139,33 +155,68 @@ def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_worl
 
 @pytest.mark.parametrize("retired", [(), (4, 5)], ids=["plain", "just-after-a-retirement"])
 def test_nor_do_those_of_a_node_that_is_shut_down_with_its_daemon(start_world, retired):
-    world = start_world("--spare-nodes", 1 + len(retired), "--grace", "50s", script=(
-        '[ $PSET_RESTARTS = 0 ] && trap "" TERM' + QUIET_RANK))
-    old = world.ranks()[5]["pid"]
+    world, old = start_stubborn_world(start_world, 1 + len(retired))
     for node in retired:
         world.lose_node(node)
     if retired:
         eventually(lambda: world.cluster.pset("retire", "--force", "4,5", node=0).returncode == 0)
     send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
-    world.ranks(restarts=1)
-    assert is_stopped(old)
-    os.kill(world.launcher_pid(2), signal.SIGKILL)
+    check_next_world_finds_it_stopped(world, old)
 
 
-@pytest.mark.xfail(reason="half of the roster that the node knows has gone")
-def test_nor_though_that_node_has_missed_a_retirement(start_world):
-    world = start_world("--spare-nodes", 3, "--grace", "50s", script=(
-        '[ $PSET_RESTARTS = 0 ] && trap "" TERM' + QUIET_RANK))
-    old = world.ranks()[5]["pid"]
+def filter_packets(world, others, rule):
+    """Applies an nft rule to TCP between node 2 and the other nodes, but not to resets."""
+    hosts = [line.partition(":")[0]
+             for line in (world.cluster.dir / "hosts").read_text().splitlines()]
+    far = ", ".join(hosts[node] for node in others)
+    rules = "; ".join(f"ip {one} {hosts[2]} ip {other} {{ {far} }} ip protocol tcp {rule}"
+                      for one, other in (("saddr", "daddr"), ("daddr", "saddr")))
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip t {{ chain c {{
+        type filter hook input priority 0; tcp flags & rst != 0 accept; {rules}; }}; }}""")
+
+
+@pytest.mark.parametrize("cut", [False, True], ids=["stalled", "cut-off"])
+def test_nor_though_that_node_has_missed_a_retirement(start_world, request, cut):
+    if cut and ran_in_own_network(request, "nft list tables"):
+        return
+    world, old = start_stubborn_world(start_world, 3)
     eventually(lambda: world.cluster.status()["spares"] == 6)
+    if cut:
+        filter_packets(world, (0, 1, 3), "drop")
     os.kill(world.cluster.daemon_pid(2), signal.SIGSTOP)
     world.cluster.json("retire", "--force", "4,5", node=0)
     send(map(world.cluster.daemon_pid, (2, 4, 5)), signal.SIGKILL)
     os.kill(world.launcher_pid(2), signal.SIGTERM)
-    world.ranks(restarts=1)
-    stopped = is_stopped(old)
-    os.kill(world.launcher_pid(2), signal.SIGKILL)
-    assert stopped
+    check_next_world_finds_it_stopped(world, old)
+
+
+def test_nor_though_half_of_the_daemons_are_gone_for_a_moment(start_world):
+    world, old = start_stubborn_world(start_world, 1, "--node-timeout", "4s",
+                                      "--process-timeout", "20s")
+    cluster = world.cluster
+    send([cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    eventually(lambda: "restarting" in world.errors.read_text())
+    cluster.json("retire", "--force", 2, node=0)  # or the others would wait for it
+    time.sleep(1.5)
+    node = next(node for node in (0, 1) if node != cluster.status(0)["coordinator"])
+    cluster.kill_daemon(node)
+    time.sleep(0.4)
+    cluster.spawn_daemon(node)
+    check_next_world_finds_it_stopped(world, old)
+
+
+@pytest.mark.parametrize("rule, seconds", [
+    pytest.param("reject with tcp reset", 0, id="reset"),
+    pytest.param("reject", 0, id="icmp"),
+    pytest.param("tcp flags == syn reject with tcp reset", 11, id="new-calls-for-long")])
+def test_nor_behind_a_firewall_that_rejects_calls(start_world, request, rule, seconds):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    world, old = start_stubborn_world(start_world, 1)
+    filter_packets(world, (0, 1, 3), rule)
+    time.sleep(seconds)
+    send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    check_next_world_finds_it_stopped(world, old)
 
 
 @pytest.mark.parametrize("nodes", [3, 2], ids=["all", "all-but-one"])

@@ -99,7 +99,7 @@ class MachineTest : public testing::Test {
       words += run_for(kTickInterval);
       const bool out = state == PSET_STATE_UNCHANGED && clocks_.now >= *touch_until_;
       words += step(Checked{out ? PSET_STATE_OUT_OF_TOUCH : state});
-      if (deserted && machine_.wants_survey()) words += step(Deserted{clocks_.now});
+      if (deserted && machine_.wants_survey()) words += step(Deserted{clocks_.now, majority_seen_});
     }
     return words;
   }
@@ -108,6 +108,7 @@ class MachineTest : public testing::Test {
   Clocks clocks_;
   Ending brought_;
   std::optional<Time> touch_until_;
+  Time majority_seen_;
   bool held_ = false;
   uint64_t restarts_ = 0;
   std::optional<int64_t> checkpoint_;
@@ -388,8 +389,33 @@ TEST_F(MachineTest, RanksUseTheirGraceWhileNoMajorityRuns) {
   begin();
   hear_last();
   EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
+  EXPECT_EQ(go_unheard(2200ms, true), "STOP confirm");
+  EXPECT_EQ(go_unheard(100ms, true), "CONT");
   EXPECT_EQ(go_unheard(5s, true), "");
   EXPECT_EQ(go_unheard(1500ms, false), "STOP confirm");
+}
+
+TEST_F(MachineTest, AQuickRestartOfAMajorityGivesNoGrace) {
+  begin();
+  hear_last();
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
+  EXPECT_EQ(go_unheard(1s, false), "");
+  EXPECT_EQ(go_unheard(400ms, true), "");
+  EXPECT_EQ(go_unheard(100ms, false), "STOP confirm");
+  EXPECT_EQ(go_unheard(500ms, false), "");
+  majority_seen_ = clocks_.now;
+  EXPECT_EQ(go_unheard(5s, true), "") << "nor does a later outage";
+}
+
+TEST_F(MachineTest, TheWaitForProofTakesNoneOfTheGrace) {
+  begin();
+  hear_last();
+  EXPECT_EQ(go_unheard(1500ms, true), "STOP confirm");
+  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
+  EXPECT_EQ(go_unheard(300ms, false), "");
+  EXPECT_EQ(go_unheard(500ms, true), "CONT");
+  EXPECT_EQ(go_unheard(9900ms, true), "");
+  EXPECT_EQ(go_unheard(100ms, true), "kill");
 }
 
 TEST_F(MachineTest, StoppedRanksGetTheirGraceIfNoMajorityHasRunSince) {

@@ -1,0 +1,106 @@
+#include "launch/witnesses.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "wire/handshake.hpp"
+#include "wire/link.hpp"
+
+namespace pset::launch {
+namespace {
+
+// Both groups miss a hidden majority once in 65,536 times at most.
+constexpr size_t kGroupSize = 8;
+// A group serves for two of these, and a daemon waits longer than that for the rest of a Hello.
+constexpr Duration kRenewal = LinkTimes().handshake * 2 / 5;
+constexpr Duration kAskInterval = std::chrono::milliseconds(100);
+constexpr Duration kAnswerLife = ProberLimits().patience + 2 * kAskInterval;
+
+}  // namespace
+
+class Witnesses::Witness final : private Stream {
+ public:
+  Witness(uv_loop_t* loop, Address self, Address peer) : peer_(peer) {
+    if (connect(loop, self, peer) != 0) close();
+  }
+
+  [[nodiscard]] Address peer() const { return peer_; }
+  [[nodiscard]] bool was_reached() const { return connected_; }
+  [[nodiscard]] bool is_open() const { return connected_ && !closed(); }
+  [[nodiscard]] bool is_hidden(Time now) const {
+    return is_open() && now >= answered_ + kAnswerLife;
+  }
+  void note(const Prober::Answer& answer) {
+    if (answer.from == peer_ && answer.listening) answered_ = answer.asked;
+  }
+
+ private:
+  // A daemon accepts only a call that has begun to speak.
+  void on_connected() override {
+    reset_on_close();
+    const std::string_view start = Handshake::kMagic;
+    connected_ = ::send(descriptor(), start.data(), start.size(), MSG_NOSIGNAL) > 0;
+  }
+  void on_bytes(std::string_view /*bytes*/) override { close(); }
+  void on_error(int /*error*/) override { close(); }
+
+  Address peer_;
+  bool connected_ = false;
+  Time answered_;
+};
+
+Witnesses::Witnesses(Address self) : self_(self) {
+  PSET_ASSERT(uv_loop_init(&loop_) == 0);
+  prober_.emplace(&loop_, self, [this](const Prober::Answer& answer) {
+    for (std::list<Witness>* group : {&newer_, &older_}) {
+      for (Witness& witness : *group) witness.note(answer);
+    }
+  });
+}
+
+Witnesses::~Witnesses() {
+  prober_.reset();
+  newer_.clear();
+  older_.clear();
+  uv_run(&loop_, UV_RUN_DEFAULT);
+  uv_loop_close(&loop_);
+}
+
+void Witnesses::follow(std::vector<Address> voters) {
+  others_ = std::move(voters);
+  std::erase(others_, self_);
+}
+
+void Witnesses::tend(Time touch_until) {
+  if (touch_until > renew_at_) {
+    renew_at_ = touch_until + kRenewal;
+    older_ = std::exchange(newer_, {});
+    std::vector<Address> chosen;
+    std::ranges::sample(others_, std::back_inserter(chosen), kGroupSize, random_);
+    for (const Address peer : chosen) newer_.emplace_back(&loop_, self_, peer);
+  }
+  uv_run(&loop_, UV_RUN_NOWAIT);
+}
+
+bool Witnesses::hide_nothing() {
+  uv_run(&loop_, UV_RUN_NOWAIT);
+  const Time now = current_time();
+  prober_->tick(now);
+  const bool asks = now >= ask_at_;
+  if (asks) ask_at_ = now + kAskInterval;
+  bool reached = others_.empty();
+  bool hidden = false;
+  for (const std::list<Witness>* group : {&newer_, &older_}) {
+    for (const Witness& witness : *group) {
+      if (asks && witness.is_open()) prober_->probe(now, witness.peer());
+      hidden = hidden || witness.is_hidden(now);
+    }
+    // With this node's, that makes a majority.
+    const auto count = std::ranges::count_if(*group, &Witness::was_reached);
+    reached = reached || (count > 0 && 2 * count >= std::ssize(*group));
+  }
+  return reached && !hidden;
+}
+
+}  // namespace pset::launch
