@@ -9,10 +9,7 @@
 - **Test.** `test_a_failure_of_mpis_network_alone_restarts_the_world`, seen to fail with each of the three.
 - **Found in the fix** by a model tester. MPICH aborts when a send fails, and that ended the job. What a rank does after it has
   reported a break no longer counts (`test_an_abort_over_a_broken_connection_restarts_the_world`).
-- **Still open.** Open MPI 4.1 and 5 hang if a connection is reset during its handshake
-  (`test_so_does_a_reset_before_the_peer_has_answered`, expected to fail). Watching `recv` too was tried on 12 ranks, where all 444
-  handshakes that lost a race ended without a reset. But Open MPI's pull request 6541 reports dropped ones as normal at 4,000 ranks,
-  and each would restart a sound world.
+- **Left open at first.** `reset-handshake-hangs-open-mpi.md`.
 - **Cost.** Open MPI programs get the preload too, and one more jump in each `readv` and `writev`. Not measured.
 - **Not built.** Searching standard error for Open MPI's warning would have taken users' text for news, and missed a wrapper that
   redirects it. Watching sockets from outside can't tell a reset from a close.

@@ -15,6 +15,4 @@
 - **Found in the fix** by a model tester. Just after a retirement or a join, half of the roster that the launcher knew was no longer
   half. The first mend asked that no other daemon listen; the tester showed that one late node then cost all the
   others their grace. Now that is asked only if the node's log may hold a change since (`...[just-after-a-retirement]`, `...[all-but-one]`).
-- **Still open** (`test_nor_though_that_node_has_missed_a_retirement`, expected to fail). Asking for more refusals was tried, and cost
-  plain jobs their grace. A change of the roster that the node's log never got. A firewall that rejects calls passes for daemons that have gone. So does a majority that restarts within a node
-  timeout, for as long as a lease.
+- **Left open at first.** Asking for more refusals was tried, and cost plain jobs their grace. See `refusals-pass-for-a-stopped-job.md`.

@@ -1,0 +1,9 @@
+# A wrapper's `tee` or `xz` was killed with output unwritten, and the job ended with 0
+
+- **Found by** a model tester of the clients, with no fault: `exec > >(tee log)` lost lines in 4 runs of 6, and `xz` in all.
+- **Cause.** Bash does not wait for such a filter, and the warden killed all that was left once the node's last rank had exited.
+- **Fix.** Processes that read from a pipe, and their children, have `--grace` to finish. The rest is killed first, since it may hold the pipe open.
+  That holds for a rank that fails too, whose last words are in the pipe.
+- **Test.** `test_a_wrappers_filter_passes_on_all_output`, seen to fail in all six cases, and the two after it.
+- **Cost.** A filter that never ends delays the job's end by the grace.
+- **Not built.** Waiting for all that holds a rank's output, as `mpiexec` does, would make every forgotten monitor cost the grace, which is a day under Slurm.
