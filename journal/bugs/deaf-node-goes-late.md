@@ -4,5 +4,6 @@
 - **Cause.** The time between two beats counted towards the timeout only if a beat had found its quorum in it. With such round trips the next beat often goes out first, and that time was dropped.
 - **Fix.** It counts with the next beat, up to two intervals of it.
 - **Wrong guesses.** Full TCP windows, and the node's own messages, which do end the watches on it but not this count.
+- **A first fix** kept one such sum for all nodes, and so charged a node for a beat that it had answered. `ADaemonStarvedByItsNodesLaunch…` caught that.
 - **Not taken.** Counting every beat that finds a quorum at last. After a stall of the network, a node would be charged for beats from before its last answer.
 - **Test.** `Paths.AFarNodeThatCannotHear…`, seen to fail without the fix.

@@ -49,7 +49,7 @@ std::vector<Lapse> Silence::lapses(const std::function<bool(NodeId)>& matters) c
 }
 
 void Silence::start_afresh() {
-  for (Watch& watch : watches_) watch.unwell = {};
+  for (Watch& watch : watches_) watch.unwell = watch.uncounted = {};
   broken_ = {};
 }
 
@@ -65,18 +65,12 @@ void Silence::heard(const Tally& tally) {
 }
 
 void Silence::beat(Time now, const Bitmap& roster, bool has_quorum) {
-  const Duration longest = 2 * settings_.beat_interval();
-  const Duration gap = std::min(now - std::exchange(beat_at_, now), longest);
-  const Duration step = has_quorum ? gap : Duration();
+  const Duration gap = std::min(now - std::exchange(beat_at_, now), 2 * settings_.beat_interval());
   const bool backed = std::exchange(counted_to_, backed_at_) != backed_at_;
-  const Duration backed_step = backed ? step + uncounted_ : Duration();
-  // A beat may go out before the last one can have been answered. That time counts with the next.
-  const bool too_soon = has_quorum && !backed && gap < longest;
-  uncounted_ = too_soon ? std::min(uncounted_ + step, longest) : Duration();
   late_ = away_ = broken_ = missing_ = gone_ = {};
   roster.for_each([&](NodeId node) {
     if (!has_quorum) watch(node).asked_at = now;
-    update(now, node, step, backed_step);
+    update(now, node, has_quorum ? gap : Duration(), backed);
   });
   standing_ = standing_ - late_;
   heard_ = heard_well_ = heard_standing_ = {};
@@ -94,15 +88,28 @@ void Silence::backed(Time now, Time started) {
   backed_at_ = started;
 }
 
-void Silence::update(Time now, NodeId node, Duration step, Duration backed_step) {
+// A beat may go out before the last one can have been answered. That time counts with the next.
+void Silence::count_unwell(Watch& watch, Duration step, bool backed) const {
+  const Duration longest = 2 * settings_.beat_interval();
+  const Duration so_far = std::exchange(watch.uncounted, {}) + step;
+  if (step == Duration()) return;
+  if (backed) {
+    watch.unwell += so_far;
+  } else if (step < longest) {
+    watch.uncounted = std::min(so_far, longest);
+  }
+}
+
+void Silence::update(Time now, NodeId node, Duration step, bool backed) {
   Watch& watch = this->watch(node);
   const auto count = [&](Duration& length, const Bitmap& heard) {
     length = heard.test(node) ? Duration() : length + step;
   };
-  watch.unwell = heard_well_.test(node) ? Duration() : watch.unwell + backed_step;
+  count_unwell(watch, step, backed);
+  if (heard_well_.test(node)) watch.unwell = watch.uncounted = {};
   // One that was away has had no chance to catch up, or to be admitted.
   if (heard_.test(node) && watch.silent >= settings_.ride_through()) {
-    watch.unwell = {};
+    watch.unwell = watch.uncounted = {};
     const Duration more_expected = std::min(2 * watch.silent, patience_.for_daemon());
     crowded_until_ = std::max(crowded_until_, now + more_expected);
   }

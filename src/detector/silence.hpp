@@ -59,12 +59,14 @@ class Silence {
   struct Watch {
     Time asked_at;
     Duration silent{};
-    Duration unwell{};  // silent or ailing
+    Duration unwell{};     // silent or ailing
+    Duration uncounted{};  // of that, while it waits for a beat to find its quorum
     Duration out_of_standing{};
   };
 
   Watch& watch(NodeId node);
-  void update(Time now, NodeId node, Duration step, Duration backed_step);
+  void update(Time now, NodeId node, Duration step, bool backed);
+  void count_unwell(Watch& watch, Duration step, bool backed) const;
 
   const Settings& settings_;
   const Patience& patience_;
@@ -75,7 +77,6 @@ class Silence {
   Time reached_at_;       // about when that beat found its quorum
   Time crowded_until_{};  // daemons have lately come back from long silences
   Time counted_to_;       // backed_at_, at the last beat
-  Duration uncounted_{};  // the last beats' gaps, while backed_at_ has not moved
   std::vector<Watch> watches_;
   Bitmap heard_;  // since the last beat
   Bitmap heard_well_;
