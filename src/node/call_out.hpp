@@ -5,6 +5,9 @@
 // starve the coordinator further.
 //
 // If its parent has no beats either, the coordinator is at fault, and the whole job must not call.
+//
+// Before its first beat it has no parent, and after a long cut its calls are used up. It then asks
+// any peer that has answered its pull and is in touch.
 #pragma once
 
 #include <vector>
@@ -26,6 +29,9 @@ class CallOut {
   // The peer's kernel has accepted a probe.
   void accepted(Address peer) { parent_is_up_ |= peer == parent_; }
   [[nodiscard]] bool has_beat(Time now) const;
+  [[nodiscard]] bool has_nobody_to_call(Time now) const {
+    return step_at_ == kNever && !has_beat(now);
+  }
 
   // The daemons to ping now. `last` is that beat's bulletin.
   [[nodiscard]] std::vector<Address> take_pings(Time now, const Bulletin& last);

@@ -97,7 +97,12 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                    const bool ahead = pull.commit > log_.commit() && !log_.empty();
                    if (ahead && !in_touch()) catch_up_.hurry(now, from);
                  },
-                 [&](const Pulled& pulled) { catch_up_.receive(now, from, pulled); },
+                 [&](const Pulled& pulled) {
+                   catch_up_.receive(now, from, pulled);
+                   const bool seated = !log_.empty() && log_.membership().self();
+                   if (seated && pulled.in_touch && call_out_.has_nobody_to_call(now))
+                     outbox_.send(from, Ping{.orphan = true});
+                 },
                  [&](const Testimonies& testimonies) { lookout_.pass_on(testimonies); },
              },
              message.body);

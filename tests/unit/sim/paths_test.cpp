@@ -73,6 +73,21 @@ TEST_F(Paths, ASilenceBehindAKnownFirewallIsGivenTheProcessTimeout) {
   EXPECT_TRUE(stage.eventually([&] { return stage.version("ocean") == 2; }, 6s));
 }
 
+TEST_F(Paths, ADaemonThatRestartsBehindAFirewallIsSoonBack) {
+  Stage& stage = begin(200);
+  for (Machine walled = 5; walled < 200; walled += 74) {
+    stage.daemon(walled).set_firewall(true);
+    stage.run_for(3s);
+    stage.kill_daemon(walled);
+    stage.daemon(walled).start();
+    const auto is_back = [&] { return stage.daemon(walled).status().good_standing; };
+    EXPECT_TRUE(stage.eventually(is_back, Settings().ride_through())) << walled;
+    stage.run_for(7s);
+    stage.daemon(walled).set_firewall(false);
+  }
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
 TEST_F(Paths, AVerdictIsQuickAgainOnceTheFirewallHasGone) {
   Stage& stage = begin(5);
   const Machine walled = stage.leaves().at(0);
