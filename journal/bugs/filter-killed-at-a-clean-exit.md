@@ -5,5 +5,7 @@
 - **Fix.** Processes that read from a pipe, and their children, have `--grace` to finish. The rest is killed first, since it may hold the pipe open.
   That holds for a rank that fails too, whose last words are in the pipe.
 - **Test.** `test_a_wrappers_filter_passes_on_all_output`, seen to fail in all six cases, and the two after it.
-- **Cost.** A filter that never ends delays the job's end by the grace.
+- **Cost.** A filter that never ends delays the job's end by the grace, and makes its status 74.
+- **Found in the fix** by the same tester. A slow reader of the launcher's output used up the grace, and `cat` on a named pipe was no filter
+  (`test_a_filter_may_wait_for_a_slow_reader` and the case `named-pipe`, both seen to fail).
 - **Not built.** Waiting for all that holds a rank's output, as `mpiexec` does, would make every forgotten monitor cost the grace, which is a day under Slurm.

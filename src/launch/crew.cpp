@@ -248,11 +248,13 @@ void Crew::look(Time now) {
   }
 }
 
+// Like a rank, a filter may wait for whoever reads our output for as long as that takes.
 void Crew::await_filters(Duration elapsed) {
+  if (present_->kill_all_at != kNever || relay_.is_busy()) return;
   present_->filtered_for += elapsed;
   if (present_->filtered_for < std::max(plan_.policy.grace, time_for_wrappers(plan_.policy)))
     return;
-  relay_.say("killing what still reads from a pipe, --grace after this node's ranks have exited");
+  relay_.note_loss("a process still read from a pipe --grace after this node's ranks had exited");
   present_->ranks.kill_all();
 }
 

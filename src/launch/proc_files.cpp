@@ -9,6 +9,7 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <sstream>
@@ -137,17 +138,24 @@ std::vector<int> open_descriptors() { return numbers_in("/proc/self/fd"); }
 bool is_filter(pid_t pid, int input) {
   struct stat ours {};
   fstat(input, &ours);
+  const auto path_to = [&](int number) { return fmt::format("/proc/{}/fd/{}", pid, number); };
   const auto is_pipe_to_read = [&](int number) {
-    const std::string path = fmt::format("/proc/{}/fd/{}", pid, number);
+    const std::string path = path_to(number);
     struct stat file {};
     struct stat link {};
     return stat(path.c_str(), &file) == 0 && S_ISFIFO(file.st_mode) &&
            (file.st_ino != ours.st_ino || file.st_dev != ours.st_dev) &&
            lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) == 0;
   };
+  const bool forked = state_of(pid).forked;
+  // A program's nameless pipes may be its own affair.
+  const auto is_source = [&](int number) {
+    std::error_code gone;
+    return is_pipe_to_read(number) &&
+           (forked || std::filesystem::read_symlink(path_to(number), gone).is_absolute());
+  };
   // Standard input last, since a shell moves the pipe there.
-  return (state_of(pid).forked &&
-          std::ranges::any_of(numbers_in(fmt::format("/proc/{}/fd", pid)), is_pipe_to_read)) ||
+  return std::ranges::any_of(numbers_in(fmt::format("/proc/{}/fd", pid)), is_source) ||
          is_pipe_to_read(STDIN_FILENO);
 }
 

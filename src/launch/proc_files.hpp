@@ -34,7 +34,8 @@ void signal_descendants(pid_t pid, int signal);
 [[nodiscard]] Descriptor watch_exit(pid_t pid);
 // This process's, but for standard input.
 [[nodiscard]] std::vector<int> open_descriptors();
-// Whether its standard input is a pipe, or may be about to become one, other than our `input`.
+// Whether it reads a named pipe, or its standard input is a pipe or may be about to become one. Our
+// `input` does not count.
 [[nodiscard]] bool is_filter(pid_t pid, int input);
 
 enum class MpiLibrary : uint8_t {

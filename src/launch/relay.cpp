@@ -41,7 +41,7 @@ Result<std::unique_ptr<Relay>> Relay::open(size_t slots, bool label, int lock) {
 bool Relay::finish() {
   for (Channel& channel : channels_) channel.inlet = {};
   if (thread_.joinable()) thread_.join();
-  return !complained_;
+  return !complained_ && !lost_;
 }
 
 Relay::Outlets Relay::assign(size_t slot, uint32_t rank) {
@@ -54,6 +54,10 @@ Relay::Outlets Relay::assign(size_t slot, uint32_t rank) {
 void Relay::say(std::string_view text) const {
   const std::string line = fmt::format("pset: {}\n", text);
   std::ignore = write(own_errors(), line.data(), line.size());
+}
+
+void Relay::note_loss(std::string_view why) {
+  if (!std::exchange(lost_, true)) say(fmt::format("output may be lost: {}", why));
 }
 
 Result<> Relay::add_terminal() {
@@ -122,6 +126,7 @@ bool Relay::take_in(Channel& channel) {
 // In pieces that a pipe takes whole, since other launchers may write to the same.
 void Relay::pass_on(Channel& channel, size_t count) {
   if (count == 0) return;
+  busy_ = true;
   const bool locked = take_turn(channel.target);
   std::string piece;
   for (std::string_view rest(channel.buffered.data(), count); !rest.empty();) {
@@ -137,6 +142,7 @@ void Relay::pass_on(Channel& channel, size_t count) {
   }
   deliver(channel.target, piece);
   if (locked) flock(lock_, LOCK_UN);
+  busy_ = false;
   channel.buffered.erase(0, count);
 }
 

@@ -38,6 +38,10 @@ class Relay {
   [[nodiscard]] int own_errors() const { return channels_.back().inlet.get(); }
   // A line of the launcher's, which is dropped if the reader is 64 KiB behind.
   void say(std::string_view text) const;
+  // Says that, and why finish() will be false.
+  void note_loss(std::string_view why);
+  // It is writing, and so those who print may have to wait for its reader.
+  [[nodiscard]] bool is_busy() const { return busy_; }
 
  private:
   struct Channel {
@@ -65,6 +69,8 @@ class Relay {
   int lock_ = -1;
   bool out_of_turn_ = false;  // the lock's holder seems to be stopped
   bool complained_ = false;
+  bool lost_ = false;  // before it came here
+  std::atomic<bool> busy_ = false;
   std::deque<Channel> channels_;  // two for each slot, and then the launcher's
   std::thread thread_;
 };

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 import uuid
 from pathlib import Path
 
@@ -209,11 +210,17 @@ def test_another_user_cannot_block_the_pmix_server(start_world, probe):
         world.finish()
 
 
+SLOW_CAT = (f"{sys.executable} -c \"import time; pipe = open('p'); open('open', 'w'); "
+            "time.sleep(0.5); print(pipe.read(), end='')\"")
+
+
 @pytest.mark.parametrize("status", [0, 3])
 @pytest.mark.parametrize("wrapper", [
     "exec > >(sleep 0.3; tee log); seq 1000",
     "seq 1000 > >(sleep 0.3 </dev/null; gzip | gunzip | tee log)",
-    "exec > >(tac | tac | tee log); sleep 600 & seq 1000"], ids=["tee", "chain", "held-open"])
+    "exec > >(tac | tac | tee log); sleep 600 & seq 1000",
+    f"mkfifo p; {SLOW_CAT} | tee log & seq 1000 >p; until [ -e open ]; do sleep 0.05; done"],
+    ids=["tee", "chain", "held-open", "named-pipe"])
 def test_a_wrappers_filter_passes_on_all_output(start_world, wrapper, status):
     world = start_world("--nodes", 1, "--grace", "10m", layout=ONE_RANK,
                         program=["bash", "-c", f"{wrapper}; exit {status}"])
@@ -222,11 +229,23 @@ def test_a_wrappers_filter_passes_on_all_output(start_world, wrapper, status):
     assert world.output.read_text() == (world.cluster.folder / "log").read_text() == lines
 
 
+def test_a_filter_may_wait_for_a_slow_reader(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    launcher = cluster.start(
+        [BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1", "--grace=1s", "bash", "-c",
+         "seq 200000 > >(tac); touch exited"],
+        cwd=cluster.folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+    eventually((cluster.folder / "exited").exists)
+    time.sleep(2.5)
+    assert len(launcher.communicate(timeout=PATIENCE_S)[0].split()) == 200000
+    assert launcher.returncode == 0
+
+
 def test_a_filter_that_never_ends_has_only_the_grace(start_world):
     world = start_world("--nodes", 1, "--grace", "1s", layout=ONE_RANK, script="""
         : | sh -c 'echo $$ >filter; exec sleep 600' & until [ -s filter ]; do sleep 0.05; done""")
-    assert world.status() == 0
-    assert world.errors.read_text().count("killing what still reads from a pipe") == 1
+    assert world.status() == 74
+    assert world.errors.read_text().count("still read from a pipe") == 1
     assert not is_running(pid_in(world.cluster.folder / "filter"))
 
 
