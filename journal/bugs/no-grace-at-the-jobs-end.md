@@ -4,4 +4,4 @@
 - **Cause.** A check says `CHANGED` at the end too. The launcher looked for the end before it checked, and the end could come
   between.
 - **Fix.** It looks again after the check.
-- **Test.** None in the repository: the race takes hundreds of slots and many jobs. The tester's script was played.
+- **Test.** `test_a_busy_launcher_gives_ranks_their_grace_at_the_jobs_end`, seen to fail without the fix. It widens the race by waking the launchers without a break.

@@ -5,6 +5,7 @@ import re
 import signal
 from pathlib import Path
 
+import pytest
 from harness import eventually
 
 
@@ -33,17 +34,39 @@ def test_a_world_lives_through_a_killed_rank_and_a_lost_node(start_world, probe)
     eventually(lambda: not any(path.exists() for path in litter))
 
 
-def test_a_slow_wrapper_does_not_hide_that_its_program_was_killed(start_world, probe):
-    # Rank 0's wrapper fails as if its program had lost a peer, before rank 5's tells of the kill.
-    world = start_world(script=f"""
-        {probe} . & program=$!
-        if [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ]; then read -r _ <killed; exit 1; fi
-        wait $program; status=$?
-        if [ $PSET_WORLD_RANK$status = 5137 ]; then echo >killed; sleep 0.1; fi
-        exit $status""", preexec_fn=lambda: os.mkfifo("killed"))
+def start_slow_wrappers(start_world, program, *flags, peer_s, teller_s):
+    """In the first world, rank 0's wrapper fails `peer_s` after rank 5's program has ended, as if
+    its own had lost a peer. Rank 5's wrapper passes on the status only after `teller_s`."""
+    return start_world(*flags, script=f"""
+        {program} & program=$!
+        case $PSET_WORLD_RANK$PSET_RESTARTS in
+            00) read -r _ <gone; sleep {peer_s}; exit 1;;
+            50) wait $program; status=$?; echo >gone; sleep {teller_s}; exit $status;;
+        esac
+        wait $program""", preexec_fn=lambda: os.mkfifo("gone"))
+
+
+def check_a_kill_restarts(world):
     os.kill(world.ranks()[5]["pid"], signal.SIGKILL)
     world.ranks(restarts=1)
     world.finish()
+
+
+def test_a_slow_wrapper_does_not_hide_that_its_program_was_killed(start_world, probe):
+    check_a_kill_restarts(start_slow_wrappers(start_world, f"{probe} .", peer_s=0, teller_s=0.1))
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-5"], indirect=True)
+def test_a_wrapper_that_never_tells_of_a_kill_does_not_end_the_job(start_world, probe):
+    check_a_kill_restarts(start_slow_wrappers(start_world, f"{probe} .", "--grace", "1s",
+                                              peer_s=0.1, teller_s=600))
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-5"], indirect=True)
+def test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer(start_world, probe):
+    world = start_slow_wrappers(start_world, f"{probe} . 5 exit 42", peer_s=0.1, teller_s=1.5)
+    assert world.status() == 42
+    assert "rank 5 (atmosphere/1, on node 2) exited" in world.errors.read_text()
 
 
 def test_mpi_abort_ends_the_job_and_uses_no_spare(start_world, probe):

@@ -16,6 +16,8 @@ QUIET_RANK = r"""
 printf '{"rank": %s, "pid": %s, "restarts": %s}\n' $PSET_WORLD_RANK $$ $PSET_RESTARTS
 exec sleep 600
 """
+SAVING_RANK = ('trap "echo saved; exit" TERM'
+               + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait"))
 
 
 def is_stopped(pid):
@@ -116,8 +118,7 @@ def test_a_suspended_job_that_is_terminated_saves_its_state(start_world, shell_r
 
 
 def test_stopped_ranks_get_their_grace_once_their_world_is_confirmed(start_world):
-    world = start_world(script=('trap "echo saved; exit" TERM'
-                                + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))
+    world = start_world(script=SAVING_RANK)
     rank = world.ranks()[5]["pid"]
     world.cluster.json("hold")
     os.kill(world.cluster.daemon_pid(2), signal.SIGSTOP)
@@ -219,6 +220,27 @@ def test_nor_behind_a_firewall_that_rejects_calls(start_world, request, rule, se
     check_next_world_finds_it_stopped(world, old)
 
 
+def test_no_world_starts_beside_ranks_that_rare_beats_keep_in_touch(start_world):
+    world, old = start_stubborn_world(start_world, 1, "--election-timeout", "3s")
+    os.kill(world.cluster.daemon_pid(2), signal.SIGSTOP)
+    eventually(lambda: world.cluster.pset("dead", 2, node=0).returncode == 0)
+    check_next_world_finds_it_stopped(world, old)
+
+
+def test_a_busy_launcher_gives_ranks_their_grace_at_the_jobs_end(start_world):
+    # The end must come while a launcher checks its slots, so SIGCHLD keeps them all at that.
+    for _ in range(4):
+        world = start_world("--nodes", 3, layout='[[set]]\nname = "all"\nranks = "0-95"\n',
+                            script=SAVING_RANK)
+        world.ranks(size=96)
+        launchers = " ".join(str(world.launcher_pid(node)) for node in range(3))
+        bell = world.cluster.start(["sh", "-c", f"while kill -s CHLD {launchers}; do :; done"],
+                                   stderr=subprocess.DEVNULL)
+        world.cluster.json("end")
+        assert world.status() == 0 and world.output.read_text().count("saved") == 96
+        bell.kill()
+
+
 @pytest.mark.parametrize("nodes", [3, 2], ids=["all", "all-but-one"])
 def test_ranks_get_their_whole_grace_when_the_daemons_are_signalled_too(start_world, nodes):
     world = start_world("--grace", "50s", script=('trap "sleep 2.5; echo saved; exit" TERM'
@@ -276,8 +298,7 @@ print("warned")"""])
 
 
 def test_ranks_get_their_grace_though_their_node_is_signalled_last(start_world):
-    world = start_world("--grace", "1s", script=(
-        'trap "echo saved; exit" TERM' + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait")))
+    world = start_world("--grace", "1s", script=SAVING_RANK)
     rank = world.ranks()[5]["pid"]
     send(map(world.cluster.daemon_pid, (0, 1)), signal.SIGTERM)
     eventually(lambda: is_stopped(rank))

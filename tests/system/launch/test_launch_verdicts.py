@@ -103,32 +103,6 @@ def test_no_world_starts_while_a_silent_nodes_ranks_run(start_world, shell_rank)
     world.finish()
 
 
-@pytest.mark.parametrize("probe", ["open-mpi-5"], indirect=True)
-def test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer(start_world, probe):
-    # Rank 5's program exits, and its wrapper tells so only after rank 0's has failed.
-    world = start_world(script=f"""
-        {probe} . 5 exit 42 & program=$!
-        if [ $PSET_WORLD_RANK = 0 ]; then read -r _ <gone; sleep 0.1; exit 1; fi
-        wait $program; status=$?
-        if [ $PSET_WORLD_RANK = 5 ]; then echo >gone; sleep 1.5; fi
-        exit $status""", preexec_fn=lambda: os.mkfifo("gone"))
-    assert world.status() == 42
-    assert "rank 5 (atmosphere/1, on node 2) exited" in world.errors.read_text()
-
-
-@pytest.mark.parametrize("probe", ["open-mpi-5"], indirect=True)
-def test_a_wrapper_that_never_tells_of_a_kill_does_not_end_the_job(start_world, probe):
-    world = start_world("--grace", "1s", script=f"""
-        {probe} . & program=$!
-        if [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ]; then read -r _ <gone; sleep 0.1; exit 1; fi
-        wait $program; status=$?
-        if [ $PSET_WORLD_RANK$status = 5137 ]; then echo >gone; sleep 600; fi
-        exit $status""", preexec_fn=lambda: os.mkfifo("gone"))
-    os.kill(world.ranks()[5]["pid"], signal.SIGKILL)
-    world.ranks(restarts=1)
-    world.finish()
-
-
 @pytest.mark.parametrize("probe", ["open-mpi-4", "open-mpi-5"], indirect=True)
 def test_a_programs_abort_comes_before_a_later_exit(start_world, probe):
     # Rank 0's wrapper fails 0.1 s after rank 5 has said that it aborts.
