@@ -38,15 +38,22 @@ End end_for(int code) {
   return {status, fmt::format("MPI rank {} aborted with code {}", rank, code)};
 }
 
-void end_job_as_observer(const End& end, bool unless_under_way = false) {
+// Most likely another rank's abort has ended the job.
+void abort_after_the_end(const End& end) {
+  fmt::print(stderr, "pset: {}, after the job's end\n", end.reason);
+  crash_if_another_rank_fails();
+}
+
+pset_status end_job_as_observer(const End& end, bool unless_under_way = false) {
   pset_options options = PSET_OPTIONS_INIT;
   options.role = PSET_ROLE_OBSERVER;
   try {
     Process observer = Process::attach(options, kPatience);
-    if (unless_under_way && observer.latest(kPatience).view.epoch() > 0) return;
+    if (unless_under_way && observer.latest(kPatience).view.epoch() > 0) return PSET_CONFLICT;
     observer.end(end.status, end.reason, kPatience);
-  } catch (const Error&) {
-    return;  // there is no job to end
+    return PSET_OK;
+  } catch (const Error& error) {
+    return error.status();  // there is no job to end
   }
 }
 
@@ -73,7 +80,10 @@ std::jthread watch_start() {
 }
 
 void AbortHandler::prepare_mpi() {
-  call_before_abort([](int code) { end_job_as_observer(end_for(code)); });
+  call_before_abort([](int code) {
+    const End end = end_for(code);
+    if (end_job_as_observer(end) == PSET_ENDED) abort_after_the_end(end);
+  });
 }
 
 AbortHandler::AbortHandler(Process& process, Watcher& watcher)
@@ -100,7 +110,7 @@ void AbortHandler::handle(int code) {
     if (!open.empty() && std::ranges::none_of(open, sees_fault))
       return open.back()->process_.end(end.status, end.reason, kPatience);
   } catch (const Error& error) {
-    if (error.status() == PSET_ENDED) return;
+    if (error.status() == PSET_ENDED) return abort_after_the_end(end);
   }
   fmt::print(stderr, "pset: {}, as a crash\n", end.reason);
   crash();

@@ -99,6 +99,7 @@ void initialize() {
   prepare_for_derived();
   prepare_for_partitioned();
   prepare_for_buffered();
+  watch_exit();
   initialized = true;
 }
 

@@ -2,7 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <condition_variable>
 #include <csignal>
+#include <mutex>
+#include <set>
+#include <span>
+#include <string_view>
 #include <vector>
 
 #include "internals.hpp"
@@ -19,11 +24,47 @@ namespace {
 
 constexpr int kExited = -200;           // PMIX_ERR_PROC_TERM_WO_SYNC
 constexpr int kExitedWithError = -404;  // PMIX_ERR_EXIT_NONZERO_TERM
+constexpr int kLostMpirun = -61;        // PMIX_ERR_LOST_CONNECTION
+constexpr int kFailing = -3001;         // our own: it is about to exit with an error
 // With PMIX_ERR_PROC_ABORTED and PMIX_ERR_PROC_ABORTED_BY_SIG.
 constexpr std::array kDeaths{kExited, -7, -402};
 
+constexpr const char* kAffected = "pmix.evproc";  // PMIX_EVENT_AFFECTED_PROC
+constexpr uint8_t kWholeJob = 3;                  // PMIX_RANGE_NAMESPACE
+
+struct Departures {
+  std::mutex mutex;
+  std::condition_variable news;
+  std::set<uint32_t> gone;     // dead, or with nothing left to do but exit
+  std::set<uint32_t> failing;  // those of the latter that have an error to exit with
+  bool has_mpirun_an_error = false;
+  bool is_mpirun_gone = false;
+};
+
+Departures& departures = lasting<Departures>();
 std::atomic<bool> is_connected = false;
 std::atomic<bool> death_is_known = false;
+
+void note_departure(uint32_t rank, bool is_failing) {
+  const std::scoped_lock lock(departures.mutex);
+  departures.gone.insert(rank);
+  if (is_failing) departures.failing.insert(rank);
+  departures.news.notify_all();
+}
+
+void note_departure(std::span<const pmix_info> details, bool is_failing) {
+  for (const pmix_info& detail : details) {
+    if (detail.type == kPmixProc && std::string_view(detail.key.data()) == kAffected &&
+        std::string_view(detail.process->job.data()) == mpirun_job())
+      note_departure(detail.process->rank, is_failing);
+  }
+}
+
+void note(bool Departures::*fact) {
+  const std::scoped_lock lock(departures.mutex);
+  departures.*fact = true;
+  departures.news.notify_all();
+}
 
 // mpirun has no name in PMIx for the states of a rank that has ended in an orderly way.
 bool has_gone(const pmix_proc_info& rank) {
@@ -36,6 +77,27 @@ bool has_gone(const pmix_proc_info& rank) {
 }  // namespace
 
 bool has_any_rank_died() { return death_is_known; }
+
+bool has_any_rank_exited_with_error(std::chrono::milliseconds patience) {
+  std::unique_lock lock(departures.mutex);
+  return departures.news.wait_for(lock, patience, [] { return departures.has_mpirun_an_error; });
+}
+
+bool await_departure_of_all(uint32_t rank, uint32_t ranks, bool is_failing) {
+  pmix_proc self{};
+  PMIx_Load_procid(&self, mpirun_job(), rank);
+  pmix_info* detail = PMIx_Info_create(1);
+  PMIx_Info_load(detail, kAffected, &self, kPmixProc);
+  const int error = PMIx_Notify_event(is_failing ? kFailing : kExited, &self, kWholeJob, detail, 1,
+                                      nullptr, nullptr);
+  PMIx_Info_free(detail, 1);
+  if (error != 0) return is_failing;  // mpirun has gone
+  note_departure(rank, is_failing);
+  std::unique_lock lock(departures.mutex);
+  departures.news.wait(
+      lock, [&] { return departures.gone.size() >= ranks || departures.is_mpirun_gone; });
+  return is_failing && !departures.has_mpirun_an_error && *departures.failing.begin() == rank;
+}
 
 void inquire_about_deaths() {
   if (!is_connected) return;
@@ -67,8 +129,14 @@ void ompi_errhandler_callback(size_t handler, int event, const pmix_proc* source
                               pmix_info* details, size_t detail_count, pmix_info* results,
                               size_t result_count, void* then, void* argument) {
   static const auto handle = original(ompi_errhandler_callback, __func__);
-  if (event == kExitedWithError) event = kExited;
-  if (std::ranges::count(kDeaths, event) > 0) death_is_known = true;
+  const bool is_failing = event == kFailing;
+  if (event == kExitedWithError) note(&Departures::has_mpirun_an_error);
+  if (event == kExitedWithError || is_failing) event = kExited;
+  if (std::ranges::count(kDeaths, event) > 0) {
+    death_is_known = true;
+    note_departure({details, detail_count}, is_failing);
+  }
+  if (event == kLostMpirun) note(&Departures::is_mpirun_gone);
   handle(handler, event, source, details, detail_count, results, result_count, then, argument);
 }
 
@@ -81,7 +149,7 @@ int PMIx_Register_event_handler(const int* events, size_t count, pmix_info* deta
     return enrol(events, count, details, detail_count, handler, then, argument);
   static std::vector<int> more;  // PMIx reads it later
   more.assign(events, events + count);
-  more.push_back(kExitedWithError);
+  more.insert(more.end(), {kExitedWithError, kFailing});
   is_connected = true;
   return enrol(more.data(), more.size(), details, detail_count, handler, then, argument);
 }

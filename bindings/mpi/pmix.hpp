@@ -31,7 +31,10 @@ struct pmix_info {
   std::array<char, 512> key;
   uint32_t flags;
   alignas(void*) uint16_t type;
-  pmix_data_array* array;  // one member of a union
+  union {
+    pmix_data_array* array;
+    pmix_proc* process;
+  };
   std::array<void*, 2> rest_of_the_union;
 };
 
@@ -44,6 +47,7 @@ struct pmix_query {
 constexpr uint16_t kPmixBool = 1;
 constexpr uint16_t kPmixString = 3;
 constexpr uint16_t kPmixInt = 6;
+constexpr uint16_t kPmixProc = 22;
 constexpr uint16_t kPmixProcInfo = 38;
 constexpr uint16_t kPmixArray = 39;
 
@@ -54,5 +58,7 @@ int PMIx_Info_load(pmix_info* info, const char* key, const void* data, uint16_t 
 void PMIx_Info_free(pmix_info* infos, size_t count);
 int PMIx_Job_control(const pmix_proc* targets, size_t target_count, const pmix_info* directives,
                      size_t directive_count, pmix_info** results, size_t* result_count);
+int PMIx_Notify_event(int event, const pmix_proc* source, uint8_t range, const pmix_info* details,
+                      size_t detail_count, void* then, void* argument);
 int PMIx_Query_info(pmix_query* queries, size_t count, pmix_info** results, size_t* result_count);
 }

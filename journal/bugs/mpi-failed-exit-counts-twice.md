@@ -9,5 +9,9 @@
 - **Test.** `test_a_failed_rank_costs_no_other_its_results`, `test_a_send_fails_if_its_receiver_exits_with_an_error`.
 - **Cost.** Such a rank's status is only printed, and `mpirun` exits with 0 where it gave that status.
 - **On the way.** A tester showed that an exit before the first rebuild was missed. It now counts from `pset_mpi_open`.
-- **Open.** An earlier exit keeps its status, since pset may know nothing of that rank. `_exit` and a wrapper's exit are out of the library's reach. `mpirun`'s `error-nonzero-status=false` would, by its source, stop the
-  double count, but also the event.
+- **Then,** for `_exit`, a wrapper's status and an exit before `pset_mpi_open`, which the library can't turn into signals: once it has heard of one, ranks that exit after the
+  job's end tell each other through PMIx, and stay until all have. So the count can't fill while one is at work. The same goes for a rank with an error of its own then.
+  The `_exit` case, `test_nor_does_one_whose_wrapper_passes_its_death_on` and `test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status` fail without it.
+  It was also played on three nodes under Slurm. Such ranks wait for a frozen one, as `mpirun` does.
+- **Open.** What a wrapper does after its program is out of the library's reach. A rank that exits before the job's end can't stay, since pset must see it go.
+  `mpirun`'s `error-nonzero-status=false` would, by its source, stop the double count, but also the event, and no rank can set it.

@@ -4,7 +4,8 @@
   5 of 27 with the last release.
 - **Cause.** It waits for a mutex in its own `cleanup_job`, after every rank has exited and pset's job has ended with
   the right status. By its source, [counting failed ranks twice](mpi-failed-exit-counts-twice.md) can end the job twice, and so free it twice.
-- **Fix.** None there. `pset wait` has the status, and the Slurm script does not wait for `mpirun` beyond its grace. The
-  tests wait for `mpirun`, but where a rank exits with an error only for the ranks.
-- **Open** for a job that ends in failure. Turning those exits into signals too would have `mpirun` exit with 0 for it, which
-  is worse. `test_mpirun_exits_after_all_ranks_have_exited_with_an_error` is expected to fail, but seldom does.
+- **Fix.** That takes two errors among the last exits, so only one rank now gives `mpirun` its status. Ranks that fail after the job's end
+  wait for each other, and all but the first die of SIGKILL. An abort that finds the job ended does so if another's error shows within a second.
+- **Test.** `test_mpirun_exits_after_all_ranks_have_aborted`: that play hung in 6 of 40 runs on busy cores, and now in none of 80. All tests wait for `mpirun` again.
+- **Open** for wrappers that exit with an error, since they turn a signal into a status again.
+  `test_mpirun_exits_after_all_wrappers_have_exited_with_an_error` is expected to fail, but seldom does.

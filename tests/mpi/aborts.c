@@ -3,7 +3,7 @@
  * another handle. The others meet at barriers until the job ends. With `poll` nobody aborts, and no
  * call of pset_mpi_rebuild waits. With `exit` or `_exit` it fails in that way at the first step,
  * and with `early` before it rebuilds. After the job's end, rank 0 takes longest over its results.
- */
+ * With `all`, every rank then fails. With `together`, all members abort in the first step. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -16,6 +16,7 @@
 static void abort_if(const char* when, const char* now) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (strcmp(when, "together") == 0 && strcmp(now, "step") == 0) MPI_Abort(MPI_COMM_WORLD, 7);
   if (rank != 2) return;
   if (strcmp(when, now) == 0) MPI_Abort(MPI_COMM_WORLD, 7);
   if (strcmp(now, "step") != 0) return;
@@ -75,5 +76,5 @@ int main(int argc, char** argv) {
   pset_mpi_close(mpi);
   pset_detach(me);
   if (is_first && sleep(2) == 0) puts("results written");
-  return 0;
+  return strcmp(argv[1], "all") == 0 ? 7 : 0;
 }

@@ -45,7 +45,6 @@ class MpiJob(Transcript):
         """`faults` maps ranks to the FAULT of fault_in_creation.c. `deaf` is deaf_mpirun.c."""
         self.pset("up", "--nodes", "3", "--layout", layout, *init).check_returncode()
         self.callback(self.pset, "down")
-        self._ranks = ranks
         preload = shlex.quote(str(BIN.parent / "lib/libfault_in_creation.so"))
         cases = "".join(f"{rank}) export FAULT='{fault}' LD_PRELOAD={preload};; "
                         for rank, fault in (faults or {}).items())
@@ -91,17 +90,6 @@ class MpiJob(Transcript):
     def await_exit(self):
         if not self.await_last_line(PATIENCE_S):
             raise Failed("mpirun did not exit")
-
-    def await_ranks(self):
-        """For a job in which one exits with an error, after which mpirun can deadlock."""
-        deadline = time.monotonic() + PATIENCE_S
-        while not self.await_last_line(0.2):
-            pids = [int(match[1]) for match in self.find(r"^rank \d+: pid (\d+)")]
-            if len(pids) == self._ranks and not any(map(self._is_running, pids)):
-                self.await_last_line(5)
-                return
-            if time.monotonic() > deadline:
-                raise Failed("the ranks did not exit")
 
     def _is_running(self, pid):
         """The pid of a rank that has gone may be another's by now."""

@@ -21,7 +21,8 @@ typedef struct pset_mpi pset_mpi;
  *
  * From then on MPI_Abort ends the job with its code, unless a fault has struck since this process's
  * last rebuild. In that case it is a crash like any other. So is, after pset_mpi_open, an
- * exit with a status other than 0 before the job's end: the process then dies of SIGKILL. */
+ * exit with a status other than 0 before the job's end: the process then dies of SIGKILL.
+ * After the end, if any rank has such a status, exit waits until all ranks have called it. */
 pset_status pset_mpi_init(void);
 
 /* Names the communicators to make: "ocean" for a set's, "ocean:coupler" for an inter-communicator

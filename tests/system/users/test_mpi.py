@@ -145,8 +145,7 @@ def test_a_freeze_before_mpi_has_started_counts_as_a_stall(job):
     assert job.pset("wait", "--stall", "1s", "--timeout", "5s").returncode == 75
 
 
-@pytest.mark.parametrize("how", ["exit", "early", "error",
-                                 pytest.param("_exit", marks=COUNTED_TWICE)])
+@pytest.mark.parametrize("how", ["exit", "early", "error", "_exit"])
 def test_a_failed_rank_costs_no_other_its_results(job, how):
     start_one_loop(job, how, program=BIN / "mpi-aborts", ranks=8)
     if how == "error":
@@ -154,12 +153,35 @@ def test_a_failed_rank_costs_no_other_its_results(job, how):
         job.send(4, signal.SIGKILL)
     job.await_lines("in coupled@" if how == "early" else "in coupled@[2-9]", 6)
     job.pset("end")
-    (job.await_ranks if how == "_exit" else job.await_exit)()
+    job.await_exit()
     assert job.find("results written") and (how != "exit" or job.find("last words"))
 
 
+@pytest.mark.parametrize("afterwards", ["true", pytest.param("sleep 1", marks=COUNTED_TWICE)])
+def test_nor_does_one_whose_wrapper_passes_its_death_on(job, afterwards):
+    wrapper = f'"$@" || exit; [ $OMPI_COMM_WORLD_RANK != 0 ] || {afterwards}'
+    dies = '[ $OMPI_COMM_WORLD_RANK != 2 ] || echo victim $$; exec "$@"'
+    start_one_loop(job, "-c", wrapper + "; echo wrapped up", "sh", "sh", "-c", dies, "sh",
+                   BIN / "mpi-aborts", "never", program="sh", ranks=8)
+    job.await_lines("in coupled@1", 6)
+    os.kill(int(job.await_lines(r"victim (\d+)")[0][1]), signal.SIGKILL)
+    job.await_lines("in coupled@[2-9]", 6)
+    job.pset("end")
+    job.await_exit()
+    assert job.find("results written")
+    assert afterwards == "true" or len(job.find("wrapped up")) == 7
+
+
+def test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status(job):
+    start_one_loop(job, "all", program=BIN / "mpi-aborts", ranks=8)
+    job.await_lines("in coupled@1", 6)
+    job.pset("end")
+    job.await_exit()
+    assert job.find("results written") and job.mpirun.wait() == 7
+
+
 @COUNTED_TWICE
-def test_mpirun_exits_after_all_ranks_have_exited_with_an_error(job):
+def test_mpirun_exits_after_all_wrappers_have_exited_with_an_error(job):
     start_one_loop(job, "-c", '"$@"; exit 1', "sh", BIN / "mpi-aborts", "never", program="sh",
                    ranks=8)
     job.await_lines("in coupled@1", 6)
@@ -242,7 +264,13 @@ def test_an_abort_ends_the_job_with_its_code(job, when):
     assert ended.returncode == 7
     assert "MPI rank 2 aborted with code 7" in ended.stdout + ended.stderr
     assert not job.find("in coupled@2")
-    job.await_ranks()
+    job.await_exit()
+
+
+def test_mpirun_exits_after_all_ranks_have_aborted(job):
+    start_one_loop(job, "together", program=BIN / "mpi-aborts")
+    job.await_exit()
+    assert job.mpirun.wait() == 7
 
 
 def test_an_abort_after_a_fault_is_only_a_crash(job):
