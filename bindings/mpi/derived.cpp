@@ -110,11 +110,12 @@ void hold_comm(MPI_Request request, MPI_Comm comm) {
 
 // A creation that fails frees the communicators that it had made on the way, while other members
 // may still send on them.
-bool may_free(MPI_Comm comm) {
-  if (Generation::is_thread_creating()) return false;
+bool may_free(MPI_Comm comm) { return !Generation::is_thread_creating() && !owner_of(comm); }
+
+// From here on, any thread's derivation may free it.
+void keep(MPI_Comm comm) {
   const auto generation = owner_of(comm);
-  if (generation) generation->disown(comm);
-  return !generation;
+  if (generation && !Generation::is_thread_creating()) generation->disown(comm);
 }
 
 }  // namespace
@@ -123,7 +124,7 @@ void prepare_for_derived() {
   wrap_creation_steps(take_step);
   call_after_creation(note_creation);
   call_after_idup(finish_aside);
-  ask_before_freeing(may_free);
+  ask_before_freeing(may_free, keep);
   call_while_waiting(end_failed_exchanges);
 }
 

@@ -43,6 +43,7 @@ std::atomic<std::optional<int> (*)(MPI_Comm, MPI_Comm, const Step&)> step_wrappe
 std::atomic<MPI_Request (*)(MPI_Comm, MPI_Comm, MPI_Request)> idup_hook =
     +[](MPI_Comm, MPI_Comm, MPI_Request begun) { return begun; };
 std::atomic<bool (*)(MPI_Comm)> freeing_hook = +[](MPI_Comm) { return true; };
+std::atomic<void (*)(MPI_Comm)> kept_hook = +[](MPI_Comm) {};
 std::atomic<void (*)(int)> abort_hook = +[](int) {};
 
 bool is_own_group(std::string_view name) { return name.starts_with(kTagPrefix); }
@@ -94,7 +95,10 @@ void call_after_creation(void (*hook)(MPI_Comm, MPI_Comm, MPI_Comm)) { creation_
 
 void call_after_idup(MPI_Request (*hook)(MPI_Comm, MPI_Comm, MPI_Request)) { idup_hook = hook; }
 
-void ask_before_freeing(bool (*hook)(MPI_Comm)) { freeing_hook = hook; }
+void ask_before_freeing(bool (*hook)(MPI_Comm), void (*keep)(MPI_Comm)) {
+  freeing_hook = hook;
+  kept_hook = keep;
+}
 
 int count_references(MPI_Comm comm) { return references_to(comm); }
 
@@ -191,7 +195,7 @@ extern "C" [[gnu::visibility("default")]] int ompi_comm_free(MPI_Comm* comm) {
   error = free(comm);
   seemingly_freed = outer;
   if (error != kAttributesOnly) return error;
-  *comm = MPI_COMM_NULL;
+  kept_hook.load()(std::exchange(*comm, MPI_COMM_NULL));
   return MPI_SUCCESS;
 }
 

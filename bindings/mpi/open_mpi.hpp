@@ -45,7 +45,8 @@ void call_after_creation(void (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Comm b
 // `begun`.
 void call_after_idup(MPI_Request (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Request begun));
 // If `hook` returns false, the communicator only loses its attributes, and seems to be freed.
-void ask_before_freeing(bool (*hook)(MPI_Comm comm));
+// `keep` gets it once that has succeeded.
+void ask_before_freeing(bool (*hook)(MPI_Comm comm), void (*keep)(MPI_Comm comm));
 // Each request that is open on it adds one.
 int count_references(MPI_Comm comm);
 // For MPI_Abort, and for a fatal error.

@@ -77,6 +77,25 @@ static void freed(void) {
   }
 }
 
+static int derive(MPI_Comm comm, int key, void* value, void* refusals) {
+  (void)comm, (void)key, (void)value;
+  MPI_Comm copy = MPI_COMM_NULL;
+  expect(MPI_Comm_dup(all, &copy) == MPI_SUCCESS, "a derivation failed");
+  return (*(int*)refusals)-- > 0 ? MPI_ERR_OTHER : MPI_SUCCESS;
+}
+
+/* A derivation comes in the middle of a free, as another thread's may. The first free fails. */
+static void amid_free(void) {
+  int refusals = 1;
+  int key = MPI_KEYVAL_INVALID;
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, derive, &key, &refusals);
+  MPI_Comm_dup(all, &copy);
+  MPI_Comm_set_attr(copy, key, NULL);
+  expect(MPI_Comm_free(&copy) != MPI_SUCCESS && refusals == 0, "it was freed twice");
+  expect(MPI_Comm_free(&copy) == MPI_SUCCESS && refusals == -1, "it was not freed once");
+}
+
 int main(int argc, char** argv) {
   if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
@@ -89,6 +108,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "probed") == 0) probed();
   if (strcmp(argv[1], "unrelated") == 0) unrelated();
   if (strcmp(argv[1], "freed") == 0) freed();
+  if (strcmp(argv[1], "amid_free") == 0) amid_free();
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   puts("done");
   return 0;
