@@ -6,6 +6,7 @@ module whole_files
   private
   public :: write_whole, digest_of
 
+  ! One interface each: gfortran 12 passes a `value` wrongly through one that several names share.
   interface
     integer(c_int) function c_rename(old, new) bind(c, name='rename')
       import
