@@ -100,12 +100,16 @@ int let_go_of_comm(MPI_Request* request) {
   return error;
 }
 
-// A persistent collective does not count as a reference to its communicator.
+// A collective's request does not count as a reference to its communicator.
 void hold_comm(MPI_Request request, MPI_Comm comm) {
+  RequestFields& fields = fields_of(request);
+  if (fields.type != RequestFields::kCollective) return;  // it has nothing to do
+  // One that fails to start goes back to its pool without being freed.
+  if (fields.free == let_go_of_comm) fields.free = free_collective;
   if (!owner_of(comm)) return;
   ++references_to(comm);
-  fields_of(request).comm = comm;
-  free_collective = std::exchange(fields_of(request).free, let_go_of_comm);
+  fields.comm = comm;
+  free_collective = std::exchange(fields.free, let_go_of_comm);
 }
 
 // A creation that fails frees the communicators that it had made on the way, while other members
@@ -151,6 +155,6 @@ extern "C" [[gnu::visibility("default")]] int NBC_Schedule_request(void* schedul
                                                                    void* scratch) {
   static const auto make = pset::mpi::original(NBC_Schedule_request, __func__);
   const int error = make(schedule, comm, module, is_persistent, request, scratch);
-  if (error == MPI_SUCCESS && is_persistent) pset::mpi::hold_comm(*request, comm);
+  if (error == MPI_SUCCESS) pset::mpi::hold_comm(*request, comm);
   return error;
 }

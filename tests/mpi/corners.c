@@ -77,6 +77,22 @@ static void freed(void) {
   }
 }
 
+/* The same with a plain request, which needs its communicator between its messages too. */
+static void freed_in_collective(void) {
+  enum { HALF = 1 << 16 };
+  for (int turn = 0; turn < 300; ++turn) {
+    MPI_Comm copies[2];
+    MPI_Request request = MPI_REQUEST_NULL;
+    cells[0] = turn;
+    MPI_Comm_dup(all, &copies[0]);
+    MPI_Iallreduce(cells, cells + HALF, turn % 2 ? HALF : 1, MPI_INT, MPI_SUM, copies[0], &request);
+    MPI_Comm_free(&copies[0]);
+    MPI_Comm_dup(all, &copies[1]);
+    expect(!MPI_Wait(&request, MPI_STATUS_IGNORE) && cells[HALF] == 6 * turn, "a wrong sum");
+    MPI_Comm_free(&copies[1]);
+  }
+}
+
 static int derive(MPI_Comm comm, int key, void* value, void* refusals) {
   (void)comm, (void)key, (void)value;
   MPI_Comm copy = MPI_COMM_NULL;
@@ -108,6 +124,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "probed") == 0) probed();
   if (strcmp(argv[1], "unrelated") == 0) unrelated();
   if (strcmp(argv[1], "freed") == 0) freed();
+  if (strcmp(argv[1], "freed_in_collective") == 0) freed_in_collective();
   if (strcmp(argv[1], "amid_free") == 0) amid_free();
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   puts("done");
