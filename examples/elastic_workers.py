@@ -72,6 +72,12 @@ def work(me: pset.Process, batches: int, results: Path) -> NoReturn:
                 lead(me, workers, done, batches, results)
 
 
+def rejoin(me: pset.Process) -> None:
+    while True:
+        with contextlib.suppress(pset.NoQuorum, pset.OutcomeUnknown):
+            return me.rejoin()
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description="Count primes with an elastic pool of workers.")
     parser.add_argument("results", type=Path, help="a directory that all workers share")
@@ -79,13 +85,13 @@ def main() -> int:
     arguments = parser.parse_args()
     arguments.results.mkdir(parents=True, exist_ok=True)
     with pset.attach() as me:
-        while True:
-            try:
-                work(me, arguments.batches, arguments.results)
-            except pset.Evicted:
-                me.rejoin()
-            except pset.Ended as end:
-                return end.status
+        try:
+            while True:
+                with contextlib.suppress(pset.Evicted):
+                    work(me, arguments.batches, arguments.results)
+                rejoin(me)
+        except pset.Ended as end:
+            return end.status
 
 
 if __name__ == "__main__":

@@ -42,3 +42,17 @@ def test_elastic_workers_go_on_from_an_earlier_job(launch, tmp_path):
                       EXAMPLES / "elastic_workers.py", tmp_path / "results", "--batches", batches)
     assert count("2").finish() == 0
     assert count("3").await_line(r"(\d) of 3 batches done")[1] == "3"
+
+
+def test_an_elastic_worker_that_cannot_rejoin_before_the_end_exits_quietly(launch, tmp_path):
+    ends_first = """import pset, runpy, sys
+def rejoin(me, rejoin=pset.Process.rejoin):
+    pset.attach(role=pset.Role.OBSERVER).end(5)
+    rejoin(me)
+pset.Process.rejoin = rejoin
+pset.Process.meet = lambda me, workers: me.leave()
+sys.argv.pop(0)
+runpy.run_path(sys.argv[0], run_name="__main__")"""
+    job = launch(EXAMPLES / "elastic_workers.toml", sys.executable, "-c", ends_first,
+                 EXAMPLES / "elastic_workers.py", tmp_path / "results")
+    assert job.finish() == 5 and "Traceback" not in "".join(job.lines)
