@@ -30,7 +30,6 @@ daemon() {
   kill -KILL $! 2>/dev/null || true
   save || true
   trap - TERM
-  sleep "${PSET_GRACE:-30}"
   while watch; do sleep 10; done # the script may be lost, and then nothing else would end this job
 }
 
@@ -41,6 +40,7 @@ watch() { # stands in for the script once Slurm has taken its node; fails when t
   now=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || return 0
   ! grep -qxF "$home" <<<"$now" || return 0
   end_in "$PSET_DIR" || end_in "$shared" || status=75
+  [[ $end ]] && is_in_grace && return # results may be on their way
   if goes_again; then scontrol requeue "$job"; else scancel "$job"; fi || true
 }
 
@@ -65,6 +65,7 @@ end_in() { # whether the job has ended; sets `end` to the line that says so, and
 }
 
 goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})); }
+is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link

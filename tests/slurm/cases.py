@@ -316,17 +316,31 @@ def test_a_job_stays_finished_though_a_node_has_missed_the_end(default_kill_wait
     assert (job.exit_status(), job.restarts()) == (0, 0)
 
 
-def test_a_job_that_finishes_without_its_first_node_gives_back_the_others(submit):
-    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+def end_without_first_node(job):
     job.await_status(r"spares left +2")
     power_off("nid001")
     slurmd = Path("/run/slurm/slurmd-nid002.pid").read_text().strip()
     eventually(lambda: "has ended" in run("nsenter", "-m", "-n", "-t", slurmd, "pset", "end",
                                           "--dir", job.state() / "local", check=False))
+
+
+def test_a_job_that_finishes_without_its_first_node_gives_back_the_others(submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+    end_without_first_node(job)
     eventually(lambda: (job.state() / "log").exists())
     reboot("nid001")
     eventually(lambda: not run("squeue", "--noheader"))
     assert job.restarts() == 0
+
+
+def test_but_only_after_its_grace(submit):
+    slow = 'until pset wait >/dev/null 2>&1; do sleep 1; done; sleep 14; touch results'
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", "sh", "-c", f'"$@" & {slow}', "sh",
+                 *WORKER, tasks=2)
+    end_without_first_node(job)
+    reboot("nid001")
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert job.restarts() == 0 and (job.folder / "results").exists()
 
 
 def test_a_log_that_cannot_be_saved_stays_on_its_node_and_changes_no_status(submit):
