@@ -11,4 +11,4 @@
 - **Then** a model reviewer showed that the order of exits gave 137 for a job that a spare had finished, if the killed
   rank's wrapper exited last. Now a spare is passed over only if it was seen to exit before the log gave it the rank. A
   set that was deleted and made again hid a failure too. An idle spare that exits with 0 by itself, unheard and unseen
-  until after it gets a rank, still passes for one that finished at once: nothing in the log tells them apart.
+  until after it gets a rank, still passes for one that finished at once: nothing in the log tells them apart (`test_nor_does_an_idle_spare_whose_exit_is_seen_late`).

@@ -155,8 +155,18 @@ class Supervisor {
     return lasted;
   }
 
+  [[nodiscard]] std::set<uint32_t> running_ranks() const {
+    std::set<uint32_t> ranks;
+    for (const auto& [pid, process] : running_) {
+      if (process->rank) ranks.insert(*process->rank);
+    }
+    return ranks;
+  }
+
   [[nodiscard]] int status() const {
-    return has_succeeded(state_, init_.layout, exits_) ? 0 : std::max(first_failure_, 1);
+    return has_succeeded(state_, init_.layout, exits_, running_ranks())
+               ? 0
+               : std::max(first_failure_, 1);
   }
 
   // How the job ends, if its program will never end it.
@@ -173,8 +183,10 @@ class Supervisor {
       working_ = current_time();
     }
     // A spare that has just been given a rank may not show as a member yet.
-    if (current_time() - working_ > std::chrono::seconds(1))
-      return End{status(), "only idle spares are left"};
+    if (current_time() - working_ <= std::chrono::seconds(1)) return std::nullopt;
+    // The count has those that an operator has added too.
+    if (are_spares(state_, running_ranks())) return End{status(), "only idle spares are left"};
+    working_ = current_time();
     return std::nullopt;
   }
 

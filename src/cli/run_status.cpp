@@ -9,9 +9,18 @@
 namespace pset::cli {
 namespace {
 
+std::set<uint32_t> other_than_spares(const Directory& directory, std::set<uint32_t> ranks) {
+  for (const ProcessId spare : directory.processes().spares()) {
+    const Label label = directory.process(spare).value_or(ProcessRecord()).label;
+    if (label.launch == 0) ranks.erase(label.rank);
+  }
+  return ranks;
+}
+
 class Places {
  public:
-  Places(const std::filesystem::path& state, const Layout& layout, const ExitStatuses& exits)
+  Places(const std::filesystem::path& state, const Layout& layout, const ExitStatuses& exits,
+         const std::set<uint32_t>& running)
       : layout_(layout), exits_(exits) {
     try {
       Replay replay(state);
@@ -34,6 +43,7 @@ class Places {
     } catch (const Failure& failure) {
       progress(failure.what());  // then no spare is known to have taken a rank
     }
+    busy_ = other_than_spares(directory_, running);
   }
 
   [[nodiscard]] bool are_finished() const {
@@ -99,7 +109,8 @@ class Places {
         // The job may give a rank to a spare of whose exit it has yet to hear.
         if (exit->time >= came.time) return exit->status == 0;
       } else if (cause) {
-        return cause == Cause::kLeft;
+        const Label label = label_of(process);
+        return cause == Cause::kLeft && !(label.launch == 0 && busy_.contains(label.rank));
       }
       process = came.predecessor;
     }
@@ -115,6 +126,7 @@ class Places {
   const Layout& layout_;
   const ExitStatuses& exits_;
   Directory directory_;
+  std::set<uint32_t> busy_;                      // ranks that are running, and not as spares
   std::map<ProcessId, Succession> successions_;  // by the spare
   std::map<ProcessId, ProcessId> successors_;
   Sets present_;
@@ -123,10 +135,20 @@ class Places {
 
 }  // namespace
 
+bool are_spares(const std::filesystem::path& state, const std::set<uint32_t>& ranks) {
+  try {
+    Replay replay(state);
+    replay.run([](const Event& /*event*/) {});
+    return other_than_spares(replay.directory(), ranks).empty();
+  } catch (const Failure&) {
+    return false;  // then the patience decides
+  }
+}
+
 bool has_succeeded(const std::filesystem::path& state, const Layout& layout,
-                   const ExitStatuses& exits) {
+                   const ExitStatuses& exits, const std::set<uint32_t>& running) {
   return std::ranges::any_of(exits, [](const auto& exit) { return exit.second.status == 0; }) &&
-         Places(state, layout, exits).are_finished();
+         Places(state, layout, exits, running).are_finished();
 }
 
 }  // namespace pset::cli

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "directory/layout.hpp"
 
@@ -15,9 +16,13 @@ struct RankExit {
 // By rank in the layout, for those that have exited.
 using ExitStatuses = std::map<uint32_t, RankExit>;
 
+// Whether the log shows each of these ranks in the layout as an idle spare.
+[[nodiscard]] bool are_spares(const std::filesystem::path& state, const std::set<uint32_t>& ranks);
+
 // Whether every rank of every set that can't shrink was finished, by the process that it was
 // launched as or by a spare in its place; and, without such ranks, whether any process finished.
+// One that has left the job but is still `running` has not.
 [[nodiscard]] bool has_succeeded(const std::filesystem::path& state, const Layout& layout,
-                                 const ExitStatuses& exits);
+                                 const ExitStatuses& exits, const std::set<uint32_t>& running);
 
 }  // namespace pset::cli

@@ -84,3 +84,39 @@ def test_a_spare_finishes_a_rank_whose_wrapper_exits_last(make_cluster):
     done = cluster.pset("run", "--layout", cluster.layout(LAYOUT), "--spares", 1, "--",
                         "sh", "-c", lingers, "sh", sys.executable, "-c", PROGRAM, 0)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.xfail(reason="nothing tells it from a spare that finished at once")
+def test_nor_does_an_idle_spare_whose_exit_is_seen_late(make_cluster):
+    cluster = make_cluster()
+    layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
+    done = cluster.pset("run", "--nodes", 3, "--layout", layout, "--spares", 1, "--",
+                        "sh", "-c", '"$@" && sleep 4', "sh",
+                        sys.executable, "-c", SUBTLE, "spare", cluster.folder / "gone")
+    assert done.returncode == 128 + signal.SIGABRT, done.stderr
+
+
+# Rank 0 leaves, and takes that long over its results. Rank 1 adds a spare of another launch.
+WRITER = """
+import os, subprocess, sys, time, pset
+me = pset.attach()
+if os.environ["PSET_RANK"] == "1":
+    spare = "import pset; me = pset.attach(launch=1); print(flush=True); me.rebuild('ocean')"
+    subprocess.Popen([sys.executable, "-c", spare], start_new_session=True,
+                     stdout=subprocess.PIPE, stderr=subprocess.DEVNULL).stdout.readline()
+me.rebuild("ocean")
+me.leave()
+if os.environ["PSET_RANK"] == "0":
+    time.sleep(float(sys.argv[1]))
+"""
+
+
+@pytest.mark.parametrize("writing_s, patience, status, reason", [
+    (4, "60s", 0, "every process has exited"), (60, "2s", 1, "no working process")])
+def test_a_rank_that_has_left_is_finished_only_once_it_has_exited(
+        make_cluster, writing_s, patience, status, reason):
+    cluster = make_cluster()
+    layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
+    done = cluster.pset("run", "--layout", layout, "--patience", patience, "--grace", "1s", "--",
+                        sys.executable, "-c", WRITER, writing_s)
+    assert done.returncode == status and reason in done.stdout + done.stderr, done.stderr
