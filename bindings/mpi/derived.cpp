@@ -44,11 +44,16 @@ std::optional<int> take_step(MPI_Comm parent, MPI_Comm bridge, const Step& step)
   return generation->attempt(step);
 }
 
-void note_creation(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge) {
+// To revoke one that some member may lack would not do: MPI_Isend sends all the same.
+int note_creation(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge) {
   const auto generation = origin(parent, bridge);
-  if (!generation || !generation->adopt(made)) return;
+  const std::optional<int> code = generation ? generation->adopt(made) : std::nullopt;
+  if (!code) return MPI_SUCCESS;
   const std::scoped_lock lock(mutex);
   owners[made] = generation;
+  if (code == MPI_SUCCESS) return MPI_SUCCESS;
+  ++references_to(made);  // the caller releases it, and other members may send on it
+  return MPIX_ERR_REVOKED;
 }
 
 // A request that is completed by hand, and then ends with `*code`. It owns `code`.
@@ -78,7 +83,7 @@ MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   std::thread([=] {
     const auto wait = [begun]() mutable { return MPI_Wait(&begun, MPI_STATUS_IGNORE); };
     *code = generation->attempt(wait).value_or(MPIX_ERR_REVOKED);
-    if (*code == MPI_SUCCESS) note_creation(made, parent, nullptr);
+    if (*code == MPI_SUCCESS) *code = note_creation(made, parent, nullptr);
     --references_to(parent);
     MPI_Grequest_complete(request);
   }).detach();

@@ -137,17 +137,16 @@ std::optional<int> Generation::attempt(const Step& step) {
 
 // As in add(), nobody may use it until every member has it. Here the barrier can't be on the new
 // communicator: a member whose creation has failed would never revoke that.
-bool Generation::adopt(MPI_Comm derived) {
+std::optional<int> Generation::adopt(MPI_Comm derived) {
   const std::vector<int> members = ranks_within(derived, comms_.back());
-  if (members.empty()) return false;
+  if (members.empty()) return std::nullopt;
   {
     const std::scoped_lock lock(mutex_);
     derived_[derived] = count_references(derived);
   }
-  if (barrier_among(members, comms_.back()) != MPI_SUCCESS || is_revoked()) {
-    MPIX_Comm_revoke(derived);
-  }
-  return true;
+  const int error = barrier_among(members, comms_.back());
+  if (error != MPI_SUCCESS || is_revoked()) MPIX_Comm_revoke(derived);
+  return error;
 }
 
 void Generation::disown(MPI_Comm comm) {

@@ -51,9 +51,10 @@ class Generation : public std::enable_shared_from_this<Generation> {
   bool is_damaged();
   // Runs a part of a creation on a thread of its own, which is left behind at a revocation.
   std::optional<int> attempt(const Step& step);
-  // Takes in a communicator that the program has derived; all its members call this together. False
-  // if this process is not in it, or if it reaches beyond the meeting's members.
-  bool adopt(MPI_Comm derived);
+  // Takes in a communicator that the program has derived; all its members call this together. Empty
+  // if this process is not in it, or if it reaches beyond the meeting's members. An MPI error
+  // means that some member may lack it.
+  std::optional<int> adopt(MPI_Comm derived);
   // The program has freed it. It may have done so on its way to a rebuild, with messages still to
   // come, so it is kept for now, and revoked with the rest.
   void disown(MPI_Comm comm);

@@ -36,8 +36,8 @@ constexpr uint32_t kKeepsExchanges = 1;            // OMPI_COMM_REQ_FLAG_RETAIN_
 constexpr int kAttributesOnly = INT32_MIN;  // an error that stops a free after its first step
 thread_local MPI_Comm seemingly_freed = nullptr;
 std::atomic<int (*)(Poll)> poll_wrapper = +[](Poll poll) { return poll(); };
-std::atomic<void (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
-    +[](MPI_Comm, MPI_Comm, MPI_Comm) {};
+std::atomic<int (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
+    +[](MPI_Comm, MPI_Comm, MPI_Comm) { return int{MPI_SUCCESS}; };
 std::atomic<std::optional<int> (*)(MPI_Comm, MPI_Comm, const Step&)> step_wrapper =
     +[](MPI_Comm, MPI_Comm, const Step& step) { return std::optional(step()); };
 std::atomic<MPI_Request (*)(MPI_Comm, MPI_Comm, MPI_Request)> idup_hook =
@@ -91,7 +91,7 @@ void wrap_creation_steps(std::optional<int> (*wrapper)(MPI_Comm, MPI_Comm, const
   step_wrapper = wrapper;
 }
 
-void call_after_creation(void (*hook)(MPI_Comm, MPI_Comm, MPI_Comm)) { creation_hook = hook; }
+void call_after_creation(int (*hook)(MPI_Comm, MPI_Comm, MPI_Comm)) { creation_hook = hook; }
 
 void call_after_idup(MPI_Request (*hook)(MPI_Comm, MPI_Comm, MPI_Request)) { idup_hook = hook; }
 
@@ -167,8 +167,7 @@ extern "C" [[gnu::visibility("default")]] int ompi_comm_activate(MPI_Comm* made,
         &chain);
   });
   *made = *place;
-  if (error == MPI_SUCCESS) creation_hook.load()(*made, parent, bridge);
-  return error;
+  return error == MPI_SUCCESS ? creation_hook.load()(*made, parent, bridge) : error;
 }
 
 extern "C" [[gnu::visibility("default")]] int ompi_comm_idup_with_info(MPI_Comm parent, void* info,

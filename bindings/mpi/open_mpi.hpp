@@ -40,7 +40,8 @@ using Step = std::function<int()>;
 void wrap_creation_steps(std::optional<int> (*wrapper)(MPI_Comm parent, MPI_Comm bridge,
                                                        const Step& step));
 // `hook` runs near the end of each blocking call that makes a communicator, once that can be used.
-void call_after_creation(void (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge));
+// It gives the call's result.
+void call_after_creation(int (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge));
 // `hook` runs as MPI_Comm_idup returns, and gives the request that the program gets in place of
 // `begun`.
 void call_after_idup(MPI_Request (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Request begun));

@@ -5,7 +5,8 @@
  *   derived churn    derives and frees at every step, so that faults strike inside those calls
  *   derived idups    the same, always with several MPI_Comm_idup open at once
  *   derived split    does nothing but derive and free, with MPI_Comm_split_type
- *   derived inter    the same, with MPI_Intercomm_create */
+ *   derived inter    the same, with MPI_Intercomm_create
+ *   derived isend    the same, with MPI_Comm_dup and one long MPI_Isend on each copy */
 #include <pset_mpi.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -90,6 +91,17 @@ static int sum(MPI_Comm comm, int summand) {
   return MPI_SUCCESS;
 }
 
+static int pass_on(MPI_Comm comm) {
+  static int cells[2][3 * kLongMessage];
+  int rank = 0;
+  MPI_Comm_rank(comm, &rank);
+  MPI_Request two[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  const int error =
+      MPI_Irecv(cells[0], sizeof cells[0], MPI_BYTE, (rank + 5) % 6, 0, comm, &two[0]) ||
+      MPI_Isend(cells[1], sizeof cells[1], MPI_BYTE, (rank + 1) % 6, 0, comm, &two[1]);
+  return MPI_Waitall(2, two, MPI_STATUSES_IGNORE) || error;
+}
+
 /* Each waits for its turn behind the one before. */
 static int derive_at_once(const MPI_Comm* parents, MPI_Comm* made) {
   MPI_Comm copies[kAtOnce];
@@ -109,6 +121,7 @@ static void run(pset_process* me, const pset_set* set, const MPI_Comm* comms, co
   const bool churn = strcmp(mode, "keep") != 0;
   const bool at_once = strcmp(mode, "idups") == 0;
   const bool only_derives = strcmp(mode, "split") == 0 || strcmp(mode, "inter") == 0;
+  const bool sends = strcmp(mode, "isend") == 0;
   MPI_Comm parents[kAtOnce];
   for (int i = 0; at_once && i < kAtOnce; ++i) {
     if (MPI_Comm_dup(comms[kCoupled], &parents[i]) != MPI_SUCCESS) return;
@@ -122,11 +135,12 @@ static void run(pset_process* me, const pset_set* set, const MPI_Comm* comms, co
       enum Way way = (version - 1) % kWays;
       if (strcmp(mode, "split") == 0) way = kSplitType;
       if (strcmp(mode, "inter") == 0) way = kIntercomm;
+      if (sends) way = kDup;
       if (at_once ? derive_at_once(parents, &made) : derive(way, comms, &made)) return;
     }
     const bool outside = made == MPI_COMM_NULL;
-    const int error =
-        only_derives && step > 1 ? MPI_SUCCESS : sum(made, version * 1000 + step % 1000);
+    int error = sends ? pass_on(made) : MPI_SUCCESS;
+    if (!sends && (!only_derives || step <= 1)) error = sum(made, version * 1000 + step % 1000);
     if (!outside && (churn || error != MPI_SUCCESS)) MPI_Comm_free(&made);
     if (error != MPI_SUCCESS || (outside && !churn && step > 1)) return;
     if (step == 1) {

@@ -242,7 +242,7 @@ def test_derived_communicators_are_interrupted_too(job, mode):
     mpi_job.faults_on_derived(job, 8, random.Random(1), mode)
 
 
-@pytest.mark.parametrize("mode", ["split", "inter"])
+@pytest.mark.parametrize("mode", ["split", "inter", "isend"])
 def test_a_new_version_within_a_derivation_harms_no_rank(job, mode):
     mpi_job.versions_on_derived(job, 150, random.Random(1), mode)
 
