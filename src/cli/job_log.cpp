@@ -173,9 +173,13 @@ void await_end_on_disk(const fs::path& dir) {
 }
 
 int conclude(const Output& out, const End& end) {
-  out.say({{"status", end.status}, {"reason", end.reason}},
-          fmt::format("the job has ended with status {}{}{}", end.status,
-                      end.reason.empty() ? "" : ": ", end.reason));
+  try {
+    out.say({{"status", end.status}, {"reason", end.reason}},
+            fmt::format("the job has ended with status {}{}{}", end.status,
+                        end.reason.empty() ? "" : ": ", end.reason));
+  } catch (const Failure& failure) {
+    progress(failure.what());  // the status decides whether the job runs again
+  }
   return end.status >= 0 && end.status <= 255 ? end.status : kExitFailure;
 }
 

@@ -1,9 +1,11 @@
 """What `pset run` exits with when its program does not end the job."""
 
 import signal
+import subprocess
 import sys
 
 import pytest
+from harness import BIN
 
 LAYOUT = """
 [[set]]
@@ -120,3 +122,14 @@ def test_a_rank_that_has_left_is_finished_only_once_it_has_exited(
     done = cluster.pset("run", "--layout", layout, "--patience", patience, "--grace", "1s", "--",
                         sys.executable, "-c", WRITER, writing_s)
     assert done.returncode == status and reason in done.stdout + done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("status", [0, 75])
+def test_a_closing_line_that_cannot_be_written_changes_no_status(make_cluster, status):
+    cluster = make_cluster()
+    layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0"\n')
+    with open("/dev/full", "w") as full:
+        for words in ["run", "--layout", layout, "--", "sh", "-c", f"exit {status}"], ["wait"]:
+            done = subprocess.run([BIN / "pset", words[0], "--dir", cluster.dir, *words[1:]],
+                                  stdout=full, stderr=subprocess.PIPE, text=True)
+            assert done.returncode == status and "No space" in done.stderr
