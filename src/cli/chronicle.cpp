@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/observer.hpp"
 #include "cli/replay.hpp"
 #include "cli/words.hpp"
 #include "directory/needs.hpp"
@@ -220,6 +221,20 @@ class Chronicler {
   std::optional<Blame> blamed_;  // the last of a rank
 };
 
+// A daemon that hears a quorum may still be far behind it. Returns why that can't be ruled out.
+std::string catch_up(const std::filesystem::path& dir) {
+  const Result<Daemon> daemon = find_daemon(dir);
+  if (!daemon || !daemon->status.in_touch || daemon->status.ended || daemon->status.job == JobId())
+    return "";  // the log's reader knows what that means
+  try {
+    std::ignore = Observer(*daemon).latest();
+    return "";
+  } catch (const Failure& failure) {
+    if (failure.status() == PSET_ENDED) return "";
+    return fmt::format("this node's log may be behind the job: {}", failure.what());
+  }
+}
+
 }  // namespace
 
 std::vector<Duration> Chronicle::recoveries() const {
@@ -243,6 +258,11 @@ std::optional<Duration> Chronicle::lost_work() const {
   return total;
 }
 
-Chronicle read_chronicle(const std::filesystem::path& dir) { return Chronicler(dir).read(); }
+Chronicle read_chronicle(const std::filesystem::path& dir) {
+  const std::string doubt = catch_up(dir);
+  Chronicle story = Chronicler(dir).read();
+  if (story.gap.empty() && !story.end) story.gap = doubt;
+  return story;
+}
 
 }  // namespace pset::cli

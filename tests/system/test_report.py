@@ -123,6 +123,15 @@ def test_nor_does_a_node_without_a_quorum(job):
     assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None
 
 
+def test_nor_one_that_is_in_touch_but_cannot_learn_what_is_latest(job):
+    for node in (1, 2):
+        os.kill(job.daemon_pid(node), signal.SIGSTOP)
+    done = run_pset("report", "--dir", job.node(0), "--json", "--output", job.folder / "page")
+    for node in (1, 2):
+        os.kill(job.daemon_pid(node), signal.SIGCONT)
+    assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None
+
+
 @pytest.mark.parametrize("how", [signal.SIGSTOP, signal.SIGKILL])
 def test_nor_does_a_node_whose_daemon_does_not_answer(job, how):
     os.kill(job.daemon_pid(0), how)
