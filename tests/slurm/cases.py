@@ -39,7 +39,8 @@ def set_down(node):
 
 
 def power_off(node):
-    pids = list(map(int, run("ip", "netns", "pids", node).split()))
+    # Children first: the kernel wakes a stopped srun whose parent dies, and it then kills its step.
+    pids = sorted(map(int, run("ip", "netns", "pids", node).split()), reverse=True)
     for number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
