@@ -31,6 +31,10 @@ class Witnesses::Witness final : private Stream {
   [[nodiscard]] bool is_hidden(Time now) const {
     return is_open() && now >= answered_ + kAnswerLife;
   }
+  // Its daemon may only have tired of waiting, and its port has taken no call since.
+  [[nodiscard]] bool has_lapsed() const {
+    return closed_at_ >= called_ + LinkTimes().handshake && closed_at_ >= answered_ + kAnswerLife;
+  }
   void note(const Prober::Answer& answer) {
     if (answer.from == peer_ && answer.listening) answered_ = answer.asked;
   }
@@ -43,11 +47,16 @@ class Witnesses::Witness final : private Stream {
     connected_ = ::send(descriptor(), start.data(), start.size(), MSG_NOSIGNAL) > 0;
   }
   void on_bytes(std::string_view /*bytes*/) override { close(); }
-  void on_error(int /*error*/) override { close(); }
+  void on_error(int /*error*/) override {
+    close();
+    if (connected_) closed_at_ = current_time();
+  }
 
   Address peer_;
   bool connected_ = false;
+  Time called_ = current_time();
   Time answered_;
+  Time closed_at_;
 };
 
 Witnesses::Witnesses(Address self) : self_(self) {
@@ -93,12 +102,14 @@ bool Witnesses::hide_nothing() {
   bool hidden = false;
   for (const std::list<Witness>* group : {&newer_, &older_}) {
     for (const Witness& witness : *group) {
-      if (asks && witness.is_open()) prober_->probe(now, witness.peer());
+      if (asks && (witness.is_open() || witness.has_lapsed())) prober_->probe(now, witness.peer());
       hidden = hidden || witness.is_hidden(now);
     }
     // With this node's, that makes a majority.
     const auto count = std::ranges::count_if(*group, &Witness::was_reached);
-    reached = reached || (count > 0 && 2 * count >= std::ssize(*group));
+    if (reached || count == 0 || 2 * count < std::ssize(*group)) continue;
+    reached = true;
+    hidden = hidden || std::ranges::any_of(*group, &Witness::has_lapsed);
   }
   return reached && !hidden;
 }

@@ -220,6 +220,20 @@ def test_nor_behind_a_firewall_that_rejects_calls(start_world, request, rule, se
     check_next_world_finds_it_stopped(world, old)
 
 
+def test_nor_if_its_idle_connections_are_given_up_meanwhile(start_world, request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    world, old = start_stubborn_world(start_world, 1, "--node-timeout", "8s",
+                                      "--process-timeout", "30s")
+    filter_packets(world, (0, 1, 3), "tcp flags == syn reject with tcp reset")
+    send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    world.ranks(restarts=1)
+    watched = time.monotonic() + 8
+    while is_stopped(old) and time.monotonic() < watched:
+        time.sleep(0.1)
+    check_next_world_finds_it_stopped(world, old)
+
+
 def test_no_world_starts_beside_ranks_that_rare_beats_keep_in_touch(start_world):
     world, old = start_stubborn_world(start_world, 1, "--election-timeout", "3s")
     os.kill(world.cluster.daemon_pid(2), signal.SIGSTOP)
