@@ -160,13 +160,17 @@ def test_a_long_change_does_not_fill_the_queue_of_a_switch(make_cluster, request
     assert max(queued) < 500_000, "a beat would wait for over the election timeout"
 
 
-def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, request):
+@pytest.mark.parametrize("walled", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="only the dialer can ask for short packets, and the sender can't dial"))])
+def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, request, walled):
     if ran_in_own_network(request, "nft list tables"):
         return
     job = Job(make_cluster(), [1, 2, 3]).begin()
     narrow = job.nodes[job.status(1)["coordinator"]]
     drops = "; ".join(f"ip {end} {host(narrow)} meta length > 1000 drop"
                       for end in ("saddr", "daddr"))
+    if walled:
+        drops += f"; ip daddr {host(narrow)} tcp flags & (syn | ack) == syn drop"
     rules = f"table ip t {{ chain c {{ type filter hook input priority 0; {drops}; }}; }}"
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     change = pset.Change()
@@ -176,6 +180,7 @@ def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, re
         deadline = time.monotonic() + 10
         while not published(me, change):
             assert time.monotonic() < deadline
+        assert time.monotonic() < deadline
 
 
 # About 0.9 MB of log in each second.
