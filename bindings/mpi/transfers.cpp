@@ -132,6 +132,9 @@ void tune_transfers() {
   ::setenv("OMPI_MCA_coll_han_priority", "-1", 1);
   ::setenv("OMPI_MCA_coll_sm_priority", "-1", 1);
   ::setenv("OMPI_MCA_coll_ucc_enable", "0", 1);
+  // The other ways to run a collective on a file ignore failed messages: they succeed without the
+  // data, or crash. In this one each rank reads and writes its own part.
+  ::setenv("OMPI_MCA_fcoll", "individual", 1);
 }
 
 uint64_t pieces_moved() { return pieces; }

@@ -112,6 +112,19 @@ static void amid_free(void) {
   expect(MPI_Comm_free(&copy) == MPI_SUCCESS && refusals == -1, "it was not freed once");
 }
 
+/* The file's communicator is revoked with the one that it was opened on. */
+static void file(void) {
+  MPI_File data = MPI_FILE_NULL;
+  MPI_File_open(all, "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &data);
+  pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+  rebuild();
+  const MPI_Offset at = rank * (MPI_Offset)sizeof rank;
+  int stored = -1;
+  if (MPI_File_write_at_all(data, at, &rank, 1, MPI_INT, MPI_STATUS_IGNORE) != MPI_SUCCESS) return;
+  MPI_File_read_at(data, at, &stored, 1, MPI_INT, MPI_STATUS_IGNORE);
+  expect(stored == rank, "a write succeeded without its data");
+}
+
 int main(int argc, char** argv) {
   if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
@@ -125,6 +138,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "unrelated") == 0) unrelated();
   if (strcmp(argv[1], "freed") == 0) freed();
   if (strcmp(argv[1], "freed_in_collective") == 0) freed_in_collective();
+  if (strcmp(argv[1], "file") == 0) file();
   if (strcmp(argv[1], "amid_free") == 0) amid_free();
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   puts("done");

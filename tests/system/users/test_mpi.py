@@ -214,6 +214,11 @@ def test_a_request_or_message_that_is_left_open_harms_no_rank(job, play):
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
 
 
+def test_a_collective_on_a_file_succeeds_only_with_its_data(job):
+    start_one_loop(job, "file", program=BIN / "mpi-corners")
+    job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
+
+
 def test_partitioned_messages_go_on_with_spares(job):
     mpi_job.faults_in_partitions(job, 6, random.Random(1))
 
