@@ -93,6 +93,16 @@ static void freed_in_collective(void) {
   }
 }
 
+/* The second has nothing to do, and so is another kind of request. */
+static void idle_collective(void) {
+  const int none[6] = {0};
+  MPI_Request two[2];
+  MPI_Allreduce_init(cells, cells + 1, 1, MPI_INT, MPI_SUM, all, MPI_INFO_NULL, &two[0]);
+  MPI_Alltoallv_init(cells, none, none, MPI_INT, cells + 2, none, none, MPI_INT, all, MPI_INFO_NULL,
+                     &two[1]);
+  expect(!MPI_Request_free(&two[0]) && !MPI_Request_free(&two[1]), "a free failed");
+}
+
 static int derive(MPI_Comm comm, int key, void* value, void* refusals) {
   (void)comm, (void)key, (void)value;
   MPI_Comm copy = MPI_COMM_NULL;
@@ -132,6 +142,7 @@ int main(int argc, char** argv) {
   }
   setvbuf(stdout, NULL, _IOFBF, BUFSIZ); /* so that "done" needs a whole exit */
   rebuild();
+  MPI_Barrier(all); /* or a play's new version could make a slow rank's first rebuild start over */
   MPI_Comm_rank(all, &rank);
   if (strcmp(argv[1], "partitioned") == 0) partitioned();
   if (strcmp(argv[1], "probed") == 0) probed();
@@ -139,6 +150,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "freed") == 0) freed();
   if (strcmp(argv[1], "freed_in_collective") == 0) freed_in_collective();
   if (strcmp(argv[1], "file") == 0) file();
+  if (strcmp(argv[1], "idle_collective") == 0) idle_collective();
   if (strcmp(argv[1], "amid_free") == 0) amid_free();
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   puts("done");
