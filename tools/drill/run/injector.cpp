@@ -123,6 +123,8 @@ void Injector::prepare_disk(uint32_t node, Disk disk) const {
   if (disk == Disk::kOld) std::filesystem::remove(log);
   // A node that joined later had no disk at the start.
   if (disk == Disk::kOld && node < plan_.scenario.cluster.first_nodes()) {
+    // A daemon that was killed as it started on an emptied disk may not have made its folder.
+    std::filesystem::create_directory(folders_.node(node), folders_.node(node).parent_path());
     std::filesystem::copy_file(old_copy(folders_, node), log);
   }
   if (disk == Disk::kTorn) tear_log(log);
