@@ -155,6 +155,7 @@ std::optional<NodeId> Replay::coordinator() const {
 
 void Replay::require_name(const std::string& name) const {
   if (directory_.view().last_version(name) != Version()) return;
+  if (is_damaged()) throw Failure(PSET_SYSTEM_ERROR, "no set {:?} comes before the damage", name);
   std::vector<std::string> known;
   for (const SetPointer& set : directory_.view().sets()) known.push_back(set->id.name);
   throw unknown_name("set", name, known);

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "storage/data_directory.hpp"
+
 namespace pset {
 
 using log_format::kRecordHeaderBytes;
@@ -33,12 +35,23 @@ Result<std::unique_ptr<StoredLog>> StoredLog::open_files(const std::filesystem::
   if (const Result<> replayed = log->replay(); !replayed) {
     return fail(replayed.error().status, "{}: {}", path, replayed.error().message);
   }
+  if (log->damage_.empty() && log->is_cut_short(dir))
+    log->damage_ = "it ends inside its snapshot, or the entries written with that";
   if (const Result<> opened = log->open_archive(dir, archive); !opened)
     return tl::unexpected(opened.error());
   if (!log->damage_.empty()) log->state_.readable = false;
   log->file_.resize(log->end_.offset);
   log->file_.trim();
   return log;
+}
+
+// A compacted log's first two records are synced before it gets its name, so neither can be torn.
+// If the first is not whole, only the archive shows that the log was compacted.
+bool StoredLog::is_cut_short(const std::filesystem::path& dir) const {
+  if (state_.base > Index())
+    return end_.offset == log_format::kFileHeaderBytes + last_record_.size();
+  const bool is_new = header_ && intact_size_ == file_.size();
+  return !has_records() && !is_new && id_of(dir / log_format::kArchiveName).has_value();
 }
 
 // Without its archive a snapshot is as good as damaged: it would pass for one that has a history.

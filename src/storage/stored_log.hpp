@@ -80,6 +80,7 @@ class StoredLog : public LogReader {
   [[nodiscard]] Result<bool> bad_header_is_damage(uint64_t written);
   [[nodiscard]] Result<bool> later_record_exists(uint64_t written);
   [[nodiscard]] Result<std::optional<uint64_t>> record_size_at(uint64_t offset);
+  [[nodiscard]] bool is_cut_short(const std::filesystem::path& dir) const;
   [[nodiscard]] Result<> open_archive(const std::filesystem::path& dir, const Descriptor* open);
   template <class T>
   [[nodiscard]] Result<T> read_piece(uint64_t offset, std::string_view what, uint64_t number);

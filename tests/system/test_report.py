@@ -113,6 +113,8 @@ def test_a_damaged_copy_gets_no_verdict(job):
     assert "The log is incomplete" in (saved / "page").read_text()
     done = run_pset("log", "--dir", saved)
     assert done.returncode == 1 and "began on" in done.stdout
+    done = run_pset("get", "--dir", saved, "filler9@1")
+    assert done.returncode == 1 and "before the damage" in done.stderr
 
 
 def test_nor_does_a_node_without_a_quorum(job):

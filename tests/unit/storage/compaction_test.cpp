@@ -242,6 +242,19 @@ TEST_F(Compacting, ASnapshotAloneIsNotReadable) {
   EXPECT_EQ(found(), "20-20 unreadable");
 }
 
+TEST_F(Compacting, ACopyThatEndsInItsFirstTwoRecordsIsDamaged) {
+  write(compacting(0, 20, 21));
+  const std::string whole = scratch_.read("node/log");
+  for (const size_t size : {whole.rfind(batch_at(21)), whole.find("shot"), size_t{0}}) {
+    fs::resize_file(dir_ / "log", size);
+    EXPECT_NE(must(StoredLog::open_read_only(dir_))->damage(), "") << size;
+  }
+  const std::string archive = scratch_.read("node/archive");
+  start();
+  EXPECT_EQ(found(), "0-0 unreadable");
+  EXPECT_EQ(scratch_.read("node/archive.damaged.1"), archive);
+}
+
 TEST_F(Compacting, AMissingShortOrForeignArchiveIsADamagedDisk) {
   const std::vector<std::function<void()>> mishaps{
       [&] { fs::remove(dir_ / "archive"); },
