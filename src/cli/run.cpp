@@ -87,7 +87,7 @@ class Supervisor {
       launch();
       end = await_end();
     } catch (const Interrupted& interrupted) {
-      end = end_job({interrupted.exit_code(), "pset run was interrupted"});
+      end = end_job({interrupted.exit_code(), "pset run was interrupted"}, Duration::zero());
       grace = Duration::zero();
     }
     try {
@@ -117,7 +117,7 @@ class Supervisor {
       const std::optional<End> ended = find_end(state_).value_or(std::nullopt);
       for (const Exit& exit : exits) note(exit, !ended);
       if (ended) return *ended;
-      if (const std::optional<End> verdict = judge()) return end_job(*verdict);
+      if (const std::optional<End> verdict = judge()) return end_job(*verdict, options_.patience);
     }
   }
 
@@ -191,9 +191,13 @@ class Supervisor {
   }
 
   // The end that the log records, which is ours unless another came first or there is no quorum.
-  End end_job(const End& end) {
-    if (const Result<Daemon> daemon = find_daemon(state_); daemon && daemon->status.in_touch) {
-      std::ignore = admin::call(daemon->dir, admin::Submit{end});
+  // A daemon answers within 2 s, and slow disks may take longer to commit it.
+  End end_job(const End& end, Duration patience) {
+    for (const Time limit = current_time() + patience;; children_.pause(kLookInterval)) {
+      const Result<Daemon> daemon = find_daemon(state_);
+      if (!daemon || !daemon->status.in_touch || daemon->status.ended) break;
+      const Result<admin::Status> answer = admin::call(daemon->dir, admin::Submit{end});
+      if (answer || answer.error().status != PSET_UNKNOWN || current_time() >= limit) break;
     }
     return find_end(state_).value_or(std::nullopt).value_or(end);
   }

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pset
 import pytest
-from harness import PATIENCE_S, Cluster, eventually, is_running
+from harness import BIN, PATIENCE_S, Cluster, eventually, is_running
 
 LAYOUT = '[[set]]\nname = "coupled"\nranks = "0-2"\n'
 
@@ -198,6 +198,20 @@ def test_a_daemon_whose_sync_hangs_leaves_a_note_of_the_end(job):
         eventually(lambda: not is_running(job.daemon_pid(2)))
         with pytest.raises(pset.Ended):
             pset.attach(directory=job.node(2), rank=0, timeout=5)
+
+
+def test_pset_run_waits_for_slow_disks_to_commit_the_end(job):
+    began, go = job.folder / "began", job.folder / "go"
+    run = job.start([BIN / "pset", "run", "--dir", job.dir,
+                     "--layout", job.layout('[[set]]\nname = "all"\nranks = "0"\n'), "sh", "-c",
+                     f"touch {began}; until [ -e {go} ]; do sleep 0.05; done; exit 7"])
+    eventually(began.exists)
+    with job.fault("unsynced", 0, 1, 2):
+        go.touch()
+        time.sleep(2.6)
+    assert run.wait(PATIENCE_S) == 7
+    assert any(job.dir.glob("node*/ended"))
+    assert job.pset("wait").returncode == 7
 
 
 def test_a_daemon_starts_without_a_vote_while_its_log_cannot_be_synced(job):

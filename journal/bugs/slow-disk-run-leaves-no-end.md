@@ -1,0 +1,7 @@
+# On slow disks `pset run` stopped the daemons before its end was committed
+
+- **Found by** a model tester of the operator's tools, with syncs of 2.5 s: `pset run` gave 7, and `pset wait` then 1.
+- **Cause.** It submitted the end once, and a daemon says `PSET_UNKNOWN` after 1.8 s.
+- **Fix.** It submits the end again while the outcome is unknown, for `--patience`. After a signal it does not wait, since the ranks have yet to get theirs.
+- **Test.** `test_disk.py::test_pset_run_waits_for_slow_disks_to_commit_the_end`, seen to fail without the fix.
+- **Cost.** If the disks hang at the end, `pset run` takes up to its patience longer.
