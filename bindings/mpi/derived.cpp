@@ -72,7 +72,8 @@ MPI_Request manual_request(int* code) {
   return request;
 }
 
-// A thread does the rest of what a blocking call would.
+// A thread does the rest of what a blocking call would. It must not poll while the program is
+// outside MPI: a round that began then would take the tag of the parent's next collective.
 MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   const auto generation = owner_of(parent);
   if (!generation) return begun;
@@ -81,6 +82,8 @@ MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   auto* const code = new int(MPI_SUCCESS);
   MPI_Request request = manual_request(code);
   std::thread([=] {
+    generation->stand_by();
+    while (!fields_of(begun).is_complete() && !generation->is_revoked()) poll_once();
     const auto wait = [begun]() mutable { return MPI_Wait(&begun, MPI_STATUS_IGNORE); };
     *code = generation->attempt(wait).value_or(MPIX_ERR_REVOKED);
     if (*code == MPI_SUCCESS) *code = note_creation(made, parent, nullptr);

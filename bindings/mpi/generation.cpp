@@ -13,13 +13,20 @@
 namespace pset::mpi {
 namespace {
 
+constexpr std::chrono::microseconds kBystandersNap(200);
+
 thread_local const Generation* being_created = nullptr;
+thread_local const Generation* stood_by = nullptr;
 thread_local std::promise<std::optional<int>>* outcome_of_attempt = nullptr;
 std::mutex polling;  // held by a creation's thread while it polls
 
 // A creation that was left behind must not poll even once more: it could take in the first message
 // of a later communicator just before that exists, and Open MPI loses such a message.
 int poll_unless_abandoned(Poll poll) {
+  if (stood_by != nullptr && !stood_by->is_revoked()) {
+    std::this_thread::sleep_for(kBystandersNap);
+    return 0;
+  }
   if (being_created == nullptr) return poll();
   std::unique_lock lock(polling);
   if (being_created->is_revoked()) {
@@ -63,6 +70,8 @@ int create_one(const Blueprint& blueprint, MPI_Comm* comm) {
 void Generation::prepare_mpi() { wrap_polling(poll_unless_abandoned); }
 
 bool Generation::is_thread_creating() { return being_created != nullptr; }
+
+void Generation::stand_by() const { stood_by = this; }
 
 void Generation::start(std::vector<Blueprint> blueprints) {
   std::thread(&Generation::create, shared_from_this(), std::move(blueprints)).detach();

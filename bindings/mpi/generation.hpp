@@ -49,6 +49,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
 
   // Whether a fault may have made one of this process's MPI calls fail.
   bool is_damaged();
+  // Until the revocation, the calling thread leaves all polling to the others.
+  void stand_by() const;
   // Runs a part of a creation on a thread of its own, which is left behind at a revocation.
   std::optional<int> attempt(const Step& step);
   // Takes in a communicator that the program has derived; all its members call this together. Empty

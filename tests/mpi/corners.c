@@ -93,6 +93,22 @@ static void freed_in_collective(void) {
   }
 }
 
+/* The ranks take different times from an MPI_Comm_idup to their next call on its parent. */
+static void beside_idup(void) {
+  for (int turn = 0; turn < 60; ++turn) {
+    MPI_Comm copies[2];
+    MPI_Request two[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+    int sum = 0;
+    MPI_Comm_idup(all, &copies[0], &two[0]);
+    usleep((rank + turn) % 6 * 1000);
+    if (turn % 3 == 0) MPI_Iallreduce(&turn, &sum, 1, MPI_INT, MPI_SUM, all, &two[1]);
+    if (turn % 3 == 1) MPI_Comm_idup(all, &copies[1], &two[1]);
+    if (turn % 3 == 2) expect(MPI_Comm_dup(all, &copies[1]) == MPI_SUCCESS, "a derivation failed");
+    expect(MPI_Waitall(2, two, MPI_STATUSES_IGNORE) == MPI_SUCCESS, "a wait failed");
+    expect(turn % 3 != 0 || sum == 6 * turn, "a wrong sum");
+  }
+}
+
 /* The second has nothing to do, and so is another kind of request. */
 static void idle_collective(void) {
   const int none[6] = {0};
@@ -151,6 +167,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "freed_in_collective") == 0) freed_in_collective();
   if (strcmp(argv[1], "file") == 0) file();
   if (strcmp(argv[1], "idle_collective") == 0) idle_collective();
+  if (strcmp(argv[1], "beside_idup") == 0) beside_idup();
   if (strcmp(argv[1], "amid_free") == 0) amid_free();
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   puts("done");

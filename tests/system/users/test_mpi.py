@@ -208,7 +208,7 @@ def test_a_freed_request_does_not_outlast_the_rebuild(job):
 
 
 @pytest.mark.parametrize("play", ["partitioned", "probed", "unrelated", "freed", "amid_free",
-                                  "freed_in_collective", "idle_collective"])
+                                  "freed_in_collective", "idle_collective", "beside_idup"])
 def test_a_request_or_message_that_is_left_open_harms_no_rank(job, play):
     start_one_loop(job, play, program=BIN / "mpi-corners")
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
