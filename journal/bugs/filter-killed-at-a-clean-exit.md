@@ -7,5 +7,6 @@
 - **Test.** `test_a_wrappers_filter_passes_on_all_output`, seen to fail in all six cases, and the two after it.
 - **Cost.** A filter that never ends delays the job's end by the grace, and makes its status 74.
 - **Found in the fix** by the same tester. A slow reader of the launcher's output used up the grace, and `cat` on a named pipe was no filter
-  (`test_a_filter_may_wait_for_a_slow_reader` and the case `named-pipe`, both seen to fail).
+  (`test_a_filter_may_wait_for_a_slow_reader` and the case `named-pipe`, both seen to fail). Then a monitoring loop with `$(...)` passed for a
+  filter, and cost the grace and status 74; a pipe from a process's own descendants no longer counts (`test_a_helper_that_reads_other_pipes_is_no_filter`).
 - **Not built.** Waiting for all that holds a rank's output, as `mpiexec` does, would make every forgotten monitor cost the grace, which is a day under Slurm.

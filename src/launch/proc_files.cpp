@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <sstream>
 
 #include "base/api_handles.hpp"
@@ -78,6 +79,26 @@ bool has_mpi_linked_in(pid_t pid) {
   return entry->second;
 }
 
+struct PipeEnd {
+  std::pair<dev_t, ino_t> id;
+  bool writes = false;
+  bool named = false;
+};
+
+std::optional<PipeEnd> pipe_end(pid_t pid, int number) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", pid, number);
+  struct stat file {};
+  struct stat link {};
+  if (stat(path.c_str(), &file) != 0 || !S_ISFIFO(file.st_mode) ||
+      lstat(path.c_str(), &link) != 0) {
+    return std::nullopt;
+  }
+  std::error_code gone;
+  return PipeEnd{{file.st_dev, file.st_ino},
+                 (link.st_mode & S_IWUSR) != 0,
+                 std::filesystem::read_symlink(path, gone).is_absolute()};
+}
+
 }  // namespace
 
 // Neither a stream nor std::filesystem, which throw when the process goes in mid-read.
@@ -136,27 +157,22 @@ std::vector<pid_t> all_processes() { return numbers_in("/proc"); }
 std::vector<int> open_descriptors() { return numbers_in("/proc/self/fd"); }
 
 bool is_filter(pid_t pid, int input) {
-  struct stat ours {};
-  fstat(input, &ours);
-  const auto path_to = [&](int number) { return fmt::format("/proc/{}/fd/{}", pid, number); };
-  const auto is_pipe_to_read = [&](int number) {
-    const std::string path = path_to(number);
-    struct stat file {};
-    struct stat link {};
-    return stat(path.c_str(), &file) == 0 && S_ISFIFO(file.st_mode) &&
-           (file.st_ino != ours.st_ino || file.st_dev != ours.st_dev) &&
-           lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) == 0;
-  };
+  std::vector<PipeEnd> others{pipe_end(getpid(), input).value_or(PipeEnd())};
+  for (const pid_t member : family_of(pid)) {
+    if (member == pid) continue;
+    for (const int number : numbers_in(fmt::format("/proc/{}/fd", member))) {
+      if (const auto end = pipe_end(member, number); end && end->writes) others.push_back(*end);
+    }
+  }
   const bool forked = state_of(pid).forked;
-  // A program's nameless pipes may be its own affair.
   const auto is_source = [&](int number) {
-    std::error_code gone;
-    return is_pipe_to_read(number) &&
-           (forked || std::filesystem::read_symlink(path_to(number), gone).is_absolute());
+    const std::optional<PipeEnd> end = pipe_end(pid, number);
+    return end && !end->writes && (number == STDIN_FILENO || forked || end->named) &&
+           std::ranges::count(others, end->id, &PipeEnd::id) == 0;
   };
   // Standard input last, since a shell moves the pipe there.
   return std::ranges::any_of(numbers_in(fmt::format("/proc/{}/fd", pid)), is_source) ||
-         is_pipe_to_read(STDIN_FILENO);
+         is_source(STDIN_FILENO);
 }
 
 MpiLibrary mpi_library_of(pid_t pid) {

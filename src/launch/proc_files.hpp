@@ -35,7 +35,7 @@ void signal_descendants(pid_t pid, int signal);
 // This process's, but for standard input.
 [[nodiscard]] std::vector<int> open_descriptors();
 // Whether it reads a named pipe, or its standard input is a pipe or may be about to become one. Our
-// `input` does not count.
+// `input` does not count, nor a pipe that its own descendants write to.
 [[nodiscard]] bool is_filter(pid_t pid, int input);
 
 enum class MpiLibrary : uint8_t {

@@ -249,8 +249,11 @@ def test_a_filter_that_never_ends_has_only_the_grace(start_world):
     assert not is_running(pid_in(world.cluster.folder / "filter"))
 
 
-def test_a_helper_with_rank_0s_input_is_no_filter(start_world):
+@pytest.mark.parametrize("helper", [
+    "sleep 600 <&0", "while :; do load=$(sleep 600 | tail -1); done",
+    "while read -r _; do :; done < <(sleep 600)"], ids=["input", "substitution", "own-source"])
+def test_a_helper_that_reads_other_pipes_is_no_filter(start_world, helper):
     world = start_world("--nodes", 1, "--grace", "10m", layout=ONE_RANK, stdin=subprocess.PIPE,
-                        program=["bash", "-c", "sleep 600 <&0 & sleep 0.2"])
+                        program=["bash", "-c", f"{helper} & sleep 0.2"])
     with world.run.stdin:
-        assert world.status() == 0
+        assert world.run.wait(PATIENCE_S) == 0
