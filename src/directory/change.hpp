@@ -101,6 +101,12 @@ struct Emptied {
   PSET_FIELDS(name, family, lost, unused)
 };
 
+// Sets that have had members are deleted. Entries of earlier releases don't tell.
+struct Disbanded {
+  bool lost = false;  // one of them lacked a process that had failed or was put out
+  PSET_FIELDS(lost)
+};
+
 // Its parts take effect together. It is a new epoch if it has any `sets`.
 struct Change {
   std::optional<Layout> layout;  // in the job's first entry
@@ -121,8 +127,9 @@ struct Change {
   std::optional<ValuesStay> values_stay;
   std::vector<Emptied> emptied;
   std::optional<Duration> delay;  // after its entry's time, if the entry waited for it; for readers
+  std::optional<Disbanded> disbanded;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
-              kept, boots, families, origin, values_stay, emptied, delay)
+              kept, boots, families, origin, values_stay, emptied, delay, disbanded)
 };
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.

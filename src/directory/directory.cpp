@@ -51,6 +51,7 @@ Result<> Directory::apply_departed(const Departed& departed, Duration time) {
       const std::optional<ProcessRecord> record = processes_.find(id);
       if (Result<> done = processes_.depart(id, departed.cause); !done) return done;
       if (!record) continue;
+      if (disbanded_ && !record->spare && departed.cause != Cause::kLeft) disbanded_->lost = true;
       faults_.departed(id, *record, departed.cause, time);
       const Family family = family_of(id);
       if (family != Family() && --family_sizes_[family] == 0) family_sizes_.erase(family);
@@ -99,6 +100,7 @@ Result<> Directory::apply_sets(const Change& change, Index index) {
     emptied_.erase(made.set.name);
   }
   for (const Emptied& set : change.emptied) emptied_[set.name] = set;
+  if (change.disbanded) disbanded_ = change.disbanded;
   if (change.sets.empty() || layout_.sets.empty()) return {};
   for (; layout_sets_made_ < layout_.sets.size(); ++layout_sets_made_) {
     if (view_.last_version(layout_.sets[layout_sets_made_].name) == Version()) return {};

@@ -39,6 +39,9 @@ class Directory {
   [[nodiscard]] const std::vector<std::string>& layout_names() const { return layout_names_; }
   // Null unless the set has no member left. Entries from before log format 5 don't tell.
   [[nodiscard]] const Emptied* emptied(const std::string& name) const;
+  // The last deletion of sets that had had members. It also counts as `lost` once any process but a
+  // spare has failed or been put out since.
+  [[nodiscard]] const std::optional<Disbanded>& disbanded() const { return disbanded_; }
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
@@ -109,12 +112,14 @@ class Directory {
   std::optional<End> ended_;
   std::vector<std::string> layout_names_;
   std::map<std::string, Emptied> emptied_;
+  std::optional<Disbanded> disbanded_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
   PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
-                  last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_)
+                  last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
+                  disbanded_)
 };
 
 }  // namespace pset

@@ -22,8 +22,17 @@ Slots members_before(const std::string& name, const Directory& before) {
   return is_first ? first_list(before, *awaited) : Slots();
 }
 
-// Where the sets no longer show who their members were. A job in which some left was finishing.
-Hindrance hindrance_by_departures(const ProcessTable& processes) {
+bool has_had_members(const Set& set, const Directory& directory) {
+  return set.members.size() != 0 || is_emptied(set, directory);
+}
+
+// Where the sets no longer show who their members were.
+Hindrance hindrance_after_deletions(const Directory& directory) {
+  if (const std::optional<Disbanded>& last = directory.disbanded()) {
+    return last->lost ? Hindrance::kOnlySpares : Hindrance::kFinished;
+  }
+  // In older logs, a job in which some left is taken to have been finishing.
+  const ProcessTable& processes = directory.processes();
   Hindrance found = Hindrance::kNone;
   for (ProcessId id(1); id <= processes.highest(); id = id.next()) {
     const std::optional<Cause> cause = processes.departure(id);
@@ -48,6 +57,16 @@ std::optional<Emptied> emptied_by(const SetChange& change, const Directory& befo
   }
   return Emptied{name, common_family(before, last),
                  std::ranges::any_of(last, [&](Slot slot) { return is_lost(slot, before); })};
+}
+
+std::optional<Disbanded> disbanded_by(const Change& change, const Directory& before) {
+  std::optional<Disbanded> found;
+  for (const SetChange& changed : change.sets) {
+    const SetPointer set = changed.deleted ? before.view().find(changed.set.name) : nullptr;
+    if (!set || !has_had_members(*set, before)) continue;
+    found = {.lost = (found && found->lost) || is_damaged(*set, before)};
+  }
+  return found;
 }
 
 bool is_emptied(const Set& set, const Directory& directory) {
@@ -88,7 +107,7 @@ Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeetin
   size_t deleted = view.name_count();
   view.for_each([&](const SetPointer& set) {
     --deleted;
-    had_members = had_members || set->members.size() != 0 || is_emptied(*set, directory);
+    had_members = had_members || has_had_members(*set, directory);
     if (vacancy || !is_damaged(*set, directory)) return;
     (set->members.size() == 0 ? emptied : vacancy) = true;
   });
@@ -96,7 +115,7 @@ Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeetin
   const bool only_spares = directory.live_count() == directory.spare_count();
   if (!only_spares || !unformed_sets(directory).empty()) return Hindrance::kNone;
   if (!had_members) {
-    return deleted != 0 ? hindrance_by_departures(directory.processes()) : Hindrance::kNone;
+    return deleted != 0 ? hindrance_after_deletions(directory) : Hindrance::kNone;
   }
   return emptied ? Hindrance::kOnlySpares : Hindrance::kFinished;
 }

@@ -54,6 +54,7 @@ void merge(Change& change, Change& part) {
   if (part.origin) change.origin = part.origin;
   if (part.values_stay) change.values_stay = part.values_stay;
   move_onto(change.emptied, part.emptied);
+  if (part.disbanded) change.disbanded = part.disbanded;
   if (part.author != ProcessId()) change.author = part.author;
 }
 

@@ -97,6 +97,7 @@ void OpenBatch::add_epoch(Change change) {
     if (auto emptied = emptied_by(changed, directory_))
       change.emptied.push_back(*std::move(emptied));
   }
+  change.disbanded = disbanded_by(change, directory_);
   writer_.add(std::move(change));
 }
 

@@ -51,6 +51,34 @@ TEST(Wholeness, MembersOfADeletedSetThatCrashHaveNotFinished) {
   EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
 }
 
+TEST(Wholeness, NorHaveTheyIfASpareOrOneOfThemHasLeft) {
+  for (const uint32_t leaver : {1, 3}) {
+    Job job(R"(set = [{name = "ocean", ranks = "0-1"}])", 3);
+    ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
+    ASSERT_THAT(job.ask(Leave{}, leaver), IsOk());
+    leaver == 1 ? job.kill({2}) : job.kill({1, 2});
+    EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares) << leaver;
+  }
+}
+
+TEST(Wholeness, NorIfTheirSetIsDeletedAfterTheCrash) {
+  Job job(R"(set = [{name = "ocean", ranks = "0-1"}])", 2);
+  ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
+  job.kill({2});
+  ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
+}
+
+TEST(Wholeness, ARepairedCrashAndASparesDoNotSpoilTheFinishOfADeletedSet) {
+  Job job(R"(set = [{name = "ocean", ranks = "0"}])", 3);
+  job.kill({1});
+  const uint32_t heir = job.directory.processes().is_spare(ProcessId(2)) ? 3 : 2;
+  ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
+  job.kill({5 - heir});
+  ASSERT_THAT(job.ask(Leave{}, heir), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kFinished);
+}
+
 TEST(Wholeness, AVacancyHindersIfItsHolderFailedOrOthersWaitForIt) {
   Job job(kCoupled, 6);
   ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
