@@ -9,7 +9,7 @@
   A model tester broke the second in three ways. On a bare majority a cut of 480 ms was reported, since the coordinator stepped down just before TCP's second retry; it now stays for two election timeouts.
   A relay that woke passed old beats to its children; one that is out of touch now needs a 'latest' too. And with a short node timeout a restart of the coordinator was reported.
   The same tester then showed that a 'latest' of over a second was out of date on arrival and called for the next, for ever. Its answer now vouches for the last beat too.
-- **What can't be had.** A beat that a stalled relay passes on within the node timeout can't be dated without a round trip, and counts from its arrival. With a node timeout under 2.5 election timeouts, beats and elections are too slow both to tell within it and to ride out half of it. The ride-through wins, as it always has.
+- **Fixed later,** though first taken to be beyond that: [a stalled relay's beats](stalled-relay-keeps-children-in-touch.md), and [short node timeouts](short-node-timeout-is-not-kept.md).
 - **Tests.** `tests/unit/sim/touch_test.cpp`. They replace a system test that timed the same by the real clock.
 - **Cost.** An election of over a node timeout now rolls the job back even where delays had lengthened the patience. One 'latest' after each long stall or outage.
   It also brought out [rollbacks under packet loss](packet-loss-rolls-the-job-back.md).

@@ -180,14 +180,14 @@ PreVote Election::pre_vote(std::optional<NodeId> deposes, bool early) const {
   return {log_.end(), deposes, early, log_.commit(), {first, starts.end()}};
 }
 
-Vote Election::vote(Term term) const {
-  return {term, log_.end(), log_.membership().latest().digest()};
+Vote Election::vote(const Voting& voting) const {
+  return {voting.term, log_.end(), log_.membership().latest().digest(), voting.backed};
 }
 
-void Election::call_vote(Time now, Term term, Questions& questions) {
+void Election::call_vote(Time now, Term term, const Wave& pre_vote, Questions& questions) {
   lapsed_.reset();
-  phase_ = Voting{term, now, now, now + timeout() / 2};
-  questions.push_back({vote(term)});
+  phase_ = Voting{term, now, now, now + timeout() / 2, pre_vote.sent()};
+  questions.push_back({vote(std::get<Voting>(phase_))});
 }
 
 void Election::tick(Time now, const Bitmap& late, Questions& questions) {
@@ -212,7 +212,7 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
     if (voting.term != log_.term() || old || !(young || voting.hopeful)) return wait(now, *self);
     voting.hopeful = false;
     voting.repeat_at = now + timeout() / 2;
-    questions.push_back({vote(voting.term)});
+    questions.push_back({vote(voting)});
   }
 }
 
@@ -240,7 +240,7 @@ bool Election::count(Time now, Duration wall_time, const Wave& wave, const Tally
     // ones, a log that holds lost commits would pass for this one, or for a better one. Any higher
     // term is safe, so nothing else rests on the clock.
     const bool remembers = membership.quorum({.standing = tally.standing});
-    call_vote(now, next_term_of(*self, log_.term(), remembers ? 0 : round_at(wall_time)),
+    call_vote(now, next_term_of(*self, log_.term(), remembers ? 0 : round_at(wall_time)), wave,
               questions);
     return false;
   }

@@ -57,6 +57,7 @@ class Election {
     Time since;
     Time news_at;  // when its best tally last grew
     Time repeat_at;
+    Duration backed;  // as in a Vote
     uint32_t most_votes = 0;
     bool hopeful = false;  // only slow disks keep it from a quorum
   };
@@ -68,13 +69,13 @@ class Election {
   void come_forward(Time now, const Bitmap& refused);
   void note_candidate(Time now);
   void draw_patience(Time now);
-  void call_vote(Time now, Term term, Questions& questions);
+  void call_vote(Time now, Term term, const Wave& pre_vote, Questions& questions);
   void ask_early(Time now, PreVoting& pre_voting, Questions& questions);
   // How many stand before this daemon, counting up to `most`.
   [[nodiscard]] uint32_t rank(NodeId self, NodeId after, const Bitmap& late, uint32_t most) const;
   [[nodiscard]] Duration delay_for_rank(NodeId self, const Bitmap& late) const;
   [[nodiscard]] PreVote pre_vote(std::optional<NodeId> deposes, bool early) const;
-  [[nodiscard]] Vote vote(Term term) const;
+  [[nodiscard]] Vote vote(const Voting& voting) const;
   [[nodiscard]] Duration timeout() const { return patience_.for_election(); }
 
   const Log& log_;

@@ -5,11 +5,11 @@ namespace pset {
 Result<> Settings::check() const {
   using namespace std::chrono_literals;
   const auto within = [](Duration value, Duration least) { return value >= least && value <= 24h; };
-  if (!within(election_timeout, 100ms)) {
-    return fail(PSET_BAD_ARGUMENT, "the election timeout must be from 100ms to 24h");
-  }
   if (!within(node_timeout, 200ms)) {
     return fail(PSET_BAD_ARGUMENT, "the node timeout must be from 200ms to 24h");
+  }
+  if (!within(election_timeout, 80ms)) {
+    return fail(PSET_BAD_ARGUMENT, "the election timeout must be from 80ms to 24h");
   }
   if (!within(process_timeout, 100ms)) {
     return fail(PSET_BAD_ARGUMENT, "the process timeout must be from 100ms to 24h");

@@ -16,12 +16,16 @@ namespace pset {
 struct Settings {
   Duration node_timeout = std::chrono::seconds(1);
   Duration process_timeout = std::chrono::seconds(5);
-  Duration election_timeout = std::chrono::milliseconds(400);
+  Duration election_timeout = usual_election_timeout(node_timeout);
   Duration burst_quiet = std::chrono::milliseconds(300);  // 0 publishes each death at once
   Duration burst_limit = std::chrono::seconds(3);
   uint32_t fanout = 16;
   Duration retire_after = std::chrono::minutes(10);  // a silent node's seat may then expire
 
+  // Short enough that an outage within the ride-through is mended within the node timeout.
+  [[nodiscard]] static constexpr Duration usual_election_timeout(Duration node_timeout) {
+    return std::min<Duration>(std::chrono::milliseconds(400), node_timeout / 5 * 2);
+  }
   // Names the first setting that is out of range.
   [[nodiscard]] Result<> check() const;
   [[nodiscard]] bool valid() const { return check().has_value(); }

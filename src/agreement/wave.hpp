@@ -71,9 +71,10 @@ struct Bulletin {
   Duration unbacked{};  // for how long it has been without a majority's answer, in real time
   Index ended_by;  // once the job has ended: whoever has not committed this entry says that it ails
   bool all_told = false;  // the job has ended, and no seat has yet to hear of that
+  Index upheaval;         // see Applier::last_upheaval()
 
   PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
-              startup_spent, unbacked, ended_by)
+              startup_spent, unbacked, ended_by, upheaval)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.
@@ -101,12 +102,18 @@ struct PreVote {
   PSET_FIELDS(last, deposes, early, commit, term_starts)
 };
 
+// Sums and differences of two such times can't overflow.
+constexpr bool is_clock_reading(Duration time) {
+  return time >= Duration() && time < Duration::max() / 4;
+}
+
 struct Vote {
   Term term;
   LogPosition last;
   RosterDigest roster;  // of the last in the candidate's log
-  [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
-  PSET_FIELDS(term, last, roster)
+  Duration backed{};    // Wave::sent() of the pre-vote that a majority has answered
+  [[nodiscard]] bool valid() const { return term.value < kMaxCounter && is_clock_reading(backed); }
+  PSET_FIELDS(term, last, roster, backed)
 };
 
 struct Append {
@@ -167,6 +174,7 @@ enum class Reach { kEveryone, kMajority };
 struct NewWave {
   Question question;
   Reach reach = Reach::kEveryone;
+  Duration stalled{};  // as in a Wave
 };
 using Questions = std::vector<NewWave>;
 
@@ -182,16 +190,21 @@ struct Wave {
   WaveId id;
   JobId job;
   NodeId origin;
-  Duration started{};  // by the origin's clock, which alone reads it
+  Duration started{};  // by the origin's running clock
   Question question;
+  Duration stalled{};  // what that clock had left out by then
 
+  // In the origin's real time, so others can only compare it with more of the same.
+  [[nodiscard]] Duration sent() const { return started + stalled; }
   [[nodiscard]] bool wants_reply() const;
   // A later wave of the same kind makes an earlier one needless.
   [[nodiscard]] size_t kind() const;
   // Null unless the origin is a coordinator.
   [[nodiscard]] const Segment* segment() const;
-  [[nodiscard]] bool valid() const { return origin.value < kMaxNodes; }
-  PSET_FIELDS(id, job, origin, started, question)
+  [[nodiscard]] bool valid() const {
+    return origin.value < kMaxNodes && is_clock_reading(started) && is_clock_reading(stalled);
+  }
+  PSET_FIELDS(id, job, origin, started, question, stalled)
 };
 using WavePointer = std::shared_ptr<const Wave>;
 

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/duration.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "layout_file/layout_file.hpp"
@@ -14,7 +15,9 @@ void JobPlan::add_flags(CLI::App& app) {
   add_duration(app, "--process-timeout", settings.process_timeout,
                "Silence after which a process is frozen");
   add_duration(app, "--election-timeout", settings.election_timeout,
-               "Silence after which the coordinator is replaced");
+               "Silence after which the coordinator is replaced")
+      ->default_str(format_duration(settings.election_timeout) + ", or 0.4 node timeouts if less")
+      ->each([this](const std::string& /*text*/) { has_election_timeout = true; });
   add_duration(app, "--burst-quiet", settings.burst_quiet, "Quiet that ends a burst of deaths");
   add_duration(app, "--retire-after", settings.retire_after,
                "Silence after which a node is retired, if another has joined");
@@ -25,6 +28,9 @@ void JobPlan::add_flags(CLI::App& app) {
 admin::Init JobPlan::request() const {
   admin::Init init{.settings = settings, .patience = wait};
   init.settings.burst_limit = std::max(settings.burst_limit, settings.burst_quiet);
+  if (!has_election_timeout) {
+    init.settings.election_timeout = Settings::usual_election_timeout(settings.node_timeout);
+  }
   must(init.settings.check());
   if (wait > std::chrono::hours(24)) {
     throw Failure(PSET_BAD_ARGUMENT, "the time to wait for hosts must be from 0 to 24h");

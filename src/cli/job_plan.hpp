@@ -11,6 +11,7 @@ namespace pset::cli {
 struct JobPlan {
   std::string layout_file;  // empty for a job with no sets at first
   Settings settings;
+  bool has_election_timeout = false;  // if not, that follows the node timeout
   Duration wait = std::chrono::seconds(60);
 
   void add_flags(CLI::App& app);

@@ -1,5 +1,7 @@
 #include "node/applier.hpp"
 
+#include <algorithm>
+
 #include "directory/batch_parts.hpp"
 
 namespace pset {
@@ -7,6 +9,12 @@ namespace {
 
 constexpr size_t kSliceEntries = 512;
 constexpr size_t kSliceBytes = size_t{32} * 1024;
+
+bool is_upheaval(const Change& change) {
+  return !change.departed.empty() || std::ranges::any_of(change.sets, [](const SetChange& made) {
+    return made.deleted || made.set.version > Version(1);
+  });
+}
 
 }  // namespace
 
@@ -34,7 +42,7 @@ Result<Restored> Applier::restore(const Snapshot& snapshot) {
   Result<AppliedState> state = state_of(snapshot);
   if (!state) return tl::unexpected(state.error());
   *state_ = {std::move(state->directory), snapshot.index};
-  index_ = snapshot.index;
+  index_ = last_upheaval_ = snapshot.index;
   snapshot_bytes_ = snapshot.state.size();
   return Restored{index_,
                   {.term = snapshot.term_starts.back().term, .time = snapshot.time},
@@ -70,6 +78,7 @@ Result<> Applier::advance(Effects& effects) {
       state_->index = index;
     }
     index_ = index;
+    if (std::ranges::any_of(batch->changes, is_upheaval)) last_upheaval_ = index;
     applied.push_back({index, std::move(*entry), std::move(*batch)});
   }
   log_.applied_through(index_);

@@ -24,6 +24,8 @@ class Applier {
   [[nodiscard]] Result<> advance(Effects& effects);
 
   [[nodiscard]] Index index() const { return index_; }
+  // No later entry has ended a version or a process, so none would change what a check says.
+  [[nodiscard]] Index last_upheaval() const { return last_upheaval_; }
   // The log trusts entry 1 on sight, but only the next commit shows that a majority has it.
   [[nodiscard]] bool behind() const { return std::max(index_, Index(1)) < log_.commit(); }
   // Whether advance() has more to do without a further event.
@@ -39,6 +41,7 @@ class Applier {
   Log& log_;
   std::shared_ptr<AppliedDirectory> state_;
   Index index_;
+  Index last_upheaval_;
   size_t snapshot_bytes_ = 0;
   bool waiting_ = false;  // for the next entry to come from the disk, or a peer
 };

@@ -111,6 +111,7 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
   bulletin.ended_by = ended_by_;
   bulletin.startup_spent = planner_ ? planner_->startup_spent(now) : startup_spent_;
   bulletin.unbacked = wall_time - backed_at_wall_;
+  bulletin.upheaval = applier_.last_upheaval();
   bulletin.turnout = turnout_;
   bulletin.delays = patience_.seen();
   return bulletin;

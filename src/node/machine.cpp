@@ -148,7 +148,13 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   } else if (last_of_origin(wave) > log_.end() && !in_touch()) {
     catch_up_.hurry(now, from);
   }
+  note_vote(wave);
   election_.heard(now, wave);  // last, since a Beat may have lengthened the patience
+}
+
+void Node::Machine::note_vote(const Wave& wave) {
+  const auto* vote = std::get_if<Vote>(&wave.question);
+  if (vote && vote->term == log_.term()) touch_.heard(clock_.real(), wave);
 }
 
 void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave) {
@@ -160,9 +166,9 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
   if (!in_touch()) upstream_.begin_spell();
   voter_.heard_coordinator({wave.origin, now, clock_.real()});
   upstream_.follow(now, from, wave.segment()->term);
+  touch_.heard(clock_.real(), wave);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
-    touch_.heard_beat(clock_.real(), bulletin_.unbacked);
     bulletin_at_ = now;
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
@@ -174,8 +180,6 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     Bitmap doubtful = bulletin_.late;
     doubtful.set(wave.origin);
     tree_.avoid(std::move(doubtful));
-  } else {
-    touch_.heard_other_wave(clock_.real());
   }
 }
 
@@ -258,7 +262,7 @@ Effects Node::Machine::flush(Time now) {
     compactor_.note(now, index, *entry, batch);
   effects_.compact = compactor_.take_order(now);
   effects_.confirmed = upstream_.take_confirmed(applier_.index());
-  touch_.flush(now, clock_.real());
+  touch_.flush(now, clock_.real(), applier_.index());
   clock_.expect(unfinished || applier_.busy() ? clock_.real() : next_deadline(now));
   return std::exchange(effects_, {});
 }
@@ -314,8 +318,10 @@ bool Node::Machine::step(Time now) {
 
   const bool starting = !questions_.empty();
   for (NewWave& started : std::exchange(questions_, {})) {
+    started.stalled = clock_.stalled();
     const Wave& wave = relay_.start(now, std::move(started));
     if (wave.segment()) follow_coordinator(now, self_.address, wave);
+    note_vote(wave);
   }
   return starting;
 }

@@ -24,6 +24,7 @@ class RunningClock {
   }
   [[nodiscard]] Time now() const { return last_ - stalled_; }
   [[nodiscard]] Time real() const { return last_; }
+  [[nodiscard]] Duration stalled() const { return stalled_; }
   [[nodiscard]] Time to_real(Time running) const {
     return running == kNever ? kNever : running + stalled_;
   }

@@ -4,26 +4,57 @@
 #include <utility>
 
 namespace pset {
+namespace {
+
+constexpr size_t kMostArrears = 64;
+
+}  // namespace
 
 Duration touch_span(const Settings& settings) {
   return std::max(settings.node_timeout,
                   settings.ride_through() + settings.beat_interval() + settings.election_timeout);
 }
 
-// A coordinator that has lost its majority beats on for a while, and so takes back its last beats.
-void Touch::heard_beat(Time real, Duration unbacked) {
-  doubted_ = unbacked > 2 * settings_.beat_interval();
-  claim(real, doubted_ ? real - std::min(unbacked, span()) : real);
+void Touch::heard(Time real, const Wave& wave) {
+  note_arrival(real, wave);
+  if (const auto* beat = std::get_if<Beat>(&wave.question)) {
+    note_upheaval(beat->bulletin.upheaval);
+    // A coordinator that has lost its majority beats on for a while, and so takes back its last
+    // beats.
+    const Duration unbacked = beat->bulletin.unbacked;
+    doubted_ = unbacked > 2 * settings_.beat_interval();
+    claim(real, doubted_ ? real - std::min(unbacked, span()) : real);
+  } else if (const auto* vote = std::get_if<Vote>(&wave.question)) {
+    // No beat comes until the votes have been synced, but a majority is there.
+    const Time backed_at = real - std::clamp(wave.sent() - vote->backed, Duration(), span());
+    if (backed_at_ && real < lost_at() && backed_at - last_.lag > *backed_at_)
+      claim(real, backed_at);
+  } else if (!doubted_) {
+    claim(real, real);
+  }
 }
 
-void Touch::heard_other_wave(Time real) {
-  if (!doubted_) claim(real, real);
+// A relay may stall, and pass a wave on long after the job has been cut off. That shows in a longer
+// gap between two arrivals than between the two starts. A lag that lasts is the path's own, or the
+// clocks' drift, so it fades.
+void Touch::note_arrival(Time real, const Wave& wave) {
+  const Duration gap = wave.sent() - last_.sent;
+  const Duration lag =
+      wave.id.origin == last_.origin ? last_.lag + (real - last_.came) - gap - gap / 8 : Duration();
+  last_ = {wave.id.origin, wave.sent(), real, std::max(lag, Duration())};
+}
+
+void Touch::note_upheaval(Index index) {
+  const std::optional<Time> since = std::exchange(beat_at_, last_.came - last_.lag);
+  if (!arrears_.empty() && index <= arrears_.back().index) return;
+  if (arrears_.size() < kMostArrears) arrears_.push_back({.since = since});
+  arrears_.back().index = index;
 }
 
 void Touch::claim(Time real, Time backed_at) {
   claimed_at_ = backed_at;
   if (backed_at_ && real >= lost_at() && !is_proving()) lost_ = needs_proof_ = true;
-  if (!is_proving()) backed_at_ = std::max(proven_at_, backed_at);
+  if (!is_proving()) backed_at_ = std::max(proven_at_, backed_at - last_.lag);
 }
 
 void Touch::stalled(Duration length) {
@@ -31,11 +62,13 @@ void Touch::stalled(Duration length) {
 }
 
 // One ask at a time, so that a daemon that stalls again and again still gets its answers.
-void Touch::flush(Time now, Time real) {
+void Touch::flush(Time now, Time real, Index applied) {
+  std::erase_if(arrears_, [&](const Arrear& arrear) { return arrear.index <= applied; });
   if (proof_ && upstream_.confirmed() >= proof_->ticket) {
     proven_at_ = std::exchange(proof_, std::nullopt)->asked_at;
     // The answer may have taken long. Old waves came before it, unless there has been a new stall.
     backed_at_ = needs_proof_ ? proven_at_ : std::max(proven_at_, claimed_at_);
+    if (!needs_proof_) last_.lag = {};
     lost_ = false;
   }
   if (!proof_ && std::exchange(needs_proof_, false)) proof_ = {upstream_.ask(now), real};
@@ -44,7 +77,10 @@ void Touch::flush(Time now, Time real) {
 Time Touch::until(Time real) const {
   if (!backed_at_) return {};
   const bool lost = lost_ || (real >= lost_at() && !is_proving());
-  return lost ? lost_at() : lost_at() + settings_.ride_through();
+  const Time heard_until = lost ? lost_at() : lost_at() + settings_.ride_through();
+  if (arrears_.empty()) return heard_until;
+  const std::optional<Time>& since = arrears_.front().since;
+  return since ? std::min(heard_until, *since + span() + settings_.ride_through()) : Time();
 }
 
 }  // namespace pset

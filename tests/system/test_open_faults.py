@@ -11,10 +11,7 @@ FAULTS = {
     "ASleeperFinds": "the job never calls an expired seat",
     "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
     "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",
-    "AnElectionOnSlowDisks": "no beat comes until the vote has been synced",
     "HeavyLossInADeepTree": "now and then, no path carries a beat for a node timeout",
-    "ARelayThatWakesEarly": "a beat counts from its arrival",
-    "ACutIsReportedWithin": "the beats keep to the election timeout, not to the node timeout",
 }
 
 

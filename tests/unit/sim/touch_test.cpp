@@ -115,6 +115,21 @@ TEST_P(Touch, OutlastsACutOfABareMajority) {
   expect_for(2s, {chief, leaf, others[2]}, PSET_STATE_UNCHANGED);
 }
 
+// Beats get through a narrow path, and entries don't.
+TEST_P(Touch, EndsOnANodeThatLacksTheEndOfAVersionButNotForANewSet) {
+  Process& author = stage.observer(chief);
+  stage.cluster.network().set_narrow(leaf, true);
+  ASSERT_EQ(stage.publish(author, create("ice")).status, PSET_OK);
+  expect_for(2s, {leaf}, PSET_STATE_UNCHANGED);
+  ASSERT_EQ(stage.publish(author, change({.kind = EditKind::kDelete, .set = kOcean})).status,
+            PSET_OK);
+  stage.run_for(1500ms);
+  expect_for(1s, {leaf}, PSET_STATE_OUT_OF_TOUCH);
+  stage.cluster.network().set_narrow(leaf, false);
+  stage.run_for(3s);
+  EXPECT_EQ(ranks[leaf]->check({"ice", Version(1)}), PSET_STATE_UNCHANGED);
+}
+
 TEST(OldBeats, ThatARelayPassesOnAsItWakesPutNobodyBackInTouch) {
   Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
   const std::vector<Process*> ranks = stage.attach_ranks(7);
@@ -133,6 +148,27 @@ TEST(OldBeats, ThatARelayPassesOnAsItWakesPutNobodyBackInTouch) {
   stage.run_for(50ms);
   for (const Machine machine : rack) {
     EXPECT_EQ(ranks[machine]->check(kOcean), PSET_STATE_OUT_OF_TOUCH) << "n" << machine;
+  }
+}
+
+TEST(OldBeats, ARelayThatWakesEarlyInACutKeepsNobodyInTouch) {
+  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
+  const std::vector<Process*> ranks = stage.attach_ranks(7);
+  stage.run_for(1s);
+  stage.population.excuse_all();
+  const Machine relay = stage.relays().at(0);
+  const Machines rack = stage.cluster.all_but({stage.coordinator(), stage.relays().at(1)});
+  stage.daemon(relay).pause();
+  stage.run_for(110ms);
+  for (const Machine machine : rack) {
+    if (machine != relay) stage.cluster.cut({machine}, stage.cluster.all_but({machine, relay}));
+  }
+  stage.cluster.cut({relay}, stage.cluster.all_but(rack));
+  stage.run_for(600ms);
+  stage.daemon(relay).resume();
+  stage.run_for(800ms);
+  for (const Machine machine : rack) {
+    EXPECT_EQ(ranks[machine]->check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
   }
 }
 
@@ -163,6 +199,53 @@ TEST(ShortNodeTimeout, StillRidesOutARestartOfTheCoordinator) {
     stage.run_for(5ms);
     ASSERT_EQ(ranks[chief]->check(kOcean), PSET_STATE_UNCHANGED) << look;
   }
+}
+
+TEST(ShortNodeTimeout, ACutIsReportedWithinAShortNodeTimeout) {
+  constexpr Duration kNodeTimeout = 500ms;
+  Stage stage({.nodes = 3, .settings = {.node_timeout = kNodeTimeout}}, ocean_of(3));
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  stage.run_for(1s);
+  const Machine leaf = stage.leaves().at(0);
+  ASSERT_EQ(ranks[leaf]->check({"ocean", Version(1)}), PSET_STATE_UNCHANGED);
+  stage.population.excuse_all();
+  stage.cluster.isolate({leaf});
+  stage.run_for(kNodeTimeout);
+  EXPECT_EQ(ranks[leaf]->check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+}
+
+bool is_ever_out_of_touch(Stage& stage, const std::vector<Process*>& ranks, Duration span) {
+  const auto is_out = [](Process* rank) {
+    return rank->check({"ocean", Version(1)}) == PSET_STATE_OUT_OF_TOUCH;
+  };
+  for (Duration passed{}; passed < span; passed += 10ms) {
+    stage.run_for(10ms);
+    if (std::ranges::any_of(ranks, is_out)) return true;
+  }
+  return false;
+}
+
+TEST(SlowDisks, AnElectionOnSlowDisksDoesNotReportAShortPause) {
+  Stage stage({.nodes = 3, .sync_time = 300ms}, ocean_of(3));
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  for (int turn = 0; turn < 10; ++turn) {
+    stage.run_for(7s + turn * 10ms);
+    Daemon& chief = stage.daemon(stage.coordinator());
+    chief.pause();
+    stage.run_for(490ms);
+    chief.resume();
+    ASSERT_FALSE(is_ever_out_of_touch(stage, ranks, 3s));
+  }
+}
+
+// The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.
+TEST(OpenFaults, DISABLED_HeavyLossInADeepTreeRollsNobodyBack) {
+  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
+  const std::vector<Process*> ranks = stage.attach_ranks(7);
+  stage.run_for(1s);
+  stage.population.excuse_all();
+  stage.cluster.network().set_weather({.loss = 0.2});
+  EXPECT_FALSE(is_ever_out_of_touch(stage, ranks, 3600s));
 }
 
 TEST(LongSteps, AProcessThatOnlyComputesKeepsUpThroughWritesAndRestarts) {
