@@ -8,7 +8,7 @@
   entry that it follows. A newcomer is sent away with the status, and the board has it for one that wakes when its daemon has gone. A meeting whose outcome is out of reach gives `UNKNOWN`.
 - **What can't be fixed.** A node that is back later finds only ports that refuse, as after a crash of all daemons. `pset wait` and the launcher then give up with a reason, and ask for no requeue.
   A daemon that is back with an empty directory is byte for byte one of the next run, so it stays, and a `pset wait` that starts beside it waits for that run.
-- **Not tried.** A process that is stopped for longer gets `UNKNOWN`, though the outcome is in its node's log. The library would have to read that format.
+- **Fixed later.** [A process that was stopped for longer](sleeper-misses-its-last-outcome.md) got `UNKNOWN`.
 - **Wrong at first.** A seat counted as told once it answered a beat; a model tester of this fix showed that the others then left in the midst of a long entry. The same tester showed that
   `pset init` did not outwait the daemons that stayed, that a restarted daemon must also wait for processes that have yet to come back, that an emptied one must pass the end on to its
   processes, and that a node which had been silent for a minute must be waited for too. An existing test showed that they must not wait for a seat whose address the next run has taken.

@@ -1,6 +1,8 @@
-# A process that outsleeps its daemon gets `UNKNOWN` (open)
+# A process that outslept its daemon got `UNKNOWN`
 
 - **Found by** a model reviewer, in [the fix for the job's end](end-was-a-timer.md).
-- **Cause.** A daemon stays for 15 s at most. If the stopped process has missed more than shared memory holds, the outcome of its last meeting or change is then only in the node's log.
-- **Not tried.** The library would have to read that format.
-- **Test.** `test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held`, expected to fail. It passes if the process wakes after 3 s, or has missed little.
+- **Cause.** A daemon stays for 15 s at most. If the stopped process had missed more than the board's ring holds, the outcome of its last meeting or change was then only in the node's log.
+- **Fix.** Each process shows in its mailbox how far it has read. A daemon that parts copies all later entries to the board, which outlives it. So the library need not read the log's format.
+- **Left.** `UNKNOWN` remains the answer if that daemon was killed before it parted, or the node's longest sleeper missed over 32 MiB before the outcome.
+- **Test.** `test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held`, which was expected to fail before.
+- **Cost.** 32 MiB of addresses, which take memory only when they are used.

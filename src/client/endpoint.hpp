@@ -31,6 +31,7 @@ class Endpoint {
   [[nodiscard]] bool is_idle() const { return mailbox_->is_idle(); }
   [[nodiscard]] bool is_amid_message() const { return mailbox_->is_amid_message(); }
   [[nodiscard]] bool hung_up() const;
+  void set_reached(Index index) { mailbox_->set_reached(index); }
   void beat() { mailbox_->beat(); }
 
   // After a fork: lets go of the parent's connection without ending it.

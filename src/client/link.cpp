@@ -138,11 +138,14 @@ pset_state DaemonLink::check(Member& member, const SetName& set, std::atomic<uin
   if (disowned_) return PSET_STATE_OUT_OF_TOUCH;
   Lock lock(mutex_);
   Time now;
-  for (;;) {
+  // Another sleep does not begin the wait again, and is no part of it.
+  Duration waited{};
+  for (Time before = kNever;; before = now) {
     now = read_clock();  // first, so that a pause here is not taken for the daemon's
     take_in(now);
     give_out(now);
-    if (!may_wait || !is_waking(now, member, set)) break;
+    if (before != kNever) waited += woke_at_ > before ? kWakingPoll : now - before;
+    if (!may_wait || waited >= longest_waking() || !is_waking(now, member, set)) break;
     ++member.blocked_calls;
     wakers_.sleep(lock, now + kWakingPoll);
     --member.blocked_calls;
@@ -162,7 +165,7 @@ bool DaemonLink::is_waking(Time now, const Member& member, const SetName& set) {
   if (session.closed || now < session.in_touch_until) return false;
   const pset_state state = client_.check(*member.attachment, set);
   return state != PSET_STATE_CHANGED && state != PSET_STATE_EVICTED &&
-         now < woke_at_ + 2 * session.node_timeout;
+         now < woke_at_ + longest_waking();
 }
 
 bool DaemonLink::is_overtaken(const SetName& set) {
@@ -212,10 +215,12 @@ void DaemonLink::catch_up() {
 void DaemonLink::read_board() {
   if (!serving_) return;
   const Index applied = board_->applied();
-  for (const News& news : board_->read_news()) {
-    client_.learn(news);
-    ++changes_;
-  }
+  const auto learn = [&](const std::vector<News>& entries) {
+    for (const News& news : entries) client_.learn(news);
+    changes_ += entries.size();
+  };
+  learn(board_->read_news());
+  if (client_.session().replica.index() < applied) learn(board_->read_bequest());
   board_->compare_clocks([] { return read_clock(); });
   client_.observe(applied, board_->alive());
   client_.observe_touch(board_->in_touch_until());
@@ -260,6 +265,7 @@ void DaemonLink::call_keeper() {
 void DaemonLink::give_out(Time now) {
   const std::vector<ToDesk> messages = client_.flush(now);
   if (endpoint_ && endpoint_->greeted()) {
+    endpoint_->set_reached(client_.session().replica.index());
     endpoint_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
   }
   // The caller may go and compute. A daemon that is stopping waits for the connection to close.

@@ -101,6 +101,7 @@ class DaemonLink {
   [[nodiscard]] CallId begin(Time now, const Member& member, Call call, int64_t timeout_ms);
   [[nodiscard]] Answer await(Lock& lock, Member& member, CallId id);
   [[nodiscard]] bool is_waking(Time now, const Member& member, const SetName& set);
+  [[nodiscard]] Duration longest_waking() const { return 2 * client_.session().node_timeout; }
   void reset_timer(Time now);
   [[nodiscard]] bool is_up_to_date() const;
   void catch_up();

@@ -50,6 +50,7 @@ class LocalConnection {
   // Whether there has been a heartbeat since the last call.
   [[nodiscard]] bool take_pulse(Time now);
   [[nodiscard]] Duration silence(Time now) const { return now - pulsed_; }
+  [[nodiscard]] Index reached() const { return mailbox_.reached(); }
   [[nodiscard]] pid_t peer() const { return peer_; }
   void set_debugged(bool debugged) { debugged_ = debugged; }
   [[nodiscard]] bool debugged() const { return debugged_; }

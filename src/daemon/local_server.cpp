@@ -54,6 +54,7 @@ class LocalServer::Server {
     board_.stamp(now, node_.in_touch_until(now));
     stamped_ = now;
     keep_from_lapping(effects, out.news);
+    if (effects.farewell) bequeath();
 
     // A process that rang may have made room for more.
     std::vector<ConnectionId>& active = readable_;
@@ -177,6 +178,28 @@ class LocalServer::Server {
     for (const auto& [id, connection] : connections_) connection->summon();
   }
 
+  // A process that is stopped may wake when this daemon has gone, and no other will come. The
+  // entries that it has missed may hold the outcome of its last meeting or change.
+  void bequeath() {
+    if (!bequeathed_to_) bequeathed_to_ = least_reached();
+    while (bequeathed_to_ && !bequest_is_full_ && *bequeathed_to_ < node_.applied()) {
+      const Missed missed = desk_.missed_from(bequeathed_to_->next());
+      if (missed.entries.empty()) return;
+      bequest_is_full_ = !std::ranges::all_of(
+          missed.entries, [&](const News& news) { return board_.bequeath(news); });
+      bequeathed_to_ = missed.entries.back().index;
+    }
+  }
+
+  [[nodiscard]] std::optional<Index> least_reached() const {
+    std::optional<Index> least;
+    for (const auto& [id, connection] : connections_) {
+      const Index reached = connection->reached();
+      if (reached != Index()) least = std::min(least.value_or(reached), reached);
+    }
+    return least;
+  }
+
   void send_and_wake(const std::vector<ConnectionId>& active, bool news) {
     std::vector<ConnectionId> answered;
     for (const ConnectionId id : active) {
@@ -233,6 +256,8 @@ class LocalServer::Server {
   Time pulses_checked_;
   Time stamped_;
   size_t unsummoned_bytes_ = 0;
+  std::optional<Index> bequeathed_to_;
+  bool bequest_is_full_ = false;
   Places places_;
   std::string refusal_;
   bool exhausted_ = false;

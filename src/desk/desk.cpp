@@ -218,7 +218,7 @@ Recalled Desk::look_up(const Recall& recall) {
   return answer;
 }
 
-bool Desk::send_missed(ConnectionId to, Index first) {
+Missed Desk::missed_from(Index first) {
   Missed missed;
   size_t bytes = 0;
   for (Index after = std::max(first, Index(1)).previous();
@@ -232,6 +232,11 @@ bool Desk::send_missed(ConnectionId to, Index first) {
     missed.entries.push_back(to_news(node_, index, *entry, *batch));
     missed.entries.back().dropped = index.previous().value - std::exchange(after, index).value;
   }
+  return missed;
+}
+
+bool Desk::send_missed(ConnectionId to, Index first) {
+  Missed missed = missed_from(first);
   if (missed.entries.empty()) return false;
   if (const Alarm* alarm = node_.alarm()) missed.entries.push_back(to_news(*alarm));
   replies_.push_back({to, std::move(missed)});

@@ -41,6 +41,9 @@ class Desk {
   [[nodiscard]] DeskEffects after_flush(Time now, const Effects& effects);
   [[nodiscard]] Time deadline() const;
 
+  // Some of the applied entries from `first` on; none if that one is not at hand yet.
+  [[nodiscard]] Missed missed_from(Index first);
+
  private:
   struct Connection {
     Hello hello;

@@ -7,6 +7,14 @@ namespace {
 
 constexpr size_t kNewsBytes = decltype(BoardLayout::news)::kCapacity;
 
+std::vector<News> decode_frames(std::string_view frames) {
+  std::vector<News> entries;
+  while (const auto frame = take_frame(frames)) {
+    if (Result<News> news = decode<News>(*frame)) entries.push_back(std::move(*news));
+  }
+  return entries;
+}
+
 }  // namespace
 
 Result<BoardWriter> BoardWriter::create() {
@@ -51,6 +59,16 @@ void BoardWriter::post(const News& news) {
   announce(news.index);
 }
 
+bool BoardWriter::bequeath(const News& news) {
+  std::string frame;
+  append_frame(frame, news);
+  const uint64_t start = board().bequeathed.load();
+  if (frame.size() > sizeof(BoardLayout::bequest) - start) return false;
+  frame.copy(board().bequest + start, frame.size());
+  board().bequeathed.store(start + frame.size());
+  return true;
+}
+
 void BoardWriter::stamp(Time now, Time in_touch_until) {
   board().in_touch_until.store(in_touch_until, std::memory_order_release);
   board().alive.store(now, std::memory_order_release);
@@ -65,6 +83,7 @@ Result<BoardReader> BoardReader::open(int file) {
 Result<> BoardReader::reopen(int file) {
   return memory_.replace(file).map([&] {
     position_ = board().written.load();
+    inherited_ = 0;
     std::atomic_ref(skew_).store(Duration::max());
   });
 }
@@ -77,13 +96,13 @@ std::vector<News> BoardReader::read_news() {
   board().news.append_to(copy, start, end - start);
   std::atomic_thread_fence(std::memory_order_acquire);
   if (board().reserved.load() - start > kNewsBytes) return {};
+  return decode_frames(copy);
+}
 
-  std::vector<News> entries;
-  std::string_view frames = copy;
-  while (const auto frame = take_frame(frames)) {
-    if (Result<News> news = decode<News>(*frame)) entries.push_back(std::move(*news));
-  }
-  return entries;
+std::vector<News> BoardReader::read_bequest() {
+  const uint64_t end = board().bequeathed.load();
+  const uint64_t start = std::exchange(inherited_, end);
+  return decode_frames({board().bequest + start, end - start});
 }
 
 std::optional<pset_member_info> BoardReader::describe(ProcessId process) const {

@@ -27,6 +27,9 @@ struct BoardLayout {
   std::atomic<uint64_t> written;
   Ring<size_t{256} << 10> news;
   MemberTable<size_t{512} << 20> members;
+  // What readers that sleep through the daemon's parting have missed. It is only added to.
+  std::atomic<uint64_t> bequeathed;
+  char bequest[size_t{32} << 20];
   static_assert(decltype(members)::kMostLive >= kMaxProcesses);
 };
 
@@ -54,6 +57,8 @@ class BoardWriter {
     board().job_status.store(job_status);
     board().ended.store(true);
   }
+  // For the same reader, the entries that it lacks, in their order. False if there is no room.
+  [[nodiscard]] bool bequeath(const News& news);
   void stamp(Time now, Time in_touch_until);
 
  private:
@@ -93,6 +98,8 @@ class BoardReader {
 
   // The entries posted since the last call, or none if the writer has lapped this reader.
   [[nodiscard]] std::vector<News> read_news();
+  // The entries bequeathed since the last call.
+  [[nodiscard]] std::vector<News> read_bequest();
   [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process) const;
 
  private:
@@ -106,6 +113,7 @@ class BoardReader {
 
   Mapping memory_;
   uint64_t position_;
+  uint64_t inherited_ = 0;  // bytes of the bequest
   // The reader's clock less the daemon's: the least age that a stamp has been seen to have.
   alignas(8) mutable Duration skew_ = Duration::max();
 };

@@ -21,7 +21,8 @@ struct MailboxLayout {
   using Bytes = Ring<size_t{16} << 10>;
 
   std::atomic<uint32_t> pulse;
-  std::atomic<uint32_t> rung;  // the daemon has been woken, and has not looked yet
+  std::atomic<uint32_t> rung;     // the daemon has been woken, and has not looked yet
+  std::atomic<uint64_t> reached;  // the last entry that the process has; 0 before its first view
   Stream streams[2];
   Bytes bytes[2];
 };
@@ -73,6 +74,9 @@ class Mailbox {
   [[nodiscard]] bool ring() { return shared().rung.exchange(1) == 0; }
   // For the daemon, before receive().
   void answer_ring() { shared().rung.store(0); }
+
+  void set_reached(Index index) { shared().reached.store(index.value, std::memory_order_relaxed); }
+  [[nodiscard]] Index reached() const { return Index(shared().reached.load()); }
 
   void beat() { shared().pulse.fetch_add(1, std::memory_order_relaxed); }
   // Whether there has been a beat since the last call.

@@ -226,7 +226,6 @@ except pset.Error as error:
 """
 
 
-@pytest.mark.xfail(reason="the library does not read the log that its daemon has left")
 def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_cluster):
     cluster = make_cluster().up(1, '[[set]]\nname = "pair"\nranks = "0-1"\n')
     cluster.json("hold")

@@ -1,5 +1,10 @@
 """What a process is told when its majority or its daemon has gone."""
 
+import contextlib
+import os
+import signal
+import subprocess
+import sys
 import time
 
 import pset
@@ -33,7 +38,6 @@ def test_a_handle_to_a_dead_job_does_not_keep_an_attach_from_the_next(make_clust
         new.close()
 
 
-@pytest.mark.xfail(reason="nothing records who a deleted set's members were")
 def test_a_spare_that_left_does_not_make_a_deleted_sets_crash_a_finish(make_cluster):
     cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0"\n')
     member = pset.attach(cluster.node(0), rank=0)
@@ -41,3 +45,28 @@ def test_a_spare_that_left_does_not_make_a_deleted_sets_crash_a_finish(make_clus
     cluster.json("publish", "delete", "all")
     member.close()
     assert cluster.pset("wait", "--stall", "1s", "--timeout", "20s").returncode == 75
+
+
+CHECKER = """
+import os, pset, signal
+me = pset.attach(role=pset.Role.OBSERVER)
+ocean = me.latest()["ocean"]
+os.kill(os.getpid(), signal.SIGSTOP)
+raise SystemExit(me.check(ocean) != pset.State.OUT_OF_TOUCH)
+"""
+
+
+def test_a_check_returns_in_a_process_that_is_stopped_again_and_again(job):
+    checker = job.start_rank(99, 0, [sys.executable, "-c", CHECKER])
+    os.waitpid(checker.pid, os.WUNTRACED)
+    for node in (1, 2):
+        job.kill_daemon(node)
+    time.sleep(1)
+    for _ in range(15):
+        time.sleep(1)
+        checker.send_signal(signal.SIGCONT)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            checker.wait(1.2)
+            break
+        checker.send_signal(signal.SIGSTOP)
+    assert checker.poll() == 0
