@@ -108,6 +108,11 @@ Result<> check_owner(const fs::path& dir) {
       });
 }
 
+void announce_wait_for_successor(const fs::path& dir, Duration patience) {
+  progress(fmt::format("the job in {} has ended; waiting {} for a new job's daemon", dir.string(),
+                       format_duration(patience)));
+}
+
 // The end is kept from the first look, since its daemon may leave no trace of it.
 std::optional<End> await_successor(const fs::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
@@ -119,8 +124,7 @@ std::optional<End> await_successor(const fs::path& dir, Duration patience) {
   const Result<JobNote> first = read_job_note(dir);
   std::optional<End> end = end_shown_in(dir);
   if (!end) return std::nullopt;
-  progress(fmt::format("the job in {} has ended; waiting {} for a new job's daemon", dir.string(),
-                       format_duration(patience)));
+  announce_wait_for_successor(dir, patience);
   for (const Time until = current_time() + patience; current_time() < until;) {
     std::this_thread::sleep_for(kPollInterval);
     const Result<JobNote> note = read_job_note(dir);

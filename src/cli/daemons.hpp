@@ -34,6 +34,7 @@ void require_own_folder(const std::filesystem::path& dir);
 // starting. Gives that daemon up to kHandoverTime, or `patience`, to take or mark the directory.
 // Returns that end, if none has come.
 std::optional<End> await_successor(const std::filesystem::path& dir, Duration patience);
+void announce_wait_for_successor(const std::filesystem::path& dir, Duration patience);
 
 struct Daemon {
   std::filesystem::path dir;

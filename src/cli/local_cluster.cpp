@@ -211,7 +211,7 @@ void LocalCluster::set_last_job_aside() const {
   fs::create_directory(starting, state_);
   if (const std::vector<fs::path> files = job_files(state_); !files.empty()) {
     const bool failed = fs::exists(starting / kCleared);
-    const fs::path shelf = failed ? starting / kFailed : state_ / kPrevious;
+    const fs::path shelf = failed ? starting / kFailed : previous_directory(state_);
     fs::remove_all(starting / (failed ? kFailed : kOlder));
     if (fs::exists(shelf)) fs::rename(shelf, starting / kOlder);
     fs::create_directory(shelf, state_);
@@ -247,6 +247,8 @@ void LocalCluster::await_daemons(Children& children, Duration patience, bool wit
     children.pause(kPollInterval);
   }
 }
+
+fs::path previous_directory(const fs::path& state) { return state / kPrevious; }
 
 bool is_local_cluster(const fs::path& state) {
   return fs::exists(state / kClusterLockName) && !read_log_header(state);

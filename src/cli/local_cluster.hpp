@@ -52,6 +52,8 @@ class LocalCluster {
 
 // Whether `pset up` or `pset run` has used this directory.
 [[nodiscard]] bool is_local_cluster(const std::filesystem::path& state);
+// Where a new job puts the folders of the one before it.
+[[nodiscard]] std::filesystem::path previous_directory(const std::filesystem::path& state);
 // For the directory of a local cluster's daemon, the cluster's; for any other, itself.
 [[nodiscard]] std::filesystem::path state_directory(const std::filesystem::path& dir);
 // Whether any of the cluster's daemons is running now, frozen or not, whoever has started them.

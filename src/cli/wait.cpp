@@ -10,6 +10,7 @@
 #include "cli/daemons.hpp"
 #include "cli/empty_watch.hpp"
 #include "cli/job_log.hpp"
+#include "cli/local_cluster.hpp"
 #include "cli/remote_log.hpp"
 #include "launch/peer_watch.hpp"
 #include "wire/port_survey.hpp"
@@ -60,17 +61,67 @@ std::string hindrance_in(const admin::Status& status) {
   return "";
 }
 
-// Every log of a local cluster is at hand.
-Sight look_at_cluster(const fs::path& dir) {
-  const Result<std::optional<End>> end = find_end(dir);
-  if (end && *end) return {*end};
-  std::this_thread::sleep_for(kLookInterval);
-  if (const Result<Daemon> daemon = end ? find_daemon(dir) : tl::unexpected(end.error())) {
-    return {.hindrance = hindrance_in(daemon->status)};
+// Each run of a local cluster has addresses of its own.
+std::optional<JobIdentity> run_in(const fs::path& state) {
+  for (const fs::path& node : daemon_directories(state)) {
+    if (const Result<JobNote> note = read_job_note(node)) return note->identity;
   }
-  if (end || std::ranges::any_of(daemon_directories(dir), has_daemon)) return {};
-  return {.lost = end.error()};
+  return std::nullopt;
 }
+
+// Every log of a local cluster is at hand. A new run may move them aside at any time.
+class ClusterWatch {
+ public:
+  explicit ClusterWatch(fs::path dir) : dir_(std::move(dir)) {}
+
+  // As await_successor() does for a daemon's directory.
+  std::optional<End> await_next_run(Duration patience) {
+    patience = std::min(patience, kHandoverTime);
+    if (patience == Duration::zero()) return std::nullopt;
+    const std::optional<JobIdentity> first = run_in(dir_);
+    std::optional<End> end = look().end;
+    if (!end) return std::nullopt;
+    announce_wait_for_successor(dir_, patience);
+    for (const Time until = current_time() + patience; current_time() < until;) {
+      std::this_thread::sleep_for(kPollInterval);
+      if (run_in(dir_) != first) return std::nullopt;
+    }
+    return end;
+  }
+
+  Sight look() {
+    const std::optional<JobIdentity> here = run_in(dir_);
+    const fs::path shelf = previous_directory(dir_);
+    const bool moved = followed_ && here != followed_ && (here || run_in(shelf) == followed_);
+    const Sight sight = moved ? look_at(shelf, followed_) : look_at(dir_, here);
+    if (!sight.end) std::this_thread::sleep_for(kLookInterval);
+    return sight;
+  }
+
+ private:
+  // What it finds counts only if that run is still in its place afterwards.
+  Sight look_at(const fs::path& state, const std::optional<JobIdentity>& run) {
+    try {
+      const Result<std::optional<End>> end = find_end(state);
+      if (run_in(state) == run) {
+        if (end && *end) return {*end};
+        if (end && !followed_) followed_ = run;
+        if (const Result<Daemon> daemon = end ? find_daemon(state) : tl::unexpected(end.error())) {
+          return {.hindrance = hindrance_in(daemon->status)};
+        }
+        if (end || std::ranges::any_of(daemon_directories(state), has_daemon)) return {};
+        return {.lost = end.error()};
+      }
+    } catch (const Failure&) {
+      if (run_in(state) == run) throw;
+    }
+    if (!followed_) return {};
+    return {.lost = Error{PSET_CONFLICT, fmt::format("another job has taken {}", dir_.string())}};
+  }
+
+  fs::path dir_;
+  std::optional<JobIdentity> followed_;  // the first run that was seen before its end
+};
 
 // Watches the job through one node's daemon, and through the others when that can't tell.
 class NodeWatch {
@@ -245,8 +296,12 @@ int wait(const Context& context, const WaitOptions& options) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", context.dir.string());
   }
   require_own_folder(context.dir);
-  const bool cluster = daemon_directories(context.dir)[0] != context.dir;
-  if (const auto end = cluster ? std::nullopt : await_successor(context.dir, options.patience)) {
+  const auto is_cluster = [&] { return daemon_directories(context.dir)[0] != context.dir; };
+  bool cluster = is_cluster();
+  if (cluster) must(check_uncontested(context.dir, JobClaim::from_environment()));
+  ClusterWatch nodes(context.dir);
+  if (const auto end = cluster ? nodes.await_next_run(options.patience)
+                               : await_successor(context.dir, options.patience)) {
     return conclude(context.out, *end);
   }
   NodeWatch node(context.dir, options.patience);
@@ -256,10 +311,11 @@ int wait(const Context& context, const WaitOptions& options) {
   bool told = false;
   while (true) {
     const Time before = current_time();
+    cluster = cluster || is_cluster();  // an empty directory may become one
     if (cluster && before - start < kHandoverTime) {
       must(check_uncontested(context.dir, JobClaim::from_environment()));
     }
-    const Sight sight = cluster ? look_at_cluster(context.dir) : node.look();
+    const Sight sight = cluster ? nodes.look() : node.look();
     if (sight.end && !cluster) await_end_on_disk(context.dir);
     if (sight.end) return conclude(context.out, *sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);

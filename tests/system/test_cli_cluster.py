@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+from pathlib import Path
 
 import pytest
 from harness import BIN, LAYOUT, PATIENCE_S, WORKER, eventually, has_exited, is_running, run_pset
@@ -98,6 +99,35 @@ def test_wait_gives_the_status_during_and_after_the_job(job):
     for node in range(3):
         late = job.pset("wait", node=node)
         assert (late.returncode, late.stdout) == (7, "the job has ended with status 7: enough\n")
+
+
+def await_first_look(waiter):
+    """It sleeps only between looks."""
+    calls = Path(f"/proc/{waiter.pid}/wchan")
+    eventually(lambda: "nanosleep" in calls.read_text())
+
+
+def test_wait_keeps_to_its_run_when_the_next_takes_the_directory(make_cluster):
+    cluster = make_cluster().up(1, None)
+    waiter = cluster.start_pset("wait")
+    await_first_look(waiter)
+    waiter.send_signal(signal.SIGSTOP)
+    cluster.json("end", "--status", 7)
+    cluster.up(1, None).json("end")
+    waiter.send_signal(signal.SIGCONT)
+    assert waiter.wait(PATIENCE_S) == 7
+
+
+@pytest.mark.parametrize("used", [True, False])
+def test_wait_follows_a_run_that_begins_just_after_it(make_cluster, used):
+    cluster = make_cluster()
+    cluster.dir.mkdir(0o700, exist_ok=True)
+    if used:
+        cluster.up(1, None).json("down")
+    waiter = cluster.start_pset("wait")
+    await_first_look(waiter)
+    cluster.up(1, None).json("end", "--status", 7)
+    assert waiter.wait(PATIENCE_S) == 7
 
 
 def test_wait_gives_up_on_a_job_that_died(cluster):
