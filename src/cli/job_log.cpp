@@ -158,6 +158,10 @@ Result<std::optional<End>> find_end(const fs::path& dir) {
     }
   }
   if (daemon) return std::nullopt;
+  // A slow disk may have kept the end from the log.
+  for (const fs::path& candidate : candidates) {
+    if (const std::optional<int32_t> noted = read_end_note(candidate)) return End{*noted};
+  }
   return fail(PSET_UNREACHABLE, "no daemon answers in {}, and no log there shows the job's end",
               dir.string());
 }

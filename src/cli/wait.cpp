@@ -13,6 +13,7 @@
 #include "cli/local_cluster.hpp"
 #include "cli/remote_log.hpp"
 #include "launch/peer_watch.hpp"
+#include "local/end_note.hpp"
 #include "wire/port_survey.hpp"
 
 namespace pset::cli {
@@ -158,6 +159,8 @@ class NodeWatch {
     if (log_has_changed()) {
       if (std::optional<End> end = learn_from_log()) return {end};
     }
+    // A slow disk may have kept the end from the log.
+    if (const std::optional<int32_t> noted = read_end_note(dir_, job_)) return {End{*noted}};
     return look_elsewhere(Error{
         PSET_UNREACHABLE,
         fmt::format("no daemon answers in {} or on the job's other nodes, and no log there shows "

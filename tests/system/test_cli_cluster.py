@@ -130,6 +130,17 @@ def test_wait_follows_a_run_that_begins_just_after_it(make_cluster, used):
     assert waiter.wait(PATIENCE_S) == 7
 
 
+def test_wait_reads_the_note_of_an_end_that_the_log_lacks(make_cluster):
+    cluster = make_cluster().up(1, None)
+    log = cluster.node(0) / "log"
+    before = log.read_bytes()
+    cluster.json("end", "--status", 7)
+    eventually(lambda: not any(map(is_running, pids_in(cluster))))
+    log.write_bytes(before)
+    for node in (0, None):
+        assert cluster.pset("wait", "--patience", "0", node=node).returncode == 7
+
+
 def test_wait_gives_up_on_a_job_that_died(cluster):
     assert cluster.pset("wait", "--timeout", "1ms").returncode == 1
     for node in range(3):
