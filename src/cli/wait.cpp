@@ -94,7 +94,7 @@ class ClusterWatch {
     const std::optional<JobIdentity> here = run_in(dir_);
     const fs::path shelf = previous_directory(dir_);
     const bool moved = followed_ && here != followed_ && (here || run_in(shelf) == followed_);
-    const Sight sight = moved ? look_at(shelf, followed_) : look_at(dir_, here);
+    Sight sight = moved ? look_at(shelf, followed_) : look_at(dir_, here);
     if (!sight.end) std::this_thread::sleep_for(kLookInterval);
     return sight;
   }
