@@ -33,6 +33,7 @@ constexpr const char* kPrevious = "previous";
 constexpr const char* kStarting = "cluster.starting";
 constexpr const char* kOlder = "older";      // what was kPrevious
 constexpr const char* kFailed = "failed";    // what an earlier start has left
+constexpr const char* kMoving = "moving";    // says that kPrevious has a part of the last job
 constexpr const char* kCleared = "cleared";  // says that the nodes' folders are this start's
 
 // Says how far a step has come, if it takes long.
@@ -209,15 +210,26 @@ void LocalCluster::set_last_job_aside() const {
   fs::remove(state_ / kContestedName);
   const fs::path starting = state_ / kStarting;
   fs::create_directory(starting, state_);
+  const auto mark = [&](const char* name) {
+    if (!std::ofstream(starting / name)) throw system_failure("write in " + starting.string());
+  };
   if (const std::vector<fs::path> files = job_files(state_); !files.empty()) {
     const bool failed = fs::exists(starting / kCleared);
     const fs::path shelf = failed ? starting / kFailed : previous_directory(state_);
-    fs::remove_all(starting / (failed ? kFailed : kOlder));
-    if (fs::exists(shelf)) fs::rename(shelf, starting / kOlder);
+    if (failed) {
+      fs::remove_all(shelf);
+    } else if (!fs::exists(starting / kMoving)) {
+      if (fs::exists(shelf)) {
+        fs::remove_all(starting / kOlder);
+        fs::rename(shelf, starting / kOlder);
+      }
+      mark(kMoving);
+    }
     fs::create_directory(shelf, state_);
     for (const fs::path& file : files) fs::rename(file, shelf / file.filename());
   }
-  if (!std::ofstream(starting / kCleared)) throw system_failure("write in " + starting.string());
+  mark(kCleared);
+  fs::remove(starting / kMoving);
 }
 
 void LocalCluster::confirm() const {
