@@ -209,7 +209,10 @@ Result<> move_job(const fs::path& from, const fs::path& to) {
   return moved.and_then([&] { return sync_directory(to); })
       .and_then([&] { return sync_directory(to.parent_path()); })
       .and_then([&] { return sync_directory(from); })
-      .map([&] { ::unlink((from / kArchiveName).c_str()); });
+      .map([&] {
+        ::unlink((from / kArchiveName).c_str());
+        remove_end_note(from);  // one that is a link has stayed
+      });
 }
 
 // Release 0.2.0 shelves a log without its archive, and a kill can leave a second name of one.

@@ -9,6 +9,7 @@
 #include "base/hash.hpp"
 #include "base/own_folder.hpp"
 #include "base/text.hpp"
+#include "local/end_note.hpp"
 #include "local/unix_socket.hpp"
 
 namespace pset {
@@ -78,7 +79,14 @@ Result<> check_intent(const fs::path& dir, const JobClaim& caller, Intent intent
   return check_uncontested(dir, caller);
 }
 
+// The disk had no room for a name.
+bool is_contested_blankly(const fs::path& dir) {
+  std::error_code missing;
+  return fs::file_size(dir / kContestedName, missing) == 0;
+}
+
 bool is_contested_by(const fs::path& dir, const std::string& name) {
+  if (is_contested_blankly(dir)) return read_end_note(dir).has_value();
   std::ifstream names(dir / kContestedName);
   for (std::string line; std::getline(names, line);) {
     if (line == name || line == name + kForAnEnd) return true;
@@ -147,7 +155,7 @@ void contest(const fs::path& dir, const JobClaim& caller, Obstacle obstacle) {
 void withdraw_contest(const fs::path& dir) {
   std::ifstream names(dir / kContestedName);
   std::string rest;
-  bool any = false;
+  bool any = is_contested_blankly(dir);
   for (std::string line; std::getline(names, line);) {
     any = any || line.ends_with(kForAnEnd);
     if (!line.ends_with(kForAnEnd)) rest += line + '\n';

@@ -90,6 +90,23 @@ def test_a_bad_disk_costs_a_node_its_vote_and_not_its_rank(job, kind):
     job.assert_ranks_untouched()
 
 
+def test_a_daemon_with_a_full_disk_leaves_word_of_the_end(job):
+    job.begin()
+    with job.fault("full", 2):
+        job.json("end", "--status=4", node=0)
+        eventually(lambda: not is_running(job.daemon_pid(2)), 30)
+    assert job.pset("wait", "--patience=1s", node=2).returncode == 4
+
+
+@pytest.mark.xfail(reason="only the coordinator knows who has no vote, and it does not answer")
+def test_retire_says_that_a_full_disk_would_leave_no_majority(job):
+    job.up(3, None)
+    with job.fault("full", 2):
+        job.create("ice")
+        eventually(lambda: job.status(2)["disk_error"])
+        assert job.pset("retire", "1", node=0).returncode == 3
+
+
 def test_the_history_of_a_node_with_a_full_disk_says_that_it_is_behind(job):
     job.begin()
     with job.fault("full", 2):

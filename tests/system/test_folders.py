@@ -9,7 +9,7 @@ import time
 
 import pytest
 from by_hand import ONE_RANK, Job, host
-from harness import PATIENCE_S, ROOT, eventually, is_running, run_pset
+from harness import BIN, PATIENCE_S, ROOT, eventually, is_running, run_pset
 
 STRANGER = 61235
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
@@ -170,6 +170,32 @@ def test_a_start_that_fails_deletes_no_jobs_log(site):
     site.up(1)
     assert has("previous", "newer") and not (site.dir / "cluster.starting").exists()
     assert (site.dir / "previous.failed").exists()
+
+
+def test_a_start_that_is_killed_while_it_moves_the_last_job_deletes_none_of_it(site):
+    site.up(2).json("down")
+    for rank in range(3000):
+        (site.dir / f"rank{rank}.pid").touch()
+    killed = site.start([BIN / "pset", "up", "--dir", site.dir, "--nodes=1"])
+    while killed.poll() is None and not (site.dir / "previous").exists():
+        pass
+    while killed.poll() is None and not os.listdir(site.dir / "previous"):
+        pass
+    killed.kill()
+    killed.wait()
+    if not (site.dir / "cluster.starting").exists() or not list(site.dir.glob("rank*.pid")):
+        pytest.skip("the kill came too late")
+    site.up(1)
+    kept = {path.name for path in (site.dir / "previous").iterdir()}
+    assert len(kept) == 3004 and {"node0", "node1"} < kept
+
+
+def test_wait_takes_no_end_from_a_folder_whose_contest_found_no_room(site):
+    job = Job(site, [1]).begin()
+    assert job.pset(1, "end").returncode == 0
+    assert job.daemons[1].wait(PATIENCE_S) == 0
+    (job.dir(1) / "contested").touch()
+    assert job.pset(1, "wait", "--patience=1s").returncode != 0
 
 
 def test_up_waits_for_the_daemons_of_a_job_that_has_ended(site):
