@@ -1,10 +1,14 @@
-# A paused daemon on a busy, slow link stays behind (open)
+# A paused daemon on a busy, slow link stayed behind (partly open)
 
-- **Found by** a model tester who read other systems' bug reports, at 2d1fe0e. [Freight](long-messages-stop-the-job.md) mended it for a link of 20 Mbit/s
-  that the log fills to 29%, but not at 37%. The link stays full after a pause of 3 s, and the daemon stays 20 to 40 entries behind.
-- **It shows sooner since a3c1113.** That tester's load makes and deletes 600 empty sets, and each now [has a record](report-of-a-silent-daemon.md) in the entry. The same
-  load then fills 31% of the link, not 23%. It failed 8 of 8 runs, against 0 of 8 at c71b0e3. With the load cut to 24% it failed one of two.
-  No run had only that commit taken out. It stays, since it mends a wrong answer and the hang is older.
+- **Found by** a model tester who read other systems' bug reports, at 2d1fe0e. A link of 20 Mbit/s that the log filled to 31% stayed full after a pause
+  of 3 s, and the daemon stayed 20 to 40 entries behind. It showed sooner since a3c1113 made that load's entries larger.
+- **Cause,** from a trace of what the daemon received. Its parent still had every missed entry in its queue, in order. But Beats overtake those, so between two entries the daemon
+  pulled from another peer, got a snapshot, and needed the archive too. The parent's queue then brought only stale entries, with a quarter of the link, and never drained.
+  Each later pull met a newer snapshot.
+- **Fix.** `Pushes`: no pull while waves bring the next entries and gain on the log, history waits meanwhile, and entries beyond a gap are kept.
+- **Tests.** `Laggard.*` in `catch_up_test.cpp`, and `test_a_paused_daemon_catches_up_over_a_busy_link[20]`, which failed before.
+- **Cost.** After a long entry a pull can be 200 ms later, and 800 ms if the parent's link is slower than the log. A daemon with a gap holds up to 8 MiB more.
+- **A mistake on the way.** History at first waited without a limit, and a peer's "I have more" was cleared only by a pull. So the daemon kept up, but never filled its archive.
 - **A wrong guess.** The pacer's last change, d022347: without it 4 of 5 runs still failed.
-- **Not traced:** what fills the link. No fix was tried.
-- **Test.** `test_a_paused_daemon_catches_up_over_a_link_that_is_a_third_full` is expected to fail. It passes without the pause.
+- **Still open** with the link 64% full (`…[10]` is expected to fail). The parent's queue of 4 MiB overflows, and pulls compete with it. Not tried: the parent could drop
+  the queued entries that a pull shows to be stale.

@@ -58,6 +58,7 @@ void CatchUp::hurry(Time now, Address peer) {
   if (more_) return;
   source_ = peer;
   pull_at_ = std::min(pull_at_, now);
+  pushes_.end_flow();
 }
 
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
@@ -86,6 +87,8 @@ void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
     more_ = false;
   }
   if (!useful) return;
+  pushes_.hand_over();
+  pushes_.end_flow();
   more_ = pulled.more;
   attempts_ = 0;
   source_ = from;
@@ -103,16 +106,29 @@ void CatchUp::receive_part(Time now, Address from, const Pulled& pulled, const S
   const auto before = std::pair(log_.commit(), log_.rebase().target());
   log_.install(pulled.log.term, *std::move(parts));
   if (before == std::pair(log_.commit(), log_.rebase().target())) return;
+  pushes_.hand_over();
+  pushes_.end_flow();
   source_ = refill_.server = loan_.server = from;
   pull_at_ = refill_.due = now;
   more_ = true;
   attempts_ = 0;
 }
 
+void CatchUp::pushed(Time now, const Segment& segment, Index before) {
+  pushes_.keep(segment);
+  if (segment.entries.empty() || log_.matched() <= before) return;
+  // The waves have brought what a peer still had to give.
+  if (wanted_term_ == log_.term() && log_.matched() >= wanted_last_) more_ = false;
+  if (behind()) pushes_.note_flow(now, wanted_last_, settings_);
+}
+
 void CatchUp::arriving(Time now, Address from, Topic topic) {
   using enum Topic::Kind;
   const Time until = now + settings_.election_timeout;
-  if (topic.kind == kEntries && Index(topic.number) == log_.matched().next()) log_.expect_next(now);
+  if (topic.kind == kEntries && Index(topic.number) == log_.matched().next()) {
+    log_.expect_next(now);
+    pushes_.note_flow(now, wanted_last_, settings_);
+  }
   if (topic.kind == kRefill) refill_.due = until;
   if (topic.kind == kLoan) loan_.due = until;
   if (topic.kind == kSnapshot && snapshot_.awaits(from, topic.number)) {
@@ -161,10 +177,20 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
 }
 
 Time CatchUp::deadline() const {
-  const Time loan = log_.loans().has_wants() ? loan_.due : kNever;
+  const Time loan = log_.loans().has_wants() ? history_due(loan_) : kNever;
   if (snapshot_.is_under_way()) return std::min(loan, snapshot_.deadline());
-  return std::min(
-      {loan, std::max(pull_at_, log_.expected_until()), disk_waits() ? refill_.due : kNever});
+  return std::min({loan, news_due(), disk_waits() ? history_due(refill_) : kNever});
+}
+
+// Each peer that sends history would take as much of the link as the new entries get. But a daemon
+// may be a little behind for ever, so the wait has a limit.
+Time CatchUp::history_due(const Errand& errand) const {
+  if (!behind()) return errand.due;
+  return std::clamp(pushes_.flows_until(), errand.due, errand.due + 4 * settings_.election_timeout);
+}
+
+Time CatchUp::news_due() const {
+  return std::max({pull_at_, log_.expected_until(), pushes_.flows_until()});
 }
 
 bool CatchUp::disk_waits() const { return log_.wants_refill() || log_.rebase().wanted_after(); }
@@ -175,7 +201,7 @@ std::optional<Address> CatchUp::begin(Time now, Errand& errand) {
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::pull_loan(Time now) {
-  const auto want = now < loan_.due ? std::nullopt : log_.loans().take_want();
+  const auto want = now < history_due(loan_) ? std::nullopt : log_.loans().take_want();
   const auto peer = want ? begin(now, loan_) : std::nullopt;
   if (!want || !peer) return std::nullopt;
   return std::pair(
@@ -183,7 +209,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_loan(Time now) {
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
-  if (!disk_waits() || now < refill_.due) return std::nullopt;
+  if (!disk_waits() || now < history_due(refill_)) return std::nullopt;
   const auto peer = begin(now, refill_);
   if (!peer) return std::nullopt;
   if (const std::optional<Index> after = log_.rebase().wanted_after()) {
@@ -199,7 +225,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
     attempts_ = 0;
     return std::nullopt;
   }
-  if (now < std::max(pull_at_, log_.expected_until())) return std::nullopt;
+  if (now < news_due()) return std::nullopt;
 
   const Duration interval = 2 * settings_.beat_interval();
   const bool seated = !log_.empty() && log_.membership().self();
@@ -243,7 +269,7 @@ std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
   if (pull.archive) return answer_with_archive(pull, *pull.archive);
   if (pull.refill) {
     if (is_compacted(pull.after)) return answer_with_part({});
-    Segment wanted = read(std::min(pull.after, log_.last()), log_.last());
+    Segment wanted = read(std::min(pull.after, log_.last()), log_.last(), kReplyBytes);
     if (wanted.entries.empty()) return std::nullopt;
     return Pulled{.log = std::move(wanted), .refill = true};
   }
@@ -253,13 +279,14 @@ std::optional<Pulled> CatchUp::answer(const Pull& pull, bool overdue) {
   const Index usable = pull.term > log_.term() ? log_.commit() : log_.matched();
   const bool news = usable > after || log_.commit() > pull.commit;
   if (!news && !pull.seatless && !overdue) return std::nullopt;
-  Pulled pulled{read(std::min(after, log_.matched()), log_.matched())};
+  Pulled pulled{read(std::min(after, log_.matched()), log_.matched(), kReplyBytes)};
   pulled.more = pulled.log.last() < usable;
   if (pulled.more && pulled.log.entries.empty() && !overdue) return std::nullopt;
   // A daemon without a vote can't stand, and its refusal bars all whose logs are worse.
   const Index taken = pull.seatless ? log_.matched() : usable;
   if ((pull.seatless || log_.voteless()) && taken < log_.last()) {
-    pulled.unmatched = read(taken, log_.last());
+    // No later pull would go on from here. Only one entry of such an end can be long.
+    pulled.unmatched = read(taken, log_.last(), pulled.more ? kReplyBytes : SIZE_MAX);
   }
   return pulled;
 }
@@ -295,11 +322,10 @@ std::optional<Pulled> CatchUp::answer_with_archive(const Pull& pull, LogPosition
   return Pulled{.log = {log_.term()}, .archive = std::move(stretch), .loan = pull.loan};
 }
 
-Segment CatchUp::read(Index after, Index through) {
+Segment CatchUp::read(Index after, Index through, size_t most_bytes) {
   Segment segment{log_.term(), log_.position(after), {}, log_.commit()};
   size_t bytes = 0;
-  while (segment.last() < through && bytes < kReplyBytes &&
-         segment.entries.size() < kReplyEntries) {
+  while (segment.last() < through && bytes < most_bytes && segment.entries.size() < kReplyEntries) {
     auto entry = log_.read(segment.last().next());
     if (!entry) break;
     bytes += (*entry)->batch.size();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agreement/log.hpp"
+#include "agreement/pushes.hpp"
 #include "agreement/snapshot_fetch.hpp"
 #include "agreement/topic.hpp"
 
@@ -63,6 +64,8 @@ class CatchUp {
     return more_ || snapshot_.is_under_way() || now < log_.expected_until();
   }
   void receive(Time now, Address from, const Pulled& pulled);
+  // The log has been offered a wave's segment, and was matched through `before` until then.
+  void pushed(Time now, const Segment& segment, Index before);
   // Part of a long message has come. What it brings is not pulled meanwhile.
   void arriving(Time now, Address from, Topic topic);
   // A daemon that hears no coordinator also pulls now and then, to find the job, or its own end.
@@ -100,6 +103,8 @@ class CatchUp {
   [[nodiscard]] std::optional<Address> begin(Time now, Errand& errand);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_loan(Time now);
   [[nodiscard]] bool disk_waits() const;
+  [[nodiscard]] Time news_due() const;
+  [[nodiscard]] Time history_due(const Errand& errand) const;
   void receive_part(Time now, Address from, const Pulled& pulled, const SnapshotPart& part);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_news(Time now, bool in_touch);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_refill(Time now);
@@ -110,7 +115,7 @@ class CatchUp {
   [[nodiscard]] bool is_compacted(Index after);
   [[nodiscard]] std::optional<Pulled> answer_with_part(PartWanted wanted);
   [[nodiscard]] std::optional<Pulled> answer_with_archive(const Pull& pull, LogPosition through);
-  [[nodiscard]] Segment read(Index after, Index through);
+  [[nodiscard]] Segment read(Index after, Index through, size_t most_bytes);
 
   Log& log_;
   const Settings& settings_;
@@ -129,6 +134,7 @@ class CatchUp {
   Errand refill_;
   Errand loan_;
   SnapshotFetch snapshot_;
+  Pushes pushes_{log_};
   std::vector<Waiter> waiters_;
 };
 

@@ -134,8 +134,11 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
         segment->commit <= log_.matched() && log_.matched() < segment->last();
     if (segment->term == log_.term() && lacks_only_that) log_.expect_next(now);
   }
-  if (!relay_.receive(now, from, down) || wave.job == JobId()) return;
-  if (!log_.empty() && wave.job != log_.genesis().job) return;
+  const Index matched = log_.matched();
+  const bool fresh = relay_.receive(now, from, down);
+  if (wave.job == JobId() || (!log_.empty() && wave.job != log_.genesis().job)) return;
+  if (!log_.empty() && wave.segment()) catch_up_.pushed(now, *wave.segment(), matched);
+  if (!fresh) return;
   if (log_.empty()) {
     catch_up_.want(now, from, Index(1), Index(1));
   } else if (const Segment* segment = wave.segment(); segment && segment->term == log_.term()) {

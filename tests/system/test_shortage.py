@@ -201,15 +201,16 @@ while True:
 """
 
 
-@pytest.mark.xfail(reason="catching up fills the link, and does not gain on the log")
-def test_a_paused_daemon_catches_up_over_a_link_that_is_a_third_full(make_cluster, request):
+@pytest.mark.parametrize("mbit", [20, pytest.param(10, marks=pytest.mark.xfail(
+    reason="entries come twice, from the parent's queue and by pulls"))])
+def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit):
     if ran_in_own_network(request, OWN_QUEUE):
         return
     job = Job(make_cluster(), range(1, 6)).begin()
     first = job.nodes[job.status(1)["coordinator"]]
     slow = first % 5 + 1
     rules = ["qdisc add dev lo root handle 1: htb",
-             "class add dev lo parent 1: classid 1:1 htb rate 20mbit burst 32k quantum 65536",
+             f"class add dev lo parent 1: classid 1:1 htb rate {mbit}mbit burst 32k quantum 65536",
              "qdisc add dev lo parent 1:1 bfifo limit 125000",
              f"filter add dev lo parent 1: protocol ip u32 match ip dst {host(slow)} flowid 1:1"]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)

@@ -7,6 +7,8 @@
 namespace pset::test {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr uint32_t kSeats = 1000;
 
 // How long a joiner takes to pull from a seat outside the first `dead` ones.
@@ -73,6 +75,78 @@ TEST(CatchUpTest, AJoinerIsGivenAnUncommittedEntryByAPeerOfALaterTerm) {
   CatchUp(joiner, joiner.genesis().settings, address_of(3), kStart)
       .receive(kStart, address_of(0), server.take_replies(kStart).at(0).second);
   EXPECT_EQ(joiner.end(), log.end());
+}
+
+// It can't stand, and its refusal bars every worse log.
+TEST(CatchUpTest, ADaemonWithoutAVoteHandsOverAllOfALongUncommittedEnd) {
+  std::array<MemoryDisk, 2> disks;
+  Log holder = disks[0].found(0, genesis(3));
+  const auto long_entry =
+      std::make_shared<const Entry>(Entry{.term = Term(1), .batch = std::string(300'000, 'x')});
+  holder.accept({Term(2), holder.end(), {long_entry, entry(2)}, Index(1)});
+  holder.adopt(Term(3));
+  holder.write_failed(kStart, holder.durable());
+  Log log = disks[1].found(1, genesis(3));
+  log.adopt(Term(3));
+  CatchUp server(holder, holder.genesis().settings, address_of(0), kStart);
+  server.serve(kStart, address_of(1), {log.matched(), log.commit(), log.term()});
+  CatchUp(log, log.genesis().settings, address_of(1), kStart)
+      .receive(kStart, address_of(0), server.take_replies(kStart + 1s).at(0).second);
+  EXPECT_EQ(log.end(), holder.end());
+}
+
+class Laggard : public testing::Test {
+ protected:
+  Laggard() { log_.adopt(Term(1)); }
+
+  static Segment segment_of(uint64_t index) {
+    return {Term(1), {Term(index == 2 ? 0 : 1), Index(index - 1)}, {entry(1)}, Index(1)};
+  }
+  void push(Time now, uint64_t index) {
+    const Index before = log_.matched();
+    log_.accept(segment_of(index));
+    catch_up_.pushed(now, segment_of(index), before);
+  }
+  void beat(Time now, uint64_t last) { catch_up_.want(now, address_of(1), Index(last), Index(1)); }
+
+  MemoryDisk disk_;
+  Log log_ = disk_.found(0, genesis(3));
+  CatchUp catch_up_{log_, log_.genesis().settings, address_of(0), kStart};
+};
+
+TEST_F(Laggard, PullsNothingWhileWavesGainOnTheLog) {
+  Time now = kStart;
+  for (uint64_t step = 0; step < 40; ++step) {
+    now += 100ms;
+    beat(now, 50 + step / 2);
+    push(now, 2 + step);
+    EXPECT_FALSE(catch_up_.take_pull(now, true)) << step;
+  }
+  EXPECT_TRUE(catch_up_.take_pull(now + 200ms, true));
+}
+
+TEST_F(Laggard, PullsWithinASecondIfWavesFallFurtherBehind) {
+  bool pulled = false;
+  for (int step = 0; step < 10; ++step) {
+    const Time now = kStart + step * 100ms;
+    beat(now, 50 + 2 * step);
+    push(now, 2 + step);
+    pulled |= catch_up_.take_pull(now, true).has_value();
+  }
+  EXPECT_TRUE(pulled);
+}
+
+TEST_F(Laggard, IsDoneWithAPeerOnceWavesHaveBroughtTheRest) {
+  beat(kStart, 3);
+  catch_up_.receive(kStart, address_of(1), {.log = segment_of(2), .more = true});
+  push(kStart, 3);
+  EXPECT_FALSE(catch_up_.is_fetching(kStart));
+}
+
+TEST_F(Laggard, NeedsToPullOnlyTheGap) {
+  for (uint64_t index = 3; index <= 20; ++index) push(kStart, index);
+  catch_up_.receive(kStart, address_of(1), {segment_of(2)});
+  EXPECT_EQ(log_.matched(), Index(20));
 }
 
 TEST(CatchUpTest, APullForTheArchiveDoesNotDisplaceOneForNews) {
