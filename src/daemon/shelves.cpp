@@ -186,7 +186,7 @@ Result<> share_archive(const fs::path& from, const fs::path& to) {
   const fs::path target = to / kArchiveName;
   return is_there(source).and_then([&](bool there) -> Result<> {
     if (!there) return {};
-    if (id_of(source) != id_of(target)) {
+    if (const std::optional<FileId> shared = id_of(target); !shared || shared != id_of(source)) {
       if (Result<> kept = move_aside(target); !kept) return kept;
       if (::link(source.c_str(), target.c_str()) != 0) return fail_errno("make " + target.string());
     }

@@ -16,6 +16,9 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kEndingBytes = 64;
 
+// An error must not pass for a missing file, whose name is free to be taken.
+bool is_missing(const fs::path& path) { return !id_of(path) && errno == ENOENT; }
+
 }  // namespace
 
 Result<> write_at(const Descriptor& file, const fs::path& path, uint64_t offset,
@@ -84,7 +87,7 @@ Result<fs::path> keep_aside(const fs::path& path) {
 }
 
 Result<> move_aside(const fs::path& path) {
-  if (!id_of(path)) return {};
+  if (is_missing(path)) return {};
   return keep_aside(path).and_then([&](const fs::path&) -> Result<> {
     if (::unlink(path.c_str()) != 0) return fail_errno("remove " + path.string());
     return {};
@@ -150,7 +153,7 @@ Result<> HeldFile::put_back(const Descriptor* reader) {
       return write_durably(copy, draft_of(path_), 0, {})
           // What is there keeps its name until the rename, so that a kill leaves one of the two.
           .and_then(
-              [&] { return id_of(path_) ? keep_aside(path_).map([](auto&&) {}) : Result<>(); })
+              [&] { return is_missing(path_) ? Result<>() : keep_aside(path_).map([](auto&&) {}); })
           .and_then([&] { return rename_draft(path_); })
           .map([&] {
             // The bytes are the same, so a read on another thread may find either file.

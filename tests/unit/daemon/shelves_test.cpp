@@ -1,6 +1,9 @@
 // Logs of older releases that have lost their note, and don't say whose they are.
 #include "daemon/shelves.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "base/address.hpp"
 #include "base/own_folder.hpp"
 #include "local/job_note.hpp"
@@ -8,6 +11,17 @@
 #include "support/results.hpp"
 #include "support/scratch.hpp"
 #include "wire/hosts.hpp"
+
+namespace {
+thread_local int stats_until_error = 0;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int stat(const char* path, struct stat* facts) noexcept {
+  if (stats_until_error == 0 || --stats_until_error != 0) return fstatat(AT_FDCWD, path, facts, 0);
+  errno = EIO;
+  return -1;
+}
 
 namespace pset {
 namespace {
@@ -92,6 +106,20 @@ TEST(OldLog, IsNobodysWhileItsFirstRosterCannotBeRead) {
   dir.write("archive", dir.read("archive").replace(100, 2, "??"));
   must(clear_for(dir.path(), job_on("n1"), logger));
   EXPECT_TRUE(std::filesystem::exists(dir.path() / "earlier/unknown/log"));
+}
+
+TEST(Shelves, NoFailedStatCostsTheArchive) {
+  Logger logger(STDERR_FILENO);
+  bool failed = true;
+  for (int call = 1; failed; ++call) {
+    const Scratch dir;
+    copy_format_4_to(dir);
+    stats_until_error = call;
+    std::ignore = clear_for(dir.path(), job_on("other"), logger);
+    failed = std::exchange(stats_until_error, 0) == 0;
+    must(clear_for(dir.path(), job_on("other"), logger));
+    EXPECT_TRUE(std::filesystem::exists(dir.path() / "earlier/unknown/archive")) << call;
+  }
 }
 
 }  // namespace
