@@ -80,7 +80,6 @@ bool Relay::receive(Time now, Address from, const Down& down) {
   if (by_tree) in_tree_at_ = now;
   // One that gets no entries would keep them from all below it. Its parent finds another relay.
   if (!wave.segment() || !voter_.is_stuck()) spread(now, *passage, down.arc, Reach::kEveryone);
-  // Two daemons can be each other's observers. They must not pass a forgotten wave back and forth.
   if (fresh && wave.segment()) tend_wards(now, *passage, by_tree);
   return fresh;
 }
@@ -147,6 +146,12 @@ void Relay::take_in(Time now, Address orphan) {
 // Those who have called are served by the coordinator too, and by a daemon that is an orphan
 // itself.
 void Relay::tend_wards(Time now, const Passage& passage, bool observing) {
+  // Daemons can be each other's wards, in a ring. No wave may go round that, however many others
+  // have pushed it out of `passages_`.
+  const std::pair place{passage.wave->segment()->term, passage.wave->id.number};
+  auto& newest = tended_[passage.wave->kind()];
+  if (place <= newest) return;
+  newest = place;
   if (observing) observe(now, passage);
   // Entries go only to orphans. One that is merely slow would be slowed further by more copies.
   const bool light = passage.wave->segment()->entries.empty();

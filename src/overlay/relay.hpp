@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "agreement/voter.hpp"
@@ -72,6 +73,8 @@ class Relay {
   std::vector<Passage> passages_;  // oldest first
   WaveId forgotten_;               // the newest that is no longer among them
   std::vector<Ward> wards_;        // the daemons that this one observes
+  // By kind, the term and number of the newest wave that was theirs to get.
+  std::map<size_t, std::pair<Term, uint64_t>> tended_;
   uint64_t launched_ = 0;
   Time in_tree_at_{};  // when a coordinator's wave last came from a parent that is no observer
 };

@@ -65,6 +65,20 @@ TEST(Relay, AReplyToAForgottenWaveDoesNotShowThatItsSenderHasTheEnd) {
   EXPECT_EQ(all.alive - all.ailing, seats({0}));
 }
 
+TEST(Relay, AWaveThatComesRoundAgainGoesToAnOrphanOnlyOnce) {
+  constexpr size_t kMoreThanItRemembers = 20;
+  Relaying node(0, genesis(3));
+  node.relay.take_in(kStart, address_of(2));
+  for (const size_t expected : {kMoreThanItRemembers, size_t{0}}) {
+    for (uint64_t number = 1; number <= kMoreThanItRemembers; ++number) {
+      const Wave beat{
+          {Incarnation(77), number}, kJob, NodeId(1), {}, Beat{{Term(5), node.log.end()}}};
+      node.relay.receive(kStart, address_of(2), Down{std::make_shared<const Wave>(beat)});
+    }
+    EXPECT_EQ(node.outbox.take(kJob).size(), expected);
+  }
+}
+
 TEST(Relay, TellsOfMostOfItsArcsSyncsWithoutWaitingForTheRest) {
   Relaying node(1, genesis(16));
   const auto wave =
