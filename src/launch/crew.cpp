@@ -73,9 +73,11 @@ void Crew::signal(int signal, uint64_t latest) {
     for (const int warning : std::exchange(present_->deferred, {})) {
       missed_warnings_.erase(warning);
       present_->ranks.signal(warning);
+      present_->warned.emplace(warning, false);
     }
   }
   present_->ranks.signal(signal);
+  if (is_warning(signal)) present_->warned.emplace(signal, false);
   if (signal == SIGSTOP || signal == SIGCONT) {
     present_->stopped = signal == SIGSTOP;
   } else if (!is_warning(signal)) {
@@ -125,6 +127,9 @@ void Crew::serve(Time now) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
     litter_.push_back(present_->folder);
+    for (const auto& [warning, fatal] : present_->warned) {
+      if (fatal) missed_warnings_[warning] = next_world_;
+    }
     events_.emplace_back(RanksGone{have_ranks_run()});
     present_.reset();
     return;
@@ -137,6 +142,7 @@ void Crew::report(const Ranks::Exited& exited) {
   const Exit& exit = exited.exit;
   const Stage stage =
       present_->wire_up.note_exit(exited.position, exit.status == 0 && !exited.loaded_mpi);
+  for (auto& [warning, fatal] : present_->warned) fatal |= exit.status == status_for(warning);
   if (!exited.error.empty()) relay_.say(exited.error);
   if (!exited.told) {
     events_.emplace_back(RankFailed{Ending::Kind::kVanished, rank, exit.status, exited.ago});

@@ -52,6 +52,8 @@ class Crew {
     bool stopped = false;
     bool asked = false;      // to exit
     std::set<int> deferred;  // warnings that came while the ranks were stopped
+    // Those that they got, and whether one died of it, as before it has set its handler.
+    std::map<int, bool> warned;
     Time started;
     Time looked;
     Duration filtered_for{};  // of running time, since the last rank exited

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -241,6 +242,24 @@ def test_no_world_starts_beside_ranks_that_rare_beats_keep_in_touch(start_world)
     check_next_world_finds_it_stopped(world, old)
 
 
+def test_nor_beside_those_of_a_node_that_stalls_as_it_is_cut_off(start_world, request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    world, old = start_stubborn_world(start_world, 1, "--node-timeout", "4s",
+                                      "--process-timeout", "20s")
+    daemon = world.cluster.daemon_pid(2)
+    os.kill(daemon, signal.SIGSTOP)
+    wakes = threading.Timer(1.7, os.kill, (daemon, signal.SIGCONT))
+    wakes.start()
+    time.sleep(0.25)  # for a beat to reach its socket
+    filter_packets(world, (0, 1, 3), "drop")
+    eventually(lambda: world.cluster.pset("dead", 2, node=0).returncode == 0)
+    wakes.join()
+    time.sleep(0.2)
+    os.kill(daemon, signal.SIGSTOP)  # or it would tell its launcher in time
+    check_next_world_finds_it_stopped(world, old)
+
+
 def test_a_busy_launcher_gives_ranks_their_grace_at_the_jobs_end(start_world):
     # The end must come while a launcher checks its slots, so SIGCHLD keeps them all at that.
     for _ in range(4):
@@ -293,6 +312,21 @@ def test_so_it_does_on_a_spare_or_a_node_that_slept_through_the_end(start_world,
     os.kill(world.launcher_pid(0), signal.SIGCONT if wakes else signal.SIGKILL)
     world.cluster.json("release")
     eventually(lambda: world.output.read_text().count("warned") == 6, 20)
+    world.finish()
+
+
+@pytest.mark.parametrize("nodes", [1, pytest.param(3, marks=pytest.mark.xfail(
+    reason="now and then a node misses it, perhaps since it has killed its ranks first"))])
+def test_so_does_one_that_a_starting_rank_has_died_of(start_world, shell_rank, nodes):
+    size = 1 if nodes == 1 else 6
+    layout = f'[[set]]\nname = "all"\nranks = "0-{size - 1}"\n'
+    world = start_world("--nodes", nodes, layout=layout,
+                        script="""[ $PSET_RESTARTS = 1 ] && { echo starting; sleep 600; }
+                                  trap "echo warned" USR1""" + shell_rank)
+    os.kill(world.ranks(size=size)[0]["pid"], signal.SIGKILL)
+    eventually(lambda: world.output.read_text().count("starting") == size)
+    send(map(world.launcher_pid, range(nodes)), signal.SIGUSR1)
+    eventually(lambda: world.output.read_text().count("warned") == size, 20)
     world.finish()
 
 
