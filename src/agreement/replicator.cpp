@@ -14,6 +14,7 @@ constexpr int kRestFactor = 5;
 constexpr Duration kRestCredit = 100ms;
 // A gathering of asks ends early after a lull of one part in this many of its longest time.
 constexpr int kQuietsInAGathering = 12;
+constexpr int kSlowestSeatInTimeouts = 10;  // five of TCP's retries
 
 }  // namespace
 
@@ -22,7 +23,8 @@ Replicator::Replicator(Log& log, Patience& patience, Time now, Duration wall_tim
       patience_(patience),
       term_(log.term()),
       first_(log.last().next()),
-      quorum_at_(now) {
+      quorum_at_(now),
+      whole_at_(now) {
   propose(wall_time, nullptr, {});
 }
 
@@ -83,6 +85,21 @@ std::optional<Confirmation> Replicator::count(Time now, const Wave& wave) {
   return Confirmation{beat->ticket, sent->commit};
 }
 
+// After a total restart a wave needs every seat, and under loss few have that. A successor would do
+// no better. So until it is admitted, a coordinator stays while a majority answers its beats and
+// each seat answers one now and then. This commits and confirms nothing.
+void Replicator::gather(Time now, Time started, const Tally& tally) {
+  const Membership& membership = log_.membership();
+  if (membership.good_standing()) return;
+  if (is_majority(tally.yes, membership.committed().voters()))
+    majority_at_ = std::max(majority_at_, started);
+  if (started < whole_at_) return;
+  gathered_.merge(tally);
+  if (!membership.quorum(gathered_)) return;
+  gathered_ = {};
+  whole_at_ = now;
+}
+
 // A routine beat in mid-storm would compete with the storm and serve only part of it. So one that
 // is due meanwhile comes a little late or early, and is the storm's own beat.
 Time Replicator::beat_due() const {
@@ -140,7 +157,10 @@ bool Replicator::is_unheeded() const {
 // It outlasts TCP's second retry, so that a cut within the ride-through costs no election.
 Time Replicator::step_down_due() const {
   const Duration least = 2 * patience_.settings().election_timeout;
-  return quorum_at_ + std::max(least, 3 * patience_.for_election() / 2) + patience_.for_work();
+  const Duration wait = std::max(least, 3 * patience_.for_election() / 2) + patience_.for_work();
+  const Time whole_until =
+      whole_at_ + kSlowestSeatInTimeouts * patience_.settings().election_timeout;
+  return std::max(quorum_at_ + wait, std::min(majority_at_ + wait, whole_until));
 }
 
 // One that has retired itself first tells the others so.

@@ -48,6 +48,8 @@ class Replicator {
   void make_way(Time now);
   // Takes the tally so far of one of this daemon's waves, which has a quorum.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave);
+  // Takes the tally so far of a routine beat, with or without a quorum.
+  void gather(Time now, Time started, const Tally& tally);
   // `standing` daemons have been heard lately in good standing.
   void tick(Time now, uint32_t standing, const std::function<Bulletin(bool routine)>& bulletin,
             Questions& questions);
@@ -71,6 +73,9 @@ class Replicator {
   Time repeat_round_at_{};
   Index announced_;  // the commit index that the roster has been told
   Time quorum_at_;
+  Tally gathered_;                      // the yeses to all beats since whole_at_
+  Time whole_at_;                       // when such yeses last added up to a quorum
+  Time majority_at_ = Time::min();      // when a beat last had a majority's, in any standing
   Time routine_beat_at_ = Time::min();  // the last
   Time way_until_{};
   Duration beat_time_{};  // how long the last beat took to find its quorum

@@ -52,7 +52,10 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
                                                bool quorum) {
   if (!is_own(wave)) return std::nullopt;
   const auto* beat = std::get_if<Beat>(&wave.question);
-  if (beat && beat->routine) note_turnout(now, Time(wave.started), tally);
+  if (beat && beat->routine) {
+    note_turnout(now, Time(wave.started), tally);
+    replicator_.gather(now, Time(wave.started), tally);
+  }
   if (beat && beat->routine && quorum) {
     judge_.backed(now, Time(wave.started));
     scheduler_.count(now, Time(wave.started), tally.alive.count(),

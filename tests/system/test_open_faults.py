@@ -11,6 +11,7 @@ FAULTS = {
     "AnEmptiedDaemon": "a daemon is in no tally until it has the job's log",
     "ASleeperFinds": "the job never calls an expired seat",
     "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
+    "ATotalRestartUnder": "each wave needs every seat",
     "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",
     "HeavyLossInADeepTree": "now and then, no path carries a beat for a node timeout",
 }

@@ -76,5 +76,14 @@ TEST(OpenFaults, DISABLED_AnUntetheredProcessThatDiedWithItsDaemonIsOutWithinTen
   EXPECT_THAT(stage.members("ocean"), Not(Contains(home + 1)));
 }
 
+// The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.
+TEST(OpenFaults, DISABLED_ATotalRestartUnderHeavyLossEndsInTime) {
+  Stage stage({.nodes = 60}, ocean_of(1));
+  for (const Machine machine : stage.cluster.all_but({})) stage.kill_daemon(machine);
+  stage.cluster.network().set_weather({.loss = 0.2});
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  EXPECT_TRUE(stage.eventually([&] { return stage.daemon(0).status().good_standing; }));
+}
+
 }  // namespace
 }  // namespace pset::sim

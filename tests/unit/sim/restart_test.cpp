@@ -268,5 +268,26 @@ TEST(Restart, AHoldKeepsASleeperThroughASlowRestart) {
   EXPECT_THAT(stage.members("ocean"), ElementsAre(1));
 }
 
+// No beat reaches both of two daemons, as is common under heavy loss.
+TEST(RestartUnderLoss, ACoordinatorStaysWhileEachSeatAnswersNowAndThen) {
+  Stage stage({.nodes = 5, .sync_time = 50ms}, ocean_of(1));
+  for (const Machine machine : stage.cluster.all_but({})) stage.kill_daemon(machine);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  const auto winners = [&] {
+    return stage.cluster.select([](const Daemon& one) { return one.status().elections_won > 0; });
+  };
+  ASSERT_TRUE(stage.cluster.timeline().run_until([&] { return !winners().empty(); }, 10s, 1ms));
+  const Machine first = winners().at(0);
+  const Machines others = stage.cluster.all_but({first});
+  for (int turn = 0; turn < 20; ++turn) {
+    const auto cut = stage.cluster.isolate({others[turn % 2]});
+    stage.run_for(300ms);
+    stage.cluster.mend(cut);
+  }
+  EXPECT_EQ(stage.daemon(first).status().coordinator, NodeId(first));
+  EXPECT_EQ(stage.daemon(first).status().elections_won, 1);
+  stage.settle();
+}
+
 }  // namespace
 }  // namespace pset::sim
