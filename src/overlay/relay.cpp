@@ -148,13 +148,16 @@ void Relay::take_in(Time now, Address orphan) {
 void Relay::tend_wards(Time now, const Passage& passage, bool observing) {
   // Daemons can be each other's wards, in a ring. No wave may go round that, however many others
   // have pushed it out of `passages_`.
-  const std::pair place{passage.wave->segment()->term, passage.wave->id.number};
-  auto& newest = tended_[passage.wave->kind()];
-  if (place <= newest) return;
-  newest = place;
+  const Wave& wave = *passage.wave;
+  const Term term = wave.segment()->term;
+  if (term < tended_term_) return;
+  if (std::exchange(tended_term_, term) != term) tended_.clear();
+  uint64_t& newest = tended_[{wave.id.origin, wave.kind()}];
+  if (wave.id.number <= newest) return;
+  newest = wave.id.number;
   if (observing) observe(now, passage);
   // Entries go only to orphans. One that is merely slow would be slowed further by more copies.
-  const bool light = passage.wave->segment()->entries.empty();
+  const bool light = wave.segment()->entries.empty();
   for (const Ward& ward : wards_) {
     const bool called = now < ward.called_until;
     if (called && std::ranges::count(passage.awaited, ward.address, &Child::address) != 0) continue;

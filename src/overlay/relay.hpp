@@ -73,8 +73,9 @@ class Relay {
   std::vector<Passage> passages_;  // oldest first
   WaveId forgotten_;               // the newest that is no longer among them
   std::vector<Ward> wards_;        // the daemons that this one observes
-  // By kind, the term and number of the newest wave that was theirs to get.
-  std::map<size_t, std::pair<Term, uint64_t>> tended_;
+  // By origin and kind, the number of the newest wave of `tended_term_` that was theirs to get.
+  std::map<std::pair<Incarnation, size_t>, uint64_t> tended_;
+  Term tended_term_;
   uint64_t launched_ = 0;
   Time in_tree_at_{};  // when a coordinator's wave last came from a parent that is no observer
 };
