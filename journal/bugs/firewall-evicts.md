@@ -10,6 +10,7 @@
 - **Cost.** A dead node behind a firewall goes after 5 s, not 0.5 s. Each daemon is probed every 1.6 s, and a walled one every 150 ms.
   A firewall that begins less than 2 s before a cut was [a bug of its own](cut-behind-a-new-firewall.md).
 - **`scenarios/speed/firewall.toml`** had three such deaths 1.5 s apart, and allowed one version for each. They now overlapped, so they are 6.5 s apart, with the same limits. That passed at 150 nodes, and was not run at full size.
-  With the old times only `max_versions` failed, since the drill counts them as one burst. `scenarios/hard/deaths-behind-a-firewall.toml` keeps the overlap, with one version for each death; it passed twice at 150 nodes.
+  With the old times only `max_versions` failed, since the drill counts them as one burst. `scenarios/hard/deaths-behind-a-firewall.toml` keeps the old faults at their old times, with one version for each death. It runs 10 s longer,
+  or it would end before the verdicts, and pass unchecked. It passed at 150 nodes.
 - **The planted bug `deaf-witness`** dropped a probe's answer before anything saw it. Every node then passed for walled, and nobody was evicted falsely.
   It now makes only the watch deaf, to both kinds of answer, and must still show as a false eviction.

@@ -73,12 +73,14 @@ def test_a_killed_launcher_spares_a_session_with_an_old_ranks_id(make_cluster):
     assert trial.wait(PATIENCE_S) == 0
 
 
+@pytest.mark.parametrize("start_child", [
+    pytest.param("sleep 600 & echo $! >child", id="at-once"),
+    pytest.param("setsid sleep 30 & echo $! >child; sleep 2", id="own-session")])
 @pytest.mark.parametrize("with_backstop", [False, True])
-def test_a_killed_warden_is_a_crash_and_leaves_nothing(make_cluster, with_backstop):
+def test_a_killed_warden_is_a_crash_and_leaves_nothing(make_cluster, with_backstop, start_child):
     cluster = make_cluster().up(1, ONE_RANK)
-    launcher = launch(cluster, """[ $PSET_RESTARTS = 1 ] && exit
-                                  setsid sleep 30 & echo $! >child
-                                  sleep 2; echo $PPID >warden; wait""")
+    launcher = launch(cluster, f"""[ $PSET_RESTARTS = 1 ] && exit
+                                   {start_child}; echo $PPID >warden; wait""")
     warden = pid_in(cluster.folder / "warden")
     if with_backstop:
         os.killpg(os.getpgid(warden), signal.SIGKILL)

@@ -66,7 +66,8 @@ def test_a_wrapper_that_never_tells_of_a_kill_does_not_end_the_job(start_world, 
 def test_a_slow_wrapper_does_not_hand_the_blame_to_a_peer(start_world, probe):
     world = start_slow_wrappers(start_world, f"{probe} . 5 exit 42", peer_s=0.1, teller_s=1.5)
     assert world.status() == 42
-    assert "rank 5 (atmosphere/1, on node 2) exited" in world.errors.read_text()
+    errors = world.errors.read_text()
+    assert "rank 5 (atmosphere/1, on node 2) exited" in errors and "restarting" not in errors
 
 
 def test_mpi_abort_ends_the_job_and_uses_no_spare(start_world, probe):

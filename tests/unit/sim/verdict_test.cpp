@@ -226,7 +226,7 @@ TEST_P(LargeVerdict, TwoDeathsInOneRackAreNoFailingRackAmongOthersElsewhere) {
 
 class QuickVerdict : public Verdict {
  protected:
-  QuickVerdict() : Verdict({.node_timeout = 300ms}) {}
+  QuickVerdict() : Verdict({.node_timeout = 300ms, .election_timeout = 400ms}) {}
 };
 INSTANTIATE_TEST_SUITE_P(Sizes, QuickVerdict, testing::Values(5, 100));
 
