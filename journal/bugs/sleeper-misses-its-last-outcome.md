@@ -4,5 +4,5 @@
 - **Cause.** A daemon stays for 15 s at most. If the stopped process had missed more than the board's ring holds, the outcome of its last meeting or change was then only in the node's log.
 - **Fix.** Each process shows in its mailbox how far it has read. A daemon that parts copies all later entries to the board, which outlives it. So the library need not read the log's format.
 - **Left.** `UNKNOWN` remains the answer if that daemon was killed before it parted, or the node's longest sleeper missed over 32 MiB before the outcome.
-- **Test.** `test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held`, which was expected to fail before.
+- **Test.** `test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held`, seen to fail without the fix. Its case with a killed daemon is expected to fail.
 - **Cost.** 32 MiB of addresses, which take memory only when they are used.

@@ -226,7 +226,9 @@ except pset.Error as error:
 """
 
 
-def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_cluster):
+@pytest.mark.parametrize("killed", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="only a daemon that parts leaves the last entries in shared memory"))])
+def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_cluster, killed):
     cluster = make_cluster().up(1, '[[set]]\nname = "pair"\nranks = "0-1"\n')
     cluster.json("hold")
     sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", MEETER], stdout=subprocess.PIPE)
@@ -237,6 +239,8 @@ def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_c
         held = peer.meet(pair, timeout=PATIENCE_S)
         daemon = cluster.daemon_pid(0)
         peer.end()
+    if killed:
+        cluster.kill_daemon(0)
     eventually(lambda: not is_running(daemon))
     sleeper.send_signal(signal.SIGCONT)
     assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"

@@ -188,16 +188,19 @@ TEST(FarNodes, DoNotKeepADaemonOutOfTouchThoughItsProofTakesOverTheNodeTimeout) 
 }
 
 TEST(ShortNodeTimeout, StillRidesOutARestartOfTheCoordinator) {
-  Stage stage({.nodes = 3, .settings = {.node_timeout = 200ms}}, ocean_of(3));
-  const std::vector<Process*> ranks = stage.attach_ranks(3);
-  stage.run_for(1s);
-  const Machine chief = stage.coordinator();
-  ASSERT_EQ(ranks[chief]->check(kOcean), PSET_STATE_UNCHANGED);
-  stage.kill_daemon(chief);
-  stage.daemon(chief).start();
-  for (int look = 0; look < 200; ++look) {
-    stage.run_for(5ms);
-    ASSERT_EQ(ranks[chief]->check(kOcean), PSET_STATE_UNCHANGED) << look;
+  for (const Duration election : {Settings::usual_election_timeout(200ms), Duration(400ms)}) {
+    Stage stage({.nodes = 3, .settings = {.node_timeout = 200ms, .election_timeout = election}},
+                ocean_of(3));
+    const std::vector<Process*> ranks = stage.attach_ranks(3);
+    stage.run_for(1s);
+    const Machine chief = stage.coordinator();
+    ASSERT_EQ(ranks[chief]->check(kOcean), PSET_STATE_UNCHANGED);
+    stage.kill_daemon(chief);
+    stage.daemon(chief).start();
+    for (int look = 0; look < 200; ++look) {
+      stage.run_for(5ms);
+      ASSERT_EQ(ranks[chief]->check(kOcean), PSET_STATE_UNCHANGED) << election.count();
+    }
   }
 }
 
@@ -225,8 +228,8 @@ bool is_ever_out_of_touch(Stage& stage, const std::vector<Process*>& ranks, Dura
   return false;
 }
 
-TEST(SlowDisks, AnElectionOnSlowDisksDoesNotReportAShortPause) {
-  Stage stage({.nodes = 3, .sync_time = 300ms}, ocean_of(3));
+void expect_no_report_of_short_pauses(Duration sync_time) {
+  Stage stage({.nodes = 3, .sync_time = sync_time}, ocean_of(3));
   const std::vector<Process*> ranks = stage.attach_ranks(3);
   for (int turn = 0; turn < 10; ++turn) {
     stage.run_for(7s + turn * 10ms);
@@ -234,8 +237,16 @@ TEST(SlowDisks, AnElectionOnSlowDisksDoesNotReportAShortPause) {
     chief.pause();
     stage.run_for(490ms);
     chief.resume();
-    ASSERT_FALSE(is_ever_out_of_touch(stage, ranks, 3s));
+    ASSERT_FALSE(is_ever_out_of_touch(stage, ranks, 3s)) << turn;
   }
+}
+
+TEST(SlowDisks, AnElectionOnSlowDisksDoesNotReportAShortPause) {
+  expect_no_report_of_short_pauses(300ms);
+}
+
+TEST(OpenFaults, DISABLED_VotesThatSyncForOverANodeTimeoutReportNoShortPause) {
+  expect_no_report_of_short_pauses(1100ms);
 }
 
 // The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.
