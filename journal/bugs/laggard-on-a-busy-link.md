@@ -7,6 +7,7 @@
   Each later pull met a newer snapshot.
 - **Fix.** `Pushes`: no pull while waves bring the next entries and gain on the log, history waits meanwhile, and entries beyond a gap are kept.
 - **Tests.** `Laggard.*` in `catch_up_test.cpp`, and `test_a_paused_daemon_catches_up_over_a_busy_link[20]`, which failed before.
+  Three of `Laggard.*` fail without `Pushes`, and the fourth without its limit on the wait.
 - **Cost.** After a long entry a pull can be 200 ms later, and 800 ms if the parent's link is slower than the log. A daemon with a gap holds up to 8 MiB more.
 - **A mistake on the way.** History at first waited without a limit, and a peer's "I have more" was cleared only by a pull. So the daemon kept up, but never filled its archive.
 - **A wrong guess.** The pacer's last change, d022347: without it 4 of 5 runs still failed.

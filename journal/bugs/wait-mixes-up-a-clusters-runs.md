@@ -4,5 +4,5 @@
 - **Showed as** 0 for a job that failed with 7. Begun in an empty directory, it missed the whole job.
 - **Cause.** For a cluster it kept no identity, gave no new run time to come, and decided only once that the directory was one.
 - **Fix.** It keeps to the first run that it sees before its end, and follows that into `previous/`. On an ended cluster it waits for a new run as on a daemon's directory.
-- **Tests.** `test_wait_keeps_to_its_run_when_the_next_takes_the_directory`, `test_wait_follows_a_run_that_begins_just_after_it`.
+- **Tests.** `test_wait_keeps_to_its_run_when_the_next_takes_the_directory`, `test_wait_follows_a_run_that_begins_just_after_it`, seen to fail without the fix in every case.
 - **Cost.** 5 s on an ended cluster, unless `--patience 0` is given.
