@@ -11,5 +11,5 @@
 - **Cost.** After a long entry a pull can be 200 ms later, and 800 ms if the parent's link is slower than the log. A daemon with a gap holds up to 8 MiB more.
 - **A mistake on the way.** History at first waited without a limit, and a peer's "I have more" was cleared only by a pull. So the daemon kept up, but never filled its archive.
 - **A wrong guess.** The pacer's last change, d022347: without it 4 of 5 runs still failed.
-- **Still open** with the link 64% full (`…[10]` is expected to fail). The parent's queue of 4 MiB overflows, and pulls compete with it. Not tried: the parent could drop
+- **Still open** with the link 64% full (`…[10]` fails now and then) or 80% full (`…[8]` failed 6 of 6). The parent's queue of 4 MiB overflows, and pulls compete with it. Not tried: the parent could drop
   the queued entries that a pull shows to be stale.

@@ -201,8 +201,11 @@ while True:
 """
 
 
-@pytest.mark.parametrize("mbit", [20, pytest.param(10, marks=pytest.mark.xfail(
-    reason="entries come twice, from the parent's queue and by pulls"))])
+COME_TWICE = pytest.mark.xfail(reason="entries come twice, from the parent's queue and by pulls")
+
+
+@pytest.mark.parametrize("mbit", [20, pytest.param(10, marks=COME_TWICE),
+                                  pytest.param(8, marks=COME_TWICE)])
 def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit):
     if ran_in_own_network(request, OWN_QUEUE):
         return
