@@ -54,7 +54,7 @@ class PsetJob(Daemons):
         if self.team.index == 0:
             timeout = self.options.election_timeout
             flags = ["--election-timeout", f"{timeout}ms",
-                     "--node-timeout", f"{max(1000, 2 * timeout)}ms"] if timeout else []
+                     "--node-timeout", f"{max(1000, (5 * timeout + 1) // 2)}ms"] if timeout else []
             output_of(self._command("init", "--layout", self._write_layout(), *flags))
         self.team.greatest()
 

@@ -23,8 +23,12 @@ struct Settings {
   Duration retire_after = std::chrono::minutes(10);  // a silent node's seat may then expire
 
   // Short enough that an outage within the ride-through is mended within the node timeout.
+  [[nodiscard]] static constexpr Duration longest_election_timeout(Duration node_timeout) {
+    return node_timeout / 5 * 2;
+  }
   [[nodiscard]] static constexpr Duration usual_election_timeout(Duration node_timeout) {
-    return std::min<Duration>(std::chrono::milliseconds(400), node_timeout / 5 * 2);
+    return std::min<Duration>(std::chrono::milliseconds(400),
+                              longest_election_timeout(node_timeout));
   }
   // Names the first setting that is out of range.
   [[nodiscard]] Result<> check() const;

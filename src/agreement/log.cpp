@@ -10,6 +10,14 @@ constexpr size_t kTailBytes = size_t{256} * 1024;
 constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
+// Earlier releases began jobs with any election timeout.
+Genesis in_force(Genesis genesis) {
+  Settings& settings = genesis.settings;
+  settings.election_timeout = std::min(settings.election_timeout,
+                                       Settings::longest_election_timeout(settings.node_timeout));
+  return genesis;
+}
+
 }  // namespace
 
 Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, size_t unwritten_bytes)
@@ -115,7 +123,7 @@ void Log::index_entry(const Entry& entry) {
   if (entry.roster) membership_.appended(last_, *entry.roster);
   if (entry.genesis) {
     // All copies of a job's first entry are equal, so nothing can ever replace it.
-    genesis_ = *entry.genesis;
+    genesis_ = in_force(*entry.genesis);
     commit_through(last_);
   }
 }
@@ -259,7 +267,7 @@ void Log::jump_to(const Snapshot& snapshot) {
   tail_.clear();
   tail_bytes_ = 0;
   term_starts_ = snapshot.term_starts;
-  genesis_ = snapshot.genesis;
+  genesis_ = in_force(snapshot.genesis);
   commit_ = matched_ = last_ = snapshot.index;
   membership_.restore(snapshot.roster_index, snapshot.roster);
 }

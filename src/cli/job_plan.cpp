@@ -32,6 +32,12 @@ admin::Init JobPlan::request() const {
     init.settings.election_timeout = Settings::usual_election_timeout(settings.node_timeout);
   }
   must(init.settings.check());
+  if (const Duration longest = Settings::longest_election_timeout(settings.node_timeout);
+      init.settings.election_timeout > longest) {
+    init.settings.election_timeout = longest;
+    progress(fmt::format("the election timeout is {}, since it can't be over 0.4 node timeouts",
+                         format_duration(longest)));
+  }
   if (wait > std::chrono::hours(24)) {
     throw Failure(PSET_BAD_ARGUMENT, "the time to wait for hosts must be from 0 to 24h");
   }

@@ -18,7 +18,6 @@
 #include "launch/old_mpi.hpp"
 #include "launch/process.hpp"
 #include "local/job_note.hpp"
-#include "node/touch.hpp"
 
 namespace pset::cli {
 namespace {
@@ -117,7 +116,6 @@ int launch(const Context& context, const LaunchOptions& options) {
   if (exists(mend) && launch::may_use_old_mpi(plan.programs)) plan.preload = mend;
   plan.policy.grace = options.grace;
   plan.policy.ride_through = status.settings.node_timeout / 2;
-  plan.policy.touch_span = touch_span(status.settings);
   plan.policy.tells_end = !options.supervised;
   plan.frozen_limit = status.settings.process_timeout;
   plan.patience = options.patience;

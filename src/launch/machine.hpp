@@ -154,7 +154,6 @@ struct Policy {
   uint32_t max_crashes = 5;
   Duration grace = std::chrono::seconds(10);               // from a request to stop until SIGKILL
   Duration ride_through = std::chrono::milliseconds(500);  // half the node timeout
-  Duration touch_span = std::chrono::seconds(1);  // a daemon is in touch after the last beat
   bool tells_end = true;
 
   // A launcher that has not run for this long may have been replaced.
@@ -163,7 +162,7 @@ struct Policy {
   static constexpr Duration kTimeToNotice = 2 * kTickInterval;
   // For so long after it has last heard of the job, a launcher may leave its ranks running: until
   // pset_check says that it is out of touch, and it has noticed.
-  [[nodiscard]] Duration lease() const { return touch_span + ride_through + kTimeToNotice; }
+  [[nodiscard]] Duration lease() const { return 3 * ride_through + kTimeToNotice; }
 };
 
 struct Clocks {

@@ -10,11 +10,6 @@ constexpr size_t kMostArrears = 64;
 
 }  // namespace
 
-Duration touch_span(const Settings& settings) {
-  return std::max(settings.node_timeout,
-                  settings.ride_through() + settings.beat_interval() + settings.election_timeout);
-}
-
 void Touch::heard(Time real, const Wave& wave) {
   note_arrival(real, wave);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {

@@ -10,11 +10,6 @@
 
 namespace pset {
 
-// For how long a daemon may hear no majority before its processes are told. That is the node
-// timeout, unless the election timeout is so long that an outage within the ride-through may not be
-// mended by then. If the daemon goes meanwhile, they are told a ride-through later at most.
-[[nodiscard]] Duration touch_span(const Settings& settings);
-
 class Touch {
  public:
   // Both must outlive it.
@@ -52,7 +47,7 @@ class Touch {
   };
 
   [[nodiscard]] Time lost_at() const { return backed_at_.value_or(Time::min()) + span(); }
-  [[nodiscard]] Duration span() const { return touch_span(settings_); }
+  [[nodiscard]] Duration span() const { return settings_.node_timeout; }
   void note_arrival(Time real, const Wave& wave);
   void note_upheaval(Index index);
   // The last wave says that a majority was heard then, if it came promptly.

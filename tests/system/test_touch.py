@@ -24,6 +24,19 @@ def test_a_lost_majority_is_reported_in_time(job):
         assert tool.check(ocean) == pset.State.OUT_OF_TOUCH
 
 
+def test_a_long_election_timeout_does_not_delay_that(make_cluster):
+    cluster = make_cluster().up(3, '[[set]]\nname = "all"\nranks = "0"\n',
+                                "--election-timeout", "10s")
+    with contextlib.closing(pset.attach(cluster.node(0), rank=0)) as member:
+        cluster.json("hold")
+        mine = member.rebuild("all").set
+        eventually(lambda: member.check(mine) == pset.State.UNCHANGED)
+        for node in (1, 2):
+            cluster.kill_daemon(node)
+        time.sleep(1.5)
+        assert member.check(mine) == pset.State.OUT_OF_TOUCH
+
+
 @pytest.mark.xfail(reason="the attach shares the old handle's link, which the new daemon refuses")
 def test_a_handle_to_a_dead_job_does_not_keep_an_attach_from_the_next(make_cluster):
     cluster = make_cluster().up(1, None)

@@ -236,7 +236,8 @@ def test_nor_if_its_idle_connections_are_given_up_meanwhile(start_world, request
 
 
 def test_no_world_starts_beside_ranks_that_rare_beats_keep_in_touch(start_world):
-    world, old = start_stubborn_world(start_world, 1, "--election-timeout", "3s")
+    world, old = start_stubborn_world(start_world, 1, "--election-timeout", "3s",
+                                      "--node-timeout", "7500ms", "--process-timeout", "30s")
     os.kill(world.cluster.daemon_pid(2), signal.SIGSTOP)
     eventually(lambda: world.cluster.pset("dead", 2, node=0).returncode == 0)
     check_next_world_finds_it_stopped(world, old)

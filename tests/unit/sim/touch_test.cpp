@@ -204,17 +204,24 @@ TEST(ShortNodeTimeout, StillRidesOutARestartOfTheCoordinator) {
   }
 }
 
-TEST(ShortNodeTimeout, ACutIsReportedWithinAShortNodeTimeout) {
-  constexpr Duration kNodeTimeout = 500ms;
-  Stage stage({.nodes = 3, .settings = {.node_timeout = kNodeTimeout}}, ocean_of(3));
+void expect_cut_reported_in_time(const Settings& settings) {
+  Stage stage({.nodes = 3, .settings = settings}, ocean_of(3));
   const std::vector<Process*> ranks = stage.attach_ranks(3);
   stage.run_for(1s);
   const Machine leaf = stage.leaves().at(0);
   ASSERT_EQ(ranks[leaf]->check({"ocean", Version(1)}), PSET_STATE_UNCHANGED);
   stage.population.excuse_all();
   stage.cluster.isolate({leaf});
-  stage.run_for(kNodeTimeout);
+  stage.run_for(settings.node_timeout);
   EXPECT_EQ(ranks[leaf]->check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+}
+
+TEST(ShortNodeTimeout, ACutIsReportedWithinAShortNodeTimeout) {
+  expect_cut_reported_in_time({.node_timeout = 500ms});
+}
+
+TEST(ShortNodeTimeout, SoItIsInAJobThatAnEarlierReleaseBeganWithALongElectionTimeout) {
+  expect_cut_reported_in_time({.node_timeout = 500ms, .election_timeout = 3s});
 }
 
 bool is_ever_out_of_touch(Stage& stage, const std::vector<Process*>& ranks, Duration span) {
