@@ -28,10 +28,9 @@ bool has_had_members(const Set& set, const Directory& directory) {
 
 // Where the sets no longer show who their members were.
 Hindrance hindrance_after_deletions(const Directory& directory) {
-  if (const std::optional<Disbanded>& last = directory.disbanded()) {
-    return last->lost ? Hindrance::kOnlySpares : Hindrance::kFinished;
-  }
-  // In older logs, a job in which some left is taken to have been finishing.
+  const std::optional<Disbanded>& last = directory.disbanded();
+  if (last && last->lost) return Hindrance::kOnlySpares;
+  // That tells only of the last deletion, and older logs of none. To finish, some must leave.
   const ProcessTable& processes = directory.processes();
   Hindrance found = Hindrance::kNone;
   for (ProcessId id(1); id <= processes.highest(); id = id.next()) {

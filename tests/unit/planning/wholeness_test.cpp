@@ -69,6 +69,16 @@ TEST(Wholeness, NorIfTheirSetIsDeletedAfterTheCrash) {
   EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
 }
 
+TEST(Wholeness, NorIfAllHaveCrashedAndAnUndamagedSetIsDeletedLast) {
+  Job job(R"(set = [{name = "ocean", ranks = "0-1"}, {name = "io", ranks = "0"}])", 2);
+  ASSERT_THAT(job.publish({edit(EditKind::kRemove, job.current("io"), {1})}), IsOk());
+  job.kill({1, 2});
+  for (const char* name : {"ocean", "io"}) {
+    ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current(name))}), IsOk());
+  }
+  EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
+}
+
 TEST(Wholeness, ARepairedCrashAndASparesDoNotSpoilTheFinishOfADeletedSet) {
   Job job(R"(set = [{name = "ocean", ranks = "0"}])", 3);
   job.kill({1});
