@@ -54,7 +54,6 @@ class LocalServer::Server {
     board_.stamp(now, node_.in_touch_until(now));
     stamped_ = now;
     keep_from_lapping(effects, out.news);
-    if (effects.farewell) bequeath();
 
     // A process that rang may have made room for more.
     std::vector<ConnectionId>& active = readable_;
@@ -64,6 +63,8 @@ class LocalServer::Server {
     }
     send_and_wake(active, news);
     active.clear();
+    // The farewell may come only in the last turn, and reading the log can take many.
+    if (effects.farewell || node_.directory().ended()) bequeath();
   }
 
   [[nodiscard]] std::string take_refusal() { return std::exchange(refusal_, {}); }
@@ -181,7 +182,10 @@ class LocalServer::Server {
   // A process that is stopped may wake when this daemon has gone, and no other will come. The
   // entries that it has missed may hold the outcome of its last meeting or change.
   void bequeath() {
-    if (!bequeathed_to_) bequeathed_to_ = least_reached();
+    // One that is further behind may have connected since.
+    const std::optional<Index> least = least_reached();
+    if (least && (!bequeathed_from_ || least < bequeathed_from_))
+      bequeathed_from_ = bequeathed_to_ = least;
     while (bequeathed_to_ && !bequest_is_full_ && *bequeathed_to_ < node_.applied()) {
       const Missed missed = desk_.missed_from(bequeathed_to_->next());
       if (missed.entries.empty()) return;
@@ -256,6 +260,7 @@ class LocalServer::Server {
   Time pulses_checked_;
   Time stamped_;
   size_t unsummoned_bytes_ = 0;
+  std::optional<Index> bequeathed_from_;
   std::optional<Index> bequeathed_to_;
   bool bequest_is_full_ = false;
   Places places_;

@@ -226,10 +226,41 @@ except pset.Error as error:
 """
 
 
-@pytest.mark.parametrize("killed", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="only a daemon that parts leaves the last entries in shared memory"))])
-def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_cluster, killed):
+def overfill_bequest(cluster):
+    names = [f"{number:041}" for number in range(4000)]
+    for _ in range(120):
+        cluster.json("publish", *(word for name in names for word in ("create", name, "none")))
+        cluster.json("publish", *(word for name in names for word in ("delete", name)))
+
+
+OUT_OF_REACH = pytest.mark.xfail(reason="the outcome is only in its node's log")
+
+
+@pytest.mark.parametrize("fill, killed", [
+    pytest.param(lap_sleepers, False, id="plain"),
+    pytest.param(lap_sleepers, True, id="daemon-killed", marks=OUT_OF_REACH),
+    pytest.param(overfill_bequest, False, id="missed-too-much", marks=OUT_OF_REACH)])
+def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_cluster, fill,
+                                                                          killed):
     cluster = make_cluster().up(1, '[[set]]\nname = "pair"\nranks = "0-1"\n')
+    cluster.json("hold")
+    sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", MEETER], stdout=subprocess.PIPE)
+    with pset.attach(cluster.node(0), rank=1) as peer:
+        pair = peer.rebuild("pair").set
+        os.waitpid(sleeper.pid, os.WUNTRACED)
+        fill(cluster)
+        held = peer.meet(pair, timeout=PATIENCE_S)
+        daemon = cluster.daemon_pid(0)
+        peer.end()
+    if killed:
+        cluster.kill_daemon(0)
+    eventually(lambda: not is_running(daemon))
+    sleeper.send_signal(signal.SIGCONT)
+    assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"
+
+
+def test_so_it_does_if_a_daemon_that_waits_for_a_lost_node_is_stopped(make_cluster):
+    cluster = make_cluster().up(3, '[[set]]\nname = "pair"\nranks = "0-1"\n')
     cluster.json("hold")
     sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", MEETER], stdout=subprocess.PIPE)
     with pset.attach(cluster.node(0), rank=1) as peer:
@@ -237,10 +268,8 @@ def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_c
         os.waitpid(sleeper.pid, os.WUNTRACED)
         lap_sleepers(cluster)
         held = peer.meet(pair, timeout=PATIENCE_S)
-        daemon = cluster.daemon_pid(0)
-        peer.end()
-    if killed:
-        cluster.kill_daemon(0)
-    eventually(lambda: not is_running(daemon))
+        cluster.kill_daemon(2)
+        peer.end(timeout=PATIENCE_S)
+    cluster.json("down")
     sleeper.send_signal(signal.SIGCONT)
     assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"
