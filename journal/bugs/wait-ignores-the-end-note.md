@@ -5,3 +5,4 @@
 - **Fix.** `pset wait`, and all that ask `find_end`, read the note when no daemon answers and the log has no end.
 - **Test.** `test_wait_reads_the_note_of_an_end_that_the_log_lacks`, seen to fail without the fix.
 - **Cost.** None.
+- **Wrong at first.** It took the note even beside another job's log, which `test_a_log_without_its_note_gives_another_job_no_status` showed in CI.

@@ -1,7 +1,9 @@
-# `pset wait` gives up if its daemon dies before `pset init` (open)
+# `pset wait` gave up if its daemon died before `pset init` (partly open)
 
 - **Found by** a model tester of the operator's tools.
-- **Cause.** It asks other daemons only about a job whose id its own node has shown it.
-- **Not tried.** It could ask as an empty daemon does, but must then guard as that does against an earlier run of the same name.
-  Empty daemons answer no pull, so an end that it hears of may be that run's. A job that it sees running would be safe to follow.
-- **Test.** `test_wait_follows_a_job_that_began_after_its_daemon_had_died` is expected to fail.
+- **Cause.** It asked other daemons only about a job whose id its own node had shown it.
+- **Fix.** It keeps the hosts that its empty daemon was given, and pings them. It follows a job that has a beat, or that has ended on a peer which it has seen empty.
+  Any other may be an earlier run of the same name. It gives up if half of the hosts have no daemon.
+- **Tests.** `test_wait_follows_a_job_that_began_after_its_daemon_had_died`, which was expected to fail before. The two after it guard against too much.
+- **Open.** If the daemon has gone before the first look, no list of hosts is at hand, since the note has only its digest. `test_wait_follows_a_job_whose_daemon_here_died_before_both_began` is expected to fail.
+- **Cost.** Beside a majority of empty daemons it now waits for ever, as on their own nodes, and `--stall` does not act.

@@ -7,6 +7,14 @@
 
 namespace pset::cli {
 
+std::vector<Address> hosts_in(const admin::Status& status) {
+  std::vector<Address> hosts;
+  for (const admin::Seat& seat : status.roster) {
+    if (!seat.retired && !is_unknown(seat.host.address)) hosts.push_back(seat.host.address);
+  }
+  return hosts;
+}
+
 EmptyWatch::EmptyWatch(std::filesystem::path dir, Duration patience, Duration step)
     : dir_(std::move(dir)), patience_(patience), step_(step), next_at_(current_time() + step) {}
 
@@ -14,11 +22,7 @@ bool EmptyWatch::finds_no_majority() {
   if (survey_) return survey_->finds_no_majority();
   const auto status = admin::call(dir_, admin::GetStatus{.roster = true}, kQuickAnswer);
   if (!status) return false;
-  std::vector<Address> hosts;
-  for (const admin::Seat& seat : status->roster) {
-    if (!seat.retired && !is_unknown(seat.host.address)) hosts.push_back(seat.host.address);
-  }
-  survey_.emplace(status->host.address, std::move(hosts));
+  survey_.emplace(status->host.address, hosts_in(*status));
   const Result<Identity> identity = read_job_note(dir_).and_then(launch::identity_in);
   if (identity && knows_its_job(*status)) survey_->greet_as(*identity);
   return survey_->finds_no_majority();

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "local/admin.hpp"
 #include "wire/port_survey.hpp"
@@ -17,6 +18,9 @@ namespace pset::cli {
 [[nodiscard]] inline bool was_told_of_its_end(const admin::Status& status) {
   return status.end_nearby && !status.next_run_shows;
 }
+
+// Those of its roster that can be called.
+[[nodiscard]] std::vector<Address> hosts_in(const admin::Status& status);
 
 class EmptyWatch {
  public:

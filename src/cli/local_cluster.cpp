@@ -129,6 +129,20 @@ bool is_daemon_of(pid_t pid, const fs::path& dir) {
   return false;
 }
 
+Descriptor open_folder(const fs::path& state) {
+  return Descriptor(::open(state.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+// Others can look for this kind of lock without taking it, and it goes with its holder.
+Descriptor lay_claim(const fs::path& state) {
+  Descriptor folder = open_folder(state);
+  struct flock claim {
+    .l_type = F_RDLCK
+  };
+  if (fcntl(folder.get(), F_OFD_SETLK, &claim) != 0) throw system_failure("lock " + state.string());
+  return folder;
+}
+
 // False if it is still running. After its end, daemons stay a while for nodes that have not heard.
 bool await_last_job(const fs::path& state) {
   if (!is_running(state)) return true;
@@ -158,7 +172,9 @@ LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
   if (!is_local_cluster(state_)) require_no_foreign_files(state_);
   lock_ = open_in(folder, kClusterLockName, O_RDWR | O_CREAT);
   if (!lock_) throw system_failure("write in " + state_.string());
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 || !await_last_job(state_)) {
+  const bool locked = flock(lock_.get(), LOCK_EX | LOCK_NB) == 0;
+  if (locked) claim_ = lay_claim(state_);
+  if (!locked || !await_last_job(state_)) {
     throw Failure(PSET_BAD_ARGUMENT,
                   "a cluster is already running in {}; end it with pset down, or choose another "
                   "--dir",
@@ -171,6 +187,7 @@ JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Chil
   const fs::path psetd = program_beside_us("psetd");
   const std::vector<Address> addresses = free_addresses(plan.nodes);
   set_last_job_aside();
+  claim_ = {};
   write_hosts(state_ / "hosts", addresses, plan.nodes_per_rack);
   Countdown countdown(plan.nodes, "have been started");
   for (uint32_t node = 0; node < plan.nodes; ++node) {
@@ -276,6 +293,13 @@ fs::path state_directory(const fs::path& dir) {
 bool is_running(const fs::path& state) {
   return std::ranges::any_of(daemon_directories(state), has_daemon) ||
          !running_daemons(state).empty();
+}
+
+bool is_claimed(const fs::path& state) {
+  struct flock probe {
+    .l_type = F_WRLCK
+  };
+  return fcntl(open_folder(state).get(), F_OFD_GETLK, &probe) == 0 && probe.l_type != F_UNLCK;
 }
 
 bool await_exits(const fs::path& state, Duration limit) {

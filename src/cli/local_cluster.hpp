@@ -47,6 +47,7 @@ class LocalCluster {
 
   std::filesystem::path state_;
   Descriptor lock_;
+  Descriptor claim_;  // see is_claimed()
   std::vector<pid_t> daemons_;
 };
 
@@ -60,6 +61,8 @@ class LocalCluster {
 [[nodiscard]] bool is_running(const std::filesystem::path& state);
 // False if it still is after `limit`.
 bool await_exits(const std::filesystem::path& state, Duration limit);
+// Whether a new job is starting there, and has yet to set the last one aside.
+[[nodiscard]] bool is_claimed(const std::filesystem::path& state);
 // Those whose process ids can be found.
 [[nodiscard]] std::vector<pid_t> running_daemons(const std::filesystem::path& state);
 

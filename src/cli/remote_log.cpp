@@ -9,7 +9,6 @@
 #include "cli/job_log.hpp"
 #include "directory/applied_state.hpp"
 #include "launch/peer_watch.hpp"
-#include "overlay/message.hpp"
 
 namespace pset::cli {
 namespace {
@@ -75,11 +74,29 @@ bool RemoteLog::watch(Duration time) {
 
 void RemoteLog::ask(Time now, Address peer) {
   unanswered_.emplace(peer, now);
-  transport_->send(now, peer, encode(Message{job_, Pull{known_, known_}}));
+  if (!has_job()) transport_->send(now, peer, encode(Message{job_, Ping{}}));
+  // Once its job has ended, a daemon answers only a pull.
+  if (has_job() || seen_empty_.contains(peer)) {
+    transport_->send(now, peer, encode(Message{job_, Pull{known_, known_}}));
+  }
+}
+
+// Any other job may be an earlier run on these hosts. An empty daemon inherits no end.
+void RemoteLog::seek_job(Time now, Address from, JobId job, const Pong& pong) {
+  unanswered_.erase(from);
+  answered_ = true;
+  if (job == JobId()) {
+    seen_empty_.insert(from);
+  } else if (pong.has_beat || (pong.ended && seen_empty_.contains(from))) {
+    job_ = job;
+    ask(now, from);
+  }
 }
 
 void RemoteLog::on_message(Time now, Address from, std::string_view body) {
   const Result<Message> message = decode<Message>(body);
+  if (const auto* pong = message ? std::get_if<Pong>(&message->body) : nullptr; pong && !has_job())
+    return seek_job(now, from, message->job, *pong);
   const auto* pulled = message ? std::get_if<Pulled>(&message->body) : nullptr;
   if (pulled == nullptr || message->job != job_) return;
   unanswered_.erase(from);

@@ -3,11 +3,13 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "agreement/snapshot_fetch.hpp"
 #include "directory/request.hpp"
 #include "local/job_note.hpp"
+#include "overlay/message.hpp"
 #include "wire/transport.hpp"
 
 namespace pset::cli {
@@ -15,7 +17,8 @@ namespace pset::cli {
 // It pulls entries as a joining daemon would, but asks for no seat.
 class RemoteLog final : private Transport::Receiver {
  public:
-  // `peers` are some of the job's daemons; entries up to `known` need not be fetched.
+  // `peers` are some of the job's daemons; entries up to `known` need not be fetched. Without a
+  // `job`, it follows the first that it finds at work, or that a peer ends after it was seen empty.
   RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers, Index known);
   ~RemoteLog() override;
 
@@ -23,6 +26,7 @@ class RemoteLog final : private Transport::Receiver {
   // its kernel has taken the call, as that of a paused daemon does.
   [[nodiscard]] bool watch(Duration time);
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
+  [[nodiscard]] bool has_job() const { return job_ != JobId(); }
   // Since `known`.
   [[nodiscard]] bool has_new_roster() const { return has_new_roster_; }
 
@@ -32,6 +36,7 @@ class RemoteLog final : private Transport::Receiver {
   void on_bad_input(Address /*from*/, const Error& /*error*/) override {}
 
   void ask(Time now, Address peer);
+  void seek_job(Time now, Address from, JobId job, const Pong& pong);
   void learn(const Entry& entry);
   void learn(Time now, Address from, const SnapshotPart& part);
 
@@ -41,6 +46,7 @@ class RemoteLog final : private Transport::Receiver {
   std::unique_ptr<Transport> transport_;
   JobId job_;
   std::vector<Address> peers_;
+  std::set<Address> seen_empty_;
   uint64_t turn_ = 0;
   std::map<Address, Time> unanswered_;  // since when
   bool answered_ = false;

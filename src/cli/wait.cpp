@@ -77,17 +77,24 @@ class ClusterWatch {
 
   // As await_successor() does for a daemon's directory.
   std::optional<End> await_next_run(Duration patience) {
-    patience = std::min(patience, kHandoverTime);
-    if (patience == Duration::zero()) return std::nullopt;
+    const Duration handover = std::min(patience, kHandoverTime);
+    if (handover == Duration::zero()) return std::nullopt;
     const std::optional<JobIdentity> first = run_in(dir_);
     std::optional<End> end = look().end;
     if (!end) return std::nullopt;
-    announce_wait_for_successor(dir_, patience);
-    for (const Time until = current_time() + patience; current_time() < until;) {
+    announce_wait_for_successor(dir_, handover);
+    for (Duration waited{};;) {
+      const Time before = current_time();
       std::this_thread::sleep_for(kPollInterval);
+      const bool claimed = is_claimed(dir_);  // first, since a claim outlasts the last run's place
       if (run_in(dir_) != first) return std::nullopt;
+      waited += std::min(current_time() - before, kLongestLook);
+      if (!claimed && waited >= handover) return end;
+      if (waited >= patience) {
+        throw Failure(PSET_TIMED_OUT, "a new job has claimed {}, but has not started after {}",
+                      dir_.string(), format_duration(patience));
+      }
     }
-    return end;
   }
 
   Sight look() {
@@ -160,7 +167,10 @@ class NodeWatch {
       if (std::optional<End> end = learn_from_log()) return {end};
     }
     // A slow disk may have kept the end from the log.
-    if (const std::optional<int32_t> noted = read_end_note(dir_, job_)) return {End{*noted}};
+    if (const std::optional<int32_t> noted = read_end_note(dir_, job_)) {
+      const Result<> ours = check_owner(dir_);
+      return ours ? Sight{End{*noted}} : look_elsewhere(ours.error());
+    }
     return look_elsewhere(Error{
         PSET_UNREACHABLE,
         fmt::format("no daemon answers in {} or on the job's other nodes, and no log there shows "
@@ -180,14 +190,18 @@ class NodeWatch {
             .hindrance = verdict.alone || was_told_of_its_end(status) ? "" : hindrance_in(status)};
   }
 
+  bool finds_no_majority(const std::vector<Address>& among) {
+    if (!survey_ && note_) {
+      survey_.emplace(note_->address, among);
+      if (const auto identity = launch::identity_in(*note_)) survey_->greet_as(*identity);
+    }
+    return survey_ && survey_->finds_no_majority();
+  }
+
   // Daemons that are gone so soon after this one last heard them did not go for the job's end. Any
   // later, that looks just like their crash, or a restart of them all.
   bool may_have_missed_the_end() {
-    if (!survey_ && note_ && !peers_.empty()) {
-      survey_.emplace(note_->address, peers_);
-      if (const auto identity = launch::identity_in(*note_)) survey_->greet_as(*identity);
-    }
-    if (!survey_ || !survey_->finds_no_majority()) return false;
+    if (peers_.empty() || !finds_no_majority(peers_)) return false;
     const Time now = current_time();
     if (now < accounted_until_) accounted_until_ = now + kSurelyTold;
     return now >= accounted_until_;
@@ -205,6 +219,7 @@ class NodeWatch {
       survey_.reset();
       empty_.reset();
       peers_.clear();
+      hosts_.clear();
       job_ = {};
       known_ = {};
     }
@@ -214,9 +229,18 @@ class NodeWatch {
     });
   }
 
+  void follow(JobId job) {
+    if (std::exchange(job_, job) == job) return;
+    remote_.reset();
+    survey_.reset();
+  }
+
   void learn_from(const admin::Status& status) {
-    if (!knows_its_job(status)) return;
-    job_ = status.job;
+    if (!knows_its_job(status)) {
+      if (hosts_.empty()) hosts_ = hosts_in(status);
+      return;
+    }
+    follow(status.job);
     sure_at_ = Time();
     if (status.since_in_touch) {
       accounted_until_ =
@@ -248,7 +272,7 @@ class NodeWatch {
       known_ = log.last();
       for (auto next = log.after(Index()); next; next = log.after(next->index)) {
         const EntryPointer& entry = next->entry;
-        if (entry->genesis) job_ = entry->genesis->job;
+        if (entry->genesis) follow(entry->genesis->job);
         if (entry->roster) roster = roster.changed(*entry->roster);
       }
     } catch (const Failure& failure) {
@@ -261,14 +285,17 @@ class NodeWatch {
 
   // `lost` is what to say if no daemon is there either.
   Sight look_elsewhere(const std::optional<Error>& lost) {
-    if (!remote_ && note_ && !peers_.empty() && fs::exists(note_->key_file)) {
-      remote_.emplace(*note_, job_, peers_, known_);
+    const std::vector<Address>& peers = job_ == JobId() ? hosts_ : peers_;
+    if (!remote_ && note_ && !peers.empty() && fs::exists(note_->key_file)) {
+      remote_.emplace(*note_, job_, peers, known_);
     }
     if (!remote_) {
       std::this_thread::sleep_for(kLookInterval);
       return {.lost = lost};
     }
-    const bool alive = remote_->watch(kLookInterval);
+    // Empty daemons stay for ever, but too few of them can begin no job.
+    const bool alive =
+        remote_->watch(kLookInterval) && (remote_->has_job() || !finds_no_majority(hosts_));
     // This node's log lacks that end, so nothing has waited for a new job's daemon yet.
     if (remote_->end() && current_time() < std::min(sure_at_, began_ + patience_)) {
       std::this_thread::sleep_for(kLookInterval);
@@ -287,7 +314,8 @@ class NodeWatch {
   JobId job_;
   std::pair<uint32_t, uint32_t> sizes_;  // voters and seats: no two rosters have both alike
   std::vector<Address> peers_;
-  Index known_;  // no entry up to it ends the job
+  std::vector<Address> hosts_;  // those that its daemon was given, for as long as there is no job_
+  Index known_;                 // no entry up to it ends the job
   LogStamp log_stamp_;
   std::optional<RemoteLog> remote_;
   std::optional<PortSurvey> survey_;

@@ -205,6 +205,18 @@ def test_up_waits_for_the_daemons_of_a_job_that_has_ended(site):
     site.up(3, None)
 
 
+def test_wait_follows_an_up_that_waits_for_them(site):
+    site.up(3, None).kill_daemon(2)  # so the others stay for long
+    eventually(lambda: site.pset("end", node=0).returncode == 0 or site.status(0)["ended"])
+    eventually((site.node(0) / "ended").exists)
+    up = site.start([BIN / "pset", "up", "--dir", site.dir], stderr=subprocess.PIPE)
+    assert "waiting for the last job" in up.stderr.readline()
+    wait = site.start_pset("wait")
+    assert up.wait(PATIENCE_S) == 0
+    site.json("end", "--status=7")
+    assert wait.wait(PATIENCE_S) == 7
+
+
 def test_a_cluster_whose_up_was_killed_is_kept_like_any_other(site):
     up = site.start_pset("up", "--nodes=30")
     log = site.node(0) / "log"

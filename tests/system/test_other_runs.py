@@ -160,7 +160,6 @@ def test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_nam
     assert job.pset(1, "wait", "--patience=200ms").returncode != 0
 
 
-@pytest.mark.xfail(reason="it has no job id by which to ask the others", strict=True)
 def test_wait_follows_a_job_that_began_after_its_daemon_had_died(site):
     job = Job(site, [1, 2, 3], PSET_JOB="tide")
     for node in job.nodes:
@@ -169,6 +168,46 @@ def test_wait_follows_a_job_that_began_after_its_daemon_had_died(site):
     time.sleep(0.5)  # for its first look
     job.kill(3)
     job.init("--wait=500ms")
+    assert job.pset(1, "end", "--status=7").returncode == 0
+    assert wait.wait(PATIENCE_S) == 7
+
+
+def test_but_not_a_run_that_had_ended_before(site):
+    job = Job(site, [1, 2, 3], PSET_JOB="tide").begin()
+    job.kill(3)  # so the others stay for long
+    eventually(lambda: job.pset(1, "end", "--status=7").returncode == 0 or job.status(1)["ended"])
+    for node in 1, 2:
+        eventually((job.dir(node) / "ended").exists)
+        job.daemons[node].send_signal(signal.SIGSTOP)
+    shutil.rmtree(job.dir(3))
+    job.start(3)
+    wait = job.start_pset(3, "wait", "--patience=2s")
+    time.sleep(0.5)  # for its first look
+    job.kill(3)
+    for node in 1, 2:
+        job.daemons[node].send_signal(signal.SIGCONT)
+    assert wait.wait(PATIENCE_S) == 1
+
+
+def test_nor_does_it_wait_for_too_few_daemons_to_begin_one(site):
+    job = Job(site, [1, 2, 3], PSET_JOB="tide")
+    for node in 2, 3:
+        job.start(node)
+    wait = job.start_pset(3, "wait", "--patience=2s")
+    time.sleep(0.5)  # for its first look
+    job.kill(3)
+    assert wait.wait(PATIENCE_S) == 1
+
+
+@pytest.mark.xfail(reason="only its daemon had the list of hosts", strict=True)
+def test_wait_follows_a_job_whose_daemon_here_died_before_both_began(site):
+    job = Job(site, [1, 2, 3], PSET_JOB="tide")
+    for node in job.nodes:
+        job.start(node)
+    job.kill(3)
+    job.init("--wait=500ms")
+    wait = job.start_pset(3, "wait", "--patience=3s")
+    time.sleep(1)  # for its first look
     assert job.pset(1, "end", "--status=7").returncode == 0
     assert wait.wait(PATIENCE_S) == 7
 
