@@ -183,11 +183,11 @@ def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, re
         assert time.monotonic() < deadline
 
 
-# About 0.9 MB of log in each second.
+# With 600 sets and a turn of 0.125 s, about 0.9 MB of log in each second.
 CHURN = """
-import time, pset
+import sys, time, pset
 me, due = pset.attach(role=pset.Role.OBSERVER), time.monotonic()
-names = [f"{number}-".ljust(41, "x") for number in range(600)]
+names = [f"{number}-".ljust(41, "x") for number in range(int(sys.argv[1]))]
 while True:
     made, unmade = pset.Change(), pset.Change()
     for name in names:
@@ -196,9 +196,29 @@ while True:
     for name in names:
         unmade.delete(view[name])
     me.publish(unmade)
-    due += 0.125
+    due += float(sys.argv[2])
     time.sleep(max(0, due - time.monotonic()))
 """
+
+
+def check_catches_up(make_cluster, rate, churn, pauses):
+    job = Job(make_cluster(), range(1, 6)).begin()
+    first = job.nodes[job.status(1)["coordinator"]]
+    slow = first % 5 + 1
+    rules = ["qdisc add dev lo root handle 1: htb",
+             f"class add dev lo parent 1: classid 1:1 htb {rate} quantum 65536",
+             "qdisc add dev lo parent 1:1 bfifo limit 125000",
+             f"filter add dev lo parent 1: protocol ip u32 match ip dst {host(slow)} flowid 1:1"]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
+    load = job.start_rank(first, command=[sys.executable, "-c", CHURN, *churn])
+    time.sleep(5)
+    for pause in pauses:
+        job.daemons[slow].send_signal(signal.SIGSTOP)
+        time.sleep(pause)
+        job.daemons[slow].send_signal(signal.SIGCONT)
+        time.sleep(10)
+    assert load.poll() is None
+    assert job.status(slow)["commit"] + 10 > job.status(first)["commit"]
 
 
 COME_TWICE = pytest.mark.xfail(reason="entries come twice, from the parent's queue and by pulls")
@@ -209,22 +229,14 @@ COME_TWICE = pytest.mark.xfail(reason="entries come twice, from the parent's que
 def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit):
     if ran_in_own_network(request, OWN_QUEUE):
         return
-    job = Job(make_cluster(), range(1, 6)).begin()
-    first = job.nodes[job.status(1)["coordinator"]]
-    slow = first % 5 + 1
-    rules = ["qdisc add dev lo root handle 1: htb",
-             f"class add dev lo parent 1: classid 1:1 htb rate {mbit}mbit burst 32k quantum 65536",
-             "qdisc add dev lo parent 1:1 bfifo limit 125000",
-             f"filter add dev lo parent 1: protocol ip u32 match ip dst {host(slow)} flowid 1:1"]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
-    load = job.start_rank(first, command=[sys.executable, "-c", CHURN])
-    time.sleep(5)
-    job.daemons[slow].send_signal(signal.SIGSTOP)
-    time.sleep(3)
-    job.daemons[slow].send_signal(signal.SIGCONT)
-    time.sleep(10)
-    assert load.poll() is None
-    assert job.status(slow)["commit"] + 10 > job.status(first)["commit"]
+    check_catches_up(make_cluster, f"rate {mbit}mbit burst 32k", (600, 0.125), [3])
+
+
+@pytest.mark.xfail(reason="a pull that is slow seems lost, so every peer sends the same entries")
+def test_so_it_does_after_short_pauses_on_a_very_slow_link(make_cluster, request):
+    if ran_in_own_network(request, OWN_QUEUE):
+        return
+    check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3)
 
 
 def published(me, change):

@@ -60,6 +60,19 @@ def test_a_spare_that_left_does_not_make_a_deleted_sets_crash_a_finish(make_clus
     assert cluster.pset("wait", "--stall", "1s", "--timeout", "20s").returncode == 75
 
 
+@pytest.mark.xfail(reason="only the last deletion says whether a set was damaged")
+def test_nor_does_an_undamaged_set_that_is_deleted_after_it(make_cluster):
+    cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0-1"\n'
+                                   '[[set]]\nname = "io"\nranks = "0"\n')
+    leaver, crasher = (pset.attach(cluster.node(0), rank=rank) for rank in (0, 1))
+    leaver.leave()
+    crasher.close()
+    eventually(lambda: cluster.status()["processes"] == 0)
+    for name in "all", "io":
+        cluster.json("publish", "delete", name)
+    assert cluster.pset("wait", "--stall", "1s", "--timeout", "20s").returncode == 75
+
+
 CHECKER = """
 import os, pset, signal
 me = pset.attach(role=pset.Role.OBSERVER)
