@@ -302,8 +302,10 @@ bool DurableLog::is_in_place() const {
 }
 
 // The archive comes first, since a log that lacks it is damaged.
-Result<> DurableLog::put_back() {
-  return (archive_ ? archive_->file().put_back(stored_->archive_descriptor()) : Result<>())
+Result<> DurableLog::put_back(std::span<const Index> holes) {
+  const std::optional<StoredArchive>& archive = stored_->archive();
+  const auto damaged = archive ? archive->damaged_bytes(holes) : std::vector<ByteRange>();
+  return (archive_ ? archive_->file().put_back(stored_->archive_descriptor(), damaged) : Result<>())
       .and_then([&] { return file_.put_back(&stored_->file().descriptor()); });
 }
 

@@ -4,10 +4,10 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <climits>
 
 #include "storage/data_directory.hpp"
-#include "storage/file_window.hpp"
 
 namespace pset {
 namespace {
@@ -57,14 +57,25 @@ Result<Descriptor> make_file(const fs::path& path) {
 
 fs::path draft_of(const fs::path& path) { return path.string() + ".new"; }
 
-Result<Descriptor> copy_to_draft(const Descriptor& from, const fs::path& path) {
+Result<Descriptor> copy_to_draft(const Descriptor& from, const fs::path& path,
+                                 std::span<const ByteRange> damaged) {
   Result<Descriptor> copy = make_file(draft_of(path));
   if (!copy) return copy;
   off_t offset = 0;
-  while (const ssize_t count = ::sendfile(copy->get(), from.get(), &offset, INT_MAX)) {
-    if (count < 0) return fail_errno("write " + draft_of(path).string());
-  }
-  return copy;
+  const auto copy_up_to = [&](off_t end) {
+    ssize_t count = 1;
+    while (count > 0 && offset < end) {
+      count = ::sendfile(copy->get(), from.get(), &offset, std::min<off_t>(end - offset, INT_MAX));
+    }
+    return count >= 0;
+  };
+  const auto skip = [&](ByteRange range) {
+    if (!copy_up_to(range.offset)) return false;
+    offset = range.offset + range.length;
+    return ::ftruncate(copy->get(), offset) == 0 && ::lseek(copy->get(), offset, SEEK_SET) >= 0;
+  };
+  if (std::ranges::all_of(damaged, skip) && copy_up_to(INT64_MAX)) return copy;
+  return fail_errno("write " + draft_of(path).string());
 }
 
 Result<> rename_draft(const fs::path& path) {
@@ -147,9 +158,9 @@ Result<bool> HeldFile::is_intact() const {
 
 bool HeldFile::is_in_place() const { return named_ && leads_to(path_, file_); }
 
-Result<> HeldFile::put_back(const Descriptor* reader) {
+Result<> HeldFile::put_back(const Descriptor* reader, std::span<const ByteRange> damaged) {
   if (!leads_to(path_, file_)) {
-    Result<> copied = copy_to_draft(file_, path_).and_then([&](const Descriptor& copy) {
+    Result<> copied = copy_to_draft(file_, path_, damaged).and_then([&](const Descriptor& copy) {
       return write_durably(copy, draft_of(path_), 0, {})
           // What is there keeps its name until the rename, so that a kill leaves one of the two.
           .and_then(

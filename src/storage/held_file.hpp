@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 
 #include "base/descriptor.hpp"
+#include "storage/file_window.hpp"
 
 namespace pset {
 
@@ -21,9 +23,11 @@ namespace pset {
 
 // A draft replaces its file in one step, so a crash leaves the old file or the whole new one.
 [[nodiscard]] std::filesystem::path draft_of(const std::filesystem::path& path);
-// A new draft of `path` with the bytes of `from`. It is not synced.
+// A new draft of `path` with the bytes of `from`. It is not synced. The ranges in `damaged`, in
+// rising order, are not read, and become zeros.
 [[nodiscard]] Result<Descriptor> copy_to_draft(const Descriptor& from,
-                                               const std::filesystem::path& path);
+                                               const std::filesystem::path& path,
+                                               std::span<const ByteRange> damaged = {});
 [[nodiscard]] Result<> rename_draft(const std::filesystem::path& path);
 // Gives the file a second name, and returns that. A repair that failed may have done so already.
 [[nodiscard]] Result<std::filesystem::path> keep_aside(const std::filesystem::path& path);
@@ -66,8 +70,9 @@ class HeldFile {
   // Whether a daemon that started now would find the open file.
   [[nodiscard]] bool is_in_place() const;
   // Copies the open file to its path, and goes on in the copy. So does `reader`, if there is one.
-  // The directory must exist.
-  [[nodiscard]] Result<> put_back(const Descriptor* reader);
+  // The directory must exist. `damaged` is as for copy_to_draft().
+  [[nodiscard]] Result<> put_back(const Descriptor* reader,
+                                  std::span<const ByteRange> damaged = {});
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] uint64_t end() const { return mark_.end; }

@@ -17,6 +17,14 @@ void Holes::add(const StoredArchive::Block& block) {
   if (!contains(block)) lacking_.emplace(block.last, block.after);
 }
 
+std::vector<Index> Holes::ends() const {
+  std::vector<Index> all;
+  all.reserve(count());
+  for (const auto& [last, after] : lacking_) all.push_back(last);
+  for (const auto& [last, patch] : patches_) all.push_back(last);
+  return all;
+}
+
 std::optional<Stretch> Holes::wanted() const {
   if (lacking_.empty() || patch_bytes_ >= kBytesInAWrite) return std::nullopt;
   return Stretch{lacking_.begin()->second, lacking_.begin()->first};

@@ -16,6 +16,8 @@ class Holes {
     return lacking_.contains(block.last) || patches_.contains(block.last);
   }
   [[nodiscard]] size_t count() const { return lacking_.size() + patches_.size(); }
+  // The last index of each.
+  [[nodiscard]] std::vector<Index> ends() const;
 
   // The bounds of one that has no patch, unless those at hand are enough for one write.
   [[nodiscard]] std::optional<Stretch> wanted() const;

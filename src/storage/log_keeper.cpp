@@ -71,7 +71,7 @@ void LogKeeper::prepare() {
   chore_.fetch = std::exchange(missed_, std::nullopt);
   chore_.spoiled = std::exchange(spoiled_, std::nullopt);
   chore_.suspected = std::exchange(suspected_, std::nullopt);
-  chore_.holes = holes_.count();
+  chore_.holes = holes_.ends();
   chore_.patches = holes_.patches();
 }
 
@@ -113,7 +113,8 @@ Result<> LogKeeper::mend() {
 
 // A vote says that this disk holds the whole history.
 Result<> LogKeeper::check_whole() const {
-  if (chore_.holes == (chore_.mended ? chore_.patches.size() : 0) && chore_.bad_blocks.empty())
+  if (chore_.holes.size() == (chore_.mended ? chore_.patches.size() : 0) &&
+      chore_.bad_blocks.empty())
     return {};
   return fail(PSET_SYSTEM_ERROR,
               "the archive in {} is damaged, and waits for a peer's copy of that part",
@@ -232,7 +233,9 @@ Result<> LogKeeper::secure(DurableLog& log) {
   if (!intact) return tl::unexpected(intact.error());
   if (!*intact) return lose("it was cut short or overwritten");
   if (log.is_in_place()) return {};
-  return claim_().and_then([&] { return log.put_back(); }).map([&] {
+  // In a log that this chore has opened, they may be patched by now.
+  const auto holes = &log == log_.get() ? chore_.holes : std::vector<Index>();
+  return claim_().and_then([&] { return log.put_back(holes); }).map([&] {
     chore_.settlement.note = fmt::format(
         "the log in {} was removed, renamed or replaced; put it back from the open file",
         options_.dir.string());

@@ -108,7 +108,7 @@ class LogKeeper final : public LogReader {
     std::optional<Miss> fetch;
     std::optional<std::string> spoiled;
     std::optional<Index> suspected;
-    size_t holes = 0;  // that were known before
+    std::vector<Index> holes;  // that were known before
     std::vector<Stretch> patches;
     bool mended = false;
     std::vector<StoredArchive::Block> bad_blocks;

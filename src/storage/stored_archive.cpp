@@ -1,6 +1,7 @@
 #include "storage/stored_archive.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace pset {
 
@@ -12,7 +13,7 @@ StoredArchive::StoredArchive(FileWindow file, uint64_t salt, log_format::Base ba
     const ByteRange bytes{before.offset, end.offset - before.offset};
     if (end.last == before.last) {
       Block& damaged = blocks_[block_after(patched++->previous())];
-      damaged.bytes = bytes;
+      replaced_.push_back(std::exchange(damaged.bytes, bytes));
       damaged.is_patch = true;
     } else {
       blocks_.push_back({before.last, end.last, bytes});
@@ -26,6 +27,13 @@ StoredArchive::StoredArchive(FileWindow file, uint64_t salt, log_format::Base ba
 
 size_t StoredArchive::block_after(Index after) const {
   return std::ranges::upper_bound(blocks_, after, {}, &Block::last) - blocks_.begin();
+}
+
+std::vector<ByteRange> StoredArchive::damaged_bytes(std::span<const Index> holes) const {
+  std::vector<ByteRange> ranges = replaced_;
+  for (const Index last : holes) ranges.push_back(blocks_.at(block_after(last.previous())).bytes);
+  std::ranges::sort(ranges, {}, &ByteRange::offset);
+  return ranges;
 }
 
 Result<bool> StoredArchive::fits_its_log() const {

@@ -34,6 +34,8 @@ class StoredArchive {
   [[nodiscard]] const log_format::Base& base() const { return base_; }
   // In the order of their entries.
   [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }
+  // In rising order: what patches have replaced, and the blocks that end with one of `holes`.
+  [[nodiscard]] std::vector<ByteRange> damaged_bytes(std::span<const Index> holes) const;
   // The number of the first that reaches beyond `after`.
   [[nodiscard]] size_t block_after(Index after) const;
 
@@ -45,6 +47,7 @@ class StoredArchive {
   uint64_t salt_;
   log_format::Base base_;
   std::vector<Block> blocks_;
+  std::vector<ByteRange> replaced_;
   size_t failed_ = 0;
   std::optional<size_t> loaded_;
   std::vector<IndexedEntry> entries_;  // of that block

@@ -1,5 +1,6 @@
 // A log on a disk that drops pages, fails twice in a row, or loses names at the worst moment.
 #include <fcntl.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -20,7 +21,8 @@ std::string name_of(int file) {
 }
 
 bool is_bad(int file, off_t offset) {
-  return reads_fail && offset >= bad_from && offset < bad_from + 4096 && name_of(file) == "archive";
+  return reads_fail && offset >= bad_from && offset < bad_from + 4096 &&
+         name_of(file).starts_with("archive");
 }
 
 }  // namespace
@@ -40,6 +42,14 @@ extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
 extern "C" ssize_t preadv2(int file, const iovec* parts, int count, off_t offset, int flags) {
   if (misses_give_0 && (flags & RWF_NOWAIT) != 0) return 0;
   if (!is_bad(file, offset)) return ::syscall(SYS_preadv2, file, parts, count, offset, 0, flags);
+  errno = EIO;
+  return -1;
+}
+
+extern "C" ssize_t sendfile(int to, int from, off_t* offset, size_t size) noexcept {
+  if (*offset < bad_from && is_bad(from, bad_from))
+    size = std::min<size_t>(size, bad_from - *offset);
+  if (!is_bad(from, *offset)) return ::syscall(SYS_sendfile, to, from, offset, size);
   errno = EIO;
   return -1;
 }
@@ -224,6 +234,35 @@ TEST_F(BadDisk, APartThatCannotBeReadIsLostOnlyIfThatLastsWhileWritesWork) {
   EXPECT_EQ(found(), 22);
   EXPECT_EQ(tries_until_lost(), 21);
   EXPECT_TRUE(append().failure);
+}
+
+class BadSector : public BadDisk {
+ protected:
+  // It is under the archive's first block. A peer's copy of that has come, and is not yet written.
+  BadSector() {
+    compact(20);
+    reads_fail = true;
+    EXPECT_EQ(keeper_->read_archive(Index()).error().status, PSET_PENDING);
+    for (int tries = 0; tries < 100 && !keeper_->holes().wanted(); ++tries) append();
+    Stretch patch = keeper_->holes().wanted().value_or(Stretch());
+    for (uint64_t index = 1; index <= patch.through.value; ++index) {
+      patch.entries.push_back({Index(index), write_of(index, {batch_at(index)}).entries[0]});
+    }
+    keeper_->holes().supply(patch);
+  }
+};
+
+TEST_F(BadSector, ARemovedArchiveIsPutBackAfterItsPatch) {
+  EXPECT_FALSE(append().failure);
+  fs::remove(dir_ / "archive");
+  ASSERT_FALSE(append().failure);
+  EXPECT_EQ(found(), 23);
+}
+
+TEST_F(BadSector, ARemovedArchiveIsPutBackBeforeItsPatch) {
+  fs::remove(dir_ / "archive");
+  ASSERT_FALSE(append().failure);
+  EXPECT_EQ(found(), 22);
 }
 
 TEST_F(BadDisk, AnArchiveWhoseLastBytesCannotBeReadIsGivenUp) {
