@@ -19,6 +19,8 @@ Vouch Recovery::next(Time now, Duration quiet, const Bitmap& voters) {
     std::map<NodeId, Incarnation> newest;
     for (auto poll = polls_.rbegin(); poll != polls_.rend(); ++poll) {
       newest.insert(poll->voters.begin(), poll->voters.end());
+      // The voter that had this log too may have restarted without it since it answered.
+      vouch.last = std::max(vouch.last, poll->best_voteless);
     }
     for (const auto& [seat, incarnation] : newest) {
       vouch.seats.set(seat);

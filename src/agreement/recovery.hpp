@@ -16,7 +16,7 @@ class Recovery {
  public:
   // The operator's word. It vouches for nobody until a majority has answered, and no new daemon for
   // `quiet`. Nor does it while a daemon without a vote has the best log, which the election would
-  // pass over.
+  // pass over. For the same reason the word's `last` is no worse than any such log.
   [[nodiscard]] Vouch next(Time now, Duration quiet, const Bitmap& voters);
   // Takes the tally so far of one of this daemon's Vouch waves.
   void count(Time now, const Tally& tally);

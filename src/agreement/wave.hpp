@@ -152,7 +152,7 @@ struct Vouch {
 
   Bitmap seats;
   std::vector<Incarnation> incarnations;
-  LogPosition last;  // of the origin's log
+  LogPosition last;  // of the origin's log, or of a better one whose daemon has no vote
 
   PSET_FIELDS(seats, incarnations, last)
 };

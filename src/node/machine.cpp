@@ -221,7 +221,7 @@ void Node::Machine::force_recovery(Time now) {
   Vouch vouch = recovery_.next(now, patience_.for_election(), roster.voters());
   // What is coming may add seats, whose daemons have yet to be asked.
   if (catch_up_.is_fetching(now)) vouch = {};
-  vouch.last = log_.end();
+  vouch.last = std::max(vouch.last, log_.end());
   pull_from_one_of(now, recovery_.holders());
   const bool first = !vouch.seats.empty() && !voter_.is_vouched_for(now);
   questions_.push_back({std::move(vouch)});

@@ -121,6 +121,35 @@ TEST(Recover, TakesTheBestLogFromADaemonThatOnlyItsOwnPullsShow) {
   EXPECT_NE(stage.daemon(15).node().directory().view().find("ice"), nullptr);
 }
 
+// The polls remember that a voter had the best log. Nobody can pull it at first.
+TEST(Recover, WaitsForADaemonThatCannotWriteThoughAVoterHadItsLogAMomentAgo) {
+  Stage stage(7);
+  Process& author = stage.observer(0);
+  for (const Machine machine : {4, 5, 6}) stage.power_off(machine);
+  ASSERT_EQ(stage.publish(author, create("ice")).status, PSET_OK);
+  black_out(stage);
+  for (const Machine machine : {0, 2}) stage.daemon(machine).disk().roll_back(0);
+  for (const Machine machine : {4, 5, 6, 0, 2}) stage.daemon(machine).start();
+  stage.run_for(2s);
+  for (const Machine machine : {1, 3}) {
+    stage.cluster.network().set_narrow(machine, true);
+    stage.daemon(machine).set_disk_full(machine == 1);
+    stage.daemon(machine).start();
+  }
+  Daemon& holder = stage.daemon(1);
+  holder.node().write_failed(holder.now(), holder.disk().state().last);
+  stage.staff.recover(4);
+  ASSERT_TRUE(stage.eventually([&] { return stage.daemon(4).status().answering == 7; }));
+  stage.power_off(3);
+  stage.daemon(3).disk().roll_back(0);
+  stage.cluster.network().set_narrow(3, false);
+  stage.daemon(3).start();
+  stage.run_for(4s);
+  stage.cluster.network().set_narrow(1, false);
+  ASSERT_TRUE(stage.eventually([&] { return stage.staff.is_back(4); }));
+  EXPECT_NE(stage.daemon(4).node().directory().view().find("ice"), nullptr);
+}
+
 TEST(Recover, TheWordLapsesWhenTheCommandHasGivenUp) {
   Stage stage(5);
   black_out(stage);
