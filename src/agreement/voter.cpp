@@ -57,8 +57,8 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   tally.alive.set(self);
   // Once its admission is in the log, it is the job's round that keeps it out of good standing.
   const bool listed = membership.latest().incarnation(self) == membership.incarnation();
-  const bool unadmitted =
-      !listed && !log_.voteless() && first_beat_at_ && is_long_ago(now, *first_beat_at_);
+  const bool unadmitted = !listed && !log_.voteless() && awaits_admission_since_ &&
+                          is_long_ago(now, *awaits_admission_since_);
   const auto* beat = std::get_if<Beat>(&wave.question);
   const bool untold = beat && log_.commit() < beat->bulletin.ended_by;
   // An entry that is not committed may have reached nobody, by the coordinator's fault. So a
@@ -141,7 +141,10 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   const Duration gap = now - std::exchange(beat_at_, now);
   const Duration away = std::max(gap - 2 * settings_.beat_interval(), Duration());
   progress_.at += away;
-  first_beat_at_ = first_beat_at_ ? *first_beat_at_ + away : now;
+  if (!awaits_admission_since_) backlog_ = beat.log.commit;
+  // Its admission lies beyond the backlog. If it does not gain on that, it is stuck.
+  const bool due = awaits_admission_since_ && log_.commit() >= backlog_;
+  awaits_admission_since_ = due ? *awaits_admission_since_ + away : now;
   const Index end = beat.log.last();
   const uint64_t lag = end.value - std::min(end, log_.matched()).value;
   const bool same_term = progress_.term == beat.log.term;

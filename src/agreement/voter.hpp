@@ -82,10 +82,11 @@ class Voter {
   std::optional<Bitmap>
       vouched_;  // while an operator vouches for it: all who answered the operator
   Time vouched_at_{};
-  LogPosition vouched_from_;  // the end of the log of the daemon that the operator asked
+  LogPosition vouched_from_;  // the worst log for which that word counts
   Progress progress_;
   bool presumed_stuck_ = false;
-  std::optional<Time> first_beat_at_;
+  Index backlog_;  // what was committed by its first beat
+  std::optional<Time> awaits_admission_since_;
   Time beat_at_{};
 };
 

@@ -56,7 +56,8 @@ struct Up {
   bool complete = false;  // no more is expected from this part of the tree
   bool orphan = false;    // only observers reach the sender, so they should go on
   bool stuck = false;     // the sender gets no entries, so it relays nothing
-  PSET_FIELDS(wave, tally, complete, orphan, stuck)
+  bool filling = false;   // the sender has no log, and so knows no seat, but one is arriving
+  PSET_FIELDS(wave, tally, complete, orphan, stuck, filling)
 };
 
 // Looks for a relay to take over an arc.

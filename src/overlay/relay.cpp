@@ -173,7 +173,8 @@ void Relay::receive(Time now, Address from, const Up& up) {
     if (now < ward->called_until) ward->called_until = ward->until;
   }
   Passage* passage = find(up.wave);
-  if (!passage) return pass_on_life(now, from, up.tally.alive);
+  if (!passage || up.filling) pass_on_life(now, from, up);
+  if (!passage) return;
   add(now, *passage, up.tally);
   if (up.complete) {
     std::erase_if(passage->awaited, [&](const Child& child) { return child.address == from; });
@@ -181,10 +182,11 @@ void Relay::receive(Time now, Address from, const Up& up) {
 }
 
 // A daemon that is starved of CPU answers every wave after it has been forgotten. That is no vote,
-// but neither is it silence. It speaks for its sender alone: the rest of it may be of any age.
-void Relay::pass_on_life(Time now, Address from, const Bitmap& alive) {
+// but neither is it silence. It speaks for its sender alone: the rest of it may be of any age. Nor
+// is one silent that waits for its first snapshot, though only others can tell its seat.
+void Relay::pass_on_life(Time now, Address from, const Up& up) {
   const auto sender = log_.membership().latest().seat_at(from);
-  if (!sender || !alive.test(*sender)) return;
+  if (!sender || !(up.filling || up.tally.alive.test(*sender))) return;
   const auto newest = std::find_if(
       passages_.rbegin(), passages_.rend(),
       [](const Passage& passage) { return std::holds_alternative<Beat>(passage.wave->question); });
@@ -261,8 +263,10 @@ void Relay::report(Time now, Passage& passage) {
       });
   if (!complete && now < passage.partial_at) return;
   const bool orphan = now >= in_tree_at_ + 3 * patience_.for_reply() / 2;
+  const bool filling = log_.empty() && now < log_.expected_until();
   for (const Address parent : passage.parents) {
-    outbox_.send(parent, Up{passage.wave->id, passage.tally, complete, orphan, voter_.is_stuck()});
+    outbox_.send(parent,
+                 Up{passage.wave->id, passage.tally, complete, orphan, voter_.is_stuck(), filling});
   }
   passage.news = false;
   passage.complete = complete;

@@ -59,7 +59,7 @@ class Relay {
   void send_down(Time now, Passage& passage, const Child& child);
   void observe(Time now, const Passage& passage);
   void tend_wards(Time now, const Passage& passage, bool observing);
-  void pass_on_life(Time now, Address from, const Bitmap& alive);
+  void pass_on_life(Time now, Address from, const Up& up);
   void consult_voter(Time now, Passage& passage);
   void add(Time now, Passage& passage, const Tally& tally);
   void report(Time now, Passage& passage);

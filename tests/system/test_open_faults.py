@@ -8,7 +8,6 @@ from harness import BIN, PATIENCE_S
 SCRIPTS = BIN.parent / "test/test_sim"
 FAULTS = {
     "ARestartGoesOn": "the readable majority must be among those that have synced",
-    "AnEmptiedDaemon": "a daemon is in no tally until it has the job's log",
     "ASleeperFinds": "the job never calls an expired seat",
     "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
     "ATotalRestartUnder": "each wave needs every seat",

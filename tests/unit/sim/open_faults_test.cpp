@@ -21,25 +21,6 @@ TEST(OpenFaults, DISABLED_AJoinerThatDiesDoesNotStopABareMajority) {
   EXPECT_TRUE(stage.daemon(0).status().in_touch);
 }
 
-TEST(OpenFaults, DISABLED_AnEmptiedDaemonKeepsItsProcessWhileASlowSnapshotComes) {
-  Stage stage({.nodes = 3,
-               .compaction = {.period_bytes = 200, .snapshot_share = SIZE_MAX, .part_bytes = 4000}},
-              ocean_of(3));
-  const std::vector<Process*> ranks = stage.attach_ranks(3);
-  const Machine home = stage.leaves().at(0);
-  for (int number = 0; number < 200; ++number) {
-    ASSERT_EQ(stage.publish(*ranks[home], create(fmt::format("s{:040}", number))).status, PSET_OK);
-  }
-  stage.run_for(2s);
-  stage.population.excuse_all();
-  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(1000);
-  stage.kill_daemon(home);
-  stage.daemon(home).disk().roll_back(0);
-  stage.daemon(home).start();
-  stage.run_for(15s);
-  EXPECT_THAT(stage.members("ocean"), Contains(home + 1));
-}
-
 TEST(OpenFaults, DISABLED_ARestartGoesOnBesideOneFullDiskAndOneEmptyOne) {
   Stage stage(3);
   for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);

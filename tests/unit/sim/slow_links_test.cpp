@@ -55,6 +55,34 @@ TEST(SlowLinks, JoinersGetASnapshotWhosePartsEachTakeSeconds) {
   EXPECT_TRUE(stage.eventually([&] { return stage.cluster.voters().size() == 15; }, 120s));
 }
 
+void restart_behind_a_slow_snapshot(bool emptied) {
+  Stage stage({.nodes = 3,
+               .compaction = {.period_bytes = 200, .snapshot_share = SIZE_MAX, .part_bytes = 4000}},
+              ocean_of(3));
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  const Machine home = stage.leaves().at(0);
+  const size_t records = emptied ? 0 : stage.daemon(home).disk().records();
+  for (int number = 0; number < 200; ++number) {
+    ASSERT_EQ(stage.publish(*ranks[home], create(fmt::format("s{:040}", number))).status, PSET_OK);
+  }
+  stage.run_for(2s);
+  stage.population.excuse_all();
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(1000);
+  stage.kill_daemon(home);
+  stage.daemon(home).disk().roll_back(records);
+  stage.daemon(home).start();
+  stage.run_for(15s);
+  EXPECT_THAT(stage.members("ocean"), testing::Contains(home + 1));
+  EXPECT_TRUE(stage.eventually([&] { return stage.daemon(home).status().good_standing; }, 120s));
+  EXPECT_THAT(stage.members("ocean"), testing::Contains(home + 1));
+}
+
+TEST(SlowLinks, AnEmptiedDaemonKeepsItsProcessWhileItsSnapshotComes) {
+  restart_behind_a_slow_snapshot(true);
+}
+
+TEST(SlowLinks, SoDoesOneWithAnOldDisk) { restart_behind_a_slow_snapshot(false); }
+
 TEST(Overruns, ASuccessorIsGivenTheTimeThatTheWorkTookItsPredecessor) {
   Stage stage(5);
   const auto work = [&] {
