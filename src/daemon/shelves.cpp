@@ -58,7 +58,9 @@ std::string start_of_tag(const log_format::FileHeader& header) {
 // An old log's shelf is all that says whose it is. Before it leaves, that goes into a link's text,
 // which needs no room and is synced with the directory.
 Result<> tag_old_log(const fs::path& shelf, const fs::path& dir, const JobIdentity& job) {
-  const std::optional<log_format::FileHeader> header = read_log_header(shelf);
+  const auto read = examine_log_header(shelf);
+  if (!read) return tl::unexpected(read.error());
+  const std::optional<log_format::FileHeader>& header = *read;
   if (!header || header->version >= kFirstFormatThatNamesItsJob) return {};
   const fs::path tag = dir / kTagName;
   ::unlink(tag.c_str());
@@ -70,7 +72,9 @@ Result<> tag_old_log(const fs::path& shelf, const fs::path& dir, const JobIdenti
 
 // As the log says, or else the note or the tag. Old logs can be long, and are not read for this.
 Result<std::optional<Owner>> recorded_owner(const fs::path& dir) {
-  const std::optional<log_format::FileHeader> header = read_log_header(dir);
+  const auto read = examine_log_header(dir);
+  if (!read) return tl::unexpected(read.error());
+  const std::optional<log_format::FileHeader>& header = *read;
   if (!header || header->version >= kFirstFormatThatNamesItsJob) {
     const auto log = StoredLog::open_read_only(dir);
     if (log && (*log)->job()) return Owner::of(*(*log)->job());
@@ -156,12 +160,17 @@ Result<bool> is_of(const fs::path& dir, const JobIdentity& job) {
 
 // ---- Shelves ----
 
-std::vector<fs::path> all_shelves(const fs::path& dir) {
+Result<std::vector<fs::path>> all_shelves(const fs::path& dir) {
   std::vector<fs::path> shelves;
   std::error_code error;
   for (fs::directory_iterator shelf(dir / kEarlierName, error); shelf != fs::directory_iterator();
        shelf.increment(error)) {
-    shelves.push_back(*shelf);
+    std::error_code dangling;
+    if (shelf->is_directory(dangling)) shelves.push_back(*shelf);
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return fail(PSET_SYSTEM_ERROR, "cannot list {}: {}", (dir / kEarlierName).string(),
+                error.message());
   }
   std::ranges::sort(shelves);
   return shelves;
@@ -222,7 +231,9 @@ Result<> return_stray_archive(const fs::path& dir) {
     return header && is_archive_of(dir / kArchiveName, header->salt);
   };
   if (!id_of(dir / kArchiveName) || belongs_in(dir)) return {};
-  for (const fs::path& shelf : all_shelves(dir)) {
+  const Result<std::vector<fs::path>> shelves = all_shelves(dir);
+  if (!shelves) return tl::unexpected(shelves.error());
+  for (const fs::path& shelf : *shelves) {
     const std::optional<FileId> own = id_of(shelf / kArchiveName);
     if (!belongs_in(shelf) || (own && own != id_of(dir / kArchiveName))) continue;
     return share_archive(dir, shelf).map([&] { ::unlink((dir / kArchiveName).c_str()); });
@@ -259,9 +270,12 @@ Result<std::optional<fs::path>> find_shelf(const fs::path& dir, const JobIdentit
   const Result<bool> shelved = is_there(own / kFileName);
   if (!shelved) return tl::unexpected(shelved.error());
   if (*shelved) return own;
-  for (const fs::path& shelf : all_shelves(dir)) {
-    if (!shelf.filename().string().starts_with(kUnknown) || !read_log_header(shelf)) continue;
-    const Result<bool> fits = may_be_of(shelf, job);
+  const Result<std::vector<fs::path>> shelves = all_shelves(dir);
+  if (!shelves) return tl::unexpected(shelves.error());
+  for (const fs::path& shelf : *shelves) {
+    if (!shelf.filename().string().starts_with(kUnknown)) continue;
+    const Result<bool> fits = examine_log_header(shelf).and_then(
+        [&](const auto& header) { return header ? may_be_of(shelf, job) : false; });
     if (!fits) return tl::unexpected(fits.error());
     if (*fits) return shelf;
   }

@@ -9,13 +9,18 @@ namespace pset {
 using log_format::kRecordHeaderBytes;
 using log_format::Record;
 
+Result<std::optional<log_format::FileHeader>> examine_log_header(const std::filesystem::path& dir) {
+  auto header = FileWindow::open(dir / log_format::kFileName)
+                    .and_then([](const FileWindow& file) {
+                      return file.read_afresh({0, log_format::kFileHeaderBytes});
+                    })
+                    .and_then(log_format::parse_file_header);
+  if (header || header.error().status == PSET_SYSTEM_ERROR) return header;
+  return std::nullopt;
+}
+
 std::optional<log_format::FileHeader> read_log_header(const std::filesystem::path& dir) {
-  return FileWindow::open(dir / log_format::kFileName)
-      .and_then([](const FileWindow& file) {
-        return file.read_afresh({0, log_format::kFileHeaderBytes});
-      })
-      .and_then(log_format::parse_file_header)
-      .value_or(std::nullopt);
+  return examine_log_header(dir).value_or(std::nullopt);
 }
 
 Result<std::unique_ptr<StoredLog>> StoredLog::open_read_only(const std::filesystem::path& dir) {

@@ -13,6 +13,9 @@
 namespace pset {
 
 // Reads no more of DIR/log than that. Nothing if it is missing, damaged or of a later format.
+[[nodiscard]] Result<std::optional<log_format::FileHeader>> examine_log_header(
+    const std::filesystem::path& dir);
+// The same, where nothing is lost if the disk's error passes for no header.
 [[nodiscard]] std::optional<log_format::FileHeader> read_log_header(
     const std::filesystem::path& dir);
 

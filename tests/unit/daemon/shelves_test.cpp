@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "base/address.hpp"
 #include "base/own_folder.hpp"
@@ -14,11 +15,20 @@
 
 namespace {
 thread_local int stats_until_error = 0;
-}
+thread_local int reads_until_error = 0;
+}  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int stat(const char* path, struct stat* facts) noexcept {
   if (stats_until_error == 0 || --stats_until_error != 0) return fstatat(AT_FDCWD, path, facts, 0);
+  errno = EIO;
+  return -1;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
+  if (reads_until_error == 0 || --reads_until_error != 0)
+    return ::syscall(SYS_pread64, file, bytes, size, offset);
   errno = EIO;
   return -1;
 }
@@ -61,6 +71,19 @@ TEST_F(UnmarkedLog, IsKnownByItsHostsEvenIfSomeHadNoAddress) {
   EXPECT_TRUE(std::filesystem::exists(dir_.path() / "earlier/unknown/log"));
   EXPECT_FALSE(is_there_for(job_on("n1,n2")));
   EXPECT_TRUE(is_there_for(job_on("n1,n2,n3:7000")));
+}
+
+TEST_F(UnmarkedLog, IsNotLeftOnItsShelfForAFailedRead) {
+  bool failed = true;
+  for (int call = 1; failed; ++call) {
+    ASSERT_FALSE(is_there_for(job_on("n1")));
+    dir_.write("earlier/unknown.tar", "no shelf");
+    reads_until_error = call;
+    const bool cleared = clear_for(dir_.path(), job_on("n1,n2,n3:7000"), logger_).has_value();
+    failed = std::exchange(reads_until_error, 0) == 0;
+    EXPECT_EQ(cleared, std::filesystem::exists(dir_.path() / "log")) << call;
+    EXPECT_TRUE(is_there_for(job_on("n1,n2,n3:7000")));
+  }
 }
 
 TEST_F(UnmarkedLog, ShowsItsEndWithoutANoteInFormat4) {
