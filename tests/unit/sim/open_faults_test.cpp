@@ -21,6 +21,21 @@ TEST(OpenFaults, DISABLED_AJoinerThatDiesDoesNotStopABareMajority) {
   EXPECT_TRUE(stage.daemon(0).status().in_touch);
 }
 
+TEST(OpenFaults, DISABLED_ACrashDuringInitLeavesAJobThatRunsOrNone) {
+  Cluster cluster(1, {.nodes = 3}, nullptr);
+  for (Daemon& daemon : cluster.daemons()) daemon.start();
+  ASSERT_TRUE(cluster.begin_init(0, ocean_of(1)));
+  ASSERT_TRUE(cluster.timeline().run_until(
+      [&] { return cluster.daemon(0).disk().state().last > Index(); }, 5s, 5us));
+  for (const Machine machine : {1, 2})
+    ASSERT_EQ(cluster.daemon(machine).disk().state().last, Index());
+  for (Daemon& daemon : cluster.daemons()) daemon.crash(Daemon::Exit::kKilled);
+  for (Daemon& daemon : cluster.daemons()) daemon.start();
+  cluster.timeline().run_for(10s);
+  const NodeStatus status = cluster.daemon(1).status();
+  EXPECT_TRUE(status.in_touch || status.job == JobId());
+}
+
 TEST(OpenFaults, DISABLED_ARestartGoesOnBesideOneFullDiskAndOneEmptyOne) {
   Stage stage(3);
   for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);
