@@ -40,7 +40,7 @@ struct Tally {
   Bitmap named;                         // by those words, as having answered the operator
   Bitmap ailing;                // answer, but are stuck behind the log, or wait to be admitted
   std::vector<Ballot> ballots;  // in rising order
-  Bitmap voteless;              // answer a PreVote or a Vouch, but can't write their logs
+  Bitmap voteless;              // answer a PreVote, Vouch or Beat, but can't write their logs
   // For a Vouch: the best log of those who said yes, and of the voteless.
   LogPosition best;
   LogPosition best_voteless;

@@ -68,7 +68,8 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   if ((progress_.stuck && lags) || unadmitted || untold) tally.ailing = tally.alive;
   const bool polled = std::holds_alternative<Vouch>(wave.question);
   if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
-  if (log_.voteless() && !wave.segment()) tally.voteless = tally.alive;
+  if (log_.voteless() && (!wave.segment() || (beat && !log_.lacks_history())))
+    tally.voteless = tally.alive;
   const auto* pre_vote = std::get_if<PreVote>(&wave.question);
   if (pre_vote && log_.contradicts(pre_vote->commit, pre_vote->term_starts))
     tally.diverged = tally.alive;

@@ -72,9 +72,10 @@ struct Bulletin {
   Index ended_by;  // once the job has ended: whoever has not committed this entry says that it ails
   bool all_told = false;  // the job has ended, and no seat has yet to hear of that
   Index upheaval;         // see Applier::last_upheaval()
+  Bitmap voteless;        // of the turnout: can't write their logs
 
   PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
-              startup_spent, unbacked, ended_by, upheaval)
+              startup_spent, unbacked, ended_by, upheaval, voteless)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

@@ -61,10 +61,17 @@ Result<> check_retirement(const Node& node, Time now, const admin::Retire& retir
   }
   const Bitmap staying = node.roster().voters() - leaving;
   if (staying.empty()) return fail(PSET_BAD_ARGUMENT, "at least one node must stay in the job");
-  const Bitmap late = node.status(now).late;
+  const NodeStatus status = node.status(now);
+  const Bitmap& late = status.late;
   if (!is_majority(staying - late, staying)) {
     return fail(PSET_NO_QUORUM, "that would leave no majority: {} of the other {} nodes answer",
                 (staying - late).count(), staying.count());
+  }
+  if (!is_majority(staying - late - status.voteless, staying)) {
+    return fail(PSET_NO_QUORUM,
+                "that would leave no majority: {} of the other {} nodes can't write their logs; "
+                "`pset status --json` names them as voteless",
+                (staying & status.voteless).count(), staying.count());
   }
   if (retire.forced) return {};
   const auto wall_time = std::chrono::system_clock::now().time_since_epoch();

@@ -71,6 +71,7 @@ void Coordinator::note_turnout(Time now, Time started, const Tally& tally) {
   if (started < turnout_at_ && turnout.answering <= turnout_.answering) return;
   if (turnout.answering < turnout_.answering && !outdated) return;
   turnout_ = turnout;
+  voteless_ = tally.voteless;
   turnout_at_ = started;
 }
 
@@ -116,6 +117,7 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
   bulletin.unbacked = wall_time - backed_at_wall_;
   bulletin.upheaval = applier_.last_upheaval();
   bulletin.turnout = turnout_;
+  bulletin.voteless = voteless_;
   bulletin.delays = patience_.seen();
   return bulletin;
 }

@@ -77,6 +77,7 @@ class Coordinator {
   Time backed_at_ = kNever;    // by the running clock, when a majority last answered
   Duration backed_at_wall_{};  // and by the wall clock, which counts stalls too
   Turnout turnout_;
+  Bitmap voteless_;    // of that turnout
   Time turnout_at_{};  // when its beat began
 };
 

@@ -178,7 +178,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
       lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
       call_out_.beat(now, from, wave.origin);
     }
-    last_count_ = {bulletin_.turnout};
+    last_count_ = {.turnout = bulletin_.turnout, .voteless = bulletin_.voteless};
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
     doubtful.set(wave.origin);

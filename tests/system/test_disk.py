@@ -98,13 +98,15 @@ def test_a_daemon_with_a_full_disk_leaves_word_of_the_end(job):
     assert job.pset("wait", "--patience=1s", node=2).returncode == 4
 
 
-@pytest.mark.xfail(reason="only the coordinator knows who has no vote, and it does not answer")
 def test_retire_says_that_a_full_disk_would_leave_no_majority(job):
     job.up(3, None)
     with job.fault("full", 2):
         job.create("ice")
         eventually(lambda: job.status(2)["disk_error"])
+        eventually(lambda: job.status(0)["quorum"]["voteless"] == "2")
         assert job.pset("retire", "1", node=0).returncode == 3
+    eventually(lambda: not job.status(0)["quorum"]["voteless"])
+    assert job.pset("retire", "1", node=0).returncode == 0
 
 
 def test_the_history_of_a_node_with_a_full_disk_says_that_it_is_behind(job):
