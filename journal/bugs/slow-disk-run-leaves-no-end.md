@@ -5,3 +5,4 @@
 - **Fix.** It submits the end again while the outcome is unknown, for `--patience`. After a signal it does not wait, since the ranks have yet to get theirs.
 - **Test.** `test_disk.py::test_pset_run_waits_for_slow_disks_to_commit_the_end`, seen to fail without the fix.
 - **Cost.** If the disks hang at the end, `pset run` takes up to its patience longer.
+- **The same mistake** was in `pset down`, which had two tries. It now shares the loop, for 20 s (`test_so_does_pset_down`, seen to fail).

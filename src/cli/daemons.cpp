@@ -170,6 +170,18 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
   });
 }
 
+Result<> submit_end(const fs::path& dir, const End& end, Duration patience,
+                    const std::function<void()>& pause) {
+  for (const Time limit = current_time() + patience;; pause()) {
+    Result<> ended = find_daemon(dir).and_then([&](const Daemon& daemon) -> Result<> {
+      if (daemon.status.ended) return {};
+      if (!daemon.status.in_touch) return fail(PSET_NO_QUORUM, "it has no quorum");
+      return admin::call(daemon.dir, admin::Submit{end}).map([](const auto&) {});
+    });
+    if (ended || ended.error().status != PSET_UNKNOWN || current_time() >= limit) return ended;
+  }
+}
+
 bool may_be_a_straggler(const Daemon& daemon, const fs::path& dir) {
   return daemon.dir != dir && !daemon.status.in_touch && !daemon.status.ended;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,6 +47,10 @@ struct Daemon {
                                          admin::GetStatus request = {});
 // The same, but the command fails unless the daemon has a job.
 [[nodiscard]] Daemon find_job(const std::filesystem::path& dir, admin::GetStatus request = {});
+// Has a daemon commit the end, unless the job has one. A daemon answers within 2 s, and slow disks
+// may take longer, so it is asked again for `patience` while the outcome is unknown.
+Result<> submit_end(const std::filesystem::path& dir, const End& end, Duration patience,
+                    const std::function<void()>& pause);
 // Whether it is one of the local cluster in `dir`, whose other logs may have more than it knows.
 [[nodiscard]] bool may_be_a_straggler(const Daemon& daemon, const std::filesystem::path& dir);
 // Throws if its log may be an earlier run's.

@@ -191,14 +191,8 @@ class Supervisor {
   }
 
   // The end that the log records, which is ours unless another came first or there is no quorum.
-  // A daemon answers within 2 s, and slow disks may take longer to commit it.
   End end_job(const End& end, Duration patience) {
-    for (const Time limit = current_time() + patience;; children_.pause(kLookInterval)) {
-      const Result<Daemon> daemon = find_daemon(state_);
-      if (!daemon || !daemon->status.in_touch || daemon->status.ended) break;
-      const Result<admin::Status> answer = admin::call(daemon->dir, admin::Submit{end});
-      if (answer || answer.error().status != PSET_UNKNOWN || current_time() >= limit) break;
-    }
+    std::ignore = submit_end(state_, end, patience, [this] { children_.pause(kLookInterval); });
     return find_end(state_).value_or(std::nullopt).value_or(end);
   }
 

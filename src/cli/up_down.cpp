@@ -1,4 +1,6 @@
 // pset up, pset down
+#include <thread>
+
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/local_cluster.hpp"
@@ -6,6 +8,9 @@
 
 namespace pset::cli {
 namespace {
+
+// Disks that take longer are taken to hang.
+constexpr Duration kTimeToCommit = std::chrono::seconds(20);
 
 int up(const Context& context, const ClusterPlan& plan) {
   const std::filesystem::path state = state_directory(context.dir);
@@ -31,12 +36,9 @@ void signal_daemons(const std::filesystem::path& state, int signal) {
 }
 
 // Ending the job first tells its processes, and leaves its log complete.
-Result<> end_job(const std::filesystem::path& state) {
-  return find_daemon(state).and_then([](const Daemon& daemon) -> Result<> {
-    if (daemon.status.ended) return {};
-    if (!daemon.status.in_touch) return fail(PSET_NO_QUORUM, "it has no quorum");
-    return admin::call(daemon.dir, admin::Submit{End{0, "pset down"}}).map([](const auto&) {});
-  });
+Result<> end_job(const std::filesystem::path& state, Duration patience) {
+  return submit_end(state, {0, "pset down"}, patience,
+                    [] { std::this_thread::sleep_for(kPollInterval); });
 }
 
 int down(const Context& context, const NoOptions& /*options*/) {
@@ -51,7 +53,8 @@ int down(const Context& context, const NoOptions& /*options*/) {
   const size_t running = running_daemons(state).size();
   signal_daemons(state, SIGCONT);
   // The daemon that is asked first may be just about to lose its seat.
-  const Result<> ended = end_job(state).or_else([&](const Error&) { return end_job(state); });
+  const Result<> ended =
+      end_job(state, {}).or_else([&](const Error&) { return end_job(state, kTimeToCommit); });
   if (ended) {
     await_exits(state, kTimeToStop);
   } else if (running > 0) {

@@ -233,6 +233,16 @@ def test_pset_run_waits_for_slow_disks_to_commit_the_end(job):
     assert job.pset("wait").returncode == 7
 
 
+def test_so_does_pset_down(job):
+    job.begin()
+    with job.fault("unsynced", 0, 1, 2):
+        down = job.start([BIN / "pset", "down", "--dir", job.dir])
+        time.sleep(5)
+    assert down.wait(PATIENCE_S) == 0
+    assert any(job.dir.glob("node*/ended"))
+    assert job.pset("wait").returncode == 0
+
+
 def test_a_daemon_starts_without_a_vote_while_its_log_cannot_be_synced(job):
     job.begin().kill_daemon(2)
     assert not probe(address_of(job, 2))
