@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "wire/handshake.hpp"
 #include "wire/link.hpp"
@@ -27,6 +28,7 @@ class Witnesses::Witness final : private Stream {
 
   [[nodiscard]] Address peer() const { return peer_; }
   [[nodiscard]] bool was_reached() const { return connected_; }
+  [[nodiscard]] bool is_closed() const { return closed(); }
   [[nodiscard]] bool is_open() const { return connected_ && !closed(); }
   [[nodiscard]] bool is_hidden(Time now) const {
     return is_open() && now >= answered_ + kAnswerLife;
@@ -62,7 +64,7 @@ class Witnesses::Witness final : private Stream {
 Witnesses::Witnesses(Address self) : self_(self) {
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
   prober_.emplace(&loop_, self, [this](const Prober::Answer& answer) {
-    for (std::list<Witness>* group : {&newer_, &older_}) {
+    for (std::list<Witness>* group : {&newer_, &older_, &recalled_}) {
       for (Witness& witness : *group) witness.note(answer);
     }
   });
@@ -72,6 +74,7 @@ Witnesses::~Witnesses() {
   prober_.reset();
   newer_.clear();
   older_.clear();
+  recalled_.clear();
   uv_run(&loop_, UV_RUN_DEFAULT);
   uv_loop_close(&loop_);
 }
@@ -85,11 +88,25 @@ void Witnesses::tend(Time touch_until) {
   if (touch_until > renew_at_) {
     renew_at_ = touch_until + kRenewal;
     older_ = std::exchange(newer_, {});
+    recalled_.clear();
     std::vector<Address> chosen;
     std::ranges::sample(others_, std::back_inserter(chosen), kGroupSize, random_);
     for (const Address peer : chosen) newer_.emplace_back(&loop_, self_, peer);
   }
+  if (touch_until > std::exchange(touch_until_, touch_until)) recall();
   uv_run(&loop_, UV_RUN_NOWAIT);
+}
+
+// One that has gone while the job runs may be back at once, and is then no proof of anything.
+void Witnesses::recall() {
+  recalled_.remove_if(std::mem_fn(&Witness::is_closed));
+  for (const std::list<Witness>* group : {&newer_, &older_}) {
+    for (const Witness& witness : *group) {
+      if (witness.was_reached() && witness.is_closed() &&
+          std::ranges::count(recalled_, witness.peer(), &Witness::peer) == 0)
+        recalled_.emplace_back(&loop_, self_, witness.peer());
+    }
+  }
 }
 
 bool Witnesses::hide_nothing() {
@@ -100,11 +117,13 @@ bool Witnesses::hide_nothing() {
   if (asks) ask_at_ = now + kAskInterval;
   bool reached = others_.empty();
   bool hidden = false;
-  for (const std::list<Witness>* group : {&newer_, &older_}) {
+  for (const std::list<Witness>* group : {&newer_, &older_, &recalled_}) {
     for (const Witness& witness : *group) {
       if (asks && (witness.is_open() || witness.has_lapsed())) prober_->probe(now, witness.peer());
       hidden = hidden || witness.is_hidden(now);
     }
+  }
+  for (const std::list<Witness>* group : {&newer_, &older_}) {
     // With this node's, that makes a majority.
     const auto count = std::ranges::count_if(*group, &Witness::was_reached);
     if (reached || count == 0 || 2 * count < std::ssize(*group)) continue;

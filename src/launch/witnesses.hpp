@@ -30,12 +30,16 @@ class Witnesses {
  private:
   class Witness;
 
+  void recall();
+
   uv_loop_t loop_{};
   Address self_;
   std::vector<Address> others_;
   std::optional<Prober> prober_;
   std::list<Witness> newer_;
   std::list<Witness> older_;
+  std::list<Witness> recalled_;  // second calls to those whose connection has closed
+  Time touch_until_;
   Time renew_at_;  // of touch_until
   Time ask_at_;
   std::minstd_rand random_{std::random_device()()};
