@@ -36,8 +36,13 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& s
   tidy();
 }
 
-void Crew::start(const World& world, const Descriptor& world_file) {
+void Crew::start(const World& world, const Descriptor& world_file, int last_status) {
   last_fence_.reset();
+  // Ranks that outlived it were killed for the one that did not, on whichever node that was.
+  for (const auto& [warning, fatal] : std::exchange(warned_, {})) {
+    if (fatal || last_status == status_for(warning))
+      missed_warnings_[warning] = std::max(missed_warnings_[warning], next_world_);
+  }
   // What a spare has missed may have been for a world that ran elsewhere.
   if (std::exchange(next_world_, world.restarts + 1) != world.restarts) {
     std::erase_if(missed_warnings_, [&](const auto& one) { return one.second < world.restarts; });
@@ -73,11 +78,11 @@ void Crew::signal(int signal, uint64_t latest) {
     for (const int warning : std::exchange(present_->deferred, {})) {
       missed_warnings_.erase(warning);
       present_->ranks.signal(warning);
-      present_->warned.emplace(warning, false);
+      warned_.emplace(warning, false);
     }
   }
   present_->ranks.signal(signal);
-  if (is_warning(signal)) present_->warned.emplace(signal, false);
+  if (is_warning(signal)) warned_.emplace(signal, false);
   if (signal == SIGSTOP || signal == SIGCONT) {
     present_->stopped = signal == SIGSTOP;
   } else if (!is_warning(signal)) {
@@ -123,13 +128,10 @@ void Crew::serve(Time now) {
   if (now >= present_->kill_all_at) ranks.kill_all();
   if (present_->starting) {
     start_next_rank(now);
-  } else if (ranks.clear(present_->input ? present_->input->descriptor() : -1)) {
+  } else if (ranks.clear(present_->input_descriptor())) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
     litter_.push_back(present_->folder);
-    for (const auto& [warning, fatal] : present_->warned) {
-      if (fatal) missed_warnings_[warning] = next_world_;
-    }
     events_.emplace_back(RanksGone{have_ranks_run()});
     present_.reset();
     return;
@@ -142,7 +144,7 @@ void Crew::report(const Ranks::Exited& exited) {
   const Exit& exit = exited.exit;
   const Stage stage =
       present_->wire_up.note_exit(exited.position, exit.status == 0 && !exited.loaded_mpi);
-  for (auto& [warning, fatal] : present_->warned) fatal |= exit.status == status_for(warning);
+  for (auto& [warning, fatal] : warned_) fatal |= exit.status == status_for(warning);
   if (!exited.error.empty()) relay_.say(exited.error);
   if (!exited.told) {
     events_.emplace_back(RankFailed{Ending::Kind::kVanished, rank, exit.status, exited.ago});
@@ -242,7 +244,8 @@ void Crew::look(Time now) {
   const auto is_silent = [&](size_t position) {
     return world.size() > 1 && present_->wire_up.stage(position) == Stage::kUnknown;
   };
-  for (const Ranks::Look& look : present_->ranks.look(elapsed, is_silent)) {
+  for (const Ranks::Look& look :
+       present_->ranks.look(elapsed, present_->input_descriptor(), is_silent)) {
     const uint32_t rank = world.local[look.position].rank;
     if (look.stopped_for >= plan_.frozen_limit) {
       if (is_held()) return;

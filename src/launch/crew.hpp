@@ -20,8 +20,8 @@ class Crew {
        std::deque<Event>& events);
 
   // `world` must stay as it is until RanksGone, which always follows. No rank starts before
-  // release().
-  void start(const World& world, const Descriptor& world_file);
+  // release(). `last_status` is that of StartRanks.
+  void start(const World& world, const Descriptor& world_file, int last_status);
   void release();
   // `latest` is the number of the world that is running or is to come, wherever that is.
   void signal(int signal, uint64_t latest);
@@ -52,12 +52,12 @@ class Crew {
     bool stopped = false;
     bool asked = false;      // to exit
     std::set<int> deferred;  // warnings that came while the ranks were stopped
-    // Those that they got, and whether one died of it, as before it has set its handler.
-    std::map<int, bool> warned;
     Time started;
     Time looked;
     Duration filtered_for{};  // of running time, since the last rank exited
     Time kill_all_at = kNever;
+
+    [[nodiscard]] int input_descriptor() const { return input ? input->descriptor() : -1; }
   };
 
   [[nodiscard]] Result<Kit> make_kit();
@@ -83,6 +83,8 @@ class Crew {
   std::vector<std::filesystem::path> litter_;
   std::map<int, uint64_t> missed_warnings_;  // that came while no ranks ran here; for which world
   uint64_t next_world_ = 0;                  // the number after that of our last
+  // Those that our last world got, and whether a rank here died of it, for want of a handler.
+  std::map<int, bool> warned_;
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };

@@ -72,7 +72,7 @@ class Launcher {
   void carry_out(const Effect& effect) {
     std::visit(Overloaded{
                    [&](StartRanks start) {
-                     crew_.start(machine_.world(), slots_->world_file());
+                     crew_.start(machine_.world(), slots_->world_file(), start.last_status);
                      if (!start.held) crew_.release();
                    },
                    [&](ReleaseRanks) { crew_.release(); },

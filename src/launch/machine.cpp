@@ -68,7 +68,7 @@ void Machine::on(Met& met) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(StartRanks{held_until_.has_value()});
+  effects_.emplace_back(StartRanks{held_until_.has_value(), met.least.status});
 }
 
 std::optional<End> Machine::judge(const Met& met) {

@@ -111,7 +111,8 @@ using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Halted, RanksG
 
 // Those of Machine::world().
 struct StartRanks {
-  bool held = false;  // until ReleaseRanks
+  bool held = false;    // until ReleaseRanks
+  int last_status = 0;  // of the rank that all nodes blame for the last world's end
 };
 
 struct ReleaseRanks {};

@@ -46,6 +46,7 @@ ProcessState state_in(const std::string& file) {
   fields >> state >> other >> found.group >> found.session >> other >> other >> flags;
   for (int field = 0; field < kFieldsBeforePending; ++field) fields >> other;
   fields >> pending >> other >> found.ignored >> found.caught;
+  found.running = state == 'R' || state == 'D';
   found.stopped = state == 'T';
   found.dying = (flags & kExiting) != 0 || (pending >> (SIGKILL - 1) & 1) != 0;
   found.dead = state == 'Z';
@@ -77,26 +78,6 @@ bool has_mpi_linked_in(pid_t pid) {
   entry->second = holds_mpi({static_cast<const char*>(bytes), size});
   munmap(bytes, size);
   return entry->second;
-}
-
-struct PipeEnd {
-  std::pair<dev_t, ino_t> id;
-  bool writes = false;
-  bool named = false;
-};
-
-std::optional<PipeEnd> pipe_end(pid_t pid, int number) {
-  const std::string path = fmt::format("/proc/{}/fd/{}", pid, number);
-  struct stat file {};
-  struct stat link {};
-  if (stat(path.c_str(), &file) != 0 || !S_ISFIFO(file.st_mode) ||
-      lstat(path.c_str(), &link) != 0) {
-    return std::nullopt;
-  }
-  std::error_code gone;
-  return PipeEnd{{file.st_dev, file.st_ino},
-                 (link.st_mode & S_IWUSR) != 0,
-                 std::filesystem::read_symlink(path, gone).is_absolute()};
 }
 
 }  // namespace
@@ -156,23 +137,21 @@ std::vector<pid_t> all_processes() { return numbers_in("/proc"); }
 
 std::vector<int> open_descriptors() { return numbers_in("/proc/self/fd"); }
 
-bool is_filter(pid_t pid, int input) {
-  std::vector<PipeEnd> others{pipe_end(getpid(), input).value_or(PipeEnd())};
-  for (const pid_t member : family_of(pid)) {
-    if (member == pid) continue;
-    for (const int number : numbers_in(fmt::format("/proc/{}/fd", member))) {
-      if (const auto end = pipe_end(member, number); end && end->writes) others.push_back(*end);
-    }
+std::vector<int> descriptors_of(pid_t pid) { return numbers_in(fmt::format("/proc/{}/fd", pid)); }
+
+std::optional<PipeEnd> pipe_end(pid_t pid, int number) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", pid, number);
+  struct statx file {};
+  struct stat link {};
+  // It may be a file whose server does not answer.
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &file) != 0 ||
+      !S_ISFIFO(file.stx_mode) || lstat(path.c_str(), &link) != 0) {
+    return std::nullopt;
   }
-  const bool forked = state_of(pid).forked;
-  const auto is_source = [&](int number) {
-    const std::optional<PipeEnd> end = pipe_end(pid, number);
-    return end && !end->writes && (number == STDIN_FILENO || forked || end->named) &&
-           std::ranges::count(others, end->id, &PipeEnd::id) == 0;
-  };
-  // Standard input last, since a shell moves the pipe there.
-  return std::ranges::any_of(numbers_in(fmt::format("/proc/{}/fd", pid)), is_source) ||
-         is_source(STDIN_FILENO);
+  std::error_code gone;
+  return PipeEnd{{file.stx_dev_major, file.stx_dev_minor, file.stx_ino},
+                 (link.st_mode & S_IWUSR) != 0,
+                 std::filesystem::read_symlink(path, gone).is_absolute()};
 }
 
 MpiLibrary mpi_library_of(pid_t pid) {

@@ -3,7 +3,9 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +14,7 @@
 namespace pset::launch {
 
 struct ProcessState {
+  bool running = false;  // or waiting for a core or a disk
   bool stopped = false;  // by a signal, and not by a debugger
   bool dying = false;    // or dead
   bool dead = false;     // reaped or not
@@ -34,9 +37,17 @@ void signal_descendants(pid_t pid, int signal);
 [[nodiscard]] Descriptor watch_exit(pid_t pid);
 // This process's, but for standard input.
 [[nodiscard]] std::vector<int> open_descriptors();
-// Whether it reads a named pipe, or its standard input is a pipe or may be about to become one. Our
-// `input` does not count, nor a pipe that its own descendants write to.
-[[nodiscard]] bool is_filter(pid_t pid, int input);
+// Another's, likewise.
+[[nodiscard]] std::vector<int> descriptors_of(pid_t pid);
+
+struct PipeEnd {
+  using Id = std::array<uint64_t, 3>;
+  Id id{};
+  bool writes = false;
+  bool named = false;
+};
+// Nothing if that descriptor is no pipe.
+[[nodiscard]] std::optional<PipeEnd> pipe_end(pid_t pid, int number);
 
 enum class MpiLibrary : uint8_t {
   kNone,

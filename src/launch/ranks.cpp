@@ -104,6 +104,7 @@ void Ranks::InMpi::look(Time now) {
 
 void Ranks::kill_living(Time now) {
   hear_warden();
+  killing_ = true;
   if (starting_) missed_.push_back(SIGKILL);
   for (Rank& rank : ranks_) {
     if (rank.pid == 0) continue;
@@ -170,6 +171,7 @@ void Ranks::note_start(const RankStarted& started) {
   starting_ = false;
   Rank& rank = ranks_.back();
   rank.pid = started.pid;
+  if (rank.pid != 0) rank.sessions = {rank.pid};
   for (const int missed : std::exchange(missed_, {})) {
     if (rank.pid != 0) signal(rank, missed);
   }
@@ -190,7 +192,6 @@ void Ranks::note_end(Rank& rank, const Exit& exit) {
 void Ranks::note_lost_warden() {
   for (Rank& rank : ranks_) {
     if (rank.pid != 0) {
-      rank.sessions.insert(rank.pid);
       strays_.insert(strays_.end(), rank.sessions.begin(), rank.sessions.end());
     }
     if (rank.pid != 0 || (starting_ && &rank == &ranks_.back())) {
@@ -219,6 +220,18 @@ bool Ranks::has_grace() const {
   return !asked_.empty() && !in_sessions(family_of(warden_->pid()), asked_).empty();
 }
 
+// In a world that is killed, the program may be left too, behind `timeout` or a dead wrapper.
+bool Ranks::is_spared(pid_t pid, int input) {
+  const ProcessState state = state_of(pid);
+  const auto rank = std::ranges::find_if(
+      ranks_, [&](const Rank& one) { return one.sessions.contains(state.session); });
+  const bool is_known = rank != ranks_.end();
+  if (state.dying || (is_known ? rank->killed : killing_)) return false;
+  const auto has_mpi = [](pid_t member) { return mpi_library_of(member) != MpiLibrary::kNone; };
+  if (killing_ && std::ranges::any_of(family_of(pid), has_mpi)) return false;
+  return is_known ? rank->filters.admit(pid, input) : Filters().admit(pid, input);
+}
+
 // False if there are none. Anything else is killed, since it may hold their pipes open.
 bool Ranks::spare_filters(int input) {
   std::vector<pid_t> left;
@@ -228,7 +241,7 @@ bool Ranks::spare_filters(int input) {
   }
   std::set<pid_t> spared;
   for (const pid_t pid : left) {
-    if (spared.contains(pid) || state_of(pid).dying || !is_filter(pid, input)) continue;
+    if (spared.contains(pid) || !is_spared(pid, input)) continue;
     const std::vector<pid_t> family = family_of(pid);
     spared.insert(family.begin(), family.end());
   }
@@ -238,14 +251,16 @@ bool Ranks::spare_filters(int input) {
   return !spared.empty();
 }
 
-std::vector<Ranks::Look> Ranks::look(Duration elapsed, const std::function<bool(size_t)>& wanted) {
+std::vector<Ranks::Look> Ranks::look(Duration elapsed, int input,
+                                     const std::function<bool(size_t)>& wanted) {
   std::vector<Look> looks;
   for (size_t position = 0; position < ranks_.size(); ++position) {
     Rank& rank = ranks_[position];
     if (rank.pid == 0) continue;
     const std::vector<pid_t> family = family_of(rank.pid);
     bool stopped = false;
-    rank.sessions.clear();
+    rank.sessions = {rank.pid};
+    rank.filters.look(family, input, elapsed);
     for (const pid_t pid : family) {
       const ProcessState state = state_of(pid);
       stopped = stopped || state.stopped;

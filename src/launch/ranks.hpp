@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "launch/filters.hpp"
 #include "launch/warden.hpp"
 
 namespace pset::launch {
@@ -59,7 +60,8 @@ class Ranks {
   [[nodiscard]] bool awaits_filters() const { return awaits_filters_; }
 
   // Looks at each running rank, `elapsed` after the last look; for an MPI library only if `wanted`.
-  [[nodiscard]] std::vector<Look> look(Duration elapsed, const std::function<bool(size_t)>& wanted);
+  [[nodiscard]] std::vector<Look> look(Duration elapsed, int input,
+                                       const std::function<bool(size_t)>& wanted);
 
  private:
   // A wrapper's process that is between MPI_Init and MPI_Finalize. Its helpers may have an MPI
@@ -75,7 +77,8 @@ class Ranks {
     pid_t pid = 0;  // 0 unless it runs
     std::optional<InMpi> in_mpi;
     std::set<int> owed;        // warnings
-    std::set<pid_t> sessions;  // of its processes, at the last look
+    std::set<pid_t> sessions;  // its own, and those of its processes at the last look
+    Filters filters;
     bool killed = false;
     bool loaded_mpi = false;  // ever
     std::optional<Duration> stopped_for;
@@ -89,6 +92,7 @@ class Ranks {
   void signal(const Rank& rank, int signal);
   void signal_all_below(int signal);
   [[nodiscard]] bool has_grace() const;
+  [[nodiscard]] bool is_spared(pid_t pid, int input);
   [[nodiscard]] bool spare_filters(int input);
 
   std::unique_ptr<Helper> warden_;
@@ -99,6 +103,7 @@ class Ranks {
   std::vector<pid_t> strays_;  // sessions whose warden was killed
   std::vector<Exited> exits_;
   bool awaits_filters_ = false;
+  bool killing_ = false;
   bool halted_ = false;
   Time woken_;  // the warden, last
 };

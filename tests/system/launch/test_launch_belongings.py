@@ -259,3 +259,32 @@ def test_a_helper_that_reads_other_pipes_is_no_filter(start_world, helper):
                         program=["bash", "-c", f"{helper} & sleep 0.2"])
     with world.run.stdin:
         assert world.run.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("helper", [
+    "sh <<END &\nwhile sleep 0.3; do :; done\nEND\n",
+    "while read -r _; do while sleep 0.3; do :; done & done < <(echo)",
+    "exec 3< <(echo); while sleep 0.3; do :; done &"], ids=["script", "loop", "inherited"])
+def test_nor_is_one_whose_pipe_was_spent_while_its_rank_ran(start_world, helper):
+    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", f"{helper}\nsleep 4"])
+    assert world.status() == 0
+
+
+@pytest.mark.parametrize("wrapper", ["mkfifo p; filter <p & model >p", "model > >(filter)"],
+                         ids=["named", "plain"])
+def test_a_filter_may_close_its_pipe_before_it_writes(start_world, wrapper):
+    world = start_world("--nodes", 1, "--grace", "10m", layout=ONE_RANK, program=["bash", "-c", """
+        filter() { touch open; cat >kept; sleep 1; exec <&-; sleep 1; cat kept; }
+        model() { seq 1000; until [ -e open ]; do sleep 0.05; done; }
+        """ + wrapper])
+    assert world.status() == 0
+    assert len(world.output.read_text().split()) == 1000
+
+
+def test_a_killed_ranks_program_is_no_filter_though_it_reads_a_pipe(start_world):
+    world = start_world("--nodes", 1, "--spare-nodes", 1, "--grace", "10m", layout=ONE_RANK,
+                        script="""[ $PSET_RESTARTS = 0 ] || exit 0
+        sleep 600 | timeout 1h sh -c 'echo $$ >program; exec sleep 600'""")
+    program = pid_in(world.cluster.folder / "program")
+    world.cluster.json("drain", 0)
+    eventually(lambda: not is_running(program), 5)

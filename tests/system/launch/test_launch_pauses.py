@@ -221,6 +221,20 @@ def test_nor_behind_a_firewall_that_rejects_calls(start_world, request, rule, se
     check_next_world_finds_it_stopped(world, old)
 
 
+def test_nor_if_the_other_daemons_have_just_restarted(start_world, request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    world, old = start_stubborn_world(start_world, 1)
+    for node in 0, 1, 3:
+        world.cluster.kill_daemon(node)
+        world.cluster.restart_daemon(node)
+        eventually(lambda: world.cluster.status(node).get("in_touch"))
+    time.sleep(1)  # for the launcher to hear from them
+    os.kill(world.launcher_pid(2), signal.SIGTERM)
+    filter_packets(world, (0, 1, 3), "reject with tcp reset")
+    check_next_world_finds_it_stopped(world, old)
+
+
 def test_nor_if_its_idle_connections_are_given_up_meanwhile(start_world, request):
     if ran_in_own_network(request, "nft list tables"):
         return
@@ -316,13 +330,14 @@ def test_so_it_does_on_a_spare_or_a_node_that_slept_through_the_end(start_world,
     world.finish()
 
 
-@pytest.mark.parametrize("nodes", [1, pytest.param(3, marks=pytest.mark.xfail(
-    reason="now and then a node misses it, perhaps since it has killed its ranks first"))])
-def test_so_does_one_that_a_starting_rank_has_died_of(start_world, shell_rank, nodes):
+@pytest.mark.parametrize("nodes, victims", [(1, 1), (3, 6), (3, 1)])
+def test_so_does_one_that_a_starting_rank_has_died_of(start_world, shell_rank, nodes, victims):
     size = 1 if nodes == 1 else 6
     layout = f'[[set]]\nname = "all"\nranks = "0-{size - 1}"\n'
     world = start_world("--nodes", nodes, layout=layout,
-                        script="""[ $PSET_RESTARTS = 1 ] && { echo starting; sleep 600; }
+                        script=f"""[ $PSET_RESTARTS = 1 ] && {{
+                                     [ $PSET_WORLD_RANK -lt {victims} ] || trap "" USR1
+                                     echo starting; sleep 600; }}
                                   trap "echo warned" USR1""" + shell_rank)
     os.kill(world.ranks(size=size)[0]["pid"], signal.SIGKILL)
     eventually(lambda: world.output.read_text().count("starting") == size)
