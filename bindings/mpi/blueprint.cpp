@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "deaths.hpp"
 #include "open_mpi.hpp"
 #include "refusal.hpp"
 
@@ -68,6 +69,9 @@ void Drafter::learn_ranks(const Set& whole) {
                       whole.version(), self.launch, info.launch));
     }
     ranks.emplace(member, static_cast<int>(info.rank));
+  }
+  for (const auto& [member, rank] : world_ranks_) {
+    if (!ranks.contains(member)) write_off(rank);
   }
   world_ranks_ = std::move(ranks);
 }

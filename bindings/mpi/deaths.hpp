@@ -15,7 +15,11 @@ void inquire_about_deaths();
 
 [[nodiscard]] bool has_any_rank_exited_with_error(std::chrono::milliseconds patience = {});
 
+// It has dropped out of a set, and may never exit.
+void write_off(uint32_t rank);
+
 // Tells the other ranks that this one is as good as dead, and waits until the same holds for each.
+// Those that any has written off are left out, and stopped ones are woken.
 // Returns whether it is the one that must give mpirun an error: the first that has one to give.
 [[nodiscard]] bool await_departure_of_all(uint32_t rank, uint32_t ranks, bool is_failing);
 

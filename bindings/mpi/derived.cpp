@@ -14,6 +14,7 @@ namespace pset::mpi {
 namespace {
 
 std::mutex mutex;
+std::atomic<int> open_idups = 0;
 auto& owners = lasting<std::unordered_map<MPI_Comm, std::shared_ptr<Generation>>>();
 
 std::shared_ptr<Generation> owner_of(MPI_Comm comm) {
@@ -22,9 +23,12 @@ std::shared_ptr<Generation> owner_of(MPI_Comm comm) {
   return found == owners.end() ? nullptr : found->second;
 }
 
-// A side of an inter-communicator that is only MPI_COMM_SELF has to go along with the other side.
+// A side of an inter-communicator that is MPI_COMM_SELF, or a copy, goes along with the other side.
 std::shared_ptr<Generation> origin(MPI_Comm parent, MPI_Comm bridge) {
-  return owner_of(parent == MPI_COMM_SELF ? bridge : parent);
+  const auto own = owner_of(parent);
+  int size = 0;
+  if (!own && parent != nullptr && owner_of(bridge)) PMPI_Comm_size(parent, &size);
+  return size == 1 ? owner_of(bridge) : own;
 }
 
 void free_idle(Generation& generation) {
@@ -81,9 +85,12 @@ MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   free_idle(*generation);
   auto* const code = new int(MPI_SUCCESS);
   MPI_Request request = manual_request(code);
+  ++open_idups;
   std::thread([=] {
     generation->stand_by();
+    leave_files_to_the_program();
     while (!fields_of(begun).is_complete() && !generation->is_revoked()) poll_once();
+    --open_idups;
     const auto wait = [begun]() mutable { return MPI_Wait(&begun, MPI_STATUS_IGNORE); };
     *code = generation->attempt(wait).value_or(MPIX_ERR_REVOKED);
     if (*code == MPI_SUCCESS) *code = note_creation(made, parent, nullptr);
@@ -139,6 +146,8 @@ void prepare_for_derived() {
   ask_before_freeing(may_free, keep);
   call_while_waiting(end_failed_exchanges);
 }
+
+bool is_any_idup_open() { return open_idups > 0; }
 
 bool are_revoked_together(MPI_Comm one, MPI_Comm other) {
   const auto generation = owner_of(one);

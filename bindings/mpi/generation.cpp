@@ -80,6 +80,9 @@ void Generation::start(std::vector<Blueprint> blueprints) {
 void Generation::create(const std::vector<Blueprint>& blueprints) {
   outwait_abandoned_poll();
   being_created = this;
+  leave_files_to_the_program();
+  // With standing offers a member may still be in a send, which ends only if we poll.
+  gather(blueprints.back().local, blueprints.back().tag);
   int error = MPI_SUCCESS;
   for (const Blueprint& blueprint : blueprints) {
     if (is_revoked() || (error = add(blueprint)) != MPI_SUCCESS) break;
@@ -138,6 +141,7 @@ std::optional<int> Generation::attempt(const Step& step) {
   auto result = outcome.get_future();
   std::thread([self = shared_from_this(), step, outcome = std::move(outcome)]() mutable {
     being_created = self.get();
+    leave_files_to_the_program();
     outcome_of_attempt = &outcome;
     outcome.set_value(step());
   }).detach();

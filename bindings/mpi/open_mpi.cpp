@@ -8,8 +8,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstdlib>
+#include <future>
 #include <memory>
 #include <string_view>
+#include <thread>
 #include <utility>
 
 #include "chains.hpp"
@@ -29,11 +31,14 @@ void opal_threads_base_wait_sync_global_wakeup_mt(int status);
 namespace pset::mpi {
 namespace {
 
-constexpr const char* kSignal = "pmix.jctrl.sig";  // PMIX_JOB_CTRL_SIGNAL
-constexpr uint32_t kEveryRank = UINT32_MAX - 1;    // PMIX_RANK_WILDCARD
-constexpr uint32_t kKeepsExchanges = 1;            // OMPI_COMM_REQ_FLAG_RETAIN_SUBREQ
+constexpr const char* kSignal = "pmix.jctrl.sig";     // PMIX_JOB_CTRL_SIGNAL
+constexpr const char* kNumbered = "pmix.grp.actxid";  // PMIX_GROUP_ASSIGN_CONTEXT_ID
+constexpr uint32_t kEveryRank = UINT32_MAX - 1;       // PMIX_RANK_WILDCARD
+constexpr uint32_t kKeepsExchanges = 1;               // OMPI_COMM_REQ_FLAG_RETAIN_SUBREQ
 
 constexpr int kAttributesOnly = INT32_MIN;  // an error that stops a free after its first step
+std::recursive_mutex beginning_idup;
+thread_local bool leaves_files = false;
 thread_local MPI_Comm seemingly_freed = nullptr;
 std::atomic<int (*)(Poll)> poll_wrapper = +[](Poll poll) { return poll(); };
 std::atomic<int (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
@@ -87,6 +92,8 @@ void poll_once() { opal_progress(); }
 
 void wrap_polling(int (*wrapper)(Poll)) { poll_wrapper = wrapper; }
 
+void leave_files_to_the_program() { leaves_files = true; }
+
 void wrap_creation_steps(std::optional<int> (*wrapper)(MPI_Comm, MPI_Comm, const Step&)) {
   step_wrapper = wrapper;
 }
@@ -94,6 +101,10 @@ void wrap_creation_steps(std::optional<int> (*wrapper)(MPI_Comm, MPI_Comm, const
 void call_after_creation(int (*hook)(MPI_Comm, MPI_Comm, MPI_Comm)) { creation_hook = hook; }
 
 void call_after_idup(MPI_Request (*hook)(MPI_Comm, MPI_Comm, MPI_Request)) { idup_hook = hook; }
+
+std::unique_lock<std::recursive_mutex> try_to_hold_off_idups() {
+  return {beginning_idup, std::try_to_lock};
+}
 
 void ask_before_freeing(bool (*hook)(MPI_Comm), void (*keep)(MPI_Comm)) {
   freeing_hook = hook;
@@ -103,6 +114,27 @@ void ask_before_freeing(bool (*hook)(MPI_Comm), void (*keep)(MPI_Comm)) {
 int count_references(MPI_Comm comm) { return references_to(comm); }
 
 void call_before_abort(void (*hook)(int)) { abort_hook = hook; }
+
+// By a group like that of a communicator, so that a death means the same for both.
+void gather(const std::vector<int>& ranks, const std::string& tag) {
+  std::packaged_task<void()> join([ranks, name = tag + "-gathered"] {
+    std::vector<pmix_proc> members(ranks.size());
+    for (size_t i = 0; i < ranks.size(); ++i) PMIx_Load_procid(&members[i], mpirun_job(), ranks[i]);
+    const bool yes = true;
+    pmix_info* directive = PMIx_Info_create(1);
+    PMIx_Info_load(directive, kNumbered, &yes, kPmixBool);
+    pmix_info* results = nullptr;
+    size_t count = 0;
+    PMIx_Group_construct(name.c_str(), members.data(), members.size(), directive, 1, &results,
+                         &count);
+    PMIx_Info_free(results, count);
+    PMIx_Info_free(directive, 1);
+  });
+  const std::future<void> joined = join.get_future();
+  std::thread(std::move(join)).detach();
+  while (joined.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready)
+    opal_progress();
+}
 
 // Creations take turns, lowest parent first, and only a success ends a turn. No parent but
 // MPI_COMM_WORLD is lower than this one.
@@ -140,6 +172,11 @@ extern "C" [[gnu::visibility("default")]] int opal_progress() {
   return events;
 }
 
+extern "C" [[gnu::visibility("default")]] int mca_common_ompio_progress() {
+  static const auto poll = original(mca_common_ompio_progress, __func__);
+  return leaves_files ? 0 : poll();
+}
+
 // The next six stand in front of functions that all of Open MPI's bindings lead to. The
 // standard's profiling interface would not do: it misses Fortran, and belongs to the user's tools.
 
@@ -174,6 +211,7 @@ extern "C" [[gnu::visibility("default")]] int ompi_comm_idup_with_info(MPI_Comm 
                                                                        MPI_Comm* made,
                                                                        MPI_Request* request) {
   static const auto begin = original(ompi_comm_idup_with_info, __func__);
+  const std::scoped_lock lock(beginning_idup);
   const int error = begin(parent, info, made, request);
   if (error == MPI_SUCCESS) *request = idup_hook.load()(*made, parent, *request);
   return error;

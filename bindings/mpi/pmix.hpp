@@ -44,6 +44,9 @@ struct pmix_query {
   size_t qualifier_count;
 };
 
+using pmix_event_done = void (*)(int status, pmix_info* results, size_t count, void* then,
+                                 void* then_argument, void* argument);
+
 constexpr uint16_t kPmixBool = 1;
 constexpr uint16_t kPmixString = 3;
 constexpr uint16_t kPmixInt = 6;
@@ -56,6 +59,9 @@ void PMIx_Load_procid(pmix_proc* process, const char* job, uint32_t rank);
 pmix_info* PMIx_Info_create(size_t count);
 int PMIx_Info_load(pmix_info* info, const char* key, const void* data, uint16_t type);
 void PMIx_Info_free(pmix_info* infos, size_t count);
+int PMIx_Group_construct(const char* name, const pmix_proc* members, size_t member_count,
+                         const pmix_info* directives, size_t directive_count, pmix_info** results,
+                         size_t* result_count);
 int PMIx_Job_control(const pmix_proc* targets, size_t target_count, const pmix_info* directives,
                      size_t directive_count, pmix_info** results, size_t* result_count);
 int PMIx_Notify_event(int event, const pmix_proc* source, uint8_t range, const pmix_info* details,

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "crash.hpp"
+#include "derived.hpp"
 #include "open_mpi.hpp"
 #include "transfers.hpp"
 
@@ -36,7 +37,10 @@ int note_waiting() {
   crash();
 }
 
+// Another handle's communicators may still be in use.
 void turn_mpi_over() {
+  const auto lock = try_to_hold_off_idups();
+  if (!lock || is_any_idup_open()) return;
   int found = 0;
   MPI_Iprobe(0, 0, MPI_COMM_SELF, &found, MPI_STATUS_IGNORE);
 }
@@ -84,6 +88,7 @@ bool Watcher::sees_fault() {
 
 void Watcher::run(const std::stop_token& stop) {
   is_watcher = true;
+  leave_files_to_the_program();
   pollfd news{.fd = process_.descriptor(), .events = POLLIN};
   bool busy = false;
   while (!stop.stop_requested()) {

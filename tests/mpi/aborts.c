@@ -3,7 +3,8 @@
  * another handle. The others meet at barriers until the job ends. With `poll` nobody aborts, and no
  * call of pset_mpi_rebuild waits. With `exit` or `_exit` it fails in that way at the first step,
  * and with `early` before it rebuilds. After the job's end, rank 0 takes longest over its results.
- * With `all`, every rank then fails. With `together`, all members abort in the first step. */
+ * With `all`, every rank then fails: with `open` it has not closed its handle, and with `hang` rank
+ * 2 never gets past its first step. With `together`, all members abort in the first step. */
 #include <pset_mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,6 +21,7 @@ static void abort_if(const char* when, const char* now) {
   if (rank != 2) return;
   if (strcmp(when, now) == 0) MPI_Abort(MPI_COMM_WORLD, 7);
   if (strcmp(now, "step") != 0) return;
+  while (strcmp(when, "hang") == 0) pause();
   if (strcmp(when, "_exit") == 0) _exit(7);
   if (strcmp(when, "exit") == 0) {
     printf("last words");
@@ -73,8 +75,9 @@ int main(int argc, char** argv) {
     pset_result_clear(&met);
   }
   const int is_first = pset_id(me) == 1;
-  pset_mpi_close(mpi);
-  pset_detach(me);
+  const int stays_open = strcmp(argv[1], "open") == 0;
+  if (!stays_open) pset_mpi_close(mpi);
+  if (!stays_open) pset_detach(me);
   if (is_first && sleep(2) == 0) puts("results written");
-  return strcmp(argv[1], "all") == 0 ? 7 : 0;
+  return stays_open || strcmp(argv[1], "all") == 0 || strcmp(argv[1], "hang") == 0 ? 7 : 0;
 }

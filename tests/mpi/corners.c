@@ -1,5 +1,6 @@
 /* Each play, which the argument names, ends with every rank saying "done". */
 #include <pset_mpi.h>
+#include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
@@ -109,6 +110,35 @@ static void beside_idup(void) {
   }
 }
 
+/* The same while the library polls for another handle, whose communicators are revoked. */
+static void beside_revoked(void) {
+  pset_mpi* other = NULL;
+  MPI_Comm part = MPI_COMM_NULL;
+  const char* name = rank < 4 ? "ocean" : "atmosphere";
+  pset_mpi_open(me, name, &name, 1, &other);
+  pset_mpi_rebuild(other, 0, PSET_FOREVER, &part, NULL);
+  pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+  pset_rebuild(me, "coupled", 0, 1, PSET_FOREVER, NULL);
+  for (int turn = 0; rank < 4 && turn < 60; ++turn) {
+    MPI_Comm copy = MPI_COMM_NULL;
+    MPI_Request two[2];
+    int sum = 0;
+    MPI_Comm_idup(part, &copy, &two[0]);
+    usleep((rank + turn) % 4 * 7000);
+    MPI_Iallreduce(&turn, &sum, 1, MPI_INT, MPI_SUM, part, &two[1]);
+    expect(!MPI_Waitall(2, two, MPI_STATUSES_IGNORE) && sum == 4 * turn, "a wrong sum");
+  }
+}
+
+static void copy_of_self(void) {
+  MPI_Comm side = MPI_COMM_NULL;
+  MPI_Comm both = MPI_COMM_NULL;
+  MPI_Comm_split(all, rank == 0 ? MPI_UNDEFINED : 1, 0, &side);
+  if (rank == 0) MPI_Comm_dup(MPI_COMM_SELF, &side);
+  expect(!MPI_Intercomm_create(side, 0, all, rank == 0, 1, &both) && !MPI_Barrier(both),
+         "no inter-communicator");
+}
+
 /* The second has nothing to do, and so is another kind of request. */
 static void idle_collective(void) {
   const int none[6] = {0};
@@ -151,6 +181,50 @@ static void file(void) {
   expect(stored == rank, "a write succeeded without its data");
 }
 
+/* Rank 0 dies, and the others write to its memory. */
+static void window(void) {
+  MPI_Win open = MPI_WIN_NULL;
+  if (MPI_Win_create(cells, sizeof cells, 1, MPI_INFO_NULL, all, &open) != MPI_SUCCESS) return;
+  MPI_Win_set_errhandler(open, MPI_ERRORS_RETURN);
+  MPI_Win_fence(0, open);
+  if (rank == 0) raise(SIGKILL);
+  usleep(100000);
+  MPI_Put(cells, 1024, MPI_INT, 0, 0, 1024, MPI_INT, open);
+  MPI_Win_fence(0, open);
+  puts("rebuilds");
+  fflush(stdout);
+  rebuild();
+}
+
+/* After a revocation the library polls too. */
+static void file_requests(void) {
+  MPI_File data = MPI_FILE_NULL;
+  MPI_File_open(all, "data", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &data);
+  pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+  pset_rebuild(me, "coupled", 0, 1, PSET_FOREVER, NULL);
+  for (const double began = MPI_Wtime(); MPI_Wtime() < began + 3;) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_File_iwrite_at(data, rank * (MPI_Offset)1024, cells, 1024, MPI_BYTE, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  }
+}
+
+/* With offers the next meeting holds while rank 0 computes. Only its receivers can end its send. */
+static void late_send(void) {
+  pset_offer(me, "coupled");
+  MPI_Barrier(all);
+  if (rank == 0) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    sleep(1);
+    MPI_Isend(cells, sizeof cells, MPI_BYTE, 1, 0, all, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  }
+  pset_result met;
+  expect(pset_mpi_rebuild(mpi, PSET_NO_VALUE, PSET_FOREVER, &all, &met) == PSET_OK, "no rebuild");
+  expect(pset_set_version(met.set) == 2, "a creation was given up");
+  MPI_Barrier(all);
+}
+
 int main(int argc, char** argv) {
   if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
@@ -168,6 +242,11 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "file") == 0) file();
   if (strcmp(argv[1], "idle_collective") == 0) idle_collective();
   if (strcmp(argv[1], "beside_idup") == 0) beside_idup();
+  if (strcmp(argv[1], "file_requests") == 0) file_requests();
+  if (strcmp(argv[1], "beside_revoked") == 0) beside_revoked();
+  if (strcmp(argv[1], "copy_of_self") == 0) copy_of_self();
+  if (strcmp(argv[1], "window") == 0) window();
+  if (strcmp(argv[1], "late_send") == 0) late_send();
   if (strcmp(argv[1], "amid_free") == 0) amid_free();
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   puts("done");

@@ -133,3 +133,16 @@ def test_a_closing_line_that_cannot_be_written_changes_no_status(make_cluster, s
             done = subprocess.run([BIN / "pset", words[0], "--dir", cluster.dir, *words[1:]],
                                   stdout=full, stderr=subprocess.PIPE, text=True)
             assert done.returncode == status and "No space" in done.stderr
+
+
+@pytest.mark.xfail(reason="pset run knows its spares by their labels")
+def test_a_job_ends_with_only_a_spare_of_another_label_left(make_cluster):
+    cluster = make_cluster()
+    layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0"\n')
+    program = """import os, pset
+me = pset.attach(launch=int(os.environ["PSET_RANK"]))
+me.rebuild("ocean")
+me.leave()"""
+    done = cluster.pset("run", "--layout", layout, "--spares", 1, "--patience", "4s", "--",
+                        sys.executable, "-c", program)
+    assert "only idle spares" in done.stdout + done.stderr

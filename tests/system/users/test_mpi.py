@@ -172,12 +172,29 @@ def test_nor_does_one_whose_wrapper_passes_its_death_on(job, afterwards):
     assert afterwards == "true" or len(job.find("wrapped up")) == 7
 
 
-def test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status(job):
-    start_one_loop(job, "all", program=BIN / "mpi-aborts", ranks=8)
+@pytest.mark.parametrize("how", ["all", "open"])
+def test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status(job, how):
+    start_one_loop(job, how, program=BIN / "mpi-aborts", ranks=8)
     job.await_lines("in coupled@1", 6)
     job.pset("end")
     job.await_exit()
     assert job.find("results written") and job.mpirun.wait() == 7
+    assert not job.find("reported dead")
+
+
+@pytest.mark.parametrize("how", ["hang", "all"], ids=["evicted", "stopped-spare"])
+def test_nor_do_they_wait_for_ever_for_a_frozen_rank(job, how):
+    start_one_loop(job, "-c", '"$@"; echo wrapped up', "sh", "sh", "-c",
+                   'echo $OMPI_COMM_WORLD_RANK is $$; exec "$@"', "sh", BIN / "mpi-aborts", how,
+                   program="sh", ranks=8)
+    job.await_lines("in coupled@1", 5)
+    if how == "hang":
+        job.pset("publish", "replace", "ocean", "2", "spare").check_returncode()
+        job.await_lines("in coupled@[2-9]", 6)
+    else:
+        os.kill(int(job.await_lines(r"^7 is (\d+)")[0][1]), signal.SIGSTOP)
+    job.pset("end")
+    job.await_lines("wrapped up", 7)
 
 
 @COUNTED_TWICE
@@ -208,10 +225,22 @@ def test_a_freed_request_does_not_outlast_the_rebuild(job):
 
 
 @pytest.mark.parametrize("play", ["partitioned", "probed", "unrelated", "freed", "amid_free",
-                                  "freed_in_collective", "idle_collective", "beside_idup"])
+                                  "freed_in_collective", "idle_collective", "beside_idup",
+                                  "file_requests", "beside_revoked", "copy_of_self"])
 def test_a_request_or_message_that_is_left_open_harms_no_rank(job, play):
     start_one_loop(job, play, program=BIN / "mpi-corners")
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
+
+
+def test_a_late_send_does_not_hold_up_a_creation_that_offers_have_begun(job):
+    start_one_loop(job, "late_send", program=BIN / "mpi-corners")
+    job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
+
+
+@pytest.mark.xfail(reason="a revocation does not end it")
+def test_a_death_interrupts_a_fence_on_a_window(job):
+    start_one_loop(job, "window", program=BIN / "mpi-corners")
+    eventually(lambda: job.find("^rebuilds"), 10)
 
 
 def test_a_collective_on_a_file_succeeds_only_with_its_data(job):
