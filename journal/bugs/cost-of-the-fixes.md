@@ -24,4 +24,19 @@ in this way.
 | `silent-node.toml`: rebuilt, median of ten losses, ms | 665, 667, 671 | 862, 802, 829 |
 | `flooded-blackout.toml`: settled, s. All six miss the 10 s | 11.9, 10.9, 11.3 | 10.05, 10.8, 11.6 |
 
-The 0.16 s is the wait for TCP's retry, which keeps a short cut behind a new firewall from evicting. Crashes, publishes and 'latest' were not timed again.
+The 0.16 s is the wait for TCP's retry, which keeps a short cut behind a new firewall from evicting.
+
+## With dated waves
+
+The first command again, on a quiet machine. 2d1fe0e and ab2a4e8 took turns, three times.
+
+| Case | 2d1fe0e | ab2a4e8 |
+| --- | --- | --- |
+| Crash | 50.2, 51.3, 50.6 | 52.7, 50.8, 55.9 |
+| Lost node | 664, 666, 653 | 632, 674, 638 |
+| Lost coordinator | 683, 674, 674 | 684, 675, 689 |
+| Publish | 23.5, 25.0, 24.8 | 23.8, 24.2, 25.7 |
+| 'Latest', 40,000 readers | 42.7, 37.5, 39.9 | 42.0, 43.1, 46.6 |
+| CPU time of the whole run, start included, s | 223, 227, 228 | 249, 254, 261 |
+
+The medians of a crash and of 'latest' are 2 and 3 ms longer, and their ranges overlap. The 12% more CPU is outside the noise; which fix uses it was not measured.
