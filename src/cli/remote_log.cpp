@@ -139,8 +139,9 @@ void RemoteLog::on_link_lost(Time /*now*/, Address peer) { unanswered_.erase(pee
 void RemoteLog::learn(const Entry& entry) {
   known_ = known_.next();
   if (entry.roster) {
-    has_new_roster_ = true;
-    for (const NewSeat& seat : entry.roster->added) add_once(peers_, seat.host.address);
+    const RosterChange& change = *entry.roster;
+    has_new_roster_ |= !change.retired.empty() || !change.expired.empty();
+    for (const NewSeat& seat : change.added) has_new_roster_ |= add_once(peers_, seat.host.address);
   }
   for (const Change& change : JobLog::batch_of(entry).changes) {
     if (change.end) end_ = change.end;

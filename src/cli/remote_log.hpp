@@ -27,7 +27,7 @@ class RemoteLog final : private Transport::Receiver {
   [[nodiscard]] bool watch(Duration time);
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
   [[nodiscard]] bool has_job() const { return job_ != JobId(); }
-  // Since `known`.
+  // Whether a voter has come or gone since `known`, if `peers` were all the voters then.
   [[nodiscard]] bool has_new_roster() const { return has_new_roster_; }
 
  private:
