@@ -184,6 +184,8 @@ void Slots::serve(Slot& slot) {
         advance(slot.request, result, [&](pset_request** out) { return start(slot, out); });
     const bool meeting = slot.step == Step::kRebuild || slot.step == Step::kFinish;
     if (status == PSET_OK && meeting) {
+      // It held while earlier ranks were slow to go, and another slot has brought a later one.
+      if (set_ && pset_set_epoch(result.set) < pset_set_epoch(set_.get())) continue;
       slot.step = Step::kHold;
       speaker_ = slot.process.get();
       begin_world(result);

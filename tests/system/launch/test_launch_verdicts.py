@@ -29,6 +29,23 @@ def test_a_change_of_another_set_does_not_run_the_program_again(start_world):
     assert world.output.read_text().count('"rank": 0') == 1
 
 
+def test_a_world_that_a_node_was_too_slow_for_does_not_come_back(start_world):
+    script = """echo $PSET_VERSION; [ $PSET_RESTARTS = 0 ] || exit 0
+        exec 3> >(until [ -e stop ]; do sleep 0.05; done); echo $$ >rank"""
+    world = start_world("--nodes", 1, "--slots", 3, "--grace", "30s",
+                        layout='[[set]]\nname = "all"\nranks = "0"\n',
+                        program=["bash", "-c", script])
+    cluster = world.cluster
+    rank = cluster.folder / "rank"
+    pid = int(eventually(lambda: rank.exists() and rank.read_text()))
+    eventually(lambda: not stat_fields(pid) and cluster.status()["spares"] == 2)
+    for version, spare in (2, 3), (3, 2):
+        cluster.json("publish", "replace", "all", 0, spare)
+        eventually(lambda: f"of all@{version} held" in cluster.pset("log", "--all").stdout)
+    world.finish()
+    assert world.output.read_text().split() == ["1", "3"]
+
+
 def test_no_old_worlds_environment_commits(start_world):
     world = start_world("--max-crashes", 9)
     old = []
