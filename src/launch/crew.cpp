@@ -214,10 +214,11 @@ void Crew::start_next_rank(Time now) {
 Result<> Crew::start_rank(size_t position) {
   const World& world = present_->world;
   const LocalRank& rank = world.local[position];
-  const Relay::Outlets outlets = relay_.assign(rank.slot, rank.rank);
+  const Result<Relay::Outlets> outlets = relay_.assign(rank.slot, rank.rank);
+  if (!outlets) return tl::unexpected(outlets.error());
   Command command{.arguments = plan_.programs[rank.program].arguments,
                   .variables = variables_for(plan_, world, rank, present_->folder),
-                  .descriptors = {{1, outlets.output}, {2, outlets.errors}}};
+                  .descriptors = {{1, outlets->output}, {2, outlets->errors}}};
   if (rank.rank == 0) {
     Result<std::unique_ptr<Input>> input = Input::open(spool_);
     if (!input) return tl::unexpected(input.error());

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/lists.hpp"
 #include "launch/connection.hpp"
 #include "wire/stream.hpp"
 
@@ -28,27 +29,28 @@ Result<std::unique_ptr<Relay>> Relay::open(size_t slots, bool label, int lock) {
   std::unique_ptr<Relay> relay(new Relay);
   relay->label_ = label;
   relay->lock_ = lock;
+  relay->slots_.resize(slots);
   Result<> made;
-  for (size_t slot = 0; made && slot < slots; ++slot) {
-    made = relay->add_terminal().and_then([&] { return relay->add_pipe(0); });
-  }
-  return made.and_then([&] { return relay->add_pipe(O_NONBLOCK); }).map([&] {
+  for (Slot& slot : relay->slots_) made = made.and_then([&] { return relay->renew(slot, ""); });
+  return made.and_then([&] { return relay->add_pipe(O_NONBLOCK, ""); }).map([&](Descriptor errors) {
+    relay->own_errors_ = std::move(errors);
     relay->thread_ = std::thread(&Relay::run, relay.get());
     return std::move(relay);
   });
 }
 
 bool Relay::finish() {
-  for (Channel& channel : channels_) channel.inlet = {};
+  slots_.clear();
+  own_errors_ = {};
   if (thread_.joinable()) thread_.join();
   return !complained_ && !lost_;
 }
 
-Relay::Outlets Relay::assign(size_t slot, uint32_t rank) {
-  Channel& output = channels_[2 * slot];
-  Channel& errors = channels_[2 * slot + 1];
-  if (label_) output.label = errors.label = rank;
-  return {output.inlet.get(), errors.inlet.get()};
+Result<Relay::Outlets> Relay::assign(size_t slot, uint32_t rank) {
+  Slot& chosen = slots_[slot];
+  const std::string label = label_ ? fmt::format("{}: ", rank) : "";
+  const Result<> ready = label == chosen.label ? Result<>() : renew(chosen, label);
+  return ready.map([&] { return Outlets{chosen.output.get(), chosen.errors.get()}; });
 }
 
 void Relay::say(std::string_view text) const {
@@ -60,7 +62,16 @@ void Relay::note_loss(std::string_view why) {
   if (!std::exchange(lost_, true)) say(fmt::format("output may be lost: {}", why));
 }
 
-Result<> Relay::add_terminal() {
+// The old channels may still hold another rank's lines. Their end wakes the thread.
+Result<> Relay::renew(Slot& slot, const std::string& label) {
+  return add_terminal(label).and_then([&](Descriptor output) {
+    return add_pipe(0, label).map([&](Descriptor errors) {
+      slot = {std::move(output), std::move(errors), label};
+    });
+  });
+}
+
+Result<Descriptor> Relay::add_terminal(const std::string& label) {
   termios raw{};
   cfmakeraw(&raw);
   std::array<int, 2> ends{};
@@ -68,40 +79,53 @@ Result<> Relay::add_terminal() {
     return fail_errno("open a terminal for a slot's output");
   }
   for (const int end : ends) fcntl(end, F_SETFD, FD_CLOEXEC);
-  channels_.emplace_back(ends, STDOUT_FILENO);
-  return {};
+  return add_channel(ends, STDOUT_FILENO, label);
 }
 
-Result<> Relay::add_pipe(int flags) {
+Result<Descriptor> Relay::add_pipe(int flags, const std::string& label) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC | flags) != 0) return fail_errno("make a pipe for output");
-  channels_.emplace_back(ends, STDERR_FILENO);
-  return {};
+  return add_channel(ends, STDERR_FILENO, label);
+}
+
+Descriptor Relay::add_channel(std::array<int, 2> ends, int target, const std::string& label) {
+  const std::lock_guard lock(mutex_);
+  added_.push_back({Descriptor(ends[0]), target, label});
+  return Descriptor(ends[1]);
+}
+
+// Drops those that have ended, and takes up new ones. False if none is left.
+bool Relay::update(std::vector<Channel>& channels) {
+  std::erase_if(channels, [](const Channel& channel) { return !channel.source; });
+  const std::lock_guard lock(mutex_);
+  move_onto(channels, added_);
+  added_.clear();
+  return !channels.empty();
 }
 
 void Relay::run() {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);  // SIGPIPE too: output that nobody reads is dropped
-  std::vector<pollfd> watched;
-  for (const Channel& channel : channels_) watched.push_back({channel.source.get(), POLLIN});
   constexpr Duration kIdle = std::chrono::hours(1);
   Duration patience = kIdle;  // of the line that has waited longest
   Time polled = current_time();
-  for (size_t open = watched.size(); open > 0;) {
+  std::vector<pollfd> watched;
+  for (std::vector<Channel> channels; update(channels);) {
+    watched.clear();
+    for (const Channel& channel : channels) watched.push_back({channel.source.get(), POLLIN});
     const Time idle_since = current_time();
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(patience);
     poll(watched.data(), watched.size(), static_cast<int>(wait.count()));
     const Time last_polled = std::exchange(polled, current_time());
     patience = kIdle;
     for (size_t position = 0; position < watched.size(); ++position) {
-      Channel& channel = channels_[position];
+      Channel& channel = channels[position];
       const bool readable = watched[position].revents != 0;
       // More of a line may have come long ago, while we waited for our own reader.
       channel.waited += polled - (readable ? idle_since : last_polled);
       const bool ended = readable && !take_in(channel);
-      if (ended) watched[position].fd = -1;
-      if (ended) --open;
+      if (ended) channel.source = {};
       const bool overdue = channel.waited >= kLongestDelay;
       const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;
       pass_on(channel, whole ? channel.buffered.size() : channel.buffered.rfind('\n') + 1);
@@ -131,8 +155,7 @@ void Relay::pass_on(Channel& channel, size_t count) {
   std::string piece;
   for (std::string_view rest(channel.buffered.data(), count); !rest.empty();) {
     const std::string_view line = rest.substr(0, std::min(rest.find('\n'), rest.size() - 1) + 1);
-    const int64_t label = channel.in_line ? -1 : channel.label.load();
-    const std::string prefix = label < 0 ? "" : fmt::format("{}: ", label);
+    const std::string_view prefix = channel.in_line ? std::string_view() : channel.label;
     if (piece.size() + prefix.size() + line.size() > PIPE_BUF) {
       deliver(channel.target, std::exchange(piece, {}));
     }

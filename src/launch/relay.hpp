@@ -4,10 +4,11 @@
 
 #include <array>
 #include <atomic>
-#include <deque>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/descriptor.hpp"
 #include "base/ids.hpp"
@@ -33,9 +34,9 @@ class Relay {
   bool finish();
 
   // Where the slot's process prints, now that it is this rank.
-  [[nodiscard]] Outlets assign(size_t slot, uint32_t rank);
+  [[nodiscard]] Result<Outlets> assign(size_t slot, uint32_t rank);
   // For the launcher's helpers.
-  [[nodiscard]] int own_errors() const { return channels_.back().inlet.get(); }
+  [[nodiscard]] int own_errors() const { return own_errors_.get(); }
   // A line of the launcher's, which is dropped if the reader is 64 KiB behind.
   void say(std::string_view text) const;
   // Says that, and why finish() will be false.
@@ -45,20 +46,28 @@ class Relay {
 
  private:
   struct Channel {
-    Channel(std::array<int, 2> ends, int into) : source(ends[0]), inlet(ends[1]), target(into) {}
-
     Descriptor source;
-    Descriptor inlet;
-    int target;
-    std::atomic<int64_t> label = -1;
+    int target = -1;
+    std::string label;
     std::string buffered;  // the start of a line
     Duration waited{};     // for more of it
     bool in_line = false;  // some of that line has been written
   };
+  // The ends that its process writes to.
+  struct Slot {
+    Descriptor output;
+    Descriptor errors;
+    std::string label;
+  };
 
   Relay() = default;
-  [[nodiscard]] Result<> add_terminal();
-  [[nodiscard]] Result<> add_pipe(int flags);
+  [[nodiscard]] Result<> renew(Slot& slot, const std::string& label);
+  // Each returns the end to write to.
+  [[nodiscard]] Result<Descriptor> add_terminal(const std::string& label);
+  [[nodiscard]] Result<Descriptor> add_pipe(int flags, const std::string& label);
+  [[nodiscard]] Descriptor add_channel(std::array<int, 2> ends, int target,
+                                       const std::string& label);
+  [[nodiscard]] bool update(std::vector<Channel>& channels);
   void run();
   static bool take_in(Channel& channel);
   void pass_on(Channel& channel, size_t count);
@@ -71,7 +80,10 @@ class Relay {
   bool complained_ = false;
   bool lost_ = false;  // before it came here
   std::atomic<bool> busy_ = false;
-  std::deque<Channel> channels_;  // two for each slot, and then the launcher's
+  std::vector<Slot> slots_;
+  Descriptor own_errors_;
+  std::mutex mutex_;
+  std::vector<Channel> added_;  // for the thread to take up
   std::thread thread_;
 };
 

@@ -61,6 +61,22 @@ def test_output_that_nobody_reads_holds_up_no_restart(make_cluster):
     assert job.wait(PATIENCE_S) == 3
 
 
+def test_lines_that_wait_for_the_reader_keep_their_label_when_a_slots_rank_changes(make_cluster):
+    cluster = make_cluster()
+    script = f"""cd {cluster.folder}; echo $$ >rank$PSET_WORLD_RANK.$PSET_RESTARTS
+        [ $PSET_RESTARTS = 0 ] && exec yes $PSET_WORLD_RANK; echo; echo new"""
+    job = cluster.start_pset("run", "--mpi", "--label", "--nodes", 1, "--layout",
+                             cluster.layout('[[set]]\nname = "all"\nranks = "0-1"\n'),
+                             "sh", "-c", script)
+    second = cluster.folder / "rank1.0"
+    pid = int(eventually(lambda: second.exists() and second.read_text()))
+    eventually(lambda: stat_fields(pid)[0] == "S")
+    cluster.json("publish", "remove", "all", "all/0")
+    eventually((cluster.folder / "rank0.1").exists)
+    lines = set(job.communicate(timeout=PATIENCE_S)[0].splitlines())
+    assert job.returncode == 0 and {"1: 1", "0: new"} <= lines and "0: 1" not in lines
+
+
 def test_each_world_reads_the_same_input(start_world, tmp_path):
     (tmp_path / "input").write_text("used\ndeck\n")
     script = '[ $PSET_WORLD_RANK = 0 ] || exit 0; cat; [ $PSET_RESTARTS = 1 ] || kill -KILL $$'
