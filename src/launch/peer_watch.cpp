@@ -41,12 +41,13 @@ PeerWatch::PeerWatch(const Plan& plan) : plan_(plan) {
 }
 
 void PeerWatch::tend(Time touch_until) {
-  if (const std::lock_guard lock(mutex_); witnessed_ != peers_) {
-    witnessed_ = peers_;
-    if (!witnesses_) witnesses_.emplace(peers_->self);
-    witnesses_->follow(peers_->voters);
-  }
-  if (witnesses_) witnesses_->tend(touch_until);
+  std::unique_lock lock(mutex_);
+  if (!peers_) return;
+  if (!witnesses_) witnesses_.emplace(peers_->self);
+  if (std::exchange(witnessed_, peers_) != peers_) witnesses_->follow(peers_->voters);
+  if (auto late = std::exchange(late_, std::nullopt)) witnesses_->note_late(std::move(*late));
+  lock.unlock();
+  witnesses_->tend(touch_until);
 }
 
 std::optional<Deserted> PeerWatch::look() {
@@ -107,6 +108,7 @@ Result<admin::Status> PeerWatch::follow_roster() {
   }
   if (is_news()) {
     sizes_ = {status->roster_size, status->seats};
+    roster_ = status->roster;
     const std::lock_guard lock(mutex_);
     peers_ = std::make_shared<const Peers>(Peers{status->host.address, voters_in(*status)});
     outdated_ = false;
@@ -114,6 +116,10 @@ Result<admin::Status> PeerWatch::follow_roster() {
   if (status && std::pair(status->roster_size, status->seats) == sizes_) {
     job_ = status->job;
     known_at_ = status->applied;
+    std::set<Address> late;
+    status->late.for_each([&](NodeId seat) { late.insert(roster_.at(seat.value).host.address); });
+    const std::lock_guard lock(mutex_);
+    late_ = std::move(late);
   }
   return status;
 }

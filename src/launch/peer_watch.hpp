@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -58,6 +59,7 @@ class PeerWatch {
   const Plan& plan_;
   std::mutex mutex_;
   std::shared_ptr<const Peers> peers_;  // the last known: a daemon may come back with an empty disk
+  std::optional<std::set<Address>> late_;  // news for the witnesses
   std::condition_variable_any bell_;
   bool wants_check_ = false;  // of the roster
   bool outdated_ = false;     // one has shown that peers_ is
@@ -68,6 +70,7 @@ class PeerWatch {
   std::atomic<bool> stranded_ = false;
   // The thread's own.
   std::pair<uint32_t, uint32_t> sizes_;  // voters and seats: no two rosters have both alike
+  std::vector<admin::Seat> roster_;
   JobId job_;
   Index known_at_;  // peers_ has the changes up to here
   std::jthread thread_;

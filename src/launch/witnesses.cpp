@@ -64,7 +64,7 @@ class Witnesses::Witness final : private Stream {
 Witnesses::Witnesses(Address self) : self_(self) {
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
   prober_.emplace(&loop_, self, [this](const Prober::Answer& answer) {
-    for (std::list<Witness>* group : {&newer_, &older_, &recalled_}) {
+    for (std::list<Witness>* group : {&newer_.members, &older_.members, &recalled_}) {
       for (Witness& witness : *group) witness.note(answer);
     }
   });
@@ -72,8 +72,8 @@ Witnesses::Witnesses(Address self) : self_(self) {
 
 Witnesses::~Witnesses() {
   prober_.reset();
-  newer_.clear();
-  older_.clear();
+  newer_.members.clear();
+  older_.members.clear();
   recalled_.clear();
   uv_run(&loop_, UV_RUN_DEFAULT);
   uv_loop_close(&loop_);
@@ -87,20 +87,31 @@ void Witnesses::follow(std::vector<Address> voters) {
 void Witnesses::tend(Time touch_until) {
   if (touch_until > renew_at_) {
     renew_at_ = touch_until + kRenewal;
-    older_ = std::exchange(newer_, {});
+    older_ = std::exchange(newer_, call_group());
     recalled_.clear();
-    std::vector<Address> chosen;
-    std::ranges::sample(others_, std::back_inserter(chosen), kGroupSize, random_);
-    for (const Address peer : chosen) newer_.emplace_back(&loop_, self_, peer);
   }
   if (touch_until > std::exchange(touch_until_, touch_until)) recall();
   uv_run(&loop_, UV_RUN_NOWAIT);
 }
 
+// Dead nodes in a sample could outnumber the living by chance. Without them, each that is reached
+// stands for fewer voters.
+Witnesses::Group Witnesses::call_group() {
+  std::vector<Address> pool = others_;
+  std::erase_if(pool, [&](Address peer) { return late_.contains(peer); });
+  if (others_.size() <= kGroupSize || 2 * pool.size() < others_.size()) pool = others_;
+  std::vector<Address> chosen;
+  std::ranges::sample(pool, std::back_inserter(chosen), kGroupSize, random_);
+  Group group;
+  for (const Address peer : chosen) group.members.emplace_back(&loop_, self_, peer);
+  while (2 * group.needed * pool.size() < chosen.size() * others_.size()) ++group.needed;
+  return group;
+}
+
 // One that has gone while the job runs may be back at once, and is then no proof of anything.
 void Witnesses::recall() {
   recalled_.remove_if(std::mem_fn(&Witness::is_closed));
-  for (const std::list<Witness>* group : {&newer_, &older_}) {
+  for (const std::list<Witness>* group : {&newer_.members, &older_.members}) {
     for (const Witness& witness : *group) {
       if (witness.was_reached() && witness.is_closed() &&
           std::ranges::count(recalled_, witness.peer(), &Witness::peer) == 0)
@@ -117,18 +128,18 @@ bool Witnesses::hide_nothing() {
   if (asks) ask_at_ = now + kAskInterval;
   bool reached = others_.empty();
   bool hidden = false;
-  for (const std::list<Witness>* group : {&newer_, &older_, &recalled_}) {
+  for (const std::list<Witness>* group : {&newer_.members, &older_.members, &recalled_}) {
     for (const Witness& witness : *group) {
       if (asks && (witness.is_open() || witness.has_lapsed())) prober_->probe(now, witness.peer());
       hidden = hidden || witness.is_hidden(now);
     }
   }
-  for (const std::list<Witness>* group : {&newer_, &older_}) {
+  for (const Group* group : {&newer_, &older_}) {
     // With this node's, that makes a majority.
-    const auto count = std::ranges::count_if(*group, &Witness::was_reached);
-    if (reached || count == 0 || 2 * count < std::ssize(*group)) continue;
+    const size_t count = std::ranges::count_if(group->members, &Witness::was_reached);
+    if (reached || count == 0 || count < group->needed) continue;
     reached = true;
-    hidden = hidden || std::ranges::any_of(*group, &Witness::has_lapsed);
+    hidden = hidden || std::ranges::any_of(group->members, &Witness::has_lapsed);
   }
   return reached && !hidden;
 }

@@ -6,6 +6,7 @@
 #include <list>
 #include <optional>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "wire/prober.hpp"
@@ -20,6 +21,8 @@ class Witnesses {
 
   // From now on it calls these.
   void follow(std::vector<Address> voters);
+  // Voters that have not answered the coordinator lately, and so make poor witnesses.
+  void note_late(std::set<Address> late) { late_ = std::move(late); }
   // Call it at each tick. Connections are renewed only as `touch_until` moves on, so those from
   // before an outage last through it.
   void tend(Time touch_until);
@@ -30,14 +33,21 @@ class Witnesses {
  private:
   class Witness;
 
+  struct Group {
+    std::list<Witness> members;
+    size_t needed = 0;  // so many stand for half of the other voters
+  };
+
+  [[nodiscard]] Group call_group();
   void recall();
 
   uv_loop_t loop_{};
   Address self_;
   std::vector<Address> others_;
+  std::set<Address> late_;
   std::optional<Prober> prober_;
-  std::list<Witness> newer_;
-  std::list<Witness> older_;
+  Group newer_;
+  Group older_;
   std::list<Witness> recalled_;  // second calls to those whose connection has closed
   Time touch_until_;
   Time renew_at_;  // of touch_until
