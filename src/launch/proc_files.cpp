@@ -34,19 +34,25 @@ std::vector<pid_t> numbers_in(const std::string& folder) {
 ProcessState state_in(const std::string& file) {
   constexpr uint64_t kExiting = 0x4 | 0x400;  // or killed by a signal, and perhaps dumping core
   constexpr uint64_t kForkedOnly = 0x40;
-  constexpr int kFieldsBeforePending = 21;
+  constexpr int kFieldsBeforeTimes = 4;
+  constexpr int kFieldsBeforePending = 15;
   const std::string text = contents_of(file);
   if (text.empty()) return {.dying = true, .dead = true};
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   char state = 0;
   ProcessState found;
   uint64_t flags = 0;
+  int64_t user_ticks = 0;
+  int64_t system_ticks = 0;
   uint64_t pending = 0;
   std::string other;
   fields >> state >> other >> found.group >> found.session >> other >> other >> flags;
+  for (int field = 0; field < kFieldsBeforeTimes; ++field) fields >> other;
+  fields >> user_ticks >> system_ticks;
   for (int field = 0; field < kFieldsBeforePending; ++field) fields >> other;
   fields >> pending >> other >> found.ignored >> found.caught;
   found.running = state == 'R' || state == 'D';
+  found.cpu_time = Duration(std::chrono::seconds(user_ticks + system_ticks)) / sysconf(_SC_CLK_TCK);
   found.stopped = state == 'T';
   found.dying = (flags & kExiting) != 0 || (pending >> (SIGKILL - 1) & 1) != 0;
   found.dead = state == 'Z';

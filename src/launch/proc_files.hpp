@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "base/ids.hpp"
 
 namespace pset::launch {
 
@@ -19,6 +20,7 @@ struct ProcessState {
   bool dying = false;    // or dead
   bool dead = false;     // reaped or not
   bool forked = false;   // it has run no program of its own yet
+  Duration cpu_time{};
   pid_t group = 0;
   pid_t session = 0;
   uint32_t ignored = 0;  // of signals 1 to 31; the lowest bit is 1's

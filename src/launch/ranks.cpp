@@ -13,6 +13,9 @@ namespace pset::launch {
 namespace {
 
 constexpr Duration kWakeInterval = std::chrono::milliseconds(20);
+// Of a core. Until then a process may be on its way out of open(), or have had its pipe open only
+// between two looks.
+constexpr Duration kTimeToShowAPipe = std::chrono::milliseconds(500);
 
 void time_while(bool holds, std::optional<Duration>& time, Duration elapsed) {
   time = holds ? std::optional(time ? *time + elapsed : Duration()) : std::nullopt;
@@ -229,7 +232,8 @@ bool Ranks::is_spared(pid_t pid, int input) {
   if (state.dying || (is_known ? rank->killed : killing_)) return false;
   const auto has_mpi = [](pid_t member) { return mpi_library_of(member) != MpiLibrary::kNone; };
   if (killing_ && std::ranges::any_of(family_of(pid), has_mpi)) return false;
-  return is_known ? rank->filters.admit(pid, input) : Filters().admit(pid, input);
+  if (is_known ? rank->filters.admit(pid, input) : Filters().admit(pid, input)) return true;
+  return !killing_ && state.running && state.cpu_time < kTimeToShowAPipe;
 }
 
 // False if there are none. Anything else is killed, since it may hold their pipes open.

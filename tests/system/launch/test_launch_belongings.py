@@ -281,6 +281,23 @@ def test_a_filter_may_close_its_pipe_before_it_writes(start_world, wrapper):
     assert len(world.output.read_text().split()) == 1000
 
 
+def test_so_may_one_that_had_it_open_only_for_a_moment(start_world):
+    late = ("import time; text = open('p').read()\n"
+            "while time.process_time() < 0.3: pass\nprint(text, end='')")
+    world = start_world("--nodes", 1, layout=ONE_RANK, script=f"""mkfifo p
+        {sys.executable} -c "{late}" & sleep 2; echo result >p; sleep 0.05""")
+    assert world.status() == 0 and world.output.read_text() == "result\n"
+
+
+def test_a_filter_may_wait_for_a_core_to_open_its_pipe(make_cluster, start_world):
+    core = min(os.sched_getaffinity(0))
+    make_cluster().start(["taskset", "-c", core, "sh", "-c", "while :; do :; done"])
+    world = start_world("--nodes", 1, "--grace", "10m",
+                        layout='[[set]]\nname = "all"\nranks = "0-7"\n', script=f"""
+        mkfifo p$$; taskset -c {core} nice -n 19 cat p$$ & sleep 1; echo result >p$$""")
+    assert world.status() == 0 and world.output.read_text() == "result\n" * 8
+
+
 def test_a_killed_ranks_program_is_no_filter_though_it_reads_a_pipe(start_world):
     world = start_world("--nodes", 1, "--spare-nodes", 1, "--grace", "10m", layout=ONE_RANK,
                         script="""[ $PSET_RESTARTS = 0 ] || exit 0
