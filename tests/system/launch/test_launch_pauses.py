@@ -228,7 +228,7 @@ def test_nor_if_the_other_daemons_have_just_restarted(start_world, request):
     for node in 0, 1, 3:
         world.cluster.kill_daemon(node)
         world.cluster.restart_daemon(node)
-        eventually(lambda: world.cluster.status(node).get("in_touch"))
+        eventually(lambda: world.cluster.status(node).get("good_standing"))
     time.sleep(1)  # for the launcher to hear from them
     os.kill(world.launcher_pid(2), signal.SIGTERM)
     filter_packets(world, (0, 1, 3), "reject with tcp reset")
