@@ -1,6 +1,6 @@
 # Suspected faults of the disk and of recovery
 
-A model read the code for each. None was tried on the real programs.
+A model read the code for each. The two bugs were then shown in a unit test and in the simulator. None was tried on the real programs.
 
 | Lead | By reading |
 | --- | --- |

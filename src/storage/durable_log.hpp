@@ -58,8 +58,8 @@ class DurableLog {
   // As HeldFile's, for both files.
   [[nodiscard]] Result<bool> is_intact() const;
   [[nodiscard]] bool is_in_place() const;
-  // It copies neither the archive's patched blocks, nor those that end with one of `holes`: they
-  // may lie on bad sectors.
+  // It passes over bad sectors in the archive's patched blocks, and in those that end with one of
+  // `holes`.
   [[nodiscard]] Result<> put_back(std::span<const Index> holes);
   [[nodiscard]] Result<> try_writing() const { return file_.try_writing(); }
 

@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kEndingBytes = 64;
+constexpr off_t kPageBytes = 4096;
 
 // An error must not pass for a missing file, whose name is free to be taken.
 bool is_missing(const fs::path& path) { return !id_of(path) && errno == ENOENT; }
@@ -69,12 +70,17 @@ Result<Descriptor> copy_to_draft(const Descriptor& from, const fs::path& path,
     }
     return count >= 0;
   };
-  const auto skip = [&](ByteRange range) {
+  const auto salvage = [&](ByteRange range) {
     if (!copy_up_to(range.offset)) return false;
-    offset = range.offset + range.length;
-    return ::ftruncate(copy->get(), offset) == 0 && ::lseek(copy->get(), offset, SEEK_SET) >= 0;
+    for (const off_t end = range.offset + range.length; !copy_up_to(end);) {
+      if (errno == ENOSPC || errno == EDQUOT) return false;
+      offset = std::min(end, (offset / kPageBytes + 1) * kPageBytes);
+      if (::ftruncate(copy->get(), offset) != 0 || ::lseek(copy->get(), offset, SEEK_SET) < 0)
+        return false;
+    }
+    return true;
   };
-  if (std::ranges::all_of(damaged, skip) && copy_up_to(INT64_MAX)) return copy;
+  if (std::ranges::all_of(damaged, salvage) && copy_up_to(INT64_MAX)) return copy;
   return fail_errno("write " + draft_of(path).string());
 }
 

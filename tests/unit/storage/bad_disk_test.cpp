@@ -265,6 +265,19 @@ TEST_F(BadSector, ARemovedArchiveIsPutBackBeforeItsPatch) {
   EXPECT_EQ(found(), 22);
 }
 
+// The daemon knows the file by its last bytes, and the next one by its blocks' headers.
+TEST_F(BadDisk, WhatCanBeReadOfDamagedBlocksIsPutBack) {
+  compact(5);
+  const auto log = must(StoredLog::open_read_only(dir_));
+  for (const auto& block : log->archive().value().blocks()) keeper_->holes().add(block);
+  bad_from = 4096;
+  reads_fail = true;
+  fs::remove(dir_ / "archive");
+  for (int chores = 0; chores < 3; ++chores) EXPECT_FALSE(append().lost);
+  EXPECT_TRUE(fs::exists(dir_ / "archive"));
+  EXPECT_EQ(must(StoredLog::open_read_only(dir_))->state().last, Index(21));
+}
+
 TEST_F(BadDisk, AnArchiveWhoseLastBytesCannotBeReadIsGivenUp) {
   for (const bool starting : {false, true}) {
     compact(keeper_->state().last.value);
