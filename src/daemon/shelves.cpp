@@ -33,8 +33,9 @@ Result<bool> is_there(const fs::path& path) {
   return fail_errno("examine " + path.string());
 }
 
+// One that is missing has nothing to move. A link moves as it is, even if it leads nowhere.
 Result<> move(const fs::path& from, const fs::path& to) {
-  if (::rename(from.c_str(), to.c_str()) == 0) return {};
+  if (::rename(from.c_str(), to.c_str()) == 0 || errno == ENOENT) return {};
   return fail_errno(fmt::format("move {} to {}", from.string(), to.string()));
 }
 
@@ -211,17 +212,12 @@ Result<> move_job(const fs::path& from, const fs::path& to) {
   if (error) return fail(PSET_SYSTEM_ERROR, "cannot make {}: {}", to.string(), error.message());
   Result<> moved = share_archive(from, to);
   for (const std::string_view name : {kTetherFile, kEndNoteName, std::string_view(kFileName)}) {
-    moved = moved.and_then([&] { return is_there(from / name); }).and_then([&](bool there) {
-      return there ? move(from / name, to / name) : Result<>();
-    });
+    moved = moved.and_then([&] { return move(from / name, to / name); });
   }
   return moved.and_then([&] { return sync_directory(to); })
       .and_then([&] { return sync_directory(to.parent_path()); })
       .and_then([&] { return sync_directory(from); })
-      .map([&] {
-        ::unlink((from / kArchiveName).c_str());
-        remove_end_note(from);  // one that is a link has stayed
-      });
+      .map([&] { ::unlink((from / kArchiveName).c_str()); });
 }
 
 // Release 0.2.0 shelves a log without its archive, and a kill can leave a second name of one.

@@ -7,6 +7,7 @@
 
 #include "base/address.hpp"
 #include "base/own_folder.hpp"
+#include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "storage/durable_log.hpp"
 #include "support/results.hpp"
@@ -129,6 +130,41 @@ TEST(OldLog, IsNobodysWhileItsFirstRosterCannotBeRead) {
   dir.write("archive", dir.read("archive").replace(100, 2, "??"));
   must(clear_for(dir.path(), job_on("n1"), logger));
   EXPECT_TRUE(std::filesystem::exists(dir.path() / "earlier/unknown/log"));
+}
+
+TEST(Shelves, TakeAnEndNoteThatIsALinkAndGiveItBack) {
+  Logger logger(STDERR_FILENO);
+  const Scratch dir;
+  must(must(DurableLog::open({.dir = dir.path(), .job = job_on("n1")}))->append({.term = Term(1)}));
+  std::filesystem::create_symlink("4\n", dir.path() / kEndNoteName);
+  must(clear_for(dir.path(), job_on("other"), logger));
+  EXPECT_FALSE(std::filesystem::is_symlink(dir.path() / kEndNoteName));
+  must(clear_for(dir.path(), job_on("n1"), logger));
+  EXPECT_EQ(read_end_note(dir.path()), 4);
+}
+
+TEST(FileInTheWay, IsNotTakenForMissingAfterAFailedStat) {
+  const Scratch dir;
+  dir.write("archive", "another's");
+  stats_until_error = 1;
+  const bool moved = move_aside(dir.path() / "archive").has_value();
+  EXPECT_NE(moved, std::filesystem::exists(dir.path() / "archive"));
+}
+
+TEST(FileInTheWay, IsKeptWhenAnOpenOneIsPutBackWhicheverStatFails) {
+  bool failed = true;
+  for (int call = 1; failed; ++call) {
+    const Scratch dir;
+    const std::filesystem::path path = dir.path() / "log";
+    HeldFile held = must(HeldFile::open(path, must(make_file(path)), 0, 0));
+    std::filesystem::remove(path);
+    dir.write("log", "another's");
+    stats_until_error = call;
+    std::ignore = held.put_back(nullptr);
+    failed = std::exchange(stats_until_error, 0) == 0;
+    must(held.put_back(nullptr));
+    EXPECT_TRUE(std::filesystem::exists(dir.path() / "log.damaged.1")) << call;
+  }
 }
 
 TEST(Shelves, NoFailedStatCostsTheArchive) {
