@@ -101,6 +101,14 @@ Result<> replace_in(const Descriptor& folder, std::string_view name, std::string
   return {};
 }
 
+bool replace_by_link(const Descriptor& folder, std::string_view name, const std::string& text) {
+  const std::string final(name);
+  const std::string draft = final + ".new";
+  ::unlinkat(folder.get(), draft.c_str(), 0);
+  return ::symlinkat(text.c_str(), folder.get(), draft.c_str()) == 0 &&
+         ::renameat(folder.get(), draft.c_str(), folder.get(), final.c_str()) == 0;
+}
+
 Result<std::string> read_small_file(const Descriptor& file, std::string_view name) {
   constexpr size_t kMostBytes = 64 << 10;
   std::string bytes;

@@ -31,6 +31,9 @@ namespace pset {
 // Readers see the old file or the whole new one. It is not synced.
 [[nodiscard]] Result<> replace_in(const Descriptor& folder, std::string_view name,
                                   std::string_view bytes);
+// The same with a symbolic link that has this text. Under 60 bytes, it needs no room on the disk.
+[[nodiscard]] bool replace_by_link(const Descriptor& folder, std::string_view name,
+                                   const std::string& text);
 // Its first 64 KiB.
 [[nodiscard]] Result<std::string> read_small_file(const Descriptor& file, std::string_view name);
 

@@ -158,7 +158,9 @@ void Replay::require_name(const std::string& name) const {
   if (is_damaged()) throw Failure(PSET_SYSTEM_ERROR, "no set {:?} comes before the damage", name);
   std::vector<std::string> known;
   for (const SetPointer& set : directory_.view().sets()) known.push_back(set->id.name);
-  throw unknown_name("set", name, known);
+  const Failure unknown = unknown_name("set", name, known);
+  if (gap().empty()) throw Failure(unknown);
+  throw Failure(PSET_SYSTEM_ERROR, "{}; it has {}", gap(), unknown.what());
 }
 
 SetPointer Replay::history(const SetName& set) {

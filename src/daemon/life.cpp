@@ -48,7 +48,7 @@ Result<> Life::read_log(DirectoryLock lock) {
   return Disk::open(around_.loop, around_.options, std::move(lock), around_.logger, *this)
       .map([&](std::unique_ptr<Disk> disk) {
         disk_ = std::move(disk);
-        contested_ = id_of(around_.options->dir / kContestedName).has_value();
+        contested_ = is_contested(around_.options->dir);
         const Recovered stored = disk_->log().state();
         node_.emplace(make_config(*around_.options), stored, disk_->log(), current_time());
         if (stored.readable) other_runs_.note_readable();

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
-#include <cstdio>
 #include <fstream>
+#include <sstream>
 
 #include "base/fixed.hpp"
 #include "base/hash.hpp"
@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kForAnEnd = "\tended";  // after a name in kContestedName
+constexpr std::string_view kForAnEnd = "\tended";  // after a name in kContestedName
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
 // All that tells a caller whether it belongs, as digests.
@@ -79,7 +79,24 @@ Result<> check_intent(const fs::path& dir, const JobClaim& caller, Intent intent
   return check_uncontested(dir, caller);
 }
 
-// The disk had no room for a name.
+// The lines of the file, or of the link's text that takes its place on a full disk.
+std::string read_contests(const fs::path& dir) {
+  std::error_code no_link;
+  std::string text = fs::read_symlink(dir / kContestedName, no_link);
+  if (no_link) std::getline(std::ifstream(dir / kContestedName), text, '\0');
+  return text;
+}
+
+bool lists(const std::string& contests, const std::string& name) {
+  std::istringstream lines(contests);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.ends_with(kForAnEnd)) line.resize(line.size() - kForAnEnd.size());
+    if (line == name || line == digest(name)) return true;
+  }
+  return false;
+}
+
+// Not even a link could be made.
 bool is_contested_blankly(const fs::path& dir) {
   std::error_code missing;
   return fs::file_size(dir / kContestedName, missing) == 0;
@@ -87,11 +104,7 @@ bool is_contested_blankly(const fs::path& dir) {
 
 bool is_contested_by(const fs::path& dir, const std::string& name) {
   if (is_contested_blankly(dir)) return read_end_note(dir).has_value();
-  std::ifstream names(dir / kContestedName);
-  for (std::string line; std::getline(names, line);) {
-    if (line == name || line == name + kForAnEnd) return true;
-  }
-  return false;
+  return lists(read_contests(dir), name);
 }
 
 }  // namespace
@@ -101,13 +114,12 @@ Result<> leave_job_note(const Descriptor& folder, const JobNote& note) {
   std::string bytes;
   append_fixed(bytes, hash_bytes(body));
   Result<> written = replace_in(folder, kJobNoteName, bytes + body);
-  const std::string brief(kBriefNoteName);
-  const std::string draft = brief + ".new";
-  const Names names = names_in(note);
-  const std::string text = fmt::format("{}{}{:d}", names.name, names.scheduled, names.wanted);
-  ::unlinkat(folder.get(), (written ? brief : draft).c_str(), 0);
-  if (!written && ::symlinkat(text.c_str(), folder.get(), draft.c_str()) == 0) {
-    ::renameat(folder.get(), draft.c_str(), folder.get(), brief.c_str());
+  if (written) {
+    ::unlinkat(folder.get(), std::string(kBriefNoteName).c_str(), 0);
+  } else {
+    const Names names = names_in(note);
+    std::ignore = replace_by_link(
+        folder, kBriefNoteName, fmt::format("{}{}{:d}", names.name, names.scheduled, names.wanted));
   }
   return written;
 }
@@ -143,17 +155,28 @@ Result<> check_uncontested(const fs::path& dir, const JobClaim& caller) {
               dir.string(), (dir / kContestedName).string());
 }
 
+bool is_contested(const fs::path& dir) {
+  std::error_code missing;
+  return fs::exists(fs::symlink_status(dir / kContestedName, missing));
+}
+
 void contest(const fs::path& dir, const JobClaim& caller, Obstacle obstacle) {
-  if (!check_job(dir, caller, Intent::kTakePart)) return;
+  const std::string contests = read_contests(dir);
+  if (!check_name(dir, caller, Intent::kTakePart) || lists(contests, caller.name())) return;
   const Result<Descriptor> folder = open_own_folder(dir);
   if (!folder) return;
   const Descriptor names = open_in(*folder, kContestedName, O_WRONLY | O_CREAT | O_APPEND);
-  const char* suffix = obstacle == Obstacle::kAnEnd ? kForAnEnd : "";
-  if (names) ::dprintf(names.get(), "%s%s\n", caller.name().c_str(), suffix);
+  const auto line_for = [&](const std::string& name) {
+    return fmt::format("{}{}\n", name, obstacle == Obstacle::kAnEnd ? kForAnEnd : "");
+  };
+  const std::string line = line_for(caller.name());
+  if (names && ::write(names.get(), line.data(), line.size()) == std::ssize(line)) return;
+  std::ignore =
+      replace_by_link(*folder, kContestedName, contests + line_for(digest(caller.name())));
 }
 
 void withdraw_contest(const fs::path& dir) {
-  std::ifstream names(dir / kContestedName);
+  std::istringstream names(read_contests(dir));
   std::string rest;
   bool any = is_contested_blankly(dir);
   for (std::string line; std::getline(names, line);) {
@@ -164,8 +187,8 @@ void withdraw_contest(const fs::path& dir) {
   if (!any || !folder) return;
   if (rest.empty()) {
     ::unlinkat(folder->get(), std::string(kContestedName).c_str(), 0);
-  } else {
-    std::ignore = replace_in(*folder, kContestedName, rest);
+  } else if (!replace_in(*folder, kContestedName, rest)) {
+    std::ignore = replace_by_link(*folder, kContestedName, rest);
   }
 }
 

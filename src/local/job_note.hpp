@@ -15,7 +15,8 @@ constexpr std::string_view kJobNoteName = "job";
 // While the disk has no room for that: a link whose text has digests of the names, and takes no
 // block.
 constexpr std::string_view kBriefNoteName = "job.brief";
-// A line for each job whose daemon was refused the directory, with the name that it gave.
+// A line for each job whose daemon was refused the directory, with the name that it gave. On a
+// full disk the lines are a link's text, and new ones have the name's digest.
 constexpr std::string_view kContestedName = "contested";
 // Has a folder for the log of each job that has been set aside.
 constexpr std::string_view kEarlierName = "earlier";
@@ -54,6 +55,8 @@ enum class Intent : uint8_t { kLook, kTakePart, kJoin };
 
 enum class Obstacle : uint8_t { kAnotherJob, kAnEnd };
 
+// By any job.
+[[nodiscard]] bool is_contested(const std::filesystem::path& dir);
 // Notes that the caller's job can't have the directory, so that its processes keep out.
 void contest(const std::filesystem::path& dir, const JobClaim& caller, Obstacle obstacle);
 // Takes away the marks for an end, since the job goes on after all.

@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import by_hand
 import pset
 import pytest
 from harness import BIN, PATIENCE_S, Cluster, eventually, is_running
@@ -96,6 +97,45 @@ def test_a_daemon_with_a_full_disk_leaves_word_of_the_end(job):
         job.json("end", "--status=4", node=0)
         eventually(lambda: not is_running(job.daemon_pid(2)), 30)
     assert job.pset("wait", "--patience=1s", node=2).returncode == 4
+
+
+def test_a_log_that_a_full_disk_has_left_behind_denies_no_set(job):
+    job.up(3, None)
+    eventually(lambda: "began" in job.pset("log", node=2).stdout)
+    with job.fault("full", 2):
+        job.create("ice")
+        job.json("end", node=0)
+        ending = job.pset("get", "ice@1", node=2)
+        eventually(lambda: not is_running(job.daemon_pid(2)), 30)
+    for done in ending, job.pset("get", "ice@1", node=2):
+        assert done.returncode in (0, 1), done.stderr
+    assert job.pset("get", "ice@1", node=0).returncode == 0
+    assert job.pset("get", "land@1", node=0).returncode == 2
+
+
+def test_a_second_run_on_a_full_disk_does_not_take_the_first_ones_end(job):
+    runs = by_hand.Job(job, [1, 2, 3], PSET_JOB="tide").begin()
+    runs.dir(3).with_suffix(".full").touch()
+    assert runs.pset(1, "end").returncode == 0
+    for daemon in runs.daemons.values():
+        daemon.wait(PATIENCE_S)
+    runs.start(3)  # which removes the note, the only word of the end there
+    done = runs.pset(3, "wait", "--patience=0", "--timeout=2s")
+    assert done.returncode == 1 and "a second job has tried" in done.stderr
+
+
+def test_a_second_job_is_kept_out_of_a_folder_on_a_full_disk(job):
+    first = by_hand.Job(job, [1], PSET_JOB="tide").begin()
+    second = by_hand.Job(job, [1, 2], PSET_JOB="tide")
+    full = first.dir(1).with_suffix(".full")
+    full.touch()
+    assert second.spawn(1).wait(PATIENCE_S) == 1
+    full.unlink()
+    assert "a second job has tried" in second.pset(1, "end").stderr
+    operator = by_hand.Job(job, [1])
+    eventually(lambda: operator.pset(1, "publish", "create", "ice", "none").returncode == 0)
+    (first.dir(1) / "contested").unlink()
+    assert first.pset(1, "end").returncode == 0
 
 
 def test_retire_says_that_a_full_disk_would_leave_no_majority(job):
