@@ -143,6 +143,7 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
   const std::vector<fs::path> candidates = daemon_directories(dir);
   std::optional<Daemon> out_of_touch;
   std::optional<fs::path> slow;
+  std::string refusal;  // by another user's daemon or folder
   size_t asked = 0;
   size_t awaited = 0;
   // Neighbours in the list share a rack, and fail together.
@@ -153,6 +154,7 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
     // One that has been retired still counts as in touch for a moment.
     if (status && status->in_touch && status->self) return Daemon{candidate, std::move(*status)};
     if (!status && status.error().status == PSET_CONFLICT) return tl::unexpected(status.error());
+    if (!status && status.error().status == PSET_BAD_ARGUMENT) refusal = status.error().message;
     if (!status && status.error().status != PSET_TIMED_OUT) continue;
     if (!status) slow = candidate;
     if (status && (!out_of_touch || knowledge(*status) > knowledge(out_of_touch->status))) {
@@ -161,6 +163,7 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
     if (status ? ++asked == kMostAsked : ++awaited == kMostAwaited) break;
   }
   if (out_of_touch) return *out_of_touch;
+  if (!slow && !refusal.empty()) return fail(PSET_UNREACHABLE, "{}", refusal);
   if (!slow) {
     return fail(PSET_UNREACHABLE,
                 "no daemon is running in {}; choose one with --dir, or see pset up", dir.string());
@@ -172,9 +175,11 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
 
 Result<> submit_end(const fs::path& dir, const End& end, Duration patience,
                     const std::function<void()>& pause) {
+  std::optional<JobId> job;  // the next may take its place between two tries
   for (const Time limit = current_time() + patience;; pause()) {
     Result<> ended = find_daemon(dir).and_then([&](const Daemon& daemon) -> Result<> {
-      if (daemon.status.ended) return {};
+      if (daemon.status.ended || job.value_or(daemon.status.job) != daemon.status.job) return {};
+      job = daemon.status.job;
       if (!daemon.status.in_touch) return fail(PSET_NO_QUORUM, "it has no quorum");
       return admin::call(daemon.dir, admin::Submit{end}).map([](const auto&) {});
     });

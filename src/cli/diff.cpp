@@ -114,7 +114,9 @@ int diff(const Context& context, const DiffOptions& options) {
                      {"added", describe_only(after, index_ranks(before), replay)},
                      {"moved", describe_moved(before, new_ranks)}},
                     render_diff);
-  return kExitOk;
+  // The last version may lie beyond the damage.
+  const bool needs_last = from_name.version == Version() || to_name.version == Version();
+  return needs_last && replay.is_damaged() ? kExitFailure : kExitOk;
 }
 
 }  // namespace

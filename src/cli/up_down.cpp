@@ -5,6 +5,7 @@
 #include "cli/daemons.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/words.hpp"
+#include "storage/data_directory.hpp"
 
 namespace pset::cli {
 namespace {
@@ -31,9 +32,34 @@ int up(const Context& context, const ClusterPlan& plan) {
   }
 }
 
-void signal_daemons(const std::filesystem::path& state, int signal) {
-  for (const pid_t pid : running_daemons(state)) kill(pid, signal);
-}
+// The run that is in a cluster's folder now. The next may start there as soon as it has ended.
+class Run {
+ public:
+  explicit Run(std::filesystem::path state) : state_(std::move(state)), hosts_(hosts()) {}
+
+  [[nodiscard]] bool is_here() const { return hosts() == hosts_; }
+
+  [[nodiscard]] std::vector<pid_t> daemons() const {
+    std::vector<pid_t> running = running_daemons(state_);
+    if (!is_here()) running.clear();
+    return running;
+  }
+
+  void signal(int number) const {
+    for (const pid_t pid : daemons()) kill(pid, number);
+  }
+
+  [[nodiscard]] bool await_exits(Duration limit) const {
+    return cli::await_exits(state_, limit) || !is_here();
+  }
+
+ private:
+  // Each run has a file of its own, which is set aside with it.
+  [[nodiscard]] std::optional<FileId> hosts() const { return id_of(state_ / "hosts"); }
+
+  std::filesystem::path state_;
+  std::optional<FileId> hosts_;
+};
 
 // Ending the job first tells its processes, and leaves its log complete.
 Result<> end_job(const std::filesystem::path& state, Duration patience) {
@@ -50,25 +76,25 @@ int down(const Context& context, const NoOptions& /*options*/) {
   }
   require_own_folder(state);
   must(check_owner(state));
-  const size_t running = running_daemons(state).size();
-  signal_daemons(state, SIGCONT);
+  const Run run(state);
+  const size_t running = run.daemons().size();
+  run.signal(SIGCONT);
   // The daemon that is asked first may be just about to lose its seat.
-  const Result<> ended =
-      end_job(state, {}).or_else([&](const Error&) { return end_job(state, kTimeToCommit); });
+  const Result<> ended = end_job(state, {}).or_else(
+      [&](const Error&) { return run.is_here() ? end_job(state, kTimeToCommit) : Result<>(); });
   if (ended) {
-    await_exits(state, kTimeToStop);
+    std::ignore = run.await_exits(kTimeToStop);
   } else if (running > 0) {
     progress("the job could not be ended, so its log shows no end: " + ended.error().message);
   }
   for (const int signal : {SIGTERM, SIGKILL}) {
-    signal_daemons(state, signal);
-    if (await_exits(state, std::chrono::seconds(5))) {
+    run.signal(signal);
+    if (run.await_exits(std::chrono::seconds(5))) {
       context.out.say({{"stopped", running}}, "stopped " + counted(running, "daemon"));
       return kExitOk;
     }
   }
-  throw Failure(PSET_TIMED_OUT, "processes {} will not stop",
-                fmt::join(running_daemons(state), ", "));
+  throw Failure(PSET_TIMED_OUT, "processes {} will not stop", fmt::join(run.daemons(), ", "));
 }
 
 }  // namespace

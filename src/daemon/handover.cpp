@@ -8,12 +8,13 @@
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "node/parting.hpp"
-#include "storage/stored_log.hpp"
+#include "storage/durable_log.hpp"
 #include "wire/stream.hpp"
 
 namespace pset {
 namespace {
 
+namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kRetryInterval = 20ms;
@@ -66,6 +67,24 @@ Result<> check_not_a_cluster(const DaemonOptions& options) {
               options.dir.string());
 }
 
+// It may be a batch script. In a folder that a daemon has used, it is a damaged note.
+Result<> check_no_foreign_note(const fs::path& dir) {
+  const Result<JobNote> note = read_job_note(dir);
+  if (note || note.error().status != PSET_NOT_FOUND || !id_of(dir / kJobNoteName) ||
+      id_of(dir / kLockName) || read_log_header(dir)) {
+    return {};
+  }
+  return fail(PSET_BAD_ARGUMENT, "{} is in the way; give the daemon a --dir of its own",
+              (dir / kJobNoteName).string());
+}
+
+// Only a log that may be another node's is read for this.
+Result<> check_address(const DaemonOptions& options) {
+  const std::optional<log_format::FileHeader> header = read_log_header(options.dir);
+  if (!header || header->owner == options.self.address) return {};
+  return DurableLog::find({options.dir, options.self.address}).map([](const auto&) {});
+}
+
 // Without a name, a new job's empty daemon is byte for byte an earlier job's after a reboot.
 Result<> check_named(const DaemonOptions& options) {
   if (!options.job.name.empty() || options.allow_unnamed) return {};
@@ -80,11 +99,15 @@ Result<> check_named(const DaemonOptions& options) {
 
 Result<> settle_in(const DaemonOptions& options, const DirectoryLock& lock, Logger& logger) {
   if (Result<> named = check_named(options); !named) return named;
-  return clear_for(options.dir, options.job, logger).map([&] {
+  return clear_for(options.dir, options.job, logger).and_then([&] {
+    Result<> ours = check_address(options);
     // A full disk must not keep the daemon from its processes. It writes the note when it can.
-    if (const Result<> noted = leave_note(options, lock); !noted) logger.say(noted.error().message);
+    if (const Result<> noted = ours ? leave_note(options, lock) : Result<>(); !noted) {
+      logger.say(noted.error().message);
+    }
     // A script that is run again must not take the first run's end for its own.
     if (holds_an_end(options.dir)) keep_callers_out(options, Obstacle::kAnEnd);
+    return ours;
   });
 }
 
@@ -114,6 +137,7 @@ Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
 Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
   const Duration for_lock = read_end_note(options.dir) ? kAfterAnEnd : kHandoverTime;
   return check_not_a_cluster(options)
+      .and_then([&] { return check_no_foreign_note(options.dir); })
       .and_then(
           [&] { return patiently(logger, for_lock, [&] { return lock_or_contest(options); }); })
       .and_then([&](DirectoryLock lock) {

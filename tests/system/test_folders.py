@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -198,6 +199,55 @@ def test_wait_takes_no_end_from_a_folder_whose_contest_found_no_room(site):
     assert job.pset(1, "wait", "--patience=1s").returncode != 0
 
 
+def test_a_daemon_refuses_a_folder_with_a_users_file_named_job(site):
+    job = Job(site, [1])
+    job.dir(1).mkdir(0o700)
+    (job.dir(1) / "job").write_text("#!/bin/sh\n")
+    for _ in range(2):
+        job.spawn(1)
+        eventually(lambda: job.daemons[1].poll() or "listening on" in job.messages(1))
+        assert (job.dir(1) / "job").read_bytes() == b"#!/bin/sh\n"
+        assert job.daemons[1].poll() == 2 and "job is in the way" in job.messages(1)
+    assert os.listdir(job.dir(1)) == ["job"]
+
+
+def test_a_start_with_another_nodes_address_leaves_the_notes_alone(site):
+    job = Job(site, [1, 2]).begin()
+    job.kill(1, 2)
+    note = (job.dir(1) / "job").read_bytes()
+    assert job.spawn(1, listen=host(2)).wait(PATIENCE_S) == 2
+    assert "belongs to the daemon at" in job.messages(1)
+    assert (job.dir(1) / "job").read_bytes() == note
+
+
+def test_a_slow_down_leaves_the_next_run_alone(site):
+    site.up(3, None).kill_daemon(2)  # so the others stay for long
+    eventually(lambda: site.pset("publish", "create", "ice", "none").returncode == 0
+               or site.version("ice"))
+    down = site.start_pset("down")
+    eventually((site.node(0) / "ended").exists)
+    down.send_signal(signal.SIGSTOP)
+    site.up(3, None)
+    down.send_signal(signal.SIGCONT)
+    assert down.wait(PATIENCE_S) == 0
+    assert all(is_running(site.daemon_pid(node)) for node in range(3))
+    site.json("publish", "create", "land", "none")
+
+
+def test_a_damaged_log_gives_no_verdict_on_what_may_lie_beyond_the_damage(site):
+    site.up(1, None)
+    for name in "ice", "sea", "landmark":
+        site.json("publish", "create", name, "none")
+    site.json("publish", "delete", "ice")
+    site.json("publish", "create", "ice", "none")
+    site.json("down")
+    log = site.node(0) / "log"
+    log.write_bytes(log.read_bytes().replace(b"landmark", b"landmine"))
+    assert site.pset("diff", "ice@1", "ice@1").returncode == 0
+    for words in ["diff", "ice"], ["diff", "ice@1"], ["get", "landmark@1"], ["get", "ice@3"]:
+        assert site.pset(*words).returncode == 1, words
+
+
 def test_up_waits_for_the_daemons_of_a_job_that_has_ended(site):
     site.up(3, None).json("end")
     assert site.pset("wait").returncode == 0
@@ -342,6 +392,19 @@ def test_a_daemon_writes_nothing_in_a_strangers_folder_that_has_replaced_its_own
     eventually(lambda: job.pset(1, "end").returncode == 0)
     job.daemons[3].wait(PATIENCE_S)
     assert precious.read_text() == "precious"
+
+
+@needs_root
+def test_a_strangers_daemon_is_not_called_missing(site):
+    with socket.socket(socket.AF_UNIX) as daemon:
+        daemon.bind(str(site.folder / "admin.sock"))
+        os.seteuid(STRANGER)
+        try:
+            daemon.listen()
+        finally:
+            os.seteuid(0)
+        done = run_pset("ls", "--dir", site.folder)
+    assert done.returncode == 1 and f"runs as user {STRANGER}" in done.stderr
 
 
 @needs_root
