@@ -46,7 +46,16 @@ Result<> OtherRuns::check_end(Time now, const Node& node) {
               node.job().value);
 }
 
+// A new link first brings what has waited for it, which may be from before this daemon's start.
+bool OtherRuns::is_past_backlog(Time now, Address from, const Node& node) {
+  const Time first = first_beats_.try_emplace(from, now).first->second;
+  return now - first >= node.settings().beat_interval() / 2;
+}
+
 Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, const Node& node) {
+  const Beat* beat = beat_in(message);
+  const bool undecided = !was_readable_ && !seen_before_its_end_;
+  const bool timely = beat != nullptr && undecided && is_past_backlog(now, from, node);
   // An empty daemon takes the log of whoever answers first, so one that is outrun must not answer.
   // Nor may one that has yet to find out whether its log has an end.
   if (message.job == JobId()) {
@@ -59,8 +68,10 @@ Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, co
       seen_at_work_ = seen_at_work_ || !heard_of_its_end_;
       caught_up_ = caught_up_ || !pulled->more;
     }
-    if (const Beat* beat = beat_in(message)) {
-      (beat->bulletin.ended_by == Index() ? seen_before_its_end_ : heard_of_its_end_) = true;
+    if (beat != nullptr && beat->bulletin.ended_by != Index()) {
+      heard_of_its_end_ = true;
+    } else if (timely) {
+      seen_before_its_end_ = true;
     }
     return true;
   }

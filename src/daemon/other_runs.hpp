@@ -2,6 +2,7 @@
 // handshake can't tell their daemons from this run's.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -29,8 +30,11 @@ class OtherRuns {
                                    const Node& node);
 
  private:
+  [[nodiscard]] bool is_past_backlog(Time now, Address from, const Node& node);
+
   std::vector<JobId>& left_;
   Logger& logger_;
+  std::map<Address, Time> first_beats_;  // when each peer sent its first
   bool was_readable_ = false;
   bool seen_at_work_ = false;
   bool was_empty_ = false;
