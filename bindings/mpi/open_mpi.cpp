@@ -40,6 +40,7 @@ constexpr int kAttributesOnly = INT32_MIN;  // an error that stops a free after 
 std::recursive_mutex beginning_idup;
 thread_local bool leaves_files = false;
 thread_local MPI_Comm seemingly_freed = nullptr;
+thread_local int* topology_error = nullptr;
 std::atomic<int (*)(Poll)> poll_wrapper = +[](Poll poll) { return poll(); };
 std::atomic<int (*)(MPI_Comm, MPI_Comm, MPI_Comm)> creation_hook =
     +[](MPI_Comm, MPI_Comm, MPI_Comm) { return int{MPI_SUCCESS}; };
@@ -72,6 +73,16 @@ int take_step(MPI_Comm made, MPI_Comm parent, MPI_Comm bridge, const Step& step)
   Collective::current = collective;
   if (code == MPI_SUCCESS) --references_to(made);
   return code.value_or(MPIX_ERR_REVOKED);
+}
+
+// If a grid's or a graph's communicator can't be made, Open MPI releases a description that the
+// ranks outside it don't have. So it hears of the error only afterwards.
+int make_topology(const Step& make) {
+  int error = MPI_SUCCESS;
+  topology_error = &error;
+  const int code = make();
+  topology_error = nullptr;
+  return error == MPI_SUCCESS ? code : error;
 }
 
 }  // namespace
@@ -247,6 +258,31 @@ extern "C" [[gnu::visibility("default")]] int ompi_mpi_abort(MPI_Comm comm, int 
   static const auto abort = original(ompi_mpi_abort, __func__);
   abort_hook.load()(code);
   return abort(comm, code);
+}
+
+extern "C" [[gnu::visibility("default")]] int mca_topo_base_cart_create(
+    void* module, MPI_Comm parent, int axes, const int* sizes, const int* periods, bool reorder,
+    MPI_Comm* made) {
+  static const auto make = original(mca_topo_base_cart_create, __func__);
+  return make_topology([&] { return make(module, parent, axes, sizes, periods, reorder, made); });
+}
+
+extern "C" [[gnu::visibility("default")]] int mca_topo_base_graph_create(
+    void* module, MPI_Comm parent, int nodes, const int* index, const int* edges, bool reorder,
+    MPI_Comm* made) {
+  static const auto make = original(mca_topo_base_graph_create, __func__);
+  return make_topology([&] { return make(module, parent, nodes, index, edges, reorder, made); });
+}
+
+extern "C" [[gnu::visibility("default")]] int ompi_comm_create(MPI_Comm parent, MPI_Group group,
+                                                               MPI_Comm* made) {
+  static const auto create = original(ompi_comm_create, __func__);
+  int* const deferred = std::exchange(topology_error, nullptr);
+  const int error = create(parent, group, made);
+  if (error == MPI_SUCCESS || deferred == nullptr) return error;
+  *deferred = error;
+  *made = MPI_COMM_NULL;
+  return MPI_SUCCESS;
 }
 
 // Chains come from a pool, and only some kinds note their parent.
