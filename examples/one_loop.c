@@ -43,12 +43,15 @@ int main(void) {
   int64_t step = PSET_NO_VALUE; /* a process that has computed nothing has no say */
   pset_status status = pset_attach(NULL, PSET_FOREVER, &me);
 
-  while (status == PSET_OK || status == PSET_SUPERSEDED || status == PSET_NO_QUORUM) {
+  while (status == PSET_OK || status == PSET_SUPERSEDED || status == PSET_NO_QUORUM ||
+         status == PSET_UNKNOWN) {
     pset_result met = {0};
     status = pset_rebuild(me, "world", step, 0, PSET_FOREVER, &met); /* spares wait here */
-    if (status == PSET_OK) {
-      /* The least of the members' steps is the last one only when all have finished. */
-      status = met.value == STEPS ? pset_end(me, 0, "done", PSET_FOREVER) : run(me, &met, &step);
+    /* The least of the members' steps is the last one only when all have finished. */
+    if (status == PSET_OK && met.value == STEPS) {
+      pset_end(me, 0, "done", PSET_FOREVER); /* the next rebuild says whether it took effect */
+    } else if (status == PSET_OK) {
+      status = run(me, &met, &step);
     }
     pset_result_clear(&met);
     if (status == PSET_EVICTED) {

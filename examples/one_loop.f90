@@ -31,7 +31,7 @@ program one_loop
       step = PSET_NO_VALUE
       call pset_rejoin(me, ierr=ierr)
       if (ierr == PSET_EVICTED) error stop 'one-loop: this node has been retired'
-    case (PSET_NO_QUORUM)
+    case (PSET_NO_QUORUM, PSET_UNKNOWN)
       cycle
     case (PSET_ENDED)
       exit

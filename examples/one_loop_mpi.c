@@ -48,7 +48,7 @@ int main(int argc, char** argv) {
   pset_status status = pset_mpi_open(me, argv[1], (const char* const*)names, count, &mpi);
 
   int64_t step = PSET_NO_VALUE; /* a process that has computed nothing has no say */
-  while (status == PSET_OK || status == PSET_NO_QUORUM) {
+  while (status == PSET_OK || status == PSET_NO_QUORUM || status == PSET_UNKNOWN) {
     MPI_Comm comms[kMostComms];
     pset_result met;
     status = pset_mpi_rebuild(mpi, step, PSET_FOREVER, comms, &met); /* spares wait here */

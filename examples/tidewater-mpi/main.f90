@@ -43,7 +43,7 @@ program tidewater
     case (PSET_EVICTED)
       call say('evicted')
       exit
-    case (PSET_NO_QUORUM)
+    case (PSET_NO_QUORUM, PSET_UNKNOWN)
       cycle
     case (PSET_ENDED)
       call say('the job has ended')

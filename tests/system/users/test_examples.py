@@ -1,4 +1,5 @@
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -14,6 +15,15 @@ def test_the_one_loop_survives_a_crash(launch, program):
     job.await_line("rank 2 of 4 in world@1")
     job.send(job.launched_pid(2), signal.SIGKILL)
     job.await_line("rank 2 of 4 in world@[23]")  # vacant in 2 if the spare is still starting
+    assert job.finish() == 0
+
+
+@pytest.mark.parametrize("program", ["one-loop", "one-loop-fortran"])
+def test_the_one_loop_repeats_a_call_whose_outcome_is_unknown(launch, tmp_path, program):
+    library = tmp_path / "unknown_outcomes.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-I", ROOT / "include", "-o", library,
+                    ROOT / "tests/system/users/unknown_outcomes.c"], check=True)
+    job = launch(EXAMPLES / "one_loop.toml", "env", f"LD_PRELOAD={library}", BIN / program)
     assert job.finish() == 0
 
 
