@@ -23,6 +23,7 @@ constexpr Timeout kStuckAfter{500};
 constexpr Timeout kHopelessAfter = std::chrono::seconds(15);
 // The rest of a longer turn was a pause of this process.
 constexpr Clock::duration kLongestTurn = Timeout(100);
+constexpr Timeout kDaemonsAnswer{100};
 
 thread_local bool is_watcher = false;
 std::atomic<bool> program_has_waited = false;
@@ -56,6 +57,7 @@ void Watcher::watch(Set whole, std::shared_ptr<Generation> generation) {
   const std::scoped_lock lock(mutex_);
   stuck_after_ = kStuckAfter;
   standstill_ = {};
+  is_change_agreed_ = false;
   forget_declined_sends();
   whole_ = std::move(whole);
   generation_ = std::move(generation);
@@ -63,11 +65,11 @@ void Watcher::watch(Set whole, std::shared_ptr<Generation> generation) {
   look();  // the thread may have heard of the change before there was anything to watch
 }
 
+// Nobody is stuck before the set has changed, which takes a quorum: only then do the peers revoke.
 bool Watcher::interrupt() {
   const std::scoped_lock lock(mutex_);
   if (!generation_) return false;
   generation_->revoke();
-  revoked_ = revoked_.value_or(Clock::now());
   return process_.check(whole_) == PSET_STATE_UNCHANGED;
 }
 
@@ -104,7 +106,18 @@ void Watcher::run(const std::stop_token& stop) {
     // The job has gone on, and this death frees those who in turn wait for this process.
     if (process_.check(whole_) == PSET_STATE_EVICTED) drop_out("this rank was evicted");
     if (Clock::now() > *revoked_ + stuck_after_) free_the_program();
-    note_standstill(std::min(Clock::now() - began, kLongestTurn));
+    is_change_agreed_ = is_change_agreed_ || !is_change_only_foretold();
+    if (is_change_agreed_) note_standstill(std::min(Clock::now() - began, kLongestTurn));
+  }
+}
+
+// A coordinator that has just lost its quorum foretells a version of which the peers don't hear.
+bool Watcher::is_change_only_foretold() {
+  try {
+    std::ignore = process_.history(whole_.name(), whole_.version() + 1, kDaemonsAnswer);
+    return false;
+  } catch (const Error& error) {
+    return error.status() == PSET_TIMED_OUT || error.status() == PSET_NO_QUORUM;
   }
 }
 

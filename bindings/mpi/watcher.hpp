@@ -38,6 +38,7 @@ class Watcher {
   void run(const std::stop_token& stop);
   void look();
   void free_the_program();
+  bool is_change_only_foretold();
   void note_standstill(Clock::duration turn);
 
   Process& process_;
@@ -47,6 +48,7 @@ class Watcher {
   std::optional<Clock::time_point> revoked_;
   Clock::duration stuck_after_{};  // from the revocation
   Clock::duration standstill_{};
+  bool is_change_agreed_ = false;
   uint64_t pieces_ = 0;  // as last seen
   std::jthread thread_;  // last, so that it stops before the rest goes
 };

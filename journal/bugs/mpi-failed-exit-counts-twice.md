@@ -14,4 +14,7 @@
   The `_exit` case, `test_nor_does_one_whose_wrapper_passes_its_death_on` and `test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status` fail without it.
   It was also played on three nodes under Slurm. Such ranks wait for a frozen one, as `mpirun` does.
 - **Open.** What a wrapper does after its program is out of the library's reach. A rank that exits before the job's end can't stay, since pset must see it go.
-  `mpirun`'s `error-nonzero-status=false` would, by its source, stop the double count, but also the event, and no rank can set it.
+  The count lies in `mpirun`, and the status is the wrapper's, so all that a rank could do is kill its wrapper, which is the same loss.
+- **Failed attempt.** `mpirun --runtime-options error-nonzero-status=false` stops the double count: the wrapper's test passed, and `mpirun` did not hang. But it then tells nobody of such an exit.
+  A healthy rank that sent to the dead one killed itself after 15 s, and `mpirun` never exited when all ranks failed after the end: three tests failed that pass without it.
+  The library can't supply the event. pset's sets don't tell a death from a freeze, and `mpirun`'s table of a node's ranks takes a live rank there to ask.

@@ -8,4 +8,5 @@
   wait for each other, and all but the first die of SIGKILL. An abort that finds the job ended does so if another's error shows within a second.
 - **Test.** `test_mpirun_exits_after_all_ranks_have_aborted`: that play hung in 6 of 40 runs on busy cores, and now in none of 80. All tests wait for `mpirun` again.
 - **Open** for wrappers that exit with an error, since they turn a signal into a status again.
-  `test_mpirun_exits_after_all_wrappers_have_exited_with_an_error` is expected to fail, but seldom does.
+  `test_mpirun_exits_after_all_wrappers_have_exited_with_an_error` is expected to fail. It has the count fill three times in one turn of `mpirun`'s loop, which hangs it in many runs,
+  and crashes it every time once freed memory is overwritten. The [attempt with `error-nonzero-status=false`](mpi-failed-exit-counts-twice.md) cures this too, and failed for other reasons.

@@ -225,6 +225,52 @@ static void late_send(void) {
   MPI_Barrier(all);
 }
 
+/* Ranks 4 and 5 are left out, and rank 0 asks for a new version instead of coming. */
+static void small_topology(int is_grid) {
+  MPI_Comm part = MPI_COMM_NULL;
+  if (rank == 0) {
+    usleep(300000);
+  } else {
+    expect(is_grid ? MPI_Cart_create(all, 2, (int[]){2, 2}, (int[]){1, 1}, 0, &part)
+                   : MPI_Graph_create(all, 4, (int[]){1, 2, 3, 4}, (int[]){1, 0, 3, 2}, 0, &part),
+           "a derivation succeeded");
+  }
+  rebuild();
+  expect(!MPI_Cart_create(all, 2, (int[]){2, 2}, (int[]){1, 1}, 0, &part) &&
+             (part == MPI_COMM_NULL) == (rank >= 4),
+         "no grid");
+}
+
+static int derive_and_free(MPI_Comm dying, int key, void* value, void* state) {
+  (void)key, (void)value, (void)state;
+  MPI_Comm copies[2];
+  return MPI_Comm_dup(dying, &copies[0]) || MPI_Comm_free(&copies[0]) ||
+         MPI_Comm_dup(all, &copies[1]) || MPI_Barrier(copies[1]) || MPI_Comm_free(&copies[1]);
+}
+
+static void derives_in_free(void) {
+  int key = MPI_KEYVAL_INVALID;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, derive_and_free, &key, NULL);
+  for (int turn = 0; turn < 10; ++turn) {
+    MPI_Comm copy = MPI_COMM_NULL;
+    expect(
+        !MPI_Comm_dup(all, &copy) && !MPI_Comm_set_attr(copy, key, NULL) && !MPI_Comm_free(&copy),
+        "a free failed");
+  }
+}
+
+/* Once there is a file `go`, rank 0 rebuilds with a freed send that only a new version ends. */
+static void freed_send(void) {
+  puts("ready");
+  fflush(stdout);
+  while (access("go", F_OK) != 0) usleep(10000);
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == 0) MPI_Issend(cells, 1, MPI_INT, 1, 0, all, &request);
+  if (rank == 0) MPI_Request_free(&request);
+  if (rank != 0) MPI_Recv(NULL, 0, MPI_INT, 0, 1, all, MPI_STATUS_IGNORE);
+  rebuild();
+}
+
 int main(int argc, char** argv) {
   if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
@@ -248,6 +294,10 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "window") == 0) window();
   if (strcmp(argv[1], "late_send") == 0) late_send();
   if (strcmp(argv[1], "amid_free") == 0) amid_free();
+  if (strcmp(argv[1], "small_grid") == 0) small_topology(1);
+  if (strcmp(argv[1], "small_graph") == 0) small_topology(0);
+  if (strcmp(argv[1], "derives_in_free") == 0) derives_in_free();
+  if (strcmp(argv[1], "freed_send") == 0) freed_send();
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   puts("done");
   return 0;

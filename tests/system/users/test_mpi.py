@@ -198,15 +198,23 @@ def test_nor_do_they_wait_for_ever_for_a_frozen_rank(job, how):
 
 
 @COUNTED_TWICE
-def test_mpirun_exits_after_all_wrappers_have_exited_with_an_error(job):
-    start_one_loop(job, "-c", '"$@"; exit 1', "sh", BIN / "mpi-aborts", "never", program="sh",
-                   ranks=8)
+def test_mpirun_exits_after_all_wrappers_have_exited_with_an_error(job, monkeypatch):
+    monkeypatch.setenv("MALLOC_PERTURB_", "165")  # or its double free shows only at times
+    # Two count as four. The count fills with the fourth of the rest, and with each later one.
+    # The end of their output must reach mpirun before their exits do.
+    wrapper = '''"$@"; echo wrapped up; exec >/dev/null 2>&1
+                 until [ -e go$((OMPI_COMM_WORLD_RANK < 2)) ]; do sleep 0.1; done; exit 1'''
+    start_one_loop(job, "-c", wrapper, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=8)
     job.await_lines("in coupled@1", 6)
-    job.mpirun.send_signal(signal.SIGSTOP)  # as on busy cores, it finds all exits at once
     job.pset("end")
-    time.sleep(3)
+    job.await_lines("wrapped up", 8)
+    (job.folder / "go1").touch()
+    time.sleep(1)
+    job.mpirun.send_signal(signal.SIGSTOP)  # as on busy cores, it finds the other exits at once
+    (job.folder / "go0").touch()
+    time.sleep(1)
     job.mpirun.send_signal(signal.SIGCONT)
-    job.mpirun.wait(5)
+    assert job.mpirun.wait(5) == 1
 
 
 def test_a_send_fails_if_its_receiver_exits_with_an_error(job):
@@ -226,7 +234,8 @@ def test_a_freed_request_does_not_outlast_the_rebuild(job):
 
 @pytest.mark.parametrize("play", ["partitioned", "probed", "unrelated", "freed", "amid_free",
                                   "freed_in_collective", "idle_collective", "beside_idup",
-                                  "file_requests", "beside_revoked", "copy_of_self"])
+                                  "file_requests", "beside_revoked", "copy_of_self", "small_grid",
+                                  "small_graph", "derives_in_free"])
 def test_a_request_or_message_that_is_left_open_harms_no_rank(job, play):
     start_one_loop(job, play, program=BIN / "mpi-corners")
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
@@ -234,6 +243,22 @@ def test_a_request_or_message_that_is_left_open_harms_no_rank(job, play):
 
 def test_a_late_send_does_not_hold_up_a_creation_that_offers_have_begun(job):
     start_one_loop(job, "late_send", program=BIN / "mpi-corners")
+    job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
+
+
+@pytest.mark.parametrize("stopped", [(1, 2), (0, 2)], ids=["other-daemons", "its-own"])
+def test_a_rank_with_a_freed_send_outlasts_a_time_without_a_quorum(job, stopped):
+    start_one_loop(job, "freed_send", program=BIN / "mpi-corners")
+    job.await_lines("^ready", 6)
+    daemons = [int((job.folder / f"state/node{node}/pid").read_text()) for node in stopped]
+    try:
+        for pid in daemons:
+            os.kill(pid, signal.SIGSTOP)
+        (job.folder / "go").touch()
+        time.sleep(18)  # a rank that is stuck kills itself after 15 s
+    finally:
+        for pid in daemons:
+            os.kill(pid, signal.SIGCONT)
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
 
 
