@@ -186,7 +186,7 @@ Vote Election::vote(const Voting& voting) const {
 
 void Election::call_vote(Time now, Term term, const Wave& pre_vote, Questions& questions) {
   lapsed_.reset();
-  phase_ = Voting{term, now, now, now + timeout() / 2, pre_vote.sent()};
+  phase_ = Voting{term, now, now, now, now + timeout() / 2, pre_vote.sent()};
   questions.push_back({vote(std::get<Voting>(phase_))});
 }
 
@@ -211,6 +211,7 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
     const bool old = now >= voting.since + kLongestVoteInTimeouts * timeout();
     if (voting.term != log_.term() || old || !(young || voting.hopeful)) return wait(now, *self);
     voting.hopeful = false;
+    voting.asked_at = now;
     voting.repeat_at = now + timeout() / 2;
     questions.push_back({vote(voting)});
   }
@@ -255,7 +256,13 @@ bool Election::count(Time now, Duration wall_time, const Wave& wave, const Tally
     voting->most_votes = votes.yes.count();
     voting->news_at = now;
   }
-  voting->hopeful |= membership.quorum(at_best(votes));
+  if (membership.quorum(at_best(votes))) {
+    voting->hopeful = true;
+    // Until the disks have synced, only repeats tell the others that a majority is there.
+    voting->backed = std::max(voting->backed, wave.sent());
+    voting->repeat_at =
+        std::min(voting->repeat_at, voting->asked_at + patience_.settings().election_timeout / 2);
+  }
   return gate_.is_quorum(now, wave, votes, membership);
 }
 

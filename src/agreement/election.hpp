@@ -56,6 +56,7 @@ class Election {
     Term term;
     Time since;
     Time news_at;  // when its best tally last grew
+    Time asked_at;
     Time repeat_at;
     Duration backed;  // as in a Vote
     uint32_t most_votes = 0;

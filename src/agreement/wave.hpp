@@ -112,7 +112,7 @@ struct Vote {
   Term term;
   LogPosition last;
   RosterDigest roster;  // of the last in the candidate's log
-  Duration backed{};    // Wave::sent() of the pre-vote that a majority has answered
+  Duration backed{};    // Wave::sent() of the last pre-vote or Vote that a majority has answered
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter && is_clock_reading(backed); }
   PSET_FIELDS(term, last, roster, backed)
 };

@@ -13,7 +13,6 @@ FAULTS = {
     "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
     "ATotalRestartUnder": "each wave needs every seat",
     "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",
-    "VotesThatSyncFor": "nothing shows a majority between the pre-vote and the first beat",
     "HeavyLossInADeepTree": "now and then, no path carries a beat for a node timeout",
 }
 

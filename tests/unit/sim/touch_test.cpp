@@ -252,8 +252,9 @@ TEST(SlowDisks, AnElectionOnSlowDisksDoesNotReportAShortPause) {
   expect_no_report_of_short_pauses(300ms);
 }
 
-TEST(OpenFaults, DISABLED_VotesThatSyncForOverANodeTimeoutReportNoShortPause) {
-  expect_no_report_of_short_pauses(1100ms);
+TEST(SlowDisks, NorDoVotesThatSyncForOverANodeTimeout) {
+  for (const Duration sync_time : {1100ms, 1500ms, 2500ms})
+    expect_no_report_of_short_pauses(sync_time);
 }
 
 // The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.
