@@ -56,7 +56,7 @@ void Meetings::note_truants(const Runs& processes, Time now) {
       const ProcessId process(number);
       if (!open.members.contains(process) || open.arrived.contains(process)) return;
       truants_.insert(process);
-      deadline_ = open.due = now;
+      deadline_ = open.due = clock(now);
     });
   }
 }
@@ -65,7 +65,7 @@ void Meetings::close(std::map<std::string, Open>::iterator open, Time now) {
   if (limit_ != Duration() && open_.size() > 1) {
     open->second.set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
       if (!is_vacant(slot) && open->second.arrived.contains(holder(slot)))
-        let_go_at_[holder(slot)] = now;
+        let_go_at_[holder(slot)] = clock(now);
     });
   }
   open_.erase(open);
@@ -128,7 +128,7 @@ std::vector<Met> Meetings::take_complete(Time now) {
 
 void Meetings::start_clock(Open& open, Time now) {
   if (limit_ == Duration() || open.set->members.vacancies() > 0) return;
-  open.due = now + limit_;
+  open.due = clock(now) + limit_;
   open.overdue = false;
   deadline_ = std::min(deadline_, open.due);
 }
@@ -141,8 +141,13 @@ void Meetings::extend(Time now) {
   }
 }
 
+void Meetings::resume(Time now) {
+  paused_for_ += now - std::min(now, std::exchange(paused_at_, kNever));
+}
+
 Meetings::Overdue Meetings::take_overdue(Time now) {
   Overdue overdue;
+  now = clock(now);
   if (now < deadline_) return overdue;
   deadline_ = kNever;
   std::optional<IdSet> waiting;

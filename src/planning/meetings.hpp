@@ -1,6 +1,7 @@
 // Who has come to each open meeting. A new coordinator starts with none: daemons repeat arrivals.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -40,13 +41,18 @@ class Meetings {
   [[nodiscard]] std::vector<StuckMeeting> stuck(Time now);
 
   // No meeting is overdue before this.
-  [[nodiscard]] Time deadline() const { return deadline_; }
+  [[nodiscard]] Time deadline() const {
+    return deadline_ == kNever ? kNever : deadline_ + paused_for_;
+  }
   // Nobody is absent from a set with a vacancy, which could not meet anyway, nor while waiting at
   // another meeting or for the whole limit after that. The meetings that were overdue get the whole
   // limit again, unless such an excuse ends sooner.
   [[nodiscard]] Overdue take_overdue(Time now);
   // Gives every open meeting the whole limit again.
   void extend(Time now);
+  // The time between these two counts for no limit. `at` may be yet to come.
+  void pause(Time at) { paused_at_ = at; }
+  void resume(Time now);
 
  private:
   struct Open {
@@ -64,6 +70,7 @@ class Meetings {
     int64_t value = PSET_NO_VALUE;
   };
 
+  [[nodiscard]] Time clock(Time now) const { return std::min(now, paused_at_) - paused_for_; }
   void count(const Arrival& arrival, const View& view, Time now);
   void count_offers(const std::string& name, Runs processes, const View& view, Time now);
   void start_clock(Open& open, Time now);
@@ -73,7 +80,9 @@ class Meetings {
   [[nodiscard]] std::vector<ProcessId> find_absent(Open& open, const IdSet& waiting, Time now);
 
   Duration limit_;
-  Time deadline_ = kNever;
+  Time paused_at_ = kNever;
+  Duration paused_for_{};
+  Time deadline_ = kNever;  // by clock(), like `due` and `let_go_at_`
   size_t stuck_turn_ = 0;
   std::map<std::string, Open> open_;
   std::map<std::string, IdSet> offers_;

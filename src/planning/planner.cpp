@@ -160,10 +160,13 @@ bool Planner::can_spare(const std::vector<NodeId>& nodes, Duration wall_time,
 }
 
 Batch Planner::plan(const Moment& moment) {
+  state_->meetings.resume(moment.now);
   const bool bulk = moment.epochs != 0 && has_bulk();
   if (!bulk && moment.now < deadline()) return {};
   return Round(*state_, moment).run();
 }
+
+void Planner::stall_at(Time time) { state_->meetings.pause(time); }
 
 Time Planner::deadline() const { return state_->urgent_at(); }
 

@@ -44,6 +44,38 @@ TEST_F(BesideAVacancy, OneWhoWaitsThereInShortCallsIsExcused) {
   }
 }
 
+// Ranks 1 and 2 are also in "io", and rank 0 waits for them in "ocean".
+class MeetingLimitOnSlowDisks : public testing::Test {
+ protected:
+  MeetingLimitOnSlowDisks() { stage.start(*ranks[0], RebuildCall{"ocean"}); }
+
+  void hang_disks(bool hang) {
+    for (Daemon& daemon : stage.cluster.daemons()) daemon.set_disk_hung(hang);
+  }
+
+  Stage stage{{.nodes = 3},
+              {.sets = {{"ocean", {{0, 3, 1}}}, {"io", {{1, 2, 1}}}}, .meeting_limit = 2s}};
+  std::vector<Process*> ranks = stage.attach_ranks(3);
+};
+
+TEST_F(MeetingLimitOnSlowDisks, LeavesOutAStall) {
+  hang_disks(true);
+  for (const int rank : {1, 2}) stage.start(*ranks[rank], RebuildCall{"io"});
+  stage.run_for(3s);
+  hang_disks(false);
+  stage.run_for(1500ms);
+  EXPECT_EQ(stage.version("ocean"), 1);
+  stage.run_for(1s);
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(2)));
+}
+
+TEST_F(MeetingLimitOnSlowDisks, StillEndsThoughARoundIsAlwaysUnderWay) {
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(300ms);
+  Process& author = stage.observer(0);
+  for (int turn = 0; turn < 40; ++turn) stage.publish(author, create(fmt::format("s{}", turn)));
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(2)));
+}
+
 TEST(AnOffer, ARebuildThatTimesOutNamesTheMissingRanks) {
   Stage stage({.nodes = 3}, ocean_of(2));
   Process& offering = *stage.attach_ranks(2)[0];
