@@ -5,4 +5,6 @@
 - **Cause.** A hold only withheld the verdict. The silence went on counting.
 - **Fix.** Silences count afresh from a release.
 - **Test.** `Hold.SilenceCountsAfresh…` in `tests/unit/sim`, seen to fail without the fix.
+- **Again,** found by a model tester's reading: a coordinator that died within a beat of the release handed the old counts to its successor. Beats now carry none during a hold.
+  `Hold.SoItDoesIfTheCoordinatorDies…` was seen to fail without that.
 - **Cost.** A node that died during a hold goes one timeout after the release, not at once.

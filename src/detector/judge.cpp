@@ -33,13 +33,17 @@ void Judge::beat(Time now, bool has_quorum) {
 Bulletin Judge::bulletin() const {
   Bitmap late = evidence_.unwatched();
   late.merge(silence_.late());
-  return {.late = std::move(late), .shift = shift_ / 8, .lapses = lapses_};
+  // A successor may never see the release, from which they count afresh.
+  return {.late = std::move(late),
+          .shift = shift_ / 8,
+          .lapses = held_ ? std::vector<Lapse>() : lapses_};
 }
 
 std::optional<Verdicts> Judge::take_verdicts(Time now) {
   // What a hold was for may have ended only just before its release.
   if (std::exchange(held_, directory_.held()) && !held_) {
     silence_.start_afresh();
+    lapses_.clear();
     evidence_.start_afresh(now);
   }
   Evidence::Findings findings = evidence_.weigh(now, membership_.committed().voters());

@@ -52,6 +52,25 @@ TEST(Hold, SilenceCountsAfreshFromItsRelease) {
   EXPECT_EQ(stage.version("ocean"), 1);
 }
 
+TEST(Hold, SoItDoesIfTheCoordinatorDiesRightAfterTheRelease) {
+  Stage stage({.nodes = 7}, ocean_of(7));
+  stage.attach_ranks(7);
+  stage.staff.submit(0, Hold{true});
+  stage.run_for(100ms);
+  const Machine chief = stage.coordinator();
+  const Machine frozen = stage.leaves().at(0);
+  stage.population.excuse_all();
+  stage.daemon(frozen).pause();
+  stage.run_for(6s);
+  stage.staff.submit(chief, Hold{false});
+  while (stage.daemon(chief).node().directory().held()) stage.run_for(1ms);
+  stage.power_off(chief);
+  stage.run_for(3s);
+  EXPECT_THAT(stage.members("ocean"), Contains(frozen + 1));
+  stage.run_for(4s);
+  EXPECT_THAT(stage.members("ocean"), Not(Contains(frozen + 1)));
+}
+
 // ---- Forced recovery ----
 
 void black_out(Stage& stage, const Machines& returning) {
