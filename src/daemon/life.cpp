@@ -207,7 +207,15 @@ void Life::on_message(Time now, Address from, std::string_view body) {
     halt();
   } else if (*admitted) {
     node_->receive(now, from, *message);
+    if (message->job == node_->job()) withdraw_entries(from, commit_of(*message));
   }
+}
+
+// A laggard may have got them from another peer. New entries would wait behind them, and be stale
+// too when their turn came.
+void Life::withdraw_entries(Address peer, Index through) {
+  using enum Topic::Kind;
+  transport_->withdraw(peer, Topic{kEntries, 1}.packed(), Topic{kEntries, through.value}.packed());
 }
 
 void Life::on_arriving(Time now, Address from, uint64_t topic) {

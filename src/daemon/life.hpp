@@ -75,6 +75,7 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);
   void probe(Time now, Address target);
+  void withdraw_entries(Address peer, Index through);
   void watch_work(Time began);
   void watch_vote(Time now);
   void watch_run(Time now, const Effects& effects);

@@ -22,6 +22,12 @@ std::optional<Topic> topic_of(const Message& message) {
   return Topic{Topic::Kind::kEntries, segment->after.index.next().value};
 }
 
+Index commit_of(const Message& message) {
+  if (const auto* up = std::get_if<Up>(&message.body)) return up->commit;
+  const auto* pull = std::get_if<Pull>(&message.body);
+  return pull ? pull->commit : Index();
+}
+
 bool Upward::is_bulk() const {
   return !requests.empty() && urgency_of(requests.front()) != Urgency::kUrgent;
 }

@@ -57,7 +57,8 @@ struct Up {
   bool orphan = false;    // only observers reach the sender, so they should go on
   bool stuck = false;     // the sender gets no entries, so it relays nothing
   bool filling = false;   // the sender has no log, and so knows no seat, but one is arriving
-  PSET_FIELDS(wave, tally, complete, orphan, stuck, filling)
+  Index commit;           // the sender's own
+  PSET_FIELDS(wave, tally, complete, orphan, stuck, filling, commit)
 };
 
 // Looks for a relay to take over an arc.
@@ -123,6 +124,9 @@ struct Message {
 
 // Nothing if the message must not wait behind long ones.
 [[nodiscard]] std::optional<Topic> topic_of(const Message& message);
+
+// Its sender has the committed entries through this one, as far as the message says.
+[[nodiscard]] Index commit_of(const Message& message);
 
 struct Send {
   Address to;

@@ -35,6 +35,20 @@ bool Freight::has(uint64_t topic) const {
   return std::ranges::count(loads_, topic, &Load::topic) != 0;
 }
 
+void Freight::withdraw(uint64_t first, uint64_t last) {
+  const auto waiting = std::ranges::lower_bound(loads_, sent_, {}, &Load::begin);
+  if (waiting == loads_.end()) return;
+  end_ = waiting->begin;
+  const auto kept_end = std::remove_if(waiting, loads_.end(), [&](const Load& load) {
+    return first <= load.topic && load.topic <= last;
+  });
+  for (auto load = waiting; load != kept_end; ++load) {
+    load->begin = end_;
+    end_ = load->end();
+  }
+  loads_.erase(kept_end, loads_.end());
+}
+
 const Freight::Load& Freight::next() const {
   PSET_ASSERT(sent_ < end_);
   return *std::ranges::upper_bound(loads_, sent_, {}, &Load::end);

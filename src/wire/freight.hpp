@@ -32,6 +32,8 @@ class Freight {
  public:
   void add(uint64_t message, uint64_t topic, std::string_view body);
   [[nodiscard]] bool has(uint64_t topic) const;
+  // Drops the messages that have not begun, and whose topics lie from `first` through `last`.
+  void withdraw(uint64_t first, uint64_t last);
   [[nodiscard]] bool empty() const { return loads_.empty(); }
   [[nodiscard]] size_t unsent_bytes() const { return end_ - sent_; }
   // Whether the next piece begins a message. These two need unsent bytes.

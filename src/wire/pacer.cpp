@@ -53,6 +53,11 @@ void Pacer::drop(Address peer) {
   routes_.remove_if([&](const Route& route) { return route.peer == peer; });
 }
 
+void Pacer::withdraw(Address peer, uint64_t first, uint64_t last) {
+  const auto route = std::ranges::find(routes_, peer, &Route::peer);
+  if (route != routes_.end()) route->freight.withdraw(first, last);
+}
+
 bool Pacer::drained() const {
   return std::ranges::all_of(routes_,
                              [](const Route& route) { return route.freight.unsent_bytes() == 0; });

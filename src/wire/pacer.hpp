@@ -25,6 +25,8 @@ class Pacer {
   // Call it whenever the peer's link changes.
   void move(Address peer, Link* link);
   void drop(Address peer);
+  // See Freight::withdraw().
+  void withdraw(Address peer, uint64_t first, uint64_t last);
 
   // Links may end meanwhile, and move() may be called.
   void flush(Time now);

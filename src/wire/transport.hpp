@@ -20,7 +20,7 @@ struct TransportLimits {
 
 class Transport final : private Link::Owner {
  public:
-  // It may call send() and digest(), but no other method of the transport.
+  // It may call send(), withdraw() and digest(), but no other method of the transport.
   class Receiver {
    public:
     virtual ~Receiver() = default;
@@ -49,6 +49,9 @@ class Transport final : private Link::Owner {
   // For a message that may be long: up to kMaxFreightBytes. Those of send() can overtake it, but no
   // other freight. A long one is dropped if one with the same topic is still on its way there.
   void send_freight(Time now, Address to, uint64_t topic, std::string_view body);
+  // Freight with topics from `first` through `last` is needless, and is dropped unless it has
+  // begun.
+  void withdraw(Address to, uint64_t first, uint64_t last) { pacer_.withdraw(to, first, last); }
   [[nodiscard]] const Digester& digester() const { return digester_; }
   // Of the message that on_message() is being given, unless that was freight.
   [[nodiscard]] const Digest& digest() const { return digest_; }

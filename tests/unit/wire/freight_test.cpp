@@ -34,6 +34,22 @@ TEST(Freight, AMessageWithAHoleIsLostAndTheNextIsNot) {
   EXPECT_EQ(assembly.take(), "next");
 }
 
+TEST(Freight, WhatIsWithdrawnIsSkippedUnlessItHasBegun) {
+  Freight freight;
+  for (uint64_t topic = 1; topic <= 5; ++topic) freight.add(topic, topic % 5 + 1, "abcd");
+  std::ignore = freight.take(1);
+  freight.withdraw(2, 4);
+  EXPECT_EQ(freight.unsent_bytes(), 11);
+  EXPECT_EQ(freight.take(100).bytes, "bcd");
+  for (const uint64_t topic : {5, 1}) {
+    const Piece piece = freight.take(100);
+    EXPECT_EQ(piece.topic, topic);
+    EXPECT_EQ(piece.bytes, "abcd");
+  }
+  freight.confirm(0);
+  EXPECT_TRUE(freight.empty());
+}
+
 TEST(Freight, APieceMustLieWithinItsMessage) {
   for (const uint32_t offset : {2U, 3U, UINT32_MAX}) {
     std::string body;
