@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "wire/sodium.hpp"
@@ -16,8 +17,8 @@ namespace {
 constexpr std::string_view kGoodbye;
 // Two of TCP's retries take longer.
 constexpr Duration kLeastStuck = std::chrono::milliseconds(400);
-// TCP's default, for packets of 576 bytes.
-constexpr int kNarrowSegmentBytes = 536;
+// At 20% loss, a packet and so many retries are lost once in 600 times.
+constexpr int kRetriesOnANarrowPath = 3;
 // TCP_RTO_MAX_MS, from Linux 6.15 on, and the least that it accepts.
 constexpr int kLongestRetryOption = 44;
 constexpr int kLongestRetryMs = 1000;
@@ -147,13 +148,20 @@ bool Link::stalled() const {
 
 // On a path that loses only long packets, the peer is still heard.
 bool Link::stuck(Time now) {
-  const bool in_doubt = now >= heard_ + kLeastStuck || holds_long_packets();
-  return in_doubt && facts_of(descriptor()).tcpi_retransmits > 1;
+  const bool silent = now >= heard_ + kLeastStuck;
+  const int retries = silent || holds_long_packets() ? facts_of(descriptor()).tcpi_retransmits : 0;
+  excused_retries_ = silent ? retries : std::min(excused_retries_, retries);
+  return retries > 1;
 }
 
 bool Link::may_be_too_wide() {
   return holds_long_packets() && stalled() &&
          facts_of(descriptor()).tcpi_snd_mss > kNarrowSegmentBytes;
+}
+
+bool Link::is_too_wide() {
+  return may_be_too_wide() &&
+         facts_of(descriptor()).tcpi_retransmits > excused_retries_ + kRetriesOnANarrowPath;
 }
 
 bool Link::holds_long_packets() {

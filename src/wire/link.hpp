@@ -31,6 +31,9 @@ struct FileMessage {
 
 class Link final : private Stream, private Channel::Listener {
  public:
+  // TCP's default, for packets of 576 bytes.
+  static constexpr int kNarrowSegmentBytes = 536;
+
   enum class Ending : uint8_t {
     kIdle,        // by agreement, or for a new dial; nothing was lost
     kBroken,      // after it was established
@@ -102,6 +105,8 @@ class Link final : private Stream, private Channel::Listener {
   [[nodiscard]] bool stuck(Time now);
   // It is stalled, and a path that loses long packets would explain that.
   [[nodiscard]] bool may_be_too_wide();
+  // It has stayed so through several retries while the peer was heard, so no cut explains it.
+  [[nodiscard]] bool is_too_wide();
   [[nodiscard]] Ages ages() const;
   [[nodiscard]] Outflow outflow() const;
   [[nodiscard]] Time started() const { return started_; }
@@ -129,6 +134,7 @@ class Link final : private Stream, private Channel::Listener {
   bool dialed_;
   bool overdue_ = false;
   bool wrote_long_ = false;  // since it was last seen to hold little
+  int excused_retries_ = 0;  // of this stall, by when the peer was last found silent
   Time started_;
   Time established_;
   Time heard_{};

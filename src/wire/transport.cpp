@@ -123,9 +123,20 @@ void Transport::give_up_dial(Address address, Peer& peer) {
   peer.dialing = nullptr;
   peer.waiting.clear();
   peer.waiting_bytes = 0;
-  if (peer.reachable()) return;
+  if (peer.reachable()) return invite_if_too_wide(*peer.current);
   pacer_.drop(address);
   note_loss(address);
+}
+
+// A firewall keeps this end from opening a narrow link. A reset is the only word that can pass what
+// the wide one holds, and makes the peer call.
+void Transport::invite_if_too_wide(Link& link) {
+  const Time now = current_time();
+  if (!link.stuck(now) || !link.is_too_wide()) return;
+  set_tcp_option(descriptor_of(listener_), TCP_MAXSEG, Link::kNarrowSegmentBytes);
+  narrow_until_ = now + limits_.times.overdue;
+  tick_by(narrow_until_);
+  link.abort();
 }
 
 void Transport::release_overdue(Peer& peer) {
@@ -165,7 +176,11 @@ void Transport::flush(Time now) {
 }
 
 void Transport::tick(Time now) {
-  next_tick_ = kNever;
+  if (now >= narrow_until_) {
+    set_tcp_option(descriptor_of(listener_), TCP_MAXSEG, 0);
+    narrow_until_ = kNever;
+  }
+  next_tick_ = narrow_until_;
   for (Link& link : links_) {
     link.tick(now);
     tick_by(link.deadline());

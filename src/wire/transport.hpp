@@ -105,6 +105,7 @@ class Transport final : private Link::Owner {
   void dial_if_due(Time now, Address address, Peer& peer);
   void dial(Time now, Address address, Peer& peer);
   void give_up_dial(Address address, Peer& peer);
+  void invite_if_too_wide(Link& link);
   void release_overdue(Peer& peer);
   [[nodiscard]] bool supersedes(const Link& fresh, const Link& current) const;
   void note_loss(Address peer);
@@ -128,6 +129,7 @@ class Transport final : private Link::Owner {
   size_t overdue_dials_ = 0;
   bool any_ended_ = false;
   Time next_tick_ = kNever;
+  Time narrow_until_ = kNever;  // links that are accepted meanwhile are narrow
 };
 
 }  // namespace pset

@@ -160,13 +160,14 @@ def test_a_long_change_does_not_fill_the_queue_of_a_switch(make_cluster, request
     assert max(queued) < 500_000, "a beat would wait for over the election timeout"
 
 
-@pytest.mark.parametrize("walled", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="only the dialer can ask for short packets, and the sender can't dial"))])
+@pytest.mark.parametrize("walled", [False, True])
 def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, request, walled):
     if ran_in_own_network(request, "nft list tables"):
         return
     job = Job(make_cluster(), [1, 2, 3]).begin()
     narrow = job.nodes[job.status(1)["coordinator"]]
+    job.start_rank(narrow % 3 + 1)
+    eventually(lambda: job.status(1)["processes"] == 1)
     drops = "; ".join(f"ip {end} {host(narrow)} meta length > 1000 drop"
                       for end in ("saddr", "daddr"))
     if walled:
@@ -181,6 +182,7 @@ def test_a_long_change_gets_past_a_coordinator_on_a_narrow_path(make_cluster, re
         while not published(me, change):
             assert time.monotonic() < deadline
         assert time.monotonic() < deadline
+    assert "silent" not in job.pset(1, "log").stdout
 
 
 # With 600 sets and a turn of 0.125 s, about 0.9 MB of log in each second.
