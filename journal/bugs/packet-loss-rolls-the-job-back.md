@@ -16,4 +16,6 @@
 
 - **Left.** Random loss can still silence every path for a second. In the simulator, which repeats nothing that is lost, that first came after 815 s, so the open fault's script now runs for an hour.
   A tree so large that no beat is prompt under loss gains nothing; over 40 nodes were not tried.
+- **Also,** by a later model tester of the core: 20% loss with 16 of 41 nodes dead, or 1 of 3, and a coordinator with 45% loss. No majority is then heard for a node timeout now and then.
+  A node can't tell that from a cut, which it must report by then, so only quicker retries than TCP's could make it rarer.
 - **Cost.** When load sets in, the tree is as quick to look for other paths as a healthy one for 2 s more. One run of `flooded-blackout` with 420 nodes on five cores passed, rebuilt in 4.9 s; it was not compared side by side.
