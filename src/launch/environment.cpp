@@ -44,7 +44,10 @@ Variables shortcuts(const std::filesystem::path& topology) {
   Variables variables;
   if (has_gpu) return variables;  // our hwloc may not see it as the program's would
   if (!is_set("HWLOC_XMLFILE") && exists(topology)) {
-    variables = {{"HWLOC_XMLFILE", topology}, {"HWLOC_THISSYSTEM", "1"}};
+    // libxml2 divides by zero as it starts, which a program may trap. hwloc has a reader of its
+    // own.
+    variables = {
+        {"HWLOC_XMLFILE", topology}, {"HWLOC_THISSYSTEM", "1"}, {"HWLOC_LIBXML_IMPORT", "0"}};
   }
   if (has_fabric) return variables;
   variables["UCX_MEM_EVENTS"] = "no";  // they only serve memory that is registered with a device
