@@ -1,6 +1,7 @@
 #include "launch/warden.hpp"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
@@ -89,6 +90,32 @@ void be_backstop(pid_t warden) {
   kill_all_below(signals, note);
 }
 
+// A rank leads its session, so by opening /dev/stdout it would make its output its controlling
+// terminal, and its exit would send SIGHUP to its filters. But a terminal has only one session, and
+// this starts a process that is nothing but that session.
+Result<> occupy(int terminal) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
+  const Descriptor report(ends[0]);
+  const pid_t warden = getpid();
+  const pid_t pid = fork();
+  if (pid == 0) {
+    prctl(PR_SET_NAME, "pset-terminal");
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    setsid();
+    ioctl(terminal, TIOCSCTTY, 0);
+    close(STDIN_FILENO);
+    for (const int number : open_descriptors()) close(number);
+    while (getppid() == warden) pause();
+    std::_Exit(0);
+  }
+  Result<> forked = pid > 0 ? Result<>() : fail_errno("start a process for a rank's terminal");
+  close(ends[1]);
+  char none = 0;
+  std::ignore = read(report.get(), &none, 1);  // until it has closed its files
+  return forked;
+}
+
 class Warden {
  public:
   Warden(pid_t backstop, Duration lapse) : backstop_(backstop), lapse_(lapse) {}
@@ -133,7 +160,7 @@ class Warden {
     Command command{.arguments = order.arguments, .descriptors = {{0, -1}, {1, -1}, {2, -1}}};
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
-    return spawn(command);
+    return occupy(command.descriptors[STDOUT_FILENO]).and_then([&] { return spawn(command); });
   }
 
   void halt() {

@@ -231,6 +231,13 @@ def test_a_wrappers_filter_passes_on_all_output(start_world, wrapper, status):
     assert world.output.read_text() == (world.cluster.folder / "log").read_text() == lines
 
 
+def test_a_rank_that_opens_its_terminal_does_not_hang_up_on_its_filter(start_world):
+    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", """
+        exec 3<>/dev/stdout 4> >(touch open; sleep 0.5; cat)
+        until [ -e open ]; do sleep 0.05; done; echo result >&4"""])
+    assert world.status() == 0 and world.output.read_text() == "result\n"
+
+
 def test_a_filter_may_wait_for_a_slow_reader(make_cluster):
     cluster = make_cluster().up(1, ONE_RANK)
     launcher = cluster.start(
