@@ -24,6 +24,8 @@ class FenceServer final : private fence::Surroundings {
   // poll, and no later than deadline().
   void step(Time now, Transport& transport);
   [[nodiscard]] Time deadline() const;
+  // Some launcher has entered a fence, and its ranks may want another, as in MPI_Finalize.
+  [[nodiscard]] bool is_in_use() const { return !connections_.empty(); }
 
  private:
   struct Connection {

@@ -78,7 +78,9 @@ void Life::step(Time now) {
     if (!news_) break;
   }
   if (!halted_) {
+    const bool was_in_use = fences_->is_in_use();
     fences_->step(now, *transport_);
+    if (was_in_use && !fences_->is_in_use()) news_ = true;
     disk_->tick(now);
     watch_vote(now);
     watch_work(now);
@@ -91,6 +93,7 @@ void Life::step(Time now) {
 
 void Life::flush_node(Time now) {
   local_->before_flush(now);
+  if (fences_->is_in_use()) node_->await_processes(true);
   operations_->before_flush(now);
   const Effects effects = node_->flush(now);
   news_ = false;

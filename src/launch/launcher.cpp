@@ -35,7 +35,7 @@ class Launcher {
       slots_->serve(current_time());
       crew_.serve(current_time());
       serve_peers();
-      events_.emplace_back(Tick{slots_->touch_until()});
+      events_.emplace_back(Tick{slots_->touch_until(), crew_.is_in_barrier()});
       const bool acted = decide();
       if (status_) return *status_;
       if (std::exchange(suspending_, false)) suspend_self();
@@ -78,6 +78,7 @@ class Launcher {
                    [&](ReleaseRanks) { crew_.release(); },
                    [&](SignalRanks ranks) { crew_.signal(ranks.signal, slots_->latest_world()); },
                    [&](KillRanks) { crew_.kill(current_time()); },
+                   [&](OpenBarriers) { crew_.open_barriers(); },
                    [&](const Arrive& arrive) { slots_->arrive(arrive.ending); },
                    [&](Confirm) { slots_->confirm(); },
                    [&](Linger) { slots_->linger(); },

@@ -3,6 +3,8 @@
 import os
 import re
 import signal
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -90,3 +92,48 @@ def test_so_is_a_library_that_never_calls(start_world):
     world = start_world("--init-limit", "1s", script="LD_PRELOAD=libmpich.so.12 sleep 600")
     assert world.status() == 1
     assert "never called the launcher" in world.errors.read_text()
+
+
+@pytest.mark.parametrize("daemons_too", [False, True], ids=["end", "daemons-signalled"])
+def test_ranks_that_save_in_their_grace_get_through_mpi_finalize(start_world, probe, daemons_too):
+    grace = "8s" if daemons_too else "10m"
+    world = start_world("--grace", grace, script=f'trap "" TERM; {probe} . && echo finalized')
+    world.ranks()
+    if daemons_too:
+        for pid in *map(world.cluster.daemon_pid, range(3)), *map(world.launcher_pid, range(3)):
+            os.kill(pid, signal.SIGTERM)
+    else:
+        world.cluster.json("end")
+    time.sleep(2.5)  # longer than daemons stay for a job's end alone
+    (world.cluster.folder / "stop").touch()
+    eventually(lambda: world.output.read_text().count("finalized") == 6, 30)
+
+
+def test_a_program_may_trap_floating_point_errors(start_world, probe, tmp_path):
+    trap = tmp_path / "trap.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", trap, "-lm"], check=True,
+                   text=True, input="""#define _GNU_SOURCE
+        #include <fenv.h>
+        __attribute__((constructor)) void trap(void) { feenableexcept(FE_DIVBYZERO); }""")
+    world = start_world(script=f'LD_PRELOAD=$LD_PRELOAD:{trap} exec {probe} .')
+    world.ranks()
+    world.finish()
+
+
+@pytest.mark.xfail(reason="MPICH's own handler passes for the program's")
+def test_a_warning_in_mpichs_start_up_reaches_the_program(start_world, tmp_path):
+    subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", tmp_path / "model"], check=True, text=True,
+                   input="""#include <mpi.h>
+        #include <signal.h>
+        #include <unistd.h>
+        void save(int number) { _exit(0); }
+        int main(void) { MPI_Init(0, 0); signal(SIGUSR1, save); sleep(2); return 1; }""")
+    world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0-1"\n', script=f"""
+        [ $PSET_RESTARTS = 0 ] && kill -KILL $$
+        [ $PSET_WORLD_RANK = 0 ] && trap "" USR1 && touch late && sleep 2
+        {tmp_path}/model; [ $? = 0 ] && echo saved; sleep 1""")
+    eventually((world.cluster.folder / "late").exists)
+    time.sleep(1)
+    world.run.send_signal(signal.SIGUSR1)
+    world.status()
+    assert "saved" in world.output.read_text()
