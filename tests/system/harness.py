@@ -63,6 +63,17 @@ def is_running(pid):
     return bool(fields) and (fields[0] != "Z" or int(fields[17]) > 1)
 
 
+def is_stopped(pid):
+    """Also a shell that waits in vfork for a child that is stopped: it never shows as T."""
+    state = stat_fields(pid)[:1]
+    if state != ["D"]:
+        return state == ["T"]
+    try:
+        return any(map(is_stopped, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 def has_exited(pid):
     """Its program is over, though the kernel may still be tearing the process down."""
     fields = stat_fields(pid)

@@ -8,14 +8,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BIN, PATIENCE_S, eventually, is_running, run_pset, stat_fields
+from harness import BIN, PATIENCE_S, eventually, is_running, run_pset, is_stopped, stat_fields
 
 PMI_INIT = "echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -r _ <&$PMI_FD"
 PMI_BARRIER = "echo cmd=barrier_in >&$PMI_FD; read -r _ <&$PMI_FD"
-
-
-def is_stopped(pid):
-    return stat_fields(pid)[:1] == ["T"]
 
 
 def environment_of(pid):

@@ -11,7 +11,7 @@ import uuid
 from pathlib import Path
 
 import pytest
-from harness import BIN, PATIENCE_S, eventually, is_running, stat_fields
+from harness import BIN, PATIENCE_S, eventually, is_running, is_stopped, stat_fields
 
 ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
 
@@ -108,7 +108,7 @@ def test_a_frozen_launchers_ranks_are_stopped(make_cluster):
     rank = pid_in(cluster.folder / "rank")
     cluster.json("hold")
     launcher.send_signal(signal.SIGSTOP)
-    eventually(lambda: stat_fields(rank)[0] == "T", 10)
+    eventually(lambda: is_stopped(rank), 10)
     launcher.send_signal(signal.SIGCONT)
     eventually(lambda: stat_fields(rank)[0] == "S")
     assert cluster.version("all") == 1

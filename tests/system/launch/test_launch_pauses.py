@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, eventually, stat_fields
+from harness import BIN, eventually, is_stopped, stat_fields
 from test_shortage import ran_in_own_network
 
 # One process, which never forks.
@@ -19,10 +19,6 @@ exec sleep 600
 """
 SAVING_RANK = ('trap "echo saved; exit" TERM'
                + QUIET_RANK.replace("exec sleep 600", "sleep 600 & wait"))
-
-
-def is_stopped(pid):
-    return stat_fields(pid)[:1] == ["T"]
 
 
 def send(pids, number):
