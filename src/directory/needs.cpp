@@ -84,7 +84,7 @@ Need Needs::beside(ProcessId member, std::string_view set, pset_repair repair) {
 Need Needs::of_newcomer(std::string_view set) { return need(family_in(set), std::nullopt); }
 
 Need Needs::need(std::optional<Family> family, std::optional<uint32_t> launch) const {
-  const bool died_out = family && directory_.has_died_out(*family);
+  const bool died_out = family && !is_of_slots(family) && directory_.has_died_out(*family);
   return {launch, died_out ? std::nullopt : family, died_out};
 }
 

@@ -51,11 +51,11 @@ struct Need {
 
 // The one test of which spare may go where, for repairs, publishes, drains and `pset status`.
 //
-// The ranks of a family that has died out are left to the next family. A rank that never came is of
-// launch 0, and of the family of its set: that of the set's members, or of its last ones, or of the
-// nearest union that follows it. Where those are of several families, any will do. A program
-// that holds no rank yet overrules that with a process that has the rank's own label, and overrules
-// a union whose family has no spare.
+// The ranks of a family that has died out are left to the next family, unless they are launchers'
+// slots. A rank that never came is of launch 0, and of the family of its set: that of the set's
+// members, or of its last ones, or of the nearest union that follows it. Where those are of several
+// families, any will do. A program that holds no rank yet overrules that with a process that has
+// the rank's own label, and overrules a union whose family has no spare.
 class Needs {
  public:
   // `directory` must outlive it, and not change meanwhile.

@@ -381,6 +381,20 @@ TEST(LateProgram, GetsNoRankAmongALaunchersSlots) {
   }
 }
 
+// As when the last launcher leaves: its slots come back in another family, only to go.
+TEST(LaunchersSlots, WaitForOthersOfTheirKindAfterTheLastHasGone) {
+  const Family slots = family_named(kLaunchersFamily);
+  Job job(R"(set = [{name = "all", ranks = "0"}])");
+  job.attach({.label = {0, 0}, .family = slots}, 0);
+  job.attach({.spare = true, .family = Family(22)}, 0);
+  job.kill({1});
+  job.pass(10s);
+  EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(0));
+  const uint32_t next = job.attach({.spare = true, .family = slots}, 1);
+  job.pass(10s);
+  EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(next));
+}
+
 TEST_F(TwoFamilies, AnEmptiedSetIsOfItsLastMembersFamily) {
   begin(R"({name = "diag", ranks = "0-1", on_failure = "shrink"})", {0, 1});
   job->kill({1, 2});
