@@ -45,9 +45,8 @@ void Filters::look(const std::vector<pid_t>& family, int input, Duration elapsed
     for (int number = 0; number < kWatchedDescriptors; ++number) {
       const std::optional<PipeEnd> end = source_of(pid, number, input);
       if (!end) continue;
-      const auto feeds = [&](pid_t member) { return writes_to(member, end->id); };
       const auto [pipe, is_new] = seen.try_emplace(end->id);
-      if (is_new) pipe->second.is_fed = end->named || std::ranges::any_of(family, feeds);
+      if (is_new) pipe->second.is_fed = end->named || has_writer(pid, number);
       pipe->second.is_running |= is_running;
       is_fed |= pipe->second.is_fed;
     }

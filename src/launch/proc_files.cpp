@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -158,6 +159,14 @@ std::optional<PipeEnd> pipe_end(pid_t pid, int number) {
   return PipeEnd{{file.stx_dev_major, file.stx_dev_minor, file.stx_ino},
                  (link.st_mode & S_IWUSR) != 0,
                  std::filesystem::read_symlink(path, gone).is_absolute()};
+}
+
+bool has_writer(pid_t pid, int number) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", pid, number);
+  const Descriptor end(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  pollfd state{.fd = end.get()};
+  poll(&state, 1, 0);
+  return (state.revents & POLLHUP) == 0;
 }
 
 MpiLibrary mpi_library_of(pid_t pid) {

@@ -50,6 +50,8 @@ struct PipeEnd {
 };
 // Nothing if that descriptor is no pipe.
 [[nodiscard]] std::optional<PipeEnd> pipe_end(pid_t pid, int number);
+// Of a pipe that has no name. It also knows of writers whose descriptors /proc hides from us.
+[[nodiscard]] bool has_writer(pid_t pid, int number);
 
 enum class MpiLibrary : uint8_t {
   kNone,

@@ -305,6 +305,19 @@ def test_a_filter_may_wait_for_a_core_to_open_its_pipe(make_cluster, start_world
     assert world.status() == 0 and world.output.read_text() == "result\n" * 8
 
 
+def test_a_filter_may_be_fed_by_a_program_that_hides_its_descriptors(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    model = ("import ctypes, time; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # as mode 711 does\n"
+             "time.sleep(2); print('result')")
+    like_a_user = ["setpriv", "--bounding-set=-sys_ptrace"] if os.geteuid() == 0 else []
+    launcher = cluster.start(
+        [*like_a_user, BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1", "bash", "-c",
+         'exec "$0" -c "$1" > >(cat >kept; sleep 0.5; cp kept log)', sys.executable, model],
+        cwd=cluster.folder, stdin=subprocess.DEVNULL)
+    assert launcher.wait(PATIENCE_S) == 0
+    assert (cluster.folder / "log").read_text() == "result\n"
+
+
 def test_a_killed_ranks_program_is_no_filter_though_it_reads_a_pipe(start_world):
     world = start_world("--nodes", 1, "--spare-nodes", 1, "--grace", "10m", layout=ONE_RANK,
                         script="""[ $PSET_RESTARTS = 0 ] || exit 0
