@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <ranges>
+#include <span>
 
 namespace pset::launch {
 namespace {
@@ -39,7 +39,7 @@ void Filters::look(const std::vector<pid_t>& family, int input, Duration elapsed
     bool is_running = false;  // some reader
   };
   std::map<PipeEnd::Id, Seen> seen;
-  for (const pid_t pid : family | std::views::drop(1)) {
+  for (const pid_t pid : std::span(family).subspan(1)) {
     const bool is_running = state_of(pid).running;
     bool is_fed = false;
     for (int number = 0; number < kWatchedDescriptors; ++number) {
