@@ -69,7 +69,7 @@ JobLog::JobLog(const fs::path& dir) {
       gap_ = fmt::format(
           "this node's log is behind the job, so ask on another node: {}",
           status.disk_error.empty() ? "it is still being fetched or written" : status.disk_error);
-      progress(gap_);
+      is_behind_ = true;
     } else if (!status.in_touch && !status.ended) {
       gap_ = "this node has no quorum, so its log can't tell what has become of the job";
     }
@@ -90,9 +90,11 @@ JobLog::JobLog(const fs::path& dir) {
     }
   }
   last_ = std::min(last_, log_->state().last);
-  if (log_->damage().empty()) return;
-  gap_ = "showing the log up to its damage: " + log_->damage();
-  progress(gap_);
+  if (is_damaged()) gap_ = "showing the log up to its damage: " + log_->damage();
+}
+
+void JobLog::warn() const {
+  if (!gap_.empty() && (is_behind_ || is_damaged())) progress(gap_);
 }
 
 std::optional<Error> JobLog::take_longest_log(const fs::path& dir) {

@@ -22,6 +22,8 @@ class JobLog {
   // Why the job is known to have more than that; empty if it is not.
   [[nodiscard]] const std::string& gap() const { return gap_; }
   [[nodiscard]] bool is_damaged() const { return !log_->damage().empty(); }
+  // Says so if the log is damaged, or behind its own daemon.
+  void warn() const;
   // The next one that is kept. Compaction drops entries that have only meetings, or nothing.
   [[nodiscard]] std::optional<IndexedEntry> after(Index index);
   // One that is kept.
@@ -40,6 +42,7 @@ class JobLog {
   std::unique_ptr<StoredLog> log_;
   Index last_;
   std::string gap_;
+  bool is_behind_ = false;
 };
 
 // The job's end if it has come: from a daemon, or else from what the daemons left on disk.

@@ -64,6 +64,7 @@ ViewHandle Observer::publish(pset_change& change) {
   while (status == PSET_UNKNOWN && current_time() < deadline) {
     status = pset_publish(process_.get(), &change, kTimeoutMs, nullptr);
   }
+  if (status == PSET_UNKNOWN) return nullptr;
   check(status);
   return ViewHandle(view_made_by(*process_, change));
 }

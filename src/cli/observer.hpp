@@ -25,7 +25,8 @@ class Observer {
   [[nodiscard]] ViewHandle latest();
   // Any committed version that this node has.
   [[nodiscard]] SetHandle history(const SetName& set);
-  // Gives the very view that the change made. Repeats it for a while if its outcome is unknown.
+  // Gives the very view that the change made. Repeats it for a while if its outcome is unknown,
+  // and gives null if it stays so.
   [[nodiscard]] ViewHandle publish(pset_change& change);
   [[nodiscard]] pset_member_info describe(uint32_t member);
 

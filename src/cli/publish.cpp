@@ -106,6 +106,18 @@ class ChangeBuilder {
 
   pset_change& change() { return *change_; }
 
+  // The library's advice is for this very change, which ends with the command.
+  [[nodiscard]] Failure doubt() const {
+    std::string message =
+        "no outcome came in time, and the change may yet take effect; see pset status and pset log";
+    if (!read_.empty()) {
+      message +=
+          fmt::format("; a repeat could apply it twice, so name the versions that it read: {}",
+                      fmt::join(read_, ", "));
+    }
+    return Failure(Error{PSET_UNKNOWN, message});
+  }
+
  private:
   const char* new_name(const SetName& set) {
     if (set.version != Version()) {
@@ -147,13 +159,15 @@ class ChangeBuilder {
                               names.size()));
   }
 
-  [[nodiscard]] uint64_t version(const SetName& set) const {
+  [[nodiscard]] uint64_t version(const SetName& set) {
     if (created_.contains(set.name)) {
       return set.version == Version() ? view_.view->last_version(set.name).next().value
                                       : set.version.value;
     }
     const uint64_t latest = pset_set_version(set_in(view_, set.name).get());
-    return set.version == Version() ? latest : set.version.value;
+    if (set.version != Version()) return set.version.value;
+    read_.insert(to_text(SetName{set.name, Version(latest)}));
+    return latest;
   }
 
   [[nodiscard]] std::vector<uint32_t> members(const std::string& list) const {
@@ -200,6 +214,7 @@ class ChangeBuilder {
   const pset_view& view_;
   pset_repair repair_;
   std::set<std::string> created_;  // by this change, and so not in the view
+  std::set<std::string> read_;     // the versions that bare names have stood for
   ChangeHandle change_{pset_change_new()};
 };
 
@@ -218,6 +233,7 @@ int publish(const Context& context, const PublishOptions& options) {
   ChangeBuilder builder(*before, kRepairs.at(options.on_failure));
   for (const Clause& clause : clauses) builder.add(clause);
   const ViewHandle after = observer.publish(builder.change());
+  if (!after) throw builder.doubt();
 
   Json result{
       {"epoch", pset_view_epoch(after.get())}, {"sets", Json::array()}, {"deleted", Json::array()}};

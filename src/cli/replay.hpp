@@ -47,7 +47,7 @@ struct Event {
 
 class Replay {
  public:
-  explicit Replay(const std::filesystem::path& dir) : log_(dir) {}
+  explicit Replay(const std::filesystem::path& dir) : log_(dir) { log_.warn(); }
 
   // Calls `visit` for each event in order, with its change already applied. Call it once.
   void run(const std::function<void(const Event&)>& visit);

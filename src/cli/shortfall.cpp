@@ -41,6 +41,11 @@ std::string what_is_missing(const admin::Status& status) {
                        list_some(hosts_of(status.roster, status.voteless)));
   }
   if (status.standing >= majority || (status.awaited.empty() && status.readable >= majority)) {
+    // Such a daemon never stands, so if all are like it, the count is from before the trouble.
+    if (!status.disk_error.empty()) {
+      return "the log can't be written here, and perhaps on other nodes: make room, or mend the "
+             "disks";
+    }
     return "nothing that this daemon knows of: an election should end soon";
   }
   if (!status.awaited.empty()) {

@@ -268,6 +268,7 @@ class NodeWatch {
     Roster roster;
     try {
       JobLog log(dir_);
+      log.warn();
       if (std::optional<End> end = log.end(); end || !peers_.empty()) return end;
       known_ = log.last();
       for (auto next = log.after(Index()); next; next = log.after(next->index)) {

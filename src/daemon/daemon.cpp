@@ -189,6 +189,7 @@ admin::Status Daemon::status(bool with_roster) const {
                        life_->disk_error(), options_->is_listed(),  life_->is_unsure(),
                        life_->end_nearby(), life_->next_run_shows()};
   add_node_status(status, life_->node(), current_time(), with_roster);
+  if (status.self && !status.disk_error.empty()) status.voteless.set(*status.self);
   if (life_->is_superseded()) status.ended.reset();
   if (in_touch_at_) status.since_in_touch = current_time() - *in_touch_at_;
   return status;

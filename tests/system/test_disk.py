@@ -138,6 +138,26 @@ def test_a_second_job_is_kept_out_of_a_folder_on_a_full_disk(job):
     assert first.pset(1, "end").returncode == 0
 
 
+def test_a_publish_in_doubt_says_how_to_repeat_it_safely(job):
+    job.begin().json("publish", "create", "io", "coupled/0-2", node=0)
+    with job.fault("unsynced", 0, 1, 2):
+        doubt = job.pset("publish", "remove", "io", "io/0", node=0)
+    assert doubt.returncode == 1 and "name the versions that it read: io@1" in doubt.stderr
+    eventually(lambda: job.pset("ls", node=0).returncode == 0)
+    job.pset("publish", "remove", "io@1", "io/0", node=0)
+    eventually(lambda: job.version("io", 0) == 2)
+    assert job.json("get", "io", node=0)["size"] == 2
+
+
+def test_status_blames_the_disks_when_all_are_full(job):
+    job.up(3, None)
+    with job.fault("full", 0, 1, 2):
+        job.start_pset("publish", "create", "ice", "none")
+        eventually(lambda: "can't be written" in (job.status(1)["quorum"]["missing"] or ""))
+        assert job.status(1)["quorum"]["voteless"]
+        assert "ask on another node" not in job.pset("wait", "--timeout=1s").stderr
+
+
 def test_retire_says_that_a_full_disk_would_leave_no_majority(job):
     job.up(3, None)
     with job.fault("full", 2):
