@@ -8,6 +8,7 @@ namespace pset {
 namespace {
 
 constexpr size_t kHandedOn = 8;
+constexpr Duration kCallInterval = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -40,6 +41,22 @@ std::vector<Lapse> Expiry::longest(const Roster& roster) const {
   std::vector<Lapse> silences = silent_at_least(settings_.node_timeout, roster);
   silences.resize(std::min(silences.size(), kHandedOn));
   return silences;
+}
+
+// The newest first, since the oldest are the likeliest to be dead.
+std::optional<Address> Expiry::take_call(Time now, const Roster& roster) {
+  if (now < called_at_ + kCallInterval) return std::nullopt;
+  called_at_ = now;
+  std::optional<NodeId> next;
+  std::optional<NodeId> newest;
+  roster.expired().for_each([&](NodeId seat) {
+    if (roster.seat_at(roster.host(seat).address) != seat) return;
+    newest = seat;
+    if (seat < called_) next = seat;
+  });
+  if (!newest) return std::nullopt;
+  called_ = next.value_or(*newest);
+  return roster.host(called_).address;
 }
 
 // The longest first.

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "agreement/roster.hpp"
@@ -30,6 +31,10 @@ class Expiry {
   // A few counts for a successor, so that seats expire even if coordinators don't last.
   [[nodiscard]] std::vector<Lapse> longest(const Roster& roster) const;
 
+  // Now and then, the next seat that has expired and whose host has no other. Its daemon may be
+  // back, and know only nodes that have gone since.
+  [[nodiscard]] std::optional<Address> take_call(Time now, const Roster& roster);
+
  private:
   [[nodiscard]] std::vector<Lapse> silent_at_least(Duration least, const Roster& roster) const;
 
@@ -37,6 +42,8 @@ class Expiry {
   Time beat_at_;
   Bitmap heard_;  // since the last beat
   std::map<NodeId, Duration> silent_for_;
+  Time called_at_ = beat_at_;
+  NodeId called_;
 };
 
 }  // namespace pset

@@ -36,6 +36,10 @@ class Coordinator {
                                                   bool quorum);
   // Fails if the log is malformed.
   [[nodiscard]] Result<> tick(Time now, Duration wall_time, Questions& questions);
+  // See Expiry::take_call().
+  [[nodiscard]] std::optional<Address> take_call(Time now) {
+    return expiry_.take_call(now, log_.membership().latest());
+  }
   [[nodiscard]] Time deadline(Time now) const;
   [[nodiscard]] bool was_working(Time now) const { return replicator_.was_working(now); }
   [[nodiscard]] bool is_unheeded() const { return replicator_.is_unheeded(); }

@@ -247,6 +247,9 @@ Effects Node::Machine::flush(Time now) {
   // Observers may still pass waves to a daemon that has lost its seat; it must pull to get another.
   const bool served = in_touch() && log_.membership().self();
   if (auto pull = catch_up_.take_pull(now, served)) outbox_.send(pull->first, pull->second);
+  // A daemon without a coordinator turns to one whose pull shows that it is ahead.
+  if (const auto sleeper = coordinator_ ? coordinator_->take_call(now) : std::nullopt)
+    outbox_.send(*sleeper, Pull{log_.matched(), log_.commit(), log_.term()});
   for (auto& [peer, pulled] : catch_up_.take_replies(now)) {
     // A log with lost commits hears the coordinator before it learns that it is lost.
     pulled.in_touch = in_touch() && log_.position(log_.matched()).term == log_.term();

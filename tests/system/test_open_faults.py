@@ -9,7 +9,6 @@ SCRIPTS = BIN.parent / "test/test_sim"
 FAULTS = {
     "ACrashDuringInit": "no disk records a census, so theirs pass for emptied ones",
     "ARestartGoesOn": "the readable majority must be among those that have synced",
-    "ASleeperFinds": "the job never calls an expired seat",
     "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
     "ATotalRestartUnder": "each wave needs every seat",
     "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",

@@ -51,6 +51,19 @@ def test_a_sleeper_joins_again_and_runs_processes(trio):
     eventually(lambda: trio.pset(1, "get", "coupled@1").returncode == 0)
 
 
+def test_a_sleeper_joins_again_when_all_whom_it_knew_have_gone(trio):
+    add(trio, 4, via=1)
+    trio.kill(3)
+    await_retired(trio, 4, "2")
+    for new, old, seats in (5, 1, "0,2"), (6, 2, "0-2"), (7, 4, "0-3"):
+        add(trio, new, via=new - 1)
+        trio.kill(old)
+        await_retired(trio, new, seats)
+    trio.start(3)
+    eventually(lambda: trio.status(3).get("node") == 7)
+    trio.await_standing(3)
+
+
 def test_a_node_that_an_operator_retired_after_the_job_did_stays_out(trio):
     add(trio, 4, via=1)
     trio.kill(3)

@@ -174,5 +174,21 @@ TEST_F(DeadSeats, TheFirstRosterWakesToAJobThatHasWhollyReplacedIt) {
   EXPECT_EQ(stage.cluster.voters().size(), 10U);
 }
 
+TEST(ExpiredSeats, ASleeperFindsAJobWhoseNodesAreAllNew) {
+  Stage stage({.nodes = 3, .settings = {.retire_after = 1s}}, ocean_of(1));
+  const auto cut = stage.cluster.network().cut({2}, {0, 1, 3, 4, 5}, true);
+  for (const Machine old : {2, 1, 0}) {
+    const Daemon& joiner = stage.cluster.add_machine();
+    stage.daemon(joiner.machine()).start();
+    ASSERT_TRUE(stage.eventually([&] { return joiner.status().good_standing; }));
+    stage.run_for(1s);
+    if (old != 2) stage.power_off(old);
+    ASSERT_TRUE(
+        stage.eventually([&] { return std::ranges::count(stage.cluster.voters(), old) == 0; }));
+  }
+  stage.cluster.mend(cut);
+  EXPECT_TRUE(stage.eventually([&] { return stage.cluster.voters().size() == 4; }));
+}
+
 }  // namespace
 }  // namespace pset::sim
