@@ -205,17 +205,13 @@ Result<> share_archive(const fs::path& from, const fs::path& to) {
 }
 
 // The log goes last. Until it has, the next start finds the same work to do. Its archive is in both
-// places meanwhile. `to` must have no log.
+// places meanwhile. `to` must exist, and have no log.
 Result<> move_job(const fs::path& from, const fs::path& to) {
-  std::error_code error;
-  fs::create_directories(to, error);
-  if (error) return fail(PSET_SYSTEM_ERROR, "cannot make {}: {}", to.string(), error.message());
   Result<> moved = share_archive(from, to);
   for (const std::string_view name : {kTetherFile, kEndNoteName, std::string_view(kFileName)}) {
     moved = moved.and_then([&] { return move(from / name, to / name); });
   }
   return moved.and_then([&] { return sync_directory(to); })
-      .and_then([&] { return sync_directory(to.parent_path()); })
       .and_then([&] { return sync_directory(from); })
       .map([&] { ::unlink((from / kArchiveName).c_str()); });
 }
@@ -245,7 +241,11 @@ bool is_blank(const fs::path& dir) {
 }
 
 Result<> shelve(const fs::path& dir, const fs::path& shelf) {
-  return vacate(shelf).and_then([&] { return move_job(dir, shelf); });
+  if (Result<> vacated = vacate(shelf); !vacated) return vacated;
+  std::error_code error;
+  fs::create_directories(shelf, error);
+  if (error) return fail(PSET_SYSTEM_ERROR, "cannot make {}: {}", shelf.string(), error.message());
+  return sync_directory(dir / kEarlierName).and_then([&] { return move_job(dir, shelf); });
 }
 
 Result<> set_aside(const fs::path& dir, const std::optional<Owner>& owner, Logger& logger) {
@@ -327,7 +327,7 @@ Result<> make_way(const fs::path& dir, const JobIdentity& job) {
 
 Result<> put_away(const fs::path& dir, const JobIdentity& job, Logger& logger) {
   const fs::path shelf = numbered(shelf_for(dir, Owner::of(job)));
-  return move_job(dir, shelf).map([&] {
+  return shelve(dir, shelf).map([&] {
     logger.say("the log that was here is now in " + shelf.string());
   });
 }

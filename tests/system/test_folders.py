@@ -79,6 +79,15 @@ def test_a_daemon_that_puts_its_log_back_shelves_that_of_a_job_in_between(site):
     assert second.pset(1, "log").stdout.count("ended with status 7") == 1
 
 
+def test_a_log_comes_back_to_a_folder_with_a_relative_name(site, monkeypatch):
+    monkeypatch.chdir(site.folder)
+    first, second = Job(site, [1], PSET_JOB="tide"), Job(site, [1], PSET_JOB="ebb")
+    first.dir = second.dir = lambda node: "n1"
+    first.begin().kill(1)
+    second.begin().kill(1)
+    come_back(first)
+
+
 def test_a_note_that_does_not_read_is_written_again(site):
     job = Job(site, [1], PSET_JOB="tide").begin()
     (job.dir(1) / "empty").touch()
