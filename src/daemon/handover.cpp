@@ -147,6 +147,8 @@ Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
             .and_then(
                 [&] { return port ? std::move(port) : patiently(logger, kAfterAnEnd, take_port); })
             .and_then([&](const Descriptor&) { return await_metrics_port(options, logger); })
+            // The next daemon will find the directory there, and not sync its name.
+            .or_else([&](const Error&) { std::ignore = lock.renew(); })
             .map([&] { return std::move(lock); });
       });
 }

@@ -17,20 +17,20 @@ namespace pset {
 namespace {
 
 // One that may not be listed can't be opened, but its file system can be synced.
-Result<> sync_new_name(const std::filesystem::path& parent, const std::filesystem::path& made) {
+Result<> sync_new_name(const std::filesystem::path& made) {
+  const std::filesystem::path parent = made.parent_path();
   if (::faccessat(AT_FDCWD, parent.c_str(), R_OK, AT_EACCESS) == 0) return sync_directory(parent);
   const Descriptor handle(::open(made.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!handle || ::syncfs(handle.get()) != 0) return fail_errno("sync " + made.string());
   return {};
 }
 
-Result<> make_directories(const std::filesystem::path& dir) {
+Result<> make_directories(const std::filesystem::path& dir, std::set<std::filesystem::path>& made) {
   std::filesystem::path reached = dir.is_absolute() ? "/" : ".";
   for (const std::filesystem::path& name : dir.relative_path()) {
-    const std::filesystem::path parent = reached;
     reached /= name;
     if (::mkdir(reached.c_str(), S_IRWXU) == 0) {
-      if (Result<> synced = sync_new_name(parent, reached); !synced) return synced;
+      made.insert(reached);
     } else if (errno != EEXIST) {
       return fail_errno("make the directory " + dir.string(), PSET_BAD_ARGUMENT);
     }
@@ -57,10 +57,11 @@ bool is_trusted(gid_t id) {
   return true;
 }
 
-Result<Descriptor> open_directory(const std::filesystem::path& dir) {
+Result<Descriptor> open_directory(const std::filesystem::path& dir,
+                                  std::set<std::filesystem::path>& made) {
   return check_folders_above(dir)
       .and_then([&] { return check_groups_above(dir); })
-      .and_then([&] { return make_directories(dir); })
+      .and_then([&] { return make_directories(dir, made); })
       .and_then([&] { return open_private_folder(dir); })
       .map_error([](Error error) {
         if (error.status == PSET_NOT_FOUND) error.status = PSET_BAD_ARGUMENT;  // a dangling link
@@ -105,10 +106,20 @@ bool is_in_memory(const std::filesystem::path& path) {
 }
 
 Result<> DirectoryLock::renew() {
+  if (Result<> taken = take(); !taken) return taken;
+  for (; !unsynced_.empty(); unsynced_.erase(unsynced_.begin())) {
+    if (Result<> synced = sync_new_name(*unsynced_.begin()); !synced) return synced;
+  }
+  return {};
+}
+
+Result<> DirectoryLock::take() {
   if (!leads_to(dir_, directory_)) {
-    Result<Descriptor> directory = open_directory(dir_);
+    Result<Descriptor> directory = open_directory(dir_, unsynced_);
     // What a link on the way led to may have been removed.
-    if (!directory && !target_.empty() && open_directory(target_)) directory = open_directory(dir_);
+    if (!directory && !target_.empty() && open_directory(target_, unsynced_)) {
+      directory = open_directory(dir_, unsynced_);
+    }
     if (!directory) return tl::unexpected(directory.error());
     if (Result<> locked = lock(*directory, dir_); !locked) return locked;
     if (!directory_) {
@@ -128,7 +139,7 @@ Result<> DirectoryLock::renew() {
 
 Result<DirectoryLock> lock_directory(const std::filesystem::path& dir) {
   DirectoryLock lock(dir);
-  return lock.renew().map([&] { return std::move(lock); });
+  return lock.take().map([&] { return std::move(lock); });
 }
 
 Result<> sync_directory(const std::filesystem::path& dir) {

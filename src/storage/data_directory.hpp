@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/descriptor.hpp"
@@ -35,6 +36,8 @@ class DirectoryLock {
   // and the file `lock` in it. Fails with PSET_CONFLICT if another process holds either, and with
   // PSET_BAD_ARGUMENT if another user owns the directory or can write to it, or can
   // replace it.
+  [[nodiscard]] Result<> take();
+  // The same, and then syncs the names of all directories that have been made, which may hang.
   [[nodiscard]] Result<> renew();
   // The one that was locked last. Once there is one, any thread may use this.
   [[nodiscard]] const Descriptor& directory() const { return directory_; }
@@ -42,11 +45,12 @@ class DirectoryLock {
  private:
   std::filesystem::path dir_;
   std::filesystem::path target_;  // the same without links
+  std::set<std::filesystem::path> unsynced_;
   Descriptor directory_;  // this lock can't be deleted by itself, and /tmp's cleaner respects it
   Descriptor file_;       // this one reaches other hosts, on a shared file system
 };
 
-// A DirectoryLock that has been taken.
+// A DirectoryLock that has been taken. Renew it before anything there must be durable.
 [[nodiscard]] Result<DirectoryLock> lock_directory(const std::filesystem::path& dir);
 
 // Makes the names in a directory durable.

@@ -72,7 +72,7 @@ TEST_F(DataDirectory, IsMadeInAFolderThatMayNotBeListed) {
   fs::permissions(scratch_.path(), fs::perms(01333));
   const bool root = ::geteuid() == 0;
   ASSERT_TRUE(!root || ::seteuid(4242) == 0);
-  const Result<DirectoryLock> lock = lock_directory(dir_);
+  const Result<> lock = DirectoryLock(dir_).renew();
   ASSERT_TRUE(!root || ::seteuid(0) == 0);
   fs::permissions(scratch_.path(), fs::perms::owner_all);
   EXPECT_TRUE(lock) << lock.error().message;

@@ -35,6 +35,17 @@ class AnyLog : public Log, public testing::WithParamInterface<bool> {
 
 INSTANTIATE_TEST_SUITE_P(Room, AnyLog, testing::Bool());
 
+// A starting daemon must not wait for a sync before it has opened its port.
+TEST(NewDirectory, IsSyncedAtItsFirstRenewalAndNotBefore) {
+  const Scratch scratch;
+  directory_syncs_fail = true;
+  Result<DirectoryLock> lock = lock_directory(scratch.path() / "new/node");
+  const bool renewed = lock && (lock->renew() || lock->renew());
+  directory_syncs_fail = false;
+  EXPECT_FALSE(renewed);
+  EXPECT_TRUE(lock && lock->renew());
+}
+
 TEST_P(AnyLog, AFreshOrEmptiedDiskIsUnreadable) {
   expect_log({}, false);
   fill({"a"});
