@@ -155,9 +155,10 @@ void Coordinator::propose(Time now, Duration wall_time) {
   const bool bulk = turn && (roster || planner_->has_bulk());
   const size_t changes = planner_->waiting_changes();
   const Index index = log_.last().next();
-  std::optional<Alarm> alarm = next_entry_.add(
-      now + longest_wait_for_arrivals(), index, wall_time,
-      planner_->plan({index, now, time, silence.late(), turn ? scheduler_.epochs() : 0}));
+  std::optional<Alarm> alarm =
+      next_entry_.add(now + longest_wait_for_arrivals(), index, wall_time,
+                      planner_->plan({index, now, time, silence.late(),
+                                      turn ? scheduler_.epochs() : 0, unready()}));
   const size_t left = planner_->waiting_changes();
   if (bulk) scheduler_.begin_round(now, changes - left, left);
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
@@ -171,6 +172,12 @@ void Coordinator::propose(Time now, Duration wall_time) {
   } else if (alarm) {
     replicator_.sound(std::move(*alarm));
   }
+}
+
+// Late, or catching up: that ends, or the detector takes their processes. A full disk may last.
+Bitmap Coordinator::unready() const {
+  const Silence& silence = judge_.silence();
+  return log_.membership().committed().voters() - silence.standing() - (voteless_ - silence.late());
 }
 
 // As long as prompt members can take: their processes must wake, and it is two trips to all of the

@@ -58,6 +58,7 @@ class Coordinator {
   void note_end();
   [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster(Duration wall_time);
   void keep_drained(const RosterChange& change);
+  [[nodiscard]] Bitmap unready() const;
   [[nodiscard]] Bulletin bulletin(Time now, Duration wall_time, bool routine);
   [[nodiscard]] bool can_propose() const {
     return replicator_.idle() && !applier_.behind() && log_.membership().self();

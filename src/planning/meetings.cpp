@@ -145,7 +145,7 @@ void Meetings::resume(Time now) {
   paused_for_ += now - std::min(now, std::exchange(paused_at_, kNever));
 }
 
-Meetings::Overdue Meetings::take_overdue(Time now) {
+Meetings::Overdue Meetings::take_overdue(Time now, const Excuse& is_held_up) {
   Overdue overdue;
   now = clock(now);
   if (now < deadline_) return overdue;
@@ -154,7 +154,7 @@ Meetings::Overdue Meetings::take_overdue(Time now) {
   for (auto& [name, open] : open_) {
     if (open.due <= now) {
       if (!waiting) waiting = all_arrived();
-      const std::vector<ProcessId> absent = find_absent(open, *waiting, now);
+      const std::vector<ProcessId> absent = find_absent(open, *waiting, is_held_up, now);
       if (open.meeting > 1 && 2 * absent.size() >= open.set->members.size()) {
         overdue.unheard.push_back(open.set->id);
       } else {
@@ -174,13 +174,14 @@ IdSet Meetings::all_arrived() const {
 }
 
 // Also sets the time at which to look again.
-std::vector<ProcessId> Meetings::find_absent(Open& open, const IdSet& waiting, Time now) {
+std::vector<ProcessId> Meetings::find_absent(Open& open, const IdSet& waiting,
+                                             const Excuse& is_held_up, Time now) {
   open.due = now + limit_;
   open.overdue = true;
   std::vector<ProcessId> absent;
   open.set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
     const ProcessId member = holder(slot);
-    if (open.arrived.contains(member)) return;
+    if (open.arrived.contains(member) || is_held_up(member)) return;
     if (!truants_.contains(member)) {
       if (waiting.contains(member)) return;
       const Time let_go_at = let_go_at_.get(member);

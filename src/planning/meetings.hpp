@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -22,6 +23,8 @@ class Meetings {
     // may not know of it, so a new version calls them first.
     std::vector<SetName> unheard;
   };
+
+  using Excuse = std::function<bool(ProcessId)>;
 
   // A `limit` of 0 is none.
   explicit Meetings(Duration limit) : limit_(limit) {}
@@ -46,8 +49,9 @@ class Meetings {
   }
   // Nobody is absent from a set with a vacancy, which could not meet anyway, nor while waiting at
   // another meeting or for the whole limit after that. The meetings that were overdue get the whole
-  // limit again, unless such an excuse ends sooner.
-  [[nodiscard]] Overdue take_overdue(Time now);
+  // limit again, unless such an excuse ends sooner. Nor is one absent whose arrival could be held
+  // up.
+  [[nodiscard]] Overdue take_overdue(Time now, const Excuse& is_held_up);
   // Gives every open meeting the whole limit again.
   void extend(Time now);
   // The time between these two counts for no limit. `at` may be yet to come.
@@ -77,7 +81,8 @@ class Meetings {
   void close(std::map<std::string, Open>::iterator open, Time now);
   void note_truants(const Runs& processes, Time now);
   [[nodiscard]] IdSet all_arrived() const;
-  [[nodiscard]] std::vector<ProcessId> find_absent(Open& open, const IdSet& waiting, Time now);
+  [[nodiscard]] std::vector<ProcessId> find_absent(Open& open, const IdSet& waiting,
+                                                   const Excuse& is_held_up, Time now);
 
   Duration limit_;
   Time paused_at_ = kNever;

@@ -64,7 +64,11 @@ class Round {
   // A meeting that is about to be superseded by other deaths is not judged.
   void take_absentees() {
     if (directory_.held() || batch_.departures() != 0) return;
-    const Meetings::Overdue overdue = state_.meetings.take_overdue(moment_.now);
+    const auto is_held_up = [&](ProcessId id) {
+      const auto process = directory_.process(id);
+      return process && moment_.unready.test(process->node);
+    };
+    const Meetings::Overdue overdue = state_.meetings.take_overdue(moment_.now, is_held_up);
     if (directory_.ended()) return;
     for (const ProcessId process : overdue.absent) batch_.depart(process, Cause::kMissedMeeting);
     for (const SetName& set : overdue.unheard) state_.renewals.try_emplace(set);

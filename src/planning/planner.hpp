@@ -46,6 +46,7 @@ class Planner {
     Bitmap late;         // nodes whose spares are the last choice
     // The most that bulk requests may make. With none, the batch has only what is urgent.
     uint32_t epochs = kMaxEpochsPerBatch;
+    Bitmap unready;  // nodes whose daemons may be keeping arrivals waiting
   };
   // About 64 KiB and 20,480 attaches at most, unless one change is larger; the rest waits for the
   // next call. Empty, and quickly so, if there is nothing to do yet. Call it as soon as the last

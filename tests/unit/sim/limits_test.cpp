@@ -76,6 +76,25 @@ TEST_F(MeetingLimitOnSlowDisks, StillEndsThoughARoundIsAlwaysUnderWay) {
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(2)));
 }
 
+TEST_F(MeetingLimitOnSlowDisks, HoldsOnANodeWhoseDiskIsFull) {
+  const Machine home = stage.coordinator() == 1 ? 2 : 1;
+  stage.daemon(home).set_disk_full(true);
+  stage.publish(stage.observer(0), create("ice"));
+  EXPECT_TRUE(stage.eventually([&] { return !ranks[home]->in(); }, 2500ms));
+}
+
+TEST(MeetingLimit, SparesAMemberWhoseDaemonIsPaused) {
+  Stage stage({.nodes = 3}, {.sets = {{"ocean", {{0, 3, 1}}}}, .meeting_limit = 2s});
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  Daemon& paused = stage.daemon(stage.leaves().at(0));
+  paused.pause();
+  for (Process* rank : ranks) stage.start(*rank, RebuildCall{"ocean"});
+  stage.run_for(3s);
+  paused.resume();
+  stage.run_for(3s);
+  EXPECT_EQ(stage.members("ocean"), (std::vector<uint32_t>{1, 2, 3}));
+}
+
 TEST(AnOffer, ARebuildThatTimesOutNamesTheMissingRanks) {
   Stage stage({.nodes = 3}, ocean_of(2));
   Process& offering = *stage.attach_ranks(2)[0];

@@ -1,0 +1,8 @@
+# `meeting_limit` evicted a member whose daemon kept its arrival waiting
+
+- **Found by** a model tester of the core: a daemon that was paused for longer than the limit, or had restarted empty on a slow link.
+- **Cause.** The coordinator could not tell an arrival that waits on its node from a member that hangs.
+- **Fix.** Members of a node that is late or not in good standing get the limit again. The detector ends that excuse. A node whose disk takes no writes has none, since that can last.
+- **Tests.** `MeetingLimit.SparesAMemberWhoseDaemonIsPaused`, seen to fail without the fix, and the tester's script. `HoldsOnANodeWhoseDiskIsFull` guards the other side.
+- **Left.** The limit still holds for a daemon that answers in good standing but [stays behind](laggard-on-a-busy-link.md), and for one that is back just as the time is up.
+- **Cost.** A hung member on a node that is late just then goes one limit later.
