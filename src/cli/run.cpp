@@ -200,8 +200,15 @@ class Supervisor {
   void await_launchers() {
     signal_workload(SIGTERM);
     signal_workload(SIGCONT);
-    while (!running_.empty()) {
-      children_.pause(kLookInterval);
+    for (Time limit = kNever; !running_.empty();) {
+      try {
+        children_.pause(kLookInterval);
+      } catch (const Interrupted& interrupted) {
+        if (interrupted.signal == SIGINT) throw;
+        // It takes none of the grace, which a barrier can double, but ends a wait for our reader.
+        limit = std::min(limit, current_time() + 2 * options_.grace);
+      }
+      if (current_time() >= limit) throw Interrupted{SIGTERM};
       for (const Exit& exit : children_.reap()) note(exit, false);
     }
   }
