@@ -204,6 +204,10 @@ Result<> order_start(Helper& warden, const Command& command) {
 
 void serve_if_warden(int argc, char** argv) {
   if (argc != 3 || argv[1] != kFlag) return;
+  // A batch script ignores these so as to outlive them, and a rank's shell could then not trap
+  // them.
+  for (const int signal : kWarnings) std::signal(signal, SIG_DFL);
+  for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, SIG_DFL);
   const pid_t backstop = getpid();
   take_post("pset-backstop");
   const pid_t warden = fork();

@@ -101,6 +101,29 @@ def test_a_schedulers_warning_reaches_the_ranks(start_world, shell_rank, name):
     world.finish()
 
 
+def test_ranks_can_trap_what_the_batch_script_ignores(start_world):
+    def ignore():
+        for number in signal.SIGUSR1, signal.SIGTERM:
+            signal.signal(number, signal.SIG_IGN)
+    world = start_world(script='trap "echo warned" USR1\n' + SAVING_RANK + "sleep 600 & wait",
+                        preexec_fn=ignore)
+    world.ranks()
+    world.run.send_signal(signal.SIGUSR1)
+    eventually(lambda: world.output.read_text().count("warned") == 6, 10)
+    world.run.terminate()
+    assert world.status() == 143 and world.output.read_text().count("saved") == 6
+
+
+def test_a_second_sigterm_takes_none_of_the_grace(start_world):
+    world = start_world("--grace", "50s",
+                        script=SAVING_RANK.replace("echo saved", "echo asked; sleep 3; echo saved"))
+    world.ranks()
+    world.run.terminate()
+    eventually(lambda: "asked" in world.output.read_text())
+    world.run.terminate()
+    assert world.status() == 143 and world.output.read_text().count("saved") == 6
+
+
 def test_a_suspended_job_that_is_terminated_saves_its_state(start_world, shell_rank):
     world = start_world(script='trap "sleep 0.3; echo saved; exit" TERM' + shell_rank,
                         process_group=0)
