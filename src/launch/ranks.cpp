@@ -183,9 +183,16 @@ void Ranks::note_start(const RankStarted& started) {
   exits_.back().error = started.error;
 }
 
-void Ranks::note_end(Rank& rank, const Exit& exit) {
+void Ranks::note_end(Rank& rank, Exit exit) {
   rank.pid = 0;
   if (rank.killed) return;
+  // Python passes on a signal as its negative. Programs exit with other negative numbers
+  // themselves.
+  const bool is_wrapper = rank.in_mpi && (rank.in_mpi->died || !rank.in_mpi->suspects.empty());
+  for (const int signal : {SIGKILL, SIGTERM}) {
+    if (is_wrapper && exit.status == static_cast<uint8_t>(-signal))
+      exit.status = status_for(signal);
+  }
   const Time now = current_time();
   const Time died = rank.in_mpi ? rank.in_mpi->died.value_or(now) : now;
   exits_.push_back({static_cast<size_t>(&rank - ranks_.data()), exit, rank.loaded_mpi, now - died});

@@ -87,7 +87,7 @@ class Ranks {
 
   void hear_warden();
   void note_start(const RankStarted& started);
-  void note_end(Rank& rank, const Exit& exit);
+  void note_end(Rank& rank, Exit exit);
   void note_lost_warden();
   void signal(const Rank& rank, int signal);
   void signal_all_below(int signal);
