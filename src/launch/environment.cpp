@@ -96,6 +96,9 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
                       {"PSET_LOCAL_RANK", std::to_string(&rank - world.local.data())},
                       {"PSET_LOCAL_SIZE", std::to_string(world.local.size())},
                       {"PSET_WORLD_FILE", world_file_in(folder)}};
+  // Whatever the user has set: an address reaches other nodes only through a fence.
+  variables["OMPI_MCA_pmix_base_async_modex"] = "0";
+  variables["OMPI_MCA_pmix_base_collect_data"] = "1";
   if (world.checkpoint) variables["PSET_CHECKPOINT"] = std::to_string(*world.checkpoint);
   if (!plan.preload.empty()) {
     const char* others = std::getenv("LD_PRELOAD");

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -51,6 +52,19 @@ def start_slow_wrappers(start_world, program, *flags, peer_s, teller_s):
 def check_a_kill_restarts(world):
     os.kill(world.ranks()[5]["pid"], signal.SIGKILL)
     world.ranks(restarts=1)
+    world.finish()
+
+
+def test_a_python_wrapper_passes_on_that_its_program_was_killed(start_world, probe):
+    wrapper = "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:], close_fds=False))"
+    check_a_kill_restarts(start_world(program=[sys.executable, "-c", wrapper, probe, "."]))
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-4", "open-mpi-5"], indirect=True)
+def test_open_mpi_starts_though_it_is_set_to_fetch_addresses_on_demand(start_world, probe):
+    world = start_world(program=[probe, "."], env=os.environ | {
+        "OMPI_MCA_pmix_base_async_modex": "1", "OMPI_MCA_pmix_base_collect_data": "0"})
+    world.ranks()
     world.finish()
 
 
