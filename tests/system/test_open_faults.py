@@ -1,4 +1,4 @@
-"""The simulator's scripts of faults that are still there. GoogleTest can't expect a failure."""
+"""Unit tests of faults that are still there. GoogleTest can't expect a failure."""
 
 import subprocess
 
@@ -15,12 +15,22 @@ FAULTS = {
     "HeavyLossInADeepTree": "now and then, no path carries a beat for a node timeout",
 }
 
+pytestmark = pytest.mark.skipif(not SCRIPTS.exists(), reason="the unit tests are not built")
 
-@pytest.mark.skipif(not SCRIPTS.exists(), reason="the unit tests are not built")
-@pytest.mark.parametrize("name", [pytest.param(name, marks=pytest.mark.xfail(reason=reason))
-                                  for name, reason in FAULTS.items()])
-def test_open_fault(name):
-    done = subprocess.run([SCRIPTS, "--gtest_also_run_disabled_tests",
+
+def check(program, name):
+    done = subprocess.run([program, "--gtest_also_run_disabled_tests",
                            f"--gtest_filter=OpenFaults.DISABLED_{name}*"],
                           capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 0, done.stdout
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=pytest.mark.xfail(reason=reason))
+                                  for name, reason in FAULTS.items()])
+def test_open_fault(name):
+    check(SCRIPTS, name)
+
+
+@pytest.mark.xfail(reason="a launcher's value has 28 bits for the time")
+def test_failures_are_ordered_across_a_wrap_of_the_clock():
+    check(SCRIPTS.with_name("test_launch"), "FailuresAreOrdered")

@@ -478,6 +478,14 @@ TEST_F(MachineTest, ANodeWhoseRanksWillNotDieLeaves) {
   EXPECT_EQ(run_for(Machine::kTimeToDie), "say quit:1");
 }
 
+// tests/system/test_open_faults.py expects it to fail.
+TEST(OpenFaults, DISABLED_FailuresAreOrderedAcrossAWrapOfTheClock) {
+  constexpr Duration kWrap{int64_t{1} << 32};
+  const Ending first{Kind::kAborted, 1, 42, kWrap - 50ms};
+  const Ending second{Kind::kExited, 0, 7, kWrap + 50ms};
+  EXPECT_LT(first.pack(), second.pack());
+}
+
 TEST(Ending, TheLeastIsTheOneThatExplainsTheOthers) {
   const std::vector<Ending> ascending{{Kind::kOutOfTouch, 9, 0, 9s},
                                       {Kind::kSignalled, 9, status_for(SIGKILL), 8s},
