@@ -101,10 +101,13 @@ struct Emptied {
   PSET_FIELDS(name, family, lost, unused)
 };
 
-// Sets that have had members are deleted. Entries of earlier releases don't tell.
+// Sets that have had members are deleted, or the job goes on without those that were. Entries of
+// earlier releases don't tell.
 struct Disbanded {
   bool lost = false;  // one of them lacked a process that had failed or was put out
-  PSET_FIELDS(lost)
+  // It covers all deletions since the job last went on. Older marks tell only of their own.
+  bool summed = false;
+  PSET_FIELDS(lost, summed)
 };
 
 // Its parts take effect together. It is a new epoch if it has any `sets`.

@@ -6,6 +6,16 @@ namespace pset {
 namespace {
 
 template <class Value>
+void assign(RunTable<Value>& table, const Runs& ids, const Value& value) {
+  for (const Run& run : ids) {
+    const uint32_t neighbours = run.stride == 1 ? run.count : 1;
+    for (uint32_t position = 0; position < run.count; position += neighbours) {
+      table.assign(ProcessId(run.at(position)), neighbours, value);
+    }
+  }
+}
+
+template <class Value>
 Result<> note_shared(const std::vector<Shared<Value>>& groups, const Attachments& attached,
                      const ProcessTable& processes, RunTable<Value>& table) {
   const auto is_live = [&](uint32_t id) { return processes.is_live(ProcessId(id)); };
@@ -13,12 +23,7 @@ Result<> note_shared(const std::vector<Shared<Value>>& groups, const Attachments
     if (length(ids) > attached.size() || !std::ranges::all_of(expand(ids), is_live)) {
       return fail(PSET_BAD_ARGUMENT, "an entry describes processes that did not attach");
     }
-    for (const Run& run : ids) {
-      const uint32_t neighbours = run.stride == 1 ? run.count : 1;
-      for (uint32_t position = 0; position < run.count; position += neighbours) {
-        table.assign(ProcessId(run.at(position)), neighbours, value);
-      }
-    }
+    assign(table, ids, value);
   }
   return {};
 }
@@ -51,7 +56,9 @@ Result<> Directory::apply_departed(const Departed& departed, Duration time) {
       const std::optional<ProcessRecord> record = processes_.find(id);
       if (Result<> done = processes_.depart(id, departed.cause); !done) return done;
       if (!record) continue;
-      if (disbanded_ && !record->spare && departed.cause != Cause::kLeft) disbanded_->lost = true;
+      if (disbanded_ && departed.cause != Cause::kLeft) {
+        disbanded_->lost |= disbanded_->summed ? outlived_sets_.get(id) != 0 : !record->spare;
+      }
       faults_.departed(id, *record, departed.cause, time);
       const Family family = family_of(id);
       if (family != Family() && --family_sizes_[family] == 0) family_sizes_.erase(family);
@@ -93,7 +100,15 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
   return {};
 }
 
+void Directory::note_last_members(const Change& change) {
+  for (const SetChange& changed : change.sets) {
+    const SetPointer set = changed.deleted ? view_.find(changed.set.name) : nullptr;
+    if (set) assign(outlived_sets_, set->members.runs(), 1U);
+  }
+}
+
 Result<> Directory::apply_sets(const Change& change, Index index) {
+  if (change.disbanded && change.disbanded->summed) note_last_members(change);
   if (Result<> done = view_.apply(index, change); !done) return done;
   for (const SetChange& made : change.sets) {
     if (!made.deleted) history_.record(made.set, index);

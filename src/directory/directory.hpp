@@ -39,8 +39,8 @@ class Directory {
   [[nodiscard]] const std::vector<std::string>& layout_names() const { return layout_names_; }
   // Null unless the set has no member left. Entries from before log format 5 don't tell.
   [[nodiscard]] const Emptied* emptied(const std::string& name) const;
-  // The last deletion of sets that had had members. It also counts as `lost` once any process but a
-  // spare has failed or been put out since.
+  // The last such mark. It also counts as `lost` once a member of a deleted set has failed or been
+  // put out since; if it is not `summed`, any process but a spare.
   [[nodiscard]] const std::optional<Disbanded>& disbanded() const { return disbanded_; }
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
@@ -87,6 +87,7 @@ class Directory {
   [[nodiscard]] Result<> apply_enlisted(const Enlisted& enlisted, Duration time);
   [[nodiscard]] Result<> apply_processes(const Change& change, Duration time);
   [[nodiscard]] Result<> apply_sets(const Change& change, Index index);
+  void note_last_members(const Change& change);
   void apply_values(const Change& change);
   [[nodiscard]] Result<> apply_controls(const Change& change);
 
@@ -113,13 +114,14 @@ class Directory {
   std::vector<std::string> layout_names_;
   std::map<std::string, Emptied> emptied_;
   std::optional<Disbanded> disbanded_;
+  RunTable<uint32_t> outlived_sets_;  // 1 for the last members of deleted sets
 
  public:
   // Snapshots store it in this form, so add members only at the end.
   PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
-                  disbanded_)
+                  disbanded_, outlived_sets_)
 };
 
 }  // namespace pset

@@ -26,11 +26,24 @@ bool has_had_members(const Set& set, const Directory& directory) {
   return set.members.size() != 0 || is_emptied(set, directory);
 }
 
+bool is_empty(const SetChange& change) {
+  static const uint64_t kEmptyDigest = digest_of({});
+  return change.digest == kEmptyDigest;
+}
+
+// A union only follows its parents, even when they are deleted.
+bool shows_work(const SetChange& change, const Directory& before) {
+  if (change.deleted || !change.parents.empty()) return false;
+  const SetPointer set = before.view().find(change.set.name);
+  if (set && !set->parents.empty()) return false;
+  return !is_empty(change) || (set && set->members.size() != 0);
+}
+
 // Where the sets no longer show who their members were.
 Hindrance hindrance_after_deletions(const Directory& directory) {
   const std::optional<Disbanded>& last = directory.disbanded();
   if (last && last->lost) return Hindrance::kOnlySpares;
-  // That tells only of the last deletion, and older logs of none. To finish, some must leave.
+  // Older logs tell only of the last deletion, or of none. To finish, some must leave.
   const ProcessTable& processes = directory.processes();
   Hindrance found = Hindrance::kNone;
   for (ProcessId id(1); id <= processes.highest(); id = id.next()) {
@@ -44,8 +57,7 @@ Hindrance hindrance_after_deletions(const Directory& directory) {
 }  // namespace
 
 std::optional<Emptied> emptied_by(const SetChange& change, const Directory& before) {
-  static const uint64_t kEmptyDigest = digest_of({});
-  if (change.deleted || change.digest != kEmptyDigest) return std::nullopt;
+  if (change.deleted || !is_empty(change)) return std::nullopt;
   const std::string& name = change.set.name;
   if (const Emptied* already = before.emptied(name)) return *already;
   const Slots last = members_before(name, before);
@@ -59,13 +71,19 @@ std::optional<Emptied> emptied_by(const SetChange& change, const Directory& befo
 }
 
 std::optional<Disbanded> disbanded_by(const Change& change, const Directory& before) {
-  std::optional<Disbanded> found;
+  const Disbanded last = before.disbanded().value_or(Disbanded{.summed = true});
+  bool disbands = false;
+  bool lost = last.lost;
   for (const SetChange& changed : change.sets) {
     const SetPointer set = changed.deleted ? before.view().find(changed.set.name) : nullptr;
     if (!set || !has_had_members(*set, before)) continue;
-    found = {.lost = (found && found->lost) || is_damaged(*set, before)};
+    disbands = true;
+    lost = lost || is_damaged(*set, before);
   }
-  return found;
+  lost = lost && std::ranges::none_of(change.sets, [&](const SetChange& changed) {
+           return shows_work(changed, before);
+         });
+  return disbands || lost != last.lost ? std::optional(Disbanded{lost, last.summed}) : std::nullopt;
 }
 
 bool is_emptied(const Set& set, const Directory& directory) {
@@ -116,7 +134,9 @@ Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeetin
   if (!had_members) {
     return deleted != 0 ? hindrance_after_deletions(directory) : Hindrance::kNone;
   }
-  return emptied ? Hindrance::kOnlySpares : Hindrance::kFinished;
+  const std::optional<Disbanded>& gone = directory.disbanded();
+  const bool lost = emptied || (gone && gone->summed && gone->lost);
+  return lost ? Hindrance::kOnlySpares : Hindrance::kFinished;
 }
 
 }  // namespace pset

@@ -79,6 +79,38 @@ TEST(Wholeness, NorIfAllHaveCrashedAndAnUndamagedSetIsDeletedLast) {
   EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
 }
 
+constexpr std::string_view kOceanAndIo =
+    R"(set = [{name = "ocean", ranks = "0-1"}, {name = "io", ranks = "0"}])";
+
+TEST(Wholeness, NorIfSomeHaveLeftAndTheSetsAreDeletedOneByOne) {
+  Job job(kOceanAndIo, 2);
+  ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
+  job.kill({2});
+  for (const char* name : {"ocean", "io"}) {
+    ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current(name))}), IsOk());
+    EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares) << name;
+  }
+}
+
+TEST(Wholeness, AJobMayDeleteItsDamagedSetAndFinishOnAnother) {
+  Job job(kOceanAndIo, 2);
+  job.kill({2});
+  ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
+  ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kFinished);
+  ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("io"))}), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kFinished);
+}
+
+TEST(Wholeness, OneThatWasTakenOutBeforeTheDeletionDoesNotSpoilTheFinish) {
+  Job job(R"(set = [{name = "ocean", ranks = "0-1"}])", 2);
+  ASSERT_THAT(job.publish({edit(EditKind::kRemove, job.current("ocean"), {1})}), IsOk());
+  ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
+  job.kill({1});
+  ASSERT_THAT(job.ask(Leave{}, 2), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kFinished);
+}
+
 TEST(Wholeness, ARepairedCrashAndASparesDoNotSpoilTheFinishOfADeletedSet) {
   Job job(R"(set = [{name = "ocean", ranks = "0"}])", 3);
   job.kill({1});
