@@ -1,8 +1,8 @@
-pset_library(client pset_local Threads::Threads)
+pset_library(client pset_local pset_storage Threads::Threads)
 
 # The installed libraries hold all that they need. The linker leaves out what no pset_* call reaches.
 add_library(pset SHARED $<TARGET_OBJECTS:pset_client>)
-target_link_libraries(pset PRIVATE pset_local Threads::Threads)
+target_link_libraries(pset PRIVATE pset_local pset_storage Threads::Threads)
 # The library's thread outlives every attachment, so its code must never be unloaded.
 target_link_options(pset PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:--as-needed LINKER:-z,nodelete)
@@ -10,6 +10,7 @@ set_target_properties(pset PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PRO
                       LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 add_library(pset_static STATIC $<TARGET_OBJECTS:pset_client> $<TARGET_OBJECTS:pset_local>
+            $<TARGET_OBJECTS:pset_storage> $<TARGET_OBJECTS:pset_agreement>
             $<TARGET_OBJECTS:pset_directory> $<TARGET_OBJECTS:pset_base>)
 # Named outright, since a C or Fortran project has no C++ compiler to add them. For a C++ program
 # that would override its -static-libstdc++.

@@ -26,6 +26,10 @@ class Client {
   void receive(Time now, ToClient message);
   // The entry stream. Entries may be left out or repeated; all are ignored before the Welcome.
   void learn(const News& news);
+  // The next entry that the log has kept. It needs no daemon.
+  void apply(const News& news);
+  // Whether it has been bidden farewell, and lacks some of the entries before that.
+  [[nodiscard]] bool is_parting() const { return farewell_ && !session_.closed; }
   // The daemon had applied `index`, and was running at `alive`. Tell it after the entries, and
   // about ten times a second or before each poll.
   void observe(Index index, Time alive);
@@ -83,7 +87,6 @@ class Client {
   void welcome(Time now, Welcome welcome);
   void farewell(Farewell farewell);
   void part();
-  void apply(const News& news);
   void apply(const Change& change);
   void admit(const Attached& attached);
   void depart(const Departed& departed);

@@ -1,6 +1,7 @@
 // What the keeper's thread does with a link.
 #include <algorithm>
 
+#include "client/last_entries.hpp"
 #include "client/link.hpp"
 #include "local/boot.hpp"
 #include "local/end_note.hpp"
@@ -29,6 +30,7 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
   if (const std::optional<int32_t> status = lost && serving_ ? board_->end() : std::nullopt) {
     client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, board_->applied()});
   }
+  if (lost && client_.is_parting()) read_last_entries(directory_, client_);
   if (lost) disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   if (client_.session().closed) {
     if (endpoint_) disconnect(now, poller, {});
@@ -63,6 +65,7 @@ void DaemonLink::connect(Time now, Poller& poller) {
   if (!status) return;
   if (!newcomer) {
     // It has slept through a daemon's life, and so has missed at least the entry with the end.
+    read_last_entries(directory_, client_);
     const Index missed = client_.session().replica.index().next();
     client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, missed});
     return wakers_.nudge();

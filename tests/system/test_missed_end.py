@@ -233,13 +233,10 @@ def overfill_bequest(cluster):
         cluster.json("publish", *(word for name in names for word in ("delete", name)))
 
 
-OUT_OF_REACH = pytest.mark.xfail(reason="the outcome is only in its node's log")
-
-
 @pytest.mark.parametrize("fill, killed", [
     pytest.param(lap_sleepers, False, id="plain"),
-    pytest.param(lap_sleepers, True, id="daemon-killed", marks=OUT_OF_REACH),
-    pytest.param(overfill_bequest, False, id="missed-too-much", marks=OUT_OF_REACH)])
+    pytest.param(lap_sleepers, True, id="daemon-killed"),
+    pytest.param(overfill_bequest, False, id="missed-too-much")])
 def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_cluster, fill,
                                                                           killed):
     cluster = make_cluster().up(1, '[[set]]\nname = "pair"\nranks = "0-1"\n')
@@ -255,6 +252,23 @@ def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_c
     if killed:
         cluster.kill_daemon(0)
     eventually(lambda: not is_running(daemon))
+    sleeper.send_signal(signal.SIGCONT)
+    assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"
+
+
+def test_so_it_does_if_it_has_slept_through_a_whole_daemons_life(make_cluster):
+    cluster = make_cluster().up(1, '[[set]]\nname = "pair"\nranks = "0-1"\n')
+    cluster.json("hold")
+    sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", MEETER], stdout=subprocess.PIPE)
+    with pset.attach(cluster.node(0), rank=1) as peer:
+        pair = peer.rebuild("pair").set
+        os.waitpid(sleeper.pid, os.WUNTRACED)
+        lap_sleepers(cluster)
+        held = peer.meet(pair, timeout=PATIENCE_S)
+        cluster.kill_daemon(0)
+        cluster.restart_daemon(0)
+        eventually(lambda: cluster.pset("end").returncode == 0)
+    cluster.json("down")
     sleeper.send_signal(signal.SIGCONT)
     assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"
 

@@ -1,0 +1,15 @@
+// For a process that wakes when its daemon has gone for good. The entries that it has missed may
+// hold the outcome of its last meeting or change, and the node's log outlives any daemon.
+#pragma once
+
+#include <filesystem>
+
+#include "client/client.hpp"
+
+namespace pset {
+
+// Gives the client the committed entries that it lacks, as far as the log in `directory` can be
+// read. It gives none unless that log is the one that the client has followed.
+void read_last_entries(const std::filesystem::path& directory, Client& client);
+
+}  // namespace pset
