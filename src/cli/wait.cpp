@@ -286,7 +286,8 @@ class NodeWatch {
 
   // `lost` is what to say if no daemon is there either.
   Sight look_elsewhere(const std::optional<Error>& lost) {
-    const std::vector<Address>& peers = job_ == JobId() ? hosts_ : peers_;
+    const std::vector<Address>& hosts = hosts_.empty() && note_ ? note_->some_hosts : hosts_;
+    const std::vector<Address>& peers = job_ == JobId() ? hosts : peers_;
     if (!remote_ && note_ && !peers.empty() && fs::exists(note_->key_file)) {
       remote_.emplace(*note_, job_, peers, known_);
     }
@@ -296,7 +297,7 @@ class NodeWatch {
     }
     // Empty daemons stay for ever, but too few of them can begin no job.
     const bool alive =
-        remote_->watch(kLookInterval) && (remote_->has_job() || !finds_no_majority(hosts_));
+        remote_->watch(kLookInterval) && (remote_->has_job() || !finds_no_majority(hosts));
     // This node's log lacks that end, so nothing has waited for a new job's daemon yet.
     if (remote_->end() && current_time() < std::min(sure_at_, began_ + patience_)) {
       std::this_thread::sleep_for(kLookInterval);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/address.hpp"
+#include "base/stride.hpp"
 #include "daemon/held_port.hpp"
 #include "daemon/shelves.hpp"
 #include "local/end_note.hpp"
@@ -120,6 +121,18 @@ Result<> await_metrics_port(const DaemonOptions& options, Logger& logger) {
               to_string(*options.metrics));
 }
 
+// Every process reads the note, so it must stay short. Neighbours in the list fail together.
+std::vector<Address> some_of(const std::vector<Host>& hosts) {
+  constexpr size_t kMost = 32;
+  const size_t stride = scattering_stride(hosts.size());
+  std::vector<Address> some;
+  for (size_t turn = 0; turn < hosts.size() && some.size() < kMost; ++turn) {
+    const Address address = hosts[turn * stride % hosts.size()].address;
+    if (!is_unknown(address)) some.push_back(address);
+  }
+  return some;
+}
+
 }  // namespace
 
 // A restart writes nothing, so it needs no room on the disk.
@@ -129,6 +142,8 @@ Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
   if (old && old->identity == note.identity && note.scheduled.empty()) {
     note.scheduled = old->scheduled;
   }
+  note.some_hosts =
+      old && old->identity == note.identity ? old->some_hosts : some_of(options.hosts);
   note.wants_name = !options.job.name.empty() && note.scheduled.empty() && !options.allow_unnamed;
   if (old && old->fields() == std::as_const(note).fields()) return {};
   return leave_job_note(lock.directory(), note);

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/descriptor.hpp"
 #include "base/job_identity.hpp"
@@ -32,7 +33,8 @@ struct JobNote {
   Address address;
   std::string key_file;
   bool wants_name = false;  // of each process, since nothing else tells it from another job's
-  PSET_FIELDS(identity, scheduled, address, key_file, wants_name)
+  std::vector<Address> some_hosts;  // of the first, for as long as there is no log to list them
+  PSET_FIELDS(identity, scheduled, address, key_file, wants_name, some_hosts)
 };
 
 // `folder` is the daemon's. If it fails, it leaves the brief note.

@@ -199,7 +199,6 @@ def test_nor_does_it_wait_for_too_few_daemons_to_begin_one(site):
     assert wait.wait(PATIENCE_S) == 1
 
 
-@pytest.mark.xfail(reason="only its daemon had the list of hosts", strict=True)
 def test_wait_follows_a_job_whose_daemon_here_died_before_both_began(site):
     job = Job(site, [1, 2, 3], PSET_JOB="tide")
     for node in job.nodes:
