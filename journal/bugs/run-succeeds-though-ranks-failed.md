@@ -10,5 +10,7 @@
   rank had gone to a spare that had already exited. The layout's deleted sets now count, and so does the order of exits.
 - **Then** a model reviewer showed that the order of exits gave 137 for a job that a spare had finished, if the killed
   rank's wrapper exited last. Now a spare is passed over only if it was seen to exit before the log gave it the rank. A
-  set that was deleted and made again hid a failure too. An idle spare that exits with 0 by itself, unheard and unseen
-  until after it gets a rank, still passes for one that finished at once: nothing in the log tells them apart (`test_nor_does_an_idle_spare_whose_exit_is_seen_late`).
+  set that was deleted and made again hid a failure too.
+- **Last,** an idle spare that exited with 0, unheard and unseen until after it got a rank, passed for one that had finished at once. Nothing in the log tells them apart.
+  But its mailbox shows how far it had read, and its daemon now keeps that for `pset run` to ask. A spare that never read the entry with its rank is passed over.
+  If that daemon has gone too, the order of exits decides as before. `test_nor_does_an_idle_spare_whose_exit_is_seen_late` was seen to fail without this.

@@ -17,6 +17,8 @@ namespace pset::cli {
 
 // After the job's end, daemons pass it on, record it and exit by themselves within this time.
 constexpr Duration kTimeToStop = std::chrono::seconds(2);
+// Disks that take longer are taken to hang.
+constexpr Duration kTimeToCommit = std::chrono::seconds(20);
 
 constexpr uint32_t kMaxLocalNodes = 4000;
 

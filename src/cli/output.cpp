@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <csignal>
 #include <cstdio>
 
 namespace pset::cli {
@@ -51,6 +52,14 @@ void Output::print(const Failure& failure) const {
     write_now(stdout, json_line({{"error", pset_status_name(failure.status())},
                                  {"message", failure.what()}}));
   }
+}
+
+// Children begin with an empty mask, but would inherit SIG_IGN.
+void outlive_readers() {
+  sigset_t broken_pipe;
+  sigemptyset(&broken_pipe);
+  sigaddset(&broken_pipe, SIGPIPE);
+  sigprocmask(SIG_BLOCK, &broken_pipe, nullptr);
 }
 
 void progress(std::string_view line) { write_now(stderr, "pset: " + printable(line) + '\n'); }

@@ -40,6 +40,9 @@ constexpr Duration kProgressInterval = std::chrono::seconds(2);
 // A line on stderr, about work under way.
 void progress(std::string_view line);
 
+// For a command whose status matters more than its output: a closed pipe then only fails the write.
+void outlive_readers();
+
 // A JSON scalar as printable text; null is "-".
 [[nodiscard]] std::string text_of(const Json& value);
 

@@ -79,20 +79,21 @@ class Supervisor {
 
   End run() {
     End end;
-    Duration grace = options_.grace;
+    bool interrupted = false;
     try {
       ClusterPlan plan = options_.cluster;
       plan.nodes += options_.spare_nodes;
       cluster_.start(plan, init_, children_, false);
       launch();
       end = await_end();
-    } catch (const Interrupted& interrupted) {
-      end = end_job({interrupted.exit_code(), "pset run was interrupted"}, Duration::zero());
-      grace = Duration::zero();
+    } catch (const Interrupted& by) {
+      end = {by.exit_code(), "pset run was interrupted"};
+      interrupted = true;
     }
     try {
+      if (interrupted) end = end_job_in_haste(end);
       if (options_.mpi) await_launchers();
-      await_exits(grace);
+      await_exits(interrupted ? Duration::zero() : options_.grace);
     } catch (const Interrupted&) {
       progress("stopping what is left of the job");
     }
@@ -185,7 +186,8 @@ class Supervisor {
     // A spare that has just been given a rank may not show as a member yet.
     if (current_time() - working_ <= std::chrono::seconds(1)) return std::nullopt;
     // The count has those that an operator has added too.
-    if (are_spares(state_, running_ranks())) return End{status(), "only idle spares are left"};
+    if (are_spares(state_, init_.layout, running_ranks()))
+      return End{status(), "only idle spares are left"};
     working_ = current_time();
     return std::nullopt;
   }
@@ -194,6 +196,15 @@ class Supervisor {
   End end_job(const End& end, Duration patience) {
     std::ignore = submit_end(state_, end, patience, [this] { children_.pause(kLookInterval); });
     return find_end(state_).value_or(std::nullopt).value_or(end);
+  }
+
+  // SIGKILL may follow soon, so the ranks don't wait for slow disks to commit the end.
+  End end_job_in_haste(const End& end) {
+    const Result<> ended = submit_end(state_, end, Duration::zero(), [] {});
+    if (ended || ended.error().status != PSET_UNKNOWN)
+      return find_end(state_).value_or(std::nullopt).value_or(end);
+    if (!options_.mpi) signal_workload(SIGTERM);
+    return end_job(end, kTimeToCommit);
   }
 
   // Each gives its ranks their grace, and then passes on the last of their output.
@@ -250,6 +261,7 @@ class Supervisor {
 };
 
 int run(const Context& context, const RunOptions& options) {
+  outlive_readers();
   const End end = Supervisor(context, options).run();
   if (!options.mpi || context.out.is_json()) return conclude(context.out, end);
   // As under mpiexec, standard output is the program's alone.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 #include "cli/replay.hpp"
 #include "directory/slot.hpp"
@@ -17,16 +18,34 @@ std::set<uint32_t> other_than_spares(const Directory& directory, std::set<uint32
   return ranks;
 }
 
+// A spare may have chosen its own label. Then no process shows under its rank, as for one that has
+// yet to attach, and only a count tells: each needs an idle spare that is no other rank's.
+bool are_spares_of_other_labels(const Directory& directory, const Layout& layout,
+                                const std::set<uint32_t>& ranks, size_t known_spares) {
+  bool doubtful = std::ranges::any_of(layout.sets, [&](const LayoutSet& set) {
+    return std::ranges::any_of(expand(set.ranks),
+                               [&](uint32_t rank) { return ranks.contains(rank); });
+  });
+  for (ProcessId id(1); id <= directory.processes().highest(); id = id.next()) {
+    const std::optional<ProcessRecord> record = directory.process(id);
+    if (!record || record->spare) continue;
+    // One that has left may be any rank, which is still writing its results.
+    doubtful |= record->label.launch == 0 ? ranks.contains(record->label.rank)
+                                          : directory.processes().departure(id) == Cause::kLeft;
+  }
+  return !doubtful && known_spares + ranks.size() <= directory.spare_count();
+}
+
 class Places {
  public:
   Places(const std::filesystem::path& state, const Layout& layout, const ExitStatuses& exits,
          const std::set<uint32_t>& running)
-      : layout_(layout), exits_(exits) {
+      : state_(state), layout_(layout), exits_(exits) {
     try {
       Replay replay(state);
       replay.run([&](const Event& event) {
         if (event.change == nullptr) return;
-        note_spares(*event.change, event.time);
+        note_spares(event);
         for (const SetChange& changed : event.change->sets) {
           const std::string& name = changed.set.name;
           // The layout's ranks are what was launched, even if the program has deleted their set.
@@ -71,15 +90,16 @@ class Places {
   struct Succession {
     ProcessId predecessor;
     Duration time{};
+    Index index;
   };
 
-  void note_spares(const Change& change, Duration time) {
-    for (const Enlisted& pairs : change.enlisted) {
+  void note_spares(const Event& event) {
+    for (const Enlisted& pairs : event.change->enlisted) {
       if (pairs.predecessor == ProcessId()) continue;
       for (uint32_t pair = 0; pair <= pairs.followers; ++pair) {
         const ProcessId spare(pairs.spare.value + pair);
         const ProcessId predecessor(pairs.predecessor.value + pair);
-        successions_[spare] = {predecessor, time};
+        successions_[spare] = {predecessor, event.time, event.index};
         successors_[predecessor] = spare;
       }
     }
@@ -107,7 +127,8 @@ class Places {
       const Succession came = found == successions_.end() ? Succession() : found->second;
       if (const std::optional<RankExit> exit = exit_of(process)) {
         // The job may give a rank to a spare of whose exit it has yet to hear.
-        if (exit->time >= came.time) return exit->status == 0;
+        if (exit->time >= came.time && !(cause != Cause::kLeft && died_before(process, came.index)))
+          return exit->status == 0;
       } else if (cause) {
         const Label label = label_of(process);
         return cause == Cause::kLeft && !(label.launch == 0 && busy_.contains(label.rank));
@@ -117,12 +138,22 @@ class Places {
     return false;
   }
 
+  // Its exit may have been seen late, as behind a wrapper. Its daemon knows how far it had read.
+  [[nodiscard]] bool died_before(ProcessId spare, Index entry) const {
+    const std::optional<ProcessRecord> record = directory_.process(spare);
+    if (!record || entry == Index()) return false;
+    const Result<admin::Status> status =
+        admin::call(node_directory(state_, record->node.value), admin::GetStatus{.spare = spare});
+    return status && status->last_read != Index() && status->last_read < entry;
+  }
+
   // One that never attached has the id that was kept for its rank.
   [[nodiscard]] Label label_of(ProcessId process) const {
     const std::optional<ProcessRecord> record = directory_.process(process);
     return record ? record->label : Label{0, process.value - 1};
   }
 
+  const std::filesystem::path& state_;
   const Layout& layout_;
   const ExitStatuses& exits_;
   Directory directory_;
@@ -135,11 +166,14 @@ class Places {
 
 }  // namespace
 
-bool are_spares(const std::filesystem::path& state, const std::set<uint32_t>& ranks) {
+bool are_spares(const std::filesystem::path& state, const Layout& layout,
+                const std::set<uint32_t>& ranks) {
   try {
     Replay replay(state);
     replay.run([](const Event& /*event*/) {});
-    return other_than_spares(replay.directory(), ranks).empty();
+    const std::set<uint32_t> others = other_than_spares(replay.directory(), ranks);
+    return others.empty() || are_spares_of_other_labels(replay.directory(), layout, others,
+                                                        ranks.size() - others.size());
   } catch (const Failure&) {
     return false;  // then the patience decides
   }

@@ -17,7 +17,8 @@ struct RankExit {
 using ExitStatuses = std::map<uint32_t, RankExit>;
 
 // Whether the log shows each of these ranks in the layout as an idle spare.
-[[nodiscard]] bool are_spares(const std::filesystem::path& state, const std::set<uint32_t>& ranks);
+[[nodiscard]] bool are_spares(const std::filesystem::path& state, const Layout& layout,
+                              const std::set<uint32_t>& ranks);
 
 // Whether every rank of every set that can't shrink was finished, by the process that it was
 // launched as or by a spare in its place; and, without such ranks, whether any process finished.

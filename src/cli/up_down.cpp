@@ -10,9 +10,6 @@
 namespace pset::cli {
 namespace {
 
-// Disks that take longer are taken to hang.
-constexpr Duration kTimeToCommit = std::chrono::seconds(20);
-
 int up(const Context& context, const ClusterPlan& plan) {
   const std::filesystem::path state = state_directory(context.dir);
   const admin::Init init = plan.job.request();

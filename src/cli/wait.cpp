@@ -78,7 +78,11 @@ class ClusterWatch {
   // As await_successor() does for a daemon's directory.
   std::optional<End> await_next_run(Duration patience) {
     const Duration handover = std::min(patience, kHandoverTime);
-    if (handover == Duration::zero()) return std::nullopt;
+    // No run starts on the shelf, and the next to be put there is not the one that was asked for.
+    const fs::path folder = fs::canonical(dir_);
+    const bool shelved = is_local_cluster(folder.parent_path()) &&
+                         folder == previous_directory(folder.parent_path());
+    if (handover == Duration::zero() || shelved) return std::nullopt;
     const std::optional<JobIdentity> first = run_in(dir_);
     std::optional<End> end = look().end;
     if (!end) return std::nullopt;
@@ -325,6 +329,7 @@ class NodeWatch {
 };
 
 int wait(const Context& context, const WaitOptions& options) {
+  outlive_readers();
   if (!fs::is_directory(context.dir)) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", context.dir.string());
   }

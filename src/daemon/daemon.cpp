@@ -29,7 +29,7 @@ Daemon::Daemon(uv_loop_t* loop, std::shared_ptr<const DaemonOptions> options)
       metrics_(loop, {.max_request_bytes = kMaxHttpRequestBytes,
                       .terminator = "\r\n\r\n",
                       .on_request = [this](ExchangeId id, std::string_view request) {
-                        metrics_.reply(id, metrics_response(request, status(true)));
+                        metrics_.reply(id, metrics_response(request, status({.roster = true})));
                       }}) {}
 
 Result<> Daemon::run(DirectoryLock lock) {
@@ -146,9 +146,9 @@ void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
       decode<admin::Request>(bytes.substr(admin::kBanner.size()));
   const auto* get = request ? std::get_if<admin::GetStatus>(&*request) : nullptr;
   const auto answer = [this, id,
-                       with_roster = get != nullptr && get->roster](const Result<>& fate) {
+                       asked = get != nullptr ? *get : admin::GetStatus()](const Result<>& fate) {
     admin_.reply(
-        id, admin::with_banner(fate ? admin::Reply(status(with_roster))
+        id, admin::with_banner(fate ? admin::Reply(status(asked))
                                     : admin::Failure{fate.error().status, fate.error().message}));
   };
   if (!request) {
@@ -184,12 +184,13 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
              request);
 }
 
-admin::Status Daemon::status(bool with_roster) const {
+admin::Status Daemon::status(const admin::GetStatus& asked) const {
   admin::Status status{::getpid(),          options_->self,         counters_,
                        life_->disk_error(), options_->is_listed(),  life_->is_unsure(),
                        life_->end_nearby(), life_->next_run_shows()};
-  add_node_status(status, life_->node(), current_time(), with_roster);
+  add_node_status(status, life_->node(), current_time(), asked.roster);
   if (status.self && !status.disk_error.empty()) status.voteless.set(*status.self);
+  status.last_read = life_->last_read(asked.spare);
   if (life_->is_superseded()) status.ended.reset();
   if (in_touch_at_) status.since_in_touch = current_time() - *in_touch_at_;
   return status;

@@ -32,7 +32,7 @@ class Daemon {
 
   void serve_admin(ExchangeId id, std::string_view bytes);
   void dispatch(const admin::Request& request, const Operations::Answer& answer);
-  [[nodiscard]] admin::Status status(bool with_roster) const;
+  [[nodiscard]] admin::Status status(const admin::GetStatus& asked) const;
 
   uv_loop_t* loop_;
   WorkingSet working_set_{loop_};
@@ -45,7 +45,7 @@ class Daemon {
   ExchangeServer admin_;
   ExchangeServer metrics_;
   std::unique_ptr<Life> life_;
-  WaitNotice waiting_{logger_, [this] { return status(false); }};
+  WaitNotice waiting_{logger_, [this] { return status({}); }};
 
   std::optional<Time> in_touch_at_;
   Time wake_at_ = kNever;

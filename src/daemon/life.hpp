@@ -54,6 +54,9 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   [[nodiscard]] bool is_unsure() const { return unsure_ || is_superseded(); }
   [[nodiscard]] const std::optional<admin::EndNearby>& end_nearby() const { return end_nearby_; }
   [[nodiscard]] bool next_run_shows() const { return next_run_shows_; }
+  [[nodiscard]] Index last_read(ProcessId spare) const {
+    return local_ ? local_->last_read(spare) : Index();
+  }
   void note_next_run() { next_run_shows_ = true; }
 
  private:

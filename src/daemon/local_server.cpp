@@ -68,6 +68,7 @@ class LocalServer::Server {
   }
 
   [[nodiscard]] std::string take_refusal() { return std::exchange(refusal_, {}); }
+  [[nodiscard]] Index last_read(ProcessId process) const { return desk_.last_read(process); }
 
   [[nodiscard]] Time deadline() const {
     const bool idle = connections_.empty() && listening_;
@@ -222,9 +223,9 @@ class LocalServer::Server {
 
   void drop(ConnectionId id, const Error& error) {
     if (error.status == PSET_BAD_ARGUMENT) connections_.at(id)->complain(error);
-    connections_.erase(id);
     places_.closed(id);
-    desk_.closed(id);
+    desk_.closed(id);  // it asks how far the connection has read
+    connections_.erase(id);
   }
 
   [[nodiscard]] Kernel kernel() {
@@ -236,7 +237,11 @@ class LocalServer::Server {
       if (const LocalConnection* connection = find(id)) tethers_.tie(attach, connection->tether());
     };
     const auto is_gone = [this](RequestId attach) { return tethers_.is_gone(attach); };
-    return {is_debugged, tie, is_gone, read_boot_id()};
+    const auto reached = [this](ConnectionId id) {
+      const LocalConnection* connection = find(id);
+      return connection ? connection->reached() : Index();
+    };
+    return {is_debugged, tie, is_gone, read_boot_id(), reached};
   }
 
   [[nodiscard]] LocalConnection* find(ConnectionId id) const {
@@ -295,6 +300,8 @@ void LocalServer::after_flush(Time now, const Effects& effects) {
 void LocalServer::keep_strangers_waiting(bool waiting) { server_->keep_strangers_waiting(waiting); }
 
 std::string LocalServer::take_refusal() { return server_->take_refusal(); }
+
+Index LocalServer::last_read(ProcessId process) const { return server_->last_read(process); }
 
 Time LocalServer::deadline() const { return server_->deadline(); }
 

@@ -31,6 +31,7 @@ class LocalServer {
 
   // As the Desk's.
   void keep_strangers_waiting(bool waiting);
+  [[nodiscard]] Index last_read(ProcessId process) const;
 
   // Runs timers, and hands the node what processes have asked for.
   void before_flush(Time now);

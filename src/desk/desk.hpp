@@ -43,6 +43,7 @@ class Desk {
 
   // Some of the applied entries from `first` on; none if that one is not at hand yet.
   [[nodiscard]] Missed missed_from(Index first);
+  [[nodiscard]] Index last_read(ProcessId process) const { return residents_.last_read(process); }
 
  private:
   struct Connection {

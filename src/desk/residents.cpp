@@ -29,7 +29,7 @@ void Residents::claim(ConnectionId from, ProcessId process) {
 
 void Residents::release(ConnectionId from, ProcessId process) {
   const bool unclaimed = owns(ConnectionId(), process);
-  if (unclaimed || owns(from, process)) report(process, Cause::kCrashed);
+  if (unclaimed || owns(from, process)) see_die(process, from);
 }
 
 // The process's own library sees this, and says it again for as long as it is true. But it counts
@@ -51,7 +51,7 @@ void Residents::closed(ConnectionId connection) {
   pulses_.erase(connection);
   pulsed_.erase(connection);
   for (const auto& [process, resident] : residents_) {
-    if (resident.owner == connection) report(process, Cause::kCrashed);
+    if (resident.owner == connection) see_die(process, connection);
   }
   for (auto& [request, owner] : expected_) {
     if (owner == connection) owner = ConnectionId();
@@ -94,6 +94,7 @@ void Residents::admit(const Attached& attached) {
   Resident& resident = residents_[attached.process];
   resident.heard = watch_;
   resident.attach = attached.request;
+  resident.came_as_spare = attached.spare;
   if (const auto expected = expected_.extract(attached.request)) {
     resident.owner = expected.mapped();
     if (resident.owner == ConnectionId()) report(attached.process, Cause::kCrashed);
@@ -214,6 +215,17 @@ void Residents::judge_silence(Time now) {
 void Residents::report(ProcessId process, Cause cause) {
   Report& last = reports_.try_emplace(process, Report{cause}).first->second;
   if (last.cause == Cause::kFrozen && cause != Cause::kFrozen) last = {cause};
+}
+
+void Residents::see_die(ProcessId process, ConnectionId connection) {
+  if (residents_.at(process).came_as_spare)
+    last_read_.try_emplace(process, kernel_.reached(connection));
+  report(process, Cause::kCrashed);
+}
+
+Index Residents::last_read(ProcessId process) const {
+  const auto found = last_read_.find(process);
+  return found == last_read_.end() ? Index() : found->second;
 }
 
 bool Residents::owns(ConnectionId connection, ProcessId process) const {

@@ -22,6 +22,8 @@ struct Kernel {
   // True only if the process is certainly dead. It may have been tied under an earlier daemon.
   std::function<bool(RequestId)> is_gone = [](RequestId) { return false; };
   BootId boot;
+  // The last entry that the connection's OS process has read; 0 if that is not known.
+  std::function<Index(ConnectionId)> reached = [](ConnectionId) { return Index(); };
 };
 
 class Residents {
@@ -59,6 +61,9 @@ class Residents {
   [[nodiscard]] bool awaits_any() const;
   // As the directory has them.
   [[nodiscard]] const std::set<ProcessId>& live() const { return live_; }
+  // The last entry that a process had read, if it came as a spare and this daemon saw it die.
+  // Otherwise 0.
+  [[nodiscard]] Index last_read(ProcessId process) const;
 
  private:
   struct Resident {
@@ -66,6 +71,7 @@ class Residents {
     Duration heard{};    // on the watch
     RequestId attach;    // 0 until the directory knows the process
     Spell hung_in;       // when it was last reported as hung
+    bool came_as_spare = false;
   };
   struct Report {
     Cause cause = Cause::kCrashed;
@@ -84,6 +90,7 @@ class Residents {
   [[nodiscard]] bool is_deserted(Time now) const;
   void judge_silence(Time now);
   void report(ProcessId process, Cause cause);
+  void see_die(ProcessId process, ConnectionId connection);
   [[nodiscard]] bool owns(ConnectionId connection, ProcessId process) const;
 
   Node& node_;
@@ -94,6 +101,7 @@ class Residents {
   std::set<ConnectionId> pulsed_;               // since the last flush
   std::map<RequestId, ConnectionId> expected_;  // 0 once the connection has closed
   std::map<ProcessId, Report> reports_;
+  std::map<ProcessId, Index> last_read_;
   Time look_at_ = kNever;  // for the dead among those whom nobody has claimed
   // The watch runs only while this daemon does, is in touch, and evictions are not held.
   Duration watch_{};

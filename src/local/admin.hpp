@@ -24,7 +24,8 @@ constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 // Answered at once, from what this daemon knows.
 struct GetStatus {
   bool roster = false;  // also fill in Status::roster and reserves
-  PSET_FIELDS(roster)
+  ProcessId spare;      // of which to fill in Status::last_read
+  PSET_FIELDS(roster, spare)
 };
 
 // Mints a job id and begins the job. Answered when its fate is known, which can take `patience`
@@ -138,12 +139,13 @@ struct Status {
   std::optional<End> ended;
 
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
+  Index last_read;                         // by that spare, if this daemon saw it die; otherwise 0
 
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
-              since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows)
+              since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read)
 };
 
 struct Failure {

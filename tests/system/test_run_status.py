@@ -1,5 +1,6 @@
 """What `pset run` exits with when its program does not end the job."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -88,7 +89,6 @@ def test_a_spare_finishes_a_rank_whose_wrapper_exits_last(make_cluster):
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.xfail(reason="nothing tells it from a spare that finished at once")
 def test_nor_does_an_idle_spare_whose_exit_is_seen_late(make_cluster):
     cluster = make_cluster()
     layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
@@ -135,12 +135,24 @@ def test_a_closing_line_that_cannot_be_written_changes_no_status(make_cluster, s
             assert done.returncode == status and "No space" in done.stderr
 
 
-@pytest.mark.xfail(reason="pset run knows its spares by their labels")
-def test_a_job_ends_with_only_a_spare_of_another_label_left(make_cluster):
+def test_nor_does_a_reader_that_has_gone(make_cluster):
     cluster = make_cluster()
     layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0"\n')
-    program = """import os, pset
-me = pset.attach(launch=int(os.environ["PSET_RANK"]))
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "w") as pipe:
+        for program, status in ("exit 75", 75), ("echo lost; exit 0", 128 + signal.SIGPIPE):
+            for words in ["run", "--layout", layout, "--", "sh", "-c", program], ["wait"]:
+                assert subprocess.call([BIN / "pset", words[0], "--dir", cluster.dir, *words[1:]],
+                                       stdout=pipe, stderr=pipe) == status
+
+
+@pytest.mark.parametrize("label", ["launch=1", "rank=0"])
+def test_a_job_ends_with_only_a_spare_of_another_label_left(make_cluster, label):
+    cluster = make_cluster()
+    layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0"\n')
+    program = f"""import os, pset
+me = pset.attach(role=pset.Role.SPARE, {label}) if os.environ["PSET_RANK"] == "1" else pset.attach()
 me.rebuild("ocean")
 me.leave()"""
     done = cluster.pset("run", "--layout", layout, "--spares", 1, "--patience", "4s", "--",
