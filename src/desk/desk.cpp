@@ -110,7 +110,10 @@ DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
   }
   if (effects.restored || !effects.applied.empty()) meetings_.prune();
   replayed_ = replayed_ || (node_.applied() != Index() && !node_.is_replaying());
-  if (effects.confirmed) requests_.confirm(*effects.confirmed, replies_);
+  if (effects.confirmed) {
+    requests_.confirm(*effects.confirmed, replies_);
+    residents_.confirm(*effects.confirmed);
+  }
   confirmed_ = effects.confirmed.value_or(confirmed_);
 
   std::erase_if(unattended_, [&](ConnectionId id) {

@@ -85,8 +85,20 @@ void Residents::note_hold() {
   for (auto& [process, resident] : residents_) {
     resident.heard = watch_;
     resident.hung_in = {};
+    resident.overdue = {};
   }
   for (auto& [process, report] : reports_) report.sent_in = {};
+}
+
+// One that has not come back counts as crashed, which no hold excuses. But it may only be stopped,
+// under a hold that was among the entries which this daemon lacked.
+void Residents::confirm(Ticket ticket) {
+  if (!std::exchange(awaits_answer_, false)) return;
+  for (const auto& [process, resident] : residents_) {
+    if (resident.owner != ConnectionId() || resident.overdue == Ticket()) continue;
+    if (resident.overdue <= ticket) report(process, Cause::kCrashed);
+    awaits_answer_ |= resident.overdue > ticket;
+  }
 }
 
 void Residents::admit(const Attached& attached) {
@@ -194,9 +206,14 @@ void Residents::judge_silence(Time now) {
   if (watch_ - judged_ < timeout / 32) return;
   judged_ = watch_;
   const bool deserted = is_deserted(now);
+  Ticket ask;
   for (auto& [process, resident] : residents_) {
     if (resident.owner == ConnectionId()) {
-      if (deserted || watch_ - resident.heard >= timeout) report(process, Cause::kCrashed);
+      if (resident.overdue != Ticket() || !(deserted || watch_ - resident.heard >= timeout))
+        continue;
+      if (ask == Ticket()) ask = node_.ask_latest(now);
+      resident.overdue = ask;
+      awaits_answer_ = true;
       continue;
     }
     if (watch_ - resident.heard < timeout) continue;

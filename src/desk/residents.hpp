@@ -53,6 +53,8 @@ class Residents {
   void absorb(const Change& change);
   // In place of the changes after entry `after`: the job's live processes at a snapshot.
   void restore(Index after, const Attachments& live);
+  // Asks for 'latest' up to this one are answered. Tell it after the changes.
+  void confirm(Ticket ticket);
 
   // Silence is judged whenever the daemon is awake. Beats at their usual pace precede the deadline.
   void flush(Time now);
@@ -71,6 +73,7 @@ class Residents {
     Duration heard{};    // on the watch
     RequestId attach;    // 0 until the directory knows the process
     Spell hung_in;       // when it was last reported as hung
+    Ticket overdue;      // an ask for 'latest', made when nobody had claimed it in time
     bool came_as_spare = false;
   };
   struct Report {
@@ -102,7 +105,8 @@ class Residents {
   std::map<RequestId, ConnectionId> expected_;  // 0 once the connection has closed
   std::map<ProcessId, Report> reports_;
   std::map<ProcessId, Index> last_read_;
-  Time look_at_ = kNever;  // for the dead among those whom nobody has claimed
+  bool awaits_answer_ = false;  // some resident may be `overdue`
+  Time look_at_ = kNever;       // for the dead among those whom nobody has claimed
   // The watch runs only while this daemon does, is in touch, and evictions are not held.
   Duration watch_{};
   Duration judged_{};

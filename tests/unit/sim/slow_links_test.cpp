@@ -83,6 +83,34 @@ TEST(SlowLinks, AnEmptiedDaemonKeepsItsProcessWhileItsSnapshotComes) {
 
 TEST(SlowLinks, SoDoesOneWithAnOldDisk) { restart_behind_a_slow_snapshot(false); }
 
+TEST(SlowLinks, AHoldKeepsASleeperWhoseDaemonHasYetToFetchIt) {
+  Stage stage({.nodes = 3}, ocean_of(3));
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  const Machine home = stage.leaves().at(0);
+  stage.run_for(2s);
+  const size_t records = stage.daemon(home).disk().records();
+  for (int number = 0; number < 200; ++number) {
+    ASSERT_EQ(stage.publish(*ranks[home], create(fmt::format("s{:040}", number))).status, PSET_OK);
+  }
+  Daemon& asked = stage.daemon(stage.coordinator());
+  asked.post([&] {
+    asked.node().submit(asked.now(),
+                        {.id = RequestId(1), .base = asked.node().applied(), .action = Hold{}});
+  });
+  stage.run_for(2s);
+  stage.population.excuse_all();
+  ranks[home]->program().pause();
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(2000);
+  stage.kill_daemon(home);
+  stage.daemon(home).disk().roll_back(records);
+  stage.daemon(home).start();
+  stage.run_for(7s);
+  ASSERT_FALSE(stage.daemon(home).node().directory().held());
+  ASSERT_TRUE(stage.eventually([&] { return stage.daemon(home).node().directory().held(); }, 120s));
+  stage.run_for(10s);
+  EXPECT_THAT(stage.members("ocean"), testing::Contains(home + 1));
+}
+
 TEST(Overruns, ASuccessorIsGivenTheTimeThatTheWorkTookItsPredecessor) {
   Stage stage(5);
   const auto work = [&] {
