@@ -84,7 +84,8 @@ Time OpenBatch::give_up_on_missing_ranks() {
     state_.startup_due = moment_.now + directory_.layout().startup_limit;
   }
   const Time due = std::max(state_.startup_due, state_.began + grace);
-  if (moment_.now < due) return due;
+  // An attach that waits may be a missing rank's. The next batch takes it.
+  if (moment_.now < due || state_.inbox.size(Urgency::kComingOrGoing) != 0) return due;
   if (Runs missing = state_.startup.missing(); !missing.empty()) {
     writer_.add({.departed = {{std::move(missing), Cause::kNeverCame}}});
   }

@@ -18,7 +18,8 @@ class Round {
 
   Batch run() && {
     const bool bulk = moment_.epochs != 0;
-    const bool awaited = state_.has_awaited_crowd();
+    const bool last_call = state_.startup.is_under_way() && moment_.now >= state_.startup_due;
+    const bool awaited = last_call || state_.has_awaited_crowd();
     take_deaths();
     take_absentees();
     // An operator's word may be about the very nodes whose attaches wait.

@@ -54,6 +54,18 @@ TEST(Startup, HonoursTheLaunchOfASetThatIsStillWaiting) {
   EXPECT_EQ(job.show("mpi"), "mpi@2: 4 2");
 }
 
+TEST(Startup, GivesUpOnNoRankWhoseAttachHasWaitedThroughTheLimit) {
+  for (const bool ordered : {false, true}) {
+    Job job(kCoupled, 1);
+    for (const uint32_t rank : {1, 2, 3, 4}) job.send(Attach{.label = {0, rank}}, 0, rank);
+    if (ordered) job.send(Drain{.node = NodeId(9)});
+    job.now += 2min;
+    job.step(0);
+    job.settle();
+    EXPECT_EQ(job.show("coupled"), "coupled@1: 1 2 3 4 5 0") << ordered;
+  }
+}
+
 TEST(Startup, GivesUpOnMissingRanksAMinuteAfterTheFirstAttach) {
   Job job(kCoupled);
   job.pass(1h);
