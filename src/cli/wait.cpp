@@ -165,7 +165,9 @@ class NodeWatch {
                               "the job's other daemons went while this node was out of touch, so "
                               "it may have ended; another node's log would tell"}};
       }
-      return {.end = std::move(end), .hindrance = status ? hindrance_in(*status) : ""};
+      // A daemon hears no beats while it has no seat, as on a full disk, though the job is sound.
+      const bool tells = status && (remote_ ? !remote_->has_quorum() : status->self.has_value());
+      return {.end = std::move(end), .hindrance = tells ? hindrance_in(*status) : ""};
     }
     if (log_has_changed()) {
       if (std::optional<End> end = learn_from_log()) return {end};
@@ -328,11 +330,24 @@ class NodeWatch {
   std::optional<EmptyWatch> empty_;
 };
 
+// A daemon that was started just before makes it only once it has resolved its hosts.
+void await_directory(const fs::path& dir, Duration patience) {
+  if (!fs::exists(dir) && patience != Duration::zero()) {
+    progress(fmt::format("{} does not exist; waiting up to {} for a daemon to make it",
+                         dir.string(), format_duration(patience)));
+  }
+  for (Duration waited{}; waited < patience && !fs::exists(dir); waited += kPollInterval) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  if (!fs::is_directory(dir))
+    throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", dir.string());
+}
+
 int wait(const Context& context, const WaitOptions& options) {
   outlive_readers();
-  if (!fs::is_directory(context.dir)) {
-    throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", context.dir.string());
-  }
+  await_directory(context.dir, options.timeout == Duration::zero()
+                                   ? options.patience
+                                   : std::min(options.patience, options.timeout));
   require_own_folder(context.dir);
   const auto is_cluster = [&] { return daemon_directories(context.dir)[0] != context.dir; };
   bool cluster = is_cluster();

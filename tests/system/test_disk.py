@@ -419,3 +419,18 @@ def test_a_check_tells_of_a_repair_that_no_disk_has_taken_and_no_call_shows_it(j
             early = [m.rebuild_start("coupled", 7 + n) for n, m in enumerate(members)]
         outcomes = [request.result() for request in [*early, joining]]
         assert {(met.set.version, met.value) for met in outcomes} == {(2, 7)}
+
+
+@pytest.mark.parametrize("has_note", [False, True])
+def test_a_joiner_with_a_full_disk_does_not_take_a_sound_job_for_stalled(job, has_note):
+    hand = by_hand.Job(job, [1, 2, 3])
+    hand.dir(4).mkdir(0o700)
+    if has_note:
+        hand.start(4)
+        hand.kill(4)
+    hand.begin()
+    hand.dir(4).with_suffix(".full").touch()
+    hand.start(4)
+    eventually(lambda: hand.status(4).get("job") == hand.id)
+    done = hand.pset(4, "wait", "--stall=2s", "--timeout=4s")
+    assert done.returncode == 1 and "has not ended after" in done.stderr, done.stderr

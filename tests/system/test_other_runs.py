@@ -240,3 +240,11 @@ def test_a_folder_that_is_removed_after_the_end_stays_removed(site):
     job.dir(1).rename(site.folder / "gone")
     time.sleep(7)  # an idle daemon looks every 5 to 6 s
     assert not job.dir(1).exists()
+
+
+def test_wait_outlasts_a_daemon_that_has_yet_to_make_its_folder(site):
+    job = Job(site, [1], PSET_JOB="tide")
+    wait = job.start_pset(1, "wait")
+    assert "waiting up to" in wait.stderr.readline()
+    assert job.begin().pset(1, "end", "--status=7").returncode == 0
+    assert wait.wait(PATIENCE_S) == 7
