@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include "storage/data_directory.hpp"
-
 namespace pset {
 
 using log_format::kRecordHeaderBytes;
@@ -56,7 +54,9 @@ bool StoredLog::is_cut_short(const std::filesystem::path& dir) const {
   if (state_.base > Index())
     return end_.offset == log_format::kFileHeaderBytes + last_record_.size();
   const bool is_new = header_ && intact_size_ == file_.size();
-  return !has_records() && !is_new && id_of(dir / log_format::kArchiveName).has_value();
+  std::error_code missing;
+  return !has_records() && !is_new &&
+         std::filesystem::exists(dir / log_format::kArchiveName, missing);
 }
 
 // Without its archive a snapshot is as good as damaged: it would pass for one that has a history.
