@@ -60,7 +60,7 @@ auto* const kRecv =
 
 bool is_break(int error) {
   return error == ECONNRESET || error == ETIMEDOUT || error == EPIPE || error == EHOSTUNREACH ||
-         error == ENETUNREACH || error == ECONNABORTED;
+         error == ENETUNREACH || error == ECONNABORTED || error == ECONNREFUSED;
 }
 
 bool is_in(const void* caller, const char* library) {
@@ -101,7 +101,10 @@ extern "C" [[gnu::visibility("default")]] signed char ucp_ep_create(
   }
   const EndpointParameters handled{parameters->fields | EndpointParameters::kHasHandler,
                                    parameters->address, 0, on_endpoint_error, nullptr};
-  return create(worker, &handled, endpoint);
+  constexpr signed char kUnreachable = -6;
+  const signed char status = create(worker, &handled, endpoint);
+  if (status == kUnreachable) report_break();  // MPICH aborts next
+  return status;
 }
 
 // Another library's constructor may call these before ours has run.
