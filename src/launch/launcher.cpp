@@ -9,6 +9,7 @@
 #include "base/overloaded.hpp"
 #include "launch/crew.hpp"
 #include "launch/environment.hpp"
+#include "launch/interfaces.hpp"
 #include "launch/peer_watch.hpp"
 #include "launch/slots.hpp"
 #include "wire/stream.hpp"
@@ -35,6 +36,8 @@ class Launcher {
       slots_->serve(current_time());
       crew_.serve(current_time());
       serve_peers();
+      // Before the failures that it may explain.
+      if (interfaces_.take_change()) events_.emplace_front(Flapped{});
       events_.emplace_back(Tick{slots_->touch_until(), crew_.is_in_barrier()});
       const bool acted = decide();
       if (status_) return *status_;
@@ -95,6 +98,7 @@ class Launcher {
   void wait() {
     crew_.tidy();
     Poller poller;
+    poller.add(interfaces_.descriptor(), [] {});
     crew_.watch(poller);
     poller.add(signals_.get(), [this] { take_signals(); });
     poller.add(slots_->descriptor(), [] {});
@@ -117,6 +121,7 @@ class Launcher {
   Machine machine_;
   Crew crew_;
   PeerWatch peers_;
+  Interfaces interfaces_;
   std::unique_ptr<Slots> slots_;
   std::optional<int> status_;
   bool suspending_ = false;  // once the machine has stopped the ranks

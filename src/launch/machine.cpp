@@ -119,6 +119,8 @@ void Machine::on(const RankFailed& failed) {
 
 void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.size(); }
 
+void Machine::on(Flapped /*flapped*/) { unsettled_until_ = clocks_.now + kAftermath; }
+
 void Machine::on(Halted /*halted*/) {
   if (phase_ == Phase::kRunning) {
     lost_touch_ = false;
@@ -277,7 +279,8 @@ void Machine::note(Ending ending, Duration ago) {
   ending.wall_time = clocks_.wall_time - ago;
   // Whatever happens while a node's ranks are stopped, or just after an outage, may have happened
   // because of that.
-  if (phase_ == Phase::kStopped || clocks_.now < doubtful_until_) {
+  if (phase_ == Phase::kStopped || clocks_.now < doubtful_until_ ||
+      (uses_network_ && clocks_.now < unsettled_until_)) {
     if (!excused_ && (ending.is_failure() || ending.is_crash())) excused_ = ending;
     ending.kind = Kind::kOutOfTouch;
   }

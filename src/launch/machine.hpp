@@ -56,6 +56,9 @@ struct RankFailed {
 // A rank has called MPI_Init.
 struct MpiBegan {};
 
+// One of the node's network interfaces has gone down or come up.
+struct Flapped {};
+
 // The warden has stopped the ranks, since the launcher did not run.
 struct Halted {};
 
@@ -105,8 +108,9 @@ struct Tick {
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Halted, RanksGone, Checked,
-                           Confirmed, Isolated, Deserted, JobEnded, Unfit, Signalled, Tick>;
+using Event =
+    std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, Halted, RanksGone, Checked,
+                 Confirmed, Isolated, Deserted, JobEnded, Unfit, Signalled, Tick>;
 
 // ---- Effects ----
 
@@ -207,6 +211,7 @@ class Machine {
   void on(const RankExited& exited);
   void on(const RankFailed& failed);
   void on(MpiBegan);
+  void on(Flapped);
   void on(Halted);
   void on(RanksGone gone);
   void on(Checked checked);
@@ -260,6 +265,7 @@ class Machine {
   bool uses_network_ = false;       // its ranks have MPI connections to other nodes
   bool lost_touch_ = false;         // that, and no pause of ours, is why they were last stopped
   Time doubtful_until_;             // the aftermath of that
+  Time unsettled_until_;            // that of Flapped, in whichever world
   std::optional<Time> held_until_;  // no rank of an earlier world runs after this
   bool releasing_ = false;          // that time has come, and a majority has been asked
   Time touch_until_;                // as of the last Tick

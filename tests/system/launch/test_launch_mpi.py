@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import eventually
+from test_shortage import ran_in_own_network
 
 
 def shared_files(pid):
@@ -93,6 +94,35 @@ def test_mpi_abort_ends_the_job_and_uses_no_spare(start_world, probe):
     assert "rank 5 (atmosphere/1, on node 2) called MPI_Abort" in world.errors.read_text()
     programs = re.findall(r'"rank": (\d),.*"program": (\d)', world.output.read_text())
     assert sorted(programs) == [(str(rank), str(int(rank < 4))) for rank in range(6)]
+
+
+@pytest.mark.parametrize("probe", ["mpich", "open-mpi-4"], indirect=True)
+def test_a_connection_that_is_refused_restarts_the_world(start_world, probe, request):
+    if ran_in_own_network(request, "nft 'add table ip t; add chain ip t c { type filter hook input "
+                                   "priority 0; }; add rule ip t c tcp dport 2000-2099 reject'"):
+        return
+    world = start_world(program=[probe, "."], env=os.environ | {
+        "OMPI_MCA_btl_tcp_port_min_v4": "2000", "UCX_TCP_PORT_RANGE": "2000-2099",
+        "UCX_TLS": "tcp"})
+    eventually(lambda: re.search("restarting .* lost a connection", world.errors.read_text()), 20)
+
+
+def test_so_does_an_abort_just_after_an_interface_has_gone_down(start_world, request):
+    if ran_in_own_network(request, "ip link add port up type ifb && ip addr add 10.0.0.1 dev port"):
+        return
+    world = start_world("--nodes", 2, layout='[[set]]\nname = "all"\nranks = "0-1"\n',
+                        program=["bash", "-c", """
+        echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -r _ <&$PMI_FD
+        [ $PSET_WORLD_RANK$PSET_RESTARTS = 00 ] && ip link set port down && exit 14; sleep 600"""])
+    eventually(lambda: "restarting" in world.errors.read_text(), 20)
+
+
+@pytest.mark.xfail(reason="nothing tells it from a model that would run as a world of size 1")
+@pytest.mark.parametrize("probe", ["mpich"], indirect=True)
+def test_a_wrapper_may_run_a_tool_with_mpi_in_an_empty_environment(start_world, probe):
+    world = start_world(script=f"env -i LD_PRELOAD=libmpich.so.12 sleep 2; exec {probe} .")
+    world.ranks()
+    world.finish()
 
 
 def test_worlds_of_size_one_are_an_error(start_world, probe):

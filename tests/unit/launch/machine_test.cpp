@@ -344,6 +344,19 @@ TEST_F(MachineTest, AFailureJustAfterAnOutageIsExcusedButNotForEver) {
   EXPECT_EQ(fail_after(1s), "end:14");
 }
 
+TEST_F(MachineTest, SoIsOneJustAfterAnInterfaceHasGoneDown) {
+  begin();
+  const auto fail_after = [&](Duration time) {
+    step(Flapped{});
+    step(MpiBegan{});
+    run_for(time);
+    end_with(RankFailed{Kind::kAborted, 2, 14});
+    return meet(brought_);
+  };
+  EXPECT_EQ(fail_after(4900ms), "start");
+  EXPECT_EQ(fail_after(5s), "end:14");
+}
+
 TEST_F(MachineTest, AnExitCountsFromItsProgramsDeath) {
   begin();
   clocks_.wall_time += 10s;
