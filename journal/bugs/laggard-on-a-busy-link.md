@@ -11,5 +11,14 @@
 - **Cost.** After a long entry a pull can be 200 ms later, and 800 ms if the parent's link is slower than the log. A daemon with a gap holds up to 8 MiB more.
 - **A mistake on the way.** History at first waited without a limit, and a peer's "I have more" was cleared only by a pull. So the daemon kept up, but never filled its archive.
 - **A wrong guess.** The pacer's last change, d022347: without it 4 of 5 runs still failed.
-- **Still open** with the link 64% full (`…[10]` fails now and then) or 80% full (`…[8]` failed 6 of 6). The parent's queue of 4 MiB overflows, and pulls compete with it. Not tried: the parent could drop
-  the queued entries that a pull shows to be stale.
+- **Second fix.** One stall of 200 ms still led to a pull and a snapshot, after which all that the parent sent was stale. Replies and pulls now name their sender's commit, and the peer takes
+  those entries out of its queue (`Freight::withdraw`, with a unit test). Traces show the parent's entries skip ahead. It does not end the fault.
+- **Still open** with the link 66% full or more, also after a restart of 0.3 s or a cut of 0.5 s: by the second or third, the daemon stays 15 to 40 entries behind. Its parent and a peer then send the same entries,
+  and each snapshot adds archive to fetch. `…[10]` fails now and then, and `…[8]` mostly.
+
+| Tried, with real daemons on 8 and 10 Mbit/s | Result |
+| --- | --- |
+| While long messages arrive, repeat a pull 400 ms later, and let history wait | Recovered from more first outages, but stayed behind by the third in 4 of 4 runs. Taken out |
+| With that, leave the link to the waves after a pull that was slow | No better, and at 81% it stayed behind with a tenth of the link idle. Taken out |
+
+A cure needs one sender at a time for a laggard, which pushes and pulls that don't know of each other can't give.

@@ -2,7 +2,9 @@
 
 - **Found by** a model tester of the core. It is kin to [the laggard on a busy link](laggard-on-a-busy-link.md), and was there before this release's last fixes.
 - **Showed as** `OUT_OF_TOUCH` for as long as the load lasted, after an outage of 0.2 to 0.4 s, on a link of 400 kbit/s that the log filled to 45%. Not at 38%, nor at 5 Mbit/s.
-- **Cause,** from the sockets' counters and reading. The link's queue passes 200 ms, so each pull seems lost, and `CatchUp::pull_news` asks the next peer for the same entries.
-  Replies of up to 8 KiB skip the pacer, which would drop repeats.
-- **Not tried.** Pulls could grow rarer while replies come late. That must not slow them under packet loss, where their number is what keeps a node from eviction.
+- **Cause,** from a trace of the daemon's messages. Once the link's queue passes 200 ms, everything seems lost, and each remedy adds to it. Every peer answers the same pull, and observers send the waves too.
+  The daemon also doubts the coordinator, and sends 100 pings and 19 pre-votes a second, whose answers come over that link.
+- **Tried,** with the tester's script. The daemon stayed behind every time, so none was kept:
+  pulls at intervals that double up to 1.6 s (3 runs); one ping in 100 ms to each peer (1 run); that, and one probe in 100 ms (1 run, at the second outage).
+  All of these together would weaken the detector under packet loss, where their number keeps a node from eviction.
 - **Test.** `test_so_it_does_after_short_pauses_on_a_very_slow_link` is expected to fail.

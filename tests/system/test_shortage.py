@@ -203,7 +203,7 @@ while True:
 """
 
 
-def check_catches_up(make_cluster, rate, churn, pauses):
+def check_catches_up(make_cluster, rate, churn, pauses, restarts=0):
     job = Job(make_cluster(), range(1, 6)).begin()
     first = job.nodes[job.status(1)["coordinator"]]
     slow = first % 5 + 1
@@ -218,6 +218,11 @@ def check_catches_up(make_cluster, rate, churn, pauses):
         job.daemons[slow].send_signal(signal.SIGSTOP)
         time.sleep(pause)
         job.daemons[slow].send_signal(signal.SIGCONT)
+        time.sleep(10)
+    for _ in range(restarts):
+        job.kill(slow)
+        time.sleep(0.2)
+        job.start(slow)
         time.sleep(10)
     assert load.poll() is None
     assert job.status(slow)["commit"] + 10 > job.status(first)["commit"]
@@ -234,11 +239,11 @@ def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit
     check_catches_up(make_cluster, f"rate {mbit}mbit burst 32k", (600, 0.125), [3])
 
 
-@pytest.mark.xfail(reason="a pull that is slow seems lost, so every peer sends the same entries")
+@pytest.mark.xfail(reason="repeated pulls, observers' waves and pings fill the link")
 def test_so_it_does_after_short_pauses_on_a_very_slow_link(make_cluster, request):
     if ran_in_own_network(request, OWN_QUEUE):
         return
-    check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3)
+    check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3, restarts=2)
 
 
 def published(me, change):
