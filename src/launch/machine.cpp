@@ -78,6 +78,9 @@ std::optional<End> Machine::judge(const Met& met) {
   const std::string what = fmt::format("{} {}", met.culprit, least.describe());
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
   if (least.is_failure()) return End{least.status, what};
+  // Another node's outage may be what excuses ours.
+  if (least.kind == Kind::kOutOfTouch && (ending_.is_failure() || ending_.is_crash()))
+    excused_ = ending_;
   if (excused_ && crashes_.note_doubt(clocks_.now - started_)) {
     return End{std::max<int>(excused_->status, 1),
                fmt::format("rank {} {}, after {} restarts with no progress between", excused_->rank,

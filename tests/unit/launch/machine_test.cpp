@@ -344,6 +344,16 @@ TEST_F(MachineTest, AFailureJustAfterAnOutageIsExcusedButNotForEver) {
   EXPECT_EQ(fail_after(1s), "end:14");
 }
 
+TEST_F(MachineTest, NorIsOneThatAnotherNodesOutageExcuses) {
+  begin();
+  const auto fail = [&] {
+    end_with(RankFailed{Kind::kAborted, 2, 14});
+    return meet({Kind::kOutOfTouch});
+  };
+  for (int count = 1; count < 20; ++count) EXPECT_EQ(fail(), "start");
+  EXPECT_EQ(fail(), "end:14");
+}
+
 TEST_F(MachineTest, SoIsOneJustAfterAnInterfaceHasGoneDown) {
   begin();
   const auto fail_after = [&](Duration time) {
