@@ -115,8 +115,7 @@ CLI::App& Commands::declare(const std::string& name, const std::string& summary,
       .add_option("--dir", dir_,
                   "A daemon's directory or a local cluster's [$PSET_DIR, else ~/.pset/local]")
       ->type_name("DIR")
-      // A script's unset variable must not turn a command on the default job.
-      ->check([](const std::string& dir) { return dir.empty() ? "it is empty" : ""; });
+      ->check(refuse_empty);
   command.add_flag("--json", json_, "Print the result as JSON");
   command.callback([this, action = std::move(action)] { chosen_ = action; });
   return command;
@@ -173,6 +172,8 @@ CLI::Option* add_program(CLI::App& app) {
   return app.add_option_function<std::vector<std::string>>(
       kProgram, [](const auto& /*words*/) {}, "After --, the program and its arguments");
 }
+
+std::string refuse_empty(const std::string& path) { return path.empty() ? "it is empty" : ""; }
 
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,
                           const std::string& help) {

@@ -59,6 +59,9 @@ class Commands {
   Action chosen_;
 };
 
+// A check for a flag that takes a path: a script's unset variable must not pass for no flag.
+std::string refuse_empty(const std::string& path);
+
 // A flag that takes "400ms" or "2m". The variable's present value is shown as the default.
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,
                           const std::string& help);

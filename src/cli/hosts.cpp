@@ -90,11 +90,14 @@ void add_hosts(Commands& commands) {
       app.add_option("list", options.list, "The job's hosts, as in $SLURM_JOB_NODELIST");
   app.add_option("--file", options.file, "The same from a host file of PBS, MPICH or Open MPI")
       ->type_name("FILE")
+      ->check(refuse_empty)
       ->excludes(list);
   app.add_option("--racks", options.racks, "Lines of HOSTS RACK, or Slurm's topology")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->check(refuse_empty);
   app.add_option("--addresses", options.addresses, "Lines of HOST ADDRESS, or Slurm's nodes")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->check(refuse_empty);
   app.add_flag("--resolve", options.resolve, "Look the addresses up now, so that no daemon has to");
 }
 

@@ -10,7 +10,9 @@
 namespace pset::cli {
 
 void JobPlan::add_flags(CLI::App& app) {
-  app.add_option("--layout", layout_file, "The job's first sets, in TOML")->type_name("FILE");
+  app.add_option("--layout", layout_file, "The job's first sets, in TOML")
+      ->type_name("FILE")
+      ->check(refuse_empty);
   add_duration(app, "--node-timeout", settings.node_timeout, "Silence after which a node is dead");
   add_duration(app, "--process-timeout", settings.process_timeout,
                "Silence after which a process is frozen");

@@ -7,6 +7,7 @@ import subprocess
 import urllib.request
 from pathlib import Path
 
+import pytest
 from harness import ROOT, eventually, run_pset
 from test_cli_operations import crash, has_met
 
@@ -139,6 +140,13 @@ def test_recover_follows_a_long_election_timeout_and_says_why_it_gives_up(make_c
     cluster.restart_daemon(1)
     assert cluster.json("recover", "--accept-losing-commits", node=0)["forced"]
     assert cluster.status(0)["good_standing"]
+
+
+@pytest.mark.parametrize("words", ["init --layout", "up --layout", "hosts a --racks",
+                                   "hosts a --addresses"])
+def test_an_empty_file_name_is_not_taken_for_none(make_cluster, words):
+    done = make_cluster().pset(*words.split(), "")
+    assert done.returncode == 2 and "it is empty" in done.stderr
 
 
 def test_numbers_are_decimal_and_an_empty_dir_is_not_the_default(cluster):
