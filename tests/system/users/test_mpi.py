@@ -4,6 +4,7 @@ import json
 import os
 import random
 import signal
+import struct
 import subprocess
 import sys
 import time
@@ -260,6 +261,19 @@ def test_a_rank_with_a_freed_send_outlasts_a_time_without_a_quorum(job, stopped)
         for pid in daemons:
             os.kill(pid, signal.SIGCONT)
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
+
+
+@pytest.mark.xfail(reason="Open MPI's queues in shared memory don't survive a writer's death")
+def test_a_death_amid_a_write_to_shared_memory_leaves_the_receiver_able_to_rebuild(job):
+    start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=7)
+    job.await_lines("in coupled@1", 6)
+    # A kill seldom falls between the two steps of a write, so this takes the first for rank 5: it
+    # puts a place in that rank's segment at the tail of rank 2's queue.
+    with next(job.folder.glob("sm_segment.*.2")).open("r+b") as segment:
+        segment.seek(8)
+        segment.write(struct.pack("q", 5 << 32 | 1 << 20))
+    job.send(5, signal.SIGKILL)
+    eventually(lambda: len(job.find("in coupled@[2-9]")) >= 6, 10)
 
 
 @pytest.mark.xfail(reason="a revocation does not end it")
