@@ -93,7 +93,6 @@ void Life::step(Time now) {
 
 void Life::flush_node(Time now) {
   local_->before_flush(now);
-  if (fences_->is_in_use()) node_->await_processes(true);
   operations_->before_flush(now);
   const Effects effects = node_->flush(now);
   news_ = false;
@@ -122,7 +121,8 @@ void Life::flush_node(Time now) {
   operations_->after_flush(now, effects);
   heap_.after_flush(now, effects);
   for (const std::string& note : effects.notes) around_.logger.say(note);
-  if (effects.stop) {
+  // Ranks that save their state have yet to get through MPI_Finalize. Their grace is the limit.
+  if (effects.stop && !(effects.stop->status == PSET_ENDED && fences_->is_in_use())) {
     verdict_ = effects.stop;
     halt();
   }

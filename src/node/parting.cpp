@@ -24,6 +24,11 @@ void Parting::pulled(Time now) {
   if (awaits_seats_ && !is_due(now)) needed_until_ = now + kGrace;
 }
 
+Time Parting::deadline(Time now) const {
+  if (is_overdue(now)) return kNever;
+  return is_due(now) ? limit() : due();
+}
+
 Time Parting::due() const {
   if (since_ == kNever || (awaits_seats_ && !told_)) return limit();
   return std::clamp(needed_until_, since_ + kShortest, limit());

@@ -27,7 +27,7 @@ class Parting {
   // Whether the other daemons no longer need this one.
   [[nodiscard]] bool is_due(Time now) const { return now >= due(); }
   [[nodiscard]] bool is_overdue(Time now) const { return now >= limit(); }
-  [[nodiscard]] Time deadline(Time now) const { return is_due(now) ? limit() : due(); }
+  [[nodiscard]] Time deadline(Time now) const;
 
  private:
   [[nodiscard]] Time due() const;

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import eventually, is_running
 from test_shortage import ran_in_own_network
 
 
@@ -151,6 +151,19 @@ def test_ranks_that_save_in_their_grace_get_through_mpi_finalize(start_world, pr
     time.sleep(2.5)  # longer than daemons stay for a job's end alone
     (world.cluster.folder / "stop").touch()
     eventually(lambda: world.output.read_text().count("finalized") == 6, 30)
+
+
+@pytest.mark.parametrize("probe", ["mpich"], indirect=True)
+def test_so_do_they_after_the_daemons_longest_stay(start_world, probe):
+    world = start_world("--grace", "10m", "--spare-nodes", 2,
+                        script=f'trap "" TERM; {probe} . && echo finalized')
+    world.ranks()
+    daemons = [world.cluster.daemon_pid(node) for node in range(5)]
+    world.cluster.json("end")
+    time.sleep(17)
+    (world.cluster.folder / "stop").touch()
+    eventually(lambda: world.output.read_text().count("finalized") == 6, 30)
+    eventually(lambda: not any(map(is_running, daemons)))
 
 
 def test_a_program_may_trap_floating_point_errors(start_world, probe, tmp_path):
