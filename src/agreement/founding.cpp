@@ -37,6 +37,10 @@ void Founding::count(Time now, const Census& census, const Tally& tally) {
   }
 }
 
+void Founding::cancel() {
+  if (!founded_ && !fate_) fate_ = fail(PSET_UNREACHABLE, "its `pset init` has gone");
+}
+
 bool Founding::tick(Time now, Questions& questions) {
   if (fate_) {
     if (!founded_ && !std::exchange(withdrawn_, true)) questions.push_back({census(now)});

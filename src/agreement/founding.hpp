@@ -16,6 +16,8 @@ class Founding {
 
   // Takes the tally so far of one of this daemon's censuses.
   void count(Time now, const Census& census, const Tally& tally);
+  // Does nothing once the first entry is in the log.
+  void cancel();
   // True when it has just appended the first entry: this daemon should now stand for election.
   [[nodiscard]] bool tick(Time now, Questions& questions);
   [[nodiscard]] Time deadline() const;

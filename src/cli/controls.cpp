@@ -16,6 +16,13 @@ struct NodesOptions {
   bool undo = false;
 };
 
+Result<admin::Status> call_patiently(const std::filesystem::path& dir, admin::Request request) {
+  auto* submit = std::get_if<admin::Submit>(&request);
+  if (submit == nullptr) return admin::call(dir, request);
+  submit->patience = kTimeForDisks;
+  return admin::call(dir, request, kTimeForDisks + std::chrono::seconds(5));
+}
+
 // The nodes that a command is about, and a daemon to ask.
 class Target {
  public:
@@ -35,7 +42,7 @@ class Target {
 
   // Returns the status afterwards.
   const admin::Status& ask(const admin::Request& request) {
-    Result<admin::Status> status = admin::call(daemon_.dir, request);
+    Result<admin::Status> status = call_patiently(daemon_.dir, request);
     if (!status && status.error().status == PSET_CONFLICT) {
       status.error().message += "; nothing changed. Add spares first, or give --force";
     }
@@ -104,7 +111,7 @@ int retire(const Context& context, const NodesOptions& options) {
 }
 
 int set_hold(const Context& context, bool held) {
-  must(admin::call(find_job(context.dir).dir, admin::Submit{Hold{held}}));
+  must(call_patiently(find_job(context.dir).dir, admin::Submit{Hold{held}}));
   context.out.say({{"held", held}}, held ? "nobody is evicted for silence until pset release"
                                          : "evictions for silence have resumed");
   return kExitOk;
@@ -117,7 +124,8 @@ int release(const Context& context, const NoOptions& /*options*/) {
 }
 
 int end(const Context& context, const End& request) {
-  const admin::Status status = must(admin::call(find_job(context.dir).dir, admin::Submit{request}));
+  const admin::Status status =
+      must(call_patiently(find_job(context.dir).dir, admin::Submit{request}));
   // Somebody else's end may have come first.
   const End ended = status.ended.value_or(request);
   context.out.say({{"status", ended.status}, {"reason", ended.reason}},

@@ -37,6 +37,9 @@ void require_own_folder(const std::filesystem::path& dir);
 std::optional<End> await_successor(const std::filesystem::path& dir, Duration patience);
 void announce_wait_for_successor(const std::filesystem::path& dir, Duration patience);
 
+// Disks that take longer to commit a request are taken to hang.
+constexpr Duration kTimeForDisks = std::chrono::seconds(20);
+
 struct Daemon {
   std::filesystem::path dir;
   admin::Status status;  // when it was found

@@ -78,7 +78,7 @@ int down(const Context& context, const NoOptions& /*options*/) {
   run.signal(SIGCONT);
   // The daemon that is asked first may be just about to lose its seat.
   const Result<> ended = end_job(state, {}).or_else(
-      [&](const Error&) { return run.is_here() ? end_job(state, kTimeToCommit) : Result<>(); });
+      [&](const Error&) { return run.is_here() ? end_job(state, kTimeForDisks) : Result<>(); });
   if (ended) {
     std::ignore = run.await_exits(kTimeToStop);
   } else if (running > 0) {

@@ -95,6 +95,7 @@ void Daemon::before_poll() {
 }
 
 void Daemon::step(Time now) {
+  if (life_->operations().has_init() && admin_.has_hung_up(founder_)) life_->node().cancel_init();
   life_->step(now);
   if (const std::optional<Error>& verdict = life_->verdict()) {
     if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
@@ -155,6 +156,7 @@ void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
     return answer(
         fail(PSET_BAD_ARGUMENT, "the request is malformed, or has a setting out of range"));
   }
+  if (!life_->operations().has_init()) founder_ = id;
   dispatch(*request, answer);
 }
 

@@ -47,6 +47,7 @@ class Daemon {
   std::unique_ptr<Life> life_;
   WaitNotice waiting_{logger_, [this] { return status({}); }};
 
+  ExchangeId founder_;  // the caller of the init that is under way
   std::optional<Time> in_touch_at_;
   Time wake_at_ = kNever;
   bool polled_again_ = false;

@@ -1,5 +1,7 @@
 #include "daemon/exchange_server.hpp"
 
+#include <poll.h>
+
 #include "local/unix_socket.hpp"
 
 namespace pset {
@@ -23,6 +25,12 @@ class ExchangeServer::Exchange final : private Stream {
     phase_ = Phase::kReplying;
     deadline_ = current_time() + kTransferTime;
     if (write(bytes) != 0 || unwritten_bytes() == 0) close();
+  }
+
+  [[nodiscard]] bool has_hung_up() const {
+    if (closed()) return true;
+    pollfd watched{.fd = descriptor()};
+    return ::poll(&watched, 1, 0) > 0;
   }
 
   [[nodiscard]] bool reading() const { return phase_ == Phase::kReading; }
@@ -93,6 +101,11 @@ void ExchangeServer::on_connection(uv_stream_t* listener, int status) {
 void ExchangeServer::reply(ExchangeId id, std::string bytes) {
   const auto found = exchanges_.find(id);
   if (found != exchanges_.end()) found->second->reply(std::move(bytes));
+}
+
+bool ExchangeServer::has_hung_up(ExchangeId id) const {
+  const auto found = exchanges_.find(id);
+  return found == exchanges_.end() || found->second->has_hung_up();
 }
 
 void ExchangeServer::tick(Time now) {

@@ -30,6 +30,8 @@ class ExchangeServer {
 
   // Does nothing if the caller has gone.
   void reply(ExchangeId id, std::string bytes);
+  // For a Unix socket, where that can be told from the end of the request.
+  [[nodiscard]] bool has_hung_up(ExchangeId id) const;
   // Closes connections that are finished, or too slow. Call it before each poll.
   void tick(Time now);
   [[nodiscard]] Time deadline() const;

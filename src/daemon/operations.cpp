@@ -101,15 +101,15 @@ void Operations::start(Time now, const admin::Submit& submit, Answer answer) {
   std::visit([&](const auto& action) { request.action = action; }, submit.action);
   if (const auto* dead = std::get_if<DeclareDead>(&request.action))
     node_.told_dead(now, dead->nodes);
-  enqueue(now, std::move(request), std::move(answer));
+  enqueue(now, std::move(request), std::move(answer), submit.patience);
 }
 
-void Operations::enqueue(Time now, Action action, Answer answer) {
-  pending_.push_back({std::move(action), std::move(answer), node_.ask_latest(now), now});
+void Operations::enqueue(Time now, Action action, Answer answer, Duration patience) {
+  pending_.push_back({std::move(action), std::move(answer), node_.ask_latest(now), now, patience});
 }
 
 Time Operations::Pending::give_up() const {
-  return since + (approved ? kPatience : DeskRequests::kPatience);
+  return since + (approved ? kPatience + extension : DeskRequests::kPatience);
 }
 
 void Operations::before_flush(Time now) {
@@ -157,7 +157,11 @@ std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Ef
     pending.approved = true;
   }
   if (node_.directory().ended()) return fail(PSET_ENDED, "the job has ended");
-  if (now >= pending.give_up()) return unanswered(pending);
+  if (now < pending.give_up()) return std::nullopt;
+  const Duration spent = now - pending.since;
+  if (!pending.sent || spent >= pending.patience || !node_.in_touch(now))
+    return unanswered(pending);
+  pending.extension = spent - kPatience + node_.settings().beat_interval();
   return std::nullopt;
 }
 

@@ -21,6 +21,8 @@ class Operations {
   void start(Time now, const admin::Retire& retire, Answer answer);
   void start(Time now, const admin::Submit& submit, Answer answer);
 
+  [[nodiscard]] bool has_init() const { return init_ != nullptr; }
+
   void before_flush(Time now);
   void after_flush(Time now, const Effects& effects);
   [[nodiscard]] Time deadline() const;
@@ -36,6 +38,8 @@ class Operations {
     Answer answer;
     Ticket ticket;
     Time since;
+    Duration patience{};    // see admin::Submit
+    Duration extension{};   // how much of that has been granted
     bool approved = false;  // a majority has answered, and the action has been checked
     bool sent = false;
     Spell sent_in;
@@ -43,7 +47,7 @@ class Operations {
     [[nodiscard]] Time give_up() const;
   };
 
-  void enqueue(Time now, Action action, Answer answer);
+  void enqueue(Time now, Action action, Answer answer, Duration patience = {});
   [[nodiscard]] bool is_due(const Pending& pending) const;
   void send(Time now, Pending& pending);
   [[nodiscard]] Result<> check(Time now, const Action& action) const;

@@ -50,7 +50,8 @@ struct ForceRecovery {};
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
   std::variant<Hold, Drain, End, DeclareDead, Keep> action;
-  PSET_FIELDS(action)
+  Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
+  PSET_FIELDS(action, patience)
 };
 
 // This daemon alone answers and exits, as on SIGTERM.

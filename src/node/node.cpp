@@ -91,6 +91,10 @@ Result<> Node::init(Time now, const Genesis& genesis, const Layout& layout, Dura
   return machine_->init(genesis, layout, patience);
 }
 
+void Node::cancel_init() {
+  if (machine_->founding_) machine_->founding_->cancel();
+}
+
 void Node::retire(Time now, const std::vector<NodeId>& nodes, bool forced) {
   machine_->upstream_.add(machine_->enter(now), {.roster = {.retire = {{nodes, forced}}}});
 }

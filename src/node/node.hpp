@@ -161,6 +161,8 @@ class Node {
   // majority. status().init tells its fate.
   [[nodiscard]] Result<> init(Time now, const Genesis& genesis, const Layout& layout,
                               Duration patience);
+  // Gives it up, unless the job has begun.
+  void cancel_init();
   // Sent like submit(), and done when roster() lacks the seats. Unless it is forced, it is dropped
   // if it would leave a rank vacant or a set empty.
   void retire(Time now, const std::vector<NodeId>& nodes, bool forced = true);

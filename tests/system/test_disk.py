@@ -306,6 +306,14 @@ def test_so_it_does_after_a_signal_which_its_ranks_get_at_once(job):
     assert job.pset("wait", "--patience=0").returncode == 128 + signal.SIGTERM
 
 
+def test_so_do_an_operators_controls(job):
+    job.up(3, None)
+    with job.fault("unsynced", 0, 1, 2):
+        commands = [job.start_pset(*words) for words in (["hold"], ["drain", "2"])]
+        time.sleep(3)
+    assert [command.wait(PATIENCE_S) for command in commands] == [0, 0]
+
+
 def test_so_does_pset_down(job):
     job.begin()
     with job.fault("unsynced", 0, 1, 2):

@@ -8,7 +8,7 @@ import sys
 import time
 
 import pytest
-from by_hand import Job, host
+from by_hand import ONE_RANK, Job, host
 from harness import PATIENCE_S, eventually, run_pset
 
 HEADER_BYTES, RECORD_HEADER_BYTES = 36, 16
@@ -41,6 +41,21 @@ def test_a_founder_whose_first_entry_reached_nobody_joins_the_job_that_began_ins
     second.await_standing(1)
     [shelf] = (second.dir(1) / "earlier").iterdir()
     assert first.id in run_pset("log", "--dir", shelf).stdout
+
+
+def test_an_init_that_is_interrupted_begins_no_job(site):
+    job = Job(site, [1, 2, 3])
+    for node in 1, 2:
+        job.start(node)
+    wrong = job.start_pset(1, "init", "--layout", site.layout(ONE_RANK.replace("coupled", "ice")))
+    eventually(lambda: job.status(1)["quorum"]["answering"] == 2)
+    wrong.kill()
+    wrong.wait()
+    job.start(3)
+    time.sleep(1)
+    assert not job.status(1)["job"]
+    job.init().start_rank(1)
+    eventually(lambda: job.pset(1, "get", "coupled").returncode == 0)
 
 
 def test_an_emptied_node_that_has_copied_an_earlier_runs_log_gives_it_up(site):
