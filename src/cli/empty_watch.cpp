@@ -18,20 +18,24 @@ std::vector<Address> hosts_in(const admin::Status& status) {
 EmptyWatch::EmptyWatch(std::filesystem::path dir, Duration patience, Duration step)
     : dir_(std::move(dir)), patience_(patience), step_(step), next_at_(current_time() + step) {}
 
-bool EmptyWatch::finds_no_majority() {
-  if (survey_) return survey_->finds_no_majority();
-  const auto status = admin::call(dir_, admin::GetStatus{.roster = true}, kQuickAnswer);
-  if (!status) return false;
-  survey_.emplace(status->host.address, hosts_in(*status));
-  const Result<Identity> identity = read_job_note(dir_).and_then(launch::identity_in);
-  if (identity && knows_its_job(*status)) survey_->greet_as(*identity);
+bool EmptyWatch::finds_no_majority(const admin::Status& status) {
+  if (!survey_) {
+    const auto listing = admin::call(dir_, admin::GetStatus{.roster = true}, kQuickAnswer);
+    if (!listing) return false;
+    survey_.emplace(listing->host.address, hosts_in(*listing));
+  }
+  // Another job on those ports is then the next one, and not the last, for which daemons wait.
+  if ((knows_its_job(status) || was_told_of_its_end(status)) && !std::exchange(greets_, true)) {
+    const Result<Identity> identity = read_job_note(dir_).and_then(launch::identity_in);
+    if (identity) survey_->greet_as(*identity);
+  }
   return survey_->finds_no_majority();
 }
 
 EmptyWatch::Verdict EmptyWatch::look(const admin::Status& status) {
   if (const Time now = current_time(); now >= next_at_) {
     next_at_ = now + step_;
-    alone_for_ = finds_no_majority() ? alone_for_ + step_ : Duration();
+    alone_for_ = finds_no_majority(status) ? alone_for_ + step_ : Duration();
   }
   if (alone_for_ == Duration()) return {.alone = false};
   // With no word of an end, a slow start is likelier, and has as long as `pset init` gives it.

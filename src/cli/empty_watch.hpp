@@ -38,13 +38,14 @@ class EmptyWatch {
   [[nodiscard]] Verdict look(const admin::Status& status);
 
  private:
-  [[nodiscard]] bool finds_no_majority();
+  [[nodiscard]] bool finds_no_majority(const admin::Status& status);
 
   std::filesystem::path dir_;
   Duration patience_;
   Duration step_;
   Time next_at_;
   std::optional<PortSurvey> survey_;
+  bool greets_ = false;
   Duration alone_for_{};  // a pause counts for one step
 };
 

@@ -60,6 +60,21 @@ def test_beside_a_daemon_that_is_back_empty_at_the_end(make_cluster, in_time):
         assert ("with status 7" in reason) == in_time
 
 
+def test_the_next_job_on_the_same_ports_does_not_pass_for_that_daemons_peers(make_cluster):
+    first = Job(make_cluster(), [1, 2, 3], PSET_JOB="tide").begin("--port=7738")
+    first.kill(3)
+    shutil.rmtree(first.dir(3))
+    eventually(lambda: first.pset(1, "end", "--status=7").returncode == 0
+               or first.status(1)["ended"])
+    first.start(3, "--port=7738")
+    second = Job(first.cluster, first.nodes, "b", PSET_JOB="ebb")
+    for node in 1, 2:
+        first.daemons[node].wait(60)
+        second.start(node, "--port=7738")
+    done = first.pset(3, "wait", "--patience=1s", "--timeout=10s")
+    assert done.returncode == 1 and "with status 7" in done.stderr, done.stderr
+
+
 @pytest.mark.parametrize("others, status", [([], 1), ([1, 2], 75)])
 def test_the_next_run_of_one_name_does_not_get_the_last_ones_end(make_cluster, others, status):
     first = Job(make_cluster(), [1, 2, 3], "a", PSET_JOB="tide").begin()

@@ -158,3 +158,20 @@ me.leave()"""
     done = cluster.pset("run", "--layout", layout, "--spares", 1, "--patience", "4s", "--",
                         sys.executable, "-c", program)
     assert "only idle spares" in done.stdout + done.stderr
+
+
+@pytest.mark.xfail(reason="nothing tells its wait from work")
+def test_a_job_ends_with_only_a_process_left_that_was_taken_out(make_cluster):
+    cluster = make_cluster()
+    layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
+    program = """import pset
+me = pset.attach()
+ocean = me.rebuild("ocean").set
+if me.id == 1:
+    me.publish(pset.Change().remove(ocean, [2]))
+    me.leave()
+else:
+    me.rebuild("ocean", newer_than=ocean.version)"""
+    run = cluster.start_pset("run", "--layout", layout, "--patience", "1s", "--",
+                             sys.executable, "-c", program)
+    assert run.wait(8) == 0

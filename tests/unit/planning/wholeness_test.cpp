@@ -32,6 +32,14 @@ TEST(Wholeness, MembersThatLeaveHinderNothing) {
   EXPECT_EQ(hindrance(job), Hindrance::kFinished);
 }
 
+TEST(Wholeness, OneThatWasTakenOutDoesNotKeepAFinishedJobOpen) {
+  Job job(R"(set = [{name = "ocean", ranks = "0-1"}])", 2);
+  ASSERT_THAT(job.publish({edit(EditKind::kRemove, job.current("ocean"), {1})}), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kNone);
+  ASSERT_THAT(job.ask(Leave{}, 2), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kFinished);
+}
+
 TEST(Wholeness, AJobWhoseSetsAreDeletedIsFinishedOnceItsMembersHaveGone) {
   Job job(kOceanAndPool, 4);
   for (const char* name : {"ocean", "pool"}) {
