@@ -6,6 +6,8 @@ the caller's environment are byte for byte those of an operator who asks for the
 must be answered. No longer wait tells them apart. Marking an end as collected would break a second `pset
 wait` for the same run. A name for each run, as every scheduler gives, removes it. The test
 `test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_name` is expected to fail.
+One fix was built and run: refuse an end that is older than the wait, unless `--patience` is 0. That test then passed, but
+`test_wait_keeps_the_end_that_it_has_seen_if_the_folder_is_removed` failed, as would every script whose job ends before its `pset wait` begins. It was taken out.
 
 **A start waits for a disk that hangs in reads.** Processes reach a daemon only through a socket in its folder,
 and it may make that only once it has locked the folder and read whose log is there. A daemon that served from memory
