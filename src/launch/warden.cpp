@@ -130,8 +130,9 @@ class Warden {
       poller.add(STDIN_FILENO, [this] { take_parcel(); });
       poller.run(std::min<Duration>(halt_at_ - current_time(), std::chrono::hours(1)));
       const Time now = current_time();
-      if (take_signals(signals_) && !ranks_.empty()) halt_at_ = current_time() + lapse_;
-      reap(note);
+      const bool woken = take_signals(signals_);
+      // A program may outlive its rank's first process, as in its grace behind a shell.
+      if (reap(note) && woken) halt_at_ = current_time() + lapse_;
       if (now >= halt_at_) halt();
     }
     kill_all_below(signals_, note);

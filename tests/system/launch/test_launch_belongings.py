@@ -114,6 +114,20 @@ def test_a_frozen_launchers_ranks_are_stopped(make_cluster):
     assert cluster.version("all") == 1
 
 
+def test_so_is_a_program_that_saves_behind_a_shell_that_has_died(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    launcher = launch(cluster, """sh -c 'trap "" TERM; echo $$ >program; exec sleep 600'; exit""")
+    program = pid_in(cluster.folder / "program")
+    cluster.json("hold")
+    launcher.terminate()
+    time.sleep(2)  # longer than the warden waits for a sign of life
+    launcher.send_signal(signal.SIGSTOP)
+    try:
+        eventually(lambda: stat_fields(program)[0] == "T", 10)
+    finally:
+        launcher.kill()
+
+
 def test_only_mpis_own_new_files_are_removed(start_world):
     tag = uuid.uuid4().hex
     shared = Path("/dev/shm")
