@@ -117,6 +117,31 @@ def test_so_does_an_abort_just_after_an_interface_has_gone_down(start_world, req
     eventually(lambda: "restarting" in world.errors.read_text(), 20)
 
 
+@pytest.mark.xfail(reason="breaks are not reported once a rank has entered MPI_Finalize")
+def test_so_does_a_reset_of_a_ranks_last_message(start_world, request, tmp_path):
+    if ran_in_own_network(request, "nft 'add table ip t; add chain ip t c { type filter hook input "
+                                   "priority 0; }; add rule ip t c ip protocol tcp "
+                                   "@th,1024,64 0x5a5a5a5a5a5a5a5a reject with tcp reset'"):
+        return
+    subprocess.run(["mpicc.openmpi", "-x", "c", "-", "-o", tmp_path / "model"], check=True,
+                   text=True, input="""#include <mpi.h>
+        #include <unistd.h>
+        int main(void) {
+          static char result[200] = {[0 ... 199] = 0x5a};
+          int rank = 0;
+          MPI_Init(0, 0);
+          MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+          MPI_Barrier(MPI_COMM_WORLD);
+          sleep(1); /* or a late acknowledgement would show the break to rank 0 */
+          if (rank) MPI_Send(result, sizeof result, MPI_CHAR, 0, 0, MPI_COMM_WORLD);
+          else MPI_Recv(result, sizeof result, MPI_CHAR, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+          return MPI_Finalize();
+        }""")
+    world = start_world("--nodes", 2, layout='[[set]]\nname = "all"\nranks = "0-1"\n',
+                        program=[tmp_path / "model"])
+    eventually(lambda: re.search("restarting .* lost a connection", world.errors.read_text()), 10)
+
+
 @pytest.mark.xfail(reason="nothing tells it from a model that would run as a world of size 1")
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
 def test_a_wrapper_may_run_a_tool_with_mpi_in_an_empty_environment(start_world, probe):
