@@ -40,7 +40,7 @@ void Filters::look(const std::vector<pid_t>& family, int input, Duration elapsed
   };
   std::map<PipeEnd::Id, Seen> seen;
   for (const pid_t pid : std::span(family).subspan(1)) {
-    const bool is_running = state_of(pid).running;
+    const bool is_running = has_running_thread(pid);
     bool is_fed = false;
     for (int number = 0; number < kWatchedDescriptors; ++number) {
       const std::optional<PipeEnd> end = source_of(pid, number, input);

@@ -111,6 +111,12 @@ ProcessState state_of(pid_t pid) {
   return first;
 }
 
+bool has_running_thread(pid_t pid) {
+  return std::ranges::any_of(numbers_in(fmt::format("/proc/{}/task", pid)), [&](pid_t thread) {
+    return state_in(fmt::format("/proc/{}/task/{}/stat", pid, thread)).running;
+  });
+}
+
 std::vector<pid_t> children_of(pid_t pid) {
   std::vector<pid_t> children;
   for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {

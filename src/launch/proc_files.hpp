@@ -30,6 +30,7 @@ struct ProcessState {
 // As much as can be read.
 [[nodiscard]] std::string contents_of(const std::string& path);
 [[nodiscard]] ProcessState state_of(pid_t pid);
+[[nodiscard]] bool has_running_thread(pid_t pid);
 [[nodiscard]] std::vector<pid_t> children_of(pid_t pid);
 // The process, and then all its descendants.
 [[nodiscard]] std::vector<pid_t> family_of(pid_t pid);

@@ -302,7 +302,20 @@ def test_a_filter_may_close_its_pipe_before_it_writes(start_world, wrapper):
     assert len(world.output.read_text().split()) == 1000
 
 
-def test_so_may_one_that_had_it_open_only_for_a_moment(start_world):
+def test_a_filter_is_at_work_while_any_of_its_threads_is(start_world, tmp_path):
+    (tmp_path / "filter.py").write_text("""import os, sys, threading, time
+text = sys.stdin.read()
+def work():
+    while not os.path.exists("done"): pass
+    time.sleep(0.5)
+    print(text, end="")
+threading.Thread(target=work).start()""")
+    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", f"""
+        echo result > >({sys.executable} {tmp_path}/filter.py); sleep 3; touch done"""])
+    assert world.status() == 0 and world.output.read_text() == "result\n"
+
+
+def test_a_filter_may_have_its_pipe_open_only_for_a_moment(start_world):
     late = ("import time; text = open('p').read()\n"
             "while time.process_time() < 0.3: pass\nprint(text, end='')")
     world = start_world("--nodes", 1, layout=ONE_RANK, script=f"""mkfifo p
