@@ -216,7 +216,7 @@ class Supervisor {
         children_.pause(kLookInterval);
       } catch (const Interrupted& interrupted) {
         if (interrupted.signal == SIGINT) throw;
-        // It takes none of the grace, which a barrier can double, but ends a wait for our reader.
+        // It takes none of the grace, which an outage can stretch, but ends a wait for our reader.
         limit = std::min(limit, current_time() + 2 * options_.grace);
       }
       if (current_time() >= limit) throw Interrupted{SIGTERM};

@@ -99,10 +99,6 @@ void Crew::kill(Time now) {
   present_->ranks.kill_living(now);
 }
 
-void Crew::open_barriers() {
-  if (present_) present_->wire_up.open_barriers();
-}
-
 void Crew::watch(Poller& poller) {
   if (last_fence_) {
     poller.add(last_fence_->descriptor(), [this] {

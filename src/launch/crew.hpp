@@ -26,8 +26,6 @@ class Crew {
   // `latest` is the number of the world that is running or is to come, wherever that is.
   void signal(int signal, uint64_t latest);
   void kill(Time now);
-  [[nodiscard]] bool is_in_barrier() const { return present_ && present_->wire_up.is_in_barrier(); }
-  void open_barriers();
 
   void watch(Poller& poller);
   // Moves on, and reports what has happened.

@@ -38,7 +38,7 @@ class Launcher {
       serve_peers();
       // Before the failures that it may explain.
       if (interfaces_.take_change()) events_.emplace_front(Flapped{});
-      events_.emplace_back(Tick{slots_->touch_until(), crew_.is_in_barrier()});
+      events_.emplace_back(Tick{slots_->touch_until()});
       const bool acted = decide();
       if (status_) return *status_;
       if (std::exchange(suspending_, false)) suspend_self();
@@ -81,7 +81,6 @@ class Launcher {
                    [&](ReleaseRanks) { crew_.release(); },
                    [&](SignalRanks ranks) { crew_.signal(ranks.signal, slots_->latest_world()); },
                    [&](KillRanks) { crew_.kill(current_time()); },
-                   [&](OpenBarriers) { crew_.open_barriers(); },
                    [&](const Arrive& arrive) { slots_->arrive(arrive.ending); },
                    [&](Confirm) { slots_->confirm(); },
                    [&](Linger) { slots_->linger(); },

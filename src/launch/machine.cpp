@@ -237,9 +237,8 @@ void Machine::on(Tick tick) {
     effects_.emplace_back(Confirm{});
   }
   if (phase_ == Phase::kDoubting && clocks_.now >= doubt_->until) return on(Unfit{doubt_->why});
-  if (!tick.in_barrier) before_barrier_ = in_phase_;
   if (exit_status_ && has_ranks() && phase_ != Phase::kKilling && in_phase_ >= policy_.grace)
-    return end_grace();
+    return kill_ranks();
   if (phase_ == Phase::kKilling && in_phase_ >= kTimeToDie) {
     effects_.emplace_back(
         Say{fmt::format("this node leaves the job: its ranks outlived SIGKILL by {}",
@@ -300,14 +299,6 @@ void Machine::fail(const Ending& ending, Duration ago) {
   kill_ranks();
 }
 
-// A barrier needs the daemons, which may have gone. It can't be opened sooner, since an MPI library
-// may abort a rank that is still saving its state when a peer goes.
-void Machine::end_grace() {
-  if (phase_ != Phase::kRunning || before_barrier_ >= policy_.grace) return kill_ranks();
-  in_phase_ = before_barrier_;
-  effects_.emplace_back(OpenBarriers{});
-}
-
 void Machine::arrive() {
   phase_ = Phase::kWaiting;
   effects_.emplace_back(Arrive{ending_});
@@ -342,7 +333,7 @@ void Machine::leave(int status, int signal) {
   exit_status_ = status;
   if (!has_ranks()) return quit();
   if (phase_ == Phase::kKilling || signal == SIGKILL) return kill_ranks();
-  in_phase_ = before_barrier_ = {};
+  in_phase_ = {};
   effects_.emplace_back(Linger{});
   effects_.emplace_back(SignalRanks{signal});
   // Ranks that we have stopped may be of a world that is over, so they still wait for a majority.

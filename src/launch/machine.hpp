@@ -103,8 +103,7 @@ struct Signalled {
 
 // Comes at least every kTickInterval while the launcher runs.
 struct Tick {
-  Time touch_until;         // the node counts as in touch, unless it hears more
-  bool in_barrier = false;  // all of its ranks wait for other nodes', as in MPI_Finalize
+  Time touch_until;  // the node counts as in touch, unless it hears more
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
@@ -127,9 +126,6 @@ struct SignalRanks {
 };
 
 struct KillRanks {};
-
-// From now on the ranks pass a barrier without waiting for other nodes.
-struct OpenBarriers {};
 
 // At a meeting on a newer version; with kFinished, on the same one while it lasts.
 struct Arrive {
@@ -156,8 +152,8 @@ struct Quit {
   bool orderly = false;  // the node was asked to leave, so that is no fault
 };
 
-using Effect = std::variant<StartRanks, ReleaseRanks, SignalRanks, KillRanks, OpenBarriers, Arrive,
-                            Confirm, Linger, EndJob, Say, Quit>;
+using Effect = std::variant<StartRanks, ReleaseRanks, SignalRanks, KillRanks, Arrive, Confirm,
+                            Linger, EndJob, Say, Quit>;
 
 struct Policy {
   uint32_t max_crashes = 5;
@@ -233,7 +229,6 @@ class Machine {
   [[nodiscard]] std::optional<End> judge(const Met& met);
   void note(Ending ending, Duration ago = {});
   void fail(const Ending& ending, Duration ago);
-  void end_grace();
   void arrive();
   void lose_touch();
   void stop_ranks();
@@ -282,7 +277,6 @@ class Machine {
   Clocks clocks_;
   Time started_;
   Duration in_phase_{};  // of running time, since the ranks were asked to exit, or were killed
-  Duration before_barrier_{};  // the part of that in which they were in none
   std::vector<Effect> effects_;
 };
 

@@ -82,14 +82,6 @@ Time WireUp::next_release() const {
   return aborts_.empty() ? kNever : aborts_.front().time + 2 * kAbortLag;
 }
 
-bool WireUp::is_in_barrier() const { return !parts_.empty() && parts_.front().size() == 1; }
-
-void WireUp::open_barriers() {
-  alone_ = true;
-  fence_.reset();
-  give_next();
-}
-
 void WireUp::serve_rank(size_t position) {
   Connection& connection = connections_[position];
   while (const std::optional<std::string> line = connection.take_line()) {
@@ -159,9 +151,6 @@ void WireUp::enter_fence(Speaker speaker, std::string_view bytes) {
 }
 
 void WireUp::give_next() {
-  for (; alone_ && is_in_barrier(); parts_.pop_front()) {
-    answer(static_cast<Speaker>(parts_.front()[0]), {});
-  }
   if (fence_ && !parts_.empty() && !fence_->give(parts_.front())) {
     report(Kind::kTooMuchData, world_.local[0].rank);
   }
@@ -185,16 +174,12 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
     if (speaker == Speaker::kPmi) pmi_.learn(part.bytes.substr(1));
     if (speaker == Speaker::kPmix) over.bytes += part.bytes.substr(1);
   }
-  answer(speaker, std::move(over));
-  give_next();
-}
-
-void WireUp::answer(Speaker speaker, FenceOver over) {
   if (speaker == Speaker::kPmix) {
     helper_->connection().write(Connection::frame(ToPmix(std::move(over))));
   } else {
     for (Connection& connection : connections_) connection.write(PmiServer::kBarrierOut);
   }
+  give_next();
 }
 
 void WireUp::report(Kind kind, uint32_t rank, int status) {

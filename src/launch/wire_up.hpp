@@ -33,10 +33,6 @@ class WireUp {
   // Reports the aborts that it has held back for long enough, or `all` of them.
   void release_aborts(Time now, bool all);
   [[nodiscard]] Time next_release() const;
-  // The ranks are in a fence to which they have given nothing.
-  [[nodiscard]] bool is_in_barrier() const;
-  // Ends that and all later ones at once, without the other nodes.
-  void open_barriers();
   // Once the ranks are gone.
   [[nodiscard]] std::optional<fence::Client> take_fence() { return std::move(fence_); }
   [[nodiscard]] Stage stage(size_t position) const { return stages_[position]; }
@@ -64,7 +60,6 @@ class WireUp {
   void enter_fence(Speaker speaker, std::string_view bytes);
   void give_next();
   void finish_fence(const fence::Gathered& gathered);
-  void answer(Speaker speaker, FenceOver over);
   void report(Ending::Kind kind, uint32_t rank, int status = 1);
   [[nodiscard]] size_t position_of(uint32_t rank) const;
 
@@ -78,7 +73,6 @@ class WireUp {
   std::vector<Stage> stages_;
   std::deque<Abort> aborts_;
   Speaker speaker_ = Speaker::kNone;
-  bool alone_ = false;                     // since open_barriers()
   std::optional<uint32_t> without_mpi_;    // a rank that has exited before MPI_Init
   std::deque<std::string> parts_;          // for our open fences; the first has been given
   std::vector<fence::Gathered> gathered_;  // which pmi_ points into

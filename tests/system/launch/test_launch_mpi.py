@@ -163,19 +163,26 @@ def test_so_is_a_library_that_never_calls(start_world):
     assert "never called the launcher" in world.errors.read_text()
 
 
-@pytest.mark.parametrize("daemons_too", [False, True], ids=["end", "daemons-signalled"])
-def test_ranks_that_save_in_their_grace_get_through_mpi_finalize(start_world, probe, daemons_too):
-    grace = "8s" if daemons_too else "10m"
-    world = start_world("--grace", grace, script=f'trap "" TERM; {probe} . && echo finalized')
+def check_ranks_finalize(start_world, probe, ask):
+    world = start_world("--grace", "10m", script=f'trap "" TERM; {probe} . && echo finalized')
     world.ranks()
-    if daemons_too:
-        for pid in *map(world.cluster.daemon_pid, range(3)), *map(world.launcher_pid, range(3)):
-            os.kill(pid, signal.SIGTERM)
-    else:
-        world.cluster.json("end")
+    ask(world)
     time.sleep(2.5)  # longer than daemons stay for a job's end alone
     (world.cluster.folder / "stop").touch()
     eventually(lambda: world.output.read_text().count("finalized") == 6, 30)
+
+
+def test_ranks_that_save_in_their_grace_get_through_mpi_finalize(start_world, probe):
+    check_ranks_finalize(start_world, probe, lambda world: world.cluster.json("end"))
+
+
+@pytest.mark.xfail(reason="its barrier goes through the daemons")
+@pytest.mark.parametrize("probe", ["open-mpi-4"], indirect=True)
+def test_so_do_they_if_the_daemons_are_signalled_too(start_world, probe):
+    def signal_all(world):
+        for pid in *map(world.cluster.daemon_pid, range(3)), *map(world.launcher_pid, range(3)):
+            os.kill(pid, signal.SIGTERM)
+    check_ranks_finalize(start_world, probe, signal_all)
 
 
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)

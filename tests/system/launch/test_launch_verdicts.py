@@ -46,6 +46,15 @@ def test_a_world_that_a_node_was_too_slow_for_does_not_come_back(start_world):
     assert world.output.read_text().split() == ["1", "3"]
 
 
+def test_no_rank_passes_a_barrier_that_a_killed_peer_never_entered(start_world):
+    world = start_world("--nodes", 2, "--grace", "1s", program=["bash", "-c", f"""trap "" TERM
+        {PMI_INIT}; echo began; [ $PSET_WORLD_RANK = 5 ] && sleep 600
+        {PMI_BARRIER}; echo passed"""])
+    eventually(lambda: world.output.read_text().count("began") == 6)
+    world.cluster.json("end")
+    assert world.status() == 0 and "passed" not in world.output.read_text()
+
+
 def test_no_old_worlds_environment_commits(start_world):
     world = start_world("--max-crashes", 9)
     old = []

@@ -22,7 +22,6 @@ std::string word_for(const Effect& effect) {
                  [](ReleaseRanks) -> std::string { return "release"; },
                  [](SignalRanks ranks) -> std::string { return sigabbrev_np(ranks.signal); },
                  [](KillRanks) -> std::string { return "kill"; },
-                 [](OpenBarriers) -> std::string { return "open"; },
                  [](const Arrive&) -> std::string { return "arrive"; },
                  [](Linger) -> std::string { return "linger"; },
                  [](Confirm) -> std::string { return "confirm"; },
@@ -58,7 +57,7 @@ class MachineTest : public testing::Test {
     std::string words;
     for (const Time end = clocks_.now + time; clocks_.now < end;) {
       clocks_.now += kTickInterval;
-      words += step(Tick{touch_until_.value_or(clocks_.now + 1500ms), in_barrier_});
+      words += step(Tick{touch_until_.value_or(clocks_.now + 1500ms)});
     }
     return words;
   }
@@ -108,7 +107,6 @@ class MachineTest : public testing::Test {
   Machine machine_{Policy{}};
   Clocks clocks_;
   Ending brought_;
-  bool in_barrier_ = false;
   std::optional<Time> touch_until_;
   Time majority_seen_;
   bool held_ = false;
@@ -430,19 +428,6 @@ TEST_F(MachineTest, AQuickRestartOfAMajorityGivesNoGrace) {
   EXPECT_EQ(go_unheard(500ms, false), "");
   majority_seen_ = clocks_.now;
   EXPECT_EQ(go_unheard(5s, true), "") << "nor does a later outage";
-}
-
-TEST_F(MachineTest, ABarrierThatOutlastsTheGraceIsOpenedAndTakesNoneOfIt) {
-  begin();
-  EXPECT_EQ(run_for(20s), "");
-  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
-  EXPECT_EQ(run_for(3s), "");
-  in_barrier_ = true;
-  EXPECT_EQ(run_for(6900ms), "");
-  EXPECT_EQ(run_for(100ms), "open");
-  in_barrier_ = false;
-  EXPECT_EQ(run_for(6900ms), "");
-  EXPECT_EQ(run_for(100ms), "kill");
 }
 
 TEST_F(MachineTest, TheWaitForProofTakesNoneOfTheGrace) {
