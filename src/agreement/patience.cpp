@@ -43,12 +43,16 @@ void Patience::adopt(const Delays& told) {
 
 Duration Patience::allow_for(Duration delay) const {
   const Duration beat = settings_.beat_interval();
-  return std::clamp(2 * std::max(delay, stall_.length), beat, 5 * beat);
+  return std::clamp(2 * delay, beat, 5 * beat);
 }
 
-Duration Patience::for_reply() const { return allow_for(seen_.reply.length); }
+Duration Patience::for_reply() const {
+  return allow_for(std::max(seen_.reply.length, stall_.length));
+}
 
-Duration Patience::for_path() const {
+Duration Patience::for_path() const { return std::max(of_others(), allow_for(stall_.length)); }
+
+Duration Patience::of_others() const {
   return allow_for((seen_.prompt.lasts > Duration() ? seen_.prompt : seen_.reply).length);
 }
 

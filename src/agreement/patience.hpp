@@ -51,6 +51,8 @@ class Patience {
   // Before a wave is sought another way. Slow beats among prompt ones come from lost packets, which
   // another path mends, and not from load, which it would add to. So they don't lengthen this.
   [[nodiscard]] Duration for_path() const;
+  // The same, as those have it who wait for this daemon, and know nothing of its stalls.
+  [[nodiscard]] Duration of_others() const;
   // For a coordinator or a candidate: the election timeout, to two and a half.
   [[nodiscard]] Duration for_election() const;
   // What a coordinator whose kernel answers is given beyond that: mostly nothing.

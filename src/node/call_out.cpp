@@ -17,7 +17,7 @@ void CallOut::beat(Time now, Address from, NodeId coordinator) {
   steps_ = 0;
   parent_is_up_ = false;
   // Mending takes one wait for a reply after the beat that is missed, and mostly succeeds.
-  const Duration mended = 3 * patience_.settings().beat_interval() / 2 + patience_.for_path();
+  const Duration mended = 3 * patience_.settings().beat_interval() / 2 + patience_.of_others();
   step_at_ = coordinator == membership_.self() ? kNever : now + mended;
 }
 
@@ -32,7 +32,7 @@ bool CallOut::has_beat(Time now) const {
 std::vector<Address> CallOut::take_pings(Time now, const Bulletin& last) {
   if (now < step_at_) return {};
   const uint32_t step = steps_++;
-  step_at_ = steps_ < 2 * kCalls ? now + patience_.for_path() / 2 : kNever;
+  step_at_ = steps_ < 2 * kCalls ? now + patience_.of_others() / 2 : kNever;
   if (step % 2 == 0) {
     parent_waits_ = false;
     return {parent_};

@@ -109,6 +109,21 @@ TEST_F(Paths, ARelayTakesBackTheChildrenThatItsSuccessorCannotDial) {
   EXPECT_EQ(stage.version("ocean"), 1);
 }
 
+// The pause makes the child patient, but not those who judge it.
+TEST_F(Paths, SoItDoesAChildThatPausedWithIt) {
+  for (Duration phase{}; phase < 100ms; phase += 25ms) {
+    Stage& stage = begin(40);
+    stage.run_for(phase);
+    for (const Machine machine : stage.cluster.all_but({24, 31}))
+      stage.daemon(machine).set_firewall(true);
+    stage.daemon(26).pause();
+    pause(24, 300ms);
+    stage.daemon(26).resume();
+    stage.run_for(2s);
+    EXPECT_EQ(stage.version("ocean"), 1) << phase.count();
+  }
+}
+
 TEST_F(Paths, ANodeThatReachesOnlyTheCoordinatorStays) {
   Stage& stage = begin(100);
   constexpr Machine kLonely = 50;
