@@ -6,3 +6,4 @@
 - **Open.** No fix was tried. A repair would have to rewrite a queue whose layout depends on Open MPI's build, while live writers use it. To turn `sm` off would send all of a node's messages through TCP.
   `OMPI_MCA_btl=self,tcp` does that. No wrong result was seen.
 - **Test.** `test_a_death_amid_a_write_to_shared_memory_leaves_the_receiver_able_to_rebuild`, expected to fail. It makes the first step of such a write by hand, and passes without that.
+  Tests with many kills over shared memory can meet it by chance. They count as expected failures only if they then find a queue with a tail and no head, and no wrong result or crash.

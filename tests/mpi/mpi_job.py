@@ -5,6 +5,7 @@ import os
 import re
 import shlex
 import signal
+import struct
 import subprocess
 import time
 from datetime import datetime
@@ -35,6 +36,10 @@ SETTINGS = {
     "OMPI_ALLOW_RUN_AS_ROOT": "1",
     "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
 }
+
+
+class BrokenQueue(Failed):
+    """A kill has fallen amid a write to shared memory, which is a known issue."""
 
 
 class MpiJob(Transcript):
@@ -176,11 +181,26 @@ def death_after_death(job, deaths, dice):
         raise Failed(f"{crashes} ranks crashed, and not {deaths}")
 
 
+def has_broken_queue(segment):
+    """A rank's segment begins with its queue, which then has a tail and no head."""
+    empty = -2
+    head, tail = struct.unpack("qq", os.pread(segment.fileno(), 16, 0))
+    return head == empty and tail != empty
+
+
 def kill_in_each_version(job, kills, dice, members=SMALL_MEMBERS):
     """For a program of small.toml whose ranks say what they hold, and what is WRONG."""
+    segments = []  # open, since a dead rank's is removed
     for done in range(kills + 1):
-        holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$",
-                                  members, unless="WRONG")
+        try:
+            holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$",
+                                      members, unless="WRONG")
+        except Failed as failure:
+            if job.find("WRONG|Signal:") or not any(map(has_broken_queue, segments)):
+                raise
+            raise BrokenQueue(f"{failure}, and a queue in shared memory is broken") from failure
+        segments = segments or [job.enter_context(path.open("rb"))
+                                for path in job.folder.glob("sm_segment.*")]
         time.sleep(dice.uniform(0, 0.1))
         if done < kills:  # by turns, since a rank that crashes too often stays vacant
             victim, = (match[1] for match in holders if int(match[2]) == done % members)
