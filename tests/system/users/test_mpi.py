@@ -207,6 +207,18 @@ def test_nor_do_they_wait_for_ever_for_a_frozen_rank(job, how):
     job.await_lines("wrapped up", 7)
 
 
+@pytest.mark.xfail(reason="nobody wakes it")
+def test_mpirun_exits_though_a_replaced_rank_is_still_stopped(job):
+    start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=7)
+    job.await_lines("in coupled@1", 6)
+    job.send(2, signal.SIGSTOP)
+    job.pset("publish", "replace", "ocean", "2", "spare").check_returncode()
+    job.await_lines("in coupled@[2-9]", 6)
+    job.pset("end")
+    job.await_lines("results written")
+    job.mpirun.wait(5)
+
+
 @COUNTED_TWICE
 def test_mpirun_exits_after_all_wrappers_have_exited_with_an_error(job, monkeypatch):
     monkeypatch.setenv("MALLOC_PERTURB_", "165")  # or its double free shows only at times
