@@ -1,6 +1,6 @@
 # Commands took an incomplete log for the whole history
 
-A model tester of the operator's tools found these. The first two tests were seen to fail without their fixes.
+A model tester of the operator's tools found these. Each test was seen to fail without its fix.
 
 | Showed as | Cause | Fix | Test |
 | --- | --- | --- | --- |
