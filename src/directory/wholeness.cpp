@@ -80,9 +80,9 @@ std::optional<Disbanded> disbanded_by(const Change& change, const Directory& bef
     disbands = true;
     lost = lost || is_damaged(*set, before);
   }
-  lost = lost && std::ranges::none_of(change.sets, [&](const SetChange& changed) {
-           return shows_work(changed, before);
-         });
+  lost = lost && change.met.empty() && !change.kept &&
+         std::ranges::none_of(
+             change.sets, [&](const SetChange& changed) { return shows_work(changed, before); });
   return disbands || lost != last.lost ? std::optional(Disbanded{lost, last.summed}) : std::nullopt;
 }
 
@@ -121,20 +121,16 @@ Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeetin
   });
   bool emptied = false;
   bool had_members = false;
-  bool has_members = false;
   size_t deleted = view.name_count();
   view.for_each([&](const SetPointer& set) {
     --deleted;
     had_members = had_members || has_had_members(*set, directory);
-    has_members = has_members || set->members.size() != set->members.vacancies();
     if (vacancy || !is_damaged(*set, directory)) return;
     (set->members.size() == 0 ? emptied : vacancy) = true;
   });
   if (vacancy) return Hindrance::kVacancy;
-  // One that was taken out of its sets is no member, but those of a deleted set may work on.
-  const bool may_have_members = has_members || deleted != 0 || directory.disbanded();
-  const bool at_work = may_have_members && directory.live_count() != directory.spare_count();
-  if (at_work || !unformed_sets(directory).empty()) return Hindrance::kNone;
+  const bool only_spares = directory.live_count() == directory.spare_count();
+  if (!only_spares || !unformed_sets(directory).empty()) return Hindrance::kNone;
   if (!had_members) {
     return deleted != 0 ? hindrance_after_deletions(directory) : Hindrance::kNone;
   }

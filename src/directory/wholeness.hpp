@@ -12,7 +12,7 @@ namespace pset {
 // What to record of a version that is about to be made, if it leaves its set without a member.
 [[nodiscard]] std::optional<Emptied> emptied_by(const SetChange& change, const Directory& before);
 // The same for a change that deletes sets. Their loss stands until another set's members change,
-// which shows that the job has gone on without them.
+// meet or commit, which shows that the job has gone on without them.
 [[nodiscard]] std::optional<Disbanded> disbanded_by(const Change& change, const Directory& before);
 
 // It has had members, or was to have some, and now has no rank. A union never is.

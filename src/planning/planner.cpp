@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/wholeness.hpp"
 #include "planning/draft.hpp"
 #include "planning/drain.hpp"
 #include "planning/serve.hpp"
@@ -96,7 +97,9 @@ class Round {
       if (one.value == PSET_NO_VALUE) one.value = directory_.kept_value(one.set.name);
       one.committed = directory_.committed_value(one.set.name);
     }
-    batch_.writer().add({.met = std::move(met)});
+    Change change{.met = std::move(met)};
+    change.disbanded = disbanded_by(change, directory_);
+    batch_.writer().add(std::move(change));
     batch_.writer().close();
   }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "directory/wholeness.hpp"
 #include "planning/drain.hpp"
 #include "planning/publish.hpp"
 
@@ -144,7 +145,9 @@ class Server {
       return fail(PSET_CONFLICT, "{} has already committed {}, which is more than {}",
                   to_string(set), *committed, keep.value);
     }
-    batch_.writer().add({.author = request.author, .kept = keep});
+    Change change{.author = request.author, .kept = keep};
+    change.disbanded = disbanded_by(change, directory_);
+    batch_.writer().add(std::move(change));
     return {};
   }
 

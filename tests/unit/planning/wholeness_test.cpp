@@ -32,11 +32,12 @@ TEST(Wholeness, MembersThatLeaveHinderNothing) {
   EXPECT_EQ(hindrance(job), Hindrance::kFinished);
 }
 
-TEST(Wholeness, OneThatWasTakenOutDoesNotKeepAFinishedJobOpen) {
+TEST(Wholeness, OneThatWasTakenOutMayStillBeAtWork) {
   Job job(R"(set = [{name = "ocean", ranks = "0-1"}])", 2);
   ASSERT_THAT(job.publish({edit(EditKind::kRemove, job.current("ocean"), {1})}), IsOk());
-  EXPECT_EQ(hindrance(job), Hindrance::kNone);
   ASSERT_THAT(job.ask(Leave{}, 2), IsOk());
+  EXPECT_EQ(hindrance(job), Hindrance::kNone);
+  ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
   EXPECT_EQ(hindrance(job), Hindrance::kFinished);
 }
 
@@ -108,6 +109,23 @@ TEST(Wholeness, AJobMayDeleteItsDamagedSetAndFinishOnAnother) {
   EXPECT_EQ(hindrance(job), Hindrance::kFinished);
   ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("io"))}), IsOk());
   EXPECT_EQ(hindrance(job), Hindrance::kFinished);
+}
+
+TEST(Wholeness, OrMeetOrCommitOnAnotherAndDeleteThatToo) {
+  for (const bool meets : {true, false}) {
+    Job job(kOceanAndIo, 2);
+    job.kill({2});
+    ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
+    if (meets) {
+      job.arrive(job.current("io"), 1, {1});
+      job.settle();
+    } else {
+      ASSERT_THAT(job.ask(Keep{job.current("io"), 5}, 1), IsOk());
+    }
+    ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("io"))}), IsOk());
+    ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
+    EXPECT_EQ(hindrance(job), Hindrance::kFinished) << meets;
+  }
 }
 
 TEST(Wholeness, OneThatWasTakenOutBeforeTheDeletionDoesNotSpoilTheFinish) {
