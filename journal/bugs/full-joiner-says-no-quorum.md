@@ -2,7 +2,8 @@
 
 - **Found by** a model tester of the operator's tools. It exited with 75, "no quorum".
 - **Cause.** A daemon without a seat hears no beats, and the command took its word for the job's state.
-- **Fix.** It already pulls from other daemons whenever its own is out of touch. No time counts as a stall in which one of them says that it is in touch.
-  If the disk has had no room even for the note with the key's path, it can ask nobody, and takes no word from a daemon without a seat.
+- **Fix.** A daemon that has no seat and can't write its log says nothing of the quorum. It follows the log, so its word on vacancies stands.
+- **Wrong at first.** The command asked peers whether they were in touch, and then dropped its own daemon's word on vacancies too, as a model tester of the fix showed.
+  In a quiet job peers also hold a pull for two beats, so their answer often missed a look. That was taken out.
 - **Test.** `test_a_joiner_with_a_full_disk_does_not_take_a_sound_job_for_stalled`, seen to fail without the fix.
-- **Cost.** On such a node `--stall` sees only a lost quorum, and without the note not even that.
+- **Cost.** On such a node `--stall` does not see a lost quorum.

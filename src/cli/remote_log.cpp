@@ -52,7 +52,7 @@ RemoteLog::~RemoteLog() {
 
 bool RemoteLog::watch(Duration time) {
   const Time start = current_time();
-  answered_ = has_quorum_ = false;
+  answered_ = false;
   // Neighbours in the list share a rack, and fail together.
   const uint64_t stride = scattering_stride(peers_.size());
   for (size_t asked = 0; asked < std::min(kAskedAtOnce, peers_.size()); ++asked) {
@@ -101,7 +101,6 @@ void RemoteLog::on_message(Time now, Address from, std::string_view body) {
   if (pulled == nullptr || message->job != job_) return;
   unanswered_.erase(from);
   answered_ = true;
-  has_quorum_ |= pulled->in_touch;
   if (pulled->part) return learn(now, from, *pulled->part);
   const Index before = known_;
   Index index = pulled->log.after.index;

@@ -27,8 +27,6 @@ class RemoteLog final : private Transport::Receiver {
   [[nodiscard]] bool watch(Duration time);
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
   [[nodiscard]] bool has_job() const { return job_ != JobId(); }
-  // Whether a peer has said so in the last watch().
-  [[nodiscard]] bool has_quorum() const { return has_quorum_; }
   // Whether a voter has come or gone since `known`, if `peers` were all the voters then.
   [[nodiscard]] bool has_new_roster() const { return has_new_roster_; }
 
@@ -51,7 +49,6 @@ class RemoteLog final : private Transport::Receiver {
   std::set<Address> seen_empty_;
   uint64_t turn_ = 0;
   std::map<Address, Time> unanswered_;  // since when
-  bool has_quorum_ = false;
   bool answered_ = false;
   Index known_;
   SnapshotFetch snapshot_;

@@ -48,7 +48,9 @@ struct Sight {
 
 std::string hindrance_in(const admin::Status& status) {
   if (status.job == JobId()) return "has not begun";
-  if (!status.in_touch) return "has had no quorum";
+  // A joiner whose disk takes no writes gets no seat, and so no beats. It still follows the log.
+  const bool hears_beats = status.self || status.disk_error.empty();
+  if (hears_beats && !status.in_touch) return "has had no quorum";
   switch (status.hindrance) {
     case Hindrance::kVacancy:
       return "has had a vacant rank";
@@ -165,9 +167,7 @@ class NodeWatch {
                               "the job's other daemons went while this node was out of touch, so "
                               "it may have ended; another node's log would tell"}};
       }
-      // A daemon hears no beats while it has no seat, as on a full disk, though the job is sound.
-      const bool tells = status && (remote_ ? !remote_->has_quorum() : status->self.has_value());
-      return {.end = std::move(end), .hindrance = tells ? hindrance_in(*status) : ""};
+      return {.end = std::move(end), .hindrance = status ? hindrance_in(*status) : ""};
     }
     if (log_has_changed()) {
       if (std::optional<End> end = learn_from_log()) return {end};

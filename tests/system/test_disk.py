@@ -442,3 +442,6 @@ def test_a_joiner_with_a_full_disk_does_not_take_a_sound_job_for_stalled(job, ha
     eventually(lambda: hand.status(4).get("job") == hand.id)
     done = hand.pset(4, "wait", "--stall=2s", "--timeout=4s")
     assert done.returncode == 1 and "has not ended after" in done.stderr, done.stderr
+    pset.attach(hand.dir(1), rank=0).close()
+    done = hand.pset(4, "wait", "--stall=2s", "--timeout=30s")
+    assert done.returncode == 75 and "vacant rank" in done.stderr, done.stderr
