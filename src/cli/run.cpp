@@ -203,7 +203,7 @@ class Supervisor {
     const Result<> ended = submit_end(state_, end, Duration::zero(), [] {});
     if (ended || ended.error().status != PSET_UNKNOWN)
       return find_end(state_).value_or(std::nullopt).value_or(end);
-    if (!options_.mpi) signal_workload(SIGTERM);
+    options_.mpi ? await_launchers() : signal_workload(SIGTERM);
     return end_job(end, kTimeToCommit);
   }
 

@@ -293,15 +293,16 @@ def test_pset_run_waits_for_slow_disks_to_commit_the_end(job):
     assert job.pset("wait").returncode == 7
 
 
-def test_so_it_does_after_a_signal_which_its_ranks_get_at_once(job):
+@pytest.mark.parametrize("flags", [[], ["--mpi"]], ids=["plain", "mpi"])
+def test_so_it_does_after_a_signal_which_its_ranks_get_at_once(job, flags):
     began, stopped = job.folder / "began", job.folder / "stopped"
-    run = job.start([BIN / "pset", "run", "--dir", job.dir,
+    run = job.start([BIN / "pset", "run", "--dir", job.dir, *flags,
                      "--layout", job.layout('[[set]]\nname = "all"\nranks = "0"\n'), "sh", "-c",
                      f"trap 'touch {stopped}; exit' TERM; touch {began}; sleep 60 & wait"])
     eventually(began.exists)
     with job.fault("unsynced", 0, 1, 2):
         run.terminate()
-        eventually(stopped.exists)
+        eventually(stopped.exists, 18)  # before the disks are given up
     assert run.wait(PATIENCE_S) == 128 + signal.SIGTERM
     assert job.pset("wait", "--patience=0").returncode == 128 + signal.SIGTERM
 
