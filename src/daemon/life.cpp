@@ -4,6 +4,7 @@
 #include "fence/parcel.hpp"
 #include "local/greeting.hpp"
 #include "local/job_note.hpp"
+#include "node/parting.hpp"
 
 namespace pset {
 namespace {
@@ -80,7 +81,7 @@ void Life::step(Time now) {
   if (!halted_) {
     const bool was_in_use = fences_->is_in_use();
     fences_->step(now, *transport_);
-    if (was_in_use && !fences_->is_in_use()) news_ = true;
+    if (was_in_use && !fences_->is_in_use()) relays_until_ = now + Parting::kShortest;
     disk_->tick(now);
     watch_vote(now);
     watch_work(now);
@@ -121,8 +122,10 @@ void Life::flush_node(Time now) {
   operations_->after_flush(now, effects);
   heap_.after_flush(now, effects);
   for (const std::string& note : effects.notes) around_.logger.say(note);
+  if (now >= relays_until_) relays_until_ = kNever;
+  const bool serves_fences = fences_->is_in_use() || relays_until_ != kNever;
   // Ranks that save their state have yet to get through MPI_Finalize. Their grace is the limit.
-  if (effects.stop && !(effects.stop->status == PSET_ENDED && fences_->is_in_use())) {
+  if (effects.stop && !(effects.stop->status == PSET_ENDED && serves_fences)) {
     verdict_ = effects.stop;
     halt();
   }
@@ -177,7 +180,7 @@ Time Life::deadline() const {
   if (news_) return Time();
   return std::min({node_->deadline(), local_->deadline(), fences_->deadline(),
                    operations_->deadline(), transport_->deadline(), prober_.deadline(),
-                   disk_->deadline()});
+                   disk_->deadline(), relays_until_});
 }
 
 std::vector<Memory> Life::hot_memory() const {

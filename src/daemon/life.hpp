@@ -104,6 +104,8 @@ class Life final : private Transport::Receiver, private Disk::Owner {
   bool contested_ = false;  // the directory was, at the start
   bool unsure_ = false;
   bool halted_ = false;
+  // Set when its launcher goes: other nodes may still lack the last fence's result.
+  Time relays_until_ = kNever;
   bool news_ = false;  // the node has had an event since its last flush
 };
 

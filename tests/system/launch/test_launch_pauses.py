@@ -294,6 +294,24 @@ def test_nor_beside_those_of_a_node_that_stalls_as_it_is_cut_off(start_world, re
     check_next_world_finds_it_stopped(world, old)
 
 
+def test_the_last_barrier_after_the_end_outlasts_a_short_cut(start_world, request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    world = start_world("--grace", "10m", program=["bash", "-c", """trap "" TERM
+        ask() { echo "cmd=$*" >&$PMI_FD; read -r _ <&$PMI_FD; }
+        ask init pmi_version=1 pmi_subversion=1; ask barrier_in; echo began
+        [ $PSET_WORLD_RANK != 0 ] || until [ -e go ]; do sleep 0.01; done
+        ask barrier_in; echo passed"""])
+    eventually(lambda: world.output.read_text().count("began") == 6)
+    world.cluster.json("end")
+    time.sleep(3)
+    filter_packets(world, (0, 1), "reject with tcp reset")
+    (world.cluster.folder / "go").touch()
+    time.sleep(0.3)
+    subprocess.run(["nft", "flush", "ruleset"], check=True)
+    eventually(lambda: world.output.read_text().count("passed") == 6, 15)
+
+
 def test_a_busy_launcher_gives_ranks_their_grace_at_the_jobs_end(start_world):
     # The end must come while a launcher checks its slots, so SIGCHLD keeps them all at that.
     for _ in range(4):
