@@ -4,5 +4,6 @@
 - **Cause.** The coordinator could not tell an arrival that waits on its node from a member that hangs.
 - **Fix.** Members of a node that is late or not in good standing get the limit again. The detector ends that excuse. A node whose disk takes no writes has none, since that can last.
 - **Tests.** `MeetingLimit.SparesAMemberWhoseDaemonIsPaused`, seen to fail without the fix, and the tester's script. `HoldsOnANodeWhoseDiskIsFull` guards the other side.
+- **A mistake on the way,** which a model tester of the fix found. Excused members did not count among the missing half, so a healthy one was evicted where the set was owed a new version. `CountsThatMember…` tests it.
 - **Left.** The limit still holds for a daemon that answers in good standing but [stays behind](laggard-on-a-busy-link.md), and for one that is back just as the time is up.
 - **Cost.** A hung member on a node that is late just then goes one limit later.

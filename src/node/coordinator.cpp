@@ -167,8 +167,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
       membership.committed().voters().count() < membership.committed().seats();
   if (roster || after_retirement || now >= next_entry_.deadline()) {
     replicator_.propose(time, std::move(roster), encode(next_entry_.take()));
-    // A part of each round counts, or a job that always has one under way would have no limit.
-    planner_->stall_at(now + patience_.settings().beat_interval());
+    planner_->begin_round(now);
   } else if (alarm) {
     replicator_.sound(std::move(*alarm));
   }

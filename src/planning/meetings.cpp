@@ -1,6 +1,7 @@
 #include "planning/meetings.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <span>
 #include <utility>
 
@@ -154,11 +155,11 @@ Meetings::Overdue Meetings::take_overdue(Time now, const Excuse& is_held_up) {
   for (auto& [name, open] : open_) {
     if (open.due <= now) {
       if (!waiting) waiting = all_arrived();
-      const std::vector<ProcessId> absent = find_absent(open, *waiting, is_held_up, now);
+      const std::vector<ProcessId> absent = find_absent(open, *waiting, now);
       if (open.meeting > 1 && 2 * absent.size() >= open.set->members.size()) {
         overdue.unheard.push_back(open.set->id);
       } else {
-        overdue.absent.insert(overdue.absent.end(), absent.begin(), absent.end());
+        std::ranges::remove_copy_if(absent, std::back_inserter(overdue.absent), is_held_up);
       }
     }
     deadline_ = std::min(deadline_, open.due);
@@ -174,14 +175,13 @@ IdSet Meetings::all_arrived() const {
 }
 
 // Also sets the time at which to look again.
-std::vector<ProcessId> Meetings::find_absent(Open& open, const IdSet& waiting,
-                                             const Excuse& is_held_up, Time now) {
+std::vector<ProcessId> Meetings::find_absent(Open& open, const IdSet& waiting, Time now) {
   open.due = now + limit_;
   open.overdue = true;
   std::vector<ProcessId> absent;
   open.set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
     const ProcessId member = holder(slot);
-    if (open.arrived.contains(member) || is_held_up(member)) return;
+    if (open.arrived.contains(member)) return;
     if (!truants_.contains(member)) {
       if (waiting.contains(member)) return;
       const Time let_go_at = let_go_at_.get(member);

@@ -54,8 +54,9 @@ class Meetings {
   [[nodiscard]] Overdue take_overdue(Time now, const Excuse& is_held_up);
   // Gives every open meeting the whole limit again.
   void extend(Time now);
-  // The time between these two counts for no limit. `at` may be yet to come.
-  void pause(Time at) { paused_at_ = at; }
+  // Of the time between these two, an eighth of the limit counts at most. If none did, a job that
+  // always has a round under way would have no limit.
+  void pause(Time now) { paused_at_ = now + limit_ / 8; }
   void resume(Time now);
 
  private:
@@ -81,8 +82,7 @@ class Meetings {
   void close(std::map<std::string, Open>::iterator open, Time now);
   void note_truants(const Runs& processes, Time now);
   [[nodiscard]] IdSet all_arrived() const;
-  [[nodiscard]] std::vector<ProcessId> find_absent(Open& open, const IdSet& waiting,
-                                                   const Excuse& is_held_up, Time now);
+  [[nodiscard]] std::vector<ProcessId> find_absent(Open& open, const IdSet& waiting, Time now);
 
   Duration limit_;
   Time paused_at_ = kNever;

@@ -174,7 +174,7 @@ Batch Planner::plan(const Moment& moment) {
   return Round(*state_, moment).run();
 }
 
-void Planner::stall_at(Time time) { state_->meetings.pause(time); }
+void Planner::begin_round(Time now) { state_->meetings.pause(now); }
 
 Time Planner::deadline() const { return state_->urgent_at(); }
 

@@ -52,9 +52,8 @@ class Planner {
   // next call. Empty, and quickly so, if there is nothing to do yet. Call it as soon as the last
   // batch is applied.
   [[nodiscard]] Batch plan(const Moment& moment);
-  // From then until the next plan(), members may be waiting for the entry under way, so none is
-  // late for a meeting.
-  void stall_at(Time time);
+  // Until the next plan(), members may be waiting for the entry, and not late for a meeting.
+  void begin_round(Time now);
   // When plan() may have urgent work although nothing more is submitted; kNever if not. It is in
   // the past while some waits. Attaches are urgent if they are all that the job lacks.
   [[nodiscard]] Time deadline() const;

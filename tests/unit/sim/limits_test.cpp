@@ -70,9 +70,9 @@ TEST_F(MeetingLimitOnSlowDisks, LeavesOutAStall) {
 }
 
 TEST_F(MeetingLimitOnSlowDisks, StillEndsThoughARoundIsAlwaysUnderWay) {
-  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(300ms);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(1s);
   Process& author = stage.observer(0);
-  for (int turn = 0; turn < 40; ++turn) stage.publish(author, create(fmt::format("s{}", turn)));
+  for (int turn = 0; turn < 10; ++turn) stage.publish(author, create(fmt::format("s{}", turn)));
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(2)));
 }
 
@@ -92,6 +92,18 @@ TEST(MeetingLimit, SparesAMemberWhoseDaemonIsPaused) {
   stage.run_for(3s);
   paused.resume();
   stage.run_for(3s);
+  EXPECT_EQ(stage.members("ocean"), (std::vector<uint32_t>{1, 2, 3}));
+}
+
+TEST(MeetingLimit, CountsThatMemberAmongThoseWhoMayNotKnowOfTheMeeting) {
+  Stage stage({.nodes = 3}, {.sets = {{"ocean", {{0, 3, 1}}}}, .meeting_limit = 2s});
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  for (Process* rank : ranks) stage.start(*rank, RebuildCall{"ocean"});
+  stage.run_for(1s);
+  stage.start(*ranks[stage.coordinator()], RebuildCall{"ocean"});
+  stage.daemon(stage.leaves().at(0)).pause();
+  stage.run_for(2500ms);
+  EXPECT_EQ(stage.version("ocean"), 2);
   EXPECT_EQ(stage.members("ocean"), (std::vector<uint32_t>{1, 2, 3}));
 }
 
