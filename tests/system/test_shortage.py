@@ -246,6 +246,33 @@ def test_so_it_does_after_short_pauses_on_a_very_slow_link(make_cluster, request
     check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3, restarts=2)
 
 
+@pytest.mark.xfail(reason="a daemon to which something is always arriving never counts as stuck")
+def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_cluster, request):
+    if ran_in_own_network(request, OWN_QUEUE):
+        return
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    first = job.nodes[job.status(1)["coordinator"]]
+    slow = first % 3 + 1
+    rank = job.start_rank(slow)
+    eventually(lambda: job.status(first)["processes"] == 1)
+    for turn in range(7):
+        words = [word for number in range(2000)
+                 for word in ("create", f"{turn}-{number}-".ljust(36, "x"), "none")]
+        assert job.pset(first, "publish", *words).returncode == 0
+    job.start_rank(first, command=[sys.executable, "-c", CHURN, "400", "1.9"])
+    time.sleep(3)
+    rules = ["qdisc add dev lo root handle 1: htb",
+             "class add dev lo parent 1: classid 1:1 htb rate 1mbit",
+             f"filter add dev lo parent 1: protocol ip u32 match ip dst {host(slow)} flowid 1:1"]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
+    job.kill(slow)
+    rank.kill()
+    shutil.rmtree(job.dir(slow))
+    job.start(slow)
+    time.sleep(30)
+    assert job.status(first)["processes"] == 0, "the dead process is still there"
+
+
 def published(me, change):
     try:
         me.publish(change)
