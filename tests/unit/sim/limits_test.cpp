@@ -107,6 +107,25 @@ TEST(MeetingLimit, CountsThatMemberAmongThoseWhoMayNotKnowOfTheMeeting) {
   EXPECT_EQ(stage.members("ocean"), (std::vector<uint32_t>{1, 2, 3}));
 }
 
+TEST(OpenFaults, DISABLED_AHungMemberGoesWhileItsDaemonFetchesTheArchive) {
+  Stage stage({.nodes = 3, .compaction = {.period_bytes = 200, .snapshot_share = SIZE_MAX}},
+              {.sets = {{"ocean", {{0, 3, 1}}}}, .meeting_limit = 2s});
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  const Machine home = stage.leaves().at(0);
+  for (int turn = 0; turn < 100; ++turn) stage.publish(*ranks[0], create(fmt::format("s{}", turn)));
+  stage.run_for(2s);
+  stage.population.excuse_all();
+  stage.kill_daemon(home);
+  stage.daemon(home).disk().roll_back(0);
+  stage.daemon(home).set_sync_time(5s);
+  stage.daemon(home).start();
+  stage.run_for(500ms);
+  ASSERT_EQ(stage.daemon(home).status().commit, stage.cluster.ledger().last());
+  stage.start(*ranks[stage.coordinator()], RebuildCall{"ocean"});
+  stage.run_for(2500ms);
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(home + 1)));
+}
+
 TEST(AnOffer, ARebuildThatTimesOutNamesTheMissingRanks) {
   Stage stage({.nodes = 3}, ocean_of(2));
   Process& offering = *stage.attach_ranks(2)[0];
