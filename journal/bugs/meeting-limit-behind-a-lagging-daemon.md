@@ -6,6 +6,6 @@
 - **Tests.** `MeetingLimit.SparesAMemberWhoseDaemonIsPaused`, seen to fail without the fix, and the tester's script. `HoldsOnANodeWhoseDiskIsFull` guards the other side.
 - **A mistake on the way,** which a model tester of the fix found. Excused members did not count among the missing half, so a healthy one was evicted where the set was owed a new version. `CountsThatMember…` tests it.
 - **Left.** The limit still holds for a daemon that answers in good standing but [stays behind](laggard-on-a-busy-link.md), and for one that is back just as the time is up.
-- **Open,** from this fix, and found by the same tester. A daemon that has the view but still fetches the archive is excused too, for over 40 s with 11 MB at 2 Mbit/s.
-  A cure needs replies to say that the view is current; it was found too late to try. `OpenFaults.DISABLED_AHungMemberGoes…` shows it.
+- **Another,** found by the same tester. A daemon that had the view but still fetched the archive was excused too, for over 40 s with 11 MB at 2 Mbit/s.
+  Its replies now say that it is `current`: it has every commit, and no process waits for history. `HoldsWhileADaemonFetchesOnlyTheArchive` failed before, and the tester's script now evicts after 2.4 s.
 - **Cost.** A hung member on a node that is late just then goes one limit later.

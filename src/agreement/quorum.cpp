@@ -21,6 +21,7 @@ bool Tally::merge(const Tally& other) {
   ailing.merge(other.ailing);
   voteless.merge(other.voteless);
   diverged.merge(other.diverged);
+  current.merge(other.current);
   best = std::max(best, other.best);
   best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;

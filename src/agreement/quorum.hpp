@@ -46,6 +46,7 @@ struct Tally {
   LogPosition best_voteless;
   Bitmap diverged;  // for a PreVote: hold other entries as committed than the candidate does
   Bitmap assent;    // would say yes, but their disks have yet to take the write
+  Bitmap current;   // for a Beat: lack only history, and their processes wait for none of it
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -61,7 +62,7 @@ struct Tally {
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
-              ballots, voteless, best, best_voteless, diverged, assent)
+              ballots, voteless, best, best_voteless, diverged, assent, current)
 };
 struct Tally::Encoded : Tally {};
 

@@ -70,6 +70,10 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
   if (log_.voteless() && (!wave.segment() || (beat && !log_.lacks_history())))
     tally.voteless = tally.alive;
+  if (beat && log_.lacks_history() && log_.commit() >= beat->log.commit &&
+      !log_.loans().has_wants()) {
+    tally.current = tally.alive;
+  }
   const auto* pre_vote = std::get_if<PreVote>(&wave.question);
   if (pre_vote && log_.contradicts(pre_vote->commit, pre_vote->term_starts))
     tally.diverged = tally.alive;

@@ -72,6 +72,7 @@ void Coordinator::note_turnout(Time now, Time started, const Tally& tally) {
   if (turnout.answering < turnout_.answering && !outdated) return;
   turnout_ = turnout;
   voteless_ = tally.voteless;
+  current_ = tally.current;
   turnout_at_ = started;
 }
 
@@ -173,10 +174,12 @@ void Coordinator::propose(Time now, Duration wall_time) {
   }
 }
 
-// Late, or catching up: that ends, or the detector takes their processes. A full disk may last.
+// Late, or catching up: that ends, or the detector takes their processes. A full disk may last,
+// and so may the fetching of history.
 Bitmap Coordinator::unready() const {
   const Silence& silence = judge_.silence();
-  return log_.membership().committed().voters() - silence.standing() - (voteless_ - silence.late());
+  return log_.membership().committed().voters() - silence.standing() -
+         (voteless_ - silence.late()) - (current_ - silence.late());
 }
 
 // As long as prompt members can take: their processes must wake, and it is two trips to all of the

@@ -83,6 +83,7 @@ class Coordinator {
   Duration backed_at_wall_{};  // and by the wall clock, which counts stalls too
   Turnout turnout_;
   Bitmap voteless_;    // of that turnout
+  Bitmap current_;     // likewise
   Time turnout_at_{};  // when its beat began
 };
 

@@ -84,7 +84,10 @@ void Node::hurry(Time now, Index entry) {
 
 Ticket Node::ask_latest(Time now) { return machine_->upstream_.ask(machine_->enter(now)); }
 
-void Node::await_processes(bool any) { machine_->enrolment_.await_processes(any); }
+void Node::await_processes(bool any) {
+  machine_->enrolment_.await_processes(any);
+  machine_->relay_.note_processes(any);
+}
 
 Result<> Node::init(Time now, const Genesis& genesis, const Layout& layout, Duration patience) {
   machine_->enter(now);

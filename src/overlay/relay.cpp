@@ -263,7 +263,7 @@ void Relay::report(Time now, Passage& passage) {
       });
   if (!complete && now < passage.partial_at) return;
   const bool orphan = now >= in_tree_at_ + 3 * patience_.for_reply() / 2;
-  const bool filling = log_.empty() && now < log_.expected_until();
+  const bool filling = has_processes_ && log_.empty() && now < log_.expected_until();
   for (const Address parent : passage.parents) {
     outbox_.send(parent, Up{passage.wave->id, passage.tally, complete, orphan, voter_.is_stuck(),
                             filling, log_.commit()});

@@ -24,6 +24,8 @@ class Relay {
   void receive_pong(Time now, Address from);
   // That daemon gets no beats. It is sent the coordinator's waves until the tree reaches it again.
   void take_in(Time now, Address orphan);
+  // Whether a process has come to this daemon. If not, its node may have come back without them.
+  void note_processes(bool any) { has_processes_ = any; }
 
   // Lets the voter answer what it could not before, and sends what is due.
   void flush(Time now);
@@ -77,6 +79,7 @@ class Relay {
   std::map<std::pair<Incarnation, size_t>, uint64_t> tended_;
   Term tended_term_;
   uint64_t launched_ = 0;
+  bool has_processes_ = false;
   Time in_tree_at_{};  // when a coordinator's wave last came from a parent that is no observer
 };
 

@@ -7,7 +7,6 @@ from harness import BIN, PATIENCE_S
 
 SCRIPTS = BIN.parent / "test/test_sim"
 FAULTS = {
-    "AHungMemberGoes": "out of good standing, its daemon passes for one that keeps arrivals",
     "ACrashDuringInit": "no disk records a census, so theirs pass for emptied ones",
     "ARestartGoesOn": "the readable majority must be among those that have synced",
     "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",

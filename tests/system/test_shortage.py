@@ -246,15 +246,14 @@ def test_so_it_does_after_short_pauses_on_a_very_slow_link(make_cluster, request
     check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3, restarts=2)
 
 
-@pytest.mark.xfail(reason="a daemon to which something is always arriving never counts as stuck")
-def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_cluster, request):
-    if ran_in_own_network(request, OWN_QUEUE):
-        return
+def check_dead_process_goes(make_cluster, survivors):
     job = Job(make_cluster(), [1, 2, 3]).begin()
     first = job.nodes[job.status(1)["coordinator"]]
     slow = first % 3 + 1
     rank = job.start_rank(slow)
-    eventually(lambda: job.status(first)["processes"] == 1)
+    for _ in range(survivors):
+        job.start_rank(slow, command=[sys.executable, "-c", ATTACH], stdin=subprocess.PIPE)
+    eventually(lambda: job.status(first)["processes"] == 1 + survivors)
     for turn in range(7):
         words = [word for number in range(2000)
                  for word in ("create", f"{turn}-{number}-".ljust(36, "x"), "none")]
@@ -270,7 +269,18 @@ def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_clu
     shutil.rmtree(job.dir(slow))
     job.start(slow)
     time.sleep(30)
-    assert job.status(first)["processes"] == 0, "the dead process is still there"
+    assert job.status(first)["processes"] == survivors
+
+
+def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_cluster, request):
+    if not ran_in_own_network(request, OWN_QUEUE):
+        check_dead_process_goes(make_cluster, survivors=0)
+
+
+@pytest.mark.xfail(reason="a daemon to which something is always arriving never counts as stuck")
+def test_so_does_one_beside_a_live_process(make_cluster, request):
+    if not ran_in_own_network(request, OWN_QUEUE):
+        check_dead_process_goes(make_cluster, survivors=1)
 
 
 def published(me, change):

@@ -107,7 +107,7 @@ TEST(MeetingLimit, CountsThatMemberAmongThoseWhoMayNotKnowOfTheMeeting) {
   EXPECT_EQ(stage.members("ocean"), (std::vector<uint32_t>{1, 2, 3}));
 }
 
-TEST(OpenFaults, DISABLED_AHungMemberGoesWhileItsDaemonFetchesTheArchive) {
+TEST(MeetingLimit, HoldsWhileADaemonFetchesOnlyTheArchive) {
   Stage stage({.nodes = 3, .compaction = {.period_bytes = 200, .snapshot_share = SIZE_MAX}},
               {.sets = {{"ocean", {{0, 3, 1}}}}, .meeting_limit = 2s});
   const std::vector<Process*> ranks = stage.attach_ranks(3);

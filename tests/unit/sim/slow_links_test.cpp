@@ -55,7 +55,7 @@ TEST(SlowLinks, JoinersGetASnapshotWhosePartsEachTakeSeconds) {
   EXPECT_TRUE(stage.eventually([&] { return stage.cluster.voters().size() == 15; }, 120s));
 }
 
-void restart_behind_a_slow_snapshot(bool emptied) {
+void restart_behind_a_slow_snapshot(bool emptied, bool survives = true) {
   Stage stage({.nodes = 3,
                .compaction = {.period_bytes = 200, .snapshot_share = SIZE_MAX, .part_bytes = 4000}},
               ocean_of(3));
@@ -69,8 +69,15 @@ void restart_behind_a_slow_snapshot(bool emptied) {
   stage.population.excuse_all();
   for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(1000);
   stage.kill_daemon(home);
+  if (!survives) ranks[home]->program().kill();
   stage.daemon(home).disk().roll_back(records);
   stage.daemon(home).start();
+  if (!survives) {
+    stage.run_for(7s);
+    ASSERT_EQ(stage.daemon(home).status().last, Index());
+    EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(home + 1)));
+    return;
+  }
   stage.run_for(15s);
   EXPECT_THAT(stage.members("ocean"), testing::Contains(home + 1));
   EXPECT_TRUE(stage.eventually([&] { return stage.daemon(home).status().good_standing; }, 120s));
@@ -82,6 +89,10 @@ TEST(SlowLinks, AnEmptiedDaemonKeepsItsProcessWhileItsSnapshotComes) {
 }
 
 TEST(SlowLinks, SoDoesOneWithAnOldDisk) { restart_behind_a_slow_snapshot(false); }
+
+TEST(SlowLinks, ADeadProcessDoesNotWaitForTheSnapshot) {
+  restart_behind_a_slow_snapshot(true, false);
+}
 
 TEST(SlowLinks, AHoldKeepsASleeperWhoseDaemonHasYetToFetchIt) {
   Stage stage({.nodes = 3}, ocean_of(3));
