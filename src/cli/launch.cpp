@@ -82,16 +82,23 @@ std::vector<std::string> contacts_in(const std::filesystem::path& dir) {
 }
 
 bool hears_of_new_roster(const std::filesystem::path& dir, JobId job, std::vector<Address> voters,
-                         Index known) try {
+                         Index known) {
   constexpr int kTurns = 5;
   std::ranges::shuffle(voters, std::minstd_rand(std::random_device()()));
-  RemoteLog log(must(read_job_note(dir)), job, std::move(voters), known);
-  for (int turn = 0; turn < kTurns && !log.has_new_roster(); ++turn) {
-    std::ignore = log.watch(launch::kTickInterval);
+  std::optional<RemoteLog> log;
+  // A yes is final, so a start that fails, as for a port that was taken meanwhile, is repeated.
+  for (int turn = 0, failures = 0; turn < kTurns;) {
+    try {
+      if (!log) log.emplace(must(read_job_note(dir)), job, voters, known);
+      std::ignore = log->watch(launch::kTickInterval);
+      if (log->has_new_roster()) return true;
+      ++turn;
+    } catch (const Failure&) {
+      if (log || ++failures == kTurns) return true;  // it can't be ruled out
+      std::this_thread::sleep_for(launch::kTickInterval);
+    }
   }
-  return log.has_new_roster();
-} catch (const Failure&) {
-  return true;  // it can't be ruled out
+  return false;
 }
 
 int launch(const Context& context, const LaunchOptions& options) {
