@@ -40,3 +40,20 @@ The first command again, on a quiet machine. 2d1fe0e and ab2a4e8 took turns, thr
 | CPU time of the whole run, start included, s | 223, 227, 228 | 249, 254, 261 |
 
 The medians of a crash and of 'latest' are 2 and 3 ms longer, and their ranges overlap. The 12% more CPU is outside the noise; which fix uses it was not measured.
+
+## At the end
+
+The same, and two of the brief's scenarios after each run. 2d1fe0e and f3a00c9 took turns. The host was busy in the first two turns, more so for f3a00c9.
+
+| Case | 2d1fe0e | f3a00c9 |
+| --- | --- | --- |
+| Crash | 51.4, 49.8, 50.7 | 58.6, 63.5, 53.0 |
+| Lost node | 649, 646, 689 | 667, 628, 648 |
+| Lost coordinator | 685, 672, 679 | 713, 683, 666 |
+| Publish | 24.3, 23.2, 23.1 | 31.1, 28.4, 26.8 |
+| 'Latest', 40,000 readers | 41.3, 41.7, 40.6 | 51.7, 54.2, 45.3 |
+| `rack-loss.toml`: rebuilt | 668, 659, 680 | 894, 703, 697 |
+| `lookup-storm.toml`: answered, median | 55.9, 51.8, 48.5 | 48.5, 48.8, 49.2 |
+| CPU time of the whole run, s | 792, 790, 757 | 907, 894, 853 |
+
+A crash, a publish and 'latest' took 2 to 5 ms longer in the quiet turn, and 5 to 14 ms in the others. Every scenario passed.
