@@ -12,6 +12,7 @@ FAULTS = {
     "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
     "ATotalRestartUnder": "each wave needs every seat",
     "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",
+    "RepliesLostBetween": "the coordinator hears nothing of it for the process timeout",
     "HeavyLossInADeepTree": "now and then, no path carries a beat for a node timeout",
 }
 

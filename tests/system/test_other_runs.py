@@ -9,7 +9,7 @@ import time
 
 import pytest
 from by_hand import ONE_RANK, Job, host
-from harness import PATIENCE_S, eventually, run_pset
+from harness import BIN, PATIENCE_S, eventually, run_pset
 
 HEADER_BYTES, RECORD_HEADER_BYTES = 36, 16
 
@@ -150,6 +150,19 @@ def test_the_next_job_waits_for_the_port_of_the_metrics(site):
     eventually(lambda: "waiting for an earlier" in second.messages(1) or daemon.poll() is not None)
     assert first.pset(1, "end").returncode == 0
     second.init("--wait=20s")
+
+
+@pytest.mark.xfail(reason="it waits for 17 s, and a daemon stays as long as its launcher")
+def test_the_next_job_waits_for_the_port_while_the_last_ones_ranks_save(site):
+    first = Job(site, [1], "a", PSET_JOB="first").begin("--port=17000")
+    site.start([BIN / "pset", "launch", "--dir", first.dir(1), "--slots=1", "--grace=1m", "--",
+                "bash", "-c", """ask() { echo "cmd=$*" >&$PMI_FD; read -r _ <&$PMI_FD; }
+        trap "sleep 20; ask finalize; exit" TERM
+        ask init pmi_version=1 pmi_subversion=1; ask barrier_in; touch began; sleep 600 & wait"""],
+               env=first.env, cwd=site.folder)
+    eventually((site.folder / "began").exists)
+    assert first.pset(1, "end").returncode == 0
+    Job(site, [1], "b", PSET_JOB="second").begin("--port=17000")
 
 
 def test_a_missed_folders_daemon_gives_its_log_to_no_emptied_node(site):
