@@ -76,6 +76,13 @@ TEST_F(MeetingLimitOnSlowDisks, StillEndsThoughARoundIsAlwaysUnderWay) {
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(2)));
 }
 
+TEST_F(MeetingLimitOnSlowDisks, SoItDoesIfTheRoundsAreShorter) {
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(300ms);
+  Process& author = stage.observer(0);
+  for (int turn = 0; turn < 40; ++turn) stage.publish(author, create(fmt::format("s{}", turn)));
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(2)));
+}
+
 TEST_F(MeetingLimitOnSlowDisks, HoldsOnANodeWhoseDiskIsFull) {
   const Machine home = stage.coordinator() == 1 ? 2 : 1;
   stage.daemon(home).set_disk_full(true);
