@@ -190,20 +190,21 @@ def has_broken_queue(segment):
 
 def kill_in_each_version(job, kills, dice, members=SMALL_MEMBERS):
     """For a program of small.toml whose ranks say what they hold, and what is WRONG."""
-    segments = []  # open, since a dead rank's is removed
+    segments = {}  # by rank, and open, since that of a rank which kills itself is removed
     for done in range(kills + 1):
         try:
             holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$",
                                       members, unless="WRONG")
         except Failed as failure:
-            if job.find("WRONG|Signal:") or not any(map(has_broken_queue, segments)):
+            if job.find("WRONG|Signal:") or not any(map(has_broken_queue, segments.values())):
                 raise
             raise BrokenQueue(f"{failure}, and a queue in shared memory is broken") from failure
-        segments = segments or [job.enter_context(path.open("rb"))
-                                for path in job.folder.glob("sm_segment.*")]
+        segments = segments or {path.suffix[1:]: job.enter_context(path.open("rb"))
+                                for path in job.folder.glob("sm_segment.*")}
         time.sleep(dice.uniform(0, 0.1))
         if done < kills:  # by turns, since a rank that crashes too often stays vacant
             victim, = (match[1] for match in holders if int(match[2]) == done % members)
+            segments.pop(victim, None)  # a kill amid a read leaves it so too, and harms nobody
             job.send(victim, signal.SIGKILL)
     if wrong := job.find("WRONG"):
         raise Failed(wrong[0].string)
