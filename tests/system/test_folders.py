@@ -220,6 +220,20 @@ def test_a_daemon_refuses_a_folder_with_a_users_file_named_job(site):
     assert os.listdir(job.dir(1)) == ["job"]
 
 
+@pytest.mark.xfail(reason="it takes any file with one of these names for its own")
+@pytest.mark.parametrize("name", ["ended", "tethers", "job.brief", "job.new", "log.new"])
+def test_nor_does_it_destroy_a_users_file_with_another_of_its_names(site, name):
+    job = Job(site, [1])
+    job.dir(1).mkdir(0o700)
+    (job.dir(1) / name).write_text("results\n")
+    daemon = job.spawn(1)
+    eventually(lambda: daemon.poll() or "error" not in job.status(1))
+    if daemon.poll() is None:
+        job.init().pset(1, "end")
+        daemon.wait(PATIENCE_S)
+    assert b"results\n" in [path.read_bytes() for path in job.dir(1).iterdir() if path.is_file()]
+
+
 def test_a_start_with_another_nodes_address_leaves_the_notes_alone(site):
     job = Job(site, [1, 2]).begin()
     job.kill(1, 2)

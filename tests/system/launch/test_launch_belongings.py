@@ -302,6 +302,15 @@ def test_a_filter_may_close_its_pipe_before_it_writes(start_world, wrapper):
     assert len(world.output.read_text().split()) == 1000
 
 
+@pytest.mark.xfail(reason="it reads no pipe itself, and sleeps as a monitor does")
+def test_a_subshell_may_have_more_to_do_after_its_filter(start_world):
+    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", """mkfifo p
+        slow() { sh -c 'touch open; cat >part; sleep 1'; }
+        (cat p | slow; mv part whole) &
+        exec 3>p; until [ -e open ]; do sleep 0.05; done; echo result >&3"""])
+    assert world.status() == 74 or (world.cluster.folder / "whole").exists()
+
+
 def test_a_filter_is_at_work_while_any_of_its_threads_is(start_world, tmp_path):
     (tmp_path / "filter.py").write_text("""import os, sys, threading, time
 text = sys.stdin.read()

@@ -226,3 +226,22 @@ def test_a_warning_in_mpichs_start_up_reaches_the_program(start_world, tmp_path)
     world.run.send_signal(signal.SIGUSR1)
     world.status()
     assert "saved" in world.output.read_text()
+
+
+@pytest.mark.xfail(reason="gfortran's own handler passes for the program's")
+def test_so_does_one_that_gfortrans_library_catches(start_world, tmp_path):
+    (tmp_path / "model.f90").write_text("""external keep
+        call sleep(1); call signal(24, keep); call sleep(3)
+        end
+        subroutine keep
+        print *, "saved"
+        end""")
+    subprocess.run(["gfortran", "model.f90", "-o", "model"], check=True, cwd=tmp_path)
+    world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0"\n', script=f"""
+        [ $PSET_RESTARTS = 0 ] && kill -KILL $$
+        [ $PSET_RESTARTS = 1 ] && touch late && exec sleep 600
+        exec {tmp_path}/model""")
+    eventually((world.cluster.folder / "late").exists)
+    world.run.send_signal(signal.SIGXCPU)
+    world.status()
+    assert "saved" in world.output.read_text()
