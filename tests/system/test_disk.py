@@ -446,3 +446,15 @@ def test_a_joiner_with_a_full_disk_does_not_take_a_sound_job_for_stalled(job, ha
     pset.attach(hand.dir(1), rank=0).close()
     done = hand.pset(4, "wait", "--stall=2s", "--timeout=30s")
     assert done.returncode == 75 and "vacant rank" in done.stderr, done.stderr
+
+
+@pytest.mark.xfail(reason="a daemon takes 5 s to find that its disk hangs")
+def test_nor_does_a_joiner_whose_disk_has_just_begun_to_hang(job):
+    hand = by_hand.Job(job, [1, 2, 3])
+    hand.start(4)
+    del hand.daemons[4]  # which gets no standing
+    hand.dir(4).with_suffix(".unsynced").touch()
+    hand.begin()
+    eventually(lambda: hand.status(4).get("job") == hand.id)
+    done = hand.pset(4, "wait", "--stall=2s", "--timeout=4s")
+    assert done.returncode == 1 and "has not ended after" in done.stderr, done.stderr
