@@ -361,3 +361,27 @@ def test_a_killed_ranks_program_is_no_filter_though_it_reads_a_pipe(start_world)
     program = pid_in(world.cluster.folder / "program")
     world.cluster.json("drain", 0)
     eventually(lambda: not is_running(program), 5)
+
+
+@pytest.mark.skipif("PSET_TEST_WHOLE_MACHINE" not in os.environ,
+                    reason="it takes 8,000 process ids; set PSET_TEST_WHOLE_MACHINE")
+@pytest.mark.xfail(reason="the launcher takes its own long look at them for a sleep")
+def test_ranks_with_many_threads_behind_a_wrapper_are_not_stopped(start_world, tmp_path):
+    subprocess.run(["cc", "-pthread", "-x", "c", "-", "-o", tmp_path / "model"], check=True,
+                   text=True, input="""#include <pthread.h>
+        #include <signal.h>
+        #include <unistd.h>
+        void note(int number) { write(1, "continued\\n", 10); }
+        void* idle(void* none) { for (;;) pause(); }
+        int main(void) {
+          pthread_t thread;
+          signal(SIGCONT, note);
+          for (int count = 0; count < 64; ++count) pthread_create(&thread, 0, idle, 0);
+          for (int turn = 0; turn < 60; ++turn) usleep(100000);
+        }""")
+    world = start_world("--nodes", 1, "--node-timeout", "600ms", script=f"{tmp_path}/model; exit",
+                        layout='[[set]]\nname = "all"\nranks = "0-127"\n')
+    for core in os.sched_getaffinity(0):
+        world.cluster.start(["taskset", "-c", core, "sh", "-c", "while :; do :; done"])
+    assert world.status() == 0
+    assert world.output.read_text().count("continued") == 0

@@ -185,6 +185,15 @@ def test_so_do_they_if_the_daemons_are_signalled_too(start_world, probe):
     check_ranks_finalize(start_world, probe, signal_all)
 
 
+@pytest.mark.xfail(reason="it signals the daemons 2 s after the end")
+@pytest.mark.parametrize("probe", ["mpich"], indirect=True)
+def test_so_do_they_after_pset_down(start_world, probe):
+    def take_down(world):
+        world.cluster.start_pset("down")
+        time.sleep(2)
+    check_ranks_finalize(start_world, probe, take_down)
+
+
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
 def test_so_do_they_after_the_daemons_longest_stay(start_world, probe):
     world = start_world("--grace", "10m", "--spare-nodes", 2,
