@@ -7,3 +7,4 @@
 - **Fix.** A start is tried five times, a tick apart, each with a new port. Only then does it count as a yes.
 - **Test.** `test_so_they_do_if_a_launcher_finds_the_port_taken_that_it_has_picked`, seen to fail without the fix.
 - **Wrong guess.** That the signal came before the launcher had called its witnesses.
+- **Not proven.** Before the fix the first test failed 3 times in 141 beside other tests and builds, and 0 in 254 on a quiet machine. After it, 0 in 301 there shows little.
