@@ -82,23 +82,16 @@ std::vector<std::string> contacts_in(const std::filesystem::path& dir) {
 }
 
 bool hears_of_new_roster(const std::filesystem::path& dir, JobId job, std::vector<Address> voters,
-                         Index known) {
+                         Index known) try {
   constexpr int kTurns = 5;
   std::ranges::shuffle(voters, std::minstd_rand(std::random_device()()));
-  std::optional<RemoteLog> log;
-  // A yes is final, so a start that fails, as for a port that was taken meanwhile, is repeated.
-  for (int turn = 0, failures = 0; turn < kTurns;) {
-    try {
-      if (!log) log.emplace(must(read_job_note(dir)), job, voters, known);
-      std::ignore = log->watch(launch::kTickInterval);
-      if (log->has_new_roster()) return true;
-      ++turn;
-    } catch (const Failure&) {
-      if (log || ++failures == kTurns) return true;  // it can't be ruled out
-      std::this_thread::sleep_for(launch::kTickInterval);
-    }
+  RemoteLog log(must(read_job_note(dir)), job, std::move(voters), known);
+  for (int turn = 0; turn < kTurns && !log.has_new_roster(); ++turn) {
+    std::ignore = log.watch(launch::kTickInterval);
   }
-  return false;
+  return log.has_new_roster();
+} catch (const Failure&) {
+  return true;  // it can't be ruled out
 }
 
 int launch(const Context& context, const LaunchOptions& options) {

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 
 // Daemons may stay for only 1.5 s after the end, and many may be dead or cut off.
 constexpr size_t kAskedAtOnce = 4;
+constexpr int kPortsTried = 8;
 // A call that no kernel takes has been given up by then.
 constexpr Duration kCallTaken = 2 * LinkTimes().connect;
 
@@ -37,9 +38,13 @@ Address with_free_port(Address address) {
 RemoteLog::RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers, Index known)
     : job_(job), peers_(std::move(peers)), known_(known) {
   Identity self = must(launch::identity_in(note));
-  self.address = with_free_port(self.address);
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
-  transport_ = must(Transport::open(&loop_, self, *this, counters_));
+  // A port that was free a moment ago may have been taken.
+  for (int tries = 1; !transport_; ++tries) {
+    self.address = with_free_port(self.address);
+    auto opened = Transport::open(&loop_, self, *this, counters_);
+    if (opened || tries == kPortsTried) transport_ = must(std::move(opened));
+  }
   timer_ = make_handle(&loop_, this, uv_timer_init);
 }
 
