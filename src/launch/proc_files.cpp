@@ -14,6 +14,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <sstream>
 
 #include "base/api_handles.hpp"
@@ -128,9 +129,17 @@ std::vector<pid_t> children_of(pid_t pid) {
 
 std::vector<pid_t> family_of(pid_t pid) {
   std::vector<pid_t> family{pid};
-  for (size_t next = 0; next < family.size(); ++next) {
-    const std::vector<pid_t> children = children_of(family[next]);
-    family.insert(family.end(), children.begin(), children.end());
+  std::set<pid_t> seen{pid};
+  const auto add_children = [&](pid_t parent) {
+    for (const pid_t child : children_of(parent)) {
+      if (seen.insert(child).second) family.push_back(child);
+    }
+  };
+  add_children(pid);
+  for (size_t next = 1; next < family.size(); ++next) {
+    add_children(family[next]);
+    // A subreaper may have adopted those whose parent has died during the walk.
+    if (next + 1 == family.size()) add_children(pid);
   }
   return family;
 }

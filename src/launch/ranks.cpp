@@ -227,7 +227,9 @@ bool Ranks::clear(int input) {
 
 // A shell dies at once of what asks the program behind it to save its state.
 bool Ranks::has_grace() const {
-  return !asked_.empty() && !in_sessions(family_of(warden_->pid()), asked_).empty();
+  return !asked_.empty() && std::ranges::any_of(children_of(warden_->pid()), [&](pid_t warden) {
+    return !in_sessions(family_of(warden), asked_).empty();
+  });
 }
 
 // In a world that is killed, the program may be left too, behind `timeout` or a dead wrapper.
