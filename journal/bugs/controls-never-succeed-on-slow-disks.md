@@ -4,5 +4,5 @@
 - **Cause.** The daemon gave up after 1.8 s, and each repeat was a new entry.
 - **Fix.** These commands ask it to wait up to 20 s, for as long as it has a quorum. Without one the answer comes as soon as before.
 - **Not changed.** `pset retire` lapses after 2 s on purpose, and its repeat finds the node retired.
-- **Test.** `test_so_do_an_operators_controls`, seen to fail without the fix.
+- **Test.** `test_an_operators_controls_wait_for_slow_disks`, seen to fail without the fix.
 - **Cost.** If most disks hang, such a command can take 20 s to fail.

@@ -6,5 +6,5 @@
 - **Tried.** Only the first snapshot excused it, not a later one that took its place. With the link 56% full the member then went after 15 s, but at a third it stayed, in 2 of 2 runs. Taken out.
 - **Fix.** A daemon with an empty log passes for alive only while a program is connected to it, since the excuse is for their sake. The tester's member now goes after 8 to 9 s.
 - **Tests.** `test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up`, which failed before, and `SlowLinks.ADeadProcessDoesNotWaitForTheSnapshot`.
-- **Still open** if another program is connected, which `test_so_does_one_beside_a_live_process` shows. The daemon can't name the dead before it has the log, and evicting its whole node would take the living too.
+- **Still open** if another program is connected, which `test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags` shows. The daemon can't name the dead before it has the log, and evicting its whole node would take the living too.
   By the code, a laggard whose first snapshot has come within the process timeout keeps its dead as well.

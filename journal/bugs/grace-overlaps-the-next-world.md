@@ -5,7 +5,7 @@
 - **Cause.** Ranks ran on without a majority just when their own daemon had gone first, which says nothing of the others.
 - **Fix.** A launcher that is losing touch asks the daemons' ports. Ranks run in their grace only if half of those have refused
   without a gap of a lease. New ranks start only on a majority's word after the lease, so no world can have begun meanwhile.
-- **Test.** `test_nor_do_those_of_a_node_that_is_shut_down_with_its_daemon` and
+- **Test.** `test_worlds_do_not_overlap_if_a_node_is_shut_down_with_its_daemon` and
   `test_ranks_get_their_grace_though_their_node_is_signalled_last`, both seen to fail; the `MachineTest`s of grace.
   `test_a_suspended_job_that_is_terminated_saves_its_state` is back.
 - **Cost.** A node that is shut down alone with its daemon has 1.5 node timeouts of grace. A restart with new members takes up to

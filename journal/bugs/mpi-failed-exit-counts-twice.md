@@ -11,7 +11,7 @@
 - **On the way.** A tester showed that an exit before the first rebuild was missed. It now counts from `pset_mpi_open`.
 - **Then,** for `_exit`, a wrapper's status and an exit before `pset_mpi_open`, which the library can't turn into signals: once it has heard of one, ranks that exit after the
   job's end tell each other through PMIx, and stay until all have. So the count can't fill while one is at work. The same goes for a rank with an error of its own then.
-  The `_exit` case, `test_nor_does_one_whose_wrapper_passes_its_death_on` and `test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status` fail without it.
+  The `_exit` case, `test_a_wrapper_that_passes_a_death_on_costs_no_rank_its_results` and `test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status` fail without it.
   It was also played on three nodes under Slurm. Such ranks wait for a frozen one, as `mpirun` does.
 - **Open.** What a wrapper does after its program is out of the library's reach. A rank that exits before the job's end can't stay, since pset must see it go.
   The count lies in `mpirun`, and the status is the wrapper's, so all that a rank could do is kill its wrapper, which is the same loss.

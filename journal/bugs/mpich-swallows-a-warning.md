@@ -6,4 +6,4 @@
 - **Not fixed.** `/proc` shows that a signal is caught, but not by whom, and PMI does not show the end of `MPI_Init`. Any delay would be a guess at how long the program takes.
   A preloaded `signal` could keep MPICH from setting its handler, but only Debian's, and programs without one would then die of the warning.
 - **Test.** `test_a_warning_in_mpichs_start_up_reaches_the_program`, which is expected to fail.
-  So is `test_so_does_one_that_gfortrans_library_catches`. It passes with `-fno-backtrace`, with which gfortran sets no handler.
+  So is `test_a_warning_that_gfortrans_library_catches_reaches_the_program`. It passes with `-fno-backtrace`, with which gfortran sets no handler.

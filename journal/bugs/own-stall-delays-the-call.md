@@ -5,5 +5,5 @@
 - **Cause.** The relay's successor could not dial the child, so the child had to call out. Its own stall had lengthened its wait for a beat to 650 ms.
   The coordinator knew nothing of that stall, and judged it after 500 ms. The real run's logs fit that, in that no witness heard the node, but do not prove it.
 - **Fix.** The calls go by the patience that the whole job shares (`Patience::of_others`).
-- **Test.** `Paths.SoItDoesAChildThatPausedWithIt`, seen to fail without the fix. With it, 800 of the simulated rounds evicted nobody.
+- **Test.** `Paths.ARelayTakesBackAChildThatPausedWithIt`, seen to fail without the fix. With it, 800 of the simulated rounds evicted nobody.
 - **Cost.** A daemon that has stalled calls its parent as early as any other does.

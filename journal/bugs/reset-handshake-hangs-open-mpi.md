@@ -6,5 +6,5 @@
 - **Wrong guess.** Watching `recv` had been given up, since Open MPI's pull request 6541 calls dropped handshakes normal at 4,000 ranks.
   Its commit shows that those are on the side that is called. By the source of 4.1.4 and of main, a caller's greeting is always read before its
   connection is closed, so the loser sees no reset.
-- **Test.** `test_so_does_a_reset_before_the_peer_has_answered`. It was expected to fail, and its 4.1 case without a greeting failed until `getsockopt` was watched.
+- **Test.** `test_a_reset_before_the_peer_has_answered_restarts_the_world`. It was expected to fail, and its 4.1 case without a greeting failed until `getsockopt` was watched.
 - **Cost.** A real reset restarts the world even if the peer's own call would have served. One more jump in each `recv`; not measured.

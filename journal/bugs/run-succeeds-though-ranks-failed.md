@@ -13,4 +13,4 @@
   set that was deleted and made again hid a failure too.
 - **Last,** an idle spare that exited with 0, unheard and unseen until after it got a rank, passed for one that had finished at once. Nothing in the log tells them apart.
   But its mailbox shows how far it had read, and its daemon now keeps that for `pset run` to ask. A spare that never read the entry with its rank is passed over.
-  If that daemon has gone too, the order of exits decides as before. `test_nor_does_an_idle_spare_whose_exit_is_seen_late` was seen to fail without this.
+  If that daemon has gone too, the order of exits decides as before. `test_an_idle_spare_whose_exit_is_seen_late_changes_no_status` was seen to fail without this.

@@ -7,4 +7,4 @@
 - **Tried,** with the tester's script. The daemon stayed behind every time, so none was kept:
   pulls at intervals that double up to 1.6 s (3 runs); one ping in 100 ms to each peer (1 run); that, and one probe in 100 ms (1 run, at the second outage).
   All of these together would weaken the detector under packet loss, where their number keeps a node from eviction.
-- **Test.** `test_so_it_does_after_short_pauses_on_a_very_slow_link` is expected to fail.
+- **Test.** `test_a_daemon_catches_up_after_short_pauses_on_a_very_slow_link` is expected to fail.

@@ -5,6 +5,6 @@
 - **Fix.** It submits the end again while the outcome is unknown, for `--patience`.
 - **Test.** `test_disk.py::test_pset_run_waits_for_slow_disks_to_commit_the_end`, seen to fail without the fix.
 - **Cost.** If the disks hang at the end, `pset run` takes up to its patience longer.
-- **The same mistake** was in `pset down`, which had two tries. It now shares the loop, for 20 s (`test_so_does_pset_down`, seen to fail).
-- **And after a signal,** when it did not wait, since the ranks had yet to get theirs. They now get SIGTERM, and it waits for 20 s or a second signal (`test_so_it_does_after_a_signal_which_its_ranks_get_at_once`, seen to fail).
+- **The same mistake** was in `pset down`, which had two tries. It now shares the loop, for 20 s (`test_pset_down_waits_for_slow_disks`, seen to fail).
+- **And after a signal,** when it did not wait, since the ranks had yet to get theirs. They now get SIGTERM, and it waits for 20 s or a second signal (`test_a_signalled_pset_run_tells_its_ranks_at_once_and_waits_for_slow_disks`, seen to fail).
   With `--mpi` the ranks at first got it only after that wait, as a model tester of the fix showed.

@@ -8,5 +8,5 @@
   A crash after a deletion counts only for the last members of deleted sets, not for one that had been taken out before.
   The new marks say that they are such, so older logs mean what they did, by replay and by snapshot.
 - **Wrong at first.** A model tester of the fix had a job meet and commit on its other set, and delete that too: it was requeued. Those now clear the loss as well (`OrMeetOrCommitOnAnotherAndDeleteThatToo`).
-- **Tests.** `test_nor_does_an_undamaged_set_that_is_deleted_after_it`, seen to fail without the fix, and four in `Wholeness`. One guards a job that deletes its damaged set and finishes on another.
+- **Tests.** `test_deleting_an_undamaged_set_last_does_not_make_a_crash_a_finish`, seen to fail without the fix, and four in `Wholeness`. One guards a job that deletes its damaged set and finishes on another.
 - **Cost.** A deletion walks its set's runs on every daemon, and the snapshot keeps those members.

@@ -3,4 +3,4 @@
 - **Found by** a model tester of the newest fixes, with output to a pipe whose reader had gone.
 - **Cause.** A failed write was passed over, but the signal came first.
 - **Fix.** Both block it. Ranks begin with an empty mask, so they still get theirs.
-- **Test.** `test_nor_does_a_reader_that_has_gone`, seen to fail without the fix.
+- **Test.** `test_a_reader_that_has_gone_changes_no_status`, seen to fail without the fix.

@@ -64,7 +64,7 @@ void CatchUp::hurry(Time now, Address peer) {
 void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   if (pulled.part) return receive_part(now, from, pulled, *pulled.part);
   if (pulled.loan && pulled.archive) {
-    const bool useful = log_.voteless() && log_.loans().add(*pulled.archive);
+    const bool useful = log_.voteless() && log_.borrowed().add(*pulled.archive);
     if (useful) loan_ = {from, loan_.turn, now};
     return;
   }
@@ -177,7 +177,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
 }
 
 Time CatchUp::deadline() const {
-  const Time loan = log_.loans().has_wants() ? history_due(loan_) : kNever;
+  const Time loan = log_.borrowed().has_wants() ? history_due(loan_) : kNever;
   if (snapshot_.is_under_way()) return std::min(loan, snapshot_.deadline());
   return std::min({loan, news_due(), disk_waits() ? history_due(refill_) : kNever});
 }
@@ -201,7 +201,7 @@ std::optional<Address> CatchUp::begin(Time now, Errand& errand) {
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::pull_loan(Time now) {
-  const auto want = now < history_due(loan_) ? std::nullopt : log_.loans().take_want();
+  const auto want = now < history_due(loan_) ? std::nullopt : log_.borrowed().take_want();
   const auto peer = want ? begin(now, loan_) : std::nullopt;
   if (!want || !peer) return std::nullopt;
   return std::pair(

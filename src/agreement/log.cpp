@@ -92,7 +92,7 @@ Result<IndexedEntry> Log::recall_or_borrow(Index after, Index through) {
   if (own || own.error().status != PSET_PENDING || !voteless_) return own;
   const Index end = std::min({through, commit_, tail_first().previous()});
   if (end <= after) return own;
-  Result<IndexedEntry> lent = loans_.find({after, end});
+  Result<IndexedEntry> lent = borrowed_.find({after, end});
   if (lent || lent.error().status != PSET_NOT_FOUND || end == through) return lent;
   return recall(end);
 }
@@ -347,7 +347,7 @@ void Log::write_finished() {
   durable_readable_ = handed_readable_;
   refill_.clear();
   if (handed_all_ && !overdue_) voteless_ = lacks_history_ = false;
-  if (!voteless_) loans_ = {};
+  if (!voteless_) borrowed_ = {};
   trim_tail();
 }
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "agreement/loans.hpp"
+#include "agreement/borrowed_history.hpp"
 #include "agreement/membership.hpp"
 #include "agreement/rebase.hpp"
 #include "agreement/wave.hpp"
@@ -43,7 +43,7 @@ class Log {
   // The same for this node's own readers, who must not wait for a disk that has lost its vote: the
   // history is then borrowed from peers. It need not look beyond `through`.
   [[nodiscard]] Result<IndexedEntry> recall_or_borrow(Index after, Index through);
-  [[nodiscard]] Loans& loans() { return loans_; }
+  [[nodiscard]] BorrowedHistory& borrowed() { return borrowed_; }
   // Of the snapshot on the disk.
   [[nodiscard]] Result<SnapshotPart> read_snapshot(uint32_t part) {
     return disk_.read_snapshot(part);
@@ -152,7 +152,7 @@ class Log {
   size_t unwritten_bytes_;
   Index applied_;
   std::vector<EntryPointer> refill_;  // follows durable_
-  Loans loans_;
+  BorrowedHistory borrowed_;
   SnapshotPointer unapplied_;
   std::optional<Error> failure_;
 

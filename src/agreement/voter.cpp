@@ -71,7 +71,7 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   if (log_.voteless() && (!wave.segment() || (beat && !log_.lacks_history())))
     tally.voteless = tally.alive;
   if (beat && log_.lacks_history() && log_.commit() >= beat->log.commit &&
-      !log_.loans().has_wants()) {
+      !log_.borrowed().has_wants()) {
     tally.current = tally.alive;
   }
   const auto* pre_vote = std::get_if<PreVote>(&wave.question);

@@ -34,7 +34,7 @@ struct Attachment {
   Retries retries;
   bool checks = false;   // it has called pset_check
   uint64_t promise = 0;  // the last that a check has made it: see Forewarning
-  Duration away{};       // see Truants
+  Duration away{};       // see Absentees
   Duration unheard{};    // since its last manual heartbeat
 };
 using AttachmentPointer = std::shared_ptr<Attachment>;

@@ -185,7 +185,7 @@ void Client::apply(const Change& change) {
   for (const Departed& departed : change.departed) depart(departed);
   if (!change.sets.empty()) {
     for (const auto& [id, member] : members_) member->attendance.redeem_offer(id, session_.replica);
-    truants_.expect();
+    absentees_.expect();
   }
   for (const Outcome& outcome : change.outcomes) {
     const bool done = outcome.status == PSET_OK;
@@ -297,7 +297,7 @@ void Client::send(ToDesk message) {
 
 Time Client::deadline() const {
   const bool served = session_.stage == Stage::kWelcomed && !session_.closed;
-  return std::min(gatherings_.deadline(), served ? truants_.deadline() : kNever);
+  return std::min(gatherings_.deadline(), served ? absentees_.deadline() : kNever);
 }
 
 std::vector<ToDesk> Client::flush(Time now) {
@@ -312,8 +312,9 @@ std::vector<ToDesk> Client::flush(Time now) {
       send(Fetch{session_.replica.index().next()});
     }
     keep_promises();
-    if (Runs truants = truants_.look(now, session_.meeting_limit, members_); !truants.empty()) {
-      send(make_truancy(std::move(truants)));
+    if (Runs absentees = absentees_.look(now, session_.meeting_limit, members_);
+        !absentees.empty()) {
+      send(make_truancy(std::move(absentees)));
     }
     session_.queries.flush_asks(outbox_);
     submissions_.flush(session_.replica.index(), outbox_);

@@ -8,9 +8,9 @@
 #include <set>
 #include <utility>
 
+#include "client/absentees.hpp"
 #include "client/early_news.hpp"
 #include "client/session.hpp"
-#include "client/truants.hpp"
 #include "directory/gatherings.hpp"
 
 namespace pset {
@@ -126,7 +126,7 @@ class Client {
   Session session_;
   Submissions submissions_;
   Gatherings gatherings_;
-  Truants truants_;
+  Absentees absentees_;
   std::map<CallId, OpenCall> calls_;
   CallId last_call_;
   std::map<ProcessId, AttachmentPointer> members_;  // the attachments that are in the job

@@ -2,8 +2,8 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "client/answers.hpp"
 #include "client/client.hpp"
-#include "client/verdicts.hpp"
 
 namespace pset {
 namespace {
@@ -259,7 +259,7 @@ void Client::end_call(CallId id, bool told_outcome) {
     stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());
     attendance.end_call(*open.meeting_name);
     open.attachment->away = {};
-    if (attendance.has_unattended_arrival()) truants_.expect();
+    if (attendance.has_unattended_arrival()) absentees_.expect();
   }
 }
 

@@ -1,6 +1,6 @@
 // The client's part in standing offers.
+#include "client/answers.hpp"
 #include "client/client.hpp"
-#include "client/verdicts.hpp"
 #include "directory/offer.hpp"
 
 namespace pset {
@@ -19,7 +19,7 @@ Answer Client::begin_offer(Attachment& attachment, const std::string& name) {
   }
   attendance.offer(name);
   attendance.redeem_offer(attachment.id, session_.replica);
-  truants_.expect();
+  absentees_.expect();
   send_offer(attachment);
   return {};
 }

@@ -8,7 +8,7 @@
 #include <memory>
 #include <mutex>
 
-#include "client/link.hpp"
+#include "client/daemon_link.hpp"
 
 namespace pset {
 

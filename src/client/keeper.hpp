@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "client/link.hpp"
+#include "client/daemon_link.hpp"
 
 namespace pset {
 

@@ -38,7 +38,7 @@ Result<> Daemon::run(DirectoryLock lock) {
   uv_prepare_start(&prepare_->prepare,
                    [](uv_prepare_t* handle) { static_cast<Daemon*>(handle->data)->before_poll(); });
   while (!finished_) {
-    life_->disk().do_quick_chore();
+    runner_->disk().do_quick_chore();
     uv_run(loop_, UV_RUN_DEFAULT);
   }
   return outcome_;
@@ -46,14 +46,14 @@ Result<> Daemon::run(DirectoryLock lock) {
 
 // The admin socket comes last, so a daemon that answers there is ready.
 Result<> Daemon::start(DirectoryLock lock) {
-  return Life::begin({loop_, options_, logger_, counters_}, std::move(lock))
-      .and_then([&](std::unique_ptr<Life> life) {
-        life_ = std::move(life);
+  return NodeRunner::begin({loop_, options_, logger_, counters_}, std::move(lock))
+      .and_then([&](std::unique_ptr<NodeRunner> life) {
+        runner_ = std::move(life);
         return options_->metrics ? metrics_.listen_on(*options_->metrics) : Result<>();
       })
       .and_then([&] {
-        return life_->disk().make_socket(admin::kSocketName,
-                                         std::bind_front(&ExchangeServer::listen, &admin_));
+        return runner_->disk().make_socket(admin::kSocketName,
+                                           std::bind_front(&ExchangeServer::listen, &admin_));
       })
       .map([&] {
         remove_end_note(options_->dir);
@@ -77,7 +77,7 @@ void Daemon::list_working_set() {
   const auto* stack = static_cast<const std::byte*>(__builtin_frame_address(0));
   working_set_.add({stack - kStepStackBytes, kStepStackBytes});
   working_set_.add(memory_of(*this));
-  for (const Memory part : life_->hot_memory()) working_set_.add(part);
+  for (const Memory part : runner_->hot_memory()) working_set_.add(part);
 }
 
 // A process that was stopped or starved comes back from its poll with nothing, although input is
@@ -90,18 +90,19 @@ void Daemon::before_poll() {
   if (polled_again_) return wake_by(now);
 
   step(now);
-  if (exit_by_ != kNever && (now >= exit_by_ || life_->quiet())) finish();
+  if (exit_by_ != kNever && (now >= exit_by_ || runner_->quiet())) finish();
   wake_by(deadline());
 }
 
 void Daemon::step(Time now) {
-  if (life_->operations().has_init() && admin_.has_hung_up(founder_)) life_->node().cancel_init();
-  life_->step(now);
-  if (const std::optional<Error>& verdict = life_->verdict()) {
+  if (runner_->operations().has_init() && admin_.has_hung_up(founder_))
+    runner_->node().cancel_init();
+  runner_->step(now);
+  if (const std::optional<Error>& verdict = runner_->verdict()) {
     if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
     stop(verdict->message);
   }
-  const bool in_touch = life_->node().in_touch(now);
+  const bool in_touch = runner_->node().in_touch(now);
   if (in_touch) in_touch_at_ = now;
   waiting_.step(now, in_touch);
   admin_.tick(now);
@@ -112,19 +113,19 @@ void Daemon::stop(std::string_view reason) {
   if (exit_by_ != kNever) return;
   logger_.say(fmt::format("stopping: {}", reason));
   exit_by_ = current_time() + kExitPatience;
-  life_->halt();
+  runner_->halt();
 }
 
 void Daemon::finish() {
   // run() can't return while its thread hangs. stop() has said why the daemon goes.
-  if (life_->disk().occupies_main_thread()) std::_Exit(outcome_ ? EXIT_SUCCESS : EXIT_FAILURE);
+  if (runner_->disk().occupies_main_thread()) std::_Exit(outcome_ ? EXIT_SUCCESS : EXIT_FAILURE);
   finished_ = true;
   uv_stop(loop_);
 }
 
 Time Daemon::deadline() const {
   return std::min(
-      {life_->deadline(), admin_.deadline(), metrics_.deadline(), waiting_.deadline(), exit_by_});
+      {runner_->deadline(), admin_.deadline(), metrics_.deadline(), waiting_.deadline(), exit_by_});
 }
 
 void Daemon::wake_by(Time deadline) {
@@ -156,12 +157,12 @@ void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
     return answer(
         fail(PSET_BAD_ARGUMENT, "the request is malformed, or has a setting out of range"));
   }
-  if (!life_->operations().has_init()) founder_ = id;
+  if (!runner_->operations().has_init()) founder_ = id;
   dispatch(*request, answer);
 }
 
 void Daemon::dispatch(const admin::Request& request, const Operations::Answer& answer) {
-  if (std::holds_alternative<admin::Init>(request)) life_->note_next_run();
+  if (std::holds_alternative<admin::Init>(request)) runner_->note_next_run();
   const auto serving = [&] {
     if (exit_by_ != kNever) answer(fail(PSET_UNREACHABLE, "the daemon is stopping"));
     return exit_by_ == kNever;
@@ -172,28 +173,34 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
                           answer({});
                         },
                         [&](const admin::CheckHistory& check) {
-                          life_->disk().suspect(check.after);
+                          runner_->disk().suspect(check.after);
                           answer({});
                         },
                         [&](const admin::ForceRecovery&) {
                           if (!serving()) return;
-                          life_->node().force_recovery(current_time());
+                          runner_->node().force_recovery(current_time());
                           answer({});
                         },
                         [&](const auto& agreed) {
-                          if (serving()) life_->operations().start(current_time(), agreed, answer);
+                          if (serving())
+                            runner_->operations().start(current_time(), agreed, answer);
                         }},
              request);
 }
 
 admin::Status Daemon::status(const admin::GetStatus& asked) const {
-  admin::Status status{::getpid(),          options_->self,         counters_,
-                       life_->disk_error(), options_->is_listed(),  life_->is_unsure(),
-                       life_->end_nearby(), life_->next_run_shows()};
-  add_node_status(status, life_->node(), current_time(), asked.roster);
+  admin::Status status{::getpid(),
+                       options_->self,
+                       counters_,
+                       runner_->disk_error(),
+                       options_->is_listed(),
+                       runner_->is_unsure(),
+                       runner_->end_nearby(),
+                       runner_->next_run_shows()};
+  add_node_status(status, runner_->node(), current_time(), asked.roster);
   if (status.self && !status.disk_error.empty()) status.voteless.set(*status.self);
-  status.last_read = life_->last_read(asked.spare);
-  if (life_->is_superseded()) status.ended.reset();
+  status.last_read = runner_->last_read(asked.spare);
+  if (runner_->is_superseded()) status.ended.reset();
   if (in_touch_at_) status.since_in_touch = current_time() - *in_touch_at_;
   return status;
 }

@@ -1,8 +1,8 @@
-// psetd's OS process: the event loop, signals, the operators' sockets, and the node's Life.
+// psetd's OS process: the event loop, signals, the operators' sockets, and the node's NodeRunner.
 #pragma once
 
 #include "daemon/exchange_server.hpp"
-#include "daemon/life.hpp"
+#include "daemon/node_runner.hpp"
 #include "daemon/poll_limit.hpp"
 #include "daemon/waiting.hpp"
 #include "wire/working_set.hpp"
@@ -15,7 +15,7 @@ class Daemon {
   Daemon(uv_loop_t* loop, std::shared_ptr<const DaemonOptions> options);
 
   // Serves until the job ends or it is told to stop. Fails if it can't start, or must leave the
-  // job; see Life::verdict(). `lock` is the directory's.
+  // job; see NodeRunner::verdict(). `lock` is the directory's.
   [[nodiscard]] Result<> run(DirectoryLock lock);
 
  private:
@@ -44,7 +44,7 @@ class Daemon {
   std::vector<Handle> signals_;
   ExchangeServer admin_;
   ExchangeServer metrics_;
-  std::unique_ptr<Life> life_;
+  std::unique_ptr<NodeRunner> runner_;
   WaitNotice waiting_{logger_, [this] { return status({}); }};
 
   ExchangeId founder_;  // the caller of the init that is under way

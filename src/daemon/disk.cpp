@@ -36,7 +36,7 @@ Disk::Disk(uv_loop_t* loop, std::shared_ptr<Shared> shared, Logger& logger, Owne
       owner_(owner),
       worker_(loop),
       compactor_(loop) {
-  if (is_in_memory(shared_->folder.path())) stand_in_.emplace(loop, kQuickChoreTime);
+  if (is_in_memory(shared_->folder.path())) takeover_.emplace(loop, kQuickChoreTime);
 }
 
 // Removing a name and closing a file can both hang.
@@ -163,7 +163,7 @@ void Disk::run_chore() {
     return looks_around ? shared->folder.restore(shared->sockets) : Result<>();
   };
   // A write that moves the base copies the log, and is never quick.
-  if (!stand_in_ || (shared_->write && shared_->write->snapshot))
+  if (!takeover_ || (shared_->write && shared_->write->snapshot))
     return worker_.ask(chore, std::bind_front(&Disk::end_chore, this));
   quick_chore_ = chore;
   uv_stop(loop_);
@@ -171,9 +171,9 @@ void Disk::run_chore() {
 
 void Disk::do_quick_chore() {
   const std::function<Result<>()> chore = std::exchange(quick_chore_, nullptr);
-  if (!chore || !stand_in_) return;
+  if (!chore || !takeover_) return;
   Result<> restored;
-  stand_in_->cover([&] { restored = chore(); });
+  takeover_->cover([&] { restored = chore(); });
   end_chore(restored);
 }
 

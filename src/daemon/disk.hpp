@@ -8,7 +8,7 @@
 
 #include "daemon/folder.hpp"
 #include "daemon/logger.hpp"
-#include "daemon/stand_in.hpp"
+#include "daemon/loop_takeover.hpp"
 #include "daemon/worker.hpp"
 #include "node/compaction.hpp"
 #include "storage/log_keeper.hpp"
@@ -64,7 +64,7 @@ class Disk {
   void do_quick_chore();
   // For the loop's callbacks: whether its own thread is stuck in such a chore.
   [[nodiscard]] bool occupies_main_thread() const {
-    return stand_in_ && stand_in_->is_running_loop();
+    return takeover_ && takeover_->is_running_loop();
   }
   // From now on it only writes.
   void halt();
@@ -90,7 +90,7 @@ class Disk {
   Owner& owner_;
   Worker worker_;
   Worker compactor_;
-  std::optional<StandIn> stand_in_;  // on a memory file system
+  std::optional<LoopTakeover> takeover_;  // on a memory file system
   std::function<Result<>()> quick_chore_;
   std::map<std::string, OnSocket> on_sockets_;
   std::optional<Write> waiting_;  // for an inspection to end

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "fence/parcel.hpp"
+#include "fence/labelled_file.hpp"
 #include "local/admin.hpp"
 #include "local/unix_socket.hpp"
 
@@ -117,19 +117,20 @@ void FenceServer::accept() {
 }
 
 Result<> FenceServer::read(fence::ClientId client, int socket) {
-  return fence::receive_parcel(socket).and_then([&](const std::optional<fence::Parcel>& parcel) {
-    if (!parcel) return Result<>();
-    return fence::unwrap(*parcel).and_then(decode<fence::Give>).map([&](fence::Give give) {
-      machine_.give(client, std::move(give));
-    });
-  });
+  return fence::receive_labelled_file(socket).and_then(
+      [&](const std::optional<fence::LabelledFile>& labelled) {
+        if (!labelled) return Result<>();
+        return fence::unwrap(*labelled).and_then(decode<fence::Give>).map([&](fence::Give give) {
+          machine_.give(client, std::move(give));
+        });
+      });
 }
 
 void FenceServer::deliver(const fence::Delivery& delivery) {
   const auto found = connections_.find(delivery.to);
   if (found == connections_.end()) return;
   const Result<> sent = delivery.result.and_then([&](const std::shared_ptr<fence::Store>& store) {
-    return fence::send_parcel(found->second.socket.get(), delivery.number, file_of(*store));
+    return fence::send_labelled_file(found->second.socket.get(), delivery.number, file_of(*store));
   });
   if (!sent) hang_up(delivery.to, sent.error());
 }
@@ -138,9 +139,9 @@ void FenceServer::deliver(const fence::Delivery& delivery) {
 void FenceServer::hang_up(fence::ClientId client, const Error& error) {
   std::ignore =
       fence::wrap(fence::kFailureLabel, encode(admin::Failure{error.status, error.message}))
-          .and_then([&](const fence::Parcel& parcel) {
-            return fence::send_parcel(connections_.at(client).socket.get(), parcel.label,
-                                      parcel.file);
+          .and_then([&](const fence::LabelledFile& labelled) {
+            return fence::send_labelled_file(connections_.at(client).socket.get(), labelled.label,
+                                             labelled.file);
           });
   connections_.erase(client);
   machine_.closed(client);
@@ -166,7 +167,7 @@ Result<std::optional<fence::Place>> FenceServer::place_in(const SetName& set) co
 }
 
 Result<std::shared_ptr<fence::Store>> FenceServer::new_store() {
-  return fence::wrap(0, {}).map([&](fence::Parcel empty) -> std::shared_ptr<fence::Store> {
+  return fence::wrap(0, {}).map([&](fence::LabelledFile empty) -> std::shared_ptr<fence::Store> {
     return std::make_shared<FileStore>(std::move(empty.file), spent_);
   });
 }

@@ -7,7 +7,7 @@
 #include <ctime>
 
 #include "daemon/handover.hpp"
-#include "daemon/shelves.hpp"
+#include "daemon/log_shelving.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "local/tether.hpp"

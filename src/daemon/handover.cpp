@@ -5,7 +5,7 @@
 #include "base/address.hpp"
 #include "base/stride.hpp"
 #include "daemon/held_port.hpp"
-#include "daemon/shelves.hpp"
+#include "daemon/log_shelving.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "node/parting.hpp"

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <map>
 
+#include "daemon/descriptor_budget.hpp"
 #include "daemon/local_connection.hpp"
 #include "daemon/local_tethers.hpp"
-#include "daemon/places.hpp"
 #include "desk/desk.hpp"
 #include "local/board.hpp"
 #include "local/boot.hpp"
@@ -134,7 +134,7 @@ class LocalServer::Server {
           DescriptorBudget::current().limit);
       connection->post(Farewell{PSET_SYSTEM_ERROR, refusal_});
       // The desk ignores a connection that it does not know.
-      places_.closed(id);
+      quota_.closed(id);
       desk_.closed(id);
     });
     if (!received) drop(id, received.error());
@@ -143,13 +143,13 @@ class LocalServer::Server {
   bool admit(ConnectionId id, const ToDesk& message) {
     const auto* hello = std::get_if<Hello>(&message);
     const auto* submit = std::get_if<Submit>(&message);
-    if (std::holds_alternative<Claim>(message)) places_.claim(id);
+    if (std::holds_alternative<Claim>(message)) quota_.claim(id);
     if (!hello && !(submit && std::holds_alternative<Attach>(submit->request.action))) return true;
     const auto seat = node_.self();
     const size_t live = seat ? node_.directory().processes().live_count_on(*seat) : 0;
     const DescriptorBudget budget = DescriptorBudget::current();
-    return hello ? places_.greet(id, hello->job != JobId(), live, budget)
-                 : places_.attach(id, live, budget);
+    return hello ? quota_.greet(id, hello->job != JobId(), live, budget)
+                 : quota_.attach(id, live, budget);
   }
 
   // True if any entry may matter to a process.
@@ -223,7 +223,7 @@ class LocalServer::Server {
 
   void drop(ConnectionId id, const Error& error) {
     if (error.status == PSET_BAD_ARGUMENT) connections_.at(id)->complain(error);
-    places_.closed(id);
+    quota_.closed(id);
     desk_.closed(id);  // it asks how far the connection has read
     connections_.erase(id);
   }
@@ -268,7 +268,7 @@ class LocalServer::Server {
   std::optional<Index> bequeathed_from_;
   std::optional<Index> bequeathed_to_;
   bool bequest_is_full_ = false;
-  Places places_;
+  ConnectionQuota quota_;
   std::string refusal_;
   bool exhausted_ = false;
 };

@@ -10,7 +10,7 @@
 #include "base/standard_descriptors.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/handover.hpp"
-#include "daemon/shelves.hpp"
+#include "daemon/log_shelving.hpp"
 
 namespace pset {
 namespace {

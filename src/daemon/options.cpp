@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "daemon/held_port.hpp"
-#include "daemon/shelves.hpp"
+#include "daemon/log_shelving.hpp"
 #include "storage/stored_log.hpp"
 #include "wire/resolver.hpp"
 

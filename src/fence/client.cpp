@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "fence/parcel.hpp"
+#include "fence/labelled_file.hpp"
 #include "local/admin.hpp"
 #include "local/unix_socket.hpp"
 
@@ -15,8 +15,8 @@ namespace {
 
 constexpr itimerspec kCallAgainAfter{.it_value = {.tv_nsec = 20'000'000}};
 
-Error failure_in(const Parcel& parcel) {
-  const Result<admin::Failure> failure = unwrap(parcel).and_then(decode<admin::Failure>);
+Error failure_in(const LabelledFile& labelled) {
+  const Result<admin::Failure> failure = unwrap(labelled).and_then(decode<admin::Failure>);
   return failure ? Error{failure->status, failure->message} : failure.error();
 }
 
@@ -53,8 +53,8 @@ class Client::State {
     }
     const uint32_t number = given_.empty() ? 0 : given_.back().label + 1;
     return wrap(number, encode(Give{world_, number, std::string(bytes)}))
-        .and_then([&](Parcel parcel) {
-          given_.push_back(std::move(parcel));
+        .and_then([&](LabelledFile labelled) {
+          given_.push_back(std::move(labelled));
           waiting_ = true;
           return settle(socket_ ? send(given_.back()) : call());
         });
@@ -85,28 +85,29 @@ class Client::State {
       socket_ = std::move(socket);
       return watch(socket_);
     });
-    for (const Parcel& parcel : given_) called = called.and_then([&] { return send(parcel); });
+    for (const LabelledFile& labelled : given_)
+      called = called.and_then([&] { return send(labelled); });
     return called;
   }
 
   // A daemon that has hung up may have said why first, so that is left for receive() to find.
-  [[nodiscard]] Result<> send(const Parcel& parcel) const {
-    Result<> sent = send_parcel(socket_.get(), parcel.label, parcel.file);
+  [[nodiscard]] Result<> send(const LabelledFile& labelled) const {
+    Result<> sent = send_labelled_file(socket_.get(), labelled.label, labelled.file);
     return sent || sent.error().status != PSET_UNREACHABLE ? sent : Result<>();
   }
 
   // Stops at a result, so that an error behind it can't take it away.
   [[nodiscard]] Result<> receive(std::optional<Gathered>& result) {
     while (true) {
-      const Result<std::optional<Parcel>> received = receive_parcel(socket_.get());
+      const Result<std::optional<LabelledFile>> received = receive_labelled_file(socket_.get());
       if (!received) return tl::unexpected(received.error());
-      const std::optional<Parcel>& parcel = *received;
-      if (!parcel) return {};
-      if (parcel->label == kFailureLabel) return tl::unexpected(failure_in(*parcel));
-      if (!waiting_ || parcel->label != given_.back().label) continue;
+      const std::optional<LabelledFile>& labelled = *received;
+      if (!labelled) return {};
+      if (labelled->label == kFailureLabel) return tl::unexpected(failure_in(*labelled));
+      if (!waiting_ || labelled->label != given_.back().label) continue;
       waiting_ = false;
       given_.erase(given_.begin(), given_.end() - 1);
-      return Gathered::map(parcel->file).map([&](Gathered all) { result = std::move(all); });
+      return Gathered::map(labelled->file).map([&](Gathered all) { result = std::move(all); });
     }
   }
 
@@ -129,7 +130,7 @@ class Client::State {
   Descriptor events_{::epoll_create1(EPOLL_CLOEXEC)};
   Descriptor timer_{::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)};
   Descriptor socket_;
-  std::deque<Parcel> given_;  // to the last fence that had a result, and to any since
+  std::deque<LabelledFile> given_;  // to the last fence that had a result, and to any since
   bool waiting_ = false;
   std::optional<Error> error_;
 };

@@ -1,6 +1,6 @@
 pset_library(launch pset::static pset_fence pset_storage pset_wire Threads::Threads util)
 
-add_subdirectory(mpich)
+add_subdirectory(preload)
 if(PSET_PMIX)
   add_subdirectory(pmix)
 endif()

@@ -25,11 +25,11 @@ Result<> copy_world(const Descriptor& from, const std::filesystem::path& to) {
 
 }  // namespace
 
-Crew::Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& spool,
+Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const Descriptor& spool,
            std::deque<Event>& events)
     : plan_(plan),
       scratch_(scratch),
-      relay_(relay),
+      output_(output),
       spool_(spool),
       events_(events),
       pmix_library_(modern_pmix_of(plan.programs)) {
@@ -117,7 +117,7 @@ void Crew::serve(Time now) {
   WireUp& wire_up = present_->wire_up;
   for (const Ranks::Exited& exited : ranks.collect(now)) report(exited);
   if (present_->input && present_->input->take_break()) {
-    relay_.say(std::string(Input::kLostPiece));
+    output_.say(std::string(Input::kLostPiece));
     events_.emplace_back(RankFailed{Ending::Kind::kExited, 0});
   }
   if (ranks.take_halt()) events_.emplace_back(Halted{});
@@ -145,7 +145,7 @@ void Crew::report(const Ranks::Exited& exited) {
   const Stage stage =
       present_->wire_up.note_exit(exited.position, exit.status == 0 && !exited.loaded_mpi);
   for (auto& [warning, fatal] : warned_) fatal |= exit.status == status_for(warning);
-  if (!exited.error.empty()) relay_.say(exited.error);
+  if (!exited.error.empty()) output_.say(exited.error);
   if (!exited.told) {
     events_.emplace_back(RankFailed{Ending::Kind::kVanished, rank, exit.status, exited.ago});
     return;
@@ -179,7 +179,7 @@ Result<Crew::Kit> Crew::make_kit() {
       .and_then([&](std::unique_ptr<Helper> warden) -> Result<std::unique_ptr<Helper>> {
         kit.warden = std::move(warden);
         if (spoke_pmi_ || plan_.pmix_helper.empty()) return nullptr;
-        return start_pmix(plan_.pmix_helper, kit.folder, pmix_library_, relay_.own_errors());
+        return start_pmix(plan_.pmix_helper, kit.folder, pmix_library_, output_.own_errors());
       })
       .map([&](std::unique_ptr<Helper> pmix) {
         kit.pmix = std::move(pmix);
@@ -206,7 +206,7 @@ void Crew::start_next_rank(Time now) {
   const Result<> started = start_rank(position);
   part.starting = started && position + 1 < part.world.local.size();
   if (started) return;
-  relay_.say(started.error().message);
+  output_.say(started.error().message);
   const bool for_input = started.error().status == PSET_BAD_ARGUMENT;
   events_.emplace_back(RankExited{part.world.local[position].rank, for_input ? 1 : kNotFound});
 }
@@ -214,7 +214,7 @@ void Crew::start_next_rank(Time now) {
 Result<> Crew::start_rank(size_t position) {
   const World& world = present_->world;
   const LocalRank& rank = world.local[position];
-  const Result<Relay::Outlets> outlets = relay_.assign(rank.slot, rank.rank);
+  const Result<Output::Outlets> outlets = output_.assign(rank.slot, rank.rank);
   if (!outlets) return tl::unexpected(outlets.error());
   Command command{.arguments = plan_.programs[rank.program].arguments,
                   .variables = variables_for(plan_, world, rank, present_->folder),
@@ -260,11 +260,11 @@ void Crew::look(Time now) {
 
 // Like a rank, a filter may wait for whoever reads our output for as long as that takes.
 void Crew::await_filters(Duration elapsed) {
-  if (present_->kill_all_at != kNever || relay_.is_busy()) return;
+  if (present_->kill_all_at != kNever || output_.is_busy()) return;
   present_->filtered_for += elapsed;
   if (present_->filtered_for < std::max(plan_.policy.grace, time_for_wrappers(plan_.policy)))
     return;
-  relay_.note_loss("a process still read from a pipe --grace after this node's ranks had exited");
+  output_.note_loss("a process still read from a pipe --grace after this node's ranks had exited");
   present_->ranks.kill_all();
 }
 

@@ -5,9 +5,9 @@
 #include <memory>
 
 #include "launch/input.hpp"
+#include "launch/output.hpp"
 #include "launch/plan.hpp"
 #include "launch/ranks.hpp"
-#include "launch/relay.hpp"
 #include "launch/scratch.hpp"
 #include "launch/wire_up.hpp"
 
@@ -16,7 +16,7 @@ namespace pset::launch {
 class Crew {
  public:
   // `spool` is for Input.
-  Crew(const Plan& plan, Scratch& scratch, Relay& relay, const Descriptor& spool,
+  Crew(const Plan& plan, Scratch& scratch, Output& output, const Descriptor& spool,
        std::deque<Event>& events);
 
   // `world` must stay as it is until RanksGone, which always follows. No rank starts before
@@ -73,7 +73,7 @@ class Crew {
 
   const Plan& plan_;
   Scratch& scratch_;
-  Relay& relay_;
+  Output& output_;
   const Descriptor& spool_;
   std::deque<Event>& events_;
   std::optional<Kit> next_;

@@ -19,13 +19,13 @@ namespace {
 
 class Launcher {
  public:
-  Launcher(const Plan& plan, Descriptor signals, Scratch& scratch, Relay& relay,
+  Launcher(const Plan& plan, Descriptor signals, Scratch& scratch, Output& output,
            const Descriptor& spool)
       : plan_(plan),
         signals_(std::move(signals)),
-        relay_(relay),
+        output_(output),
         machine_(plan.policy),
-        crew_(plan, scratch, relay, spool, events_),
+        crew_(plan, scratch, output, spool, events_),
         peers_(plan) {}
 
   Result<int> run() {
@@ -85,7 +85,7 @@ class Launcher {
                    [&](Confirm) { slots_->confirm(); },
                    [&](Linger) { slots_->linger(); },
                    [&](const EndJob& job) { slots_->end_job(job.end); },
-                   [&](const Say& say) { relay_.say(say.text); },
+                   [&](const Say& say) { output_.say(say.text); },
                    [&](Quit quit) {
                      if (quit.orderly) slots_->leave();
                      status_ = quit.status;
@@ -115,7 +115,7 @@ class Launcher {
 
   const Plan& plan_;
   Descriptor signals_;
-  Relay& relay_;
+  Output& output_;
   std::deque<Event> events_;
   Machine machine_;
   Crew crew_;
@@ -148,10 +148,11 @@ Result<Descriptor> open_shared_file(const Plan& plan) {
 Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& shared) {
   return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
     const int lock = plan.shared_file.empty() ? -1 : shared.get();
-    return Relay::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Relay> relay) {
-      const Result<int> status = Launcher(plan, std::move(signals), *scratch, *relay, shared).run();
+    return Output::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Output> output) {
+      const Result<int> status =
+          Launcher(plan, std::move(signals), *scratch, *output, shared).run();
       scratch.reset();  // before the output is waited for
-      const bool whole = relay->finish();
+      const bool whole = output->finish();
       return status.map([&](int code) {
         return whole || (code > 0 && code < status_for(0)) ? code : kOutputLost;
       });

@@ -1,4 +1,4 @@
-// Which worlds need pset-mpich.so, the mends in mpich/.
+// Which worlds need pset-preload.so, the mends in preload/.
 #pragma once
 
 #include <span>

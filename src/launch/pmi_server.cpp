@@ -71,7 +71,7 @@ PmiServer::Answer PmiServer::serve(const LocalRank& rank, std::string_view line)
   }
   if (command == "finalize") return {"cmd=finalize_ack rc=0\n", RankFinalized{rank.rank}};
   if (command == "abort") return {"", RankAborted{rank.rank, status_in(field(line, "exitcode"))}};
-  // From pset-mpich.so. The rank goes on, but has lost messages.
+  // From pset-preload.so. The rank goes on, but has lost messages.
   if (command == "pset_disconnected") return {"", RankAborted{rank.rank, 1, true, true}};
   // A spawn is many lines without a command, and then this one.
   if (line == "endcmd") return {refusal("spawn")};

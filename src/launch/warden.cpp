@@ -8,7 +8,7 @@
 
 #include <set>
 
-#include "fence/parcel.hpp"
+#include "fence/labelled_file.hpp"
 #include "launch/proc_files.hpp"
 #include "wire/stream.hpp"
 
@@ -18,7 +18,7 @@ namespace {
 constexpr std::string_view kFlag = "--warden";
 constexpr Duration kKillInterval = std::chrono::milliseconds(20);
 
-// An order is a parcel for each descriptor, labelled with its number, and then one with this.
+// An order is a labelled for each descriptor, labelled with its number, and then one with this.
 constexpr uint32_t kOrderLabel = UINT32_MAX;
 struct Order {
   std::vector<std::string> arguments;
@@ -140,15 +140,16 @@ class Warden {
 
  private:
   void take_parcel() {
-    Result<std::optional<fence::Parcel>> parcel = fence::receive_parcel(STDIN_FILENO);
-    dismissed_ = !parcel;
-    if (!parcel || !*parcel) return;
-    if ((*parcel)->label != kOrderLabel) {
-      files_[static_cast<int>((*parcel)->label)] = std::move((*parcel)->file);
+    Result<std::optional<fence::LabelledFile>> labelled =
+        fence::receive_labelled_file(STDIN_FILENO);
+    dismissed_ = !labelled;
+    if (!labelled || !*labelled) return;
+    if ((*labelled)->label != kOrderLabel) {
+      files_[static_cast<int>((*labelled)->label)] = std::move((*labelled)->file);
       return;
     }
     const Result<pid_t> pid =
-        fence::unwrap(**parcel).and_then(decode<Order>).and_then([&](const Order& order) {
+        fence::unwrap(**labelled).and_then(decode<Order>).and_then([&](const Order& order) {
           return start(order);
         });
     files_.clear();
@@ -194,12 +195,12 @@ Result<> order_start(Helper& warden, const Command& command) {
   Result<> sent;
   for (const auto& [number, file] : command.descriptors) {
     if (file < 0 || !sent) continue;
-    sent = fence::send_parcel(socket, number, Descriptor(fcntl(file, F_DUPFD_CLOEXEC, 0)));
+    sent = fence::send_labelled_file(socket, number, Descriptor(fcntl(file, F_DUPFD_CLOEXEC, 0)));
   }
   const Order order{command.arguments, settings_of(command.variables)};
   return sent.and_then([&] { return fence::wrap(kOrderLabel, encode(order)); })
-      .and_then([&](const fence::Parcel& parcel) {
-        return fence::send_parcel(socket, parcel.label, parcel.file);
+      .and_then([&](const fence::LabelledFile& labelled) {
+        return fence::send_labelled_file(socket, labelled.label, labelled.file);
       });
 }
 

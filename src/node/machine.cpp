@@ -35,19 +35,19 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       applier_(log_, std::move(config.directory)),
       compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
-      touch_(patience_.settings(), upstream_),
+      freshness_(patience_.settings(), upstream_),
       enrolment_(log_, catch_up_, upstream_, self_,
                  {recovered.readable, config.reinstate,
                   std::ranges::count(config.hosts, self_.address, &Host::address) != 0}),
       lookout_(log_.membership(), patience_, applier_.directory(), tree_),
-      call_out_(log_.membership(), patience_) {}
+      keepalive_(log_.membership(), patience_) {}
 
 Time Node::Machine::enter(Time real) {
   const Duration stall = clock_.advance(real, patience_.settings().beat_interval());
   patience_.tick(clock_.now());
   if (stall > Duration()) patience_.note_stall(stall);
   if (stall > patience_.settings().ride_through() / 2) lookout_.forget();
-  touch_.stalled(stall);
+  freshness_.stalled(stall);
   return clock_.now();
 }
 
@@ -79,12 +79,12 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  },
                  [&](const Ping& ping) {
                    if (voter_.is_stuck() && in_touch()) return;
-                   if (ping.orphan && call_out_.has_beat(now)) relay_.take_in(now, from);
-                   outbox_.send(from, Pong{call_out_.has_beat(now)});
+                   if (ping.orphan && keepalive_.has_beat(now)) relay_.take_in(now, from);
+                   outbox_.send(from, Pong{keepalive_.has_beat(now)});
                  },
                  [&](const Pong& pong) {
                    relay_.receive_pong(now, from);
-                   call_out_.pong(from, pong.has_beat);
+                   keepalive_.pong(from, pong.has_beat);
                    drop_lapse(from);
                  },
                  [&](const Upward& upward) { upstream_.receive(now, from, upward); },
@@ -100,7 +100,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  [&](const Pulled& pulled) {
                    catch_up_.receive(now, from, pulled);
                    const bool seated = !log_.empty() && log_.membership().self();
-                   if (seated && pulled.in_touch && call_out_.has_nobody_to_call(now))
+                   if (seated && pulled.in_touch && keepalive_.has_nobody_to_call(now))
                      outbox_.send(from, Ping{.orphan = true});
                  },
                  [&](const Testimonies& testimonies) { lookout_.pass_on(testimonies); },
@@ -120,8 +120,8 @@ void Node::Machine::overran(Duration length) {
 }
 
 // Readers ask between flushes.
-void Node::Machine::hasten_loans() {
-  if (!log_.loans().has_wants()) return;
+void Node::Machine::hasten_borrowing() {
+  if (!log_.borrowed().has_wants()) return;
   clock_.expect(std::min(clock_.due(), clock_.to_real(catch_up_.deadline())));
 }
 
@@ -157,7 +157,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
 
 void Node::Machine::note_vote(const Wave& wave) {
   const auto* vote = std::get_if<Vote>(&wave.question);
-  if (vote && vote->term == log_.term()) touch_.heard(clock_.real(), wave);
+  if (vote && vote->term == log_.term()) freshness_.heard(clock_.real(), wave);
 }
 
 void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave) {
@@ -169,14 +169,14 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
   if (!in_touch()) upstream_.begin_spell();
   voter_.heard_coordinator({wave.origin, now, clock_.real()});
   upstream_.follow(now, from, wave.segment()->term);
-  touch_.heard(clock_.real(), wave);
+  freshness_.heard(clock_.real(), wave);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     bulletin_at_ = now;
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
       lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
-      call_out_.beat(now, from, wave.origin);
+      keepalive_.beat(now, from, wave.origin);
     }
     last_count_ = {.turnout = bulletin_.turnout, .voteless = bulletin_.voteless};
     // If another daemon ever sends a wave, this coordinator has probably failed.
@@ -268,7 +268,7 @@ Effects Node::Machine::flush(Time now) {
     compactor_.note(now, index, *entry, batch);
   effects_.compact = compactor_.take_order(now);
   effects_.confirmed = upstream_.take_confirmed(applier_.index());
-  touch_.flush(now, clock_.real(), applier_.index());
+  freshness_.flush(now, clock_.real(), applier_.index());
   clock_.expect(unfinished || applier_.busy() ? clock_.real() : next_deadline(now));
   return std::exchange(effects_, {});
 }
@@ -280,10 +280,10 @@ void Node::Machine::look_out(Time now) {
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
-  if (now >= call_out_.deadline()) deny_lapse();
-  for (const Address peer : call_out_.take_pings(now, bulletin_)) {
-    outbox_.send(peer, Ping{call_out_.asks_for_beats(peer)});
-    if (call_out_.wants_probe(peer)) effects_.probes.push_back(peer);
+  if (now >= keepalive_.deadline()) deny_lapse();
+  for (const Address peer : keepalive_.take_pings(now, bulletin_)) {
+    outbox_.send(peer, Ping{keepalive_.asks_for_beats(peer)});
+    if (keepalive_.wants_probe(peer)) effects_.probes.push_back(peer);
   }
   // Answers to probes wait in the same queue as a long entry.
   const auto silent = lookout_.silent_coordinator(now);
@@ -399,11 +399,12 @@ void Node::Machine::run_role(Time now) {
 // In real time. A founding goes by that too, since the others' reservations run out while it
 // stalls.
 Time Node::Machine::next_deadline(Time now) const {
-  const Time due = std::min(
-      {log_.deadline(), catch_up_.deadline(), tree_.deadline(), relay_.deadline(),
-       upstream_.deadline(), coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
-       enrolment_.deadline(now), compactor_.deadline(), lookout_.deadline(), call_out_.deadline()});
-  return std::min({clock_.to_real(due), touch_.deadline(clock_.real()),
+  const Time due = std::min({log_.deadline(), catch_up_.deadline(), tree_.deadline(),
+                             relay_.deadline(), upstream_.deadline(),
+                             coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
+                             enrolment_.deadline(now), compactor_.deadline(), lookout_.deadline(),
+                             keepalive_.deadline()});
+  return std::min({clock_.to_real(due), freshness_.deadline(clock_.real()),
                    founding_ ? founding_->deadline() : kNever});
 }
 

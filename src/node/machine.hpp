@@ -9,13 +9,13 @@
 #include "agreement/recovery.hpp"
 #include "agreement/voter.hpp"
 #include "node/applier.hpp"
-#include "node/call_out.hpp"
 #include "node/coordinator.hpp"
 #include "node/enrolment.hpp"
+#include "node/freshness.hpp"
+#include "node/keepalive.hpp"
 #include "node/lookout.hpp"
 #include "node/node.hpp"
 #include "node/running_clock.hpp"
-#include "node/touch.hpp"
 #include "node/upstream.hpp"
 #include "overlay/relay.hpp"
 
@@ -30,7 +30,7 @@ class Node::Machine {
   void receive(Time now, Address from, const Message& message);
   void arriving(Time now, Address from, Topic topic);
   void overran(Duration length);
-  void hasten_loans();
+  void hasten_borrowing();
   void link_lost(Time now, Address peer);
   [[nodiscard]] Result<> init(const Genesis& genesis, const Layout& layout, Duration wait);
   void told_dead(Time now, const Bitmap& nodes);
@@ -77,10 +77,10 @@ class Node::Machine {
   Applier applier_;
   Compactor compactor_;
   Upstream upstream_;
-  Touch touch_;
+  Freshness freshness_;
   Enrolment enrolment_;
   Lookout lookout_;
-  CallOut call_out_;
+  Keepalive keepalive_;
   std::optional<Coordinator> coordinator_;
   std::optional<Founding> founding_;
 

@@ -26,7 +26,7 @@ void Node::probed(Time now, Address peer, Probed answer) {
   const Time running = machine_->enter(now);
   if (answer == Probed::kListening) {
     machine_->lookout_.accepted(running, peer);
-    machine_->call_out_.accepted(peer);
+    machine_->keepalive_.accepted(peer);
   }
   if (answer == Probed::kUnsent) machine_->lookout_.failed_to_probe(peer);
 }
@@ -131,20 +131,20 @@ Result<EntryPointer> Node::entry(Index index) {
   if (index > applied()) return fail(PSET_NOT_YET, "entry {} is not applied yet", index.value);
   if (index == Index()) return fail(PSET_NOT_FOUND, "entries count from 1");
   const Result<IndexedEntry> found = machine_->log_.recall_or_borrow(index.previous(), index);
-  machine_->hasten_loans();
+  machine_->hasten_borrowing();
   return only_at(index, found);
 }
 
 Result<IndexedEntry> Node::entry_after(Index after) {
   Result<IndexedEntry> next = machine_->log_.recall_or_borrow(after, applied());
-  machine_->hasten_loans();
+  machine_->hasten_borrowing();
   if (after < applied() && (!next || next->index <= applied())) return next;
   return fail(PSET_NOT_FOUND, "no entry after {} is applied yet", after.value);
 }
 
 Result<SetPointer> Node::history(const SetName& set) {
   Result<SetPointer> found = machine_->applier_.history(set);
-  machine_->hasten_loans();
+  machine_->hasten_borrowing();
   return found;
 }
 
@@ -167,7 +167,7 @@ bool Node::is_own(NodeId seat) const {
 
 bool Node::in_touch(Time now) const { return machine_->in_touch(now); }
 
-Time Node::in_touch_until(Time now) const { return machine_->touch_.until(now); }
+Time Node::in_touch_until(Time now) const { return machine_->freshness_.until(now); }
 
 const std::vector<StuckMeeting>& Node::stuck_meetings() const { return machine_->bulletin_.stuck; }
 

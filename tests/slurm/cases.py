@@ -369,7 +369,7 @@ def test_nodes_are_not_added_to_a_job_that_has_gone(submit):
     assert more.exit_status() == 1 and "is not running" in more.output()
 
 
-def test_nor_to_the_run_before_a_requeue(submit):
+def test_nodes_are_not_added_to_the_run_before_a_requeue(submit):
     job = submit("-w nid00[1-3]", "job.sbatch", LAYOUT, *SLOWLY)
     job.await_output("checkpoint at")
     run("scontrol", "requeuehold", job.id)

@@ -59,7 +59,7 @@ def test_a_script_that_is_run_again_does_not_succeed_on_the_first_runs_end(make_
 
 
 @pytest.mark.parametrize("set_aside", [False, True])
-def test_nor_does_it_on_a_node_where_init_does_not_run(make_cluster, set_aside):
+def test_a_rerun_does_not_succeed_on_the_first_end_where_init_does_not_run(make_cluster, set_aside):
     job = Job(make_cluster(), [1, 2]).begin()
     assert job.pset(1, "end").returncode == 0
     job.daemons[2].wait(PATIENCE_S)
@@ -75,7 +75,7 @@ def test_nor_does_it_on_a_node_where_init_does_not_run(make_cluster, set_aside):
 
 
 @pytest.mark.parametrize("command", [["wait"], ["launch", "true"]])
-def test_nor_if_the_command_starts_before_its_daemon(make_cluster, command):
+def test_a_rerun_does_not_succeed_on_the_first_end_before_its_daemon_starts(make_cluster, command):
     job = Job(make_cluster(), [1]).begin()
     assert job.pset(1, "end").returncode == 0
     job.daemons[1].wait(PATIENCE_S)

@@ -294,7 +294,7 @@ def test_pset_run_waits_for_slow_disks_to_commit_the_end(job):
 
 
 @pytest.mark.parametrize("flags", [[], ["--mpi"]], ids=["plain", "mpi"])
-def test_so_it_does_after_a_signal_which_its_ranks_get_at_once(job, flags):
+def test_a_signalled_pset_run_tells_its_ranks_at_once_and_waits_for_slow_disks(job, flags):
     began, stopped = job.folder / "began", job.folder / "stopped"
     run = job.start([BIN / "pset", "run", "--dir", job.dir, *flags,
                      "--layout", job.layout('[[set]]\nname = "all"\nranks = "0"\n'), "sh", "-c",
@@ -307,7 +307,7 @@ def test_so_it_does_after_a_signal_which_its_ranks_get_at_once(job, flags):
     assert job.pset("wait", "--patience=0").returncode == 128 + signal.SIGTERM
 
 
-def test_so_do_an_operators_controls(job):
+def test_an_operators_controls_wait_for_slow_disks(job):
     job.up(3, None)
     with job.fault("unsynced", 0, 1, 2):
         commands = [job.start_pset(*words) for words in (["hold"], ["drain", "2"])]
@@ -315,7 +315,7 @@ def test_so_do_an_operators_controls(job):
     assert [command.wait(PATIENCE_S) for command in commands] == [0, 0]
 
 
-def test_so_does_pset_down(job):
+def test_pset_down_waits_for_slow_disks(job):
     job.begin()
     with job.fault("unsynced", 0, 1, 2):
         down = job.start([BIN / "pset", "down", "--dir", job.dir])
@@ -449,7 +449,7 @@ def test_a_joiner_with_a_full_disk_does_not_take_a_sound_job_for_stalled(job, ha
 
 
 @pytest.mark.xfail(reason="a daemon takes 5 s to find that its disk hangs")
-def test_nor_does_a_joiner_whose_disk_has_just_begun_to_hang(job):
+def test_a_joiner_whose_disk_begins_to_hang_does_not_take_the_job_for_stalled(job):
     hand = by_hand.Job(job, [1, 2, 3])
     hand.start(4)
     del hand.daemons[4]  # which gets no standing

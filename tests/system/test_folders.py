@@ -222,7 +222,7 @@ def test_a_daemon_refuses_a_folder_with_a_users_file_named_job(site):
 
 @pytest.mark.xfail(reason="it takes any file with one of these names for its own")
 @pytest.mark.parametrize("name", ["ended", "tethers", "job.brief", "job.new", "log.new"])
-def test_nor_does_it_destroy_a_users_file_with_another_of_its_names(site, name):
+def test_a_daemon_does_not_destroy_a_users_file_with_one_of_its_names(site, name):
     job = Job(site, [1])
     job.dir(1).mkdir(0o700)
     (job.dir(1) / name).write_text("results\n")

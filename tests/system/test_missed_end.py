@@ -113,7 +113,7 @@ def test_a_launcher_gives_up_when_nobody_is_left_to_tell(make_cluster):
     assert "may have ended" in launcher.communicate(timeout=60)[1] and launcher.returncode == 1
 
 
-def test_so_do_it_and_wait_when_the_next_job_has_the_other_ports(make_cluster):
+def test_a_launcher_and_wait_give_up_when_the_next_job_has_the_other_ports(make_cluster):
     site = make_cluster()
     first = Job(site, [1, 2, 3], PSET_JOB="first").begin()
     first.kill(3)
@@ -271,7 +271,7 @@ def test_a_process_that_outsleeps_its_daemon_learns_that_its_meeting_held(make_c
     assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"
 
 
-def test_so_it_does_if_it_has_slept_through_a_whole_daemons_life(make_cluster):
+def test_a_process_that_outsleeps_two_daemons_learns_that_its_meeting_held(make_cluster):
     cluster = make_cluster().up(1, '[[set]]\nname = "pair"\nranks = "0-1"\n')
     cluster.json("hold")
     sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", MEETER], stdout=subprocess.PIPE)
@@ -288,7 +288,7 @@ def test_so_it_does_if_it_has_slept_through_a_whole_daemons_life(make_cluster):
     assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"
 
 
-def test_so_it_does_if_a_daemon_that_waits_for_a_lost_node_is_stopped(make_cluster):
+def test_a_sleeper_learns_its_meeting_held_if_its_waiting_daemon_is_stopped(make_cluster):
     cluster = make_cluster().up(3, '[[set]]\nname = "pair"\nranks = "0-1"\n')
     cluster.json("hold")
     sleeper = cluster.start_rank(0, 0, [sys.executable, "-c", MEETER], stdout=subprocess.PIPE)

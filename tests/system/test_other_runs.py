@@ -200,7 +200,7 @@ def test_wait_follows_a_job_that_began_after_its_daemon_had_died(site):
     assert wait.wait(PATIENCE_S) == 7
 
 
-def test_but_not_a_run_that_had_ended_before(site):
+def test_wait_does_not_follow_a_run_that_had_ended_before(site):
     job = Job(site, [1, 2, 3], PSET_JOB="tide").begin()
     job.kill(3)  # so the others stay for long
     eventually(lambda: job.pset(1, "end", "--status=7").returncode == 0 or job.status(1)["ended"])
@@ -217,7 +217,7 @@ def test_but_not_a_run_that_had_ended_before(site):
     assert wait.wait(PATIENCE_S) == 1
 
 
-def test_nor_does_it_wait_for_too_few_daemons_to_begin_one(site):
+def test_wait_does_not_wait_for_too_few_daemons_to_begin_a_run(site):
     job = Job(site, [1, 2, 3], PSET_JOB="tide")
     for node in 2, 3:
         job.start(node)

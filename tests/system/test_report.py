@@ -117,7 +117,7 @@ def test_a_damaged_copy_gets_no_verdict(job):
     assert done.returncode == 1 and "before the damage" in done.stderr
 
 
-def test_nor_does_a_node_without_a_quorum(job):
+def test_a_node_without_a_quorum_gets_no_verdict(job):
     for node in (1, 2):
         job.kill_daemon(node)
     eventually(lambda: job.pset("status").returncode == 3)
@@ -125,7 +125,7 @@ def test_nor_does_a_node_without_a_quorum(job):
     assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None
 
 
-def test_nor_one_that_is_in_touch_but_cannot_learn_what_is_latest(job):
+def test_a_node_that_cannot_learn_what_is_latest_gets_no_verdict(job):
     for node in (1, 2):
         os.kill(job.daemon_pid(node), signal.SIGSTOP)
     done = run_pset("report", "--dir", job.node(0), "--json", "--output", job.folder / "page")
@@ -135,7 +135,7 @@ def test_nor_one_that_is_in_touch_but_cannot_learn_what_is_latest(job):
 
 
 @pytest.mark.parametrize("how", [signal.SIGSTOP, signal.SIGKILL])
-def test_nor_does_a_node_whose_daemon_does_not_answer(job, how):
+def test_a_node_whose_daemon_does_not_answer_gets_no_verdict(job, how):
     os.kill(job.daemon_pid(0), how)
     done = run_pset("report", "--dir", job.node(0), "--json", "--output", job.folder / "page")
     assert done.returncode == 1 and json.loads(done.stdout)["whole"] is None

@@ -89,7 +89,7 @@ def test_a_spare_finishes_a_rank_whose_wrapper_exits_last(make_cluster):
     assert done.returncode == 0, done.stderr
 
 
-def test_nor_does_an_idle_spare_whose_exit_is_seen_late(make_cluster):
+def test_an_idle_spare_whose_exit_is_seen_late_changes_no_status(make_cluster):
     cluster = make_cluster()
     layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
     done = cluster.pset("run", "--nodes", 3, "--layout", layout, "--spares", 1, "--",
@@ -135,7 +135,7 @@ def test_a_closing_line_that_cannot_be_written_changes_no_status(make_cluster, s
             assert done.returncode == status and "No space" in done.stderr
 
 
-def test_nor_does_a_reader_that_has_gone(make_cluster):
+def test_a_reader_that_has_gone_changes_no_status(make_cluster):
     cluster = make_cluster()
     layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0"\n')
     reader, writer = os.pipe()

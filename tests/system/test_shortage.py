@@ -240,7 +240,7 @@ def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit
 
 
 @pytest.mark.xfail(reason="repeated pulls, observers' waves and pings fill the link")
-def test_so_it_does_after_short_pauses_on_a_very_slow_link(make_cluster, request):
+def test_a_daemon_catches_up_after_short_pauses_on_a_very_slow_link(make_cluster, request):
     if ran_in_own_network(request, OWN_QUEUE):
         return
     check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3, restarts=2)
@@ -278,7 +278,7 @@ def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_clu
 
 
 @pytest.mark.xfail(reason="a daemon to which something is always arriving never counts as stuck")
-def test_so_does_one_beside_a_live_process(make_cluster, request):
+def test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags(make_cluster, request):
     if not ran_in_own_network(request, OWN_QUEUE):
         check_dead_process_goes(make_cluster, survivors=1)
 

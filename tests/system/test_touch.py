@@ -60,7 +60,7 @@ def test_a_spare_that_left_does_not_make_a_deleted_sets_crash_a_finish(make_clus
     assert cluster.pset("wait", "--stall", "1s", "--timeout", "20s").returncode == 75
 
 
-def test_nor_does_an_undamaged_set_that_is_deleted_after_it(make_cluster):
+def test_deleting_an_undamaged_set_last_does_not_make_a_crash_a_finish(make_cluster):
     cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0-1"\n'
                                    '[[set]]\nname = "io"\nranks = "0"\n')
     leaver, crasher = (pset.attach(cluster.node(0), rank=rank) for rank in (0, 1))

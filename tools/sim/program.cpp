@@ -35,7 +35,7 @@ pset_state Process::check(const SetName& set) {
   Client& client = program_.client_;
   if (program_.in_touch_until_) client.observe_touch(*program_.in_touch_until_);
   const pset_state state = client.advise(program_.daemon_.now(), *attachment_, set);
-  if (state == PSET_STATE_CHANGED) witness_.told_changed(set);
+  if (state == PSET_STATE_CHANGED) checker_.told_changed(set);
   return state;
 }
 
@@ -49,7 +49,7 @@ Program::Program(Cluster& cluster, Machine machine, size_t number)
 
 Process& Program::open(uint32_t rank, pset_role role) {
   return processes_.emplace_back(*this, client_.open({{0, rank}, std::to_string(number_), role}),
-                                 Witness(cluster_, machine()));
+                                 AnswerChecker(cluster_, machine()));
 }
 
 void Program::kill() {
@@ -130,7 +130,7 @@ void Program::post(Timeline::Action event) {
 
 void Program::start(Process& process, Call call, Duration timeout, Process::Then then) {
   timeline_.trace(daemon_.name(), "p{} calls {}", process.id().value, kCallNames[call.index()]);
-  Question question = process.witness_.ask(process.id(), call);
+  Question question = process.checker_.ask(process.id(), call);
   const Time now = daemon_.now();
   const CallId id = client_.start(now, process.attachment_, std::move(call), now + timeout);
   calls_.emplace(id, Open{&process, std::move(question), std::move(then)});
@@ -183,7 +183,7 @@ void Program::collect_answers() {
         timeline_.trace(daemon_.name(), "p{} {}: {}", open.process->id().value,
                         kCallNames[open.question.call.index()], describe(*answer));
       }
-      open.process->witness_.check(open.process->id(), open.question, *answer);
+      open.process->checker_.check(open.process->id(), open.question, *answer);
       open.then(*answer);
     }
   } while (client_.take_stirred());

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "client/client.hpp"
-#include "sim/witness.hpp"
+#include "sim/answer_checker.hpp"
 
 namespace pset::sim {
 
@@ -17,8 +17,8 @@ class Process {
  public:
   using Then = std::function<void(const Answer&)>;
 
-  Process(Program& program, AttachmentPointer attachment, Witness witness)
-      : program_(program), attachment_(std::move(attachment)), witness_(std::move(witness)) {}
+  Process(Program& program, AttachmentPointer attachment, AnswerChecker checker)
+      : program_(program), attachment_(std::move(attachment)), checker_(std::move(checker)) {}
 
   // A frozen program makes the call when it wakes, and a dead one never.
   void call(Call call, Duration timeout, Then then);
@@ -31,7 +31,7 @@ class Process {
 
   [[nodiscard]] ProcessId id() const { return attachment_->id; }
   [[nodiscard]] bool in() const { return attachment_->state == Attachment::State::kIn; }
-  [[nodiscard]] Epoch given() const { return witness_.epoch(); }
+  [[nodiscard]] Epoch given() const { return checker_.epoch(); }
   [[nodiscard]] const Attachment& attachment() const { return *attachment_; }
   [[nodiscard]] Program& program() const { return program_; }
 
@@ -40,7 +40,7 @@ class Process {
 
   Program& program_;
   AttachmentPointer attachment_;
-  Witness witness_;
+  AnswerChecker checker_;
   Timeline::Action on_waking_;
 };
 

@@ -114,7 +114,7 @@ def test_a_frozen_launchers_ranks_are_stopped(make_cluster):
     assert cluster.version("all") == 1
 
 
-def test_so_is_a_program_that_saves_behind_a_shell_that_has_died(make_cluster):
+def test_a_frozen_launchers_program_is_stopped_behind_a_shell_that_has_died(make_cluster):
     cluster = make_cluster().up(1, ONE_RANK)
     launcher = launch(cluster, """sh -c 'trap "" TERM; echo $$ >program; exec sleep 600'; exit""")
     program = pid_in(cluster.folder / "program")
@@ -286,7 +286,7 @@ def test_a_helper_that_reads_other_pipes_is_no_filter(start_world, helper):
     "sh <<END &\nwhile sleep 0.3; do :; done\nEND\n",
     "while read -r _; do while sleep 0.3; do :; done & done < <(echo)",
     "exec 3< <(echo); while sleep 0.3; do :; done &"], ids=["script", "loop", "inherited"])
-def test_nor_is_one_whose_pipe_was_spent_while_its_rank_ran(start_world, helper):
+def test_a_helper_whose_pipe_was_spent_while_its_rank_ran_is_no_filter(start_world, helper):
     world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", f"{helper}\nsleep 4"])
     assert world.status() == 0
 

@@ -107,7 +107,7 @@ def test_a_connection_that_is_refused_restarts_the_world(start_world, probe, req
     eventually(lambda: re.search("restarting .* lost a connection", world.errors.read_text()), 20)
 
 
-def test_so_does_an_abort_just_after_an_interface_has_gone_down(start_world, request):
+def test_an_abort_just_after_an_interface_has_gone_down_restarts_the_world(start_world, request):
     if ran_in_own_network(request, "ip link add port up type ifb && ip addr add 10.0.0.1 dev port"):
         return
     world = start_world("--nodes", 2, layout='[[set]]\nname = "all"\nranks = "0-1"\n',
@@ -118,7 +118,7 @@ def test_so_does_an_abort_just_after_an_interface_has_gone_down(start_world, req
 
 
 @pytest.mark.xfail(reason="breaks are not reported once a rank has entered MPI_Finalize")
-def test_so_does_a_reset_of_a_ranks_last_message(start_world, request, tmp_path):
+def test_a_reset_of_a_ranks_last_message_restarts_the_world(start_world, request, tmp_path):
     if ran_in_own_network(request, "nft 'add table ip t; add chain ip t c { type filter hook input "
                                    "priority 0; }; add rule ip t c ip protocol tcp "
                                    "@th,1024,64 0x5a5a5a5a5a5a5a5a reject with tcp reset'"):
@@ -157,7 +157,7 @@ def test_worlds_of_size_one_are_an_error(start_world, probe):
     assert "never called the launcher, as in a world of size 1" in world.errors.read_text()
 
 
-def test_so_is_a_library_that_never_calls(start_world):
+def test_an_mpi_library_that_never_calls_is_an_error(start_world):
     world = start_world("--init-limit", "1s", script="LD_PRELOAD=libmpich.so.12 sleep 600")
     assert world.status() == 1
     assert "never called the launcher" in world.errors.read_text()
@@ -178,7 +178,7 @@ def test_ranks_that_save_in_their_grace_get_through_mpi_finalize(start_world, pr
 
 @pytest.mark.xfail(reason="its barrier goes through the daemons")
 @pytest.mark.parametrize("probe", ["open-mpi-4"], indirect=True)
-def test_so_do_they_if_the_daemons_are_signalled_too(start_world, probe):
+def test_ranks_finish_saving_if_the_daemons_are_signalled_too(start_world, probe):
     def signal_all(world):
         for pid in *map(world.cluster.daemon_pid, range(3)), *map(world.launcher_pid, range(3)):
             os.kill(pid, signal.SIGTERM)
@@ -187,7 +187,7 @@ def test_so_do_they_if_the_daemons_are_signalled_too(start_world, probe):
 
 @pytest.mark.xfail(reason="it signals the daemons 2 s after the end")
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
-def test_so_do_they_after_pset_down(start_world, probe):
+def test_ranks_finish_saving_after_pset_down(start_world, probe):
     def take_down(world):
         world.cluster.start_pset("down")
         time.sleep(2)
@@ -195,7 +195,7 @@ def test_so_do_they_after_pset_down(start_world, probe):
 
 
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
-def test_so_do_they_after_the_daemons_longest_stay(start_world, probe):
+def test_ranks_finish_saving_after_the_daemons_longest_stay(start_world, probe):
     world = start_world("--grace", "10m", "--spare-nodes", 2,
                         script=f'trap "" TERM; {probe} . && echo finalized')
     world.ranks()
@@ -238,7 +238,7 @@ def test_a_warning_in_mpichs_start_up_reaches_the_program(start_world, tmp_path)
 
 
 @pytest.mark.xfail(reason="gfortran's own handler passes for the program's")
-def test_so_does_one_that_gfortrans_library_catches(start_world, tmp_path):
+def test_a_warning_that_gfortrans_library_catches_reaches_the_program(start_world, tmp_path):
     (tmp_path / "model.f90").write_text("""external keep
         call sleep(1); call signal(24, keep); call sleep(3)
         end

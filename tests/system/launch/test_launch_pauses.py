@@ -175,7 +175,7 @@ def test_ranks_that_are_slow_to_exit_do_not_run_beside_the_next_world(start_worl
 
 
 @pytest.mark.parametrize("retired", [(), (4, 5)], ids=["plain", "just-after-a-retirement"])
-def test_nor_do_those_of_a_node_that_is_shut_down_with_its_daemon(start_world, retired):
+def test_worlds_do_not_overlap_if_a_node_is_shut_down_with_its_daemon(start_world, retired):
     world, old = start_stubborn_world(start_world, 1 + len(retired))
     for node in retired:
         world.lose_node(node)
@@ -197,7 +197,8 @@ def filter_packets(world, others, rule):
 
 
 @pytest.mark.parametrize("cut", [False, True], ids=["stalled", "cut-off"])
-def test_nor_though_that_node_has_missed_a_retirement(start_world, request, cut):
+def test_worlds_do_not_overlap_if_a_node_that_is_shut_down_missed_a_retirement(
+        start_world, request, cut):
     if cut and ran_in_own_network(request, "nft list tables"):
         return
     world, old = start_stubborn_world(start_world, 3)
@@ -211,7 +212,7 @@ def test_nor_though_that_node_has_missed_a_retirement(start_world, request, cut)
     check_next_world_finds_it_stopped(world, old)
 
 
-def test_nor_though_half_of_the_daemons_are_gone_for_a_moment(start_world):
+def test_worlds_do_not_overlap_if_half_of_the_daemons_are_gone_for_a_moment(start_world):
     world, old = start_stubborn_world(start_world, 1, "--node-timeout", "4s",
                                       "--process-timeout", "20s")
     cluster = world.cluster
@@ -230,7 +231,8 @@ def test_nor_though_half_of_the_daemons_are_gone_for_a_moment(start_world):
     pytest.param("reject with tcp reset", 0, id="reset"),
     pytest.param("reject", 0, id="icmp"),
     pytest.param("tcp flags == syn reject with tcp reset", 11, id="new-calls-for-long")])
-def test_nor_behind_a_firewall_that_rejects_calls(start_world, request, rule, seconds):
+def test_worlds_do_not_overlap_behind_a_firewall_that_rejects_calls(
+        start_world, request, rule, seconds):
     if ran_in_own_network(request, "nft list tables"):
         return
     world, old = start_stubborn_world(start_world, 1)
@@ -240,7 +242,7 @@ def test_nor_behind_a_firewall_that_rejects_calls(start_world, request, rule, se
     check_next_world_finds_it_stopped(world, old)
 
 
-def test_nor_if_the_other_daemons_have_just_restarted(start_world, request):
+def test_worlds_do_not_overlap_if_the_other_daemons_have_just_restarted(start_world, request):
     if ran_in_own_network(request, "nft list tables"):
         return
     world, old = start_stubborn_world(start_world, 1)
@@ -254,7 +256,7 @@ def test_nor_if_the_other_daemons_have_just_restarted(start_world, request):
     check_next_world_finds_it_stopped(world, old)
 
 
-def test_nor_if_its_idle_connections_are_given_up_meanwhile(start_world, request):
+def test_worlds_do_not_overlap_if_idle_connections_are_given_up(start_world, request):
     if ran_in_own_network(request, "nft list tables"):
         return
     world, old = start_stubborn_world(start_world, 1, "--node-timeout", "8s",
@@ -276,7 +278,7 @@ def test_no_world_starts_beside_ranks_that_rare_beats_keep_in_touch(start_world)
     check_next_world_finds_it_stopped(world, old)
 
 
-def test_nor_beside_those_of_a_node_that_stalls_as_it_is_cut_off(start_world, request):
+def test_worlds_do_not_overlap_if_a_node_stalls_as_it_is_cut_off(start_world, request):
     if ran_in_own_network(request, "nft list tables"):
         return
     world, old = start_stubborn_world(start_world, 1, "--node-timeout", "4s",
@@ -336,7 +338,7 @@ def test_ranks_get_their_whole_grace_when_the_daemons_are_signalled_too(start_wo
     eventually(lambda: world.output.read_text().count("saved") == 6, 20)
 
 
-def test_so_they_do_if_a_launcher_finds_the_port_taken_that_it_has_picked(start_world, tmp_path):
+def test_ranks_get_their_whole_grace_if_their_launchers_port_is_taken(start_world, tmp_path):
     subprocess.run(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "taken.so"],
                    check=True, text=True, input=r"""#define _GNU_SOURCE
         #include <errno.h>
@@ -377,7 +379,8 @@ def test_a_warning_between_two_worlds_reaches_the_next(start_world, shell_rank):
 
 
 @pytest.mark.parametrize("wakes", [False, True], ids=["spare", "sleeper"])
-def test_so_it_does_on_a_spare_or_a_node_that_slept_through_the_end(start_world, shell_rank, wakes):
+def test_a_warning_reaches_the_next_world_on_a_spare_or_a_node_that_slept(
+        start_world, shell_rank, wakes):
     world = start_world("--spare-nodes", 1, script='trap "echo warned" USR1' + shell_rank)
     ranks = [rank["pid"] for rank in world.ranks()]
     world.cluster.json("hold")
@@ -394,7 +397,8 @@ def test_so_it_does_on_a_spare_or_a_node_that_slept_through_the_end(start_world,
 
 
 @pytest.mark.parametrize("nodes, victims", [(1, 1), (3, 6), (3, 1)])
-def test_so_does_one_that_a_starting_rank_has_died_of(start_world, shell_rank, nodes, victims):
+def test_a_warning_that_a_starting_rank_has_died_of_reaches_the_next_world(
+        start_world, shell_rank, nodes, victims):
     size = 1 if nodes == 1 else 6
     layout = f'[[set]]\nname = "all"\nranks = "0-{size - 1}"\n'
     world = start_world("--nodes", nodes, layout=layout,

@@ -210,7 +210,7 @@ def test_mpichs_mend_is_loaded_from_a_folder_with_a_space(make_cluster, probe):
     cluster = make_cluster()
     prefix = cluster.folder / "my tools"
     prefix.mkdir()
-    for name in "pset", "psetd", "pset-mpich.so":
+    for name in "pset", "psetd", "pset-preload.so":
         shutil.copy(BIN / name, prefix)
     done = subprocess.run([prefix / "pset", "run", "--mpi", "--dir", cluster.dir, "--layout",
                            cluster.layout(), "sh", "-c", "grep -l mpich.so /proc/self/maps", probe],
@@ -267,7 +267,7 @@ def test_a_static_program_that_never_calls_is_an_error(start_world, tmp_path):
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
 def test_mpich_is_mended_behind_a_script(start_world, probe):
     world = start_world(script='exec "$MODEL" .', env=os.environ | {"MODEL": str(probe)})
-    assert all("pset-mpich.so" in Path(f"/proc/{rank['pid']}/maps").read_text()
+    assert all("pset-preload.so" in Path(f"/proc/{rank['pid']}/maps").read_text()
                for rank in world.ranks())
     world.finish()
 
@@ -289,7 +289,7 @@ def test_an_abort_over_a_broken_connection_restarts_the_world(start_world):
 
 @pytest.mark.parametrize("probe", ["open-mpi-4", "open-mpi-5"], indirect=True)
 @pytest.mark.parametrize("turns", ["0", "30"], ids=["before-the-greeting", "after-it"])
-def test_so_does_a_reset_before_the_peer_has_answered(start_world, probe, turns):
+def test_a_reset_before_the_peer_has_answered_restarts_the_world(start_world, probe, turns):
     world = start_world(program=[probe, ".", "5", "knock", turns])
     world.ranks(restarts=1)
     assert "rank 5 (atmosphere/1, on node 2) lost a connection" in world.errors.read_text()

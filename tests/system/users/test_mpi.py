@@ -136,7 +136,7 @@ def test_an_exit_before_mpi_has_started_ends_the_job_too(job):
     assert job.pset("wait", "--timeout", "15s").returncode == 75
 
 
-def test_so_does_an_exit_with_0_of_which_mpirun_tells_nobody(job):
+def test_an_exit_with_0_before_mpi_has_started_ends_the_job(job):
     first_exits = '[ $OMPI_COMM_WORLD_RANK = 6 ] && exit 0; sleep 0.5; exec "$@"'
     start_one_loop(job, "-c", first_exits, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
     assert job.pset("wait", "--timeout", "60s").returncode == 75
@@ -168,7 +168,7 @@ def test_a_failed_rank_costs_no_other_its_results(job, how):
 
 
 @pytest.mark.parametrize("afterwards", ["true", pytest.param("sleep 1", marks=COUNTED_TWICE)])
-def test_nor_does_one_whose_wrapper_passes_its_death_on(job, afterwards):
+def test_a_wrapper_that_passes_a_death_on_costs_no_rank_its_results(job, afterwards):
     wrapper = f'"$@" || exit; [ $OMPI_COMM_WORLD_RANK != 0 ] || {afterwards}'
     dies = '[ $OMPI_COMM_WORLD_RANK != 2 ] || echo victim $$; exec "$@"'
     start_one_loop(job, "-c", wrapper + "; echo wrapped up", "sh", "sh", "-c", dies, "sh",
@@ -193,7 +193,7 @@ def test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status(job
 
 
 @pytest.mark.parametrize("how", ["hang", "all"], ids=["evicted", "stopped-spare"])
-def test_nor_do_they_wait_for_ever_for_a_frozen_rank(job, how):
+def test_ranks_that_fail_after_the_end_do_not_wait_for_a_frozen_rank(job, how):
     start_one_loop(job, "-c", '"$@"; echo wrapped up', "sh", "sh", "-c",
                    'echo $OMPI_COMM_WORLD_RANK is $$; exec "$@"', "sh", BIN / "mpi-aborts", how,
                    program="sh", ranks=8)
@@ -378,7 +378,7 @@ def test_an_abort_after_a_fault_is_only_a_crash(job):
     job.await_lines("in coupled@[2-9]", 6)
 
 
-def test_so_is_one_after_a_peer_has_seen_a_fault_first(job):
+def test_an_abort_after_a_peer_has_seen_a_fault_first_is_only_a_crash(job):
     start_one_loop(job, "declined", program=BIN / "mpi-aborts", ranks=8)
     job.await_lines("in coupled@2", 6)
 

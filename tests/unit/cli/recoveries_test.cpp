@@ -1,4 +1,4 @@
-#include "cli/recoveries.hpp"
+#include "cli/history/recoveries.hpp"
 
 #include <gmock/gmock.h>
 

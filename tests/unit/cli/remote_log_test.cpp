@@ -1,4 +1,4 @@
-#include "cli/remote_log.hpp"
+#include "cli/history/remote_log.hpp"
 
 #include "launch/peer_watch.hpp"
 #include "support/loop.hpp"

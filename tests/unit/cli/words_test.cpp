@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cli/history/page.hpp"
 #include "cli/output.hpp"
-#include "cli/page.hpp"
 
 namespace pset::cli {
 namespace {

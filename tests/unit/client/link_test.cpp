@@ -1,6 +1,6 @@
 // A link with no daemon, and a keeper that runs only when the test says so, as on a starved
 // machine.
-#include "client/link.hpp"
+#include "client/daemon_link.hpp"
 
 #include <gmock/gmock.h>
 #include <poll.h>

@@ -342,7 +342,7 @@ TEST_F(MachineTest, AFailureJustAfterAnOutageIsExcusedButNotForEver) {
   EXPECT_EQ(fail_after(1s), "end:14");
 }
 
-TEST_F(MachineTest, NorIsOneThatAnotherNodesOutageExcuses) {
+TEST_F(MachineTest, AnotherNodesOutageDoesNotExcuseAFailureForEver) {
   begin();
   const auto fail = [&] {
     end_with(RankFailed{Kind::kAborted, 2, 14});
@@ -352,7 +352,7 @@ TEST_F(MachineTest, NorIsOneThatAnotherNodesOutageExcuses) {
   EXPECT_EQ(fail(), "end:14");
 }
 
-TEST_F(MachineTest, SoIsOneJustAfterAnInterfaceHasGoneDown) {
+TEST_F(MachineTest, AFailureJustAfterAnInterfaceHasGoneDownIsExcused) {
   begin();
   const auto fail_after = [&](Duration time) {
     step(Flapped{});

@@ -34,7 +34,7 @@ TEST(Witnesses, DeadNodesNeverOutnumberTheLivingAmongThem) {
   for (int turn = 0; turn < 50; ++turn) ASSERT_TRUE(finds_all_gone(kOthers / 2, kOthers / 2));
 }
 
-TEST(Witnesses, NorDoTheyMakeAMinorityPassForHalf) {
+TEST(Witnesses, DeadNodesDoNotMakeAMinorityPassForHalf) {
   for (int turn = 0; turn < 50; ++turn) {
     ASSERT_FALSE(finds_all_gone(7, kOthers / 2));
     ASSERT_FALSE(finds_all_gone(3, 3));

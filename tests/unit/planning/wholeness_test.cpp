@@ -60,7 +60,7 @@ TEST(Wholeness, MembersOfADeletedSetThatCrashHaveNotFinished) {
   EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
 }
 
-TEST(Wholeness, NorHaveTheyIfASpareOrOneOfThemHasLeft) {
+TEST(Wholeness, CrashedMembersHaveNotFinishedThoughASpareOrOneOfThemHasLeft) {
   for (const uint32_t leaver : {1, 3}) {
     Job job(R"(set = [{name = "ocean", ranks = "0-1"}])", 3);
     ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("ocean"))}), IsOk());
@@ -70,7 +70,7 @@ TEST(Wholeness, NorHaveTheyIfASpareOrOneOfThemHasLeft) {
   }
 }
 
-TEST(Wholeness, NorIfTheirSetIsDeletedAfterTheCrash) {
+TEST(Wholeness, CrashedMembersHaveNotFinishedIfTheirSetIsDeletedLater) {
   Job job(R"(set = [{name = "ocean", ranks = "0-1"}])", 2);
   ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
   job.kill({2});
@@ -78,7 +78,7 @@ TEST(Wholeness, NorIfTheirSetIsDeletedAfterTheCrash) {
   EXPECT_EQ(hindrance(job), Hindrance::kOnlySpares);
 }
 
-TEST(Wholeness, NorIfAllHaveCrashedAndAnUndamagedSetIsDeletedLast) {
+TEST(Wholeness, CrashedMembersHaveNotFinishedIfAnUndamagedSetIsDeletedLast) {
   Job job(R"(set = [{name = "ocean", ranks = "0-1"}, {name = "io", ranks = "0"}])", 2);
   ASSERT_THAT(job.publish({edit(EditKind::kRemove, job.current("io"), {1})}), IsOk());
   job.kill({1, 2});
@@ -91,7 +91,7 @@ TEST(Wholeness, NorIfAllHaveCrashedAndAnUndamagedSetIsDeletedLast) {
 constexpr std::string_view kOceanAndIo =
     R"(set = [{name = "ocean", ranks = "0-1"}, {name = "io", ranks = "0"}])";
 
-TEST(Wholeness, NorIfSomeHaveLeftAndTheSetsAreDeletedOneByOne) {
+TEST(Wholeness, CrashedMembersHaveNotFinishedIfSomeLeftAndSetsGoOneByOne) {
   Job job(kOceanAndIo, 2);
   ASSERT_THAT(job.ask(Leave{}, 1), IsOk());
   job.kill({2});

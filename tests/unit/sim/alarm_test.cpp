@@ -73,7 +73,7 @@ TEST_F(Alarms, AMemberThatWaitsHasTheVersionAtOnce) {
   EXPECT_TRUE(answered_at_once(next));
 }
 
-TEST_F(Alarms, SoDoesTheSpareThatJoins) {
+TEST_F(Alarms, TheSpareThatJoinsHasTheVersionAtOnce) {
   while (stage_.call(*ranks_[3], WaitCall{}, 1ms).status == PSET_OK) continue;
   const Pending next = stage_.start(*ranks_[3], WaitCall{});
   ranks_[2]->program().kill();

@@ -76,7 +76,7 @@ TEST_F(MeetingLimitOnSlowDisks, StillEndsThoughARoundIsAlwaysUnderWay) {
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(2)));
 }
 
-TEST_F(MeetingLimitOnSlowDisks, SoItDoesIfTheRoundsAreShorter) {
+TEST_F(MeetingLimitOnSlowDisks, StillEndsThoughAShortRoundIsAlwaysUnderWay) {
   for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(300ms);
   Process& author = stage.observer(0);
   for (int turn = 0; turn < 40; ++turn) stage.publish(author, create(fmt::format("s{}", turn)));

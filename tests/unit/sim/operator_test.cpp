@@ -52,7 +52,7 @@ TEST(Hold, SilenceCountsAfreshFromItsRelease) {
   EXPECT_EQ(stage.version("ocean"), 1);
 }
 
-TEST(Hold, SoItDoesIfTheCoordinatorDiesRightAfterTheRelease) {
+TEST(Hold, SilenceCountsAfreshIfTheCoordinatorDiesRightAfterTheRelease) {
   Stage stage({.nodes = 7}, ocean_of(7));
   stage.attach_ranks(7);
   stage.staff.submit(0, Hold{true});

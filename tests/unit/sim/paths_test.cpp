@@ -110,7 +110,7 @@ TEST_F(Paths, ARelayTakesBackTheChildrenThatItsSuccessorCannotDial) {
 }
 
 // The pause makes the child patient, but not those who judge it.
-TEST_F(Paths, SoItDoesAChildThatPausedWithIt) {
+TEST_F(Paths, ARelayTakesBackAChildThatPausedWithIt) {
   for (Duration phase{}; phase < 100ms; phase += 25ms) {
     Stage& stage = begin(40);
     stage.run_for(phase);

@@ -88,7 +88,9 @@ TEST(SlowLinks, AnEmptiedDaemonKeepsItsProcessWhileItsSnapshotComes) {
   restart_behind_a_slow_snapshot(true);
 }
 
-TEST(SlowLinks, SoDoesOneWithAnOldDisk) { restart_behind_a_slow_snapshot(false); }
+TEST(SlowLinks, ADaemonWithAnOldDiskKeepsItsProcessWhileItsSnapshotComes) {
+  restart_behind_a_slow_snapshot(false);
+}
 
 TEST(SlowLinks, ADeadProcessDoesNotWaitForTheSnapshot) {
   restart_behind_a_slow_snapshot(true, false);

@@ -220,7 +220,7 @@ TEST(ShortNodeTimeout, ACutIsReportedWithinAShortNodeTimeout) {
   expect_cut_reported_in_time({.node_timeout = 500ms});
 }
 
-TEST(ShortNodeTimeout, SoItIsInAJobThatAnEarlierReleaseBeganWithALongElectionTimeout) {
+TEST(ShortNodeTimeout, ACutIsReportedInTimeThoughAnEarlierReleaseSetALongElectionTimeout) {
   expect_cut_reported_in_time({.node_timeout = 500ms, .election_timeout = 3s});
 }
 
@@ -252,7 +252,7 @@ TEST(SlowDisks, AnElectionOnSlowDisksDoesNotReportAShortPause) {
   expect_no_report_of_short_pauses(300ms);
 }
 
-TEST(SlowDisks, NorDoVotesThatSyncForOverANodeTimeout) {
+TEST(SlowDisks, VotesThatSyncForOverANodeTimeoutDoNotReportAShortPause) {
   for (const Duration sync_time : {1100ms, 1500ms, 2500ms})
     expect_no_report_of_short_pauses(sync_time);
 }

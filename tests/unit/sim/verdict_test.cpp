@@ -65,7 +65,7 @@ TEST_P(Verdict, ANodeWithoutPowerGoesJustAfterTheRideThrough) {
   EXPECT_THAT(time_until_out(machine), testing::AllOf(testing::Gt(500ms), testing::Lt(680ms)));
 }
 
-TEST_P(Verdict, SoDoesTheCoordinator) {
+TEST_P(Verdict, ACoordinatorWithoutPowerGoesJustAfterTheRideThrough) {
   const Machine machine = stage_.coordinator();
   stage_.power_off(machine);
   EXPECT_LT(time_until_out(machine), 680ms);
@@ -182,7 +182,7 @@ TEST_P(Verdict, SilenceOutlivesCoordinatorsThatKeepStalling) {
   EXPECT_LT(time_until_out(frozen), 10s);
 }
 
-TEST_P(Verdict, SoDoesTheWitnessesCount) {
+TEST_P(Verdict, TheWitnessesCountOutlivesCoordinatorsThatKeepStalling) {
   stutter();
   stage_.run_for(2s);
   const Machine dead = stage_.leaves().back();

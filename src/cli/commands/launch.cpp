@@ -1,0 +1,238 @@
+// pset launch, pset checkpoint
+#include <poll.h>
+
+#include <random>
+#include <thread>
+
+#include "base/api_handles.hpp"
+#include "base/duration.hpp"
+#include "cli/commands.hpp"
+#include "cli/commands/empty_watch.hpp"
+#include "cli/daemons.hpp"
+#include "cli/history/job_log.hpp"
+#include "cli/history/remote_log.hpp"
+#include "cli/observer.hpp"
+#include "cli/run/launch_flags.hpp"
+#include "cli/run/local_cluster.hpp"
+#include "launch/launcher.hpp"
+#include "launch/old_mpi.hpp"
+#include "launch/process.hpp"
+#include "local/job_note.hpp"
+
+namespace pset::cli {
+namespace {
+
+struct LaunchOptions {
+  LaunchFlags flags;
+  std::optional<uint32_t> first_rank;
+  Duration grace = launch::Policy().grace;
+  Duration patience = launch::Plan().patience;
+  bool supervised = false;
+  std::string shared_file;
+};
+
+// The daemon's status once it has a seat in a job, or the job has ended.
+admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
+  const JobClaim claim = JobClaim::from_environment();
+  if (const std::optional<End> end = await_successor(dir, patience)) return {.ended = end};
+  // Every node has a launcher, and at a job's start all of them are here.
+  EmptyWatch empty(dir, patience, std::max<Duration>(patience / 16, kPollInterval));
+  for (Time heard = current_time();; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<admin::Status> status = admin::call(dir, admin::GetStatus{});
+    if (status && status->ended) must(check_job(dir, claim, Intent::kTakePart));
+    const bool known = status && knows_its_job(*status);
+    if (known && status->self && status->applied != Index() && JobLog(dir).last() != Index()) {
+      return *status;
+    }
+    const EmptyWatch::Verdict verdict =
+        status && (!known || !status->in_touch) ? empty.look(*status) : EmptyWatch::Verdict();
+    if (status && !verdict.lost) heard = current_time();
+    if (current_time() - heard < patience || (status && !verdict.lost)) continue;
+    must(check_job(dir, claim, Intent::kTakePart));
+    if (verdict.lost) throw Failure(*verdict.lost);
+    if (const auto end = find_end(dir).value_or(std::nullopt)) return {.ended = end};
+    throw Failure(status.error());
+  }
+}
+
+// From the log, since a daemon forgets the layout once its sets exist.
+Layout layout_of(const std::filesystem::path& dir) {
+  for (const Change& change : JobLog::batch_of(*JobLog(dir).entry(Index(1))).changes) {
+    if (change.layout) return *change.layout;
+  }
+  return {};
+}
+
+// Of the processes that have attached, in the log's order, as far as this node's disk has it.
+std::vector<std::string> contacts_in(const std::filesystem::path& dir) {
+  std::vector<std::string> contacts;
+  try {
+    JobLog log(dir);
+    for (auto next = log.after(Index()); next; next = log.after(next->index)) {
+      for (const Change& change : JobLog::batch_of(*next->entry).changes) {
+        for (Attached& row : change.attached.rows()) {
+          if (!row.contact.empty()) contacts.push_back(std::move(row.contact));
+        }
+      }
+    }
+  } catch (const Failure& failure) {
+    progress(failure.what());
+  }
+  return contacts;
+}
+
+bool hears_of_new_roster(const std::filesystem::path& dir, JobId job, std::vector<Address> voters,
+                         Index known) try {
+  constexpr int kTurns = 5;
+  std::ranges::shuffle(voters, std::minstd_rand(std::random_device()()));
+  RemoteLog log(must(read_job_note(dir)), job, std::move(voters), known);
+  for (int turn = 0; turn < kTurns && !log.has_new_roster(); ++turn) {
+    std::ignore = log.watch(launch::kTickInterval);
+  }
+  return log.has_new_roster();
+} catch (const Failure&) {
+  return true;  // it can't be ruled out
+}
+
+int launch(const Context& context, const LaunchOptions& options) {
+  if (is_local_cluster(context.dir)) {
+    throw Failure(PSET_BAD_ARGUMENT, "{} is a whole cluster's; give one daemon's, such as {}",
+                  context.dir.string(), node_directory(context.dir, 0).string());
+  }
+  LaunchFlags flags = options.flags;
+  if (flags.slots == 0) flags.slots = std::min(core_count(), launch::kMaxSlots);
+  std::ignore = flags.all_programs(context.program);  // to fail before any waiting
+  launch::block_signals({});
+  const admin::Status status = await_job(context.dir, options.patience);
+  if (status.ended) return conclude(context.out, *status.ended);
+
+  const Layout layout = layout_of(context.dir);
+  launch::Plan plan = flags.plan(layout, context.program);
+  plan.dir = context.dir;
+  plan.first_rank = options.first_rank.value_or(status.self.value_or(NodeId()).value * plan.slots);
+  const std::filesystem::path helper = program_beside_us("pset-pmix");
+  if (exists(helper)) plan.pmix_helper = helper;
+  const std::filesystem::path mend = program_beside_us("pset-preload.so");
+  if (exists(mend) && launch::may_use_old_mpi(plan.programs)) plan.preload = mend;
+  plan.policy.grace = options.grace;
+  plan.policy.ride_through = status.settings.node_timeout / 2;
+  plan.policy.tells_end = !options.supervised;
+  plan.frozen_limit = status.settings.process_timeout;
+  plan.patience = options.patience;
+  plan.shared_file = options.shared_file;
+  const uint64_t slots = uint64_t{status.roster_size} * plan.slots;
+  if (plan.first_rank == 0 && !options.first_rank && slots < named_ranks(layout)) {
+    progress(fmt::format("the layout has {} ranks, and {} nodes of {} slots hold only {}",
+                         named_ranks(layout), status.roster_size, plan.slots, slots));
+  }
+  plan.contacts_in_order = [&] { return contacts_in(context.dir); };
+  plan.hears_of_new_roster = std::bind_front(hears_of_new_roster, context.dir);
+  return must(launch::run_launcher(plan));
+}
+
+struct CheckpointOptions {
+  int64_t value = 0;
+  Duration timeout = std::chrono::seconds(60);
+};
+
+// Waits for calls, and counts only the time in which we run: the launcher stops this command with
+// its rank in an outage.
+class Waiter {
+ public:
+  Waiter(pset_process& process, Duration limit) : process_(process), left_(limit) {}
+
+  [[nodiscard]] bool has_time() const { return left_ > Duration(); }
+
+  void pause() {
+    constexpr std::chrono::milliseconds kStep{50};
+    pollfd news{pset_descriptor(&process_), POLLIN};
+    poll(&news, 1, kStep.count());
+    pset_acknowledge(&process_);
+    const Time now = current_time();
+    left_ -= std::min<Duration>(now - std::exchange(counted_, now), 2 * kStep);
+  }
+
+  // PSET_PENDING if the time is up.
+  [[nodiscard]] pset_status finish(pset_request* request) {
+    pset_status status = pset_test(request, nullptr);
+    for (; status == PSET_PENDING && has_time(); status = pset_test(request, nullptr)) pause();
+    if (status == PSET_PENDING) pset_cancel(request);
+    return status;
+  }
+
+ private:
+  pset_process& process_;
+  Duration left_;
+  Time counted_ = current_time();
+};
+
+pset_result read_world() {
+  pset_result world{};
+  const pset_status status = pset_world(&world);
+  if (status == PSET_NOT_FOUND && std::getenv("PSET_WORLD_FILE") && std::getenv("PSET_STAMP")) {
+    throw Failure(PSET_SUPERSEDED, "this world is over, or is another node's: {}",
+                  pset_error_message());
+  }
+  check(status);
+  return world;
+}
+
+int checkpoint(const Context& context, const CheckpointOptions& options) {
+  const pset_result world = read_world();
+  const ViewHandle view(world.view);
+  const SetHandle set(world.set);
+  const pset_options observing{.directory = context.dir.c_str(), .role = PSET_ROLE_OBSERVER};
+  pset_process* attached = nullptr;
+  pset_request* request = nullptr;
+  check(pset_attach_start(&observing, PSET_FOREVER, &attached, &request));
+  const ProcessHandle process(attached);
+  Waiter waiter(*attached, options.timeout);
+  Error last{PSET_UNREACHABLE, "the daemon does not answer"};
+  pset_status status = waiter.finish(request);
+  if (status == PSET_PENDING) throw Failure(last);
+  check(status);
+
+  const SetName name{pset_set_name(set.get()), Version(pset_set_version(set.get()))};
+  last = {PSET_UNKNOWN, "the commit was not confirmed in time, and may yet take effect"};
+  while (true) {
+    check(pset_commit_start(attached, name.name.c_str(), name.version.value, options.value,
+                            PSET_FOREVER, &request));
+    status = waiter.finish(request);
+    if (status == PSET_PENDING) throw Failure(last);
+    if (status != PSET_UNKNOWN && status != PSET_NO_QUORUM && status != PSET_UNREACHABLE) break;
+    last = {status, pset_error_message()};
+    if (!waiter.has_time()) break;
+    waiter.pause();
+  }
+  check(status);
+  if (context.out.is_json()) {
+    context.out.say({{"checkpoint", options.value}},
+                    fmt::format("{} has committed checkpoint {}", to_string(name), options.value));
+  }
+  return kExitOk;
+}
+
+}  // namespace
+
+void add_launch(Commands& commands) {
+  auto [app, options] = commands.add(
+      "launch", "Run this node's ranks of an MPI job, and restart them after a fault", launch);
+  options.flags.add_flags(app, "its cores");
+  app.add_option("--first-rank", options.first_rank,
+                 "The first slot's rank in the layout [the node's number times its slots]")
+      ->check(CLI::Range(0U, kMaxProcesses));
+  add_duration(app, "--grace", options.grace, "How long ranks that are asked to exit may take")
+      ->take_last();  // the Slurm script gives one before the user's
+  add_duration(app, "--patience", options.patience, "Give up when no daemon answers for this long");
+  app.add_flag("--supervised", options.supervised)->group("");  // pset run tells of the job's end
+  app.add_option("--shared-file", options.shared_file)->group("");
+  add_program(app);
+
+  auto committing = commands.add(
+      "checkpoint", "From a rank: commit a number that the next world is told", checkpoint);
+  committing.app.add_option("value", committing.options.value, "The checkpoint that is complete")
+      ->required();
+  add_duration(committing.app, "--timeout", committing.options.timeout, "Give up after this long");
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,128 @@
+// pset ls, pset watch
+#include <map>
+
+#include "cli/commands.hpp"
+#include "cli/commands/get.hpp"
+#include "cli/daemons.hpp"
+#include "cli/observer.hpp"
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+int ls(const Context& context, const NoOptions& /*options*/) {
+  Observer observer(find_job(context.dir));
+  const ViewHandle view = observer.latest();
+  context.out.print({{"epoch", pset_view_epoch(view.get())}, {"sets", summaries_of(*view)}},
+                    [](const Json& result) { return table_of_sets(result["sets"]); });
+  return kExitOk;
+}
+
+struct WatchOptions {
+  std::vector<std::string> names;
+  uint64_t count = UINT64_MAX;
+};
+
+// Tells how each view differs from the one before.
+class Changes {
+ public:
+  explicit Changes(std::vector<std::string> wanted) : wanted_(std::move(wanted)) {}
+
+  Json next(const pset_view& view, uint64_t skipped) {
+    Json change{{"epoch", pset_view_epoch(&view)},
+                {"skipped", skipped},
+                {"sets", Json::array()},
+                {"deleted", Json::array()}};
+    std::erase_if(sets_, [&](const auto& known) {
+      const bool gone = pset_view_version(&view, known.first.c_str()) == 0;
+      if (gone) change["deleted"].push_back(known.first);
+      return gone;
+    });
+    for (const std::string& name : wanted_.empty() ? names_in(view) : wanted_) {
+      const uint64_t version = pset_view_version(&view, name.c_str());
+      if (version == 0) continue;
+      SetHandle& known = sets_[name];
+      if (known && pset_set_version(known.get()) == version) continue;
+      const SetHandle before = std::exchange(known, set_in(view, name));
+      Json& summary = change["sets"].emplace_back(summary_of(*known));
+      summary["changed"] = before ? changed_ranks(*before, *known) : "";
+    }
+    return change;
+  }
+
+ private:
+  static std::string changed_ranks(const pset_set& from, const pset_set& to) {
+    std::vector<uint32_t> ranks(pset_set_size(&to));
+    ranks.resize(pset_set_diff(&from, &to, ranks.data(), ranks.size()));
+    return ranges_of(ranks);
+  }
+
+  std::vector<std::string> wanted_;  // empty for all
+  std::map<std::string, SetHandle> sets_;
+};
+
+std::string render_change(const Json& change) {
+  const std::string epoch = "epoch " + text_of(change["epoch"]);
+  std::string text;
+  if (change["skipped"] != 0)
+    text += fmt::format("({} skipped)\n", counted(change["skipped"], "epoch"));
+  for (const Json& set : change["sets"]) {
+    text += fmt::format("{}: {}@{} has {}", epoch, text_of(set["name"]), text_of(set["version"]),
+                        counted(set["size"], "rank"));
+    for (const char* key : {"changed", "vacant"}) {
+      const std::string ranges = abridged(set[key]);
+      if (!ranges.empty()) text += fmt::format("; {}: {}", key, ranges);
+    }
+    text += '\n';
+  }
+  for (const Json& name : change["deleted"]) {
+    text += fmt::format("{}: {} deleted\n", epoch, text_of(name));
+  }
+  return text;
+}
+
+// A name that is not there yet may come, so it gets a warning and no error.
+void warn_of_unknown(const pset_view& view, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (pset_view_version(&view, name.c_str()) != 0) continue;
+    progress(fmt::format("so far, {}", unknown_name("set", name, names_in(view)).what()));
+  }
+}
+
+int watch(const Context& context, const WatchOptions& options) {
+  for (const std::string& name : options.names) must(check_name(name));
+  const auto say_ended = [&](int64_t status) {
+    context.out.say({{"ended", status}}, fmt::format("the job has ended with status {}", status));
+    return kExitOk;
+  };
+  const Daemon daemon = find_job(context.dir);
+  if (daemon.status.ended) return say_ended(daemon.status.ended->status);
+  Observer observer(daemon);
+  Changes changes(options.names);
+  bool first = true;
+  for (uint64_t shown = 0; shown < options.count;) {
+    const Observer::Next next = observer.next(PSET_FOREVER);
+    if (next.ended) return say_ended(*next.ended);
+    if (std::exchange(first, false)) warn_of_unknown(*next.view, options.names);
+    const Json change = changes.next(*next.view, next.skipped);
+    const bool changed = !change["sets"].empty() || !change["deleted"].empty();
+    // A set may have come and gone in the epochs that were skipped.
+    if (changed || next.skipped != 0) context.out.print(change, render_change);
+    if (changed) ++shown;
+  }
+  return kExitOk;
+}
+
+}  // namespace
+
+void add_reads(Commands& commands) {
+  commands.add("ls", "List the latest version of every set", ls);
+
+  add_get(commands);
+
+  auto watching = commands.add("watch", "Print each new version, until the job ends", watch);
+  watching.app.add_option("names", watching.options.names, "Only these sets");
+  watching.app.add_option("--count", watching.options.count, "Stop after this many epochs");
+}
+
+}  // namespace pset::cli

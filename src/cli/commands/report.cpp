@@ -1,0 +1,78 @@
+// pset report
+#include <fstream>
+
+#include "cli/commands.hpp"
+#include "cli/history/page.hpp"
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+Json milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+std::string describe_cost(const Chronicle& story) {
+  std::string text;
+  if (const auto times = story.recoveries(); !times.empty() && story.unrecovered() == 0) {
+    text += "; worst recovery " + rough_duration(times.back());
+  }
+  if (const auto lost = story.lost_work()) text += "; work lost " + rough_duration(*lost);
+  return text;
+}
+
+std::string describe_verdict(const Chronicle& story) {
+  if (!story.gap.empty()) return "; the log is incomplete, so there is no verdict";
+  return story.problems.empty() ? "" : "; the job is NOT whole: " + list_some(story.problems, "; ");
+}
+
+Json summarize(const Chronicle& story, const std::string& file) {
+  Json faults = Json::array();
+  for (const Fault& fault : story.faults) {
+    const bool recovered = fault.recovery.state == Recovery::State::kRecovered;
+    faults.push_back({{"time", format_time(fault.time)},
+                      {"what", fault.what},
+                      {"processes", fault.processes},
+                      {"versions", fault.versions},
+                      {"hosts", fault.hosts},
+                      {"effects", fault.effects},
+                      {"recovery", to_text(fault.recovery.state)},
+                      {"recovery_ms", recovered ? milliseconds(fault.recovery.taken) : Json()},
+                      {"checkpoint", fault.lost ? Json(fault.lost->checkpoint) : Json()},
+                      {"lost_ms", fault.lost ? milliseconds(fault.lost->time) : Json()}});
+  }
+  return {{"file", file},
+          {"job", to_text(story.job)},
+          {"whole", story.gap.empty() ? Json(story.problems.empty()) : Json()},
+          {"problems", story.problems},
+          {"spares", story.spares_left},
+          {"nodes", story.nodes.size()},
+          {"versions", story.versions},
+          {"meetings", story.meetings},
+          {"faults", std::move(faults)}};
+}
+
+int report(const Context& context, const std::string& file) {
+  const Chronicle story = read_chronicle(context.dir);
+  const std::string html = render_page(story);
+  std::ofstream page(file);
+  if (!page) throw system_failure("write " + file, PSET_BAD_ARGUMENT);
+  if (!(page << html).flush()) throw system_failure("write " + file);
+  context.out.say(
+      summarize(story, file),
+      fmt::format("wrote {}: {}, {}, {}{}{}", file, counted(story.nodes.size(), "node"),
+                  counted(story.faults.size(), "fault"), counted(story.versions, "version"),
+                  describe_cost(story), describe_verdict(story)));
+  return story.gap.empty() ? kExitOk : kExitFailure;
+}
+
+}  // namespace
+
+void add_report(Commands& commands) {
+  auto [app, file] =
+      commands.add("report", "Write one HTML page of faults, recoveries and racks", report);
+  file = "pset-report.html";
+  app.add_option("-o,--output", file, "The page")->type_name("FILE")->capture_default_str();
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,298 @@
+// pset run
+#include <map>
+
+#include "base/duration.hpp"
+#include "cli/commands.hpp"
+#include "cli/daemons.hpp"
+#include "cli/history/job_log.hpp"
+#include "cli/observer.hpp"
+#include "cli/run/local_cluster.hpp"
+#include "cli/run/run_status.hpp"
+#include "cli/run/workload.hpp"
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+constexpr Duration kLookInterval = std::chrono::milliseconds(100);
+
+struct RunOptions {
+  ClusterPlan cluster;
+  uint32_t spares = 0;
+  Duration patience = std::chrono::seconds(60);
+  Duration grace = std::chrono::seconds(10);
+  bool mpi = false;
+  uint32_t spare_nodes = 0;
+  LaunchFlags launch;
+};
+
+Workload workload_for(const Context& context, const RunOptions& options, const Layout& layout) {
+  const Venue venue{state_directory(context.dir), options.cluster.nodes, options.spare_nodes};
+  if (venue.nodes + venue.spare_nodes > kMaxLocalNodes) {
+    throw Failure(PSET_BAD_ARGUMENT, "a local cluster has {} nodes at most", kMaxLocalNodes);
+  }
+  return options.mpi ? launchers_for(venue, layout, options.launch, options.grace, context.program)
+                     : ranks_for(venue, layout, options.spares, context.program);
+}
+
+bool has_vacancy(const Daemon& daemon, const SetName& set) {
+  try {
+    return pset_set_vacancies(Observer(daemon).history(set).get()) > 0;
+  } catch (const Failure&) {
+    return false;  // the daemon has just gone; the next look asks another
+  }
+}
+
+// Why the job can't go on as it is, or nothing if it can. It may yet mend. A meeting that waits for
+// a live member is no obstacle: that member may be computing.
+std::string obstacle(const Result<Daemon>& daemon, bool starting) {
+  if (!daemon) return "no daemon answered";
+  const admin::Status& status = daemon->status;
+  if (!status.in_touch) return "there was no quorum";
+  if (starting && status.epoch == Epoch()) return "";
+  if (status.live <= status.spares) return "no working process was attached";
+  for (const StuckMeeting& stuck : status.stuck) {
+    if (has_vacancy(*daemon, stuck.set)) {
+      return fmt::format("{} had a vacant rank and no spare for it", to_text(stuck.set));
+    }
+  }
+  return "";
+}
+
+// Daemons linger only to pass the end on.
+bool all_know_of_the_end(const std::filesystem::path& state) {
+  return std::ranges::all_of(daemon_directories(state), [](const std::filesystem::path& dir) {
+    const Result<admin::Status> status = admin::call(dir, admin::GetStatus{}, kLookInterval);
+    return status ? status->ended.has_value() : status.error().status == PSET_UNREACHABLE;
+  });
+}
+
+// One job from its launch to its end.
+class Supervisor {
+ public:
+  Supervisor(const Context& context, const RunOptions& options)
+      : options_(options),
+        state_(state_directory(context.dir)),
+        init_(options.cluster.job.request()),
+        workload_(workload_for(context, options, init_.layout)),
+        cluster_(state_) {}
+
+  End run() {
+    End end;
+    bool interrupted = false;
+    try {
+      ClusterPlan plan = options_.cluster;
+      plan.nodes += options_.spare_nodes;
+      cluster_.start(plan, init_, children_, false);
+      launch();
+      end = await_end();
+    } catch (const Interrupted& by) {
+      end = {by.exit_code(), "pset run was interrupted"};
+      interrupted = true;
+    }
+    try {
+      if (interrupted) end = end_job_in_haste(end);
+      if (options_.mpi) await_launchers();
+      await_exits(interrupted ? Duration::zero() : options_.grace);
+    } catch (const Interrupted&) {
+      progress("stopping what is left of the job");
+    }
+    if (end.status == 0 && lost_output_) return {launch::kOutputLost, "its output was lost"};
+    return end;
+  }
+
+ private:
+  void launch() {
+    for (const Workload::Process& process : workload_.processes) {
+      running_[children_.start(process.launch, process.pid_file)] = &process;
+      if (running_.size() == 1) cluster_.confirm();
+      children_.pause(Duration::zero());
+    }
+    launched_ = working_ = current_time();
+  }
+
+  End await_end() {
+    while (true) {
+      if (const int warning = children_.pause(kLookInterval)) signal_workload(warning);
+      const std::vector<Exit> exits = children_.reap();
+      const std::optional<End> ended = find_end(state_).value_or(std::nullopt);
+      for (const Exit& exit : exits) note(exit, !ended);
+      if (ended) return *ended;
+      if (const std::optional<End> verdict = judge()) return end_job(*verdict, options_.patience);
+    }
+  }
+
+  void signal_workload(int signal) const {
+    for (const auto& [pid, process] : running_) kill(-pid, signal);
+  }
+
+  void note(const Exit& exit, bool tell) {
+    const auto rank = running_.extract(exit.pid);
+    if (rank && rank.mapped()->rank)
+      exits_[*rank.mapped()->rank] = {exit.status, current_time() - unix_epoch_};
+    if (rank && options_.mpi && exit.status == launch::kOutputLost) lost_output_ = true;
+    if (rank && first_failure_ == 0) first_failure_ = exit.status;
+    if (!tell || exit.status == 0) return;
+    progress(rank ? fmt::format("{} {}", rank.mapped()->name, exit.describe())
+                  : fmt::format("node {}'s daemon {}", cluster_.node_of(exit.pid).value_or(0),
+                                exit.describe()));
+  }
+
+  // Says once why nothing moves, since the patience is long.
+  // Returns how long that has been seen: a suspension that came before does not count.
+  Duration note_obstacle(const std::string& why) {
+    if (why.empty()) {
+      hindered_.reset();
+      warned_ = false;
+      return {};
+    }
+    hindered_ = hindered_.value_or(current_time());
+    const Duration lasted = current_time() - *hindered_;
+    if (lasted > kProgressInterval && !std::exchange(warned_, true)) {
+      progress(fmt::format("for {}, {}; the job ends if that lasts {} (--patience)",
+                           format_duration(kProgressInterval), why,
+                           format_duration(options_.patience)));
+    }
+    return lasted;
+  }
+
+  [[nodiscard]] std::set<uint32_t> running_ranks() const {
+    std::set<uint32_t> ranks;
+    for (const auto& [pid, process] : running_) {
+      if (process->rank) ranks.insert(*process->rank);
+    }
+    return ranks;
+  }
+
+  [[nodiscard]] int status() const {
+    return has_succeeded(state_, init_.layout, exits_, running_ranks())
+               ? 0
+               : std::max(first_failure_, 1);
+  }
+
+  // How the job ends, if its program will never end it.
+  std::optional<End> judge() {
+    if (running_.empty()) return End{status(), "every process has exited"};
+    const Result<Daemon> daemon = find_daemon(state_);
+    const std::string why =
+        obstacle(daemon, current_time() - launched_ < init_.layout.startup_limit);
+    if (note_obstacle(why) > options_.patience) {
+      return End{status(), fmt::format("for {}, {}", format_duration(options_.patience), why)};
+    }
+    if (options_.mpi || !daemon || daemon->status.live > daemon->status.spares ||
+        running_.size() > daemon->status.spares) {
+      working_ = current_time();
+    }
+    // A spare that has just been given a rank may not show as a member yet.
+    if (current_time() - working_ <= std::chrono::seconds(1)) return std::nullopt;
+    // The count has those that an operator has added too.
+    if (are_spares(state_, init_.layout, running_ranks()))
+      return End{status(), "only idle spares are left"};
+    working_ = current_time();
+    return std::nullopt;
+  }
+
+  // The end that the log records, which is ours unless another came first or there is no quorum.
+  End end_job(const End& end, Duration patience) {
+    std::ignore = submit_end(state_, end, patience, [this] { children_.pause(kLookInterval); });
+    return find_end(state_).value_or(std::nullopt).value_or(end);
+  }
+
+  // SIGKILL may follow soon, so the ranks don't wait for slow disks to commit the end.
+  End end_job_in_haste(const End& end) {
+    const Result<> ended = submit_end(state_, end, Duration::zero(), [] {});
+    if (ended || ended.error().status != PSET_UNKNOWN)
+      return find_end(state_).value_or(std::nullopt).value_or(end);
+    options_.mpi ? await_launchers() : signal_workload(SIGTERM);
+    return end_job(end, kTimeToCommit);
+  }
+
+  // Each gives its ranks their grace, and then passes on the last of their output.
+  void await_launchers() {
+    signal_workload(SIGTERM);
+    signal_workload(SIGCONT);
+    for (Time limit = kNever; !running_.empty();) {
+      try {
+        children_.pause(kLookInterval);
+      } catch (const Interrupted& interrupted) {
+        if (interrupted.signal == SIGINT) throw;
+        // It takes none of the grace, which an outage can stretch, but ends a wait for our reader.
+        limit = std::min(limit, current_time() + 2 * options_.grace);
+      }
+      if (current_time() >= limit) throw Interrupted{SIGTERM};
+      for (const Exit& exit : children_.reap()) note(exit, false);
+    }
+  }
+
+  // Processes may have results to write, and daemons their logs. Frozen ones are woken for it.
+  void await_exits(Duration grace) {
+    if (!find_end(state_).value_or(std::nullopt)) return;
+    children_.signal_all(SIGCONT);
+    const Time start = current_time();
+    while (!children_.empty() &&
+           current_time() - start < std::max(running_.empty() ? Duration() : grace, kTimeToStop)) {
+      if (running_.empty() && all_know_of_the_end(state_)) return;
+      children_.pause(kLookInterval);
+      for (const Exit& exit : children_.reap()) note(exit, false);
+    }
+    if (!running_.empty()) {
+      progress(
+          fmt::format("stopping {} that outlived the job", counted(running_.size(), "process")));
+    }
+  }
+
+  const RunOptions& options_;
+  std::filesystem::path state_;
+  admin::Init init_;
+  Workload workload_;
+  LocalCluster cluster_;
+  Children children_;
+  std::map<pid_t, const Workload::Process*> running_;
+  ExitStatuses exits_;
+  // As in the daemons, a later step of the wall clock changes nothing.
+  Time unix_epoch_ = current_time() - std::chrono::floor<Duration>(
+                                          std::chrono::system_clock::now().time_since_epoch());
+  int first_failure_ = 0;
+  bool lost_output_ = false;
+  bool warned_ = false;  // of the present obstacle
+  Time launched_;
+  std::optional<Time> hindered_;  // since when the job has had an obstacle
+  Time working_;                  // when it last had more than idle spares
+};
+
+int run(const Context& context, const RunOptions& options) {
+  outlive_readers();
+  const End end = Supervisor(context, options).run();
+  if (!options.mpi || context.out.is_json()) return conclude(context.out, end);
+  // As under mpiexec, standard output is the program's alone.
+  if (launch::is_bad_end(end.status, end.reason)) {
+    progress(fmt::format("the job has ended with status {}: {}", end.status, end.reason));
+  }
+  return launch::to_exit_status(end.status);
+}
+
+}  // namespace
+
+void add_run(Commands& commands) {
+  auto [app, options] =
+      commands.add("run", "Run a whole job on this machine; exit with its status", run);
+  options.cluster.add_flags(app);
+  app.get_option("--layout")->required();
+  CLI::Option* spares =
+      app.add_option("--spares", options.spares, "Spares to launch beyond the layout's")
+          ->check(CLI::Range(0U, kMaxProcesses));
+  add_duration(app, "--patience", options.patience, "End a job that can't go on for this long");
+  add_duration(app, "--grace", options.grace, "How long processes may outlive the job's end");
+  CLI::Option* mpi =
+      app.add_flag("--mpi", options.mpi, "Run an MPI program, with pset launch on each node");
+  spares->excludes(mpi);
+  app.add_option("--spare-nodes", options.spare_nodes, "Idle nodes, beyond --nodes")
+      ->check(CLI::Range(0U, kMaxLocalNodes))
+      ->needs(mpi);
+  for (CLI::Option* flag : options.launch.add_flags(app, "as few as hold the layout")) {
+    flag->needs(mpi);
+  }
+  add_program(app);
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,277 @@
+// pset status
+#include "cli/commands/status.hpp"
+
+#include "agreement/quorum.hpp"
+#include "base/duration.hpp"
+#include "cli/commands.hpp"
+#include "cli/history/job_log.hpp"
+#include "cli/node_names.hpp"
+#include "cli/observer.hpp"
+#include "cli/shortfall.hpp"
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+const char* state_of(const admin::Status& status) {
+  if (status.job == JobId()) {
+    if (!status.disk_error.empty()) return "disk failed";
+    return status.listed ? "waiting for pset init" : "waiting to join a job on the listed hosts";
+  }
+  if (status.ended) return "ended";
+  return status.in_touch ? "running" : "no quorum";
+}
+
+Json host_of(const admin::Status& status, std::optional<NodeId> node) {
+  if (!node || node->value >= status.roster.size()) return nullptr;
+  return status.roster[node->value].host.name;
+}
+
+Json describe_quorum(const admin::Status& status) {
+  const bool lacking = status.job != JobId() && !status.in_touch && !status.ended;
+  return {{"present", status.in_touch},
+          {"voters", status.roster_size},
+          {"majority", majority_of(status.roster_size)},
+          {"answering", status.answering},
+          {"standing", status.standing},
+          {"readable", status.readable},
+          {"awaited", ranges_of(status.awaited)},
+          {"voteless", ranges_of(status.voteless)},
+          {"missing", lacking ? Json(what_is_missing(status)) : Json(nullptr)}};
+}
+
+// The sets as this daemon has them.
+class Sets {
+ public:
+  explicit Sets(const Daemon& daemon) {
+    if (daemon.status.epoch == Epoch() || daemon.status.ended || daemon.status.unsure) return;
+    observer_ = std::make_unique<Observer>(daemon);
+    view_ = observer_->next(1000).view;
+  }
+
+  [[nodiscard]] Json summaries() const { return view_ ? summaries_of(*view_) : Json::array(); }
+
+  // None if the set has moved on.
+  [[nodiscard]] Bitmap nodes_of(const SetName& name, const Runs& ranks) const {
+    Bitmap nodes;
+    if (!view_ || pset_view_version(view_.get(), name.name.c_str()) != name.version.value)
+      return {};
+    const SetHandle set = set_in(*view_, name.name);
+    for_each_number(ranks, [&](uint32_t rank) {
+      const uint32_t member = pset_set_member(set.get(), rank);
+      if (member != PSET_VACANT) nodes.set(NodeId(observer_->describe(member).node));
+    });
+    return nodes;
+  }
+
+ private:
+  std::unique_ptr<Observer> observer_;
+  ViewHandle view_;
+};
+
+Json describe_meetings(const admin::Status& status, const Sets& sets) {
+  Json meetings = Json::array();
+  for (const StuckMeeting& stuck : status.stuck) {
+    meetings.push_back(
+        {{"set", to_text(stuck.set)},
+         {"meeting", stuck.meeting},
+         {"missing", stuck.missing_count},
+         {"ranks", format_ranges(stuck.missing_ranks)},
+         {"hosts", hosts_of(status.roster, sets.nodes_of(stuck.set, stuck.missing_ranks))}});
+  }
+  return meetings;
+}
+
+Json describe_unusable(const admin::Status& status) {
+  Json groups = Json::array();
+  for (const UnusableSpares& spares : status.reserves.unusable) {
+    groups.push_back({{"count", spares.count},
+                      {"why", to_string(spares.why)},
+                      {"nodes", ranges_of(spares.nodes)},
+                      {"hosts", hosts_of(status.roster, spares.nodes)}});
+  }
+  return groups;
+}
+
+Json describe_vacancies(const Reserves& reserves) {
+  Json groups = Json::array();
+  for (const VacantRanks& vacant : reserves.vacant) {
+    groups.push_back({{"set", to_text(vacant.set)},
+                      {"ranks", format_ranges(vacant.ranks)},
+                      {"why", why_vacant(vacant)}});
+  }
+  return groups;
+}
+
+Json describe_settings(const Settings& settings) {
+  return {{"node_timeout", format_duration(settings.node_timeout)},
+          {"process_timeout", format_duration(settings.process_timeout)},
+          {"election_timeout", format_duration(settings.election_timeout)},
+          {"burst_quiet", format_duration(settings.burst_quiet)},
+          {"fanout", settings.fanout}};
+}
+
+std::string line(std::string_view label, std::string_view text) {
+  return fmt::format("{:13}{}\n", label, text);
+}
+
+std::string render_node(const Json& node, const Json& host) {
+  return node.is_null() ? "none" : fmt::format("node {} ({})", text_of(node), text_of(host));
+}
+
+std::string render_quorum(const Json& quorum) {
+  const std::string rule = fmt::format("needs {} of {}", text_of(quorum["majority"]),
+                                       counted(quorum["voters"], "daemon"));
+  if (quorum["missing"].is_null()) return line("quorum", "yes; " + rule);
+  return line("quorum",
+              fmt::format("NO; {}. Last count: {} answering, {} in good standing, {} with "
+                          "a readable log",
+                          rule, text_of(quorum["answering"]), text_of(quorum["standing"]),
+                          text_of(quorum["readable"]))) +
+         line("missing", text_of(quorum["missing"]));
+}
+
+// A line of its own, under the one that it is about.
+std::string render_hosts(const Json& hosts) {
+  return hosts.empty() ? "" : line("", "on " + printable(list_some(hosts)));
+}
+
+std::string render_nodes(const Json& job) {
+  std::string text;
+  for (const auto& [key, hosts] : job["hosts"].items()) {
+    const std::string nodes = job[key];
+    if (!nodes.empty()) text += line(key, named("node", nodes)) + render_hosts(hosts);
+    if (nodes.empty() && key == "stragglers") text += line(key, "none");
+  }
+  if (job["held"]) text += line("held", "nobody is evicted for silence until pset release");
+  return text;
+}
+
+std::string render_spares(const Json& job) {
+  std::string text = line("spares left", text_of(job["spares"]));
+  for (const Json& group : job["unusable_spares"]) {
+    text += line("unusable",
+                 fmt::format("{} {}", counted(group["count"], "spare"), text_of(group["why"]))) +
+            render_hosts(group["hosts"]);
+  }
+  return text;
+}
+
+std::string render_vacancies(const Json& job) {
+  std::string text;
+  for (const Json& set : job["sets"]) {
+    const std::string vacant = set["vacant"];
+    if (vacant.empty()) continue;
+    const std::string name = fmt::format("{}@{}", text_of(set["name"]), text_of(set["version"]));
+    text += line("vacant", fmt::format("{} {}", name, named("rank", vacant)));
+    for (const Json& group : job["vacancies"]) {
+      if (group["set"] != name) continue;
+      const std::string which =
+          group["ranks"] == vacant ? "" : named("rank", group["ranks"]) + ": ";
+      text += line("", which + text_of(group["why"]));
+    }
+  }
+  if (text.empty()) text = line("vacant", "none");
+  if (job["emptied"].empty()) return text;
+  return text + line("emptied", "no member is left in " + printable(list_some(job["emptied"])));
+}
+
+std::string render_meetings(const Json& job) {
+  std::string text;
+  for (const Json& stuck : job["stuck"]) {
+    text += line("waiting", fmt::format("meeting {} of {} lacks {}: {}", text_of(stuck["meeting"]),
+                                        text_of(stuck["set"]), counted(stuck["missing"], "rank"),
+                                        abridged(stuck["ranks"]))) +
+            render_hosts(stuck["hosts"]);
+  }
+  return text;
+}
+
+int status(const Context& context, const NoOptions& /*options*/) {
+  Result<Daemon> daemon = find_daemon(context.dir, {.roster = true});
+  if (!daemon) {
+    if (const std::optional<End> end = find_end(context.dir).value_or(std::nullopt)) {
+      throw Failure(PSET_ENDED,
+                    "the job has ended with status {}, and its daemons have stopped; see pset log",
+                    end->status);
+    }
+  }
+  const Json job = describe_job(must(std::move(daemon)));
+  context.out.print(job, render_job);
+  if (job["state"] == "disk failed") return kExitFailure;
+  return job["quorum"]["missing"].is_null() ? kExitOk : kExitNoQuorum;
+}
+
+}  // namespace
+
+Json describe_job(const Daemon& daemon) {
+  const admin::Status& status = daemon.status;
+  Bitmap retired;
+  for (uint32_t seat = 0; seat < status.roster.size(); ++seat) {
+    if (status.roster[seat].retired) retired.set(NodeId(seat));
+  }
+  const Sets sets(daemon);
+  const auto& ended = status.ended;
+  return {{"job", status.job == JobId() ? Json(nullptr) : Json(to_text(status.job))},
+          {"state", state_of(status)},
+          {"dir", daemon.dir},
+          {"node", json_of(status.self)},
+          {"host", status.host.name},
+          {"good_standing", status.good_standing},
+          {"disk_error", status.disk_error.empty() ? Json(nullptr) : Json(status.disk_error)},
+          {"coordinator", json_of(status.coordinator)},
+          {"coordinator_host", host_of(status, status.coordinator)},
+          {"term", status.term.value},
+          {"commit", status.commit.value},
+          {"epoch", status.epoch.value},
+          {"quorum", describe_quorum(status)},
+          {"stragglers", ranges_of(status.late)},
+          {"absent", ranges_of(status.absent)},
+          {"drained", ranges_of(status.drained)},
+          {"retired", ranges_of(retired)},
+          {"hosts",
+           {{"stragglers", hosts_of(status.roster, status.late)},
+            {"absent", hosts_of(status.roster, status.absent)},
+            {"drained", hosts_of(status.roster, status.drained)},
+            {"retired", hosts_of(status.roster, retired)}}},
+          {"held", status.held},
+          {"processes", status.live},
+          {"spares", status.reserves.usable},
+          {"unusable_spares", describe_unusable(status)},
+          {"vacancies", describe_vacancies(status.reserves)},
+          {"emptied", status.emptied},
+          {"sets", sets.summaries()},
+          {"stuck", describe_meetings(status, sets)},
+          {"ended", ended ? Json{{"status", ended->status}, {"reason", ended->reason}} : Json()},
+          {"settings", describe_settings(status.settings)}};
+}
+
+std::string render_job(const Json& job) {
+  std::string disk =
+      job["disk_error"].is_null() ? "" : line("disk failed", text_of(job["disk_error"]));
+  if (job["job"].is_null()) {
+    if (!disk.empty()) return disk;
+    return line("job", "none: " + text_of(job["state"])) + line("daemon", text_of(job["host"])) +
+           line("hosts", text_of(job["quorum"]["voters"]));
+  }
+  std::string text = line("job", fmt::format("{}: {}, at epoch {}", text_of(job["job"]),
+                                             text_of(job["state"]), text_of(job["epoch"])));
+  if (const Json& ended = job["ended"]; !ended.is_null()) {
+    return text + line("status", text_of(ended["status"])) +
+           line("reason", text_of(ended["reason"]));
+  }
+  text += line("as seen by", render_node(job["node"], job["host"]) +
+                                 (job["good_standing"] ? "" : ", not yet in good standing"));
+  if (!disk.empty()) text += disk + line("", "this node has no vote until its log can be written");
+  text += line("coordinator", render_node(job["coordinator"], job["coordinator_host"]));
+  text += render_quorum(job["quorum"]) + render_nodes(job);
+  text += line("processes", fmt::format("{}, in {}", text_of(job["processes"]),
+                                        counted(job["sets"].size(), "set")));
+  return text + render_spares(job) + render_vacancies(job) + render_meetings(job);
+}
+
+void add_status(Commands& commands) {
+  commands.add("status", "Show the job's health; works without a quorum too", status);
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,405 @@
+// pset wait
+#include <sys/stat.h>
+#include <sysexits.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/duration.hpp"
+#include "cli/commands.hpp"
+#include "cli/commands/empty_watch.hpp"
+#include "cli/daemons.hpp"
+#include "cli/history/job_log.hpp"
+#include "cli/history/remote_log.hpp"
+#include "cli/run/local_cluster.hpp"
+#include "launch/peer_watch.hpp"
+#include "local/end_note.hpp"
+#include "wire/port_survey.hpp"
+
+namespace pset::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kLookInterval = 250ms;
+// A look that takes longer has been paused itself, and the rest counts against nobody.
+constexpr Duration kLongestLook = 1s;
+
+// Daemons wait for longer than this for a node that has not heard of the end.
+constexpr Duration kSurelyTold = 10s;
+
+constexpr int kExitStalled = EX_TEMPFAIL;
+// To run it again would not help.
+constexpr std::string_view kFinished = "has not been ended, though every member has left,";
+
+struct WaitOptions {
+  Duration timeout{};  // 0 for none
+  Duration patience = 30s;
+  Duration stall{};  // 0 for none
+};
+
+// What one look at the job shows.
+struct Sight {
+  std::optional<End> end;
+  std::optional<Error> lost;  // why no daemon is left, not even a paused one
+  std::string hindrance;      // why the job can't go on, as far as a daemon here can tell
+};
+
+std::string hindrance_in(const admin::Status& status) {
+  if (status.job == JobId()) return "has not begun";
+  // A joiner whose disk takes no writes gets no seat, and so no beats. It still follows the log.
+  const bool hears_beats = status.self || status.disk_error.empty();
+  if (hears_beats && !status.in_touch) return "has had no quorum";
+  switch (status.hindrance) {
+    case Hindrance::kVacancy:
+      return "has had a vacant rank";
+    case Hindrance::kOnlySpares:
+      return "has had no member left";
+    case Hindrance::kFinished:
+      return std::string(kFinished);
+    case Hindrance::kNone:
+      break;
+  }
+  return "";
+}
+
+// Each run of a local cluster has addresses of its own.
+std::optional<JobIdentity> run_in(const fs::path& state) {
+  for (const fs::path& node : daemon_directories(state)) {
+    if (const Result<JobNote> note = read_job_note(node)) return note->identity;
+  }
+  return std::nullopt;
+}
+
+// Every log of a local cluster is at hand. A new run may move them aside at any time.
+class ClusterWatch {
+ public:
+  explicit ClusterWatch(fs::path dir) : dir_(std::move(dir)) {}
+
+  // As await_successor() does for a daemon's directory.
+  std::optional<End> await_next_run(Duration patience) {
+    const Duration handover = std::min(patience, kHandoverTime);
+    // No run starts on the shelf, and the next to be put there is not the one that was asked for.
+    const fs::path folder = fs::canonical(dir_);
+    const bool shelved = is_local_cluster(folder.parent_path()) &&
+                         folder == previous_directory(folder.parent_path());
+    if (handover == Duration::zero() || shelved) return std::nullopt;
+    const std::optional<JobIdentity> first = run_in(dir_);
+    std::optional<End> end = look().end;
+    if (!end) return std::nullopt;
+    announce_wait_for_successor(dir_, handover);
+    for (Duration waited{};;) {
+      const Time before = current_time();
+      std::this_thread::sleep_for(kPollInterval);
+      const bool claimed = is_claimed(dir_);  // first, since a claim outlasts the last run's place
+      if (run_in(dir_) != first) return std::nullopt;
+      waited += std::min(current_time() - before, kLongestLook);
+      if (!claimed && waited >= handover) return end;
+      if (waited >= patience) {
+        throw Failure(PSET_TIMED_OUT, "a new job has claimed {}, but has not started after {}",
+                      dir_.string(), format_duration(patience));
+      }
+    }
+  }
+
+  Sight look() {
+    const std::optional<JobIdentity> here = run_in(dir_);
+    const fs::path shelf = previous_directory(dir_);
+    const bool moved = followed_ && here != followed_ && (here || run_in(shelf) == followed_);
+    Sight sight = moved ? look_at(shelf, followed_) : look_at(dir_, here);
+    if (!sight.end) std::this_thread::sleep_for(kLookInterval);
+    return sight;
+  }
+
+ private:
+  // What it finds counts only if that run is still in its place afterwards.
+  Sight look_at(const fs::path& state, const std::optional<JobIdentity>& run) {
+    try {
+      const Result<std::optional<End>> end = find_end(state);
+      if (run_in(state) == run) {
+        if (end && *end) return {*end};
+        if (end && !followed_) followed_ = run;
+        if (const Result<Daemon> daemon = end ? find_daemon(state) : tl::unexpected(end.error())) {
+          return {.hindrance = hindrance_in(daemon->status)};
+        }
+        if (end || std::ranges::any_of(daemon_directories(state), has_daemon)) return {};
+        return {.lost = end.error()};
+      }
+    } catch (const Failure&) {
+      if (run_in(state) == run) throw;
+    }
+    if (!followed_) return {};
+    return {.lost = Error{PSET_CONFLICT, fmt::format("another job has taken {}", dir_.string())}};
+  }
+
+  fs::path dir_;
+  std::optional<JobIdentity> followed_;  // the first run that was seen before its end
+};
+
+// Watches the job through one node's daemon, and through the others when that can't tell.
+class NodeWatch {
+ public:
+  NodeWatch(fs::path dir, Duration patience) : dir_(std::move(dir)), patience_(patience) {}
+
+  Sight look() {
+    if (const Result<> ours = check_directory(); !ours) return look_elsewhere(ours.error());
+    const auto status = admin::call(dir_, admin::GetStatus{peers_.empty()}, kLookInterval);
+    if (status && status->ended) return {status->ended};
+    if (status) learn_from(*status);
+    if (status && job_ == JobId()) return look_beside_empty_daemon(*status);
+    if (status && status->end_nearby && status->end_nearby->job == job_) {
+      return {End{status->end_nearby->status}};
+    }
+    if (status && status->in_touch) {
+      remote_.reset();
+      survey_.reset();
+      std::this_thread::sleep_for(kLookInterval);
+      return {.hindrance = hindrance_in(*status)};
+    }
+    if (status || has_daemon(dir_)) {
+      if (peers_.empty() && log_has_changed()) {
+        if (std::optional<End> end = learn_from_log()) return {end};
+      }
+      std::optional<End> end = look_elsewhere(std::nullopt).end;
+      if (!end && may_have_missed_the_end()) {
+        return {.lost = Error{PSET_UNREACHABLE,
+                              "the job's other daemons went while this node was out of touch, so "
+                              "it may have ended; another node's log would tell"}};
+      }
+      return {.end = std::move(end), .hindrance = status ? hindrance_in(*status) : ""};
+    }
+    if (log_has_changed()) {
+      if (std::optional<End> end = learn_from_log()) return {end};
+    }
+    // A slow disk may have kept the end from the log.
+    if (const std::optional<int32_t> noted = read_end_note(dir_, job_)) {
+      const Result<> ours = check_owner(dir_);
+      return ours ? Sight{End{*noted}} : look_elsewhere(ours.error());
+    }
+    return look_elsewhere(Error{
+        PSET_UNREACHABLE,
+        fmt::format("no daemon answers in {} or on the job's other nodes, and no log there shows "
+                    "the job's end",
+                    dir_.string())});
+  }
+
+ private:
+  using LogStamp = std::tuple<ino_t, off_t, time_t, long>;
+
+  // A job that may have ended must not be requeued.
+  Sight look_beside_empty_daemon(const admin::Status& status) {
+    std::this_thread::sleep_for(kLookInterval);
+    const EmptyWatch::Verdict verdict =
+        (empty_ ? *empty_ : empty_.emplace(dir_, patience_, kLookInterval)).look(status);
+    return {.lost = verdict.lost,
+            .hindrance = verdict.alone || was_told_of_its_end(status) ? "" : hindrance_in(status)};
+  }
+
+  bool finds_no_majority(const std::vector<Address>& among) {
+    if (!survey_ && note_) {
+      survey_.emplace(note_->address, among);
+      if (const auto identity = launch::identity_in(*note_)) survey_->greet_as(*identity);
+    }
+    return survey_ && survey_->finds_no_majority();
+  }
+
+  // Daemons that are gone so soon after this one last heard them did not go for the job's end. Any
+  // later, that looks just like their crash, or a restart of them all.
+  bool may_have_missed_the_end() {
+    if (peers_.empty() || !finds_no_majority(peers_)) return false;
+    const Time now = current_time();
+    if (now < accounted_until_) accounted_until_ = now + kSurelyTold;
+    return now >= accounted_until_;
+  }
+
+  // An earlier job may still have it, and a later one may take it.
+  Result<> check_directory() {
+    const Result<JobNote> note = read_job_note(dir_);
+    if (note_ && note && note->identity != note_->identity) {
+      if (current_time() >= sure_at_) {
+        return fail(PSET_CONFLICT, "another job has taken {}", dir_.string());
+      }
+      note_.reset();
+      remote_.reset();
+      survey_.reset();
+      empty_.reset();
+      peers_.clear();
+      hosts_.clear();
+      job_ = {};
+      known_ = {};
+    }
+    if (note_) return {};
+    return check_job(dir_, JobClaim::from_environment(), Intent::kTakePart).map([&] {
+      if (note) note_ = *note;
+    });
+  }
+
+  void follow(JobId job) {
+    if (std::exchange(job_, job) == job) return;
+    remote_.reset();
+    survey_.reset();
+  }
+
+  void learn_from(const admin::Status& status) {
+    if (!knows_its_job(status)) {
+      if (hosts_.empty()) hosts_ = hosts_in(status);
+      return;
+    }
+    follow(status.job);
+    sure_at_ = Time();
+    if (status.since_in_touch) {
+      accounted_until_ =
+          std::max(accounted_until_, current_time() - *status.since_in_touch + kSurelyTold);
+    }
+    // The remote log must not miss the entries that add seats.
+    const std::pair sizes(status.roster_size, status.seats);
+    if (sizes != std::exchange(sizes_, sizes)) peers_.clear();
+    for (const admin::Seat& seat : status.roster) {
+      if (!seat.retired) peers_.push_back(seat.host.address);
+    }
+    known_ = status.applied;
+  }
+
+  // A long log takes too long to read at every look.
+  bool log_has_changed() {
+    struct stat facts {};
+    if (::stat((dir_ / "log").c_str(), &facts) != 0) return false;
+    const LogStamp stamp{facts.st_ino, facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec};
+    return std::exchange(log_stamp_, stamp) != stamp;
+  }
+
+  // The log may be damaged, or be moved as it is read. Other nodes can still tell.
+  std::optional<End> learn_from_log() {
+    Roster roster;
+    try {
+      JobLog log(dir_);
+      log.warn();
+      if (std::optional<End> end = log.end(); end || !peers_.empty()) return end;
+      known_ = log.last();
+      for (auto next = log.after(Index()); next; next = log.after(next->index)) {
+        const EntryPointer& entry = next->entry;
+        if (entry->genesis) follow(entry->genesis->job);
+        if (entry->roster) roster = roster.changed(*entry->roster);
+      }
+    } catch (const Failure& failure) {
+      if (failure.status() == PSET_BAD_ARGUMENT) throw;
+      progress(failure.what());
+    }
+    roster.voters().for_each([&](NodeId seat) { peers_.push_back(roster.host(seat).address); });
+    return std::nullopt;
+  }
+
+  // `lost` is what to say if no daemon is there either.
+  Sight look_elsewhere(const std::optional<Error>& lost) {
+    const std::vector<Address>& hosts = hosts_.empty() && note_ ? note_->some_hosts : hosts_;
+    const std::vector<Address>& peers = job_ == JobId() ? hosts : peers_;
+    if (!remote_ && note_ && !peers.empty() && fs::exists(note_->key_file)) {
+      remote_.emplace(*note_, job_, peers, known_);
+    }
+    if (!remote_) {
+      std::this_thread::sleep_for(kLookInterval);
+      return {.lost = lost};
+    }
+    // Empty daemons stay for ever, but too few of them can begin no job.
+    const bool alive =
+        remote_->watch(kLookInterval) && (remote_->has_job() || !finds_no_majority(hosts));
+    // This node's log lacks that end, so nothing has waited for a new job's daemon yet.
+    if (remote_->end() && current_time() < std::min(sure_at_, began_ + patience_)) {
+      std::this_thread::sleep_for(kLookInterval);
+      return {};
+    }
+    return {remote_->end(), alive ? std::nullopt : lost};
+  }
+
+  fs::path dir_;
+  Duration patience_;
+  Time began_ = current_time();
+  std::optional<JobNote> note_;
+  // Until then the note may be an earlier job's, unless its daemon has answered.
+  Time sure_at_ = began_ + kHandoverTime;
+  Time accounted_until_;  // the job can't have ended unheard before then
+  JobId job_;
+  std::pair<uint32_t, uint32_t> sizes_;  // voters and seats: no two rosters have both alike
+  std::vector<Address> peers_;
+  std::vector<Address> hosts_;  // those that its daemon was given, for as long as there is no job_
+  Index known_;                 // no entry up to it ends the job
+  LogStamp log_stamp_;
+  std::optional<RemoteLog> remote_;
+  std::optional<PortSurvey> survey_;
+  std::optional<EmptyWatch> empty_;
+};
+
+// A daemon that was started just before makes it only once it has resolved its hosts.
+void await_directory(const fs::path& dir, Duration patience) {
+  if (!fs::exists(dir) && patience != Duration::zero()) {
+    progress(fmt::format("{} does not exist; waiting up to {} for a daemon to make it",
+                         dir.string(), format_duration(patience)));
+  }
+  for (Duration waited{}; waited < patience && !fs::exists(dir); waited += kPollInterval) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  if (!fs::is_directory(dir))
+    throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", dir.string());
+}
+
+int wait(const Context& context, const WaitOptions& options) {
+  outlive_readers();
+  await_directory(context.dir, options.timeout == Duration::zero()
+                                   ? options.patience
+                                   : std::min(options.patience, options.timeout));
+  require_own_folder(context.dir);
+  const auto is_cluster = [&] { return daemon_directories(context.dir)[0] != context.dir; };
+  bool cluster = is_cluster();
+  if (cluster) must(check_uncontested(context.dir, JobClaim::from_environment()));
+  ClusterWatch nodes(context.dir);
+  if (const auto end = cluster ? nodes.await_next_run(options.patience)
+                               : await_successor(context.dir, options.patience)) {
+    return conclude(context.out, *end);
+  }
+  NodeWatch node(context.dir, options.patience);
+  const Time start = current_time();
+  Duration lost_for{};
+  Duration stalled_for{};
+  bool told = false;
+  while (true) {
+    const Time before = current_time();
+    cluster = cluster || is_cluster();  // an empty directory may become one
+    if (cluster && before - start < kHandoverTime) {
+      must(check_uncontested(context.dir, JobClaim::from_environment()));
+    }
+    const Sight sight = cluster ? nodes.look() : node.look();
+    if (sight.end && !cluster) await_end_on_disk(context.dir);
+    if (sight.end) return conclude(context.out, *sight.end);
+    const Duration spent = std::min(current_time() - before, kLongestLook);
+    lost_for = sight.lost ? lost_for + spent : Duration();
+    if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
+    if (lost_for > kHandoverTime && !std::exchange(told, true)) {
+      progress(fmt::format("{}; waiting up to {}", sight.lost->message,
+                           format_duration(options.patience)));
+    }
+    stalled_for = sight.hindrance.empty() ? Duration() : stalled_for + spent;
+    if (options.stall != Duration::zero() && stalled_for >= options.stall) {
+      context.out.print(Failure(PSET_TIMED_OUT, "the job {} for {}", sight.hindrance,
+                                format_duration(options.stall)));
+      return sight.hindrance == kFinished ? kExitFailure : kExitStalled;
+    }
+    if (options.timeout != Duration::zero() && current_time() - start >= options.timeout) {
+      throw Failure(PSET_TIMED_OUT, "the job has not ended after {}",
+                    format_duration(options.timeout));
+    }
+  }
+}
+
+}  // namespace
+
+void add_wait(Commands& commands) {
+  auto [app, options] = commands.add("wait", "Wait for the job's end; exit with its status", wait);
+  add_duration(app, "--timeout", options.timeout, "Give up after this long; 0 waits for ever");
+  add_duration(app, "--patience", options.patience,
+               "Give up when the job has had no daemon for this long");
+  add_duration(app, "--stall", options.stall,
+               "Exit with 75 after this long with a vacant rank or no quorum; 0 waits for ever");
+}
+
+}  // namespace pset::cli

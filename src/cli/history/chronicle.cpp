@@ -1,0 +1,268 @@
+#include "cli/history/chronicle.hpp"
+
+#include <algorithm>
+
+#include "cli/history/replay.hpp"
+#include "cli/observer.hpp"
+#include "cli/words.hpp"
+#include "directory/needs.hpp"
+#include "directory/reserves.hpp"
+#include "directory/wholeness.hpp"
+
+namespace pset::cli {
+namespace {
+
+class Chronicler {
+ public:
+  explicit Chronicler(const std::filesystem::path& dir) : replay_(dir) {}
+
+  Chronicle read() && {
+    replay_.run([this](const Event& event) { note(event); });
+    if (replay_.job() == JobId()) throw Failure(PSET_NOT_YET, "the log holds no job yet");
+    story_.job = replay_.job();
+    story_.gap = replay_.gap();
+    story_.end = replay_.directory().ended();
+    story_.coordinator = replay_.coordinator();
+    // Compaction drops most meetings, but each that stays has its number.
+    for (const auto& [name, set] : story_.sets) story_.meetings += view().all_meetings(name);
+    close_nodes();
+    judge();
+    return std::move(story_);
+  }
+
+ private:
+  struct Blame {
+    size_t fault = 0;
+    std::string world;
+    uint64_t meeting = 0;  // that told of it, of all on that name
+  };
+
+  [[nodiscard]] const View& view() const { return replay_.directory().view(); }
+
+  void note(const Event& event) {
+    if (!layout_ && !replay_.directory().layout().sets.empty())
+      layout_ = replay_.directory().layout();
+    if (event.kind == EventKind::kBegin) story_.begin = event.time;
+    story_.last = std::max(story_.last, event.time);
+    story_.nodes.resize(replay_.roster().seats());
+    switch (event.kind) {
+      case EventKind::kVersion:
+        note_versions(event);
+        note_faults(event);
+        return recoveries_.advance(event.time, *event.change, replay_.directory().view());
+      case EventKind::kDeparture:
+        return note_faults(event);
+      case EventKind::kAttach:
+        story_.attached += event.change->attached.size();
+        for (const Cohort& cohort : event.change->attached.cohorts()) used_.set(cohort.node);
+        return;
+      case EventKind::kMeeting:
+        work_.advance(event.time, *event.change, view());
+        return recoveries_.advance(event.time, *event.change, replay_.directory().view());
+      case EventKind::kValue:
+        return work_.advance(event.time, *event.change, view());
+      case EventKind::kWorld:
+        if (event.world && event.world->node) return note_rank(event, *event.world);
+        break;
+      case EventKind::kEnd:
+        if (event.by == kLauncher && blamed_ &&
+            blamed_->meeting == view().all_meetings(blamed_->world)) {
+          recoveries_.note_fatal(blamed_->fault);
+        }
+        break;
+      default:
+        break;
+    }
+    const std::string host = event.origin ? replay_.host_of(*event.origin) : "";
+    story_.milestones.push_back({event.time, replay_.headline(event) + name_asker(event.by, host)});
+  }
+
+  // The meeting that tells of it comes next, and begins the new world.
+  void note_rank(const Event& event, const WorldEnd& end) {
+    event.nodes.for_each([&](NodeId node) { blame(node, NodeState::kProcessFault); });
+    recoveries_.add_fault(end.time, {{end.world.name}});
+    const SetPointer next = replay_.directory().view().find(end.world.name);
+    story_.faults.push_back({.time = end.time,
+                             .what = event.why,
+                             .processes = 1,
+                             .versions = {to_text(next->id)},
+                             .hosts = replay_.hosts_of(event.nodes),
+                             .lost = work_.interrupt(end.time, end.world.name)});
+    blamed_ = {story_.faults.size() - 1, end.world.name, view().all_meetings(end.world.name)};
+  }
+
+  void note_versions(const Event& event) {
+    for (const SetChange& change : event.change->sets) {
+      SetStory& set = story_.sets[change.set.name];
+      const SetPointer current = replay_.directory().view().find(change.set.name);
+      set.deleted = !current;
+      if (!current) continue;
+      set.times.push_back(event.time);
+      set.size = current->members.size();
+      set.vacancies = current->members.vacancies();
+      ++story_.versions;
+    }
+  }
+
+  void note_faults(const Event& event) {
+    if (event.change->departed.empty()) return;
+    Fault fault{.time = event.time, .what = event.why};
+    std::set<std::vector<std::string>> losses;
+    const View& before = event.change->sets.empty() ? view() : replay_.before();
+    const std::map<std::string, IdSet> awaited = awaited_in(before);
+    for_each_departure(*event.change, [&](ProcessId process, Cause cause) {
+      if (!is_fault(cause)) return;
+      ++fault.processes;
+      blame_node(process, cause);
+      losses.insert(sets_of(process, *event.change, awaited));
+    });
+    if (fault.processes == 0) return;
+    for (const SetChange& change : event.change->sets) {
+      fault.versions.push_back(to_text(change));
+      const std::optional<LostWork> lost = work_.interrupt(event.time, change.set.name);
+      if (lost && (!fault.lost || lost->time > fault.lost->time)) fault.lost = lost;
+    }
+    fault.hosts = replay_.hosts_of(event.nodes);
+    fault.effects = replay_.effects(event);
+    recoveries_.add_fault(event.time, losses, before);
+    story_.faults.push_back(std::move(fault));
+  }
+
+  // The layout's sets that have yet to be formed, with those who were to be in them.
+  [[nodiscard]] std::map<std::string, IdSet> awaited_in(const View& before) const {
+    std::map<std::string, IdSet> members;
+    const auto is_formed = [&](const std::string& set) {
+      return before.last_version(set) != Version();
+    };
+    if (!layout_ || std::ranges::all_of(layout_->sets, is_formed, &LayoutSet::name)) return members;
+    for (const LayoutSet& set : layout_->sets) {
+      IdSet& ids = members[set.name];
+      for_each_number(set.ranks, [&](uint32_t rank) { ids.insert(id_of_rank(rank)); });
+      for (const std::string& parent : set.parents) ids.merge(members[parent]);
+    }
+    std::erase_if(members, [&](const auto& set) { return is_formed(set.first); });
+    return members;
+  }
+
+  [[nodiscard]] std::vector<std::string> sets_of(
+      ProcessId process, const Change& change, const std::map<std::string, IdSet>& awaited) const {
+    std::vector<std::string> names;
+    for (const SetChange& changed : change.sets) {
+      const SetPointer old = replay_.before().find(changed.set.name);
+      if (old && old->members.rank_of(process)) names.push_back(changed.set.name);
+    }
+    for (const auto& [name, members] : awaited) {
+      if (members.contains(process)) names.push_back(name);
+    }
+    return names;
+  }
+
+  void blame_node(ProcessId process, Cause cause) {
+    const std::optional<ProcessRecord> record = replay_.directory().process(process);
+    if (!record) return;
+    blame(record->node, is_node_fault(cause) ? NodeState::kSilent : NodeState::kProcessFault);
+  }
+
+  void blame(NodeId node, NodeState state) {
+    if (node.value >= story_.nodes.size()) return;
+    ++story_.nodes[node.value].faults;
+    raise(node, state);
+  }
+
+  void judge() {
+    const Directory& directory = replay_.directory();
+    const Reserves reserves = survey_reserves(directory, story_.last);
+    story_.spares_left = reserves.usable;
+    story_.spares_unusable = directory.spare_count() - reserves.usable;
+    // Members that leave are how a job finishes, so their places count only while it runs.
+    for (const VacantRanks& vacant : reserves.vacant) {
+      if (story_.end && vacant.why == Unfilled::kLeft) continue;
+      story_.problems.push_back(explain_vacancy(vacant));
+    }
+    for (const SetPointer& set : directory.view().sets()) {
+      if (!is_emptied(*set, directory)) continue;
+      const Emptied* emptied = directory.emptied(set->id.name);
+      if (story_.end && (emptied == nullptr || !emptied->lost)) continue;
+      story_.problems.push_back(set->id.name + " has no member left");
+    }
+    for (const std::string& name : unformed_sets(directory)) {
+      story_.problems.push_back(name + (story_.end ? " was never formed" : " is not formed yet"));
+    }
+    const std::vector<Recovery> recoveries = std::move(recoveries_).finish(directory.view());
+    for (size_t fault = 0; fault < recoveries.size(); ++fault) {
+      story_.faults[fault].recovery = recoveries[fault];
+    }
+    if (story_.unrecovered() == 0) return;
+    story_.problems.push_back("it has not recovered from " +
+                              counted(story_.unrecovered(), "fault"));
+  }
+
+  void close_nodes() {
+    for (NodeId node; node.value < story_.nodes.size(); node = node.next()) {
+      story_.nodes[node.value].host = replay_.roster().host(node);
+      if (!used_.test(node)) raise(node, NodeState::kIdle);
+      if (replay_.directory().drained().test(node)) raise(node, NodeState::kDrained);
+      story_.nodes[node.value].retired = !replay_.roster().voters().test(node);
+      if (story_.nodes[node.value].retired) raise(node, NodeState::kRetired);
+    }
+  }
+
+  void raise(NodeId node, NodeState state) {
+    NodeState& shown = story_.nodes[node.value].state;
+    shown = std::max(shown, state);
+  }
+
+  Replay replay_;
+  Chronicle story_;
+  Bitmap used_;                   // nodes that have had a process
+  std::optional<Layout> layout_;  // the directory drops its sets once all are formed
+  Recoveries recoveries_{[this](const Set& set) { return is_damaged(set, replay_.directory()); }};
+  WorkLedger work_;
+  std::optional<Blame> blamed_;  // the last of a rank
+};
+
+// A daemon that hears a quorum may still be far behind it. Returns why that can't be ruled out.
+std::string catch_up(const std::filesystem::path& dir) {
+  const Result<Daemon> daemon = find_daemon(dir);
+  if (!daemon || !daemon->status.in_touch || daemon->status.ended || daemon->status.job == JobId())
+    return "";  // the log's reader knows what that means
+  try {
+    std::ignore = Observer(*daemon).latest();
+    return "";
+  } catch (const Failure& failure) {
+    if (failure.status() == PSET_ENDED) return "";
+    return fmt::format("this node's log may be behind the job: {}", failure.what());
+  }
+}
+
+}  // namespace
+
+std::vector<Duration> Chronicle::recoveries() const {
+  std::vector<Duration> times;
+  for (const Fault& fault : faults) {
+    if (fault.recovery.state == Recovery::State::kRecovered) times.push_back(fault.recovery.taken);
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
+size_t Chronicle::unrecovered() const {
+  return std::ranges::count_if(faults, &Recovery::pending, &Fault::recovery);
+}
+
+std::optional<Duration> Chronicle::lost_work() const {
+  std::optional<Duration> total;
+  for (const Fault& fault : faults) {
+    if (fault.lost) total = total.value_or(Duration()) + fault.lost->time;
+  }
+  return total;
+}
+
+Chronicle read_chronicle(const std::filesystem::path& dir) {
+  const std::string doubt = catch_up(dir);
+  Chronicle story = Chronicler(dir).read();
+  if (story.gap.empty() && !story.end) story.gap = doubt;
+  return story;
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,78 @@
+// What a report says about a job: its faults and how long each took to mend, its versions, and the
+// state of each node.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agreement/entry.hpp"
+#include "cli/history/lost_work.hpp"
+#include "cli/history/recoveries.hpp"
+
+namespace pset::cli {
+
+struct Fault {
+  Duration time{};  // when the verdict was logged; the log can't know when the fault struck
+  std::string what;
+  uint64_t processes = 0;
+  std::vector<std::string> versions;  // that it caused
+  std::vector<std::string> hosts;
+  std::vector<std::string> effects;  // on ranks
+  Recovery recovery;
+  std::optional<LostWork> lost;
+};
+
+// An election, a change of the roster, an operator's action, the beginning or the end.
+struct Milestone {
+  Duration time{};
+  std::string what;
+};
+
+struct SetStory {
+  std::vector<Duration> times;  // of each version
+  uint32_t size = 0;            // of the last
+  uint32_t vacancies = 0;
+  bool deleted = false;
+};
+
+// In rising order of precedence, for a node to which several apply.
+enum class NodeState { kHealthy, kIdle, kDrained, kRetired, kProcessFault, kSilent };
+
+struct NodeStory {
+  Host host;
+  NodeState state = NodeState::kHealthy;
+  bool retired = false;
+  uint32_t faults = 0;  // processes that failed on it
+};
+
+struct Chronicle {
+  JobId job;
+  Duration begin{};  // times count from the Unix epoch
+  Duration last{};
+  std::optional<End> end;
+  std::string gap;  // why the log is not all of the job's, if it is not; then there is no verdict
+  uint64_t attached = 0;
+  uint64_t versions = 0;
+  uint64_t meetings = 0;
+  uint32_t spares_left = 0;  // usable ones
+  uint32_t spares_unusable = 0;
+  std::vector<std::string> problems;  // why the job is not whole at the log's end, if it is not
+  std::optional<NodeId> coordinator;  // the last
+  std::vector<Fault> faults;
+  std::vector<Milestone> milestones;
+  std::map<std::string, SetStory> sets;
+  std::vector<NodeStory> nodes;  // by NodeId
+
+  // Of the faults that were recovered from, in rising order.
+  [[nodiscard]] std::vector<Duration> recoveries() const;
+  [[nodiscard]] size_t unrecovered() const;
+  // Of the faults for which it is known, if there are any.
+  [[nodiscard]] std::optional<Duration> lost_work() const;
+};
+
+[[nodiscard]] Chronicle read_chronicle(const std::filesystem::path& dir);
+
+}  // namespace pset::cli

@@ -1,0 +1,156 @@
+#include "cli/history/remote_log.hpp"
+
+#include <algorithm>
+
+#include "base/address.hpp"
+#include "base/lists.hpp"
+#include "base/stride.hpp"
+#include "cli/failure.hpp"
+#include "cli/history/job_log.hpp"
+#include "directory/applied_state.hpp"
+#include "launch/peer_watch.hpp"
+
+namespace pset::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Daemons may stay for only 1.5 s after the end, and many may be dead or cut off.
+constexpr size_t kAskedAtOnce = 4;
+constexpr int kPortsTried = 8;
+// A call that no kernel takes has been given up by then.
+constexpr Duration kCallTaken = 2 * LinkTimes().connect;
+
+// Daemons tell their callers apart by where they listen.
+Address with_free_port(Address address) {
+  const Descriptor probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_in name{.sin_family = AF_INET, .sin_addr = {htonl(ip_of(address))}};
+  socklen_t size = sizeof name;
+  auto* generic = reinterpret_cast<sockaddr*>(&name);
+  if (::bind(probe.get(), generic, size) != 0 || ::getsockname(probe.get(), generic, &size) != 0) {
+    throw system_failure("call other daemons from " + ip_to_string(ip_of(address)));
+  }
+  return make_address(ip_of(address), ntohs(name.sin_port));
+}
+
+}  // namespace
+
+RemoteLog::RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers, Index known)
+    : job_(job), peers_(std::move(peers)), known_(known) {
+  Identity self = must(launch::identity_in(note));
+  PSET_ASSERT(uv_loop_init(&loop_) == 0);
+  // A port that was free a moment ago may have been taken.
+  for (int tries = 1; !transport_; ++tries) {
+    self.address = with_free_port(self.address);
+    auto opened = Transport::open(&loop_, self, *this, counters_);
+    if (opened || tries == kPortsTried) transport_ = must(std::move(opened));
+  }
+  timer_ = make_handle(&loop_, this, uv_timer_init);
+}
+
+RemoteLog::~RemoteLog() {
+  transport_.reset();
+  timer_.reset();
+  uv_run(&loop_, UV_RUN_DEFAULT);
+  uv_loop_close(&loop_);
+}
+
+bool RemoteLog::watch(Duration time) {
+  const Time start = current_time();
+  answered_ = false;
+  // Neighbours in the list share a rack, and fail together.
+  const uint64_t stride = scattering_stride(peers_.size());
+  for (size_t asked = 0; asked < std::min(kAskedAtOnce, peers_.size()); ++asked) {
+    ask(start, peers_[stride * turn_++ % peers_.size()]);
+  }
+  for (Time now = start; !end_ && now < start + time; now = current_time()) {
+    transport_->flush(now);
+    const Duration rest = std::clamp(transport_->deadline(), now, start + time) - now;
+    uv_update_time(&loop_);
+    uv_timer_start(
+        &timer_->timer, [](uv_timer_t* timer) { uv_stop(timer->loop); },
+        std::chrono::ceil<std::chrono::milliseconds>(rest).count(), 0);
+    uv_run(&loop_, UV_RUN_ONCE);
+  }
+  return answered_ || std::ranges::any_of(unanswered_, [&](const auto& call) {
+           return call.second + kCallTaken < start;
+         });
+}
+
+void RemoteLog::ask(Time now, Address peer) {
+  unanswered_.emplace(peer, now);
+  if (!has_job()) transport_->send(now, peer, encode(Message{job_, Ping{}}));
+  // Once its job has ended, a daemon answers only a pull.
+  if (has_job() || seen_empty_.contains(peer)) {
+    transport_->send(now, peer, encode(Message{job_, Pull{known_, known_}}));
+  }
+}
+
+// Any other job may be an earlier run on these hosts. An empty daemon inherits no end.
+void RemoteLog::seek_job(Time now, Address from, JobId job, const Pong& pong) {
+  unanswered_.erase(from);
+  answered_ = true;
+  if (job == JobId()) {
+    seen_empty_.insert(from);
+  } else if (pong.has_beat || (pong.ended && seen_empty_.contains(from))) {
+    job_ = job;
+    ask(now, from);
+  }
+}
+
+void RemoteLog::on_message(Time now, Address from, std::string_view body) {
+  const Result<Message> message = decode<Message>(body);
+  if (const auto* pong = message ? std::get_if<Pong>(&message->body) : nullptr; pong && !has_job())
+    return seek_job(now, from, message->job, *pong);
+  const auto* pulled = message ? std::get_if<Pulled>(&message->body) : nullptr;
+  if (pulled == nullptr || message->job != job_) return;
+  unanswered_.erase(from);
+  answered_ = true;
+  if (pulled->part) return learn(now, from, *pulled->part);
+  const Index before = known_;
+  Index index = pulled->log.after.index;
+  for (const EntryPointer& entry : pulled->log.entries) {
+    index = index.next();
+    if (index == known_.next() && index <= pulled->log.commit) learn(*entry);
+  }
+  if (pulled->more && known_ != before) ask(now, from);
+}
+
+// Each peer's first part comes again with every watch(), which is what ends a fetch that has
+// stalled.
+void RemoteLog::learn(Time now, Address from, const SnapshotPart& part) {
+  if (part.index <= known_) return;
+  const std::optional<SnapshotParts> parts = snapshot_.receive(now, from, part);
+  if (const auto wanted = snapshot_.take_ask(now, LinkTimes().connect)) {
+    transport_->send(now, wanted->first, encode(Message{job_, Pull{.part = wanted->second}}));
+  }
+  if (!parts) return;
+  const SnapshotPointer snapshot = must(join(*parts));
+  const Roster& roster = snapshot->roster;
+  size_t voters = 0;
+  const size_t before = peers_.size();
+  roster.voters().for_each([&](NodeId seat) {
+    add_once(peers_, roster.host(seat).address);
+    ++voters;
+  });
+  if (voters != before || peers_.size() != before) has_new_roster_ = true;
+  end_ = must(decode<AppliedState>(snapshot->state)).directory.ended();
+  known_ = snapshot->index;
+  ask(now, from);
+}
+
+void RemoteLog::on_link_lost(Time /*now*/, Address peer) { unanswered_.erase(peer); }
+
+void RemoteLog::learn(const Entry& entry) {
+  known_ = known_.next();
+  if (entry.roster) {
+    const RosterChange& change = *entry.roster;
+    has_new_roster_ |= !change.retired.empty() || !change.expired.empty();
+    for (const NewSeat& seat : change.added) has_new_roster_ |= add_once(peers_, seat.host.address);
+  }
+  for (const Change& change : JobLog::batch_of(entry).changes) {
+    if (change.end) end_ = change.end;
+  }
+}
+
+}  // namespace pset::cli

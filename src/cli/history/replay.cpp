@@ -1,0 +1,345 @@
+#include "cli/history/replay.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "cli/words.hpp"
+
+namespace pset::cli {
+namespace {
+
+constexpr const char* kOperator = "operator";
+constexpr const char* kCoordinator = "coordinator";
+constexpr Duration kLongestDelay = std::chrono::hours(24);  // so that no log's times overflow
+
+const char* word_for(Cause cause) {
+  switch (cause) {
+    case Cause::kCrashed:
+      return "crashed";
+    case Cause::kFrozen:
+      return "froze";
+    case Cause::kNodeSilent:
+      return "went silent with the node";
+    case Cause::kNodeRetired:
+      return "went with the retired node";
+    case Cause::kDrained:
+      return "made way for a drain";
+    case Cause::kLeft:
+      return "left";
+    case Cause::kRejoined:
+      return "left to rejoin";
+    case Cause::kNeverCame:
+      return "never came";
+    case Cause::kNodeDead:
+      return "went with the node, which was declared dead";
+    case Cause::kNodeRebooted:
+      return "went with the node's reboot";
+    case Cause::kMissedMeeting:
+      return "did not come to a meeting in time";
+  }
+  return "departed";
+}
+
+std::string explain_attachments(const Change& change) {
+  std::vector<uint32_t> ids;
+  bool spares = true;
+  for (const Attached& attached : change.attached.rows()) {
+    ids.push_back(attached.process.value);
+    spares = spares && attached.spare;
+  }
+  std::ranges::sort(ids);
+  return fmt::format("{} attached{}", name_processes(to_runs(ids)), spares ? " as spare" : "");
+}
+
+// The value of launchers is a code, which has an event of its own.
+std::string explain_meeting(const Met& met, bool of_launchers) {
+  const std::string value =
+      met.value == PSET_NO_VALUE || of_launchers ? "" : fmt::format(" on value {}", met.value);
+  return fmt::format("meeting {} of {} held{}", met.meeting, to_text(met.set), value);
+}
+
+Event event_for(WorldEnd end) {
+  Event event{.kind = EventKind::kWorld,
+              .why = fmt::format("the world of {} ended: {}", to_text(end.world), end.why),
+              .by = "launchers"};
+  if (end.node) event.nodes.set(*end.node);
+  event.world = std::move(end);
+  return event;
+}
+
+bool is_renewal(const Change& change) {
+  return std::ranges::all_of(change.sets, [](const SetChange& set) {
+    return !set.whole && set.splices.empty() && set.set.version != Version(1);
+  });
+}
+
+const char* evictor_in(const Change& change) {
+  const bool told = std::ranges::count(change.departed, Cause::kNodeDead, &Departed::cause) > 0;
+  return told ? kOperator : kCoordinator;
+}
+
+// Of its first rank.
+std::string reason_for(const Move& move, const Reserves& reserves) {
+  for (const VacantRanks& vacant : reserves.vacant) {
+    if (vacant.set.name != move.set) continue;
+    if (std::ranges::count(expand(vacant.ranks), move.ranks[0].first) > 0) {
+      return ": " + why_vacant(vacant);
+    }
+  }
+  return "";
+}
+
+// For an epoch with no departure and no publish.
+const char* explain_unasked(const Change& change) {
+  const auto is_first = [](const SetChange& set) { return set.set.version == Version(1); };
+  if (std::ranges::any_of(change.sets, is_first)) return "formed from the layout";
+  return is_renewal(change) ? "renewed on request" : "spares filled vacant ranks";
+}
+
+}  // namespace
+
+const char* to_text(EventKind kind) {
+  constexpr std::array kWords{"begin",  "version", "departure", "attach", "meeting", "election",
+                              "roster", "control", "value",     "end",    "world"};
+  return kWords.at(static_cast<size_t>(kind));
+}
+
+std::string to_text(const SetChange& change) {
+  return change.deleted ? change.set.name + " deleted" : to_text(change.set);
+}
+
+bool is_fault(Cause cause) {
+  return cause == Cause::kCrashed || cause == Cause::kFrozen || cause == Cause::kNeverCame ||
+         cause == Cause::kMissedMeeting || is_node_fault(cause);
+}
+
+bool is_node_fault(Cause cause) {
+  return cause == Cause::kNodeSilent || cause == Cause::kNodeDead || cause == Cause::kNodeRebooted;
+}
+
+void Replay::run(const std::function<void(const Event&)>& visit) {
+  for (auto next = log_.after(Index()); next; next = log_.after(next->index)) {
+    const Index index = next->index;
+    const EntryPointer& entry = next->entry;
+    Duration time = entry->time;
+    const auto tell = [&](std::vector<Event> events, const Change* change) {
+      for (Event& event : events) {
+        event.time = time;
+        event.index = index;
+        event.change = change;
+        if (change != nullptr && event.by != kCoordinator) event.origin = origin_of(*change);
+        visit(event);
+      }
+    };
+    tell(apply_to_roster(*entry), nullptr);
+    for (const Change& change : JobLog::batch_of(*entry).changes) {
+      time =
+          entry->time + std::clamp<Duration>(change.delay.value_or(Duration()), {}, kLongestDelay);
+      before_ = change.sets.empty() ? View() : directory_.view();
+      must(directory_.apply(index, entry->time, change));
+      for (WorldEnd& end : worlds_.advance(time, change, directory_)) {
+        tell({event_for(std::move(end))}, nullptr);
+      }
+      tell(explain(change), &change);
+    }
+  }
+}
+
+std::optional<NodeId> Replay::coordinator() const {
+  if (term_ == Term()) return std::nullopt;
+  // Logs of formats 1 to 3 had room in a term for only so many seats.
+  constexpr uint32_t kFormerMaxNodes = 1U << 16;
+  const NodeId seat(term_.value % kMaxNodes);
+  return seat.value < roster_.seats() ? seat : NodeId(seat.value % kFormerMaxNodes);
+}
+
+void Replay::require_name(const std::string& name) const {
+  if (directory_.view().last_version(name) != Version()) return;
+  if (is_damaged()) throw Failure(PSET_SYSTEM_ERROR, "no set {:?} comes before the damage", name);
+  std::vector<std::string> known;
+  for (const SetPointer& set : directory_.view().sets()) known.push_back(set->id.name);
+  const Failure unknown = unknown_name("set", name, known);
+  if (gap().empty()) throw Failure(unknown);
+  throw Failure(PSET_SYSTEM_ERROR, "{}; it has {}", gap(), unknown.what());
+}
+
+SetPointer Replay::history(const SetName& set) {
+  require_name(set.name);
+  return must(directory_.history(
+      set, [this](Index index) -> Result<Batch> { return JobLog::batch_of(*log_.entry(index)); }));
+}
+
+Bitmap Replay::nodes_of(const Runs& processes) const {
+  Bitmap nodes;
+  for (const uint32_t id : expand(processes)) {
+    if (const auto record = directory_.process(ProcessId(id))) nodes.set(record->node);
+  }
+  return nodes;
+}
+
+std::vector<std::string> Replay::hosts_of(const Bitmap& nodes) const {
+  std::vector<std::string> hosts;
+  nodes.for_each([&](NodeId node) {
+    if (node.value < roster_.seats()) hosts.push_back(host_of(node));
+  });
+  return hosts;
+}
+
+std::optional<NodeId> Replay::origin_of(const Change& change) const {
+  const std::optional<ProcessRecord> author = directory_.process(change.author);
+  return author ? author->node : change.origin;
+}
+
+std::string Replay::author_of(const Change& change) const {
+  if (is_launcher(directory_, change.author)) return kLauncher;
+  if (change.author != ProcessId()) return fmt::format("process {}", change.author.value);
+  if (!change.kept) return kOperator;
+  return worlds_.has(change.kept->set.name) ? "rank" : "observer";
+}
+
+bool Replay::renews_world(const Change& change) const {
+  return is_renewal(change) && std::ranges::any_of(change.sets, [&](const SetChange& set) {
+           return worlds_.has(set.set.name);
+         });
+}
+
+Bitmap Replay::nodes_leaving(const Change& change) const {
+  Bitmap nodes;
+  for (const Departed& departed : change.departed) nodes.merge(nodes_of(departed.processes));
+  return nodes;
+}
+
+std::vector<Move> Replay::moves_in(const Event& event) const {
+  if (event.kind != EventKind::kVersion) return {};
+  return moves_of(*event.change, before_, directory_);
+}
+
+std::string Replay::headline(const Event& event) const {
+  if (event.nodes.empty()) return event.why;
+  return fmt::format("{}: {}", list_some(hosts_of(event.nodes)), event.why);
+}
+
+std::vector<std::string> Replay::effects(const Event& event) const {
+  std::vector<std::string> clauses;
+  std::optional<Reserves> reserves;  // a survey reads every process
+  for (const Move& move : moves_in(event)) {
+    std::string& clause = clauses.emplace_back(name_ranks(move.set, move.ranks));
+    if (move.to) {
+      clause += move.from ? " moved from " + host_of(*move.from) : " went";
+      clause += " to " + host_of(*move.to);
+      continue;
+    }
+    if (move.from) clause += " on " + host_of(*move.from);
+    clause += move.dropped ? " dropped out" : " fell vacant";
+    if (move.dropped) continue;
+    if (!reserves) reserves = survey_reserves(directory_, event.time);
+    clause += reason_for(move, *reserves);
+  }
+  return clauses;
+}
+
+std::vector<Event> Replay::apply_to_roster(const Entry& entry) {
+  const Roster before = roster_;
+  if (entry.roster) roster_ = roster_.changed(*entry.roster);
+  if (entry.genesis) {
+    job_ = entry.genesis->job;
+    return {
+        {.kind = EventKind::kBegin,
+         .why = fmt::format("job {} began on {}", to_text(job_), counted(roster_.seats(), "node")),
+         .by = kOperator}};
+  }
+  std::vector<Event> events;
+  if (std::exchange(term_, entry.term) != entry.term) {
+    events.push_back({.kind = EventKind::kElection,
+                      .why = fmt::format("node {} became the coordinator", coordinator()->value),
+                      .by = "daemons"});
+    events.back().nodes.set(coordinator().value_or(NodeId()));
+  }
+  if (!entry.roster) return events;
+  Bitmap restarted;
+  for (const Admission& admission : entry.roster->admitted) restarted.set(admission.node);
+  Bitmap retired;
+  for (const NodeId node : entry.roster->retired) {
+    if (!before.is_retired(node)) retired.set(node);
+  }
+  const auto note = [&](const Bitmap& nodes, const char* what, const char* by) {
+    if (nodes.empty()) return;
+    events.push_back(
+        {.kind = EventKind::kRoster, .why = name_nodes(nodes) + what, .by = by, .nodes = nodes});
+  };
+  note(roster_.voters() - before.voters(), " joined", kCoordinator);
+  note(retired, " retired", kOperator);
+  note(entry.roster->expired, " retired after a long silence, and may join again", kCoordinator);
+  note(restarted, " admitted after a new start", kCoordinator);
+  note(entry.roster->absent, " marked absent", kCoordinator);
+  note(entry.roster->returned, " no longer absent", kCoordinator);
+  return events;
+}
+
+std::vector<Event> Replay::explain(const Change& change) const {
+  std::vector<Event> events;
+  const auto note = [&](EventKind kind, std::string why, std::string by, Bitmap nodes = {}) {
+    events.push_back(
+        {.kind = kind, .why = std::move(why), .by = std::move(by), .nodes = std::move(nodes)});
+  };
+  if (!change.attached.empty()) note(EventKind::kAttach, explain_attachments(change), kCoordinator);
+  if (change.hold) {
+    note(EventKind::kControl, change.hold->held ? "evictions held" : "evictions resumed",
+         kOperator);
+  }
+  if (const std::optional<Drain>& drain = change.drain) {
+    note(EventKind::kControl,
+         name_nodes(drain->nodes()) + (drain->drained ? " drained" : " undrained"), kOperator,
+         drain->nodes());
+  }
+  if (!change.sets.empty()) {
+    events.push_back(explain_versions(change));
+  } else if (!change.departed.empty()) {
+    note(EventKind::kDeparture, explain_departures(change), evictor_in(change),
+         nodes_leaving(change));
+  }
+  if (const std::optional<Keep>& kept = change.kept) {
+    const char* deed = worlds_.has(kept->set.name) ? "committed checkpoint" : "kept the value";
+    note(EventKind::kValue, fmt::format("{} {} {}", to_text(kept->set), deed, kept->value),
+         author_of(change));
+  }
+  for (const Met& met : change.met) {
+    note(EventKind::kMeeting, explain_meeting(met, worlds_.has(met.set.name)), "members");
+  }
+  if (const std::optional<End>& end = change.end) {
+    note(EventKind::kEnd, fmt::format("the job ended with status {}: {}", end->status, end->reason),
+         author_of(change));
+  }
+  return events;
+}
+
+Event Replay::explain_versions(const Change& change) const {
+  Event event{.kind = EventKind::kVersion, .by = kCoordinator};
+  if (!change.departed.empty()) {
+    event.why = explain_departures(change);
+    event.by = evictor_in(change);
+    event.nodes = nodes_leaving(change);
+  } else if (change.drain) {
+    event.why = "the drain of " + name_nodes(change.drain->nodes()) + " changed";
+  } else if (!change.outcomes.empty() && change.attached.empty()) {
+    event.why = "published";
+    event.by = author_of(change);
+  } else {
+    event.why = renews_world(change) ? "renewed, to end its MPI world" : explain_unasked(change);
+    if (change.author != ProcessId()) event.by = author_of(change);
+  }
+  return event;
+}
+
+std::string Replay::explain_departures(const Change& change) const {
+  std::vector<std::string> causes;
+  for (const Departed& departed : change.departed) {
+    const Bitmap nodes = nodes_of(departed.processes);
+    causes.push_back(fmt::format("{}{} {}", name_processes(departed.processes),
+                                 nodes.empty() ? "" : " on " + name_nodes(nodes),
+                                 word_for(departed.cause)));
+  }
+  return fmt::format("{}", fmt::join(causes, "; "));
+}
+
+}  // namespace pset::cli

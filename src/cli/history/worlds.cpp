@@ -1,0 +1,55 @@
+#include "cli/history/worlds.hpp"
+
+#include "client/options.hpp"
+#include "launch/plan.hpp"
+
+namespace pset::cli {
+namespace {
+
+using launch::Ending;
+
+std::optional<WorldEnd> explain(const Set& world, const Ending& cause, const Directory& directory) {
+  if (cause.kind == Ending::Kind::kOutOfTouch) {
+    return WorldEnd{world.id, cause, std::nullopt, "a node was out of touch"};
+  }
+  if (!cause.is_crash() && !cause.is_failure()) return std::nullopt;
+  if (cause.rank >= world.members.size()) return std::nullopt;
+  const ProcessId slot = world.members.at(cause.rank);
+  const NodeId node = directory.process(slot).value_or(ProcessRecord()).node;
+  std::vector<launch::Place> places;
+  for (const SetPointer& set : directory.view().sets()) {
+    const std::optional<uint32_t> rank = set->members.rank_of(slot);
+    if (rank && set->id.name != world.id.name) places.push_back({set->id.name, *rank});
+  }
+  return WorldEnd{
+      world.id, cause, node,
+      fmt::format("{} {}", launch::name_rank(cause.rank, places, node.value), cause.describe())};
+}
+
+}  // namespace
+
+bool is_launcher(const Directory& directory, ProcessId process) {
+  return process != ProcessId() && directory.family_of(process) == family_named(kLaunchersFamily);
+}
+
+std::vector<WorldEnd> Worlds::advance(Duration time, const Change& change,
+                                      const Directory& directory) {
+  for (const SetChange& changed : change.sets) {
+    const auto world = last_.find(changed.set.name);
+    if (world != last_.end() && !world->second.superseded) world->second.superseded = time;
+  }
+  std::vector<WorldEnd> ends;
+  for (const Met& met : change.met) {
+    const SetPointer set = directory.view().find(met.set.name);
+    if (!set || set->members.size() == 0 || !is_launcher(directory, set->members.at(0))) continue;
+    const World old = std::exchange(last_[met.set.name], {set});
+    if (!old.set || old.set->members.runs() != set->members.runs()) continue;
+    if (std::optional<WorldEnd> end = explain(*old.set, Ending::unpack(met.value), directory)) {
+      end->time = old.superseded.value_or(time);
+      ends.push_back(std::move(*end));
+    }
+  }
+  return ends;
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,105 @@
+#include "cli/run/child.hpp"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <thread>
+
+#include "cli/daemons.hpp"
+#include "cli/failure.hpp"
+#include "launch/proc_files.hpp"
+
+namespace pset::cli {
+namespace {
+
+constexpr Duration kTimeToTerminate = std::chrono::seconds(2);
+
+pid_t spawn(const Launch& launch) {
+  launch::Command command{launch.arguments, launch.variables};
+  command.outlives_us = launch.outlives_us;
+  if (launch.reads_input) command.descriptors[STDIN_FILENO] = STDIN_FILENO;
+  Descriptor output;
+  if (!launch.output.empty()) {
+    output =
+        Descriptor(open(launch.output.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    if (!output) throw system_failure("write " + launch.output.string());
+    command.descriptors[STDOUT_FILENO] = command.descriptors[STDERR_FILENO] = output.get();
+  }
+  return must(launch::spawn(command));
+}
+
+}  // namespace
+
+std::filesystem::path program_beside_us(const std::string& name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
+Children::Children() : blocked_(launch::block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP})) {}
+
+Children::~Children() {
+  signal_all(SIGTERM);
+  signal_all(SIGCONT);
+  const Time deadline = current_time() + kTimeToTerminate;
+  while (!running_.empty()) {
+    if (current_time() > deadline) signal_all(SIGKILL);
+    if (reap().empty()) std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+pid_t Children::start(const Launch& launch, const std::filesystem::path& pid_file) {
+  const pid_t pid = spawn(launch);
+  running_.insert(pid);
+  // Renamed into place, so that a reader never finds it empty.
+  const std::filesystem::path draft = pid_file.string() + ".new";
+  std::ofstream(draft) << pid << '\n';
+  std::filesystem::rename(draft, pid_file);
+  return pid;
+}
+
+std::vector<Exit> Children::reap() {
+  std::vector<Exit> exits;
+  siginfo_t info{};
+  while (waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0) {
+    const Exit exit = Exit::from(std::exchange(info, {}));
+    const pid_t pid = exit.pid;
+    if (running_.erase(pid) != 0) {
+      // Until it is reaped, its id can't name anybody else's process group.
+      kill(-pid, SIGKILL);
+      exits.push_back(exit);
+    }
+    waitpid(pid, nullptr, 0);
+  }
+  return exits;
+}
+
+void Children::signal_all(int signal) const {
+  for (const pid_t pid : running_) kill(-pid, signal);
+}
+
+int Children::pause(Duration limit) const {
+  const timespec timeout{limit.count() / 1'000'000, limit.count() % 1'000'000 * 1000};
+  const int signal = sigtimedwait(&blocked_, nullptr, &timeout);
+  if (launch::is_warning(signal)) return signal;
+  if (signal == SIGTSTP) {
+    suspend();
+  } else if (signal > 0 && signal != SIGCHLD) {
+    throw Interrupted{signal};
+  }
+  return 0;
+}
+
+// A parent is stopped before its children and woken after them, so that it sees none of this.
+void Children::suspend() const {
+  std::vector<pid_t> stopped;
+  for (const pid_t child : running_) {
+    for (const pid_t pid : launch::family_of(child)) {
+      if (!launch::state_of(pid).stopped && kill(pid, SIGSTOP) == 0) stopped.push_back(pid);
+    }
+  }
+  launch::suspend_self();
+  std::for_each(stopped.rbegin(), stopped.rend(), [](pid_t pid) { kill(pid, SIGCONT); });
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,137 @@
+#include "cli/run/launch_flags.hpp"
+
+#include <sys/mman.h>
+#include <uv.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/duration.hpp"
+#include "cli/commands.hpp"
+#include "cli/words.hpp"
+#include "launch/environment.hpp"
+#include "launch/process.hpp"
+
+namespace pset::cli {
+namespace {
+
+using RanksBySet = std::map<std::string, std::set<uint32_t>>;
+
+RanksBySet ranks_by_set(const Layout& layout) {
+  RanksBySet sets;
+  for (const LayoutSet& set : layout.sets) {
+    std::set<uint32_t>& ranks = sets[set.name];
+    for_each_number(set.ranks, [&](uint32_t rank) { ranks.insert(ranks.end(), rank); });
+    for (const std::string& parent : set.parents) {
+      ranks.insert(sets[parent].begin(), sets[parent].end());
+    }
+  }
+  return sets;
+}
+
+std::string widest_set(const Layout& layout, const RanksBySet& sets) {
+  for (auto set = layout.sets.rbegin(); set != layout.sets.rend(); ++set) {
+    const auto is_inside = [&](const auto& other) {
+      return std::ranges::includes(sets.at(set->name), other.second);
+    };
+    if (std::ranges::all_of(sets, is_inside)) return set->name;
+  }
+  throw Failure(PSET_BAD_ARGUMENT,
+                "no set of the layout holds every rank, to be MPI_COMM_WORLD; add a union, or "
+                "choose a set with --set");
+}
+
+// A set that the layout does not name may be published later, but then the world's set is too.
+void check_programs(const launch::Plan& plan, const RanksBySet& sets) {
+  if (!sets.contains(plan.set)) return;
+  std::set<uint32_t> left = sets.at(plan.set);
+  for (const launch::Program& program : plan.programs) {
+    if (program.set.empty()) return;
+    if (!sets.contains(program.set)) throw unknown_name("set", program.set, plan.layout_sets);
+    for (const uint32_t rank : sets.at(program.set)) left.erase(rank);
+  }
+  if (left.empty()) return;
+  throw Failure(PSET_BAD_ARGUMENT, "there is no program for the layout's ranks {}",
+                format_ranges(to_runs(std::vector(left.begin(), left.end()))));
+}
+
+launch::Program parse_program(const std::string& text) {
+  const size_t mark = text.find('=');
+  if (mark == std::string::npos || text.find_first_not_of(' ', mark + 1) == std::string::npos) {
+    throw Failure(PSET_BAD_ARGUMENT, "--program takes SET=COMMAND, not {:?}", text);
+  }
+  must(check_name(text.substr(0, mark)));
+  const std::string command = text.substr(mark + 1);
+  return {text.substr(0, mark), {"/bin/sh", "-c", command}, command.substr(0, command.find(' '))};
+}
+
+}  // namespace
+
+std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::string& default_slots) {
+  return {
+      app.add_option("--slots", slots, fmt::format("Ranks that a node can run [{}]", default_slots))
+          ->check(CLI::Range(1U, launch::kMaxSlots)),
+      app.add_option("--set", set, "MPI_COMM_WORLD [the layout's last set that holds every rank]")
+          ->type_name("NAME"),
+      app.add_option("--program", programs, "A shell command for one set's ranks; may be repeated")
+          ->type_name("SET=COMMAND")
+          ->allow_extra_args(false),
+      app.add_flag("--label", label, "Begin each line of output with its rank"),
+      app.add_option("--max-crashes", max_crashes, "Crashes without progress that end the job")
+          ->check(CLI::Range(1U, 1'000'000U))
+          ->capture_default_str(),
+      add_duration(app, "--init-limit", init_limit,
+                   "How long an MPI program may take to reach MPI_Init; 0 for ever")};
+}
+
+std::vector<std::string> LaunchFlags::words() const {
+  std::vector<std::string> words{"--slots",       std::to_string(slots),
+                                 "--max-crashes", std::to_string(max_crashes),
+                                 "--init-limit",  format_duration(init_limit)};
+  // The launchers that one process starts share its input and output.
+  static const Descriptor shared(memfd_create("pset-input", MFD_CLOEXEC));
+  words.push_back("--shared-file=" + launch::path_of(shared));
+  if (!set.empty()) words.push_back("--set=" + set);
+  for (const std::string& program : programs) words.push_back("--program=" + program);
+  if (label) words.emplace_back("--label");
+  return words;
+}
+
+std::vector<launch::Program> LaunchFlags::all_programs(
+    const std::vector<std::string>& program) const {
+  std::vector<launch::Program> all;
+  for (const std::string& text : programs) {
+    launch::Program next = parse_program(text);
+    if (std::ranges::count(all, next.set, &launch::Program::set) > 0) {
+      throw Failure(PSET_BAD_ARGUMENT, "--program names {} twice", next.set);
+    }
+    all.push_back(std::move(next));
+  }
+  if (!program.empty()) {
+    must(launch::find_program(program[0]));
+    all.push_back({"", program, program[0]});
+  }
+  if (all.empty()) throw Failure(PSET_BAD_ARGUMENT, "give a program after --, or --program");
+  return all;
+}
+
+launch::Plan LaunchFlags::plan(const Layout& layout,
+                               const std::vector<std::string>& program) const {
+  const RanksBySet sets = ranks_by_set(layout);
+  launch::Plan plan{.set = set.empty() ? widest_set(layout, sets) : set,
+                    .layout_ranks = named_ranks(layout),
+                    .slots = slots,
+                    .programs = all_programs(program),
+                    .label = label,
+                    .policy = {.max_crashes = max_crashes},
+                    .init_limit = init_limit};
+  must(check_name(plan.set));
+  for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);
+  check_programs(plan, sets);
+  return plan;
+}
+
+uint32_t core_count() { return uv_available_parallelism(); }
+
+}  // namespace pset::cli

@@ -1,0 +1,196 @@
+// What the keeper's thread does with a link.
+#include <algorithm>
+
+#include "client/daemon_link.hpp"
+#include "client/last_entries.hpp"
+#include "local/boot.hpp"
+#include "local/end_note.hpp"
+#include "local/unix_socket.hpp"
+
+namespace pset {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kFirstConnectGap = milliseconds(10);
+constexpr Duration kLongestBeatInterval = milliseconds(500);
+
+}  // namespace
+
+Time DaemonLink::tend(Poller& poller, bool signalled) {
+  const Lock lock(mutex_);
+  const Time now = read_clock();
+  if (!signalled && now < tend_at_) return tend_at_;
+  tend_at_ = Time();  // so that it does not call itself
+
+  // Once the daemon is known to be gone, shared memory holds the last that it had to say.
+  const bool lost = signalled && endpoint_ && endpoint_->greeted() && endpoint_->hung_up();
+  take_in(now);
+  watch_for_second_job(now);
+  if (const std::optional<int32_t> status = lost && serving_ ? board_->end() : std::nullopt) {
+    client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, board_->applied()});
+  }
+  if (lost && client_.is_parting()) read_last_entries(directory_, client_);
+  if (lost) disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
+  if (client_.session().closed) {
+    if (endpoint_) disconnect(now, poller, {});
+    return tend_at_ = kNever;
+  }
+  if (!endpoint_ && now >= connect_at_) connect(now, poller);
+  if (endpoint_ && !endpoint_->greeted()) greet(now, poller);
+  show_life(now);
+  give_out(now);
+  is_in_transit() ? follow_bells(poller) : leave_bells();
+
+  tend_at_ =
+      std::min({now + beat_interval(), endpoint_ ? kNever : connect_at_, client_.deadline()});
+  // Calls may have ended, or lost their daemon. A timer that has rung is the program's to reset.
+  if (wakers_.exposed() && now < wakers_.timer_at()) reset_timer(now);
+  return tend_at_;
+}
+
+void DaemonLink::connect(Time now, Poller& poller) {
+  // Once a process is in a job, the daemon itself tells whether it serves that one.
+  const bool newcomer = job() == JobId();
+  const Result<> connected =
+      (newcomer ? connect_to_job(directory_, kClientSocket, claim_, intent_)
+                : connect_at(directory_, kClientSocket))
+          .and_then([&](Descriptor&& socket) {
+            return poller.add(endpoint_.emplace(std::move(socket)).socket(), this);
+          });
+  if (connected) return;
+  disconnect(now, poller, connected.error());
+  if (newcomer && !check_job(directory_, claim_, Intent::kLook)) return;
+  const std::optional<int32_t> status = read_end_note(directory_, job());
+  if (!status) return;
+  if (!newcomer) {
+    // It has slept through a daemon's life, and so has missed at least the entry with the end.
+    read_last_entries(directory_, client_);
+    const Index missed = client_.session().replica.index().next();
+    client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, missed});
+    return wakers_.nudge();
+  }
+  if (const Result<> ours = check_job(directory_, claim_, intent_); !ours) {
+    return fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
+  }
+  client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", *status});
+  wakers_.nudge();
+}
+
+// The mailbox passes a little at each look, and a client that is behind makes no arrival and loses
+// touch. So it can't wait for the program's next call, or for the next heartbeat.
+bool DaemonLink::is_in_transit() const {
+  const Session& session = client_.session();
+  if (!endpoint_ || !endpoint_->greeted() || session.closed) return false;
+  return session.stage != Session::Stage::kWelcomed || session.behind() ||
+         endpoint_->is_amid_message();
+}
+
+// The daemon rings the common bell in place of many others. If the kernel has no room to watch one,
+// the next heartbeat tries again.
+void DaemonLink::follow_bells(Poller& poller) {
+  if (std::exchange(following_, &poller)) return;
+  const auto& files = endpoint_->files();
+  if (!poller.add(files.own_bell.get(), this) || !poller.add(files.common_bell.get(), this)) {
+    leave_bells();
+  }
+}
+
+// Otherwise every entry would wake one thread in each of the job's processes.
+void DaemonLink::leave_bells() {
+  if (!following_) return;
+  following_->remove(endpoint_->files().own_bell.get());
+  std::exchange(following_, nullptr)->remove(endpoint_->files().common_bell.get());
+}
+
+// A process can start before its daemon, and find another job's in the directory. If nothing tells
+// the two jobs apart, that shows only when its own daemon is refused.
+void DaemonLink::watch_for_second_job(Time now) {
+  if (intent_ != Intent::kJoin || !endpoint_ || doubted_until_ == Time()) return;
+  doubted_until_ = now < doubted_until_ ? std::min(doubted_until_, now + kHandoverTime) : Time();
+  if (const Result<> ours = check_uncontested(directory_, claim_); !ours) {
+    fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
+  }
+}
+
+void DaemonLink::greet(Time now, Poller& poller) {
+  Result<> greeted = endpoint_->take_greeting();
+  if (greeted && !endpoint_->greeted()) return;
+  greeted =
+      greeted.and_then([&] { return wakers_.listen_to(endpoint_->files().common_bell.get()); })
+          .and_then([&] { return wakers_.listen_to(endpoint_->files().own_bell.get()); });
+  if (!greeted) return disconnect(now, poller, greeted.error());
+  // The socket's one edge may have stood for both the greeting and the daemon's end.
+  if (endpoint_->hung_up()) {
+    return disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
+  }
+  connect_gap_ = {};
+  tether_.fasten(directory_);
+  client_.connected(tether_.id(), read_boot_id());
+}
+
+void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {
+  serving_ = false;
+  client_.disconnected(now, error.message);
+  if (endpoint_) {
+    leave_bells();
+    wakers_.forget_bells();
+    poller.remove(endpoint_->socket());
+    endpoint_.reset();
+    wakers_.nudge();
+  }
+  // A process that is in the job outlasts a shortage; one that is attaching reports it.
+  const bool fatal =
+      error.status == PSET_BAD_ARGUMENT || (error.status == PSET_SYSTEM_ERROR && job() == JobId());
+  if (fatal) fail_for_good(error);
+  // A daemon that restarts in time must be found again before the process is out of touch.
+  const bool urgent = now < client_.session().in_touch_until;
+  connect_gap_ =
+      std::min(std::max(2 * connect_gap_, kFirstConnectGap), beat_interval() / (urgent ? 16 : 2));
+  connect_at_ = now + connect_gap_;
+}
+
+// The keeper's thread has missed its turn by far.
+void DaemonLink::notice_sleep(Time now) {
+  const bool kept = beaten_ != Time();
+  const Duration gap = now - std::max(beaten_, woke_at_);
+  if (!kept || gap <= longest_usual_gap()) return;
+  woke_at_ = now;
+  client_.note_sleep(now, gap - beat_interval() / 8);
+}
+
+void DaemonLink::show_life(Time now) {
+  if (endpoint_ && endpoint_->greeted()) endpoint_->beat();
+  // While this thread was stopped, the program was too, and it may have run for none of that gap.
+  // A little counts all the same, or no hang would be caught on a starved machine.
+  const Duration gap = now - std::exchange(beaten_, now);
+  const Duration elapsed =
+      gap > longest_usual_gap() ? beat_interval() / 8 : std::min(gap, beat_interval());
+  for (Member* member : manual_) {
+    const bool alive = member->beaten.exchange(false) || member->blocked_calls > 0;
+    if (alive || elapsed > Duration()) {
+      client_.note_silence(*member->attachment, alive ? Duration() : elapsed);
+    }
+  }
+}
+
+Duration DaemonLink::beat_interval() const {
+  if (job() == JobId()) return kLongestBeatInterval;
+  const Session& session = client_.session();
+  return std::min({session.process_timeout / 8, session.node_timeout / 2, kLongestBeatInterval});
+}
+
+bool DaemonLink::is_spent() {
+  const Lock lock(mutex_);
+  take_in(read_clock());
+  return client_.session().closed.has_value();
+}
+
+void DaemonLink::disown() {
+  disowned_ = true;
+  serving_ = false;
+  if (endpoint_) endpoint_->disown();
+  tether_.disown();
+}
+
+}  // namespace pset

@@ -1,0 +1,112 @@
+// A daemon's Node, joined to its disk, its links and its processes.
+#pragma once
+
+#include "daemon/disk.hpp"
+#include "daemon/fence_server.hpp"
+#include "daemon/heap_trimmer.hpp"
+#include "daemon/local_server.hpp"
+#include "daemon/mender.hpp"
+#include "daemon/operations.hpp"
+#include "daemon/other_runs.hpp"
+#include "daemon/overrun_meter.hpp"
+#include "wire/prober.hpp"
+#include "wire/transport.hpp"
+
+namespace pset {
+
+class NodeRunner final : private Transport::Receiver, private Disk::Owner {
+ public:
+  // The logger and the counters must outlive it.
+  struct Surroundings {
+    uv_loop_t* loop;
+    std::shared_ptr<const DaemonOptions> options;
+    Logger& logger;
+    admin::Counters& counters;
+  };
+
+  // Blocks while it reads the log. A disk that takes no writes is no failure.
+  [[nodiscard]] static Result<std::unique_ptr<NodeRunner>> begin(const Surroundings& around,
+                                                                 DirectoryLock lock);
+
+  // Runs the node and carries out its effects. Call it before each poll, and no later than
+  // deadline().
+  void step(Time now);
+  [[nodiscard]] Time deadline() const;
+  // What nearly every step reads.
+  [[nodiscard]] std::vector<Memory> hot_memory() const;
+
+  // Why the node wants the daemon to exit, if it does. With PSET_SUPERSEDED it should put its log
+  // away, and start again.
+  [[nodiscard]] const std::optional<Error>& verdict() const { return verdict_; }
+  [[nodiscard]] bool is_superseded() const {
+    return verdict_ && verdict_->status == PSET_SUPERSEDED;
+  }
+  // From now on step() only finishes the sends and the write under way, and records the commits.
+  void halt();
+  [[nodiscard]] bool quiet() const { return !disk_->busy() && transport_->drained(); }
+
+  [[nodiscard]] Node& node() { return *node_; }
+  [[nodiscard]] Operations& operations() { return *operations_; }
+  [[nodiscard]] Disk& disk() { return *disk_; }
+  // Empty, or why the node has no vote.
+  [[nodiscard]] const std::string& disk_error() const { return disk_error_; }
+  // As in admin::Status.
+  [[nodiscard]] bool is_unsure() const { return unsure_ || is_superseded(); }
+  [[nodiscard]] const std::optional<admin::EndNearby>& end_nearby() const { return end_nearby_; }
+  [[nodiscard]] bool next_run_shows() const { return next_run_shows_; }
+  [[nodiscard]] Index last_read(ProcessId spare) const {
+    return local_ ? local_->last_read(spare) : Index();
+  }
+  void note_next_run() { next_run_shows_ = true; }
+
+ private:
+  explicit NodeRunner(const Surroundings& around);
+
+  [[nodiscard]] Result<> listen();
+  [[nodiscard]] Result<> read_log(DirectoryLock lock);
+  [[nodiscard]] Result<> serve_processes();
+
+  void on_message(Time now, Address from, std::string_view body) override;
+  void on_arriving(Time now, Address from, uint64_t topic) override;
+  void on_link_lost(Time now, Address peer) override;
+  void on_bad_input(Address from, const Error& error) override;
+  void on_probed(const Prober::Answer& answer);
+  void on_written() override;
+  void on_disk_failed(const Error& error, bool lost) override;
+  void on_compacted(Result<Compaction> done) override;
+
+  void flush_node(Time now);
+  void send(Time now, const std::vector<Send>& sends);
+  void probe(Time now, Address target);
+  void withdraw_entries(Address peer, Index through);
+  void watch_work(Time began);
+  void watch_vote(Time now);
+  void watch_run(Time now, const Effects& effects);
+  void note_disk_error(Time now, std::string cause);
+
+  Surroundings around_;
+  OtherRuns other_runs_{*around_.options->left_runs, around_.logger};
+  std::unique_ptr<Disk> disk_;
+  std::optional<Node> node_;
+  std::optional<Operations> operations_;
+  std::unique_ptr<Transport> transport_;
+  Prober prober_;
+  std::unique_ptr<LocalServer> local_;
+  std::optional<FenceServer> fences_;
+  Mender mender_;
+  HeapTrimmer heap_;
+  OverrunMeter meter_;
+  std::string body_;  // of the message being sent
+  std::string disk_error_;
+  std::optional<Error> verdict_;
+  std::optional<admin::EndNearby> end_nearby_;
+  bool next_run_shows_ = false;
+  bool contested_ = false;  // the directory was, at the start
+  bool unsure_ = false;
+  bool halted_ = false;
+  // Set when its launcher goes: other nodes may still lack the last fence's result.
+  Time relays_until_ = kNever;
+  bool news_ = false;  // the node has had an event since its last flush
+};
+
+}  // namespace pset

@@ -1,0 +1,195 @@
+#include "launch/output.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <pty.h>
+#include <sys/file.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <cstring>
+
+#include "base/lists.hpp"
+#include "launch/connection.hpp"
+#include "wire/stream.hpp"
+
+namespace pset::launch {
+namespace {
+
+// The start of a line waits no longer for its end, so that prompts and progress marks show.
+constexpr std::chrono::milliseconds kLongestDelay{200};
+// A read this large is part of one long write, and not a progress mark.
+constexpr ssize_t kBulkBytes = 1024;
+constexpr size_t kLongestLineBytes = size_t{1} << 20;
+
+}  // namespace
+
+Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock) {
+  std::unique_ptr<Output> output(new Output);
+  output->label_ = label;
+  output->lock_ = lock;
+  output->slots_.resize(slots);
+  Result<> made;
+  for (Slot& slot : output->slots_) made = made.and_then([&] { return output->renew(slot, ""); });
+  return made.and_then([&] { return output->add_pipe(O_NONBLOCK, ""); })
+      .map([&](Descriptor errors) {
+        output->own_errors_ = std::move(errors);
+        output->thread_ = std::thread(&Output::run, output.get());
+        return std::move(output);
+      });
+}
+
+bool Output::finish() {
+  slots_.clear();
+  own_errors_ = {};
+  if (thread_.joinable()) thread_.join();
+  return !complained_ && !lost_;
+}
+
+Result<Output::Outlets> Output::assign(size_t slot, uint32_t rank) {
+  Slot& chosen = slots_[slot];
+  const std::string label = label_ ? fmt::format("{}: ", rank) : "";
+  const Result<> ready = label == chosen.label ? Result<>() : renew(chosen, label);
+  return ready.map([&] { return Outlets{chosen.output.get(), chosen.errors.get()}; });
+}
+
+void Output::say(std::string_view text) const {
+  const std::string line = fmt::format("pset: {}\n", text);
+  std::ignore = write(own_errors(), line.data(), line.size());
+}
+
+void Output::note_loss(std::string_view why) {
+  if (!std::exchange(lost_, true)) say(fmt::format("output may be lost: {}", why));
+}
+
+// The old channels may still hold another rank's lines. Their end wakes the thread.
+Result<> Output::renew(Slot& slot, const std::string& label) {
+  return add_terminal(label).and_then([&](Descriptor output) {
+    return add_pipe(0, label).map([&](Descriptor errors) {
+      slot = {std::move(output), std::move(errors), label};
+    });
+  });
+}
+
+Result<Descriptor> Output::add_terminal(const std::string& label) {
+  termios raw{};
+  cfmakeraw(&raw);
+  std::array<int, 2> ends{};
+  if (openpty(ends.data(), &ends[1], nullptr, &raw, nullptr) != 0) {
+    return fail_errno("open a terminal for a slot's output");
+  }
+  for (const int end : ends) fcntl(end, F_SETFD, FD_CLOEXEC);
+  return add_channel(ends, STDOUT_FILENO, label);
+}
+
+Result<Descriptor> Output::add_pipe(int flags, const std::string& label) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC | flags) != 0) return fail_errno("make a pipe for output");
+  return add_channel(ends, STDERR_FILENO, label);
+}
+
+Descriptor Output::add_channel(std::array<int, 2> ends, int target, const std::string& label) {
+  const std::lock_guard lock(mutex_);
+  added_.push_back({Descriptor(ends[0]), target, label});
+  return Descriptor(ends[1]);
+}
+
+// Drops those that have ended, and takes up new ones. False if none is left.
+bool Output::update(std::vector<Channel>& channels) {
+  std::erase_if(channels, [](const Channel& channel) { return !channel.source; });
+  const std::lock_guard lock(mutex_);
+  move_onto(channels, added_);
+  added_.clear();
+  return !channels.empty();
+}
+
+void Output::run() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);  // SIGPIPE too: output that nobody reads is dropped
+  constexpr Duration kIdle = std::chrono::hours(1);
+  Duration patience = kIdle;  // of the line that has waited longest
+  Time polled = current_time();
+  std::vector<pollfd> watched;
+  for (std::vector<Channel> channels; update(channels);) {
+    watched.clear();
+    for (const Channel& channel : channels) watched.push_back({channel.source.get(), POLLIN});
+    const Time idle_since = current_time();
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(patience);
+    poll(watched.data(), watched.size(), static_cast<int>(wait.count()));
+    const Time last_polled = std::exchange(polled, current_time());
+    patience = kIdle;
+    for (size_t position = 0; position < watched.size(); ++position) {
+      Channel& channel = channels[position];
+      const bool readable = watched[position].revents != 0;
+      // More of a line may have come long ago, while we waited for our own reader.
+      channel.waited += polled - (readable ? idle_since : last_polled);
+      const bool ended = readable && !take_in(channel);
+      if (ended) channel.source = {};
+      const bool overdue = channel.waited >= kLongestDelay;
+      const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;
+      pass_on(channel, whole ? channel.buffered.size() : channel.buffered.rfind('\n') + 1);
+      if (!channel.buffered.empty()) patience = std::min(patience, kLongestDelay - channel.waited);
+    }
+  }
+}
+
+// False at the end of its input.
+bool Output::take_in(Channel& channel) {
+  static std::array<char, 65536> buffer;
+  const ssize_t count = read(channel.source.get(), buffer.data(), buffer.size());
+  if (count <= 0) return count < 0 && errno == EAGAIN;
+  const std::string_view bytes(buffer.data(), count);
+  if (channel.buffered.empty() || count >= kBulkBytes || bytes.find('\n') != std::string::npos) {
+    channel.waited = {};
+  }
+  channel.buffered += bytes;
+  return true;
+}
+
+// In pieces that a pipe takes whole, since other launchers may write to the same.
+void Output::pass_on(Channel& channel, size_t count) {
+  if (count == 0) return;
+  busy_ = true;
+  const bool locked = take_turn(channel.target);
+  std::string piece;
+  for (std::string_view rest(channel.buffered.data(), count); !rest.empty();) {
+    const std::string_view line = rest.substr(0, std::min(rest.find('\n'), rest.size() - 1) + 1);
+    const std::string_view prefix = channel.in_line ? std::string_view() : channel.label;
+    if (piece.size() + prefix.size() + line.size() > PIPE_BUF) {
+      deliver(channel.target, std::exchange(piece, {}));
+    }
+    (piece += prefix) += line;
+    channel.in_line = !line.ends_with('\n');
+    rest.remove_prefix(line.size());
+  }
+  deliver(channel.target, piece);
+  if (locked) flock(lock_, LOCK_UN);
+  busy_ = false;
+  channel.buffered.erase(0, count);
+}
+
+// A longer line is whole only if nobody writes between its pieces. But a launcher that is stopped
+// with the lock must not hold up the others' output, and its holder waits only while that is full.
+bool Output::take_turn(int target) {
+  constexpr std::chrono::milliseconds kPause{1};
+  constexpr int kMaxPauses = 1000;
+  if (lock_ < 0) return false;
+  for (int pauses = 0; flock(lock_, LOCK_EX | LOCK_NB) != 0;) {
+    pollfd room{target, POLLOUT};
+    pauses = poll(&room, 1, 0) > 0 ? pauses + 1 : 0;
+    out_of_turn_ = out_of_turn_ || pauses == kMaxPauses;
+    if (out_of_turn_) return false;
+    std::this_thread::sleep_for(kPause);
+  }
+  out_of_turn_ = false;
+  return true;
+}
+
+void Output::deliver(int target, std::string_view bytes) {
+  if (write_all(target, bytes) || errno == EPIPE || std::exchange(complained_, true)) return;
+  write_all(STDERR_FILENO, fmt::format("pset: output is being lost: {}\n", std::strerror(errno)));
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,90 @@
+// Carries the ranks' output to ours in whole lines. It has a thread of its own, so a stalled reader
+// holds up only those who print, and never a repair.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "base/ids.hpp"
+
+namespace pset::launch {
+
+class Output {
+ public:
+  struct Outlets {
+    int output = -1;  // a terminal, so that C's stdio keeps nothing back for a kill to lose
+    int errors = -1;
+  };
+
+  // With `label`, each line of a rank's begins with "RANK: ". Unless `lock` is -1, it is a file
+  // that other launchers lock too while they write to the same output.
+  [[nodiscard]] static Result<std::unique_ptr<Output>> open(size_t slots, bool label, int lock);
+  Output(const Output&) = delete;
+  Output& operator=(const Output&) = delete;
+  ~Output() { finish(); }
+
+  // Returns when all has been written; false if some could not be, though its reader had not gone.
+  // No rank may be left.
+  bool finish();
+
+  // Where the slot's process prints, now that it is this rank.
+  [[nodiscard]] Result<Outlets> assign(size_t slot, uint32_t rank);
+  // For the launcher's helpers.
+  [[nodiscard]] int own_errors() const { return own_errors_.get(); }
+  // A line of the launcher's, which is dropped if the reader is 64 KiB behind.
+  void say(std::string_view text) const;
+  // Says that, and why finish() will be false.
+  void note_loss(std::string_view why);
+  // It is writing, and so those who print may have to wait for its reader.
+  [[nodiscard]] bool is_busy() const { return busy_; }
+
+ private:
+  struct Channel {
+    Descriptor source;
+    int target = -1;
+    std::string label;
+    std::string buffered;  // the start of a line
+    Duration waited{};     // for more of it
+    bool in_line = false;  // some of that line has been written
+  };
+  // The ends that its process writes to.
+  struct Slot {
+    Descriptor output;
+    Descriptor errors;
+    std::string label;
+  };
+
+  Output() = default;
+  [[nodiscard]] Result<> renew(Slot& slot, const std::string& label);
+  // Each returns the end to write to.
+  [[nodiscard]] Result<Descriptor> add_terminal(const std::string& label);
+  [[nodiscard]] Result<Descriptor> add_pipe(int flags, const std::string& label);
+  [[nodiscard]] Descriptor add_channel(std::array<int, 2> ends, int target,
+                                       const std::string& label);
+  [[nodiscard]] bool update(std::vector<Channel>& channels);
+  void run();
+  static bool take_in(Channel& channel);
+  void pass_on(Channel& channel, size_t count);
+  [[nodiscard]] bool take_turn(int target);
+  void deliver(int target, std::string_view bytes);
+
+  bool label_ = false;
+  int lock_ = -1;
+  bool out_of_turn_ = false;  // the lock's holder seems to be stopped
+  bool complained_ = false;
+  bool lost_ = false;  // before it came here
+  std::atomic<bool> busy_ = false;
+  std::vector<Slot> slots_;
+  Descriptor own_errors_;
+  std::mutex mutex_;
+  std::vector<Channel> added_;  // for the thread to take up
+  std::thread thread_;
+};
+
+}  // namespace pset::launch

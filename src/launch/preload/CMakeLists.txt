@@ -1,0 +1,6 @@
+add_library(pset-preload MODULE connections.cpp finalize.cpp)
+set_target_properties(pset-preload PROPERTIES PREFIX ""
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+# It goes into other people's programs, so it brings no runtime along.
+target_compile_options(pset-preload PRIVATE -fno-sanitize=all -fno-threadsafe-statics -fno-exceptions)
+target_link_options(pset-preload PRIVATE -fno-sanitize=all -Wl,--as-needed)

@@ -1,0 +1,53 @@
+// Checks every answer that one process is given against the promises.
+#pragma once
+
+#include "client/calls.hpp"
+#include "sim/cluster.hpp"
+
+namespace pset::sim {
+
+// A call, and the state of the world when it began.
+struct Question {
+  Call call;
+  ProcessId asker;   // the id that it had then
+  Time asked;        // true time
+  Time asked_local;  // by the machine's clock
+  Epoch committed;
+  SetName changed;           // the last that a check had said to have a successor
+  bool retry = false;        // of a publish whose fate was unknown
+  bool interrupted = false;  // the process was frozen meanwhile
+};
+
+class AnswerChecker {
+ public:
+  AnswerChecker(Cluster& cluster, Machine machine) : cluster_(cluster), machine_(machine) {}
+
+  [[nodiscard]] Question ask(ProcessId self, const Call& call);
+  void check(ProcessId self, const Question& question, const Answer& answer);
+  void told_changed(const SetName& set) { changed_ = set; }
+  // The epoch of the newest view given.
+  [[nodiscard]] Epoch epoch() const { return view_ ? view_->epoch() : Epoch(); }
+
+ private:
+  void check_successor(const Question& question, const Answer& answer) const;
+  void check_marks(const Answer& answer);
+  void check_minority(const Question& question, const Answer& answer) const;
+  void check_publish(const Submission& submission, const Answer& answer);
+  void check_failed(RequestId request, pset_status said) const;
+  void check_lookup(const SetName& set, const Answer& answer) const;
+  void check_met(ProcessId self, const Answer& answer);
+  void check_superseded(ProcessId self, const SetName& set);
+  [[nodiscard]] Version mark(const std::string& name) const;
+
+  Cluster& cluster_;
+  const SetModel& truth_ = cluster_.sets();
+  Machine machine_;
+  ViewPointer view_;
+  SetName changed_;
+  std::map<std::string, Version> looked_up_;
+  std::map<SetName, uint64_t> collected_;    // the last meeting of each version
+  std::set<SetName> waived_;                 // it asked for a newer version instead
+  std::map<RequestId, pset_status> failed_;  // publishes of which the log had nothing yet
+};
+
+}  // namespace pset::sim
