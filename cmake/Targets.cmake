@@ -6,6 +6,7 @@ function(pset_library name)
   add_library(pset_${name} STATIC ${sources})
   target_link_libraries(pset_${name} PUBLIC ${ARGN})
   target_compile_options(pset_${name} PRIVATE -ffunction-sections)  # for pset_gather_hot_code
+  pset_precompiled(pset_${name})
 endfunction()
 
 # pset_gather_hot_code(TARGET): puts the functions that a wake-up runs side by side. Each page of

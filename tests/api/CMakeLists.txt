@@ -1,12 +1,9 @@
 # The contract of pset.h, checked through the shared library against real daemons. It is C++ so
 # that the sanitizers can watch the library's threads.
-find_package(GTest REQUIRED)
-
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(test_api ${sources})
-set_target_properties(test_api PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+pset_test_program(test_api)
 target_link_libraries(test_api PRIVATE pset::pset pset_local pset_agreement pset_layout_file GTest::gmock_main)
-target_include_directories(test_api PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(test_api PRIVATE PSETD="$<TARGET_FILE:psetd>")
 add_dependencies(test_api psetd)
 foreach(suite IN ITEMS Arguments Changes Computing Daemons Deaths Meetings Reads Threads Touch Values)

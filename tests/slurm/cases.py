@@ -334,7 +334,7 @@ def test_a_job_that_finishes_without_its_first_node_gives_back_the_others(submit
     assert job.restarts() == 0
 
 
-def test_but_only_after_its_grace(submit):
+def test_a_job_without_its_first_node_keeps_the_others_for_its_grace(submit):
     slow = 'until pset wait >/dev/null 2>&1; do sleep 1; done; sleep 14; touch results'
     job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", "sh", "-c", f'"$@" & {slow}', "sh",
                  *WORKER, tasks=2)

@@ -5,6 +5,7 @@ function(drill_library folder)
   add_library(pset_drill_${folder} STATIC ${sources})
   target_include_directories(pset_drill_${folder} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(pset_drill_${folder} PUBLIC ${ARGN})
+  pset_precompiled(pset_drill_${folder})
 endfunction()
 
 drill_library(rig pset_base Threads::Threads)
