@@ -17,6 +17,9 @@
 namespace pset::launch {
 namespace {
 
+constexpr std::string_view kStranded =
+    "most of the job's daemons have gone; it may have ended while this node was out of touch";
+
 class Launcher {
  public:
   Launcher(const Plan& plan, Descriptor signals, Scratch& scratch, Output& output,
@@ -35,7 +38,7 @@ class Launcher {
     while (true) {
       slots_->serve(current_time());
       crew_.serve(current_time());
-      serve_peers();
+      if (peers_.is_stranded()) events_.emplace_back(Unfit{fmt::format(kStranded)});
       // Before the failures that it may explain.
       if (interfaces_.take_change()) events_.emplace_front(Flapped{});
       events_.emplace_back(Tick{slots_->touch_until()});
@@ -47,17 +50,6 @@ class Launcher {
   }
 
  private:
-  void serve_peers() {
-    if (peers_.is_stranded()) {
-      events_.emplace_back(
-          Unfit{"most of the job's daemons have gone; it may have ended while this node was out of "
-                "touch"});
-    }
-    peers_.tend(slots_->touch_until());
-    if (!machine_.wants_survey()) return;
-    if (const std::optional<Deserted> deserted = peers_.look()) events_.emplace_back(*deserted);
-  }
-
   // True if anything was done, which may have made more to do.
   bool decide() {
     bool acted = false;
@@ -101,7 +93,6 @@ class Launcher {
     crew_.watch(poller);
     poller.add(signals_.get(), [this] { take_signals(); });
     poller.add(slots_->descriptor(), [] {});
-    if (machine_.wants_survey()) poller.add(peers_.descriptor(), [] {});
     poller.run(std::min(kTickInterval, crew_.longest_wait(current_time())));
   }
 

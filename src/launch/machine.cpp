@@ -35,8 +35,7 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   const bool slept = gap > policy_.longest_nap();
   if (slept) lost_touch_ = false;
   if (slept && phase_ == Phase::kRunning) stop_ranks();
-  const bool awaits_proof = phase_ == Phase::kStopped && is_desertion_unbroken();
-  if (!slept && !awaits_proof) in_phase_ += gap;
+  if (!slept) in_phase_ += gap;
   std::visit([&](auto& alternative) { on(alternative); }, event);
   return std::exchange(effects_, {});
 }
@@ -162,27 +161,9 @@ void Machine::on(Confirmed /*confirmed*/) {
     effects_.emplace_back(ReleaseRanks{});
   }
   if (phase_ != Phase::kStopped) return;
-  // Replaced ranks may have been saving their state for as long as there was no majority.
-  if (held_until_) held_until_ = clocks_.now + policy_.lease();
   if (std::exchange(lost_touch_, false) && uses_network_)
     doubtful_until_ = clocks_.now + kAftermath;
   continue_ranks();
-}
-
-// A scheduler that ends a job signals its daemons too, so no majority will ever speak again.
-void Machine::on(Deserted deserted) {
-  if (!wants_survey()) return;
-  if (!is_desertion_unbroken() || deserted.majority_seen > desertion_->noticed) {
-    desertion_.reset();
-    if (clocks_.now >= alone_until_) return;
-    desertion_ = {.noticed = clocks_.now};
-  }
-  desertion_->last = deserted.since;
-  // Launchers that wait to start a world may ride out a shorter outage, such as a quick restart.
-  if (deserted.since < desertion_->noticed + policy_.lease()) return;
-  deserted_until_ = deserted.since + policy_.lease();
-  alone_until_ = std::max(alone_until_, deserted_until_);
-  if (phase_ == Phase::kStopped && may_save_alone()) continue_ranks();
 }
 
 // Connections that were being made have failed by now, and an MPI library may wait for ever on one.
@@ -225,13 +206,8 @@ void Machine::on(Signalled signalled) {
 }
 
 void Machine::on(Tick tick) {
-  touch_until_ = tick.touch_until;
-  if (hears_the_job()) desertion_.reset();
-  if (phase_ == Phase::kRunning) {
-    alone_until_ = std::max(alone_until_, touch_until_ + Policy::kTimeToNotice);
-  }
   // In their grace a check may say CHANGED for ever, of a version that has only been foretold.
-  if (exit_status_ && clocks_.now >= touch_until_) lose_touch();
+  if (exit_status_ && clocks_.now >= tick.touch_until) lose_touch();
   if (phase_ == Phase::kRunning && held_until_ && clocks_.now >= *held_until_ &&
       !std::exchange(releasing_, true)) {
     effects_.emplace_back(Confirm{});
@@ -247,16 +223,6 @@ void Machine::on(Tick tick) {
   }
 }
 
-// It begins well before the node is out of touch, since it is of no use after a gap.
-bool Machine::wants_survey() const {
-  return (phase_ == Phase::kRunning || phase_ == Phase::kStopped) && !job_over_ &&
-         (clocks_.now < alone_until_ || is_desertion_unbroken()) && !hears_the_job();
-}
-
-bool Machine::hears_the_job() const {
-  return touch_until_ >= clocks_.now + 2 * policy_.ride_through;
-}
-
 bool Machine::has_same_members(const World& next) const {
   return worlds_ > 0 && next.restarts == world_.restarts + 1 && next.shape == world_.shape;
 }
@@ -267,15 +233,6 @@ bool Machine::is_newcomer() const { return !has_run_ && !in_first_world_; }
 bool Machine::has_ranks() const { return phase_ >= Phase::kRunning && phase_ <= Phase::kKilling; }
 
 bool Machine::is_spokesman() const { return !world_.local.empty() && world_.local[0].rank == 0; }
-
-bool Machine::may_save_alone() const {
-  return exit_status_ && clocks_.now + Policy::kTimeToNotice < deserted_until_;
-}
-
-// A round of the survey may be slow, or come to nothing for a lost probe.
-bool Machine::is_desertion_unbroken() const {
-  return desertion_ && clocks_.now < desertion_->last + policy_.lease() - Policy::kTimeToNotice;
-}
 
 void Machine::note(Ending ending, Duration ago) {
   ending.wall_time = clocks_.wall_time - ago;
@@ -305,7 +262,7 @@ void Machine::arrive() {
 }
 
 void Machine::lose_touch() {
-  if (phase_ != Phase::kRunning || may_save_alone()) return;
+  if (phase_ != Phase::kRunning) return;
   lost_touch_ = true;
   stop_ranks();
 }
@@ -337,7 +294,7 @@ void Machine::leave(int status, int signal) {
   effects_.emplace_back(Linger{});
   effects_.emplace_back(SignalRanks{signal});
   // Ranks that we have stopped may be of a world that is over, so they still wait for a majority.
-  if (phase_ == Phase::kRunning || may_save_alone()) continue_ranks();
+  if (phase_ == Phase::kRunning) continue_ranks();
 }
 
 void Machine::quit() {

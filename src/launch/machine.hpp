@@ -5,9 +5,7 @@
 // runs on any member. If it also has the old world's shape, every launcher is still alive, and a
 // failure can't have been caused by a lost node. No timer takes part in that judgement. If it has
 // not, the next ranks start only when a launcher that is cut off has had to stop its own, and a
-// majority has confirmed their world after that. That wait begins anew after an outage. So a
-// launcher that has found no majority running ever since it lost touch, and for so long that all
-// others must have noticed, knows that no world has followed its own.
+// majority has confirmed their world after that.
 #pragma once
 
 #include <map>
@@ -79,12 +77,6 @@ struct Confirmed {};
 // Another answer: the daemon runs, and has looked for a majority in vain.
 struct Isolated {};
 
-// Too many daemons' ports have refused calls, all made since then, for a majority to be running.
-struct Deserted {
-  Time since;
-  Time majority_seen;  // the last time that they did not
-};
-
 struct JobEnded {
   int status = 0;
   std::string message;
@@ -107,9 +99,8 @@ struct Tick {
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-using Event =
-    std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, Halted, RanksGone, Checked,
-                 Confirmed, Isolated, Deserted, JobEnded, Unfit, Signalled, Tick>;
+using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, Halted, RanksGone,
+                           Checked, Confirmed, Isolated, JobEnded, Unfit, Signalled, Tick>;
 
 // ---- Effects ----
 
@@ -189,8 +180,6 @@ class Machine {
 
   // The last that was started.
   [[nodiscard]] const World& world() const { return world_; }
-  // Whether to look out for Deserted.
-  [[nodiscard]] bool wants_survey() const;
 
  private:
   enum class Phase : uint8_t {
@@ -213,7 +202,6 @@ class Machine {
   void on(Checked checked);
   void on(Confirmed);
   void on(Isolated);
-  void on(Deserted deserted);
   void on(const JobEnded& ended);
   void on(const Unfit& unfit);
   void on(Signalled signalled);
@@ -223,9 +211,6 @@ class Machine {
   [[nodiscard]] bool is_newcomer() const;
   [[nodiscard]] bool has_ranks() const;
   [[nodiscard]] bool is_spokesman() const;
-  [[nodiscard]] bool may_save_alone() const;
-  [[nodiscard]] bool hears_the_job() const;
-  [[nodiscard]] bool is_desertion_unbroken() const;
   [[nodiscard]] std::optional<End> judge(const Met& met);
   void note(Ending ending, Duration ago = {});
   void fail(const Ending& ending, Duration ago);
@@ -243,12 +228,6 @@ class Machine {
     Time until;  // the old members have had the time to try
   };
 
-  // A series of Deserted, which began while no later world could run.
-  struct Desertion {
-    Time noticed;
-    Time last;  // its `since`
-  };
-
   Policy policy_;
   Crashes crashes_;
   Phase phase_ = Phase::kWaiting;
@@ -263,11 +242,7 @@ class Machine {
   Time unsettled_until_;            // that of Flapped, in whichever world
   std::optional<Time> held_until_;  // no rank of an earlier world runs after this
   bool releasing_ = false;          // that time has come, and a majority has been asked
-  Time touch_until_;                // as of the last Tick
-  Time alone_until_;                // no rank of a later world runs before this
-  Time deserted_until_;             // the same, as far as it follows from Deserted alone
   bool has_newcomers_ = false;      // some world has had, and they may still be new
-  std::optional<Desertion> desertion_;
   std::optional<Doubt> doubt_;
   bool in_first_world_ = false;  // of the job, this launcher had a part
   bool has_run_ = false;         // ranks of an earlier world did, here

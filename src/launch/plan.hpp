@@ -43,9 +43,6 @@ struct Plan {
   Duration patience = std::chrono::seconds(60);
   // Those of the first processes to attach to the job. It may take a while.
   std::function<std::vector<std::string>()> contacts_in_order;
-  // Whether one of a few of those voters tells of a change of the roster after that entry. It takes
-  // up to half a second, and is called on another thread.
-  std::function<bool(JobId, std::vector<Address>, Index)> hears_of_new_roster;
 };
 
 }  // namespace pset::launch

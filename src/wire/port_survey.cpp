@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kAskedFirst = 16;
 constexpr size_t kAskedForARefusal = 4;
-constexpr size_t kAskedAtOnce = 256;
+constexpr size_t kLargestSample = 256;
 constexpr Duration kRoundInterval = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -30,7 +30,7 @@ class PortSurvey::Greeting final : private Stream {
     std::string unsent;
     const bool refused = !handshake_.receive(bytes, unsent);
     close();
-    survey_.count(refused, true);
+    survey_.count(refused);
   }
   void on_error(int /*error*/) override { close(); }
 
@@ -39,14 +39,13 @@ class PortSurvey::Greeting final : private Stream {
   Handshake handshake_;
 };
 
-PortSurvey::PortSurvey(Address self, std::vector<Address> voters, Proof proof)
-    : voters_(std::move(voters)), proof_(proof) {
+PortSurvey::PortSurvey(Address self, std::vector<Address> voters) : voters_(std::move(voters)) {
+  std::ranges::shuffle(voters_, random_);
+  voters_.resize(std::min(voters_.size(), kLargestSample));
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
   prober_.emplace(&loop_, self, [this, self](const Prober::Answer& answer) {
     if (!round_ || answer.asked < round_->began) return;
-    if (!answer.listening || !identity_ || answer.from == self) {
-      return count(!answer.listening, answer.from != self);
-    }
+    if (!answer.listening || !identity_ || answer.from == self) return count(!answer.listening);
     greetings_.emplace_back(*this, *identity_, answer.from);
     round_->last_asked = current_time();
   });
@@ -59,13 +58,12 @@ PortSurvey::~PortSurvey() {
   uv_loop_close(&loop_);
 }
 
-void PortSurvey::count(bool refused, bool by_other) {
+void PortSurvey::count(bool refused) {
   ++round_->answered;
   if (refused) ++round_->refused;
-  if (!refused && by_other) round_->other_listens = true;
 }
 
-std::optional<Time> PortSurvey::look() {
+bool PortSurvey::finds_no_majority() {
   take_answers();
   const Time now = current_time();
   if (!round_ && now >= next_round_ && !voters_.empty()) {
@@ -73,13 +71,13 @@ std::optional<Time> PortSurvey::look() {
     round_ = Round{now};
     next_round_ = now + kRoundInterval;
   }
-  if (!round_) return found_;
-  for (size_t count = 0; count < kAskedAtOnce && round_->asked < wanted(); ++count) {
+  if (!round_) return half_refused_;
+  while (round_->asked < wanted()) {
     prober_->probe(now, voters_[round_->asked++]);
     round_->last_asked = now;
   }
   take_answers();
-  return found_;
+  return half_refused_;
 }
 
 void PortSurvey::take_answers() {
@@ -90,11 +88,8 @@ void PortSurvey::take_answers() {
   const bool half = 2 * round_->refused >= voters_.size();
   const bool awaited =
       round_->answered < round_->asked && now < round_->last_asked + ProberLimits().patience;
-  const bool decided = proof_ == Proof::kHalfRefuse ? half : round_->other_listens;
-  if (!decided && (awaited || round_->asked < wanted())) return;
-  const bool none = half && (proof_ == Proof::kHalfRefuse || !round_->other_listens);
-  found_ = none ? std::optional(round_->began) : std::nullopt;
-  if (2 * (round_->answered - round_->refused) > round_->asked) majority_seen_ = now;
+  if (!half && (awaited || round_->asked < wanted())) return;
+  half_refused_ = half;
   round_.reset();
   greetings_.clear();
 }

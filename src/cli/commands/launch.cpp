@@ -1,7 +1,6 @@
 // pset launch, pset checkpoint
 #include <poll.h>
 
-#include <random>
 #include <thread>
 
 #include "base/api_handles.hpp"
@@ -10,7 +9,6 @@
 #include "cli/commands/empty_watch.hpp"
 #include "cli/daemons.hpp"
 #include "cli/history/job_log.hpp"
-#include "cli/history/remote_log.hpp"
 #include "cli/observer.hpp"
 #include "cli/run/launch_flags.hpp"
 #include "cli/run/local_cluster.hpp"
@@ -81,19 +79,6 @@ std::vector<std::string> contacts_in(const std::filesystem::path& dir) {
   return contacts;
 }
 
-bool hears_of_new_roster(const std::filesystem::path& dir, JobId job, std::vector<Address> voters,
-                         Index known) try {
-  constexpr int kTurns = 5;
-  std::ranges::shuffle(voters, std::minstd_rand(std::random_device()()));
-  RemoteLog log(must(read_job_note(dir)), job, std::move(voters), known);
-  for (int turn = 0; turn < kTurns && !log.has_new_roster(); ++turn) {
-    std::ignore = log.watch(launch::kTickInterval);
-  }
-  return log.has_new_roster();
-} catch (const Failure&) {
-  return true;  // it can't be ruled out
-}
-
 int launch(const Context& context, const LaunchOptions& options) {
   if (is_local_cluster(context.dir)) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is a whole cluster's; give one daemon's, such as {}",
@@ -126,7 +111,6 @@ int launch(const Context& context, const LaunchOptions& options) {
                          named_ranks(layout), status.roster_size, plan.slots, slots));
   }
   plan.contacts_in_order = [&] { return contacts_in(context.dir); };
-  plan.hears_of_new_roster = std::bind_front(hears_of_new_roster, context.dir);
   return must(launch::run_launcher(plan));
 }
 

@@ -127,13 +127,7 @@ void RemoteLog::learn(Time now, Address from, const SnapshotPart& part) {
   if (!parts) return;
   const SnapshotPointer snapshot = must(join(*parts));
   const Roster& roster = snapshot->roster;
-  size_t voters = 0;
-  const size_t before = peers_.size();
-  roster.voters().for_each([&](NodeId seat) {
-    add_once(peers_, roster.host(seat).address);
-    ++voters;
-  });
-  if (voters != before || peers_.size() != before) has_new_roster_ = true;
+  roster.voters().for_each([&](NodeId seat) { add_once(peers_, roster.host(seat).address); });
   end_ = must(decode<AppliedState>(snapshot->state)).directory.ended();
   known_ = snapshot->index;
   ask(now, from);
@@ -144,9 +138,7 @@ void RemoteLog::on_link_lost(Time /*now*/, Address peer) { unanswered_.erase(pee
 void RemoteLog::learn(const Entry& entry) {
   known_ = known_.next();
   if (entry.roster) {
-    const RosterChange& change = *entry.roster;
-    has_new_roster_ |= !change.retired.empty() || !change.expired.empty();
-    for (const NewSeat& seat : change.added) has_new_roster_ |= add_once(peers_, seat.host.address);
+    for (const NewSeat& seat : entry.roster->added) add_once(peers_, seat.host.address);
   }
   for (const Change& change : JobLog::batch_of(entry).changes) {
     if (change.end) end_ = change.end;

@@ -27,8 +27,6 @@ class RemoteLog final : private Transport::Receiver {
   [[nodiscard]] bool watch(Duration time);
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
   [[nodiscard]] bool has_job() const { return job_ != JobId(); }
-  // Whether a voter has come or gone since `known`, if `peers` were all the voters then.
-  [[nodiscard]] bool has_new_roster() const { return has_new_roster_; }
 
  private:
   void on_message(Time now, Address from, std::string_view body) override;
@@ -53,7 +51,6 @@ class RemoteLog final : private Transport::Receiver {
   Index known_;
   SnapshotFetch snapshot_;
   std::optional<End> end_;
-  bool has_new_roster_ = false;
 };
 
 }  // namespace pset::cli

@@ -338,32 +338,6 @@ def test_ranks_get_their_whole_grace_when_the_daemons_are_signalled_too(start_wo
     eventually(lambda: world.output.read_text().count("saved") == 6, 20)
 
 
-def test_ranks_get_their_whole_grace_if_their_launchers_port_is_taken(start_world, tmp_path):
-    subprocess.run(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", tmp_path / "taken.so"],
-                   check=True, text=True, input=r"""#define _GNU_SOURCE
-        #include <errno.h>
-        #include <string.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        int listen(int socket, int backlog) {
-          static int calls;
-          if (strcmp(program_invocation_short_name, "pset") || gettid() == getpid() || calls++)
-            return syscall(SYS_listen, socket, backlog);
-          write(2, "taken\n", 6);
-          errno = EADDRINUSE;
-          return -1;
-        }""")
-    worlds = []
-
-    def start(*flags, **options):
-        env = os.environ | {"LD_PRELOAD": str(tmp_path / "taken.so"),
-                            "ASAN_OPTIONS": "verify_asan_link_order=0"}
-        worlds.append(start_world(*flags, **options, env=env))
-        return worlds[0]
-    test_ranks_get_their_whole_grace_when_the_daemons_are_signalled_too(start, 2)
-    assert worlds[0].errors.read_text().count("taken") == 3
-
-
 def test_a_warning_between_two_worlds_reaches_the_next(start_world, shell_rank):
     world = start_world("--spare-nodes", 1, script='trap "echo warned" USR1' + shell_rank)
     old = world.ranks()[0]["pid"]
@@ -426,13 +400,3 @@ print("warned")"""])
     os.kill(world.launcher_pid(2), signal.SIGUSR1)
     os.kill(world.cluster.daemon_pid(2), signal.SIGCONT)
     eventually(lambda: world.output.read_text().count("warned") == 2, 20)
-
-
-def test_ranks_get_their_grace_though_their_node_is_signalled_last(start_world):
-    world = start_world("--grace", "1s", script=SAVING_RANK)
-    rank = world.ranks()[5]["pid"]
-    send(map(world.cluster.daemon_pid, (0, 1)), signal.SIGTERM)
-    eventually(lambda: is_stopped(rank))
-    send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
-    eventually(lambda: not stat_fields(rank))
-    assert "saved" in world.output.read_text()

@@ -93,13 +93,12 @@ class MachineTest : public testing::Test {
   }
 
   // Checks at each tick, as the launcher does.
-  std::string go_unheard(Duration time, bool deserted, pset_state state = PSET_STATE_UNCHANGED) {
+  std::string go_unheard(Duration time, pset_state state = PSET_STATE_UNCHANGED) {
     std::string words;
     for (const Time end = clocks_.now + time; clocks_.now < end;) {
       words += run_for(kTickInterval);
       const bool out = state == PSET_STATE_UNCHANGED && clocks_.now >= *touch_until_;
       words += step(Checked{out ? PSET_STATE_OUT_OF_TOUCH : state});
-      if (deserted && machine_.wants_survey()) words += step(Deserted{clocks_.now, majority_seen_});
     }
     return words;
   }
@@ -108,7 +107,6 @@ class MachineTest : public testing::Test {
   Clocks clocks_;
   Ending brought_;
   std::optional<Time> touch_until_;
-  Time majority_seen_;
   bool held_ = false;
   uint64_t restarts_ = 0;
   std::optional<int64_t> checkpoint_;
@@ -289,15 +287,6 @@ TEST_F(MachineTest, AWorldWaitsUntilLostLaunchersHaveHadToStopTheirRanks) {
   EXPECT_EQ(step(Confirmed{}), "release");
 }
 
-TEST_F(MachineTest, ThatWaitBeginsAnewAfterAnOutage) {
-  restarts_ = 3;
-  begin();
-  EXPECT_EQ(run_for(1700ms), "confirm");
-  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
-  EXPECT_EQ(step(Confirmed{}), "CONT");
-  await_release();
-}
-
 TEST_F(MachineTest, AVersionThatNoLauncherAskedForExplainsAnAbort) {
   begin();
   EXPECT_EQ(step(RankFailed{Kind::kAborted, 2, 14}), "kill");
@@ -404,56 +393,16 @@ TEST_F(MachineTest, RanksUseTheirGraceOnlyWhileInTouch) {
   EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
   EXPECT_EQ(step(Confirmed{}), "CONT");
   hear_last();
-  EXPECT_EQ(go_unheard(1400ms, false, PSET_STATE_CHANGED), "");
-  EXPECT_EQ(go_unheard(100ms, false, PSET_STATE_CHANGED), "STOP confirm");
+  EXPECT_EQ(go_unheard(1400ms, PSET_STATE_CHANGED), "");
+  EXPECT_EQ(go_unheard(100ms, PSET_STATE_CHANGED), "STOP confirm");
 }
 
-TEST_F(MachineTest, RanksUseTheirGraceWhileNoMajorityRuns) {
+TEST_F(MachineTest, StoppedRanksGetNoGraceWithoutAMajority) {
   begin();
   hear_last();
-  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
-  EXPECT_EQ(go_unheard(2200ms, true), "STOP confirm");
-  EXPECT_EQ(go_unheard(100ms, true), "CONT");
-  EXPECT_EQ(go_unheard(5s, true), "");
-  EXPECT_EQ(go_unheard(1500ms, false), "STOP confirm");
-}
-
-TEST_F(MachineTest, AQuickRestartOfAMajorityGivesNoGrace) {
-  begin();
-  hear_last();
-  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
-  EXPECT_EQ(go_unheard(1s, false), "");
-  EXPECT_EQ(go_unheard(400ms, true), "");
-  EXPECT_EQ(go_unheard(100ms, false), "STOP confirm");
-  EXPECT_EQ(go_unheard(500ms, false), "");
-  majority_seen_ = clocks_.now;
-  EXPECT_EQ(go_unheard(5s, true), "") << "nor does a later outage";
-}
-
-TEST_F(MachineTest, TheWaitForProofTakesNoneOfTheGrace) {
-  begin();
-  hear_last();
-  EXPECT_EQ(go_unheard(1500ms, true), "STOP confirm");
+  EXPECT_EQ(go_unheard(1500ms), "STOP confirm");
   EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
-  EXPECT_EQ(go_unheard(300ms, false), "");
-  EXPECT_EQ(go_unheard(500ms, true), "CONT");
-  EXPECT_EQ(go_unheard(9900ms, true), "");
-  EXPECT_EQ(go_unheard(100ms, true), "kill");
-}
-
-TEST_F(MachineTest, StoppedRanksGetTheirGraceIfNoMajorityHasRunSince) {
-  begin();
-  hear_last();
-  EXPECT_EQ(go_unheard(30s, true), "STOP confirm");
-  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM CONT");
-}
-
-TEST_F(MachineTest, StoppedRanksGetNoneIfAnotherWorldMayHaveRun) {
-  begin();
-  hear_last();
-  EXPECT_EQ(go_unheard(1700ms, false), "STOP confirm");
-  EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
-  EXPECT_EQ(go_unheard(5s, true) + step(Deserted{clocks_.now}), "");
+  EXPECT_EQ(go_unheard(10s), "kill");
 }
 
 TEST_F(MachineTest, StoppedRanksOfTheJobsLastWorldGetTheirGrace) {
