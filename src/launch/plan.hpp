@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "launch/leftovers.hpp"
 #include "launch/machine.hpp"
 
 namespace pset::launch {
@@ -39,6 +40,8 @@ struct Plan {
   Duration frozen_limit = std::chrono::seconds(5);
   // For a rank that has loaded an MPI library to call us; 0 for no limit.
   Duration init_limit = std::chrono::minutes(5);
+  Duration linger = kDefaultLinger;
+  bool warn_wrapper = false;  // and not the program
   // For a daemon that has gone to come back.
   Duration patience = std::chrono::seconds(60);
   // Those of the first processes to attach to the job. It may take a while.

@@ -69,6 +69,7 @@ launch::Program parse_program(const std::string& text) {
 }  // namespace
 
 std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::string& default_slots) {
+  add_duration(app, "--linger", linger, "How long what a rank leaves running may go on");
   return {
       app.add_option("--slots", slots, fmt::format("Ranks that a node can run [{}]", default_slots))
           ->check(CLI::Range(1U, launch::kMaxSlots)),
@@ -78,6 +79,8 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
           ->type_name("SET=COMMAND")
           ->allow_extra_args(false),
       app.add_flag("--label", label, "Begin each line of output with its rank"),
+      app.add_flag("--warn-wrapper", warn_wrapper,
+                   "Pass SIGUSR1 and its like to a rank's wrapper, not to its program"),
       app.add_option("--max-crashes", max_crashes, "Crashes without progress that end the job")
           ->check(CLI::Range(1U, 1'000'000U))
           ->capture_default_str(),
@@ -94,6 +97,8 @@ std::vector<std::string> LaunchFlags::words() const {
   words.push_back("--shared-file=" + launch::path_of(shared));
   if (!set.empty()) words.push_back("--set=" + set);
   for (const std::string& program : programs) words.push_back("--program=" + program);
+  words.push_back("--linger=" + format_duration(linger));
+  if (warn_wrapper) words.emplace_back("--warn-wrapper");
   if (label) words.emplace_back("--label");
   return words;
 }
@@ -125,7 +130,9 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .programs = all_programs(program),
                     .label = label,
                     .policy = {.max_crashes = max_crashes},
-                    .init_limit = init_limit};
+                    .init_limit = init_limit,
+                    .linger = linger,
+                    .warn_wrapper = warn_wrapper};
   must(check_name(plan.set));
   for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);
   check_programs(plan, sets);

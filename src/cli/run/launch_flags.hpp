@@ -17,8 +17,10 @@ struct LaunchFlags {
   bool label = false;
   uint32_t max_crashes = launch::Policy().max_crashes;
   Duration init_limit = launch::Plan().init_limit;
+  Duration linger = launch::kDefaultLinger;
+  bool warn_wrapper = false;
 
-  // Returns the options that it adds.
+  // Returns the options that it adds, but for --linger, which applies without MPI too.
   std::vector<CLI::Option*> add_flags(CLI::App& app, const std::string& default_slots);
   // The same flags as words, for `pset launch`.
   [[nodiscard]] std::vector<std::string> words() const;
