@@ -58,13 +58,15 @@ def event(at_s, action, **keys):
 class Drill:
     def __init__(self, folder):
         self.folder = folder
+        self.cluster_table = "[cluster]"
         self.disks = folder / "disks"
         self.scenario = folder / "scenario.toml"
         self.report_file = folder / "report.json"
         self.history_file = folder / "history.jsonl"
 
     def command(self, duration_s, *parts):
-        self.scenario.write_text(JOB.format(duration_s=duration_s) + "".join(parts))
+        job = JOB.format(duration_s=duration_s).replace("[cluster]", self.cluster_table)
+        self.scenario.write_text(job + "".join(parts))
         return [DRILL, "run", self.scenario, "--dir", self.disks, "--report", self.report_file,
                 "--history", self.history_file]
 
@@ -100,10 +102,10 @@ def drill():
 
 def processes_that_name(folder):
     found = []
-    for command_line in Path("/proc").glob("[0-9]*/cmdline"):
+    for pid in filter(str.isdigit, os.listdir("/proc")):  # a glob can fail on one that is exiting
         try:
-            if os.fsencode(folder) in command_line.read_bytes():
-                found.append(int(command_line.parent.name))
+            if os.fsencode(folder) in Path(f"/proc/{pid}/cmdline").read_bytes():
+                found.append(int(pid))
         except OSError:
             pass  # it has just ended
     return found
@@ -293,3 +295,12 @@ def test_random_scenarios_pass(tmp_path):
     done = subprocess.run(campaign, capture_output=True, text=True, timeout=300)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "2 passed, 0 failed" in done.stdout
+
+
+def test_members_that_check_rebuild_once_a_stalled_one_has_woken(drill):
+    drill.cluster_table += "\nchecks = true\nnode_timeout_s = 3"
+    drill.run(3, LOAD, event(0.9, "pause_node", nodes=[1], for_s=0.8),
+              event(1, "kill_process", count=1, set="ocean", excluding="coordinator"))
+    events = json.loads(drill.report_file.read_text())["events"]
+    crash, = (entry for entry in events if entry["do"] == "kill_process")
+    assert crash["at_s"] + crash["repaired_ms"] / 1000 >= 1.69

@@ -314,6 +314,12 @@ TEST_F(Checker, ADeathIsTimedFromItselfThoughOtherStrikesFollow) {
   EXPECT_THAT(broken(), ElementsAre("agreed_within_s"));
 }
 
+TEST_F(Checker, ARepairLastsUntilAStalledMemberHasItsOutcome) {
+  fault(FaultKind::kDaemonFrozen, {3}, 2.025, 2.225);
+  last(Op::kRebuild, 3).end = at(2.23);
+  EXPECT_EQ(report().json["events"][0]["repaired_ms"], 230);
+}
+
 TEST_F(Checker, CountsElectionsAndRefusalsOnTheMajoritysSide) {
   history.job.expect.max_elections = history.job.expect.max_refusals = 0;
   EXPECT_THAT(broken(), IsEmpty());

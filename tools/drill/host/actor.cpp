@@ -6,6 +6,7 @@ namespace pset::drill {
 namespace {
 
 constexpr Nanos kRest = std::chrono::milliseconds(50);
+constexpr Nanos kLongerThanAnAlarm = std::chrono::milliseconds(400);
 constexpr uint64_t kValueRange = 1000000;
 constexpr uint64_t kNodesPerVariedNode = 8;
 
@@ -53,6 +54,7 @@ bool Actor::collect_attach() {
 void Actor::drop_out() {
   id_ = 0;
   wait_ = {};
+  reads_change_at_ = kForever;
   for (Meeting& meeting : meetings_) meeting = {};
   met_before_ = std::move(held_);
   homes_.reset();
@@ -82,6 +84,10 @@ void Actor::receive(Outcome& outcome) {
 
 void Actor::hold(SnapshotPointer snapshot, Nanos time) {
   if (held_ && held_->epoch >= snapshot->epoch) return;
+  if (const pset_set* old = checked_set();
+      old != nullptr && pset_set_version(old) != pset_set_version(snapshot->groups[0].get())) {
+    reads_change_at_ = kForever;
+  }
   held_ = std::move(snapshot);
   SlotState& state = stage_.board.slot(slot_);
   show_rebuilding();
@@ -95,9 +101,13 @@ void Actor::hold(SnapshotPointer snapshot, Nanos time) {
 bool Actor::collect_view() {
   auto outcome = wait_.poll();
   if (!outcome) return false;
-  receive(*outcome);
-  if (!outcome->call.ok() && id_ != 0) rest();
+  take_view(*outcome);
   return true;
+}
+
+void Actor::take_view(Outcome& outcome) {
+  receive(outcome);
+  if (!outcome.call.ok() && id_ != 0) rest();
 }
 
 bool Actor::collect_meetings() {
@@ -182,8 +192,49 @@ bool Actor::start_meetings() {
     arrive(meetings_[group], stage_.job().groups[group]);
     started = true;
   }
+  if (const pset_set* set = checked_set()) started |= rebuild_if_changed(set);
   if (started) show_rebuilding();
   return started;
+}
+
+const pset_set* Actor::checked_set() const {
+  return stage_.job().cluster.checks && held_ ? held_->groups[0].get() : nullptr;
+}
+
+// As in the README's loop, a spare waits in pset_rebuild, and a member calls it after a check.
+bool Actor::rebuild_if_changed(const pset_set* set) {
+  if (!can_call() || meetings_[0].pending.active()) return false;
+  const bool due = contains(set, id_) ? pset_check(process(), set) == PSET_STATE_CHANGED
+                                      : homes_ && homes_->empty();
+  if (due) arrive(meetings_[0], stage_.job().groups[0]);
+  return due;
+}
+
+// The checks need every process to follow the views. But a wait for a version that is only foretold
+// cuts its alarm short, so a process that no meeting gives that version reads it later.
+bool Actor::poll_view(const pset_set* set) {
+  if (pset_check(process(), set) == PSET_STATE_CHANGED) {
+    reads_change_at_ = std::min(reads_change_at_, now() + kLongerThanAnAlarm);
+    if (now() < reads_change_at_) return false;
+    wait_for_view();
+    return true;
+  }
+  // A request that is ready at once would make the descriptor readable, and the host would spin.
+  Call call{.op = Op::kWait, .slot = slot_, .begin = now()};
+  pset_result result{};
+  call.status = pset_wait(process(), 0, &result);
+  if (call.status == PSET_TIMED_OUT) return false;
+  call.end = now();
+  if (result.view != nullptr) call.epoch = pset_view_epoch(result.view);
+  Outcome outcome{call, ViewHandle(result.view), SetHandle(result.set)};
+  take_view(outcome);
+  return true;
+}
+
+void Actor::wait_for_view() {
+  wait_ = Pending({.op = Op::kWait, .slot = slot_}, [&](pset_request** request) {
+    return pset_wait_start(process(), PSET_FOREVER, request);
+  });
 }
 
 void Actor::show_rebuilding() {
@@ -191,6 +242,7 @@ void Actor::show_rebuilding() {
   for (size_t group = 0; held_ && group < held_->groups.size(); ++group) {
     const Pending& pending = meetings_[group].pending;
     rebuilding |= pending.active() && pending.call().op == Op::kRebuild &&
+                  contains(held_->groups[group].get(), id_) &&
                   pset_set_vacancies(held_->groups[group].get()) == 0;
   }
   stage_.board.slot(slot_).rebuilding.store(rebuilding, std::memory_order_relaxed);
@@ -200,10 +252,10 @@ bool Actor::start_waiting() {
   if (resting_until_ != kForever || attach_.active() || wait_.active()) return false;
   if (id_ == 0) {
     start_attach();
+  } else if (const pset_set* set = checked_set()) {
+    return poll_view(set);
   } else {
-    wait_ = Pending({.op = Op::kWait, .slot = slot_}, [&](pset_request** request) {
-      return pset_wait_start(process(), PSET_FOREVER, request);
-    });
+    wait_for_view();
   }
   return true;
 }

@@ -34,8 +34,10 @@ class Actor {
   // Whether start_meetings() would come to a meeting that can be completed.
   [[nodiscard]] bool is_about_to_meet() const;
 
-  // After a failed call the actor rests until then; kForever if it is not resting.
-  [[nodiscard]] Nanos resting_until() const { return resting_until_; }
+  // When it needs a turn though nothing has happened, as after its rest from a failed call.
+  [[nodiscard]] Nanos deadline() const {
+    return resting_until_ != kForever || wait_.active() ? resting_until_ : reads_change_at_;
+  }
   void stop_resting(Nanos time);
 
   // Records the outcome of one of this process's calls, and acts on its view or its eviction.
@@ -63,6 +65,8 @@ class Actor {
   void start_attach();
   void drop_out();
   void hold(SnapshotPointer snapshot, Nanos time);
+  void take_view(Outcome& outcome);
+  void wait_for_view();
   void rest();
   [[nodiscard]] bool can_call() const { return id_ != 0 && resting_until_ == kForever; }
   // The group's set, if it has a version that the actor is free to consider and has not yet.
@@ -72,6 +76,10 @@ class Actor {
   void arrive(Meeting& meeting, uint32_t set);
   void meet_with_held(Meeting& meeting, uint32_t set);
   void show_rebuilding();
+  // The version that it holds of the set that it checks; null if it does not check.
+  [[nodiscard]] const pset_set* checked_set() const;
+  bool rebuild_if_changed(const pset_set* set);
+  bool poll_view(const pset_set* set);
 
   const Stage& stage_;
   uint32_t slot_;
@@ -84,6 +92,7 @@ class Actor {
   SnapshotPointer held_;
   SnapshotPointer met_before_;  // it went out; a rejoin does not give this view again
   Nanos resting_until_ = kForever;
+  Nanos reads_change_at_ = kForever;         // see poll_view()
   std::optional<std::set<uint32_t>> homes_;  // the share and sample sets that it is in
 };
 

@@ -92,7 +92,7 @@ void Host::sleep() {
   Nanos deadline = std::min(errands_.deadline(), reader_.deadline());
   pset_process* process = nullptr;
   for (const Actor& actor : actors_) {
-    deadline = std::min(deadline, actor.resting_until());
+    deadline = std::min(deadline, actor.deadline());
     if (process == nullptr) process = actor.process();
   }
   pollfd waits[] = {{doorbell_, POLLIN, 0},

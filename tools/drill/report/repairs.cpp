@@ -46,9 +46,22 @@ Nanos Repairs::rebuilt(uint32_t set, uint64_t epoch) const {
   const Nanos held = meeting->second.front()->end;
   Nanos last = held;
   for (const Call* call : meeting->second) {
-    if (evidence_.timeline.is_connected(call->slot, held, call->end)) last = call->end;
+    if (!was_long_out(call->slot, held, call->end)) last = call->end;
   }
   return last;
+}
+
+// A program waits for a member that stalls, so a stall counts. A longer outage is a fault of its
+// own.
+bool Repairs::was_long_out(uint32_t slot, Nanos from, Nanos until) const {
+  const Timeline& timeline = evidence_.timeline;
+  for (const Periods* periods : {&timeline.slot(slot).frozen, &timeline.node_of(slot).away}) {
+    for (auto period = periods->last_by(until); period && period->until >= from;
+         period = periods->last_by(period->from - Nanos(1))) {
+      if (period->until - period->from >= evidence_.job.cluster.node_timeout) return true;
+    }
+  }
+  return timeline.slot(slot).dead.touches(from, until);
 }
 
 }  // namespace pset::drill

@@ -66,6 +66,8 @@ Json report_spread(const Json& events) {
       values[event["do"]]["repaired_ms"].push_back(event["repaired_ms"]);
     if (event.contains("burst") && !bursts.emplace(event["do"], event["burst"]).second) continue;
     for (const char* key : {"view_ms", "rebuilt_ms", "answered_ms", "max_messages"}) {
+      // It counts from a burst's last strike, which may be a stall long after the death.
+      if (key == std::string_view("rebuilt_ms") && event.contains("repaired_ms")) continue;
       if (event.contains(key)) values[event["do"]][key].push_back(event[key]);
     }
   }

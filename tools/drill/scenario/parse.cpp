@@ -14,7 +14,7 @@ constexpr uint32_t kMostProcessesPerNode = 1024;
 
 ClusterSpec parse_cluster(const Section& section) {
   section.allow({"nodes", "spare_nodes", "processes_per_node", "nodes_per_rack", "node_timeout_s",
-                 "process_timeout_s"},
+                 "process_timeout_s", "checks"},
                 "[cluster]");
   section.require({"nodes"});
   const Settings defaults;
@@ -28,6 +28,7 @@ ClusterSpec parse_cluster(const Section& section) {
       section.seconds("node_timeout_s", 0.2, 86400).value_or(defaults.node_timeout);
   cluster.process_timeout =
       section.seconds("process_timeout_s", 0.1, 86400).value_or(defaults.process_timeout);
+  cluster.checks = section.flag("checks").value_or(false);
   return cluster;
 }
 
@@ -139,6 +140,9 @@ Scenario parse_document(const Section& top, const std::string& file) {
     section.allow({"sets"}, "[[rebuild]]");
     section.require({"sets"});
     scenario.rebuilds.push_back(find_sets(scenario, section, "sets"));
+  }
+  if (scenario.cluster.checks && scenario.rebuilds.size() != 1) {
+    top.table("cluster")->refuse("checks", "needs exactly one [[rebuild]]");
   }
   for (const Section& section : top.tables("load")) {
     scenario.loads.push_back(parse_load(section, scenario));
