@@ -5,6 +5,7 @@
 #include <cctype>
 #include <charconv>
 #include <optional>
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -116,11 +117,18 @@ std::string close_up(std::string_view line) {
   return text;
 }
 
+// As in "n2:16".
+bool has_count_or_port(std::string_view word) {
+  const size_t colon = word.rfind(':');
+  return colon != kNowhere && parse_number(word.substr(colon + 1));
+}
+
 // What a line of a hosts file says of its hosts.
 struct Details {
   std::string_view rack;
   std::string_view address;
-  std::string_view number;  // a rack, or Open MPI's short form of `slots`
+  std::string_view number;      // a rack, or Open MPI's short form of `slots`
+  std::set<std::string> given;  // keys; the empty one stands for a number
 
   Result<> add(std::string_view word) {
     // How many processes an MPI launcher is to start there, and how. Its `port` is that of ssh.
@@ -149,7 +157,14 @@ struct Details {
     if (word.size() > kMaxNameBytes) {
       return too_long();
     }
-    if (parse_number(word)) {
+    // "n1 16 n2 16" would be one host, in a rack called n2.
+    const bool is_count = parse_number(word).has_value();
+    if ((is_count || equals != kNowhere) && !given.insert(is_count ? "" : key).second) {
+      return fail(PSET_BAD_ARGUMENT,
+                  "{:?} is a second {} on this line; give each host its own line", word,
+                  is_count ? "count" : key);
+    }
+    if (is_count) {
       number = word;
     } else if (rack.empty() && (equals == kNowhere || (key == "rack" && !word.ends_with('=')))) {
       rack = word.substr(equals + 1);
@@ -197,6 +212,12 @@ class HostCollector {
     Details details;
     for (const std::string_view word : std::span(words).subspan(1)) {
       if (Result<> added = details.add(word); !added) return added;
+    }
+    if (has_count_or_port(words[0]) && has_count_or_port(details.rack) &&
+        !details.given.contains("rack")) {
+      return fail(PSET_BAD_ARGUMENT,
+                  "{:?} is a second host on this line; give it its own line, or write rack={}",
+                  details.rack, details.rack);
     }
     return add_list(words[0], details);
   }

@@ -84,6 +84,16 @@ TEST(Hosts, OpenMpisOtherCommentsAndExclusionsAreRefused) {
   }
 }
 
+TEST(Hosts, ASecondHostOnALineIsNotTakenForARack) {
+  for (const char* line : {"n1 16 n2 16", "n1 16 8", "n1 slots=16 n2 slots=16", "n1:16 n2:16",
+                           "n1:7001 n1:7002", "n1 address=a n2 address=b"}) {
+    EXPECT_ERROR(parse_hosts_file(fmt::format("n0\n{}\n", line), "hosts"), "hosts:2: ");
+    EXPECT_ERROR(parse_hosts_file(line, "hosts"), "its own line");
+  }
+  EXPECT_THAT(lines_of("n1 r1 16\nn2 row:2\nn3:16 rack=row:3"),
+              ElementsAre("n1 n1 7000 r1", "n2 n2 7000 row:2", "n3 n3 7000 row:3"));
+}
+
 TEST(Hosts, WhatFollowsAUserMustBeAHostToo) {
   for (const char* file : {"me@^n1\n", "me@\n", "me@:7000\n"}) {
     EXPECT_ERROR(parse_hosts_file(file, "hosts"), "is not a host's name");
