@@ -33,6 +33,7 @@ void add_directory(admin::Status& status, const Directory& directory) {
   status.live = directory.live_count();
   status.spares = directory.spare_count();
   status.held = directory.held();
+  status.input = directory.input();
   status.drained = directory.drained();
   status.ended = directory.ended();
   directory.view().for_each([&](const SetPointer& set) {

@@ -131,8 +131,11 @@ struct Change {
   std::vector<Emptied> emptied;
   std::optional<Duration> delay;  // after its entry's time, if the entry waited for it; for readers
   std::optional<Disbanded> disbanded;
+  std::optional<InputMark> input;  // that a launched world's rank 0 is given
+  Runs released;                   // launchers' slots that become spares again
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
-              kept, boots, families, origin, values_stay, emptied, delay, disbanded)
+              kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
+              released)
 };
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "directory/family.hpp"
+
 namespace pset {
 namespace {
 
@@ -45,7 +47,10 @@ Result<> Directory::apply_layout(const Layout& layout) {
   layout_ = layout;
   layout_ranks_ = named_ranks(layout);
   layout_sets_made_ = 0;
-  for (const LayoutSet& set : layout.sets) layout_names_.push_back(set.name);
+  for (const LayoutSet& set : layout.sets) {
+    layout_names_.push_back(set.name);
+    if (set.family) layout_families_[set.name] = family_named(*set.family);
+  }
   return {};
 }
 
@@ -97,6 +102,11 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
   for (const Enlisted& enlisted : change.enlisted) {
     if (Result<> done = apply_enlisted(enlisted, time); !done) return done;
   }
+  for (const Run& run : change.released) {
+    for (uint32_t position = 0; position < run.count; ++position) {
+      if (Result<> done = processes_.release(ProcessId(run.at(position))); !done) return done;
+    }
+  }
   return {};
 }
 
@@ -139,6 +149,7 @@ void Directory::apply_values(const Change& change) {
 Result<> Directory::apply_controls(const Change& change) {
   if (change.end && !ended_) ended_ = change.end;
   if (change.hold) held_ = change.hold->held;
+  if (change.input) input_ = change.input;
   if (!change.drain) return {};
   const Drain& drain = *change.drain;
   if (drain.node.value >= kMaxNodes) {

@@ -37,6 +37,10 @@ class Directory {
   [[nodiscard]] uint32_t spare_count() const { return processes_.spare_count(); }
   // Of the sets that the layout has named.
   [[nodiscard]] const std::vector<std::string>& layout_names() const { return layout_names_; }
+  // By name, of those of them for which it gives one.
+  [[nodiscard]] const std::map<std::string, Family>& layout_families() const {
+    return layout_families_;
+  }
   // Null unless the set has no member left. Entries from before log format 5 don't tell.
   [[nodiscard]] const Emptied* emptied(const std::string& name) const;
   // The last such mark. It also counts as `lost` once a member of a deleted set has failed or been
@@ -45,6 +49,8 @@ class Directory {
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
+  // Of what a launched world's rank 0 was last given to read; nothing if none had any input.
+  [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
   // The last value that a meeting on this name agreed on, or that was kept for it, whether or not
   // its set has been deleted since; PSET_NO_VALUE if there is none.
   [[nodiscard]] int64_t kept_value(const std::string& name) const;
@@ -115,13 +121,15 @@ class Directory {
   std::map<std::string, Emptied> emptied_;
   std::optional<Disbanded> disbanded_;
   RunTable<uint32_t> outlived_sets_;  // 1 for the last members of deleted sets
+  std::optional<InputMark> input_;
+  std::map<std::string, Family> layout_families_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
   PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
-                  disbanded_, outlived_sets_)
+                  disbanded_, outlived_sets_, input_, layout_families_)
 };
 
 }  // namespace pset

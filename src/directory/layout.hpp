@@ -14,7 +14,8 @@ struct LayoutSet {
   Runs ranks;                        // empty for a union
   std::vector<std::string> parents;  // a union's, each listed before it
   pset_repair repair = PSET_REPAIR_REPLACE;
-  PSET_FIELDS(name, ranks, parents, repair)
+  std::optional<std::string> family;  // of its processes, as they name it in pset_use_family()
+  PSET_FIELDS(name, ranks, parents, repair, family)
 };
 
 // The first process to attach as rank r gets the id r + 1, so these sets stay a few runs long.

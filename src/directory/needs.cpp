@@ -54,11 +54,19 @@ Needs::Needs(const Directory& directory) : directory_(directory) {}
 void Needs::note(ProcessId member, std::string_view set, pset_repair repair) {
   if (repair == PSET_REPAIR_REPLACE_LAUNCH) bound_.insert(member);
   if (directory_.process(member)) return;
+  if (const std::optional<Family> declared = declared_family(set)) {
+    adopted_[member] = *declared;
+    return;
+  }
   const auto& late = strangers().by_rank;
   const auto itself = late.find(member);
   const bool overruled = itself != late.end() && !is_of_slots(kinship_within(set).family);
-  const std::optional<Family> family = overruled ? itself->second : family_in(set);
-  if (family) adopted_.try_emplace(member, *family);
+  const Kinship own = kinship_within(set);
+  if (const std::optional<Family> family = overruled ? itself->second : own.family) {
+    adopted_.try_emplace(member, *family);
+  } else if (const auto guess = own.known ? std::nullopt : guess_for_absent(set)) {
+    guessed_.try_emplace(member, *guess);
+  }
 }
 
 Need Needs::in_place_of(ProcessId member) {
@@ -71,8 +79,10 @@ Need Needs::in_place_of(ProcessId member) {
   const Kind kind = kind_of(directory_, member);
   const auto launch = bound_.contains(member) ? std::optional(kind.launch) : std::nullopt;
   if (directory_.process(member)) return need(kind.family, launch);
-  const auto adopted = adopted_.find(member);
-  return need(adopted == adopted_.end() ? std::nullopt : std::optional(adopted->second), launch);
+  for (const auto* families : {&adopted_, &guessed_}) {
+    if (families->contains(member)) return need(families->at(member), launch);
+  }
+  return need(std::nullopt, launch);
 }
 
 Need Needs::beside(ProcessId member, std::string_view set, pset_repair repair) {
@@ -84,7 +94,9 @@ Need Needs::beside(ProcessId member, std::string_view set, pset_repair repair) {
 Need Needs::of_newcomer(std::string_view set) { return need(family_in(set), std::nullopt); }
 
 Need Needs::need(std::optional<Family> family, std::optional<uint32_t> launch) const {
-  const bool died_out = family && !is_of_slots(family) && directory_.has_died_out(*family);
+  const bool died_out = family && !is_of_slots(family) && directory_.has_died_out(*family) &&
+                        std::ranges::none_of(directory_.layout_families(),
+                                             [&](const auto& set) { return set.second == family; });
   return {launch, died_out ? std::nullopt : family, died_out};
 }
 
@@ -107,7 +119,10 @@ Needs::Kinship Needs::kinship_within(std::string_view set) {
   if (const auto known = kinships_.find(set); known != kinships_.end()) return known->second;
   std::set<Family> families;
   bool mixed = false;
-  if (const Emptied* last = directory_.emptied(std::string(set)); last != nullptr && last->family) {
+  if (const std::optional<Family> declared = declared_family(set)) {
+    families.insert(*declared);
+  } else if (const Emptied* last = directory_.emptied(std::string(set));
+             last != nullptr && last->family) {
     families.insert(*last->family);
   } else if (const SetPointer current = directory_.view().find(set)) {
     families = families_among(directory_, current->members.slots());
@@ -131,12 +146,27 @@ const Needs::Strangers& Needs::strangers() {
   for (const ProcessId spare : spares) ++found.spares[directory_.family_of(spare)];
   for (const ProcessId spare : spares) {
     const Family family = directory_.family_of(spare);
-    if (found.spares[family] != directory_.live_count_of(family)) continue;
+    if (found.spares[family] != directory_.live_count_of(family)) {
+      if (family != Family() && !is_of_slots(family)) found.at_work.insert(family);
+      continue;
+    }
     found.first = found.first.value_or(family);
     const Label label = directory_.process(spare).value_or(ProcessRecord()).label;
     if (label.launch == 0) found.by_rank.try_emplace(id_of_rank(label.rank), family);
   }
   return found;
+}
+
+std::optional<Family> Needs::declared_family(std::string_view set) const {
+  const auto found = directory_.layout_families().find(std::string(set));
+  return found == directory_.layout_families().end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<Family> Needs::guess_for_absent(std::string_view set) {
+  const std::optional<Family> guess = family_in(set);
+  const std::set<Family>& at_work = strangers().at_work;
+  const bool safe = guess ? !at_work.contains(*guess) : at_work.empty();
+  return safe ? guess : strangers().first.value_or(Family());
 }
 
 // A union may couple different programs, so what it tells is only a guess.

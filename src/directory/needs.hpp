@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -52,10 +53,13 @@ struct Need {
 // The one test of which spare may go where, for repairs, publishes, drains and `pset status`.
 //
 // The ranks of a family that has died out are left to the next family, unless they are launchers'
-// slots. A rank that never came is of launch 0, and of the family of its set: that of the set's
-// members, or of its last ones, or of the nearest union that follows it. Where those are of several
-// families, any will do. A program that holds no rank yet overrules that with a process that has
-// the rank's own label, and overrules a union whose family has no spare.
+// slots or the layout names that family. A rank that never came is of launch 0, and of the family
+// of its set: the one that the layout gives, or else that of the set's members or of its last ones.
+// Where those are of several families, any will do. Unless the layout gives one, a program that
+// holds no rank yet overrules that with a process that has the rank's own label.
+//
+// A set of which nobody came may be a late program's. So it never goes to a named family that holds
+// other ranks, but for launchers' slots.
 class Needs {
  public:
   // `directory` must outlive it, and not change meanwhile.
@@ -84,12 +88,15 @@ class Needs {
   struct Strangers {
     std::map<Family, uint32_t> spares;  // of every family
     std::optional<Family> first;
+    std::set<Family> at_work;  // the others that have a name and spares, but for launchers' slots
     std::map<ProcessId, Family> by_rank;  // by the id that was kept for the rank in its label
   };
 
   [[nodiscard]] Need need(std::optional<Family> family, std::optional<uint32_t> launch) const;
   [[nodiscard]] std::map<std::string_view, Relations>& relations();
   [[nodiscard]] Kinship kinship_within(std::string_view set);
+  [[nodiscard]] std::optional<Family> declared_family(std::string_view set) const;
+  [[nodiscard]] std::optional<Family> guess_for_absent(std::string_view set);
   [[nodiscard]] std::optional<Family> family_in(std::string_view set);
   [[nodiscard]] std::optional<Family> family_around(std::string_view set);
   [[nodiscard]] const Strangers& strangers();
@@ -98,6 +105,7 @@ class Needs {
   IdSet bound_;  // to their launch
   bool knows_awaited_ = false;
   std::map<ProcessId, Family> adopted_;  // by ranks that never came
+  std::map<ProcessId, Family> guessed_;  // the same, from sets that tell no family
   std::optional<std::map<std::string_view, Relations>> relations_;
   std::map<std::string, Kinship, std::less<>> kinships_;
   std::optional<Strangers> strangers_;

@@ -95,6 +95,15 @@ Result<> ProcessTable::enlist(ProcessId spare) {
   return {};
 }
 
+Result<> ProcessTable::release(ProcessId member) {
+  if (!is_live(member) || is_spare(member)) {
+    return fail(PSET_BAD_ARGUMENT, "process {} can't become a spare", member.value);
+  }
+  records_.states[word_of(member)].spare |= bit_of(member);
+  ++spare_count_;
+  return {};
+}
+
 std::optional<ProcessRecord> ProcessTable::find(ProcessId id) const {
   const States& found = states(id);
   if (!has(found.attached, id)) return std::nullopt;

@@ -25,6 +25,7 @@ class ProcessTable {
   [[nodiscard]] Result<> attach(const Cohort& cohort);
   [[nodiscard]] Result<> depart(ProcessId id, Cause cause);
   [[nodiscard]] Result<> enlist(ProcessId spare);
+  [[nodiscard]] Result<> release(ProcessId member);
 
   // Nothing if the id has not attached.
   [[nodiscard]] std::optional<ProcessRecord> find(ProcessId id) const;

@@ -117,6 +117,23 @@ struct DeclareDead {
   PSET_FIELDS(nodes)
 };
 
+// Tells one launcher's standard input from another's.
+struct InputMark {
+  uint64_t size = 0;
+  uint64_t digest = 0;   // of its first bytes
+  bool partial = false;  // it is a stream, and more may follow
+  bool terminal = false;
+  PSET_FIELDS(size, digest, partial, terminal)
+};
+
+// A launcher is about to give this input to rank 0. It fails with PSET_SUPERSEDED unless the
+// world's version is current.
+struct GiveInput {
+  SetName world;
+  InputMark mark;
+  PSET_FIELDS(world, mark)
+};
+
 // Applied at most once. The sender may repeat it until it sees an Outcome with its id in the log,
 // each time with `base` set to an index through which it has seen none. The coordinator ignores a
 // request whose base is before an earlier term's outcome, or before its last kRememberedOutcomes.
@@ -125,7 +142,8 @@ struct Request {
   Index base;
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
-  std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead> action;
+  std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput>
+      action;
   PSET_FIELDS(id, base, node, author, action)
 };
 

@@ -122,14 +122,15 @@ pset_repair read_repair(const Table& set) {
 }
 
 LayoutSet read_set(const Table& set) {
-  set.allow_only(
-      {"name", "ranks", "first", "count", "stride", "on_failure", "same_launch", "union"});
-  set.forbid_beside("union", {"ranks", "first", "count", "stride", "on_failure", "same_launch"});
+  set.allow_only({"name", "ranks", "first", "count", "stride", "on_failure", "same_launch",
+                  "family", "union"});
+  set.forbid_beside("union",
+                    {"ranks", "first", "count", "stride", "on_failure", "same_launch", "family"});
   const std::optional<std::string> name = set.get<std::string>("name", "a name in quotes");
   if (!name) set.refuse("name", "every set needs one");
   return {*name, read_ranks(set),
           set.list<std::string>("union", R"(a list of names, such as ["ocean", "ice"])"),
-          read_repair(set)};
+          read_repair(set), set.get<std::string>("family", "a name in quotes")};
 }
 
 Layout read_layout(const Table& file) {

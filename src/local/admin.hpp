@@ -49,7 +49,7 @@ struct ForceRecovery {};
 
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
-  std::variant<Hold, Drain, End, DeclareDead, Keep> action;
+  std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput> action;
   Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
   PSET_FIELDS(action, patience)
 };
@@ -138,6 +138,7 @@ struct Status {
   bool held = false;
   Bitmap drained;
   std::optional<End> ended;
+  std::optional<InputMark> input;
 
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
   Index last_read;                         // by that spare, if this daemon saw it die; otherwise 0
@@ -146,7 +147,8 @@ struct Status {
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
-              since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read)
+              since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
+              input)
 };
 
 struct Failure {

@@ -51,6 +51,8 @@ void merge(Change& change, Change& part) {
   if (part.hold) change.hold = part.hold;
   if (part.drain) change.drain = part.drain;
   if (part.kept) change.kept = std::move(part.kept);
+  if (part.input) change.input = part.input;
+  move_onto(change.released, part.released);
   if (part.origin) change.origin = part.origin;
   if (part.values_stay) change.values_stay = part.values_stay;
   move_onto(change.emptied, part.emptied);

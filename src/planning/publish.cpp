@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/family.hpp"
 #include "directory/limits.hpp"
 
 namespace pset {
@@ -308,7 +309,41 @@ class Publisher {
                                                                           : after.check();
   }
 
+  // A launcher's slot runs nothing outside a set, so one that has left its last is a spare again.
+  // Any other process may have work of its own.
+  void release_idle_slots() {
+    const Family slots = family_named(kLaunchersFamily);
+    if (directory_.live_count_of(slots) == 0) return;
+    const View& view = directory_.view();
+    IdSet busy;
+    for (const auto& [name, set] : draft_.working()) {
+      if (!set.deleted) busy.merge(owners_of(set.slots));
+    }
+    std::vector<uint32_t> idle;
+    for (const auto& [name, set] : draft_.working()) {
+      const SetPointer old = view.find(name);
+      for (const Slot slot : old ? old->members.slots() : Slots()) {
+        const ProcessId id = holder(slot);
+        if (directory_.processes().is_live(id) && directory_.family_of(id) == slots &&
+            busy.insert(id)) {
+          idle.push_back(id.value);
+        }
+      }
+    }
+    if (idle.empty()) return;
+    IdSet elsewhere = startup_.awaited_members();
+    view.for_each([&](const SetPointer& set) {
+      if (set->parents.empty() && !draft_.working().contains(set->id.name)) {
+        elsewhere.merge(owners_of(draft_.read(set->id.name)));
+      }
+    });
+    std::erase_if(idle, [&](uint32_t id) { return elsewhere.contains(ProcessId(id)); });
+    std::ranges::sort(idle);
+    change_.released = to_runs(idle);
+  }
+
   Result<Change> finish() {
+    release_idle_slots();
     change_.sets = draft_.finish();
     if (Result<> effort = check_effort(); !effort) return tl::unexpected(effort.error());
     if (const size_t bytes = encode(change_).size(); bytes > kMaxPublishBytes) {

@@ -6,7 +6,7 @@
 
 namespace pset {
 
-// The change's `sets` and `enlisted`, or why nothing changes.
+// The change's `sets`, `enlisted` and `released`, or why nothing changes.
 //
 // Edits apply in order, and all those of one set make one version. Conditions speak of the versions
 // before the publish; a set that the publish itself creates is named with version 0, or with the

@@ -50,6 +50,11 @@ class Server {
     return fail(PSET_EVICTED, "process {} is no longer in the job", author.value);
   }
 
+  [[nodiscard]] Result<> check_current(const SetName& set) const {
+    if (state_.is_current(set)) return {};
+    return fail(PSET_SUPERSEDED, "{} is no longer current", to_string(set));
+  }
+
   Result<> carry_out(const Request& request, const Attach& attach) {
     return state_.startup.admit(request, attach).map([&](const Attached& attached) {
       batch_.depart(attach.previous, Cause::kRejoined);
@@ -84,7 +89,9 @@ class Server {
     return plan_publish(publish, directory_, state_.startup, spares, batch_.spent())
         .map([&](Change change) {
           change.author = request.author;
+          const bool adds_spares = !change.released.empty();
           batch_.add_epoch(std::move(change));
+          if (adds_spares) state_.spares = directory_.processes().spares();
         });
   }
 
@@ -137,9 +144,7 @@ class Server {
     if (set.version == Version() || set.version > directory_.view().last_version(set.name)) {
       return fail(PSET_NOT_FOUND, "there is no {}", to_string(set));
     }
-    if (!state_.is_current(set)) {
-      return fail(PSET_SUPERSEDED, "{} is no longer current", to_string(set));
-    }
+    if (Result<> current = check_current(set); !current) return current;
     // It may be one that its sender gave up on, and whose checkpoint is gone.
     if (const auto committed = directory_.committed_value(set); committed > keep.value) {
       return fail(PSET_CONFLICT, "{} has already committed {}, which is more than {}",
@@ -149,6 +154,10 @@ class Server {
     change.disbanded = disbanded_by(change, directory_);
     batch_.writer().add(std::move(change));
     return {};
+  }
+
+  Result<> carry_out(const Request& /*request*/, const GiveInput& input) {
+    return check_current(input.world).map([&] { batch_.writer().add({.input = input.mark}); });
   }
 
   Result<> carry_out(const Request& /*request*/, const DeclareDead& dead) {

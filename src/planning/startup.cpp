@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/family.hpp"
 #include "directory/needs.hpp"
 
 namespace pset {
@@ -10,7 +11,9 @@ Startup::Startup(const Directory& directory) : directory_(directory) {
   const Layout& layout = directory.layout();
   for_each_number(layout.spares, [&](uint32_t rank) { spares_.insert(id_of_rank(rank)); });
   for (const LayoutSet& set : layout.sets) {
-    if (directory.view().last_version(set.name) == Version()) waiting_.push_back({set});
+    if (directory.view().last_version(set.name) != Version()) continue;
+    waiting_.push_back({set});
+    for_each_number(set.ranks, [&](uint32_t rank) { listed_.insert(id_of_rank(rank)); });
   }
   index_waiting();
 }
@@ -40,8 +43,10 @@ Result<Attached> Startup::admit(const Request& request, const Attach& attach) co
   const ProcessId kept = id_of_rank(attach.label.rank);
   const bool in_layout = attach.label.launch == 0 && attach.label.rank < directory_.layout_ranks();
   if (in_layout && !attach.spare && attach.previous == ProcessId() && processes.is_unused(kept)) {
+    const bool idle_slot =
+        !listed_.contains(kept) && attach.family == family_named(kLaunchersFamily);
     return Attached{request.id,   kept,           request.node,
-                    attach.label, attach.contact, spares_.contains(kept)};
+                    attach.label, attach.contact, spares_.contains(kept) || idle_slot};
   }
   const ProcessId fresh =
       std::max(processes.highest(), ProcessId(directory_.layout_ranks())).next();
@@ -85,6 +90,14 @@ void Startup::make_ready_sets(Draft& draft) {
   if (draft.working().empty()) return;
   std::erase_if(waiting_, [&](const Waiting& made) { return draft.was_created(made.set.name); });
   index_waiting();
+}
+
+IdSet Startup::awaited_members() const {
+  IdSet members;
+  for (const Waiting& waiting : waiting_) {
+    for (const Slot slot : first_list(directory_, waiting.set)) members.insert(owner(slot));
+  }
+  return members;
 }
 
 const std::string* Startup::union_awaiting(const std::string& parent) const {

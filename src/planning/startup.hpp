@@ -29,6 +29,8 @@ class Startup {
 
   // Whether a set of this name has yet to be made.
   [[nodiscard]] bool awaits(const std::string& name) const { return awaited_.contains(name); }
+  // Those who are to be in such a set.
+  [[nodiscard]] IdSet awaited_members() const;
   // A union that has yet to be made from `parent`; null if there is none.
   [[nodiscard]] const std::string* union_awaiting(const std::string& parent) const;
   // For a draft that is thrown away: creates the sets that wait, from the ranks that have come.
@@ -46,6 +48,7 @@ class Startup {
 
   const Directory& directory_;
   IdSet spares_;
+  IdSet listed_;  // the ids of the ranks that waiting sets name
   std::vector<Waiting> waiting_;
   std::unordered_set<std::string> awaited_;
   std::unordered_map<std::string, size_t> awaiting_unions_;  // by parent; positions in waiting_

@@ -330,7 +330,7 @@ class TwoFamilies : public testing::Test {
   }
   Ids members(const std::string& name) { return ids_of(*job->view().find(name)); }
 
-  static constexpr Family kOwn{11};
+  static inline const Family kOwn = family_named("own");
   std::optional<Job> job;
   uint32_t own_spare = 0;
 };
@@ -340,8 +340,8 @@ TEST_F(TwoFamilies, ARankThatNeverCameIsOfItsSetsFamily) {
   EXPECT_THAT(members("world"), ElementsAre(own_spare, 2));
 }
 
-TEST_F(TwoFamilies, ASetOfWhichNoRankCameIsOfItsUnionsFamily) {
-  begin(R"({name = "ocean", ranks = "0"}, {name = "ice", ranks = "1"},
+TEST_F(TwoFamilies, ASetOfWhichNoRankCameIsOfTheFamilyThatTheLayoutGives) {
+  begin(R"({name = "ocean", ranks = "0"}, {name = "ice", ranks = "1", family = "own"},
            {name = "world", union = ["ocean", "ice"]})",
         {0});
   EXPECT_THAT(members("world"), ElementsAre(1, own_spare));
@@ -366,6 +366,77 @@ TEST(LateProgram, GetsItsRanksThoughItIsOfAnotherFamilyThanThoseWhoCame) {
     job.pass(5s);
     EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(1, late)) << sets << launch;
   }
+}
+
+TEST(LateProgram, LosesNoRankToAnotherProgramsSpares) {
+  const std::string apart = R"({name = "ocean", ranks = "0"}, {name = "air", ranks = "1"})";
+  for (const std::string& sets : {apart, apart + R"(, {name = "all", union = ["ocean", "air"]})"}) {
+    Job job("startup_limit = \"5s\"\nset = [" + sets + "]");
+    job.attach({.label = {0, 0}, .family = Family(11)}, 0);
+    job.attach({.spare = true, .family = Family(11)}, 0);
+    job.pass(10s);
+    const uint32_t late = job.attach({.label = {0, 1}, .family = Family(22)}, 1);
+    job.pass(5s);
+    EXPECT_THAT(ids_of(*job.view().find("air")), ElementsAre(late)) << sets;
+  }
+}
+
+TEST(LayoutsFamily, KeepsAllOthersOutBeforeItComesAndAfterItHasDiedOut) {
+  Job job(R"(startup_limit = "5s"
+             set = [{name = "ocean", ranks = "0"}, {name = "air", ranks = "1", family = "air"}])");
+  job.attach_rank(0);
+  job.attach({.spare = true}, 0);
+  job.attach({.label = {0, 1}, .spare = true, .family = Family(22)}, 0);
+  for (int life = 0; life < 2; ++life) {
+    job.pass(10s);
+    EXPECT_THAT(ids_of(*job.view().find("air")), ElementsAre(0)) << life;
+    const uint32_t own = job.attach({.spare = true, .family = family_named("air")}, 1);
+    job.pass(5s);
+    EXPECT_THAT(ids_of(*job.view().find("air")), ElementsAre(own)) << life;
+    job.elect();
+    job.kill({own});
+  }
+}
+
+// Five slots, of which the layout leaves the fourth out. The second is in two sets.
+class IdleSlots : public testing::Test {
+ protected:
+  void attach(Family family) {
+    for (uint32_t rank = 0; rank < 5; ++rank)
+      job.attach({.label = {0, rank}, .family = family}, rank);
+  }
+  Ids spares() const {
+    Ids ids;
+    for (const ProcessId id : job.directory.processes().spares()) ids.push_back(id.value);
+    return ids;
+  }
+
+  Job job{R"(set = [{name = "ocean", ranks = "0-2"}, {name = "io", ranks = "1,4"}])"};
+};
+
+TEST_F(IdleSlots, AreSparesOnceTheyAreInNoSet) {
+  attach(family_named(kLaunchersFamily));
+  EXPECT_THAT(spares(), ElementsAre(4));
+  ASSERT_THAT(job.publish({edit(EditKind::kRemove, job.current("ocean"), {2, 3})}), IsOk());
+  EXPECT_THAT(spares(), ElementsAre(3, 4));
+  ASSERT_THAT(job.publish({edit(EditKind::kDelete, job.current("io"), {})}), IsOk());
+  EXPECT_THAT(spares(), ElementsAre(2, 3, 4, 5));
+  job.kill({1});
+  EXPECT_THAT(ids_of(*job.view().find("ocean")), ElementsAre(2));
+}
+
+TEST_F(IdleSlots, FillAVacancyThatWasWaiting) {
+  attach(family_named(kLaunchersFamily));
+  job.kill({4, 5});
+  ASSERT_THAT(job.publish({edit(EditKind::kRemove, job.current("ocean"), {3})}), IsOk());
+  job.pass(5s);
+  EXPECT_THAT(ids_of(*job.view().find("io")), ElementsAre(2, 3));
+}
+
+TEST_F(IdleSlots, AreOnlyThoseOfLaunchers) {
+  attach(Family());
+  ASSERT_THAT(job.publish({edit(EditKind::kRemove, job.current("ocean"), {3})}), IsOk());
+  EXPECT_THAT(spares(), IsEmpty());
 }
 
 TEST(LateProgram, GetsNoRankAmongALaunchersSlots) {
