@@ -1,12 +1,10 @@
 #include "base/standard_descriptors.hpp"
 #include "cli/commands.hpp"
-#include "launch/spooler.hpp"
 #include "launch/warden.hpp"
 
 int main(int argc, char** argv) {
   using namespace pset::cli;
   pset::launch::serve_if_warden(argc, argv);
-  pset::launch::serve_if_spooler(argc, argv);
   pset::fill_standard_descriptors();
   Commands commands;
   commands.begin_group("Starting and ending");

@@ -2,6 +2,8 @@
 
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "launch/environment.hpp"
 #include "launch/libraries.hpp"
 #include "local/admin.hpp"
@@ -17,20 +19,14 @@ Duration time_for_wrappers(const Policy& policy) {
   return std::clamp<Duration>(policy.grace, std::chrono::seconds(1), Machine::kTimeToDie / 2);
 }
 
-Result<> copy_world(const Descriptor& from, const std::filesystem::path& to) {
-  std::error_code error;
-  if (copy_file(path_of(from), to, error)) return {};
-  return fail(PSET_SYSTEM_ERROR, "cannot write {}: {}", to.string(), error.message());
-}
-
 }  // namespace
 
-Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const Descriptor& spool,
+Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
            std::deque<Event>& events)
     : plan_(plan),
       scratch_(scratch),
       output_(output),
-      spool_(spool),
+      input_(input),
       events_(events),
       pmix_library_(modern_pmix_of(plan.programs)) {
   tidy();
@@ -48,13 +44,16 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
     std::erase_if(missed_warnings_, [&](const auto& one) { return one.second < world.restarts; });
   }
   const Result<> started = take_kit().and_then([&](Kit kit) {
-    return copy_world(world_file, world_file_in(kit.folder))
+    return write_files(world, world_file, kit.folder)
         .and_then([&] {
           return fence::Client::open(plan_.dir, {world.set, world.stamp});
         })
-        .map([&](fence::Client fence) {
-          present_.emplace(Part{world, kit.folder, Ranks(std::move(kit.warden)),
-                                WireUp(world, std::move(fence), std::move(kit.pmix), events_)});
+        .and_then([&](fence::Client fence) {
+          return open_input(world).map([&](std::unique_ptr<Input> input) {
+            present_.emplace(Part{world, kit.folder, Ranks(std::move(kit.warden)),
+                                  WireUp(world, std::move(fence), std::move(kit.pmix), events_),
+                                  std::move(input)});
+          });
         });
   });
   if (started) return;
@@ -108,6 +107,7 @@ void Crew::watch(Poller& poller) {
   if (!present_) return;
   present_->ranks.watch(poller);
   present_->wire_up.watch(poller);
+  if (present_->input) present_->input->watch(poller);
 }
 
 void Crew::serve(Time now) {
@@ -116,8 +116,8 @@ void Crew::serve(Time now) {
   Ranks& ranks = present_->ranks;
   WireUp& wire_up = present_->wire_up;
   for (const Ranks::Exited& exited : ranks.collect(now)) report(exited);
-  if (present_->input && present_->input->take_break()) {
-    output_.say(std::string(Input::kLostPiece));
+  if (const auto why = present_->input ? present_->input->take_failure() : std::nullopt) {
+    output_.say(*why);
     events_.emplace_back(RankFailed{Ending::Kind::kExited, 0});
   }
   if (ranks.take_halt()) events_.emplace_back(Halted{});
@@ -153,6 +153,15 @@ void Crew::report(const Ranks::Exited& exited) {
   events_.emplace_back(RankExited{
       rank, exit.status, std::max(stage, exited.loaded_mpi ? Stage::kLoaded : Stage::kUnknown),
       exit.killed, exited.ago});
+}
+
+bool Crew::restore_files() {
+  const Result<bool> removed = scratch_.restore();
+  if (!removed) events_.emplace_back(Unfit{removed.error().message});
+  if (!removed || !*removed) return false;
+  // The next world's PMIx server has lost its own files too.
+  if (const auto kit = std::exchange(next_, std::nullopt)) litter_.push_back(kit->folder);
+  return true;
 }
 
 void Crew::tidy() {
@@ -194,11 +203,27 @@ Result<Crew::Kit> Crew::take_kit() {
   return make_kit();
 }
 
+Result<> Crew::write_files(const World& world, const Descriptor& world_file,
+                           const std::filesystem::path& folder) {
+  std::ifstream saved(path_of(world_file), std::ios::binary);
+  if (!saved) return fail_errno("read the world's meeting");
+  Result<> done = scratch_.put(world_file_in(folder), {std::istreambuf_iterator<char>(saved), {}});
+  for (const auto& [file, text] : files_for(plan_, world, folder)) {
+    if (done) done = scratch_.put(file, text);
+  }
+  return done;
+}
+
+Result<std::unique_ptr<Input>> Crew::open_input(const World& world) const {
+  if (world.local[0].rank != 0) return nullptr;
+  return Input::open(input_, plan_.dir, world.set);
+}
+
 void Crew::start_next_rank(Time now) {
   Part& part = *present_;
   // Not while there are events: one may say that the world is over.
   if (!events_.empty() || part.stopped || part.held || !part.wire_up.is_ready() ||
-      part.ranks.is_starting()) {
+      (part.input && !part.input->is_ready()) || part.ranks.is_starting()) {
     return;
   }
   const size_t position = part.ranks.size();
@@ -207,8 +232,7 @@ void Crew::start_next_rank(Time now) {
   part.starting = started && position + 1 < part.world.local.size();
   if (started) return;
   output_.say(started.error().message);
-  const bool for_input = started.error().status == PSET_BAD_ARGUMENT;
-  events_.emplace_back(RankExited{part.world.local[position].rank, for_input ? 1 : kNotFound});
+  events_.emplace_back(RankExited{part.world.local[position].rank, kNotFound});
 }
 
 Result<> Crew::start_rank(size_t position) {
@@ -219,12 +243,7 @@ Result<> Crew::start_rank(size_t position) {
   Command command{.arguments = plan_.programs[rank.program].arguments,
                   .variables = variables_for(plan_, world, rank, present_->folder),
                   .descriptors = {{1, outlets->output}, {2, outlets->errors}}};
-  if (rank.rank == 0) {
-    Result<std::unique_ptr<Input>> input = Input::open(spool_);
-    if (!input) return tl::unexpected(input.error());
-    present_->input = std::move(*input);
-    command.descriptors[0] = present_->input->descriptor();
-  }
+  if (rank.rank == 0) command.descriptors[0] = present_->input->descriptor();
   return present_->wire_up.connect(position, command).and_then([&](const Descriptor& /*socket*/) {
     return present_->ranks.start(command);
   });

@@ -15,8 +15,7 @@ namespace pset::launch {
 
 class Crew {
  public:
-  // `spool` is for Input.
-  Crew(const Plan& plan, Scratch& scratch, Output& output, const Descriptor& spool,
+  Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
        std::deque<Event>& events);
 
   // `world` must stay as it is until RanksGone, which always follows. No rank starts before
@@ -30,6 +29,8 @@ class Crew {
   void watch(Poller& poller);
   // Moves on, and reports what has happened.
   void serve(Time now);
+  // True if some of our files in /dev/shm had been removed.
+  [[nodiscard]] bool restore_files();
   // Does what can wait until nothing else is to be done: clears up, and readies the next world.
   void tidy();
   [[nodiscard]] Duration longest_wait(Time now) const;
@@ -62,6 +63,9 @@ class Crew {
 
   [[nodiscard]] Result<Kit> make_kit();
   [[nodiscard]] Result<Kit> take_kit();
+  [[nodiscard]] Result<> write_files(const World& world, const Descriptor& world_file,
+                                     const std::filesystem::path& folder);
+  [[nodiscard]] Result<std::unique_ptr<Input>> open_input(const World& world) const;
   void report(const Ranks::Exited& exited);
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
@@ -74,7 +78,7 @@ class Crew {
   const Plan& plan_;
   Scratch& scratch_;
   Output& output_;
-  const Descriptor& spool_;
+  const InputSource& input_;
   std::deque<Event>& events_;
   std::optional<Kit> next_;
   std::optional<Part> present_;

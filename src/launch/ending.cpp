@@ -65,7 +65,7 @@ std::string Ending::describe() const {
     case Kind::kFrozen:
       return "was frozen";
     case Kind::kServerLost:
-      return "lost its PMIx server";
+      return "lost its PMIx server, or its files in /dev/shm";
     case Kind::kVanished:
       return "died behind a wrapper that did not exit within --grace";
     case Kind::kDisconnected:

@@ -8,8 +8,10 @@
 
 namespace pset::launch {
 
-// Removes from our own what another process manager, such as srun, or an outer world has put there.
-void forget_other_managers();
+// Clears our own environment, which our helpers inherit. What ties us to an outer process manager
+// is dropped. What the user has exported for the program's libraries, and would break our helpers'
+// own, is returned for Plan::exported.
+[[nodiscard]] Variables clear_environment();
 
 // Of this process, for other processes of ours to open.
 [[nodiscard]] std::string path_of(const Descriptor& file);
@@ -19,11 +21,13 @@ void forget_other_managers();
   return folder / "world";
 }
 
-// `folder` is the world's own in /dev/shm.
+// The files that variables_for() names, but for the world's file, with their texts. `folder` is the
+// world's own in /dev/shm.
+[[nodiscard]] std::map<std::filesystem::path, std::string> files_for(
+    const Plan& plan, const World& world, const std::filesystem::path& folder);
+
+// `rank` is one of `world.local`.
 [[nodiscard]] Variables variables_for(const Plan& plan, const World& world, const LocalRank& rank,
                                       const std::filesystem::path& folder);
-
-// Adds those of `defaults` that the user has not set.
-void add_defaults(Variables& variables, const Variables& defaults);
 
 }  // namespace pset::launch

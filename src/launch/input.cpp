@@ -1,57 +1,65 @@
 #include "launch/input.hpp"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
-#include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <array>
-#include <climits>
-#include <csignal>
+
+#include "launch/quiet_thread.hpp"
+#include "local/admin.hpp"
 
 namespace pset::launch {
 namespace {
 
-using Piece = std::array<char, PIPE_BUF>;
+using namespace std::chrono_literals;
 
-mode_t mode_of_input() {
-  struct stat status {};
-  fstat(STDIN_FILENO, &status);
-  return status.st_mode;
+constexpr Duration kShortestPause = 1ms;
+constexpr Duration kLongestPause = 100ms;
+// The end of a world waits for a call that is under way.
+constexpr Duration kCallLimit = 1s;
+// For a stream to bring what an earlier world was given. One that stays open and silent, as under
+// ssh, would otherwise leave rank 0 waiting for ever.
+constexpr Duration kCatchUpLimit = 60s;
+
+int unread_in(int stream) {
+  int count = 0;
+  ioctl(stream, FIONREAD, &count);
+  return count;
+}
+
+std::string describe(const InputMark& mark) {
+  return mark.terminal ? "a terminal" : fmt::format("{} bytes", mark.size);
+}
+
+std::string too_long() {
+  return fmt::format(
+      "cannot give rank 0 its input again: an earlier world read more from a pipe than could be "
+      "kept, which is {} MiB at most; give it as a file",
+      kMaxRecordedBytes >> 20);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Input>> Input::open(const Descriptor& spool) {
-  std::unique_ptr<Input> input(new Input);
-  const mode_t mode = mode_of_input();
-  Result<> opened;
-  if (S_ISREG(mode)) {
-    // Not by seeking: our parent shares our place. The file may be one that we can't open.
-    const off_t start = lseek(STDIN_FILENO, 0, SEEK_CUR);
-    input->outlet_ = Descriptor(::open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
-    if (lseek(input->outlet_.get(), start, SEEK_SET) < 0) {
-      opened = input->begin_feeding(STDIN_FILENO, start);
-    }
-  } else if (!S_ISFIFO(mode) && !S_ISSOCK(mode)) {
-    input->outlet_ = Descriptor(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
-    if (!input->outlet_) return fail_errno("pass on standard input");
-  } else if (has_lost_a_piece(spool.get())) {
-    return fail(PSET_BAD_ARGUMENT, "{}", kLostPiece);
-  } else if (size_of(spool.get()) > Spooler::kMaxKeptBytes) {
-    return fail(PSET_BAD_ARGUMENT,
-                "cannot give rank 0 its input again: earlier worlds read over {} MiB from a pipe; "
-                "give it as a file",
-                Spooler::kMaxKeptBytes >> 20);
-  } else {
-    opened = Spooler::start(spool.get()).and_then([&](std::unique_ptr<Spooler> spooler) {
-      input->spooler_ = std::move(spooler);
-      return input->begin_feeding(spool.get(), 0);
-    });
+Input::Input(const InputSource& source, std::filesystem::path dir, SetName world)
+    : source_(source),
+      dir_(std::move(dir)),
+      world_(std::move(world)),
+      stop_(eventfd(0, EFD_CLOEXEC)),
+      bell_(eventfd(0, EFD_CLOEXEC)) {}
+
+Result<std::unique_ptr<Input>> Input::open(const InputSource& source,
+                                           const std::filesystem::path& dir, const SetName& world) {
+  std::unique_ptr<Input> input(new Input(source, dir, world));
+  std::array<int, 2> ends{};
+  if (!input->stop_ || !input->bell_ || pipe2(ends.data(), O_CLOEXEC) != 0) {
+    return fail_errno("make a pipe for input");
   }
-  return opened.map([&] { return std::move(input); });
+  input->outlet_ = Descriptor(ends[0]);
+  input->inlet_ = Descriptor(ends[1]);
+  fcntl(ends[1], F_SETFL, O_NONBLOCK);
+  input->thread_ = start_quiet_thread([self = input.get()] { self->run(); });
+  return input;
 }
 
 Input::~Input() {
@@ -59,69 +67,130 @@ Input::~Input() {
   if (thread_.joinable()) thread_.join();
 }
 
-Result<> Input::begin_feeding(int file, off_t offset) {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe for input");
-  outlet_ = Descriptor(ends[0]);
-  inlet_ = Descriptor(ends[1]);
-  // With room for one piece, it can be written just when the rank has read all.
-  fcntl(inlet_.get(), F_SETPIPE_SZ, PIPE_BUF);
-  stop_ = Descriptor(eventfd(0, EFD_CLOEXEC));
-  if (!stop_) return fail_errno("make a pipe for input");
-  thread_ = std::thread(&Input::feed, this, file, offset);
-  return {};
+void Input::watch(Poller& poller) const {
+  poller.add(bell_.get(), [this] {
+    eventfd_t rings = 0;
+    eventfd_read(bell_.get(), &rings);
+  });
 }
 
-// Input is taken only once the rank has read it. The rest stays for whoever reads after the job.
-void Input::feed(int file, off_t offset) {
-  sigset_t all;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, nullptr);
-  const off_t contested = size_of(file) + PIPE_BUF;
-  for (bool going = true; going;) {
-    ssize_t offered = offer_kept(file, offset);
-    if (offered == 0 && spooler_ && await(STDIN_FILENO, POLLIN)) {
-      // An earlier world's launcher may wake at any time, and keep the last piece that it offered.
-      std::optional<SpoolLock> lock;
-      if (offset < contested) lock.emplace(file);
-      offered = size_of(file) > offset ? offer_kept(file, offset) : offer_fresh();
-    }
-    if (offered < 0 && errno == EAGAIN) continue;
-    if (offered <= 0) break;
-    int unread = 0;
-    do {
-      // A rank may enlarge its pipe, which then has room though the piece is still in it.
-      if (unread > 0 && fcntl(inlet_.get(), F_SETPIPE_SZ, PIPE_BUF) < 0) {
-        std::this_thread::sleep_for(std::chrono::milliseconds(10));
-      }
-      going = await(inlet_.get(), POLLOUT);
-      ioctl(inlet_.get(), FIONREAD, &unread);
-    } while (going && unread > 0);
-    offset += offered - unread;
-    if (spooler_ && !spooler_->keep_through(offset)) {
-      broken_ = true;
-      return;  // and the rank must see no end
-    }
+std::optional<std::string> Input::take_failure() {
+  const std::lock_guard lock(mutex_);
+  if (!refusal_ || unread_in(outlet_.get()) > 0) return std::nullopt;
+  return std::exchange(refusal_, std::nullopt);
+}
+
+void Input::run() {
+  direct_ = source_.reopen();
+  if (!direct_) hand_over(outlet_);
+  if (!agree_with_log() || !log_mark()) return;
+  if (direct_) return hand_over(direct_);
+  // Only a whole input is followed by its end.
+  if (feed_recorded() && feed_rest()) inlet_ = {};
+}
+
+bool Input::agree_with_log() {
+  Result<admin::Status> status = admin::call(dir_, admin::GetStatus{}, kCallLimit);
+  for (; !status; status = admin::call(dir_, admin::GetStatus{}, kCallLimit)) {
+    if (!pause(kLongestPause)) return false;
   }
-  inlet_ = {};
-}
-
-ssize_t Input::offer_kept(int file, off_t offset) const {
-  Piece piece;
-  const ssize_t count = pread(file, piece.data(), piece.size(), offset);
-  return count > 0 ? write(inlet_.get(), piece.data(), count) : count;
-}
-
-ssize_t Input::offer_fresh() const {
-  if (S_ISFIFO(mode_of_input())) {
-    return tee(STDIN_FILENO, inlet_.get(), PIPE_BUF, SPLICE_F_NONBLOCK);
+  logged_ = status->input;
+  if (!logged_) return true;
+  const InputMark earlier = *logged_;
+  for (Duration waited{};
+       waited < kCatchUpLimit && source_.may_grow() && source_.mark().size < earlier.size;
+       waited += 10 * kShortestPause) {
+    if (!pause(10 * kShortestPause)) return false;
   }
-  Piece piece;
-  const ssize_t count = recv(STDIN_FILENO, piece.data(), piece.size(), MSG_PEEK | MSG_DONTWAIT);
-  return count > 0 ? write(inlet_.get(), piece.data(), count) : count;
+  if (source_.matches(earlier)) return true;
+  refuse(fmt::format(
+      "rank 0 reads its input, but this launcher's ({}) is not the one that an earlier world had "
+      "({}); give every launcher the same input",
+      describe(source_.mark()), describe(earlier)));
+  return false;
 }
 
-// False if the world is over.
+// The first mark must be in the log before the rank reads. A stream's later marks only sharpen the
+// comparison, so they are tried once, whenever it has doubled and at its end.
+bool Input::log_mark() {
+  const bool complete = !source_.may_grow();
+  const InputMark mark = source_.mark();
+  const uint64_t known = logged_ ? logged_->size : 0;
+  const bool due = mark.terminal ? !logged_ : mark.size > (complete ? known : 2 * known);
+  if (!due) return true;
+  const admin::Submit request{GiveInput{world_, mark}};
+  for (Result<admin::Status> done = admin::call(dir_, request, kCallLimit);
+       !done && !logged_ && done.error().status != PSET_ENDED;) {
+    if (!pause(kLongestPause)) return false;
+    // On slow disks a request that timed out may have been committed since.
+    done = admin::call(dir_, admin::GetStatus{}, kCallLimit);
+    if (!done || !done->input) done = admin::call(dir_, request, kCallLimit);
+  }
+  logged_ = mark;
+  return true;
+}
+
+bool Input::feed_recorded() {
+  if (source_.is_rest_claimed()) {
+    refuse(too_long());
+    return false;
+  }
+  Duration idle = kShortestPause;
+  for (uint64_t offset = 0;;) {
+    const bool complete = !source_.may_grow();  // asked before the read, which then misses nothing
+    const Result<std::string> piece = source_.read(offset);
+    if (!piece) refuse(piece.error().message);
+    if (!piece || !log_mark() || !give(*piece)) return false;
+    offset += piece->size();
+    idle = piece->empty() ? std::min(2 * idle, kLongestPause) : kShortestPause;
+    if (piece->empty() && (complete || !pause(idle))) return complete;
+  }
+}
+
+bool Input::feed_rest() {
+  if (source_.kind() != InputSource::Kind::kStream) return true;
+  for (bool claimed = false; await(STDIN_FILENO, POLLIN); claimed = true) {
+    std::string piece(unread_in(STDIN_FILENO), '\0');
+    if (!claimed && (piece.empty() ? source_.is_rest_claimed() : !source_.claim_rest())) {
+      refuse(too_long());
+      return false;
+    }
+    const ssize_t count = read(STDIN_FILENO, piece.data(), piece.size());
+    if (count <= 0) return true;
+    if (!give(std::string_view(piece).substr(0, count))) return false;
+  }
+  return false;
+}
+
+bool Input::give(std::string_view bytes) const {
+  while (!bytes.empty() && await(inlet_.get(), POLLOUT)) {
+    bytes.remove_prefix(std::max<ssize_t>(write(inlet_.get(), bytes.data(), bytes.size()), 0));
+  }
+  return bytes.empty();
+}
+
+// Most programs never read their input, and those must run on. So the rank is offered one blank
+// and no end, and the job fails only if it takes that.
+void Input::refuse(std::string why) {
+  if (!await(inlet_.get(), POLLOUT)) return;
+  const std::lock_guard lock(mutex_);
+  if (give(" ")) refusal_ = std::move(why);
+  hand_over(outlet_);
+}
+
+void Input::hand_over(const Descriptor& file) {
+  descriptor_ = file.get();
+  eventfd_write(bell_.get(), 1);
+}
+
+bool Input::pause(Duration length) const {
+  bool stopped = false;
+  Poller poller;
+  poller.add(stop_.get(), [&] { stopped = true; });
+  poller.run(length);
+  return !stopped;
+}
+
 bool Input::await(int descriptor, int16_t events) const {
   std::array watched{pollfd{stop_.get(), POLLIN}, pollfd{descriptor, events}};
   while (poll(watched.data(), watched.size(), -1) < 0) continue;

@@ -1,45 +1,65 @@
-// The launcher's standard input, as each world's rank 0 reads it: from the same place.
+// The standard input of one world's rank 0. Every world reads the same bytes, or else the job
+// fails: before a rank 0 is given any, the log takes their mark, and later worlds' launchers hold
+// their own input against it.
 #pragma once
 
 #include <atomic>
+#include <filesystem>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <thread>
 
-#include "base/descriptor.hpp"
-#include "launch/spooler.hpp"
+#include "launch/input_source.hpp"
+#include "launch/poller.hpp"
 
 namespace pset::launch {
 
-// One world's reading.
 class Input {
  public:
-  static constexpr std::string_view kLostPiece =
-      "a piece of rank 0's input could not be kept; give it as a file";
-
-  // `spool` is for the Spooler, and must outlive the result.
-  [[nodiscard]] static Result<std::unique_ptr<Input>> open(const Descriptor& spool);
+  // `source` must outlive the result. `dir` is the daemon's.
+  [[nodiscard]] static Result<std::unique_ptr<Input>> open(const InputSource& source,
+                                                           const std::filesystem::path& dir,
+                                                           const SetName& world);
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
   ~Input();
 
-  // For the rank's standard input.
-  [[nodiscard]] int descriptor() const { return outlet_.get(); }
-  // True once, when a piece has been lost. The rank gets no more.
-  [[nodiscard]] bool take_break() { return broken_.exchange(false); }
+  // The poller wakes when it has become ready.
+  void watch(Poller& poller) const;
+  [[nodiscard]] bool is_ready() const { return descriptor() >= 0; }
+  // For the rank, once it is ready.
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+  // Why the job must fail, once: the rank reads, and can't have the right bytes.
+  [[nodiscard]] std::optional<std::string> take_failure();
 
  private:
-  Input() = default;
-  [[nodiscard]] Result<> begin_feeding(int file, off_t offset);
-  void feed(int file, off_t offset);
-  [[nodiscard]] ssize_t offer_kept(int file, off_t offset) const;
-  [[nodiscard]] ssize_t offer_fresh() const;
+  Input(const InputSource& source, std::filesystem::path dir, SetName world);
+
+  // These run on the thread. Those that return bool give false once there is no more to do.
+  void run();
+  [[nodiscard]] bool agree_with_log();
+  [[nodiscard]] bool log_mark();
+  [[nodiscard]] bool feed_recorded();
+  [[nodiscard]] bool feed_rest();
+  [[nodiscard]] bool give(std::string_view bytes) const;
+  void refuse(std::string why);
+  void hand_over(const Descriptor& file);
+  [[nodiscard]] bool pause(Duration length) const;
   [[nodiscard]] bool await(int descriptor, int16_t events) const;
 
-  std::unique_ptr<Spooler> spooler_;  // for a pipe or a socket
-  Descriptor outlet_;
-  Descriptor inlet_;  // the thread's
+  const InputSource& source_;
+  std::filesystem::path dir_;
+  SetName world_;
+  Descriptor direct_;  // the source itself, if the rank can read that
+  Descriptor outlet_;  // or else a pipe
+  Descriptor inlet_;
   Descriptor stop_;
-  std::atomic<bool> broken_ = false;
+  Descriptor bell_;
+  std::optional<InputMark> logged_;
+  std::atomic<int> descriptor_ = -1;
+  std::mutex mutex_;  // for refusal_
+  std::optional<std::string> refusal_;
   std::thread thread_;
 };
 

@@ -2,13 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include "base/overloaded.hpp"
 #include "launch/crew.hpp"
-#include "launch/environment.hpp"
 #include "launch/interfaces.hpp"
 #include "launch/peer_watch.hpp"
 #include "launch/slots.hpp"
@@ -23,12 +20,12 @@ constexpr std::string_view kStranded =
 class Launcher {
  public:
   Launcher(const Plan& plan, Descriptor signals, Scratch& scratch, Output& output,
-           const Descriptor& spool)
+           const InputSource& input)
       : plan_(plan),
         signals_(std::move(signals)),
         output_(output),
         machine_(plan.policy),
-        crew_(plan, scratch, output, spool, events_),
+        crew_(plan, scratch, output, input, events_),
         peers_(plan) {}
 
   Result<int> run() {
@@ -41,6 +38,7 @@ class Launcher {
       if (peers_.is_stranded()) events_.emplace_back(Unfit{fmt::format(kStranded)});
       // Before the failures that it may explain.
       if (interfaces_.take_change()) events_.emplace_front(Flapped{});
+      if (crew_.restore_files()) events_.emplace_front(FilesRemoved{});
       events_.emplace_back(Tick{slots_->touch_until()});
       const bool acted = decide();
       if (status_) return *status_;
@@ -128,10 +126,10 @@ Result<Descriptor> claim_node(const Plan& plan) {
               plan.dir.string());
 }
 
-// It holds what rank 0 has read from a pipe, and its lock is for writing output.
+// It is the recording of our input, and its lock is for writing output.
 Result<Descriptor> open_shared_file(const Plan& plan) {
-  Descriptor file(plan.shared_file.empty() ? memfd_create("pset-input", MFD_CLOEXEC)
-                                           : open(plan.shared_file.c_str(), O_RDWR | O_CLOEXEC));
+  if (plan.shared_file.empty()) return record_input();
+  Descriptor file(open(plan.shared_file.c_str(), O_RDWR | O_CLOEXEC));
   if (!file) return fail_errno("open a file for the ranks' input");
   return file;
 }
@@ -140,8 +138,8 @@ Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& sha
   return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
     const int lock = plan.shared_file.empty() ? -1 : shared.get();
     return Output::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Output> output) {
-      const Result<int> status =
-          Launcher(plan, std::move(signals), *scratch, *output, shared).run();
+      const InputSource input(shared);
+      const Result<int> status = Launcher(plan, std::move(signals), *scratch, *output, input).run();
       scratch.reset();  // before the output is waited for
       const bool whole = output->finish();
       return status.map([&](int code) {
@@ -156,11 +154,7 @@ Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& sha
 Result<int> run_launcher(const Plan& plan) {
   const sigset_t blocked = block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
   Descriptor signals(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
-  rlimit files{};  // each slot takes six
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-  forget_other_managers();
+  raise_file_limit();  // each slot takes six
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
     return open_shared_file(plan).and_then(
         [&](const Descriptor& shared) { return run_with(plan, std::move(signals), shared); });

@@ -61,6 +61,7 @@ void Machine::on(Met& met) {
   excused_.reset();
   spent_.clear();
   uses_network_ = false;
+  lost_files_ = false;
   doubtful_until_ = {};
   started_ = clocks_.now;
   if (world_.restarts > 0 && is_spokesman()) {
@@ -122,6 +123,8 @@ void Machine::on(const RankFailed& failed) {
 void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.size(); }
 
 void Machine::on(Flapped /*flapped*/) { unsettled_until_ = clocks_.now + kAftermath; }
+
+void Machine::on(FilesRemoved /*removed*/) { lost_files_ = true; }
 
 void Machine::on(Halted /*halted*/) {
   if (phase_ == Phase::kRunning) {
@@ -236,6 +239,7 @@ bool Machine::is_spokesman() const { return !world_.local.empty() && world_.loca
 
 void Machine::note(Ending ending, Duration ago) {
   ending.wall_time = clocks_.wall_time - ago;
+  if (lost_files_ && ending.is_failure()) ending.kind = Kind::kServerLost;
   // Whatever happens while a node's ranks are stopped, or just after an outage, may have happened
   // because of that.
   if (phase_ == Phase::kStopped || clocks_.now < doubtful_until_ ||

@@ -57,6 +57,9 @@ struct MpiBegan {};
 // One of the node's network interfaces has gone down or come up.
 struct Flapped {};
 
+// Somebody has removed the launcher's files in /dev/shm, and the ranks' with them.
+struct FilesRemoved {};
+
 // The warden has stopped the ranks, since the launcher did not run.
 struct Halted {};
 
@@ -99,8 +102,9 @@ struct Tick {
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, Halted, RanksGone,
-                           Checked, Confirmed, Isolated, JobEnded, Unfit, Signalled, Tick>;
+using Event =
+    std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, Halted, RanksGone, Checked,
+                 Confirmed, Isolated, JobEnded, Unfit, Signalled, Tick, FilesRemoved>;
 
 // ---- Effects ----
 
@@ -197,6 +201,7 @@ class Machine {
   void on(const RankFailed& failed);
   void on(MpiBegan);
   void on(Flapped);
+  void on(FilesRemoved);
   void on(Halted);
   void on(RanksGone gone);
   void on(Checked checked);
@@ -237,6 +242,7 @@ class Machine {
   std::optional<Ending> excused_;   // a failure of that world that was put down to an outage
   std::set<uint32_t> spent_;        // its ranks that have aborted, or lost a connection
   bool uses_network_ = false;       // its ranks have MPI connections to other nodes
+  bool lost_files_ = false;         // in /dev/shm
   bool lost_touch_ = false;         // that, and no pause of ours, is why they were last stopped
   Time doubtful_until_;             // the aftermath of that
   Time unsettled_until_;            // that of Flapped, in whichever world

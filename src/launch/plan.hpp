@@ -9,6 +9,7 @@
 #include "base/ids.hpp"
 #include "launch/leftovers.hpp"
 #include "launch/machine.hpp"
+#include "launch/process.hpp"
 
 namespace pset::launch {
 
@@ -26,6 +27,7 @@ struct Program {
 struct Plan {
   std::filesystem::path dir;  // the daemon's
   std::string set;            // whose versions are the worlds
+  JobId job;
   std::vector<std::string> layout_sets;
   uint32_t layout_ranks = 0;
   uint32_t slots = 1;
@@ -33,6 +35,9 @@ struct Plan {
   std::vector<Program> programs;
   std::filesystem::path pmix_helper;  // empty to serve only PMI-1
   std::filesystem::path preload;      // a library for every rank, or empty
+  Variables exported;                 // by the user, and no longer in our own environment
+  // For a pretend node of `pset run`: how many cores all nodes have together.
+  std::optional<uint32_t> shared_cores;
   // The same for all launchers that share their input and output. Empty if this one has its own.
   std::filesystem::path shared_file;
   bool label = false;

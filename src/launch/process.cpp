@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -13,6 +14,8 @@
 
 namespace pset::launch {
 namespace {
+
+std::optional<rlimit> users_file_limit;  // once ours is another
 
 int copy_above(const std::map<int, int>& descriptors, int source) {
   return fcntl(source, F_DUPFD_CLOEXEC, descriptors.rbegin()->first + 1);
@@ -37,7 +40,9 @@ void become(const Command& command, pid_t parent, std::map<int, int>& descriptor
   sigprocmask(SIG_SETMASK, &blocked, nullptr);
   if (!command.outlives_us && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent))
     return;
-  if (renumber(descriptors)) execvpe(arguments[0], arguments, environment);
+  if (!renumber(descriptors)) return;
+  if (users_file_limit) setrlimit(RLIMIT_NOFILE, &*users_file_limit);
+  execvpe(arguments[0], arguments, environment);
 }
 
 tl::unexpected<Error> cannot_run(const std::string& program, int error) {
@@ -114,6 +119,14 @@ Result<pid_t> spawn(const Command& command) {
                 command.arguments[0]);
   }
   return cannot_run(command.arguments[0], error);
+}
+
+void raise_file_limit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  if (!users_file_limit) users_file_limit = files;
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 Result<std::string> find_program(const std::string& program) {

@@ -62,6 +62,9 @@ struct Command {
 // The child leads a session of its own, so that a terminal's signals reach only us.
 [[nodiscard]] Result<pid_t> spawn(const Command& command);
 
+// Lets this process open as many files as it may. Its children still get the user's limit.
+void raise_file_limit();
+
 // The file that spawn() would run, or its error.
 [[nodiscard]] Result<std::string> find_program(const std::string& program);
 

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <regex>
 
+#include "launch/connection.hpp"
 #include "launch/proc_files.hpp"
 
 namespace pset::launch {
@@ -52,6 +53,24 @@ void remove_if_abandoned(const fs::path& path, const timespec& since) {
   if (abandoned) fs::remove_all(path, ignored);
 }
 
+void remove_with_litter(const fs::path& folder, const timespec& since) {
+  std::error_code ignored;
+  fs::remove_all(folder, ignored);
+  for (const fs::path& path : fs::directory_iterator(kSharedMemory, ignored)) {
+    remove_if_abandoned(path, since);
+  }
+}
+
+// Renamed into place, so that a rank never reads half of it. A folder that is being removed
+// meanwhile is no error: the next restore() finds the file missing.
+Result<> write_file(const fs::path& path, std::string_view bytes) {
+  const std::string draft = path.string() + ".new";
+  const Descriptor file(open(draft.c_str(), O_CREAT | O_TRUNC | O_WRONLY | O_CLOEXEC, 0600));
+  const bool written =
+      file && write_all(file.get(), bytes) && rename(draft.c_str(), path.c_str()) == 0;
+  return written || errno == ENOENT ? Result<>() : fail_errno("write " + path.string());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Scratch>> Scratch::open(const fs::path& dir) {
@@ -73,11 +92,21 @@ Result<std::unique_ptr<Scratch>> Scratch::open(const fs::path& dir) {
   if (janitor == 0) scratch->be_janitor(lifeline);
   if (janitor < 0) return fail_errno("start a process");
   scratch->janitor_ = janitor;
-  scratch->lock_ = Descriptor(::open(root.c_str(), O_RDONLY | O_CLOEXEC));
-  flock(scratch->lock_.get(), LOCK_EX);
-  const Descriptor mark(openat(scratch->lock_.get(), kMark, O_CREAT | O_WRONLY | O_CLOEXEC, 0600));
-  if (!mark) return fail_errno("write in " + root);
-  return scratch;
+  return scratch->lock_root()
+      .and_then([&] { return scratch->put(scratch->root_ / kMark, ""); })
+      .map([&] { return std::move(scratch); });
+}
+
+Result<> Scratch::lock_root() {
+  lock_ = Descriptor(::open(root_.c_str(), O_RDONLY | O_CLOEXEC));
+  return lock_ && flock(lock_.get(), LOCK_EX) == 0 ? Result<>()
+                                                   : fail_errno("lock " + root_.string());
+}
+
+// Its name alone would not tell: once the folder is gone, anybody can make another there.
+bool Scratch::has_root() const {
+  struct stat status {};
+  return fstat(lock_.get(), &status) == 0 && status.st_nlink > 0;
 }
 
 // The janitor's id is still its own if it is our child, since only this thread reaps.
@@ -91,20 +120,39 @@ Scratch::~Scratch() {
 
 fs::path Scratch::make_folder() {
   fs::path folder = root_ / std::to_string(++folders_);
-  fs::create_directories(folder);
+  mkdirat(lock_.get(), folder.filename().c_str(), 0700);  // restore() tells if the root is gone
   return folder;
 }
 
-void Scratch::remove(const fs::path& folder) const {
-  std::error_code ignored;
-  fs::remove_all(folder, ignored);
-  for (const fs::path& path : fs::directory_iterator(kSharedMemory, ignored)) {
-    remove_if_abandoned(path, made_);
+Result<> Scratch::put(const fs::path& file, std::string bytes) {
+  return write_file(file, files_[file] = std::move(bytes));
+}
+
+Result<bool> Scratch::restore() {
+  if (!has_root()) {
+    if (mkdir(root_.c_str(), 0700) != 0) return fail_errno("make " + root_.string() + " again");
+    if (Result<> locked = lock_root(); !locked) return tl::unexpected(locked.error());
   }
+  bool missed = false;
+  for (const auto& [file, bytes] : files_) {
+    if (access(file.c_str(), F_OK) == 0) continue;
+    missed = true;
+    const fs::path folder = file.parent_path();
+    if (folder != root_ && mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST && errno != ENOENT) {
+      return fail_errno("make " + folder.string());
+    }
+    if (Result<> done = write_file(file, bytes); !done) return tl::unexpected(done.error());
+  }
+  return missed;
+}
+
+void Scratch::remove(const fs::path& folder) {
+  std::erase_if(files_, [&](const auto& file) { return file.first.parent_path() == folder; });
+  remove_with_litter(folder, made_);
 }
 
 void Scratch::remove_all() const {
-  remove(root_);
+  remove_with_litter(root_, made_);
   unlink(link_.c_str());
 }
 

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <memory>
 
 #include "base/descriptor.hpp"
@@ -25,11 +26,19 @@ class Scratch {
 
   // An empty folder for one world.
   [[nodiscard]] std::filesystem::path make_folder();
-  // Removes it, and what MPI libraries have left beside ours.
-  void remove(const std::filesystem::path& folder) const;
+  // Writes a file in such a folder, and keeps its bytes for restore().
+  [[nodiscard]] Result<> put(const std::filesystem::path& file, std::string bytes);
+  // Removes the folder, and what MPI libraries have left beside ours.
+  void remove(const std::filesystem::path& folder);
+
+  // systemd-logind empties a user's /dev/shm when they log out. This brings back our own folder and
+  // the files that were put in it, and returns whether any was missing. Other files stay lost.
+  [[nodiscard]] Result<bool> restore();
 
  private:
   Scratch() = default;
+  [[nodiscard]] bool has_root() const;
+  [[nodiscard]] Result<> lock_root();
   void remove_all() const;
   [[noreturn]] void be_janitor(const Descriptor& lifeline) const;
 
@@ -37,6 +46,7 @@ class Scratch {
   std::filesystem::path link_;
   Descriptor lock_;  // on the root, to show that it is in use
   Descriptor lifeline_;
+  std::map<std::filesystem::path, std::string> files_;
   pid_t janitor_ = 0;
   timespec made_{};
   uint64_t folders_ = 0;

@@ -12,6 +12,7 @@
 #include "cli/observer.hpp"
 #include "cli/run/launch_flags.hpp"
 #include "cli/run/local_cluster.hpp"
+#include "launch/environment.hpp"
 #include "launch/launcher.hpp"
 #include "launch/old_mpi.hpp"
 #include "launch/process.hpp"
@@ -88,12 +89,16 @@ int launch(const Context& context, const LaunchOptions& options) {
   if (flags.slots == 0) flags.slots = std::min(core_count(), launch::kMaxSlots);
   std::ignore = flags.all_programs(context.program);  // to fail before any waiting
   launch::block_signals({});
+  launch::Variables exported = launch::clear_environment();  // before any thread reads it
   const admin::Status status = await_job(context.dir, options.patience);
   if (status.ended) return conclude(context.out, *status.ended);
 
   const Layout layout = layout_of(context.dir);
   launch::Plan plan = flags.plan(layout, context.program);
   plan.dir = context.dir;
+  plan.job = status.job;
+  plan.exported = std::move(exported);
+  if (options.supervised) plan.shared_cores = core_count();
   plan.first_rank = options.first_rank.value_or(status.self.value_or(NodeId()).value * plan.slots);
   const std::filesystem::path helper = program_beside_us("pset-pmix");
   if (exists(helper)) plan.pmix_helper = helper;
@@ -150,21 +155,18 @@ class Waiter {
   Time counted_ = current_time();
 };
 
-pset_result read_world() {
-  pset_result world{};
-  const pset_status status = pset_world(&world);
-  if (status == PSET_NOT_FOUND && std::getenv("PSET_WORLD_FILE") && std::getenv("PSET_STAMP")) {
-    throw Failure(PSET_SUPERSEDED, "this world is over, or is another node's: {}",
-                  pset_error_message());
-  }
-  check(status);
-  return world;
+// From a rank's variables, and not from its world's file, which is lost if /dev/shm is emptied.
+std::pair<JobId, SetName> own_world() {
+  const auto variable = [](const char* name) {
+    if (const char* value = std::getenv(name)) return value;
+    throw Failure(PSET_NOT_FOUND, "{} is not set: `pset launch` did not start this", name);
+  };
+  const auto number = [&](const char* name) { return std::strtoull(variable(name), nullptr, 10); };
+  return {JobId(number("PSET_WORLD_JOB")), {variable("PSET_SET"), Version(number("PSET_VERSION"))}};
 }
 
 int checkpoint(const Context& context, const CheckpointOptions& options) {
-  const pset_result world = read_world();
-  const ViewHandle view(world.view);
-  const SetHandle set(world.set);
+  const auto [job, name] = own_world();
   const pset_options observing{.directory = context.dir.c_str(), .role = PSET_ROLE_OBSERVER};
   pset_process* attached = nullptr;
   pset_request* request = nullptr;
@@ -175,8 +177,11 @@ int checkpoint(const Context& context, const CheckpointOptions& options) {
   pset_status status = waiter.finish(request);
   if (status == PSET_PENDING) throw Failure(last);
   check(status);
+  if (pset_job(attached) != job.value) {
+    throw Failure(PSET_SUPERSEDED, "this world is of another job than the one in {}",
+                  context.dir.string());
+  }
 
-  const SetName name{pset_set_name(set.get()), Version(pset_set_version(set.get()))};
   last = {PSET_UNKNOWN, "the commit was not confirmed in time, and may yet take effect"};
   while (true) {
     check(pset_commit_start(attached, name.name.c_str(), name.version.value, options.value,

@@ -1,6 +1,5 @@
 #include "cli/run/launch_flags.hpp"
 
-#include <sys/mman.h>
 #include <uv.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include "cli/commands.hpp"
 #include "cli/words.hpp"
 #include "launch/environment.hpp"
+#include "launch/input_source.hpp"
 #include "launch/process.hpp"
 
 namespace pset::cli {
@@ -63,7 +63,9 @@ launch::Program parse_program(const std::string& text) {
   }
   must(check_name(text.substr(0, mark)));
   const std::string command = text.substr(mark + 1);
-  return {text.substr(0, mark), {"/bin/sh", "-c", command}, command.substr(0, command.find(' '))};
+  // Debian's /bin/sh drops exported functions, such as `module`, and variables with a dot or dash.
+  const std::string shell = launch::find_program("/bin/bash").value_or("/bin/sh");
+  return {text.substr(0, mark), {shell, "-c", command}, command.substr(0, command.find(' '))};
 }
 
 }  // namespace
@@ -93,7 +95,7 @@ std::vector<std::string> LaunchFlags::words() const {
                                  "--max-crashes", std::to_string(max_crashes),
                                  "--init-limit",  format_duration(init_limit)};
   // The launchers that one process starts share its input and output.
-  static const Descriptor shared(memfd_create("pset-input", MFD_CLOEXEC));
+  static const Descriptor shared = must(launch::record_input());
   words.push_back("--shared-file=" + launch::path_of(shared));
   if (!set.empty()) words.push_back("--set=" + set);
   for (const std::string& program : programs) words.push_back("--program=" + program);

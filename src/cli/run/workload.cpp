@@ -6,25 +6,8 @@
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 #include "cli/words.hpp"
-#include "launch/environment.hpp"
 
 namespace pset::cli {
-namespace {
-
-// The pretend nodes reach each other on loopback, which MPI libraries pass over, and share cores.
-launch::Variables one_machine_variables(uint32_t ranks) {
-  launch::Variables variables;
-  launch::add_defaults(variables, {{"FI_TCP_IFACE", "lo"}, {"FI_SOCKETS_IFACE", "lo"}});
-  if (std::getenv("OMPI_MCA_btl_tcp_if_exclude") == nullptr) {
-    launch::add_defaults(variables, {{"OMPI_MCA_btl_tcp_if_include", "lo"}});
-  }
-  if (ranks > core_count()) {
-    launch::add_defaults(variables, {{"OMPI_MCA_mpi_yield_when_idle", "1"}});
-  }
-  return variables;
-}
-
-}  // namespace
 
 Workload ranks_for(const Venue& venue, const Layout& layout, uint32_t spares,
                    const std::vector<std::string>& program) {
@@ -76,9 +59,7 @@ Workload launchers_for(const Venue& venue, const Layout& layout, LaunchFlags fla
     if (!program.empty()) words.emplace_back("--");
     words.insert(words.end(), program.begin(), program.end());
     workload.processes.push_back({fmt::format("node {}'s launcher", node),
-                                  {.arguments = std::move(words),
-                                   .variables = one_machine_variables(ranks),
-                                   .reads_input = true},
+                                  {.arguments = std::move(words), .reads_input = true},
                                   dir / "launcher.pid"});
   }
   return workload;

@@ -14,6 +14,7 @@
 #include "launch/connection.hpp"
 #include "launch/pmix/info_list.hpp"
 #include "launch/pmix/registration.hpp"
+#include "launch/process.hpp"
 
 namespace pset::launch {
 namespace {
@@ -155,6 +156,7 @@ void start_server(const std::string& folder) {
 }
 
 void serve(const std::string& folder, bool same_library) {
+  raise_file_limit();  // a socket for each rank
   use_saved_topology(topology_file(folder));
   start_server(folder);
   // Only libpmix 5's store in shared memory does without the maps.

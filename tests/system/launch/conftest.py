@@ -73,13 +73,22 @@ def shell_rank():
     return SHELL_RANK
 
 
+@pytest.fixture(scope="session")
+def compile_mpi(tmp_path_factory):
+    """Builds C text with one of COMPILERS, into a file of that name."""
+    def build(library, source, *flags):
+        compiler = COMPILERS[library]
+        if isinstance(compiler, Path) and not compiler.exists():
+            pytest.skip("./dev test installs Open MPI 5 if it finds micromamba")
+        program = tmp_path_factory.mktemp("built") / library
+        program.with_suffix(".c").write_text(source)
+        subprocess.run([compiler, *flags, program.with_suffix(".c"), "-o", program], check=True,
+                       env=os.environ | {"OMPI_CC": "gcc"})
+        return program
+    return build
+
+
 @pytest.fixture(scope="session", params=COMPILERS)
-def probe(request, tmp_path_factory):
+def probe(request, compile_mpi):
     """probe.c, built with each MPI library."""
-    compiler = COMPILERS[request.param]
-    if isinstance(compiler, Path) and not compiler.exists():
-        pytest.skip("./dev test installs Open MPI 5 if it finds micromamba")
-    program = tmp_path_factory.mktemp("probe") / request.param
-    subprocess.run([compiler, Path(__file__).with_name("probe.c"), "-o", program], check=True,
-                   env=os.environ | {"OMPI_CC": "gcc"})
-    return program
+    return compile_mpi(request.param, Path(__file__).with_name("probe.c").read_text())

@@ -137,7 +137,7 @@ def test_a_dead_launcher_takes_all_that_its_ranks_started(start_world, shell_ran
     world = start_world("--spare-nodes", 1,
                         program=["sh", "-c", 'timeout 600 sh -c "$0"; exit $?', shell_rank])
     doomed = world.ranks()[2]["pid"]
-    folder = Path(environment_of(doomed)["OMPI_MCA_btl_sm_backing_directory"])
+    folder = Path(environment_of(doomed)["PSET_WORLD_FILE"]).parent
     assert folder.is_dir()
     os.kill(world.launcher_pid(1), signal.SIGKILL)
     eventually(lambda: not is_running(doomed) and not folder.parent.exists())

@@ -1,12 +1,12 @@
 """What launched ranks read, and what becomes of what they print."""
 
 import os
+import pty
 import resource
 import signal
 import socket
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually
@@ -62,44 +62,78 @@ def test_no_input_is_lost_with_a_launcher_that_is_passing_it_on(start_world, fau
     assert world.output.read_text() == subprocess.getoutput(source + " | cksum") + "\n"
 
 
-def test_a_frozen_holder_of_the_inputs_lock_holds_nobody_up(start_world):
+def test_a_frozen_launcher_holds_up_no_input_and_takes_none_when_it_wakes(start_world):
     outlet, inlet = os.pipe()
-    world = start_world("--nodes", 1, layout=ONE_RANK, stdin=outlet, script="echo ready; cat")
+    world = start_world("--nodes", 1, "--spare-nodes", 1, "--process-timeout", "1s",
+                        "--node-timeout", "500ms", layout=ONE_RANK, stdin=outlet,
+                        script="echo ready; cat")
     os.close(outlet)
     eventually(world.output.read_text)
-    words = Path(f"/proc/{world.launcher_pid(0)}/cmdline").read_text().split("\0")
-    [spool] = [word.partition("=")[2] for word in words if word.startswith("--shared-file=")]
-    holder = world.cluster.start([sys.executable, "-c", f"""import fcntl, os, signal
-fcntl.lockf(os.open("{spool}", os.O_RDWR), fcntl.LOCK_EX)
-os.kill(os.getpid(), signal.SIGSTOP)"""])
-    os.waitpid(holder.pid, os.WUNTRACED)
-    os.write(inlet, b"deck\n")
+    os.kill(world.launcher_pid(0), signal.SIGSTOP)
+    os.write(inlet, b"first\n")
+    eventually(lambda: "first" in world.output.read_text())
+    os.kill(world.launcher_pid(0), signal.SIGCONT)
+    os.write(inlet, b"second\n")
     os.close(inlet)
-    assert world.run.wait(20) == 0 and world.output.read_text() == "ready\ndeck\n"
+    assert world.status() == 0 and world.output.read_text() == "ready\nready\nfirst\nsecond\n"
 
 
-def test_input_that_cannot_be_kept_ends_the_job(start_world):
+def test_input_that_cannot_be_kept_ends_the_job_at_a_restart(start_world):
     outlet, inlet = os.pipe()
     world = start_world("--nodes", 1, layout=ONE_RANK, stdin=outlet, script="""
         echo ready; cat; [ $PSET_RESTARTS = 1 ] || kill -KILL $$""")
     os.close(outlet)
     eventually(world.output.read_text)
-    launcher = world.launcher_pid(0)
-    for child in Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split():
-        if "--spooler" in Path(f"/proc/{child}/cmdline").read_text():
-            resource.prlimit(int(child), resource.RLIMIT_FSIZE, (0, 0))
-    os.write(inlet, b"deck\n")
+    resource.prlimit(world.run.pid, resource.RLIMIT_FSIZE, (4096, 4096))
+    os.write(inlet, 1000 * b"deck\n")
     os.close(inlet)
-    assert world.status() == 1 and "could not be kept" in world.errors.read_text()
+    assert world.status() == 1 and "than could be kept" in world.errors.read_text()
+    assert world.output.read_text().count("deck") == 1000
 
 
-def test_input_that_no_rank_reads_stays_in_its_pipe(start_world):
-    outlet, inlet = os.pipe()
-    os.write(inlet, b"first\nsecond\n")
-    os.close(inlet)
-    with open(outlet) as pipe:
-        assert start_world(script="read -r _ || :", stdin=pipe).status() == 0
-        assert pipe.read() == "second\n"
+def open_input(kind, text, path):
+    if kind == "pipe":
+        outlet, inlet = os.pipe()
+        os.write(inlet, text)
+        os.close(inlet)
+        return outlet
+    if kind == "terminal":
+        keyboard, terminal = pty.openpty()
+        os.write(keyboard, text + b"\x04")
+        return terminal
+    path.write_bytes(text)
+    return os.open(path if kind == "file" else os.devnull, os.O_RDONLY)
+
+
+@pytest.mark.parametrize("first, second, text, reader, status", [
+    ("file", "null", b"", "cat", 1), ("pipe", "null", b"", "cat", 1),
+    ("pipe", "pipe", b"", "cat", 1), ("terminal", "null", b"", "cat", 1),
+    ("file", "file", b"dock\n", "cat", 1), ("file", "file", b"deck\nmore\n", "cat", 1),
+    ("file", "pipe", b"deck\n", "cat", 0), ("pipe", "file", b"deck\n", "cat", 0),
+    ("pipe", "null", b"", "echo deck", 0)])
+def test_rank_0_reads_the_same_input_after_a_move_or_the_job_fails(make_cluster, first, second,
+                                                                   text, reader, status):
+    cluster = make_cluster().up(2, ONE_RANK)
+    script = f"{reader}; echo end; [ $PSET_RESTARTS = 1 ] || exec sleep 600"
+    old, new = (
+        cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1", "--",
+                       "sh", "-c", script], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                      stdin=open_input(*given, cluster.folder / f"input{node}"))
+        for node, given in enumerate([(first, b"deck\n"), (second, text)]))
+    assert old.stdout.readline() == "deck\n"
+    old.kill()
+    output, errors = new.communicate(timeout=PATIENCE_S)
+    assert (new.returncode, output.split()) == (status, [] if status else ["deck", "end"])
+    assert ("give every launcher the same input" in errors) == bool(status)
+
+
+def test_a_launcher_without_rank_0_does_not_hold_up_the_writer_of_its_input(make_cluster):
+    """srun writes to all launchers in step, so rank 0 would wait with it."""
+    cluster = make_cluster().up(2, ONE_RANK)
+    writer = cluster.start(["head", "-c", "1M", "/dev/zero"], stdout=subprocess.PIPE)
+    cluster.start([BIN / "pset", "launch", "--dir", cluster.node(1), "--slots=1", "true"],
+                  stdin=writer.stdout)
+    assert writer.wait(PATIENCE_S) == 0
 
 
 def test_a_stream_too_long_to_repeat_ends_the_job_at_a_restart(start_world):
