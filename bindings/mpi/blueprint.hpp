@@ -31,6 +31,8 @@ class Drafter {
   // One blueprint for each name and then one for the meeting's set, from a meeting that this
   // process has attended. Throws MixedLaunches.
   std::vector<Blueprint> draft(const Result& meeting);
+  // Those of that meeting's members that are dead to this process's MPI.
+  std::vector<uint32_t> lost_members() const;
 
  private:
   struct Wanted {

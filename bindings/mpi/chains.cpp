@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "idup_tags.hpp"
 #include "internals.hpp"
 
 namespace pset::mpi {
@@ -41,7 +42,7 @@ bool is_pointless(MPI_Request chain) {
 template <size_t kIndex>
 int unless_failed(MPI_Request chain) {
   if (const int error = error_of(chain); error != MPI_SUCCESS) return error;
-  return is_pointless(chain) ? MPIX_ERR_REVOKED : links[kIndex].load()(chain);
+  return is_pointless(chain) ? MPIX_ERR_REVOKED : run_with_tag(chain, links[kIndex]);
 }
 
 template <size_t... kIndexes>

@@ -76,6 +76,17 @@ extern "C" [[gnu::visibility("default")]] int ompi_proc_unpack(void* packed, int
       name,                                                                                   \
       (const void* from, void* to, Count count, MPI_Datatype type, MPI_Op op, MPI_Comm comm), \
       (from, to, count, type, op, comm))
+#define PSET_FOLLOW_EXCHANGE(name, Outcome)                                                     \
+  PSET_FOLLOW(                                                                                  \
+      name,                                                                                     \
+      (const void* from, int count, MPI_Datatype type, int receiver, int tag, void* to,         \
+       int to_count, MPI_Datatype to_type, int sender, int to_tag, MPI_Comm comm,               \
+       Outcome outcome),                                                                        \
+      (from, count, type, receiver, tag, to, to_count, to_type, sender, to_tag, comm, outcome)) \
+  PSET_FOLLOW(name##_replace,                                                                   \
+              (void* buffer, int count, MPI_Datatype type, int receiver, int tag, int sender,   \
+               int to_tag, MPI_Comm comm, Outcome outcome),                                     \
+              (buffer, count, type, receiver, tag, sender, to_tag, comm, outcome))
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 PSET_FOLLOW(Barrier, (MPI_Comm comm), (comm))
@@ -110,6 +121,9 @@ PSET_FOLLOW_REDUCTION(Reduce_scatter, const int*)
 PSET_FOLLOW_REDUCTION(Reduce_scatter_block, int)
 PSET_FOLLOW_REDUCTION(Scan, int)
 PSET_FOLLOW_REDUCTION(Exscan, int)
+// When their send fails, these leave their receive open, or cancel one that they have not begun.
+PSET_FOLLOW_EXCHANGE(Sendrecv, MPI_Status*)
+PSET_FOLLOW_EXCHANGE(Isendrecv, MPI_Request*)
 // These run collectives of their own before they make a communicator.
 PSET_FOLLOW(Comm_split, (MPI_Comm comm, int color, int key, MPI_Comm* made),
             (comm, color, key, made))

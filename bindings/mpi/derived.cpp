@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "chains.hpp"
+#include "idup_tags.hpp"
 #include "internals.hpp"
 #include "open_mpi.hpp"
 
@@ -14,7 +15,6 @@ namespace pset::mpi {
 namespace {
 
 std::mutex mutex;
-std::atomic<int> open_idups = 0;
 auto& owners = lasting<std::unordered_map<MPI_Comm, std::shared_ptr<Generation>>>();
 
 std::shared_ptr<Generation> owner_of(MPI_Comm comm) {
@@ -76,8 +76,8 @@ MPI_Request manual_request(int* code) {
   return request;
 }
 
-// A thread does the rest of what a blocking call would. It must not poll while the program is
-// outside MPI: a round that began then would take the tag of the parent's next collective.
+// A thread does the rest of what a blocking call would. It leaves polling to the program, whose
+// core it would take otherwise.
 MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   const auto generation = owner_of(parent);
   if (!generation) return begun;
@@ -85,12 +85,10 @@ MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   free_idle(*generation);
   auto* const code = new int(MPI_SUCCESS);
   MPI_Request request = manual_request(code);
-  ++open_idups;
   std::thread([=] {
     generation->stand_by();
     leave_files_to_the_program();
     while (!fields_of(begun).is_complete() && !generation->is_revoked()) poll_once();
-    --open_idups;
     const auto wait = [begun]() mutable { return MPI_Wait(&begun, MPI_STATUS_IGNORE); };
     *code = generation->attempt(wait).value_or(MPIX_ERR_REVOKED);
     if (*code == MPI_SUCCESS) *code = note_creation(made, parent, nullptr);
@@ -147,8 +145,6 @@ void prepare_for_derived() {
   call_while_waiting(end_failed_exchanges);
 }
 
-bool is_any_idup_open() { return open_idups > 0; }
-
 bool are_revoked_together(MPI_Comm one, MPI_Comm other) {
   const auto generation = owner_of(one);
   return generation && generation == owner_of(other);
@@ -171,7 +167,8 @@ extern "C" [[gnu::visibility("default")]] int NBC_Schedule_request(void* schedul
                                                                    MPI_Request* request,
                                                                    void* scratch) {
   static const auto make = pset::mpi::original(NBC_Schedule_request, __func__);
-  const int error = make(schedule, comm, module, is_persistent, request, scratch);
+  const int error = pset::mpi::schedule_with_tag(
+      comm, [&] { return make(schedule, comm, module, is_persistent, request, scratch); });
   if (error == MPI_SUCCESS) pset::mpi::hold_comm(*request, comm);
   return error;
 }

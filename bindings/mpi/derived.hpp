@@ -17,7 +17,4 @@ bool are_revoked_together(MPI_Comm one, MPI_Comm other);
 // `generation` is ready, and the program is about to get its communicators.
 void follow_derived(const std::shared_ptr<Generation>& generation);
 
-// On a communicator that is not revoked. Only the program may poll then.
-bool is_any_idup_open();
-
 }  // namespace pset::mpi

@@ -11,12 +11,11 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "blueprint.hpp"
+#include "creation.hpp"
+#include "deadline.hpp"
 #include "open_mpi.hpp"
 
 namespace pset::mpi {
-
-using Clock = std::chrono::steady_clock;
 
 // Thread-safe. A communicator that a fault has touched is never freed: Open MPI would give its
 // number to a new one, which a late message could then reach.
@@ -24,7 +23,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
  public:
   enum class Phase { kCreating, kReady, kFailed, kRevoked };
 
-  Generation() { ++unrevoked_; }
+  // Takes the ranks in MPI_COMM_WORLD of all the meeting's members.
+  explicit Generation(std::vector<int> members) : members_(std::move(members)) { ++unrevoked_; }
 
   // Whether any handle of this process has communicators that are in use.
   static bool is_any_unrevoked() { return unrevoked_ > 0; }
@@ -48,7 +48,9 @@ class Generation : public std::enable_shared_from_this<Generation> {
   int error();                    // once kFailed: MPI's code
 
   // Whether a fault may have made one of this process's MPI calls fail.
-  bool is_damaged();
+  bool is_damaged() { return phase_ != Phase::kReady || has_lost_member(); }
+  // Until the revocation: whether a member is dead to this process's MPI.
+  bool has_lost_member();
   // Until the revocation, the calling thread leaves all polling to the others.
   void stand_by() const;
   // Runs a part of a creation on a thread of its own, which is left behind at a revocation.
@@ -66,7 +68,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
 
  private:
   void create(const std::vector<Blueprint>& blueprints);
-  int add(const Blueprint& blueprint);  // MPI's code
+  int add(Creator& creator, const Blueprint& blueprint);  // MPI's code
 
   static inline std::atomic<int> unrevoked_ = 0;
 
@@ -76,6 +78,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
   std::vector<MPI_Comm> comms_;                  // unchanged once kReady
   std::unordered_map<MPI_Comm, int> derived_;    // with their references when they were new
   std::unordered_set<MPI_Comm> kept_;
+  std::vector<int> members_;
+  size_t harmless_failures_ = 0;  // the first so many of failed_ranks() are no members
   int error_ = MPI_SUCCESS;
 };
 

@@ -1,7 +1,5 @@
 #include "groups.hpp"
 
-#include <mpi-ext.h>
-
 #include <algorithm>
 #include <numeric>
 
@@ -73,7 +71,5 @@ int barrier_among(const std::vector<int>& ranks, MPI_Comm wider) {
   }
   return error;
 }
-
-bool has_dead_member(MPI_Comm comm) { return Group(MPIX_Comm_get_failed, comm).size() > 0; }
 
 }  // namespace pset::mpi

@@ -14,7 +14,4 @@ std::vector<int> ranks_within(MPI_Comm comm, MPI_Comm wider);
 // A barrier of those ranks of `wider`, of which this process is one. Returns MPI's code.
 int barrier_among(const std::vector<int>& ranks, MPI_Comm wider);
 
-// Whether MPI knows of a dead member.
-bool has_dead_member(MPI_Comm comm);
-
 }  // namespace pset::mpi

@@ -11,8 +11,24 @@
 // It needs mpi.h first.
 #include <mpi-ext.h>
 
+// Open MPI's description of one of its structures.
+struct OpalClass {
+  const char* name;
+  const OpalClass* parent;
+  void (*construct)(void*);
+  void (*destruct)(void*);
+  int is_initialized;
+  int depth;
+  void* constructors;
+  void* destructors;
+  size_t size;
+};
+
 extern "C" {
-extern char ompi_communicator_t_class;
+extern OpalClass ompi_communicator_t_class;
+extern OpalClass opal_list_item_t_class;
+extern OpalClass opal_proc_t_class;
+void opal_threads_base_wait_sync_global_wakeup_mt(int status);
 int opal_progress();
 [[gnu::visibility("default")]] int ompi_request_default_wait(MPI_Request* request,
                                                              MPI_Status* status);
@@ -49,6 +65,31 @@ template <typename Function>
 Function* original(Function& /*stand_in*/, const char* name) {
   return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
 }
+
+// The fields of an object that can be on a list. The list's part depends on how Open MPI was built.
+template <typename Fields>
+Fields& after_list_item(void* object) {
+  return *reinterpret_cast<Fields*>(static_cast<char*>(object) + opal_list_item_t_class.size);
+}
+
+// Open MPI's ompi_proc_t.
+class Peer {
+ public:
+  explicit Peer(void* process) : process_(static_cast<char*>(process)) {}
+
+  int rank() const { return after_list_item<Name>(process_).rank; }  // in MPI_COMM_WORLD
+  std::atomic_ref<bool> is_alive() const {
+    return std::atomic_ref(*reinterpret_cast<bool*>(process_ + opal_proc_t_class.size));
+  }
+
+ private:
+  struct Name {
+    uint32_t job;
+    int rank;
+  };
+
+  char* process_;
+};
 
 // The end of Open MPI's request. What comes before it depends on how Open MPI was built.
 struct RequestFields {
@@ -101,7 +142,7 @@ inline bool is_revoked(MPI_Comm comm) {
   return revoked != 0;
 }
 
-// Of a communicator or a request. The count follows the class, which is first unless Open MPI was
+// Of any of Open MPI's objects. The count follows the class, which is first unless Open MPI was
 // built for debugging.
 inline std::atomic_ref<int32_t> references_to(void* object) {
   const bool is_first = *reinterpret_cast<void**>(MPI_COMM_SELF) == &ompi_communicator_t_class;

@@ -4,18 +4,12 @@
 #include <mpi.h>
 
 #include <functional>
-#include <mutex>
 #include <optional>
-#include <string>
-#include <vector>
 
 namespace pset::mpi {
 
 // The name that mpirun has given to its ranks together; null without mpirun.
 const char* mpirun_job();
-
-// The tags of the library's own creations begin with it.
-constexpr const char* kTagPrefix = "pset-";
 
 // Before MPI_Init.
 void tune_open_mpi();
@@ -52,8 +46,6 @@ void call_after_creation(int (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Comm br
 // `hook` runs as MPI_Comm_idup returns, and gives the request that the program gets in place of
 // `begun`.
 void call_after_idup(MPI_Request (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Request begun));
-// Locked unless an MPI_Comm_idup is between its start and that hook's end, which it then keeps out.
-std::unique_lock<std::recursive_mutex> try_to_hold_off_idups();
 // If `hook` returns false, the communicator only loses its attributes, and seems to be freed.
 // `keep` gets it once that has succeeded.
 void ask_before_freeing(bool (*hook)(MPI_Comm comm), void (*keep)(MPI_Comm comm));
@@ -61,10 +53,6 @@ void ask_before_freeing(bool (*hook)(MPI_Comm comm), void (*keep)(MPI_Comm comm)
 int count_references(MPI_Comm comm);
 // For MPI_Abort, and for a fatal error.
 void call_before_abort(void (*hook)(int code));
-
-// Waits until those ranks of MPI_COMM_WORLD have called it with this tag, or one is known to be
-// dead. It polls meanwhile, which a creation does not while it waits for its members.
-void gather(const std::vector<int>& ranks, const std::string& tag);
 
 // After a call that derives a communicator has failed, all later ones would wait for it for ever.
 void forget_failed_creations();

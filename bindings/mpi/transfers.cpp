@@ -6,6 +6,7 @@
 #include "buffered.hpp"
 #include "collectives.hpp"
 #include "freed.hpp"
+#include "idup_tags.hpp"
 #include "internals.hpp"
 #include "probed.hpp"
 
@@ -132,9 +133,6 @@ void tune_transfers() {
   ::setenv("OMPI_MCA_coll_han_priority", "-1", 1);
   ::setenv("OMPI_MCA_coll_sm_priority", "-1", 1);
   ::setenv("OMPI_MCA_coll_ucc_enable", "0", 1);
-  // The other ways to run a collective on a file ignore failed messages: they succeed without the
-  // data, or crash. In this one each rank reads and writes its own part.
-  ::setenv("OMPI_MCA_fcoll", "individual", 1);
 }
 
 uint64_t pieces_moved() { return pieces; }
@@ -168,7 +166,7 @@ int mca_pml_ob1_isend(const void* buffer, size_t count, MPI_Datatype type, int t
     *request = MPI_REQUEST_NULL;
     return call->error();
   }
-  return guard_send(begin, buffer, count, type, to, tag, mode, comm, request);
+  return guard_send(begin, buffer, count, type, to, tag_for_message(tag), mode, comm, request);
 }
 
 int mca_pml_ob1_isend_init(const void* buffer, size_t count, MPI_Datatype type, int to, int tag,
@@ -180,6 +178,7 @@ int mca_pml_ob1_isend_init(const void* buffer, size_t count, MPI_Datatype type, 
 int mca_pml_ob1_irecv(void* buffer, size_t count, MPI_Datatype type, int from, int tag,
                       MPI_Comm comm, MPI_Request* request) {
   static const auto begin = original(mca_pml_ob1_irecv, __func__);
+  tag = tag_for_message(tag);
   return guard<Kind::kReceive>(begin(buffer, count, type, from, tag, comm, request), request, tag);
 }
 
@@ -199,8 +198,11 @@ int mca_pml_ob1_imrecv(void* buffer, size_t count, MPI_Datatype type, MPI_Messag
 int mca_pml_ob1_send(const void* buffer, size_t count, MPI_Datatype type, int to, int tag, int mode,
                      MPI_Comm comm) {
   MPI_Request request = MPI_REQUEST_NULL;
-  return finish(mca_pml_ob1_isend(buffer, count, type, to, tag, mode, comm, &request), &request,
-                MPI_STATUS_IGNORE);
+  const int error = finish(mca_pml_ob1_isend(buffer, count, type, to, tag, mode, comm, &request),
+                           &request, MPI_STATUS_IGNORE);
+  // At any other error MPI_Sendrecv cancels its receive, and crashes if that is from MPI_PROC_NULL.
+  const bool is_in_sendrecv = Collective::current != nullptr && tag >= 0;
+  return error != MPI_SUCCESS && is_in_sendrecv ? MPIX_ERR_PROC_FAILED : error;
 }
 
 int mca_pml_ob1_recv(void* buffer, size_t count, MPI_Datatype type, int from, int tag,

@@ -37,6 +37,7 @@ class Watcher {
  private:
   void run(const std::stop_token& stop);
   void look();
+  void renew_at_broken_link();
   void free_the_program();
   bool is_change_only_foretold();
   void note_standstill(Clock::duration turn);
@@ -46,6 +47,7 @@ class Watcher {
   Set whole_;
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
+  std::optional<Clock::time_point> member_lost_;
   Clock::duration stuck_after_{};  // from the revocation
   Clock::duration standstill_{};
   bool is_change_agreed_ = false;

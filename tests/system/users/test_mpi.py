@@ -322,7 +322,7 @@ def test_a_creation_leaves_mpirun_no_value_and_destructs_no_group(job):
     start_one_loop(job, f"LD_PRELOAD={BIN.parent / 'lib/libstrict_pmix.so'}", BIN / "mpi-aborts",
                    "never", program="env")
     job.await_lines("in coupled@1", 6, unless="WRONG")
-    assert job.find("PMIx: a group")
+    assert not job.find("PMIx: a group")
 
 
 def test_a_later_job_goes_on_from_the_last_checkpoint(job, expected):

@@ -1,0 +1,134 @@
+#include "connections.hpp"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <unordered_map>
+#include <unordered_set>
+#include <utility>
+#include <vector>
+
+#include "internals.hpp"
+
+extern "C" int mca_btl_tcp_free(void* transport, void* fragment);
+
+namespace pset::mpi {
+namespace {
+
+constexpr int kUnreachable = -12;  // OPAL_ERR_UNREACH
+
+// Open MPI's mca_btl_tcp_endpoint_t, after its list item.
+struct Connection {
+  static constexpr int kAwaitsGreeting = 1;  // a `state`
+  static constexpr int kFailed = 3;
+
+  void* transport;
+  void* tcp_peer;
+  void* address;
+  int socket;
+  int next_socket;
+  char* cache;
+  char* cache_position;
+  size_t cache_length;
+  void* fragment_out;
+  void* fragment_in;
+  int state;
+};
+
+std::mutex mutex;
+auto& by_rank = lasting<std::unordered_map<int, std::vector<Connection*>>>();
+auto& closing = lasting<std::unordered_multiset<Connection*>>();  // `socket` may be another's
+auto& disconnected = lasting<std::vector<Connection*>>();
+thread_local const void* last_closed = nullptr;
+
+Peer peer_of(void* tcp_peer) { return Peer(after_list_item<void*>(tcp_peer)); }
+
+// After a reset or a timeout, but not after the peer's plain close.
+bool is_broken(int socket) {
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  return ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) != 0;
+}
+
+}  // namespace
+
+// Open MPI closes the socket at its next poll.
+void disconnect(int rank) {
+  const std::scoped_lock lock(mutex);
+  const auto found = by_rank.extract(rank);
+  if (!found) return;
+  for (Connection* connection : found.mapped()) {
+    disconnected.push_back(connection);
+    if (connection->socket < 0 || closing.contains(connection)) continue;
+    const linger drop_unsent{.l_onoff = 1, .l_linger = 0};
+    ::setsockopt(connection->socket, SOL_SOCKET, SO_LINGER, &drop_unsent, sizeof drop_unsent);
+    ::shutdown(connection->socket, SHUT_RDWR);
+  }
+}
+
+void free_closed_connections() {
+  const std::scoped_lock lock(mutex);
+  std::erase_if(disconnected, [](Connection* connection) {
+    if (connection->socket >= 0 || closing.contains(connection)) return false;
+    for (void** place : {&connection->fragment_in, &connection->fragment_out}) {
+      if (void* fragment = std::exchange(*place, nullptr))
+        mca_btl_tcp_free(connection->transport, fragment);
+    }
+    return true;
+  });
+}
+
+}  // namespace pset::mpi
+
+using namespace pset::mpi;
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+// Open MPI is about to use a peer for the first time.
+int mca_btl_tcp_proc_insert(void* tcp_peer, void* endpoint) {
+  static const auto insert = original(mca_btl_tcp_proc_insert, __func__);
+  const int error = insert(tcp_peer, endpoint);
+  if (error != MPI_SUCCESS) return error;
+  const std::scoped_lock lock(mutex);
+  by_rank[peer_of(tcp_peer).rank()].push_back(&after_list_item<Connection>(endpoint));
+  return error;
+}
+
+void mca_btl_tcp_proc_accept(void* tcp_peer, sockaddr* address, int socket) {
+  static const auto accept = original(mca_btl_tcp_proc_accept, __func__);
+  if (peer_of(tcp_peer).is_alive()) {
+    accept(tcp_peer, address, socket);
+  } else {
+    ::close(socket);
+  }
+}
+
+int mca_btl_tcp_endpoint_send(void* endpoint, void* fragment) {
+  static const auto send = original(mca_btl_tcp_endpoint_send, __func__);
+  if (!peer_of(after_list_item<Connection>(endpoint).tcp_peer).is_alive()) return kUnreachable;
+  last_closed = nullptr;
+  const int outcome = send(endpoint, fragment);
+  // If connect() fails at once, the close has already failed the fragment's request, and freed the
+  // fragment. At an error the caller would free it again.
+  return outcome < 0 && last_closed == endpoint ? MPI_SUCCESS : outcome;
+}
+
+void mca_btl_tcp_endpoint_close(void* endpoint) {
+  static const auto close = original(mca_btl_tcp_endpoint_close, __func__);
+  Connection* const connection = &after_list_item<Connection>(endpoint);
+  std::unique_lock lock(mutex);
+  closing.insert(connection);
+  lock.unlock();
+  // Open MPI would take it for the loser of two calls that have crossed, and wait for the winner.
+  if (connection->state == Connection::kAwaitsGreeting && is_broken(connection->socket))
+    connection->state = Connection::kFailed;
+  close(endpoint);
+  last_closed = endpoint;
+  lock.lock();
+  closing.erase(closing.find(connection));
+}
+
+}  // extern "C"
+#pragma GCC visibility pop

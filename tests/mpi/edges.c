@@ -1,0 +1,159 @@
+/* For test_mpi_edges.py. Each play, which the argument names, ends with every rank saying "done".
+ */
+#include <pset_mpi.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+/* It needs mpi.h first. */
+#include <mpi-ext.h>
+
+enum { CELLS = 1 << 18, RANKS = 6 };
+static pset_process* me;
+static pset_mpi* mpi;
+static MPI_Comm comms[2]; /* of all, and between the ocean and the atmosphere */
+static int rank;
+static int cells[CELLS];
+
+static void expect(int condition, const char* otherwise) {
+  if (!condition) dprintf(1, "WRONG: %s\n", otherwise);
+}
+
+static uint64_t rebuild(void) {
+  pset_result met;
+  expect(pset_mpi_rebuild(mpi, 0, PSET_FOREVER, comms, &met) == PSET_OK, "no rebuild");
+  const uint64_t version = pset_set_version(met.set);
+  pset_meet(me, met.set, 0, PSET_FOREVER, NULL);
+  pset_result_clear(&met);
+  return version;
+}
+
+/* Rank 1 has seen a fault first, and so declines rank 0's long message. */
+static void decline(void) {
+  int found = 0;
+  while (!found) MPI_Iprobe(0, 0, comms[0], &found, MPI_STATUS_IGNORE);
+  MPIX_Comm_revoke(comms[0]);
+}
+
+static void sendrecv_at_edge(int replaces) {
+  if (rank == 1) decline();
+  if (rank != 0) return;
+  expect(replaces ? MPI_Sendrecv_replace(cells, CELLS, MPI_INT, 1, 0, MPI_PROC_NULL, 0, comms[0],
+                                         MPI_STATUS_IGNORE)
+                  : MPI_Sendrecv(cells, CELLS, MPI_INT, 1, 0, NULL, 0, MPI_INT, MPI_PROC_NULL, 0,
+                                 comms[0], MPI_STATUS_IGNORE),
+         "a declined send succeeded");
+}
+
+/* Rank 4's message comes once rank 0's call has failed. */
+static void sendrecv_with_late_message(void) {
+  const int late = 7;
+  if (rank == 1) decline();
+  if (rank == 4) {
+    MPI_Recv(NULL, 0, MPI_INT, 0, 0, comms[1], MPI_STATUS_IGNORE);
+    MPI_Send(&late, 1, MPI_INT, 0, 0, comms[0]);
+    MPI_Send(NULL, 0, MPI_INT, 0, 0, comms[1]);
+  }
+  if (rank != 0) return;
+  expect(MPI_Sendrecv_replace(cells, CELLS, MPI_INT, 1, 0, 4, 0, comms[0], MPI_STATUS_IGNORE),
+         "a declined send succeeded");
+  MPI_Sendrecv(NULL, 0, MPI_INT, 0, 0, NULL, 0, MPI_INT, 0, 0, comms[1], MPI_STATUS_IGNORE);
+  expect(cells[0] != late, "a failed call wrote to its buffer later");
+}
+
+static atomic_int is_over;
+
+static void* poll_mpi(void* nothing) {
+  for (int found = 0; !is_over;) MPI_Iprobe(0, 0, MPI_COMM_SELF, &found, MPI_STATUS_IGNORE);
+  return nothing;
+}
+
+/* Another thread takes in the first messages of communicators that this rank has yet to make. */
+static void early_messages(void) {
+  pthread_t poller = 0;
+  pthread_create(&poller, NULL, poll_mpi, NULL);
+  for (uint64_t version = 2; version < 60; ++version)
+    expect(rebuild() == version, "a creation was given up");
+  is_over = 1;
+  pthread_join(poller, NULL);
+}
+
+/* The ranks poll for different times between two MPI_Comm_idup and the next collective. */
+static void polls_beside_idups(MPI_Comm parent, int others) {
+  for (int turn = 1; turn <= 30; ++turn) {
+    MPI_Comm copies[2];
+    MPI_Request requests[3];
+    int sums[3] = {0};
+    for (int copy = 0, found = 0; copy < 2; ++copy) {
+      MPI_Comm_idup(parent, &copies[copy], &requests[copy]);
+      for (int polls = (rank + turn) % RANKS * 3; polls > 0; --polls)
+        MPI_Iprobe(0, 0, MPI_COMM_SELF, &found, MPI_STATUS_IGNORE);
+    }
+    MPI_Iallreduce(&turn, &sums[2], 1, MPI_INT, MPI_SUM, parent, &requests[2]);
+    expect(MPI_Wait(&requests[2], MPI_STATUS_IGNORE) == MPI_SUCCESS && sums[2] == others * turn,
+           "a wrong sum");
+    expect(MPI_Waitall(2, requests, MPI_STATUSES_IGNORE) == MPI_SUCCESS, "an idup failed");
+    for (int copy = 0; copy < 2; ++copy) {
+      MPI_Allreduce(&turn, &sums[copy], 1, MPI_INT, MPI_SUM, copies[copy]);
+      expect(sums[copy] == others * turn, "a wrong sum on a copy");
+    }
+  }
+}
+
+enum { WAYS_TO_WRITE = 4 };
+
+static int write_part(MPI_File file, int way, MPI_Status* status) {
+  const MPI_Offset at = (way * RANKS + rank) * (MPI_Offset)sizeof rank;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_File_seek(file, at, MPI_SEEK_SET);
+  if (way == 0) return MPI_File_write_at_all(file, at, &rank, 1, MPI_INT, status);
+  if (way == 1) return MPI_File_write_all(file, &rank, 1, MPI_INT, status);
+  if (way == 2)
+    return MPI_File_iwrite_all(file, &rank, 1, MPI_INT, &request) || MPI_Wait(&request, status);
+  return MPI_File_write_at_all_begin(file, at, &rank, 1, MPI_INT) ||
+         MPI_File_write_at_all_end(file, &rank, status);
+}
+
+/* Each way of writing is used once by all, and once without rank 0, which asks for a new version.
+ */
+static void file_with_hole(void) {
+  for (int way = 0; way < WAYS_TO_WRITE; ++way) {
+    MPI_File file = MPI_FILE_NULL;
+    MPI_Status status;
+    int count = 0;
+    MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+    expect(
+        !write_part(file, way, &status) && !MPI_Get_count(&status, MPI_INT, &count) && count == 1,
+        "a write failed");
+    MPI_File_read_at(file, (MPI_Offset)sizeof rank * way * RANKS, cells, RANKS, MPI_INT, &status);
+    for (int other = 0; other < RANKS; ++other) expect(cells[other] == other, "a part is missing");
+    pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+    if (rank != 0)
+      expect(write_part(file, way, &status), "a write succeeded without rank 0's part");
+    rebuild();
+  }
+}
+
+int main(int argc, char** argv) {
+  const char* names[] = {"coupled", "ocean:atmosphere"};
+  if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
+      pset_mpi_open(me, "coupled", names, 2, &mpi) != PSET_OK) {
+    puts(pset_mpi_error_message());
+    return 1;
+  }
+  rebuild();
+  MPI_Comm_rank(comms[0], &rank);
+  const char* play = argv[1];
+  if (strcmp(play, "sendrecv") == 0) sendrecv_at_edge(0);
+  if (strcmp(play, "sendrecv_replace") == 0) sendrecv_at_edge(1);
+  if (strcmp(play, "late_message") == 0) sendrecv_with_late_message();
+  if (strcmp(play, "early_messages") == 0) early_messages();
+  if (strcmp(play, "idups") == 0) polls_beside_idups(comms[0], RANKS);
+  if (strcmp(play, "inter_idups") == 0) polls_beside_idups(comms[1], rank < 4 ? 2 : 4);
+  if (strcmp(play, "file_with_hole") == 0) file_with_hole();
+  pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+  puts("done");
+  return 0;
+}

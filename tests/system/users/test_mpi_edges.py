@@ -1,0 +1,40 @@
+"""Calls that plain Open MPI gets wrong at a fault, or beside a poll. The plays are in edges.c."""
+
+import sys
+
+import pytest
+from harness import BIN, ROOT
+
+sys.path.append(str(ROOT / "tests/mpi"))
+import mpi_job  # noqa: E402
+
+pytestmark = pytest.mark.skipif(not (BIN / "mpi-edges").exists(), reason="Open MPI 5 is missing")
+
+
+def play(name):
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        job.start([BIN / "mpi-edges", name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT)
+        job.await_lines("^done", mpi_job.SMALL_MEMBERS, unless="WRONG|Signal:|makes way")
+
+
+@pytest.mark.parametrize("call", ["sendrecv", "sendrecv_replace"])
+def test_a_failed_exchange_at_a_grids_edge_returns_an_error(call):
+    play(call)
+
+
+def test_a_failed_exchange_leaves_no_receive_open():
+    play("late_message")
+
+
+def test_a_message_that_comes_before_its_communicator_is_not_lost():
+    play("early_messages")
+
+
+@pytest.mark.parametrize("kind", ["idups", "inter_idups"])
+def test_a_poll_beside_an_idup_mixes_no_collectives(kind):
+    play(kind)
+
+
+def test_a_collective_write_succeeds_only_with_every_ranks_part():
+    play("file_with_hole")
