@@ -22,6 +22,7 @@ bool Tally::merge(const Tally& other) {
   voteless.merge(other.voteless);
   diverged.merge(other.diverged);
   current.merge(other.current);
+  stopping.merge(other.stopping);
   best = std::max(best, other.best);
   best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;

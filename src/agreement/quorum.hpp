@@ -47,6 +47,7 @@ struct Tally {
   Bitmap diverged;  // for a PreVote: hold other entries as committed than the candidate does
   Bitmap assent;    // would say yes, but their disks have yet to take the write
   Bitmap current;   // for a Beat: lack only history, and their processes wait for none of it
+  Bitmap stopping;  // for a Beat: have been signalled, and would like to exit
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -62,7 +63,7 @@ struct Tally {
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
-              ballots, voteless, best, best_voteless, diverged, assent, current)
+              ballots, voteless, best, best_voteless, diverged, assent, current, stopping)
 };
 struct Tally::Encoded : Tally {};
 

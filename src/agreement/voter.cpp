@@ -66,6 +66,7 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   const bool lags = (presumed_stuck_ && progress_.first_beat) ||
                     (wave.segment() && log_.matched() < wave.segment()->commit);
   if ((progress_.stuck && lags) || unadmitted || untold) tally.ailing = tally.alive;
+  if (beat && stopping_) tally.stopping = tally.alive;
   const bool polled = std::holds_alternative<Vouch>(wave.question);
   if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
   if (log_.voteless() && (!wave.segment() || (beat && !log_.lacks_history())))

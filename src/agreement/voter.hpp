@@ -38,6 +38,8 @@ class Voter {
   [[nodiscard]] bool is_vouched_for(Time now) const;
   // As the coordinator, it could send no entries. It counts as stuck until it has received one.
   void presume_stuck() { presumed_stuck_ = true; }
+  // From now on it answers beats with Tally::stopping.
+  void ask_to_stop() { stopping_ = true; }
   // Whether it has long had beats, but none of the entries that they tell of.
   [[nodiscard]] bool is_stuck() const {
     return progress_.stuck && progress_.term == log_.term() && log_.matched() < progress_.goal;
@@ -85,6 +87,7 @@ class Voter {
   LogPosition vouched_from_;  // the worst log for which that word counts
   Progress progress_;
   bool presumed_stuck_ = false;
+  bool stopping_ = false;
   Index backlog_;  // what was committed by its first beat
   std::optional<Time> awaits_admission_since_;
   Time beat_at_{};

@@ -73,9 +73,10 @@ struct Bulletin {
   bool all_told = false;  // the job has ended, and no seat has yet to hear of that
   Index upheaval;         // see Applier::last_upheaval()
   Bitmap voteless;        // of the turnout: can't write their logs
+  Bitmap may_stop;        // signalled daemons without which there is still a majority
 
   PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
-              startup_spent, unbacked, ended_by, upheaval, voteless)
+              startup_spent, unbacked, ended_by, upheaval, voteless, may_stop)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

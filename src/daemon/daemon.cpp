@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kExitPatience = 1s;  // for the last sends and the last write
 constexpr Duration kStall = 5ms;
+// `timeout` and wrappers pass on a signal that the daemon has had already.
+constexpr Duration kEchoTime = 500ms;
 
 }  // namespace
 
@@ -64,7 +66,7 @@ Result<> Daemon::start(DirectoryLock lock) {
 Handle Daemon::stop_on_signal(int signal) {
   Handle watcher = make_handle(loop_, this, uv_signal_init);
   const auto on_signal = [](uv_signal_t* handle, int number) {
-    static_cast<Daemon*>(handle->data)->stop(number == SIGINT ? "got SIGINT" : "got SIGTERM");
+    static_cast<Daemon*>(handle->data)->ask_to_stop(number == SIGINT ? "got SIGINT" : "got SIGTERM");
   };
   uv_signal_start(&watcher->signal, on_signal, signal);
   return watcher;
@@ -102,11 +104,28 @@ void Daemon::step(Time now) {
     if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
     stop(verdict->message);
   }
+  if (stop_request_) follow_stop_request(*stop_request_);
   const bool in_touch = runner_->node().in_touch(now);
   if (in_touch) in_touch_at_ = now;
   waiting_.step(now, in_touch);
   admin_.tick(now);
   metrics_.tick(now);
+}
+
+void Daemon::ask_to_stop(std::string_view reason) {
+  if (!stop_request_) {
+    stop_request_ = {std::string(reason), current_time()};
+    runner_->ask_to_stop();
+  } else if (current_time() >= stop_request_->at + kEchoTime) {
+    stop(reason);
+  }
+}
+
+void Daemon::follow_stop_request(StopRequest& request) {
+  if (!runner_->stays_for_ranks()) return stop(request.reason);
+  if (std::exchange(request.explained, true)) return;
+  logger_.say(request.reason +
+              ", but stays while launched ranks need it; signal it again to stop it at once");
 }
 
 void Daemon::stop(std::string_view reason) {
@@ -169,7 +188,7 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
   };
   std::visit(Overloaded{[&](const admin::GetStatus&) { answer({}); },
                         [&](const admin::Shutdown&) {
-                          stop("an operator asked");
+                          ask_to_stop("an operator asked");
                           answer({});
                         },
                         [&](const admin::CheckHistory& check) {
@@ -200,6 +219,7 @@ admin::Status Daemon::status(const admin::GetStatus& asked) const {
   add_node_status(status, runner_->node(), current_time(), asked.roster);
   if (status.self && !status.disk_error.empty()) status.voteless.set(*status.self);
   status.last_read = runner_->last_read(asked.spare);
+  status.stays_for_ranks = runner_->stays_for_ranks();
   if (runner_->is_superseded()) status.ended.reset();
   if (in_touch_at_) status.since_in_touch = current_time() - *in_touch_at_;
   return status;

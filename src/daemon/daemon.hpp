@@ -19,12 +19,20 @@ class Daemon {
   [[nodiscard]] Result<> run(DirectoryLock lock);
 
  private:
+  struct StopRequest {
+    std::string reason;
+    Time at;
+    bool explained = false;
+  };
+
   [[nodiscard]] Result<> start(DirectoryLock lock);
   [[nodiscard]] Handle stop_on_signal(int signal);
 
   void list_working_set();
   void before_poll();
   void step(Time now);
+  void ask_to_stop(std::string_view reason);
+  void follow_stop_request(StopRequest& request);
   void stop(std::string_view reason);
   void finish();
   [[nodiscard]] Time deadline() const;
@@ -51,6 +59,7 @@ class Daemon {
   std::optional<Time> in_touch_at_;
   Time wake_at_ = kNever;
   bool polled_again_ = false;
+  std::optional<StopRequest> stop_request_;
   Time exit_by_ = kNever;
   bool finished_ = false;
   Result<> outcome_;

@@ -26,6 +26,7 @@ class FenceServer final : private fence::Surroundings {
   [[nodiscard]] Time deadline() const;
   // Some launcher has entered a fence, and its ranks may want another, as in MPI_Finalize.
   [[nodiscard]] bool is_in_use() const { return !connections_.empty(); }
+  [[nodiscard]] bool owes_result() const { return machine_.owes_result(); }
 
  private:
   struct Connection {

@@ -4,7 +4,6 @@
 #include "fence/labelled_file.hpp"
 #include "local/greeting.hpp"
 #include "local/job_note.hpp"
-#include "node/parting.hpp"
 
 namespace pset {
 namespace {
@@ -81,9 +80,7 @@ void NodeRunner::step(Time now) {
     if (!news_) break;
   }
   if (!halted_) {
-    const bool was_in_use = fences_->is_in_use();
     fences_->step(now, *transport_);
-    if (was_in_use && !fences_->is_in_use()) relays_until_ = now + Parting::kShortest;
     disk_->tick(now);
     watch_vote(now);
     watch_work(now);
@@ -124,10 +121,8 @@ void NodeRunner::flush_node(Time now) {
   operations_->after_flush(now, effects);
   heap_.after_flush(now, effects);
   for (const std::string& note : effects.notes) around_.logger.say(note);
-  if (now >= relays_until_) relays_until_ = kNever;
-  const bool serves_fences = fences_->is_in_use() || relays_until_ != kNever;
-  // Ranks that save their state have yet to get through MPI_Finalize. Their grace is the limit.
-  if (effects.stop && !(effects.stop->status == PSET_ENDED && serves_fences)) {
+  departure_.step(now, *node_, {fences_->is_in_use(), fences_->owes_result()});
+  if (effects.stop && !(effects.stop->status == PSET_ENDED && stays_for_ranks())) {
     verdict_ = effects.stop;
     halt();
   }
@@ -182,12 +177,17 @@ Time NodeRunner::deadline() const {
   if (news_) return Time();
   return std::min({node_->deadline(), local_->deadline(), fences_->deadline(),
                    operations_->deadline(), transport_->deadline(), prober_.deadline(),
-                   disk_->deadline(), relays_until_});
+                   disk_->deadline(), departure_.deadline()});
 }
 
 std::vector<Memory> NodeRunner::hot_memory() const {
   return {memory_of(*this),     memory_of(*transport_), node_->hot_memory(),
           local_->hot_memory(), memory_of(*disk_),      memory_of(disk_->log())};
+}
+
+void NodeRunner::ask_to_stop() {
+  node_->ask_to_stop();
+  departure_.ask();
 }
 
 void NodeRunner::halt() {

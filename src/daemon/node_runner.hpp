@@ -1,6 +1,7 @@
 // A daemon's Node, joined to its disk, its links and its processes.
 #pragma once
 
+#include "daemon/departure.hpp"
 #include "daemon/disk.hpp"
 #include "daemon/fence_server.hpp"
 #include "daemon/heap_trimmer.hpp"
@@ -41,6 +42,9 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   [[nodiscard]] bool is_superseded() const {
     return verdict_ && verdict_->status == PSET_SUPERSEDED;
   }
+  // The daemon has been signalled. From the next step() on it may halt, unless it stays for ranks.
+  void ask_to_stop();
+  [[nodiscard]] bool stays_for_ranks() const { return departure_.is_put_off(); }
   // From now on step() only finishes the sends and the write under way, and records the commits.
   void halt();
   [[nodiscard]] bool quiet() const { return !disk_->busy() && transport_->drained(); }
@@ -93,6 +97,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   Prober prober_;
   std::unique_ptr<LocalServer> local_;
   std::optional<FenceServer> fences_;
+  Departure departure_;
   Mender mender_;
   HeapTrimmer heap_;
   OverrunMeter meter_;
@@ -104,8 +109,6 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   bool contested_ = false;  // the directory was, at the start
   bool unsure_ = false;
   bool halted_ = false;
-  // Set when its launcher goes: other nodes may still lack the last fence's result.
-  Time relays_until_ = kNever;
   bool news_ = false;  // the node has had an event since its last flush
 };
 

@@ -64,6 +64,7 @@ void declare(CLI::App& app, Flags& flags) {
   app.footer(
       "It stays in the foreground and logs to stderr. `pset init` begins a job; a daemon that\n"
       "finds its job running, with no seat for its address, joins it.\n"
+      "After SIGTERM it stays while launched ranks need it; a second signal stops it at once.\n"
       "Exit status: 0 when the job ends or on SIGTERM, 2 for bad input, otherwise 1.");
 }
 

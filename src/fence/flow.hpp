@@ -36,6 +36,7 @@ class Inflow {
 class Outflow {
  public:
   void acknowledge(const Ack& ack);
+  [[nodiscard]] uint32_t acknowledged() const { return acknowledged_; }
   // Where the next chunk begins, if the stream has all of it and the window has room.
   [[nodiscard]] std::optional<uint32_t> next(const Extent& stream) const;
   void sent_next() { sent_ += kChunkBytes; }

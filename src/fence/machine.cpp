@@ -131,6 +131,13 @@ void Machine::refuse(ClientId client, Error error) {
   if (client != ClientId()) deliveries_.push_back({client, 0, tl::unexpected(std::move(error))});
 }
 
+bool Machine::owes_result() const {
+  return std::ranges::any_of(series_, [](const Series& series) {
+    return std::ranges::any_of(series.fences,
+                               [](const auto& each) { return each.second.owes_result(); });
+  });
+}
+
 Time Machine::deadline() const {
   Time earliest = deliveries_.empty() ? kNever : Time();
   for (const Series& series : series_) {

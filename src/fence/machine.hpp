@@ -54,6 +54,8 @@ class Machine {
 
   [[nodiscard]] Effects flush(Time now);
   [[nodiscard]] Time deadline() const;
+  // As a Fence's, for any of them.
+  [[nodiscard]] bool owes_result() const;
 
  private:
   struct Series {

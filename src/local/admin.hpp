@@ -142,13 +142,14 @@ struct Status {
 
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
   Index last_read;                         // by that spare, if this daemon saw it die; otherwise 0
+  bool stays_for_ranks = false;            // it would exit, but launched ranks need it
 
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
               since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
-              input)
+              input, stays_for_ranks)
 };
 
 struct Failure {

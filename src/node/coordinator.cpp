@@ -54,6 +54,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
   const auto* beat = std::get_if<Beat>(&wave.question);
   if (beat && beat->routine) {
     note_turnout(now, Time(wave.started), tally);
+    if (!tally.stopping.empty()) weigh_stops(tally);
     replicator_.gather(now, Time(wave.started), tally);
   }
   if (beat && beat->routine && quorum) {
@@ -62,6 +63,12 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
                      judge_.silence().standing().count());
   }
   return quorum ? replicator_.count(now, wave) : std::nullopt;
+}
+
+// A daemon never takes its wish back, so all that have been let go are outside this majority too.
+void Coordinator::weigh_stops(const Tally& tally) {
+  if (log_.membership().quorum({.standing = tally.standing - tally.stopping}))
+    may_stop_.merge(tally.stopping);
 }
 
 // Beats can overlap, and the newest then has few of its replies yet.
@@ -119,6 +126,7 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
   bulletin.upheaval = applier_.last_upheaval();
   bulletin.turnout = turnout_;
   bulletin.voteless = voteless_;
+  if (routine) bulletin.may_stop = std::exchange(may_stop_, {});
   bulletin.delays = patience_.seen();
   return bulletin;
 }

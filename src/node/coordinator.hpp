@@ -47,6 +47,7 @@ class Coordinator {
 
  private:
   [[nodiscard]] bool is_own(const Wave& wave) const;
+  void weigh_stops(const Tally& tally);
   void note_turnout(Time now, Time started, const Tally& tally);
   void hand_over(Time now);
   void propose(Time now, Duration wall_time);
@@ -77,6 +78,7 @@ class Coordinator {
   Scheduler scheduler_;
   Duration startup_spent_{};  // under earlier coordinators
   Index retired_seen_at_;
+  Bitmap may_stop_;            // for the next routine beat
   Index ended_by_;             // an applied entry, from the job's end on; 0 before that
   Bitmap untold_;              // seats that have yet to say that they have it
   Time backed_at_ = kNever;    // by the running clock, when a majority last answered

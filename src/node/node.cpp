@@ -89,6 +89,13 @@ void Node::await_processes(bool any) {
   machine_->relay_.note_processes(any);
 }
 
+void Node::ask_to_stop() { machine_->voter_.ask_to_stop(); }
+
+bool Node::may_stop() const {
+  const auto seat = self();
+  return !seat || machine_->bulletin_.may_stop.test(*seat);
+}
+
 Result<> Node::init(Time now, const Genesis& genesis, const Layout& layout, Duration patience) {
   machine_->enter(now);
   return machine_->init(genesis, layout, patience);

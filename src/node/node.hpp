@@ -156,6 +156,11 @@ class Node {
   // they may have yet to fetch the last entries. That has a limit.
   void await_processes(bool any);
 
+  // The daemon would like to exit. may_stop() then says whether, as of the last beat, the daemons
+  // that have not asked are a majority.
+  void ask_to_stop();
+  [[nodiscard]] bool may_stop() const;
+
   // ---- For operators ----
   // Begins a job on empty daemons. It waits up to `patience` for all hosts, then goes on with a
   // majority. status().init tells its fate.

@@ -50,7 +50,22 @@ class Run {
     return cli::await_exits(state_, limit) || !is_here();
   }
 
+  // The launchers' grace is the limit.
+  void await_ranks() const {
+    if (!has_ranks()) return;
+    progress("waiting for the launchers' ranks to exit");
+    while (has_ranks()) std::this_thread::sleep_for(kQuickAnswer);
+  }
+
  private:
+  [[nodiscard]] bool has_ranks() const {
+    const auto stays = [](const std::filesystem::path& dir) {
+      const Result<admin::Status> status = admin::call(dir, admin::GetStatus{});
+      return status && status->stays_for_ranks;
+    };
+    return std::ranges::any_of(daemon_directories(state_), stays) && is_here();
+  }
+
   // Each run has a file of its own, which is set aside with it.
   [[nodiscard]] std::optional<FileId> hosts() const { return id_of(state_ / "hosts"); }
 
@@ -81,6 +96,7 @@ int down(const Context& context, const NoOptions& /*options*/) {
       [&](const Error&) { return run.is_here() ? end_job(state, kTimeForDisks) : Result<>(); });
   if (ended) {
     std::ignore = run.await_exits(kTimeToStop);
+    run.await_ranks();
   } else if (running > 0) {
     progress("the job could not be ended, so its log shows no end: " + ended.error().message);
   }
