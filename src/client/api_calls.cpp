@@ -100,7 +100,9 @@ pset_status start(pset_process* process, int64_t timeout_ms, pset_request** requ
     *request = nullptr;
     return prepare(process, timeout_ms, make).map([&](Call&& call) {
       auto fresh = std::make_unique<pset_request>(pset_request{*process});
-      fresh->call = process->link->start(*process->member, std::move(call), timeout_ms);
+      fresh->started = read_clock();
+      fresh->timeout_ms = timeout_ms;
+      fresh->call = fresh->link->start(*process->member, std::move(call), timeout_ms);
       *request = fresh.release();
     });
   });
@@ -115,7 +117,7 @@ pset_status attach(const pset_options* options, pset_process** process, Join joi
     Result<ResolvedOptions> resolved = resolve_options(options);
     if (!resolved) return tl::unexpected(resolved.error());
     return link_to(resolved->directory).map([&](std::shared_ptr<DaemonLink>&& link) {
-      auto fresh = std::make_unique<pset_process>(pset_process{link, std::make_shared<Member>()});
+      auto fresh = std::make_unique<pset_process>(pset_process{LinkHandle(link), std::make_shared<Member>()});
       link->attach(*fresh->member, std::move(resolved->attach));
       *process = fresh.release();
     });
@@ -126,16 +128,31 @@ pset_status attach(const pset_options* options, pset_process** process, Join joi
   return joined;
 }
 
+// An attach that shared the link of a dead job's handles is made again, on a link to the next job.
+bool repeat_if_stray(pset_request& request, const Answer& answer) {
+  auto& [link, member] = request.process;
+  if (answer.status != PSET_UNREACHABLE || !link.move_stray(*member)) return false;
+  const int64_t spent_ms = (read_clock() - request.started) / std::chrono::milliseconds(1);
+  request.link = &*link;
+  request.last_test = {};
+  request.call = link->start(*member, JoinCall{},
+                             request.timeout_ms == PSET_FOREVER
+                                 ? PSET_FOREVER
+                                 : std::max<int64_t>(request.timeout_ms - spent_ms, 0));
+  return true;
+}
+
 template <class Collect>
 pset_status collect(pset_request* request, pset_result* result, Collect answer_from) {
   if (result) *result = {};
   return guarded([&] {
     const Result<> usable = request ? check_process(&request->process) : null_argument("request");
     if (!usable) return report(usable.error().status, usable.error().message);
-    std::optional<Answer> answer = answer_from(*request->process.link);
+    std::optional<Answer> answer = answer_from(*request->link);
+    while (answer && repeat_if_stray(*request, *answer)) answer = answer_from(*request->link);
     if (!answer) return PSET_PENDING;
     const std::unique_ptr<pset_request> finished(request);
-    return deliver(*finished->process.link, std::move(*answer), result);
+    return deliver(*finished->link, std::move(*answer), result);
   });
 }
 
@@ -145,8 +162,11 @@ pset_status collect(pset_request* request, pset_result* result, Collect answer_f
 using namespace pset;
 
 pset_status pset_attach(const pset_options* options, int64_t timeout_ms, pset_process** process) {
-  return attach(options, process,
-                [&](pset_process* fresh) { return pset_rejoin(fresh, timeout_ms); });
+  return attach(options, process, [&](pset_process* fresh) {
+    pset_request* request = nullptr;
+    const pset_status started = pset_rejoin_start(fresh, timeout_ms, &request);
+    return started == PSET_OK ? pset_finish(request, nullptr) : started;
+  });
 }
 pset_status pset_attach_start(const pset_options* options, int64_t timeout_ms,
                               pset_process** process, pset_request** request) {
@@ -279,7 +299,7 @@ void pset_cancel(pset_request* request) {
   if (!request) return;
   guarded([&] {
     return check_process(&request->process).map([&] {
-      request->process.link->cancel(request->call);
+      request->link->cancel(request->call);
     });
   });
 }

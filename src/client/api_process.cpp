@@ -8,7 +8,7 @@ void pset_detach(pset_process* process) {
   const std::unique_ptr<pset_process> detached(process);
   if (!process || process->link->is_disowned()) return;
   guarded([&] {
-    process->link->detach(*process->member);
+    process->link.detach(*process->member);
     return PSET_OK;
   });
 }

@@ -26,7 +26,17 @@ DaemonLink::DaemonLink(std::filesystem::path directory, uint64_t seed, int keepe
       tether_(seed),
       connect_at_(kNever) {}
 
-DaemonLink::~DaemonLink() { leave_bells(); }
+DaemonLink::~DaemonLink() {
+  leave_bells();
+  wakers_.forget_bells();
+}
+
+Result<> DaemonLink::open_successor(const std::shared_ptr<DaemonLink>& successor) {
+  const Lock lock(mutex_);
+  successor_ = successor;
+  last_attach_ = Time();
+  return successor->wakers_.open(&wakers_);
+}
 
 void DaemonLink::attach(Member& member, AttachOptions options) {
   const Lock lock(mutex_);
@@ -40,7 +50,8 @@ void DaemonLink::attach(Member& member, AttachOptions options) {
     connect_at_ = Time();
     call_keeper();
   }
-  member.attachment = Client::open(std::move(options));
+  member.attached_at = last_attach_ = read_clock();
+  if (!member.attachment) member.attachment = Client::open(std::move(options));
   if (member.attachment->options.manual_heartbeat) manual_.insert(&member);
 }
 
@@ -51,6 +62,27 @@ void DaemonLink::detach(Member& member) {
   take_in(now);
   client_.close(member.attachment);
   give_out(now);
+}
+
+// Only another job's daemon closes a link as unreachable. The board is still the old daemon's.
+bool DaemonLink::was_dead_at(Time time) const {
+  const std::optional<Answer>& closed = client_.session().closed;
+  return closed && closed->status == PSET_UNREACHABLE && board_ && board_->alive() < time;
+}
+
+bool DaemonLink::has_strays() {
+  const Lock lock(mutex_);
+  return was_dead_at(last_attach_);
+}
+
+bool DaemonLink::release_if_stray(Member& member) {
+  const Lock lock(mutex_);
+  Attachment& attachment = *member.attachment;
+  if (attachment.state != Attachment::State::kOutside || !was_dead_at(member.attached_at))
+    return false;
+  manual_.erase(&member);
+  attachment.joining = nullptr;
+  return true;
 }
 
 ProcessId DaemonLink::id_of(const Member& member) {
@@ -195,6 +227,7 @@ void DaemonLink::acknowledge() {
   give_out(now);
   // The program tests its requests next, and so finds those that have given up by now.
   if (wakers_.timer_at() <= now) reset_timer(now);
+  if (const std::shared_ptr<DaemonLink> successor = successor_.lock()) successor->acknowledge();
 }
 
 void DaemonLink::reset_timer(Time now) { wakers_.set_timer(client_.next_give_up_time(now)); }

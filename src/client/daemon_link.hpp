@@ -25,6 +25,7 @@ struct Member {
   std::atomic<bool> beaten = true;     // since the keeper last looked
   std::atomic<uint64_t> clear_at = 0;  // an index at which pset_check found nothing against it
   uint32_t blocked_calls = 0;          // under the lock
+  Time attached_at{};                  // under the lock
 };
 
 // What a test found that had no answer: there can be none before something changes, or `due`.
@@ -39,10 +40,16 @@ class DaemonLink {
   DaemonLink(std::filesystem::path directory, uint64_t seed, int keeper_bell);
   ~DaemonLink();
   [[nodiscard]] Result<> open() { return wakers_.open(); }
+  // In its place, for a link that takes over another's strays. They keep their descriptor.
+  [[nodiscard]] Result<> open_successor(const std::shared_ptr<DaemonLink>& successor);
+  [[nodiscard]] const std::filesystem::path& directory() const { return directory_; }
 
   // ---- For the program ----
   void attach(Member& member, AttachOptions options);
   void detach(Member& member);
+  // A stray began to attach when this link's job was dead already, and the next job's daemon has
+  // refused the link. If the member is one, it can attach to a new link after this.
+  [[nodiscard]] bool release_if_stray(Member& member);
   [[nodiscard]] ProcessId id_of(const Member& member);
   // 0 until the daemon has been heard.
   [[nodiscard]] JobId job() const { return JobId(job_.load()); }
@@ -90,6 +97,7 @@ class DaemonLink {
   [[nodiscard]] Time tend(Poller& poller, bool signalled);
   // Whether new attachments should get a new link.
   [[nodiscard]] bool is_spent();
+  [[nodiscard]] bool has_strays();
   // In the child of a fork, where no lock can be taken.
   void disown();
   [[nodiscard]] bool is_disowned() const { return disowned_; }
@@ -102,6 +110,7 @@ class DaemonLink {
   [[nodiscard]] Answer await(Lock& lock, Member& member, CallId id);
   [[nodiscard]] bool is_waking(Time now, const Member& member, const SetName& set);
   [[nodiscard]] Duration longest_waking() const { return 2 * client_.session().node_timeout; }
+  [[nodiscard]] bool was_dead_at(Time time) const;
   void reset_timer(Time now);
   [[nodiscard]] bool is_up_to_date() const;
   void catch_up();
@@ -143,6 +152,8 @@ class DaemonLink {
   std::set<Member*> manual_;          // those with a manual heartbeat
   Poller* following_ = nullptr;       // the keeper's, while it hears the daemon's bells
   uint64_t changes_ = 0;              // of the client, by which a call may have finished
+  std::weak_ptr<DaemonLink> successor_;
+  Time last_attach_;
   Time tend_at_;
   Time beaten_;
   Time woke_at_;  // from the last suspension of this OS process

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/hash.hpp"
+#include "client/keeper.hpp"
 #include "directory/layout.hpp"
 
 namespace pset {
@@ -12,6 +13,26 @@ namespace {
 thread_local std::array<char, 1024> last_error{};
 
 }  // namespace
+
+LinkHandle::LinkHandle(std::shared_ptr<DaemonLink> link) {
+  shared_->current = shared_->held.emplace_back(std::move(link)).get();
+}
+
+bool LinkHandle::move_stray(Member& member) {
+  const std::lock_guard lock(shared_->mutex);
+  DaemonLink& old = **this;
+  if (!old.release_if_stray(member)) return false;
+  Result<std::shared_ptr<DaemonLink>> next = link_to(old.directory());
+  if (!next) return false;
+  (*next)->attach(member, member.attachment->options);
+  shared_->current = shared_->held.emplace_back(std::move(*next)).get();
+  return true;
+}
+
+void LinkHandle::detach(Member& member) {
+  const std::lock_guard lock(shared_->mutex);
+  (*this)->detach(member);
+}
 
 pset_status report(pset_status status, std::string_view message) noexcept {
   last_error[message.copy(last_error.data(), last_error.size() - 1)] = '\0';

@@ -18,17 +18,42 @@ struct Provenance {
   uint64_t meeting = 0;  // a digest of the meeting's set, version and number; 0 if none
 };
 
+// An attachment's link. Copies stay alike when a stray moves: see DaemonLink::release_if_stray().
+class LinkHandle {
+ public:
+  explicit LinkHandle(std::shared_ptr<DaemonLink> link);
+
+  DaemonLink* operator->() const { return shared_->current.load(std::memory_order_acquire); }
+  DaemonLink& operator*() const { return *operator->(); }
+
+  // False if the member is no stray, or no new link can be made.
+  [[nodiscard]] bool move_stray(Member& member);
+  void detach(Member& member);
+
+ private:
+  struct Shared {
+    std::atomic<DaemonLink*> current;
+    std::mutex mutex;                               // keeps a detach out of a move
+    std::vector<std::shared_ptr<DaemonLink>> held;  // other threads may still be in earlier ones
+  };
+
+  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+};
+
 }  // namespace pset
 
 struct pset_process {
-  std::shared_ptr<pset::DaemonLink> link;
+  pset::LinkHandle link;
   std::shared_ptr<pset::Member> member;
 };
 
 struct pset_request {
   pset_process process;
+  pset::DaemonLink* link = &*process.link;  // that has the call
   pset::CallId call;
   pset::LastTest last_test;
+  pset::Time started;
+  int64_t timeout_ms = 0;
 };
 
 struct pset_view {

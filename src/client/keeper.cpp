@@ -135,11 +135,12 @@ Result<> start_keeper() {
   return start_thread(*fresh).map([&] { keeper = fresh.release(); });
 }
 
-Result<std::shared_ptr<DaemonLink>> add_link(const std::filesystem::path& directory) {
+Result<std::shared_ptr<DaemonLink>> add_link(const std::filesystem::path& directory,
+                                             DaemonLink* earlier) {
   uint64_t seed = 0;
   if (::getrandom(&seed, sizeof seed, 0) != sizeof seed) return fail_errno("draw a random number");
   auto link = std::make_shared<DaemonLink>(directory, seed, keeper->bell.get());
-  return link->open().map([&] {
+  return (earlier ? earlier->open_successor(link) : link->open()).map([&] {
     keeper->links.push_back({directory, link});
     ring_bell(keeper->bell.get());
     return link;
@@ -159,11 +160,13 @@ Result<std::shared_ptr<DaemonLink>> link_to(const std::filesystem::path& directo
   if (!keeper) {
     if (auto started = start_keeper(); !started) return tl::unexpected(started.error());
   }
+  std::shared_ptr<DaemonLink> earlier;
   for (const Keeper::Kept& kept : keeper->links) {
-    if (kept.directory != path) continue;
-    if (auto link = kept.link.lock(); link && !link->is_spent()) return link;
+    auto link = kept.directory == path ? kept.link.lock() : nullptr;
+    if (link && !link->is_spent()) return link;
+    if (link && link->has_strays()) earlier = std::move(link);
   }
-  return add_link(path);
+  return add_link(path, earlier.get());
 }
 
 }  // namespace pset

@@ -4,14 +4,21 @@
 
 namespace pset {
 
-Result<> Wakers::open() {
+Result<> Wakers::open(const Wakers* earlier) {
   Result<Descriptor> bell = create_bell();
   if (!bell) return tl::unexpected(bell.error());
   own_bell_ = std::move(*bell);
-  for (std::optional<Poller>* slot : {&callers_, &program_}) {
-    Result<Poller> poller = Poller::create();
-    if (!poller) return tl::unexpected(poller.error());
-    if (auto added = slot->emplace(std::move(*poller)).add(own_bell_.get()); !added) return added;
+  if (earlier) {
+    program_ = earlier->program_;
+    exposed_ = earlier->exposed_;
+  }
+  for (std::shared_ptr<Poller>* slot : {&callers_, &program_}) {
+    if (!*slot) {
+      Result<Poller> poller = Poller::create();
+      if (!poller) return tl::unexpected(poller.error());
+      *slot = std::make_shared<Poller>(std::move(*poller));
+    }
+    if (auto added = (*slot)->add(own_bell_.get()); !added) return added;
   }
   return Timer::create().and_then(
       [&](Timer&& timer) { return program_->add(timer_.emplace(std::move(timer)).descriptor()); });

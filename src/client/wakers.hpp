@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -15,7 +16,8 @@ namespace pset {
 // all of this.
 class Wakers {
  public:
-  [[nodiscard]] Result<> open();
+  // With `earlier`, the program polls that one's descriptor for both.
+  [[nodiscard]] Result<> open(const Wakers* earlier = nullptr);
 
   // The daemon's bells.
   [[nodiscard]] Result<> listen_to(int bell);
@@ -40,8 +42,8 @@ class Wakers {
   std::optional<Timer> timer_;
   Time timer_at_ = kNever;
   std::vector<int> bells_;
-  std::optional<Poller> callers_;
-  std::optional<Poller> program_;
+  std::shared_ptr<Poller> callers_;
+  std::shared_ptr<Poller> program_;
   bool exposed_ = false;
   bool polling_ = false;  // one sleeping thread is in callers_, and wakes the others
   std::condition_variable woken_;

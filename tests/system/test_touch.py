@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -9,7 +10,7 @@ import time
 
 import pset
 import pytest
-from harness import eventually
+from harness import PATIENCE_S, eventually
 
 
 def test_a_lost_majority_is_reported_in_time(job):
@@ -37,7 +38,6 @@ def test_a_long_election_timeout_does_not_delay_that(make_cluster):
         assert member.check(mine) == pset.State.OUT_OF_TOUCH
 
 
-@pytest.mark.xfail(reason="the attach shares the old handle's link, which the new daemon refuses")
 def test_a_handle_to_a_dead_job_does_not_keep_an_attach_from_the_next(make_cluster):
     cluster = make_cluster().up(1, None)
     old = pset.attach(cluster.node(0), role=pset.Role.OBSERVER)
@@ -49,6 +49,26 @@ def test_a_handle_to_a_dead_job_does_not_keep_an_attach_from_the_next(make_clust
     finally:
         old.close()
         new.close()
+
+
+def test_attaches_beside_a_dead_jobs_handle_keep_the_descriptor_that_is_polled(make_cluster):
+    cluster = make_cluster().up(1)
+    old = pset.attach(cluster.node(0), rank=0)
+    cluster.kill_daemon(0)
+    started = [pset.attach_start(cluster.node(0), rank=rank) for rank in (0, 1)]
+    with contextlib.ExitStack() as handles:
+        for process in old, *(process for process, _ in started):
+            assert handles.enter_context(contextlib.closing(process)).fileno() == old.fileno()
+        cluster.up(1)
+        while not all([coming.done() for _, coming in started]):
+            assert select.select([old], [], [], PATIENCE_S)[0]
+            old.acknowledge()
+        for process, coming in started:
+            coming.result()
+            assert f"{process.job:016x}" == cluster.status()["job"]
+            assert process.fileno() == old.fileno()
+        with pytest.raises(pset.Unreachable):
+            old.latest()
 
 
 def test_a_spare_that_left_does_not_make_a_deleted_sets_crash_a_finish(make_cluster):
