@@ -68,15 +68,15 @@ Result<> check_not_a_cluster(const DaemonOptions& options) {
               options.dir.string());
 }
 
-// It may be a batch script. In a folder that a daemon has used, it is a damaged note.
-Result<> check_no_foreign_note(const fs::path& dir) {
-  const Result<JobNote> note = read_job_note(dir);
-  if (note || note.error().status != PSET_NOT_FOUND || !id_of(dir / kJobNoteName) ||
-      id_of(dir / kLockName) || read_log_header(dir)) {
-    return {};
+// A daemon would rename these, as damaged files of its own. Where none has run, they are a user's.
+Result<> check_names_are_free(const fs::path& dir) {
+  if (id_of(dir / kLockName) || read_job_note(dir) || read_log_header(dir)) return {};
+  for (const char* name : {log_format::kFileName, log_format::kArchiveName}) {
+    if (!id_of(dir / name)) continue;
+    return fail(PSET_BAD_ARGUMENT, "{} is in the way; give the daemon a --dir of its own",
+                (dir / name).string());
   }
-  return fail(PSET_BAD_ARGUMENT, "{} is in the way; give the daemon a --dir of its own",
-              (dir / kJobNoteName).string());
+  return {};
 }
 
 // Only a log that may be another node's is read for this.
@@ -152,7 +152,7 @@ Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
 Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
   const Duration for_lock = read_end_note(options.dir) ? kAfterAnEnd : kHandoverTime;
   return check_not_a_cluster(options)
-      .and_then([&] { return check_no_foreign_note(options.dir); })
+      .and_then([&] { return check_names_are_free(options.dir); })
       .and_then(
           [&] { return patiently(logger, for_lock, [&] { return lock_or_contest(options); }); })
       .and_then([&](DirectoryLock lock) {

@@ -12,7 +12,7 @@ namespace pset {
 // from there. A job without a name is refused, unless its log is here or the options allow it.
 [[nodiscard]] Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger);
 
-// Writes DIR/job, unless it is there and right. take_over() does this too.
+// Writes the job's note, unless it is there and right. take_over() does this too.
 [[nodiscard]] Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock);
 
 }  // namespace pset

@@ -20,11 +20,11 @@ using log_format::kArchiveName;
 using log_format::kFileName;
 
 constexpr uint32_t kFirstFormatWithNames = 3;
-constexpr uint32_t kFirstCompactedFormat = 4;
 constexpr uint32_t kFirstFormatThatNamesItsJob = 5;
 // The shelf of a log whose job is not known.
 constexpr std::string_view kUnknown = "unknown";
-constexpr std::string_view kTagName = "log.owner";
+constexpr std::string_view kTagName = "_pset.owner";
+constexpr std::string_view kReleasedTagName = "log.owner";  // up to release 0.4.0
 
 // An error must not pass for a missing file.
 Result<bool> is_there(const fs::path& path) {
@@ -86,7 +86,8 @@ Result<std::optional<Owner>> recorded_owner(const fs::path& dir) {
   if (!header) return std::nullopt;
   if (note.error().status != PSET_NOT_FOUND) return tl::unexpected(note.error());
   std::error_code missing;
-  const std::string tag = fs::read_symlink(dir / kTagName, missing);
+  std::string tag = fs::read_symlink(dir / kTagName, missing);
+  if (missing) tag = fs::read_symlink(dir / kReleasedTagName, missing);
   const std::string start = start_of_tag(*header);
   if (!tag.starts_with(start) || tag.find('/') != std::string::npos) return std::nullopt;
   return Owner{tag.substr(start.size()), "an older release's job"};
@@ -169,7 +170,8 @@ Result<std::vector<fs::path>> all_shelves(const fs::path& dir) {
     std::error_code dangling;
     if (shelf->is_directory(dangling)) shelves.push_back(*shelf);
   }
-  if (error && error != std::errc::no_such_file_or_directory) {
+  if (error && error != std::errc::no_such_file_or_directory &&
+      error != std::errc::not_a_directory) {
     return fail(PSET_SYSTEM_ERROR, "cannot list {}: {}", (dir / kEarlierName).string(),
                 error.message());
   }
@@ -207,6 +209,7 @@ Result<> share_archive(const fs::path& from, const fs::path& to) {
 // The log goes last. Until it has, the next start finds the same work to do. Its archive is in both
 // places meanwhile. `to` must exist, and have no log.
 Result<> move_job(const fs::path& from, const fs::path& to) {
+  adopt_end_note(from);
   Result<> moved = share_archive(from, to);
   for (const std::string_view name : {kTetherFile, kEndNoteName, std::string_view(kFileName)}) {
     moved = moved.and_then([&] { return move(from / name, to / name); });
@@ -294,6 +297,8 @@ Result<> bring_back(const fs::path& dir, const JobIdentity& job, Logger& logger)
 }  // namespace
 
 Result<> clear_for(const fs::path& dir, const JobIdentity& job, Logger& logger) {
+  adopt_job_note(dir);
+  adopt_end_note(dir);
   const Result<std::optional<Owner>> owner = recorded_owner(dir);
   const Result<bool> ours =
       owner.and_then([&](const auto& known) { return is_of(dir, known, job); });
@@ -342,9 +347,6 @@ Result<bool> has_log_of(const fs::path& dir, const JobIdentity& job) {
 
 bool holds_an_end(const fs::path& dir) {
   if (read_end_note(dir)) return true;
-  // An older release has left the note if it could, and its log can be long.
-  const std::optional<log_format::FileHeader> header = read_log_header(dir);
-  if (!header || header->version < kFirstCompactedFormat) return false;
   const auto log = StoredLog::open_read_only(dir);
   return log && shows_an_end(**log);
 }

@@ -117,7 +117,7 @@ class Launcher {
 
 // A fence has one part for each node.
 Result<Descriptor> claim_node(const Plan& plan) {
-  const std::filesystem::path path = plan.dir / "launcher.lock";
+  const std::filesystem::path path = plan.dir / "_pset.launcher";
   Descriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!lock) return fail_errno("write in " + plan.dir.string());
   if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;

@@ -12,7 +12,7 @@
 
 namespace pset {
 
-constexpr std::string_view kEndNoteName = "ended";
+constexpr std::string_view kEndNoteName = "_pset.ended";
 
 struct EndNote {
   JobId job;
@@ -23,6 +23,8 @@ struct EndNote {
 [[nodiscard]] Result<> leave_end_note(const Descriptor& folder, EndNote note);
 // A starting daemon calls this before it opens or makes its log.
 void remove_end_note(const std::filesystem::path& dir);
+// Gives the note of a release up to 0.4.0 its present name.
+void adopt_end_note(const std::filesystem::path& dir);
 // The job's status. A note without a log is void, since that directory is free for a new job.
 // So is one in another user's directory, and if `job` is given, one that does not name that job.
 [[nodiscard]] std::optional<int32_t> read_end_note(const std::filesystem::path& dir,

@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kForAnEnd = "\tended";  // after a name in kContestedName
+constexpr std::string_view kReleasedName = "job";  // of the note, up to release 0.4.0
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
 // All that tells a caller whether it belongs, as digests.
@@ -107,6 +108,22 @@ bool is_contested_by(const fs::path& dir, const std::string& name) {
   return lists(read_contests(dir), name);
 }
 
+Result<JobNote> read_note_at(const fs::path& path) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file) {
+    const pset_status status = errno == ENOENT ? PSET_NOT_FOUND : PSET_SYSTEM_ERROR;
+    return fail_errno("read " + path.string(), status);
+  }
+  const Result<std::string> content = read_small_file(file, path.string());
+  if (!content) return tl::unexpected(content.error());
+  const std::string_view bytes = *content;
+  if (bytes.size() < kChecksumBytes ||
+      load_fixed<uint64_t>(bytes, 0) != hash_bytes(bytes.substr(kChecksumBytes))) {
+    return fail(PSET_NOT_FOUND, "{} is damaged", path.string());
+  }
+  return decode<JobNote>(bytes.substr(kChecksumBytes));
+}
+
 }  // namespace
 
 Result<> leave_job_note(const Descriptor& folder, const JobNote& note) {
@@ -125,20 +142,15 @@ Result<> leave_job_note(const Descriptor& folder, const JobNote& note) {
 }
 
 Result<JobNote> read_job_note(const fs::path& dir) {
-  const fs::path path = dir / kJobNoteName;
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!file) {
-    const pset_status status = errno == ENOENT ? PSET_NOT_FOUND : PSET_SYSTEM_ERROR;
-    return fail_errno("read " + path.string(), status);
-  }
-  const Result<std::string> content = read_small_file(file, path.string());
-  if (!content) return tl::unexpected(content.error());
-  const std::string_view bytes = *content;
-  if (bytes.size() < kChecksumBytes ||
-      load_fixed<uint64_t>(bytes, 0) != hash_bytes(bytes.substr(kChecksumBytes))) {
-    return fail(PSET_NOT_FOUND, "{} is damaged", path.string());
-  }
-  return decode<JobNote>(bytes.substr(kChecksumBytes));
+  Result<JobNote> note = read_note_at(dir / kJobNoteName);
+  if (note || note.error().status != PSET_NOT_FOUND) return note;
+  Result<JobNote> released = read_note_at(dir / kReleasedName);
+  return released ? released : note;
+}
+
+void adopt_job_note(const fs::path& dir) {
+  if (read_note_at(dir / kReleasedName))
+    ::rename((dir / kReleasedName).c_str(), (dir / kJobNoteName).c_str());
 }
 
 Result<> check_job(const fs::path& dir, const JobClaim& caller, Intent intent) {

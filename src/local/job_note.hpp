@@ -1,5 +1,5 @@
-// DIR/job says which job a daemon's directory serves, so that other jobs' processes and commands
-// keep out of it. It is a copy for them: the log itself says whose it is.
+// DIR/_pset.job says which job a daemon's directory serves, so that other jobs' processes and
+// commands keep out of it. It is a copy for them: the log itself says whose it is.
 #pragma once
 
 #include <filesystem>
@@ -12,13 +12,13 @@
 
 namespace pset {
 
-constexpr std::string_view kJobNoteName = "job";
+constexpr std::string_view kJobNoteName = "_pset.job";
 // While the disk has no room for that: a link whose text has digests of the names, and takes no
 // block.
-constexpr std::string_view kBriefNoteName = "job.brief";
+constexpr std::string_view kBriefNoteName = "_pset.job.brief";
 // A line for each job whose daemon was refused the directory, with the name that it gave. On a
 // full disk the lines are a link's text, and new ones have the name's digest.
-constexpr std::string_view kContestedName = "contested";
+constexpr std::string_view kContestedName = "_pset.contested";
 // Has a folder for the log of each job that has been set aside.
 constexpr std::string_view kEarlierName = "earlier";
 
@@ -41,6 +41,9 @@ struct JobNote {
 [[nodiscard]] Result<> leave_job_note(const Descriptor& folder, const JobNote& note);
 // Fails with PSET_NOT_FOUND if there is none or it is damaged, and otherwise if it can't be read.
 [[nodiscard]] Result<JobNote> read_job_note(const std::filesystem::path& dir);
+
+// Gives the note of a release up to 0.4.0 its present name, if its checksum shows that it is one.
+void adopt_job_note(const std::filesystem::path& dir);
 
 // To join is to take part as one of the job's processes.
 enum class Intent : uint8_t { kLook, kTakePart, kJoin };

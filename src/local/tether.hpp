@@ -14,7 +14,7 @@
 
 namespace pset {
 
-constexpr std::string_view kTetherFile = "tethers";
+constexpr std::string_view kTetherFile = "_pset.tethers";
 
 // The process's end.
 class Tether {

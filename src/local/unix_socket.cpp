@@ -37,7 +37,11 @@ Descriptor new_socket() {
 Result<Descriptor> listen_at(const std::filesystem::path& directory, std::string_view name) {
   const std::string action = "listen at " + (directory / name).string();
   const SocketAddress address(directory, name);
-  ::unlink(address.path());
+  if (struct stat facts{}; ::lstat(address.path(), &facts) == 0) {
+    if (!S_ISSOCK(facts.st_mode))
+      return fail(PSET_BAD_ARGUMENT, "cannot {}: a file that is no socket is in the way", action);
+    ::unlink(address.path());
+  }
   Descriptor socket = new_socket();
   if (!socket || ::bind(socket.get(), address.get(), sizeof(sockaddr_un)) != 0 ||
       ::chmod(address.path(), S_IRUSR | S_IWUSR) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {

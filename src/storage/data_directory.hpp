@@ -12,7 +12,9 @@
 
 namespace pset {
 
-constexpr std::string_view kLockName = "lock";
+// Users may keep files of their own in the directory. So whatever pset makes there has a name that
+// begins with "_pset.", unless the file itself shows whose it is, as the log and the sockets do.
+constexpr std::string_view kLockName = "_pset.lock";
 // Marks the directory of a whole local cluster.
 constexpr std::string_view kClusterLockName = "cluster.lock";
 
@@ -33,7 +35,7 @@ class DirectoryLock {
   explicit DirectoryLock(std::filesystem::path dir) : dir_(std::move(dir)) {}
 
   // Makes and locks whatever the path does not lead to yet, or any more: the directory (mode 0700)
-  // and the file `lock` in it. Fails with PSET_CONFLICT if another process holds either, and with
+  // and the lock file in it. Fails with PSET_CONFLICT if another process holds either, and with
   // PSET_BAD_ARGUMENT if another user owns the directory or can write to it, or can
   // replace it.
   [[nodiscard]] Result<> take();

@@ -29,7 +29,7 @@ Opened install(const fs::path& dir, const Descriptor& draft, uint64_t offset, st
 }
 
 Opened install(const fs::path& dir, std::string_view bytes, const Descriptor* archive) {
-  return make_file(draft_path(dir)).and_then([&](const Descriptor& draft) {
+  return make_draft(log_path(dir)).and_then([&](const Descriptor& draft) {
     return install(dir, draft, 0, bytes, archive);
   });
 }
@@ -149,7 +149,7 @@ Result<std::unique_ptr<DurableLog>> DurableLog::open(const Options& options,
                                                      const StoredLog* known) {
   std::string note;
   Opened stored = recover(options, known, note);
-  ::unlink(draft_path(options.dir).c_str());  // it may be what has filled the disk
+  discard_draft(log_path(options.dir));  // it may be what has filled the disk
   if (!stored) return tl::unexpected(stored.error());
   auto log = hold(options, *std::move(stored));
   if (log) (*log)->repair_note_ = std::move(note);
@@ -285,7 +285,7 @@ Result<std::unique_ptr<DurableLog>> DurableLog::rebase(Write write) const {
   bytes += log_format::make_record({header.salt, bytes.size()}, write).bytes;
   Opened installed = install(options_.dir, bytes, &archive_->file().descriptor());
   if (installed) return hold(options_, *std::move(installed));
-  ::unlink(draft_path(options_.dir).c_str());
+  discard_draft(log_path(options_.dir));
   return tl::unexpected(installed.error());
 }
 

@@ -14,6 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kDraftsName = "_pset.drafts";
 constexpr uint64_t kEndingBytes = 64;
 constexpr off_t kPageBytes = 4096;
 
@@ -56,11 +57,26 @@ Result<Descriptor> make_file(const fs::path& path) {
   return file;
 }
 
-fs::path draft_of(const fs::path& path) { return path.string() + ".new"; }
+fs::path draft_of(const fs::path& path) {
+  return path.parent_path() / kDraftsName / path.filename().concat(".new");
+}
+
+Result<Descriptor> make_draft(const fs::path& path) {
+  const fs::path draft = draft_of(path);
+  if (::mkdir(draft.parent_path().c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    return fail_errno("write " + draft.string());
+  return make_file(draft);
+}
+
+void discard_draft(const fs::path& path) {
+  const fs::path draft = draft_of(path);
+  ::unlink(draft.c_str());
+  ::rmdir(draft.parent_path().c_str());
+}
 
 Result<Descriptor> copy_to_draft(const Descriptor& from, const fs::path& path,
                                  std::span<const ByteRange> damaged) {
-  Result<Descriptor> copy = make_file(draft_of(path));
+  Result<Descriptor> copy = make_draft(path);
   if (!copy) return copy;
   off_t offset = 0;
   const auto copy_up_to = [&](off_t end) {
@@ -87,6 +103,7 @@ Result<Descriptor> copy_to_draft(const Descriptor& from, const fs::path& path,
 Result<> rename_draft(const fs::path& path) {
   const fs::path draft = draft_of(path);
   if (::rename(draft.c_str(), path.c_str()) != 0) return fail_errno("rename " + draft.string());
+  ::rmdir(draft.parent_path().c_str());
   return {};
 }
 
@@ -180,7 +197,7 @@ Result<> HeldFile::put_back(const Descriptor* reader, std::span<const ByteRange>
           });
     });
     if (!copied) {
-      ::unlink(draft_of(path_).c_str());
+      discard_draft(path_);
       return copied;
     }
   }

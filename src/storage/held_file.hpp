@@ -23,6 +23,8 @@ namespace pset {
 
 // A draft replaces its file in one step, so a crash leaves the old file or the whole new one.
 [[nodiscard]] std::filesystem::path draft_of(const std::filesystem::path& path);
+[[nodiscard]] Result<Descriptor> make_draft(const std::filesystem::path& path);
+void discard_draft(const std::filesystem::path& path);
 // A new draft of `path` with the bytes of `from`. It is not synced. Within the ranges in
 // `damaged`, which are in rising order, what can't be read becomes zeros.
 [[nodiscard]] Result<Descriptor> copy_to_draft(const Descriptor& from,

@@ -62,7 +62,7 @@ class Deaths : public Job {
 
   // The daemon writes its ties in the background, 24 bytes each.
   void await_ties(uintmax_t count) {
-    eventually([&] { return fs::file_size(cluster.directory(0) / "tethers") >= 24 * count; });
+    eventually([&] { return fs::file_size(cluster.directory(0) / "_pset.tethers") >= 24 * count; });
   }
 
   void restart_empty_under_another_boot() {
@@ -210,7 +210,7 @@ TEST_F(Deaths, AFrozenProcessOutlastsARestartOnACopyOfTheDirectory) {
   begin(3, kEndless);
   start_idle_rank_3().stop();
   cluster.kill(0);
-  for (const char* name : {"log", "tethers"}) {
+  for (const char* name : {"log", "_pset.tethers"}) {
     fs::copy(cluster.directory(0) / name, cluster.directory(0) / "copy");
     fs::rename(cluster.directory(0) / "copy", cluster.directory(0) / name);
   }
@@ -242,8 +242,8 @@ TEST_F(Deaths, ABootIdThatTheProcessDidNotShareProvesNothing) {
 
 TEST_F(Deaths, TethersThatCannotBeOpenedCostNoAttach) {
   cluster.kill(0);
-  fs::remove(cluster.directory(0) / "tethers");
-  fs::create_directory(cluster.directory(0) / "tethers");
+  fs::remove(cluster.directory(0) / "_pset.tethers");
+  fs::create_directory(cluster.directory(0) / "_pset.tethers");
   cluster.start(0);
   begin();
   EXPECT_EQ(rebuild("coupled", 4)[0].set.version(), 1U);
@@ -252,7 +252,7 @@ TEST_F(Deaths, TethersThatCannotBeOpenedCostNoAttach) {
 // A lease makes the daemon's open() hang for 45 s, as a stalled file system would.
 TEST_F(Deaths, TethersThatHangStopNeitherAttachesNorDeaths) {
   cluster.kill(0);
-  const fs::path path = cluster.directory(0) / "tethers";
+  const fs::path path = cluster.directory(0) / "_pset.tethers";
   const int file = ::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600);
   ::signal(SIGIO, SIG_IGN);
   ASSERT_EQ(::fcntl(file, F_SETLEASE, F_RDLCK), 0);

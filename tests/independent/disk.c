@@ -93,7 +93,7 @@ static off_t scan_log(FILE* line, const char* path, const struct stat* file) {
 
 static void keep_old_log(char* new_log) {
   unlinkat(flags, "old-log", 0);
-  *strrchr(new_log, '.') = '\0';
+  memcpy(strstr(new_log, "_pset.drafts/"), "log", sizeof "log");
   if (linkat(AT_FDCWD, new_log, flags, "old-log", 0) != 0 && errno != ENOENT) abort();
 }
 

@@ -123,7 +123,8 @@ def test_a_signal_ends_it_cleanly(daemons, number):
     daemon = daemons.start()
     daemon.send_signal(number)
     assert daemon.wait(PATIENCE_S) == 0
-    assert set(os.listdir(daemons.folder / "a")) - {"tethers"} == {"job", "lock", "log"}
+    assert set(os.listdir(daemons.folder / "a")) - {"_pset.tethers"} == {
+        "_pset.job", "_pset.lock", "log"}
 
 
 def test_a_stopped_daemons_log_shows_its_last_commit(daemons):
@@ -146,7 +147,7 @@ def test_an_attach_after_the_end_is_told_so_until_the_log_is_gone(daemons):
     with pytest.raises(pset.Unreachable):
         pset.attach(directory=folder, rank=0, timeout=0.2)
     daemons.start()
-    assert not (folder / "ended").exists()
+    assert not (folder / "_pset.ended").exists()
 
 
 def test_a_directory_belongs_to_one_address(daemons):
@@ -154,7 +155,7 @@ def test_a_directory_belongs_to_one_address(daemons):
     assert daemons.init().returncode == 0
     daemon.terminate()
     daemon.wait(PATIENCE_S)
-    note = daemons.folder / "a/ended"
+    note = daemons.folder / "a/_pset.ended"
     note.write_text("0")
     status, message = daemons.refusal(listen=SECOND)
     assert status == 2 and f"belongs to the daemon at {FIRST}" in message

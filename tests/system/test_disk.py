@@ -134,7 +134,7 @@ def test_a_second_job_is_kept_out_of_a_folder_on_a_full_disk(job):
     assert "a second job has tried" in second.pset(1, "end").stderr
     operator = by_hand.Job(job, [1])
     eventually(lambda: operator.pset(1, "publish", "create", "ice", "none").returncode == 0)
-    (first.dir(1) / "contested").unlink()
+    (first.dir(1) / "_pset.contested").unlink()
     assert first.pset(1, "end").returncode == 0
 
 
@@ -223,7 +223,7 @@ def test_a_daemon_starts_on_a_full_disk_and_follows_the_log(job, emptied):
     job.begin()
     job.kill_daemon(2)
     if emptied:
-        for name in ("log", "job", "tethers"):
+        for name in ("log", "_pset.job", "_pset.tethers"):
             (job.node(2) / name).unlink()
     with job.fault("full", 2):
         job.restart_daemon(2)
@@ -236,7 +236,7 @@ def test_a_daemon_starts_on_a_full_disk_and_follows_the_log(job, emptied):
 def test_a_daemon_that_starts_on_a_full_disk_tells_its_job_from_others(job, monkeypatch):
     monkeypatch.setenv("PSET_JOB", "tide")
     job.begin().kill_daemon(2)
-    (job.node(2) / "job").unlink()
+    (job.node(2) / "_pset.job").unlink()
     with job.fault("full", 2):
         job.restart_daemon(2)
         job.create("ice", node=2)
@@ -289,7 +289,7 @@ def test_pset_run_waits_for_slow_disks_to_commit_the_end(job):
         go.touch()
         time.sleep(2.6)
     assert run.wait(PATIENCE_S) == 7
-    assert any(job.dir.glob("node*/ended"))
+    assert any(job.dir.glob("node*/_pset.ended"))
     assert job.pset("wait").returncode == 7
 
 
@@ -321,7 +321,7 @@ def test_pset_down_waits_for_slow_disks(job):
         down = job.start([BIN / "pset", "down", "--dir", job.dir])
         time.sleep(5)
     assert down.wait(PATIENCE_S) == 0
-    assert any(job.dir.glob("node*/ended"))
+    assert any(job.dir.glob("node*/_pset.ended"))
     assert job.pset("wait").returncode == 0
 
 
@@ -359,7 +359,7 @@ def test_a_stalled_stderr_holds_up_no_election(job):
 
 def test_an_idle_daemons_files_do_not_age(job):
     job.begin()
-    files = [job.node(0) / name for name in ("log", "lock", "job", "tethers")]
+    files = [job.node(0) / name for name in ("log", "_pset.lock", "_pset.job", "_pset.tethers")]
     eventually(lambda: all(file.stat().st_atime > time.time() + 3000 for file in files))
 
 
@@ -387,7 +387,7 @@ def test_a_job_outlives_the_loss_of_every_daemons_files(job, mishap):
         assert sum(log.exists() and b"ice" in log.read_bytes() for log in logs) >= 2
     for node, pid in enumerate(pids):
         eventually(lambda: job.pset("get", "ice", node=node).returncode == 0)
-        assert {"lock", "job", "log", "admin.sock"} <= set(os.listdir(job.node(node)))
+        assert {"_pset.lock", "_pset.job", "log", "admin.sock"} <= set(os.listdir(job.node(node)))
         (job.node(node) / "pid").write_text(f"{pid}\n")
     job.assert_ranks_untouched()
 

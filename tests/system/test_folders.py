@@ -30,9 +30,9 @@ def come_back(job, *flags):
 @pytest.mark.parametrize("note", [None, b""])
 def test_the_log_alone_says_whose_it_is(site, note):
     def spoil_note():
-        (first.dir(1) / "job").unlink()
+        (first.dir(1) / "_pset.job").unlink()
         if note is not None:
-            (first.dir(1) / "job").write_bytes(note)
+            (first.dir(1) / "_pset.job").write_bytes(note)
 
     unnamed = Job(site, [1]).begin()
     unnamed.kill(1)
@@ -91,8 +91,8 @@ def test_a_log_comes_back_to_a_folder_with_a_relative_name(site, monkeypatch):
 def test_a_note_that_does_not_read_is_written_again(site):
     job = Job(site, [1], PSET_JOB="tide").begin()
     (job.dir(1) / "empty").touch()
-    (job.dir(1) / "empty").rename(job.dir(1) / "job")
-    eventually(lambda: b"tide" in (job.dir(1) / "job").read_bytes())
+    (job.dir(1) / "empty").rename(job.dir(1) / "_pset.job")
+    eventually(lambda: b"tide" in (job.dir(1) / "_pset.job").read_bytes())
 
 
 @pytest.mark.parametrize("killed", [False, True])
@@ -125,7 +125,7 @@ def test_a_log_without_its_note_gives_another_job_no_status(site):
     job = Job(site, [1], PSET_JOB="tide").begin()
     assert job.pset(1, "end").returncode == 0
     job.daemons[1].wait(PATIENCE_S)
-    (job.dir(1) / "job").unlink()
+    (job.dir(1) / "_pset.job").unlink()
     done = Job(site, [1], PSET_JOB="ebb").pset(1, "wait", "--patience=100ms")
     assert done.returncode == 1 and 'belongs to job "tide"' in done.stderr
     assert job.pset(1, "wait", "--patience=0").returncode == 0
@@ -204,43 +204,17 @@ def test_wait_takes_no_end_from_a_folder_whose_contest_found_no_room(site):
     job = Job(site, [1]).begin()
     assert job.pset(1, "end").returncode == 0
     assert job.daemons[1].wait(PATIENCE_S) == 0
-    (job.dir(1) / "contested").touch()
+    (job.dir(1) / "_pset.contested").touch()
     assert job.pset(1, "wait", "--patience=1s").returncode != 0
-
-
-def test_a_daemon_refuses_a_folder_with_a_users_file_named_job(site):
-    job = Job(site, [1])
-    job.dir(1).mkdir(0o700)
-    (job.dir(1) / "job").write_text("#!/bin/sh\n")
-    for _ in range(2):
-        job.spawn(1)
-        eventually(lambda: job.daemons[1].poll() or "listening on" in job.messages(1))
-        assert (job.dir(1) / "job").read_bytes() == b"#!/bin/sh\n"
-        assert job.daemons[1].poll() == 2 and "job is in the way" in job.messages(1)
-    assert os.listdir(job.dir(1)) == ["job"]
-
-
-@pytest.mark.xfail(reason="it takes any file with one of these names for its own")
-@pytest.mark.parametrize("name", ["ended", "tethers", "job.brief", "job.new", "log.new"])
-def test_a_daemon_does_not_destroy_a_users_file_with_one_of_its_names(site, name):
-    job = Job(site, [1])
-    job.dir(1).mkdir(0o700)
-    (job.dir(1) / name).write_text("results\n")
-    daemon = job.spawn(1)
-    eventually(lambda: daemon.poll() or "error" not in job.status(1))
-    if daemon.poll() is None:
-        job.init().pset(1, "end")
-        daemon.wait(PATIENCE_S)
-    assert b"results\n" in [path.read_bytes() for path in job.dir(1).iterdir() if path.is_file()]
 
 
 def test_a_start_with_another_nodes_address_leaves_the_notes_alone(site):
     job = Job(site, [1, 2]).begin()
     job.kill(1, 2)
-    note = (job.dir(1) / "job").read_bytes()
+    note = (job.dir(1) / "_pset.job").read_bytes()
     assert job.spawn(1, listen=host(2)).wait(PATIENCE_S) == 2
     assert "belongs to the daemon at" in job.messages(1)
-    assert (job.dir(1) / "job").read_bytes() == note
+    assert (job.dir(1) / "_pset.job").read_bytes() == note
 
 
 def test_a_slow_down_leaves_the_next_run_alone(site):
@@ -248,7 +222,7 @@ def test_a_slow_down_leaves_the_next_run_alone(site):
     eventually(lambda: site.pset("publish", "create", "ice", "none").returncode == 0
                or site.version("ice"))
     down = site.start_pset("down")
-    eventually((site.node(0) / "ended").exists)
+    eventually((site.node(0) / "_pset.ended").exists)
     down.send_signal(signal.SIGSTOP)
     site.up(3, None)
     down.send_signal(signal.SIGCONT)
@@ -274,14 +248,14 @@ def test_a_damaged_log_gives_no_verdict_on_what_may_lie_beyond_the_damage(site):
 def test_up_waits_for_the_daemons_of_a_job_that_has_ended(site):
     site.up(3, None).json("end")
     assert site.pset("wait").returncode == 0
-    eventually((site.node(0) / "ended").exists)
+    eventually((site.node(0) / "_pset.ended").exists)
     site.up(3, None)
 
 
 def test_wait_follows_an_up_that_waits_for_them(site):
     site.up(3, None).kill_daemon(2)  # so the others stay for long
     eventually(lambda: site.pset("end", node=0).returncode == 0 or site.status(0)["ended"])
-    eventually((site.node(0) / "ended").exists)
+    eventually((site.node(0) / "_pset.ended").exists)
     up = site.start([BIN / "pset", "up", "--dir", site.dir], stderr=subprocess.PIPE)
     assert "waiting for the last job" in up.stderr.readline()
     wait = site.start_pset("wait")
@@ -405,7 +379,7 @@ def test_a_daemon_writes_nothing_in_a_strangers_folder_that_has_replaced_its_own
     precious, planted = site.folder / "precious", site.folder / "planted"
     precious.write_text("precious")
     planted.mkdir()
-    for name in "ended", "ended.new", "tethers":
+    for name in "_pset.ended", "_pset.ended.new", "_pset.tethers":
         (planted / name).symlink_to(precious)
     os.chown(planted, STRANGER, STRANGER)
     job.daemons[3].send_signal(signal.SIGSTOP)

@@ -88,7 +88,7 @@ def test_a_log_without_a_note_is_known_by_its_roster(site):
     first = Job(site, [1]).begin()
     for other in [None, Job(site, [1, 2]), Job(site, [1], **FIRST)]:
         first.kill(1)
-        (first.dir(1) / "job").unlink()
+        (first.dir(1) / "_pset.job").unlink()
         if other:
             assert other.begin().id != first.id
             other.kill(*other.nodes)
@@ -99,7 +99,7 @@ def test_a_log_without_a_note_is_known_by_its_roster(site):
 def test_a_damaged_note_costs_no_log(site):
     job = Job(site, [1], **FIRST).begin()
     job.kill(1)
-    note = job.dir(1) / "job"
+    note = job.dir(1) / "_pset.job"
     note.write_bytes(note.read_bytes().replace(b"41.0", b"51.0"))
     job.start(1)
     job.await_standing(1)
@@ -130,7 +130,7 @@ def test_a_directory_that_two_unnamed_jobs_want_takes_nobody_new(site):
     for command in [["end"], ["publish", "create", "ice", "none"]]:
         assert "a second job has tried" in second.pset(1, *command).stderr
     assert first.pset(1, "ls").returncode == 0
-    (first.dir(1) / "contested").unlink()
+    (first.dir(1) / "_pset.contested").unlink()
     first.start_rank(1)
     eventually(lambda: first.status(1)["processes"] == 1)
 

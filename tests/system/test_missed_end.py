@@ -181,7 +181,7 @@ def test_a_process_that_sleeps_through_its_last_daemons_life_learns_of_the_end(c
     cluster.restart_daemon(0)
     eventually(lambda: cluster.pset("end", "--status", 7, node=0).returncode == 0
                or cluster.status(0)["ended"])
-    eventually((cluster.node(0) / "ended").exists)
+    eventually((cluster.node(0) / "_pset.ended").exists)
     cluster.kill_daemon(0)
     sleeper.send_signal(signal.SIGCONT)
     assert sleeper.communicate(timeout=60)[0] == "7\n"

@@ -114,7 +114,7 @@ def test_an_emptied_node_does_not_take_an_end_that_it_has_reached_by_a_missed_fo
         first.daemons[node].send_signal(signal.SIGCONT)
     eventually(lambda: "stopping" in first.messages(4))
     eventually(lambda: first.status(4).get("job", first.id) is None, 20)
-    assert not (first.dir(4) / "ended").exists()
+    assert not (first.dir(4) / "_pset.ended").exists()
 
 
 def test_wait_on_a_node_that_missed_the_end_gives_the_next_jobs_daemon_time(site):
@@ -205,7 +205,7 @@ def test_wait_does_not_follow_a_run_that_had_ended_before(site):
     job.kill(3)  # so the others stay for long
     eventually(lambda: job.pset(1, "end", "--status=7").returncode == 0 or job.status(1)["ended"])
     for node in 1, 2:
-        eventually((job.dir(node) / "ended").exists)
+        eventually((job.dir(node) / "_pset.ended").exists)
         job.daemons[node].send_signal(signal.SIGSTOP)
     shutil.rmtree(job.dir(3))
     job.start(3)
@@ -242,7 +242,7 @@ def test_wait_follows_a_job_whose_daemon_here_died_before_both_began(site):
 def test_nobody_with_a_name_gets_in_while_the_note_is_gone(site):
     job = Job(site, [1], PSET_JOB="tide").begin()
     other = Job(site, [1], PSET_JOB="ebb")
-    (job.dir(1) / "job").write_bytes(b"damaged")
+    (job.dir(1) / "_pset.job").write_bytes(b"damaged")
     assert other.pset(1, "end").returncode != 0
     attach = [sys.executable, "-c", "import pset; pset.attach(timeout=0.3)"]
     assert other.start_rank(1, command=attach, stderr=subprocess.DEVNULL).wait(PATIENCE_S) != 0
@@ -264,7 +264,7 @@ def test_a_folder_that_is_removed_after_the_end_stays_removed(site):
     job.daemons[3].send_signal(signal.SIGSTOP)  # the others stay for a while, to tell it
     eventually(lambda: job.pset(1, "end").returncode == 0)
     assert job.pset(1, "wait", "--patience=0").returncode == 0
-    eventually((job.dir(1) / "ended").exists)
+    eventually((job.dir(1) / "_pset.ended").exists)
     job.dir(1).rename(site.folder / "gone")
     time.sleep(7)  # an idle daemon looks every 5 to 6 s
     assert not job.dir(1).exists()

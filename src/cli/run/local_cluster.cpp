@@ -111,6 +111,18 @@ void require_no_foreign_files(const fs::path& state) {
   }
 }
 
+// The job there is about to be deleted, and a user may have put more beside it, or made the folder.
+void require_only_a_job_in(const fs::path& previous) {
+  if (!fs::exists(previous)) return;
+  const std::vector<fs::path> ours = job_files(previous);
+  const std::set<fs::path> known(ours.begin(), ours.end());
+  for (const fs::path& path : fs::directory_iterator(previous)) {
+    if (known.contains(path)) continue;
+    throw Failure(PSET_BAD_ARGUMENT, "{} is not pset's, and a new job would delete it; move it away",
+                  path.string());
+  }
+}
+
 std::string last_line(const fs::path& path) {
   std::ifstream file(path);
   std::string last;
@@ -170,6 +182,7 @@ LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
   umask(mask);
   const Descriptor folder = must(open_own_folder(state_));
   if (!is_local_cluster(state_)) require_no_foreign_files(state_);
+  require_only_a_job_in(previous_directory(state_));
   lock_ = open_in(folder, kClusterLockName, O_RDWR | O_CREAT);
   if (!lock_) throw system_failure("write in " + state_.string());
   const bool locked = flock(lock_.get(), LOCK_EX | LOCK_NB) == 0;

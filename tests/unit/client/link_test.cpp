@@ -80,8 +80,8 @@ TEST_F(LinkTest, NeitherTheKeeperNorALaterCallTakesBackAnAlarmThatHasRung) {
 TEST(Link, TakesNoEndForItsOwnBeforeItKnowsWhoAttaches) {
   const Scratch dir;
   dir.write("log", "");
-  dir.write("ended", "0\n");
-  dir.write("contested", JobClaim::from_environment().name() + '\n');
+  dir.write("_pset.ended", "0\n");
+  dir.write("_pset.contested", JobClaim::from_environment().name() + '\n');
   const Descriptor bell = create_bell().value();
   Poller poller = Poller::create().value();
   DaemonLink link(dir.path(), 1, bell.get());

@@ -28,10 +28,10 @@ TEST_F(DataDirectory, IsMadePrivateAndHasOneHolder) {
 
 TEST_F(DataDirectory, StaysLockedWithoutItsLockFile) {
   DirectoryLock lock = must(lock_directory(dir_));
-  fs::remove(dir_ / "lock");
+  fs::remove(dir_ / "_pset.lock");
   EXPECT_ERROR(lock_directory(dir_), "another daemon");
   must(lock.renew());
-  const Descriptor file(::open((dir_ / "lock").c_str(), O_RDONLY));
+  const Descriptor file(::open((dir_ / "_pset.lock").c_str(), O_RDONLY));
   EXPECT_TRUE(::flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK);
 }
 
