@@ -78,6 +78,7 @@ Shortfall Membership::shortfall(const Tally& tally) const {
   Shortfall shortfall{tally.turnout(), awaited(tally.alive, committed_), tally.no, tally.voteless};
   shortfall.turnout.standing = (tally.standing - committed_.absent()).count();
   if (pending_) shortfall.awaited.merge(awaited(tally.alive, *pending_));
+  shortfall.has_majority = is_majority(tally.alive, committed_.voters());
   return shortfall;
 }
 

@@ -144,7 +144,8 @@ struct Shortfall {
   Bitmap awaited;   // by the quorum rule's second case
   Bitmap refused;   // have a better log, or a coordinator
   Bitmap voteless;  // answered, but can't write their logs
-  PSET_FIELDS(turnout, awaited, refused, voteless)
+  bool has_majority = false;  // answered, each with a log of this job
+  PSET_FIELDS(turnout, awaited, refused, voteless, has_majority)
 };
 
 // An operator accepts the disks of these incarnations as they are. It also asks who answers now.

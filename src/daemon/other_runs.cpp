@@ -7,8 +7,12 @@
 namespace pset {
 namespace {
 
-// Longer than the other run's elections.
-constexpr Duration kOutrunTime = std::chrono::seconds(10);
+// A census is for a job that its founder has no log of yet.
+JobId job_of(const Message& message) {
+  const auto* down = std::get_if<Down>(&message.body);
+  const auto* census = down != nullptr ? std::get_if<Census>(&down->wave->question) : nullptr;
+  return census != nullptr ? census->job : message.job;
+}
 
 const Beat* beat_in(const Message& message) {
   const auto* down = std::get_if<Down>(&message.body);
@@ -19,6 +23,16 @@ const Beat* beat_in(const Message& message) {
 bool shows_a_run_at_work(const Message& message) {
   const Beat* beat = beat_in(message);
   return beat != nullptr && beat->log.commit > Index(1);
+}
+
+// Whether the sender's run has a quorum, or could get one. If not, it may be no more than a folder
+// that was missed when the others were removed.
+bool shows_a_future(const Message& message) {
+  if (const auto* pulled = std::get_if<Pulled>(&message.body)) return pulled->in_touch;
+  const auto* down = std::get_if<Down>(&message.body);
+  if (down == nullptr || std::holds_alternative<PreVote>(down->wave->question)) return false;
+  const auto* shortfall = std::get_if<Shortfall>(&down->wave->question);
+  return shortfall == nullptr || shortfall->has_majority;
 }
 
 }  // namespace
@@ -56,11 +70,9 @@ Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, co
   const Beat* beat = beat_in(message);
   const bool undecided = !was_readable_ && !seen_before_its_end_;
   const bool timely = beat != nullptr && undecided && is_past_backlog(now, from, node);
-  // An empty daemon takes the log of whoever answers first, so one that is outrun must not answer.
-  // Nor may one that has yet to find out whether its log has an end.
-  if (message.job == JobId()) {
-    return (now >= outrun_until_ && !node.is_replaying()) || node.in_touch(now);
-  }
+  if (node.job() == JobId() && shows_a_future(message)) viable_.insert(job_of(message));
+  // A daemon that has yet to find out whether its log has an end must not give it to an empty one.
+  if (message.job == JobId()) return !node.is_replaying() || node.in_touch(now);
   if (message.job == node.job()) {
     // A daemon without a seat hears no coordinator.
     const auto* pulled = std::get_if<Pulled>(&message.body);
@@ -77,11 +89,18 @@ Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, co
   }
   if (node.job() == JobId()) {
     const auto* pong = std::get_if<Pong>(&message.body);
-    return (pong != nullptr && pong->ended) || std::ranges::count(left_, message.job) == 0;
+    if (pong != nullptr && pong->ended) return true;
+    if (std::ranges::count(left_, message.job) != 0) return false;
+    if (!std::holds_alternative<Pulled>(message.body) || viable_.contains(message.job)) return true;
+    logger_.complain(
+        now, "took no log from the daemon at " + to_string(from),
+        fmt::format("no majority of the daemons has shown its job {:016x}; if that run is over, "
+                    "stop that daemon and remove its directory",
+                    message.job.value));
+    return false;
   }
 
   if (shows_a_run_at_work(message) && !node.in_touch(now)) {
-    outrun_until_ = now + kOutrunTime;
     // Nothing rests on a log that was only copied from some peer, or that has only its first entry.
     const NodeStatus status = node.status(now);
     if (status.last == Index(1) || !(status.good_standing || was_readable_)) {

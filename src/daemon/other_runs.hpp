@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "daemon/logger.hpp"
@@ -35,13 +36,13 @@ class OtherRuns {
   std::vector<JobId>& left_;
   Logger& logger_;
   std::map<Address, Time> first_beats_;  // when each peer sent its first
+  std::set<JobId> viable_;               // runs whose log this daemon may copy while it is empty
   bool was_readable_ = false;
   bool seen_at_work_ = false;
   bool was_empty_ = false;
   bool seen_before_its_end_ = false;
   bool heard_of_its_end_ = false;
   bool caught_up_ = false;  // with a peer that has a coordinator, since the last flush
-  Time outrun_until_{};     // another run has lately been at work, while this one had no quorum
 };
 
 }  // namespace pset

@@ -68,6 +68,15 @@ def test_daemons_without_ranks_keep_a_majority_though_they_are_signalled_in_turn
     assert statuses(*site.daemons) == {0}
 
 
+def test_ranks_get_their_whole_grace_though_their_node_is_signalled_last(make_cluster):
+    site = Site(make_cluster(), 3, 3, WITHOUT_MPI)
+    terminate(*site.daemons[:2])
+    time.sleep(LONG_SAVE_S)
+    terminate(site.daemons[2], *site.launchers)
+    site.finish_saving()
+    assert statuses(*site.daemons) == {0}
+
+
 def test_a_node_that_is_signalled_alone_saves_and_then_leaves_the_job_running(make_cluster):
     site = Site(make_cluster(), 3, 1, f'[ $PSET_RESTARTS = 0 ] || {{ echo next; exec sleep 600; }}'
                                       f'; {WITHOUT_MPI}', launchers=2)
