@@ -4,6 +4,9 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "base/address.hpp"
 
 namespace pset {
@@ -25,6 +28,21 @@ Result<Descriptor> hold_port(Address address) {
               "cannot listen on {}: address already in use; if another job has it, give all of "
               "this job's daemons another --job or --port",
               to_string(address));
+}
+
+bool is_ephemeral(uint16_t port) {
+  unsigned first = 0;
+  unsigned last = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first >> last;
+  if (port < first || port > last) return false;
+  std::ifstream reserved("/proc/sys/net/ipv4/ip_local_reserved_ports");
+  for (std::string range; std::getline(reserved, range, ',');) {
+    std::istringstream ends(range);
+    if (!(ends >> first)) break;
+    if (!(ends.ignore() >> last)) last = first;
+    if (port >= first && port <= last) return false;
+  }
+  return true;
 }
 
 }  // namespace pset

@@ -10,4 +10,7 @@ namespace pset {
 // Fails with PSET_CONFLICT if it is in use. Any other trouble is for the real listener to report.
 [[nodiscard]] Result<Descriptor> hold_port(Address address);
 
+// Whether this node's kernel may give the port to any outgoing connection.
+[[nodiscard]] bool is_ephemeral(uint16_t port);
+
 }  // namespace pset

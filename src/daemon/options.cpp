@@ -167,6 +167,12 @@ std::vector<std::string> remarks_on(const DaemonOptions& options, const Resolved
     remarks.push_back(fmt::format("going on without {} of the hosts' addresses: {}",
                                   resolved.failures.size(), resolved.failures[0]));
   }
+  if (const uint16_t port = port_of(options.self.address); is_ephemeral(port)) {
+    remarks.push_back(fmt::format(
+        "port {} is in net.ipv4.ip_local_port_range, so any connection may take it before a daemon "
+        "does; give all daemons a --port outside that range",
+        port));
+  }
   return remarks;
 }
 

@@ -21,6 +21,11 @@ constexpr auto kNowhere = std::string_view::npos;
 auto too_many() { return fail(PSET_BAD_ARGUMENT, "there are more than {} hosts", kMaxHosts); }
 auto too_long() { return fail(PSET_BAD_ARGUMENT, "a name is longer than {} bytes", kMaxNameBytes); }
 
+bool is_ipv6(std::string_view text) { return std::ranges::count(text, ':') > 1; }
+auto no_ipv6(std::string_view text) {
+  return fail(PSET_BAD_ARGUMENT, "{:?} is not HOST[:PORT]; IPv6 is not supported", text);
+}
+
 std::optional<uint32_t> parse_number(std::string_view text) {
   uint32_t number = 0;
   const auto [rest, error] = std::from_chars(text.begin(), text.end(), number);
@@ -266,6 +271,7 @@ class HostCollector {
 Result<Names> expand_hosts(std::string_view list) {
   Names all;
   for (const std::string_view pattern : split_words(list, ", \t\r\n")) {
+    if (is_ipv6(pattern)) return no_ipv6(pattern);
     Result<Names> names = expand_pattern(pattern);
     if (!names) return fail(PSET_BAD_ARGUMENT, "in {:?}: {}", pattern, names.error().message);
     if (all.size() + names->size() > kMaxHosts) return too_many();
@@ -275,9 +281,7 @@ Result<Names> expand_hosts(std::string_view list) {
 }
 
 Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
-  if (std::ranges::count(text, ':') > 1) {
-    return fail(PSET_BAD_ARGUMENT, "{:?} is not HOST[:PORT]; IPv6 is not supported", text);
-  }
+  if (is_ipv6(text)) return no_ipv6(text);
   const std::string_view written = text;
   text.remove_prefix(text.rfind('@') + 1);  // Open MPI's USER@HOST
   const std::string host(text.substr(0, text.find(':')));

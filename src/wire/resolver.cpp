@@ -67,6 +67,14 @@ Result<> check_distinct(const std::vector<Host>& hosts) {
   return {};
 }
 
+bool has_ipv6_address(const std::string& name) {
+  const addrinfo wanted{.ai_family = AF_INET6, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(name.c_str(), nullptr, &wanted, &found) != 0) return false;
+  ::freeaddrinfo(found);
+  return true;
+}
+
 }  // namespace
 
 bool is_numeric(const std::string& name) {
@@ -84,7 +92,9 @@ Result<Ips> look_up(const std::string& name) {
   const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = ::getaddrinfo(name.c_str(), nullptr, &wanted, &found); error != 0) {
-    return fail(PSET_NOT_FOUND, "cannot resolve {:?}: {}", name, ::gai_strerror(error));
+    return fail(PSET_NOT_FOUND, "cannot resolve {:?}: {}", name,
+                has_ipv6_address(name) ? "it has no IPv4 address, and IPv6 is not supported"
+                                       : ::gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
   Ips ips;

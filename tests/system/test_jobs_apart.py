@@ -7,6 +7,7 @@ import sys
 import pytest
 from by_hand import Job, host
 from harness import PATIENCE_S, eventually
+from test_shortage import ran_in_own_network
 
 ATTACH = [sys.executable, "-c", "import pset; pset.attach(timeout=0.5)"]
 FIRST = {"SLURM_JOB_ID": "41"}
@@ -194,3 +195,13 @@ def test_a_name_that_is_gone_stops_no_start_and_no_restart(site):
     job.kill(2)
     job.start(2, listen="n2")
     job.await_standing(2)
+
+
+def test_a_daemon_warns_of_a_port_that_outgoing_connections_may_take(site, request):
+    if ran_in_own_network(request, "echo 10000 20000 >/proc/sys/net/ipv4/ip_local_port_range && "
+                          "echo 15000,16000-16009 >/proc/sys/net/ipv4/ip_local_reserved_ports"):
+        return
+    job = Job(site, [1])
+    for node, port in enumerate([17000, 9999, 15000, 16005], 1):
+        job.start(node, f"--port={port}")
+        assert ("ip_local_port_range" in job.messages(node)) == (port == 17000)

@@ -51,6 +51,7 @@ TEST(Hosts, PortsAreChecked) {
     EXPECT_ERROR(parse_host(host), "from 1 to 65535");
   }
   EXPECT_ERROR(parse_host("::1"), "IPv6");
+  EXPECT_ERROR(parse_host_list("n1,[::1]:23456", kDefaultPort), "IPv6");
 }
 
 TEST(Hosts, AListHasNoRepeatsAndIsNotEmpty) {

@@ -83,5 +83,7 @@ TEST(Resolver, AHostWithNoAddressKeepsItsPlace) {
   EXPECT_ERROR(resolve_list("n[1-3]", machine({})), "cannot resolve n1");
 }
 
+TEST(LookUp, SaysThatAHostHasOnlyIpv6) { EXPECT_ERROR(look_up("::1"), "IPv6 is not supported"); }
+
 }  // namespace
 }  // namespace pset
