@@ -176,7 +176,6 @@ def test_ranks_that_save_in_their_grace_get_through_mpi_finalize(start_world, pr
     check_ranks_finalize(start_world, probe, lambda world: world.cluster.json("end"))
 
 
-@pytest.mark.xfail(reason="its barrier goes through the daemons")
 @pytest.mark.parametrize("probe", ["open-mpi-4"], indirect=True)
 def test_ranks_finish_saving_if_the_daemons_are_signalled_too(start_world, probe):
     def signal_all(world):
@@ -185,7 +184,6 @@ def test_ranks_finish_saving_if_the_daemons_are_signalled_too(start_world, probe
     check_ranks_finalize(start_world, probe, signal_all)
 
 
-@pytest.mark.xfail(reason="it signals the daemons 2 s after the end")
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
 def test_ranks_finish_saving_after_pset_down(start_world, probe):
     def take_down(world):

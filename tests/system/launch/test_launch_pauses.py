@@ -296,7 +296,8 @@ def test_worlds_do_not_overlap_if_a_node_stalls_as_it_is_cut_off(start_world, re
     check_next_world_finds_it_stopped(world, old)
 
 
-def test_the_last_barrier_after_the_end_outlasts_a_short_cut(start_world, request):
+@pytest.mark.parametrize("cut_s", [0.3, 5])
+def test_the_last_barrier_after_the_end_outlasts_a_cut(start_world, request, cut_s):
     if ran_in_own_network(request, "nft list tables"):
         return
     world = start_world("--grace", "10m", program=["bash", "-c", """trap "" TERM
@@ -309,7 +310,7 @@ def test_the_last_barrier_after_the_end_outlasts_a_short_cut(start_world, reques
     time.sleep(3)
     filter_packets(world, (0, 1), "reject with tcp reset")
     (world.cluster.folder / "go").touch()
-    time.sleep(0.3)
+    time.sleep(cut_s)
     subprocess.run(["nft", "flush", "ruleset"], check=True)
     eventually(lambda: world.output.read_text().count("passed") == 6, 15)
 
