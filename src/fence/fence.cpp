@@ -50,7 +50,6 @@ Result<> Fence::take_result(Time now, const Chunk& chunk, std::string_view bytes
                             const Digest& digest) {
   if (!down_.accept(now, chunk, bytes.size())) return {};
   digests_.push_back(digest);
-  if (place_.parent && down_.extent().complete()) confirm_at_ = now + kAskAgainAfter;
   return store_->append(bytes);
 }
 
@@ -68,11 +67,12 @@ void Fence::acknowledge(Time now, Step& step) {
   for (size_t child = 0; child < place_.children.size(); ++child) {
     send(place_.children[child], gathering_.take_ack(now, child));
   }
-  if (!place_.parent) return;
-  send(*place_.parent, down_.take_ack(now));
-  if (now < confirm_at_) return;
-  confirm_at_ = kNever;
-  send(*place_.parent, Ack{down_.extent().have});
+  if (place_.parent) send(*place_.parent, down_.take_ack(now));
+}
+
+void Fence::confirm_result(Step& step) {
+  if (!place_.parent || !result() || std::exchange(confirmed_, true)) return;
+  step.sends.push_back({*place_.parent, begin_packet({id_, Ack{down_.extent().have}})});
 }
 
 // The root is its own parent.
@@ -125,7 +125,7 @@ std::optional<uint32_t> Fence::next_down() const {
 
 Time Fence::deadline() const {
   if (up_.next(gathering_.extent()) || next_down()) return Time();
-  return std::min({gathering_.deadline(), place_.parent ? down_.deadline() : kNever, confirm_at_});
+  return std::min(gathering_.deadline(), place_.parent ? down_.deadline() : kNever);
 }
 
 bool Fence::owes_result() const {

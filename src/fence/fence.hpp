@@ -56,7 +56,9 @@ class Fence {
 
   // Null until this node has all of it. Children may still need it after that.
   [[nodiscard]] std::shared_ptr<Store> result() const;
-  // It has the result, and a child has yet to say the same. That word may be lost.
+  // Tells the parent, once, that this node has the result. That word may be lost.
+  void confirm_result(Step& step);
+  // This node has the result, and a child has yet to confirm it.
   [[nodiscard]] bool owes_result() const;
   // Whether it has ended with no result, here and at every other node.
   [[nodiscard]] bool too_large() const { return down_.extent().total == 0U; }
@@ -75,7 +77,7 @@ class Fence {
   Gathering gathering_;
   Outflow up_;
   Inflow down_;
-  Time confirm_at_ = kNever;  // the whole result, to the parent; a next fence makes that needless
+  bool confirmed_ = false;
   std::shared_ptr<Store> store_;
   DigestOf digest_of_;
   std::vector<Digest> digests_;  // of the result's packets, which are the same on every hop

@@ -87,6 +87,7 @@ Result<> Machine::advance(Time now, Series& series, Step& step) {
   if (Result<> begun = begin_fences(now, series); !begun) return begun;
   for (auto& [number, fence] : series.fences) {
     if (Result<> flushed = fence.flush(now, step); !flushed) return flushed;
+    if (series.client == ClientId()) fence.confirm_result(step);
   }
   deliver(series);
   return {};

@@ -1,5 +1,6 @@
 """Daemons that are told to go stay for as long as launched ranks need them, and no longer."""
 
+import os
 import signal
 import subprocess
 import time
@@ -9,6 +10,7 @@ from harness import BIN, PATIENCE_S, eventually
 
 # Beyond the lease, and beyond the time for which a daemon that nobody needs still relays.
 LONG_SAVE_S = 4
+ON_LOOPBACK = {"OMPI_MCA_btl_tcp_if_include": "lo", "OMPI_MCA_mpi_yield_when_idle": "1"}
 
 
 class Site:
@@ -26,7 +28,8 @@ class Site:
             self.launchers = [
                 cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1",
                                "--grace=10m", "--", "sh", "-c", f'trap "" TERM; {script}'],
-                              stdin=subprocess.DEVNULL, stdout=output, cwd=cluster.folder)
+                              stdin=subprocess.DEVNULL, stdout=output, cwd=cluster.folder,
+                              env=os.environ | ON_LOOPBACK)
                 for node in range(launchers or ranks)]
         self.ranks = ranks
         self.await_word("rank")
