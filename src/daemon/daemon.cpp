@@ -122,7 +122,11 @@ void Daemon::ask_to_stop(std::string_view reason) {
 }
 
 void Daemon::follow_stop_request(StopRequest& request) {
-  if (!runner_->stays_for_ranks()) return stop(request.reason);
+  if (exit_by_ != kNever) return;
+  if (!runner_->stays_for_ranks()) {
+    stop(request.reason);
+    return runner_->step(current_time());  // begins the last write, which the exit waits for
+  }
   if (std::exchange(request.explained, true)) return;
   logger_.say(request.reason +
               ", but stays while launched ranks need it; signal it again to stop it at once");

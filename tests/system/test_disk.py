@@ -243,7 +243,7 @@ def test_a_daemon_that_starts_on_a_full_disk_tells_its_job_from_others(job, monk
         with monkeypatch.context() as other:
             other.setenv("PSET_JOB", "ebb")
             assert "belongs to another job" in job.pset("end", node=2).stderr
-    eventually(lambda: [path.name for path in job.node(2).glob("job*")] == ["job"])
+    eventually(lambda: [path.name for path in job.node(2).glob("_pset.job*")] == ["_pset.job"])
 
 
 def probe(address):

@@ -94,12 +94,15 @@ def test_the_next_run_of_one_name_does_not_get_the_last_ones_end(make_cluster, o
 
 def test_wait_outlasts_an_emptied_node_in_a_cluster_without_a_quorum(make_cluster):
     cluster = make_cluster().up(5, None)
-    for node in 2, 3, 4:
+    for node in 1, 2, 3, 4:
         cluster.kill_daemon(node)
-    eventually(lambda: all(cluster.status(node)["state"] == "no quorum" for node in (0, 1)))
+    eventually(lambda: cluster.status(0)["state"] == "no quorum")
     (cluster.node(2) / "log").unlink()
     cluster.restart_daemon(2)
+    recovery = cluster.start([BIN / "pset", "recover", "--dir", cluster.node(0),
+                              "--accept-losing-commits"])  # or else it would copy no log
     eventually(lambda: cluster.status(2).get("job"))
+    recovery.kill()
     assert "has not ended" in cluster.pset("wait", "--timeout=1s").stderr
 
 

@@ -19,6 +19,34 @@ def site(make_cluster):
     return make_cluster()
 
 
+def force_a_copy(job, source, target):
+    """Only an operator's word makes an empty daemon take the log of a run without a majority."""
+    recovery = job.start_pset(source, "recover", "--accept-losing-commits")
+    eventually(lambda: job.status(target).get("job") == job.id)
+    recovery.kill()
+
+
+@pytest.mark.parametrize("still_running", [False, True])
+def test_one_missed_folder_does_not_spread_to_the_emptied_ones(site, still_running):
+    job = Job(site, [1, 2, 3], PSET_JOB="tide").begin()
+    earlier = job.id
+    job.kill(1, 2)
+    if not still_running:
+        job.kill(3)
+        job.start(3)
+    eventually(lambda: job.status(3)["state"] == "no quorum")
+    for node in 1, 2:
+        shutil.rmtree(job.dir(node))
+        job.start(node)
+    eventually(lambda: all("took no log" in job.messages(node) or job.status(node)["job"]
+                           for node in (1, 2)))
+    assert f"{host(3)} already belongs to a job" in job.pset(1, "init").stderr
+    job.kill(3)
+    shutil.rmtree(job.dir(3))
+    job.start(3)
+    assert job.init().id != earlier
+
+
 def test_a_founder_whose_first_entry_reached_nobody_joins_the_job_that_began_instead(site):
     first = Job(site, [1, 2, 3, 4, 5]).begin()
     first.daemons[1].kill()
@@ -64,7 +92,7 @@ def test_an_emptied_node_that_has_copied_an_earlier_runs_log_gives_it_up(site):
     first.start(5)
     shutil.rmtree(first.dir(4))
     first.start(4)
-    eventually(lambda: first.status(4).get("job") == first.id)
+    force_a_copy(first, 5, 4)
     first.kill(4, 5)
     second = Job(site, first.nodes, "m")
     for node in 1, 2, 3:
@@ -89,7 +117,7 @@ def test_an_emptied_node_answers_nobody_from_a_run_that_it_has_not_seen_at_work(
     first.start(5)
     shutil.rmtree(first.dir(4))
     first.start(4, "--via", host(5))
-    eventually(lambda: first.status(4).get("job") == first.id)
+    force_a_copy(first, 5, 4)
     observe = "import pset; pset.attach(role=pset.Role.OBSERVER, timeout=1)"
     for node, status in (4, 3), (5, 0):
         assert first.pset(node, "get", "ice@1").returncode == status
@@ -109,7 +137,7 @@ def test_an_emptied_node_does_not_take_an_end_that_it_has_reached_by_a_missed_fo
     shutil.rmtree(first.dir(4))
     first.start(5)
     first.start(4, "--via", host(5))
-    eventually(lambda: first.status(4).get("job") == first.id)
+    force_a_copy(first, 5, 4)
     for node in 1, 2, 3:
         first.daemons[node].send_signal(signal.SIGCONT)
     eventually(lambda: "stopping" in first.messages(4))
