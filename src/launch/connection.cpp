@@ -1,8 +1,7 @@
 #include "launch/connection.hpp"
 
-#include <sys/socket.h>
-
 #include <array>
+#include <cstring>
 
 namespace pset::launch {
 
@@ -12,6 +11,7 @@ Result<Descriptor> Connection::open() {
     return fail_errno("make a socket");
   }
   *this = Connection(Descriptor(ends[0]));
+  name_senders(ends[0]);
   return Descriptor(ends[1]);
 }
 
@@ -27,7 +27,7 @@ void Connection::exchange() {
   if (!socket_) return;
   flush();
   static std::array<char, 65536> buffer;
-  const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  const ssize_t count = receive(socket_.get(), buffer.data(), buffer.size(), writer_);
   if (count > 0) {
     input_.append(buffer.data(), count);
   } else if (count == 0 || (errno != EAGAIN && errno != EINTR)) {
@@ -68,6 +68,21 @@ std::optional<std::string> Connection::take_frame() {
   std::string bytes = input_.substr(end + 1, size);
   input_.erase(0, end + 1 + size);
   return bytes;
+}
+
+void name_senders(int socket) {
+  const int yes = 1;
+  setsockopt(socket, SOL_SOCKET, SO_PASSCRED, &yes, sizeof yes);
+}
+
+ssize_t receive(int socket, void* bytes, size_t size, ucred& sender) {
+  iovec part{bytes, size};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof sender)> control{};
+  msghdr message{nullptr, 0, &part, 1, control.data(), control.size()};
+  const ssize_t count = recvmsg(socket, &message, MSG_DONTWAIT);
+  const cmsghdr* header = count >= 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header != nullptr) std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
+  return count;
 }
 
 bool write_all(int descriptor, std::string_view bytes) {

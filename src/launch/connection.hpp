@@ -1,6 +1,8 @@
 // One end of a stream socket to a child, with buffers. It carries lines or encoded messages.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +22,8 @@ class Connection {
   [[nodiscard]] Result<Descriptor> open();
   [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
   [[nodiscard]] int descriptor() const { return socket_.get(); }
+  // The process that wrote what exchange() read last, if the socket is from open().
+  [[nodiscard]] pid_t writer() const { return writer_.pid; }
   void close() { *this = {}; }
 
   // `on_input` is called after each exchange().
@@ -49,10 +53,16 @@ class Connection {
   [[nodiscard]] std::optional<std::string> take_frame();
 
   Descriptor socket_;
+  ucred writer_{};
   std::string input_;
   std::string output_;
   size_t written_ = 0;  // of output_
 };
+
+// From now on the kernel tells who wrote what is received on this socket.
+void name_senders(int socket);
+// As recv(), without blocking.
+[[nodiscard]] ssize_t receive(int socket, void* bytes, size_t size, ucred& sender);
 
 // Blocks until all is written, or the descriptor fails.
 // False, with errno set, if it can't.

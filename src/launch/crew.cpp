@@ -7,6 +7,7 @@
 #include "launch/environment.hpp"
 #include "launch/libraries.hpp"
 #include "local/admin.hpp"
+#include "wire/stream.hpp"
 
 namespace pset::launch {
 namespace {
@@ -14,8 +15,10 @@ namespace {
 constexpr Duration kFirstLook = std::chrono::milliseconds(10);
 constexpr Duration kLookInterval = std::chrono::milliseconds(500);
 
-// To pass on the status of a program that has died under them.
-Duration time_for_wrappers(const Policy& policy) {
+// A turn of the launcher's loop takes time for each slot, so one turn starts many ranks.
+constexpr Duration kTimeToStartRanks = std::chrono::milliseconds(50);
+
+Duration time_to_dump_core(const Policy& policy) {
   return std::clamp<Duration>(policy.grace, std::chrono::seconds(1), Machine::kTimeToDie / 2);
 }
 
@@ -34,14 +37,15 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource
 
 void Crew::start(const World& world, const Descriptor& world_file, int last_status) {
   last_fence_.reset();
-  // Ranks that outlived it were killed for the one that did not, on whichever node that was.
-  for (const auto& [warning, fatal] : std::exchange(warned_, {})) {
-    if (fatal || last_status == status_for(warning))
-      missed_warnings_[warning] = std::max(missed_warnings_[warning], next_world_);
-  }
+  // A scheduler may signal the ranks too, and so kill one that has no handler yet.
+  std::erase_if(warnings_, [&](const auto& one) {
+    return last_ranks_ && last_ranks_->has_given(one.first) && last_status != status_for(one.first);
+  });
+  if (last_ranks_) last_ranks_->signal(SIGKILL);
+  last_ranks_.reset();
   // What a spare has missed may have been for a world that ran elsewhere.
   if (std::exchange(next_world_, world.restarts + 1) != world.restarts) {
-    std::erase_if(missed_warnings_, [&](const auto& one) { return one.second < world.restarts; });
+    std::erase_if(warnings_, [&](const auto& one) { return one.second < world.restarts; });
   }
   const Result<> started = take_kit().and_then([&](Kit kit) {
     return write_files(world, world_file, kit.folder)
@@ -50,15 +54,25 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
         })
         .and_then([&](fence::Client fence) {
           return open_input(world).map([&](std::unique_ptr<Input> input) {
-            present_.emplace(Part{world, kit.folder, Ranks(std::move(kit.warden)),
+            present_.emplace(Part{world, kit.folder, make_ranks(kit, world),
                                   WireUp(world, std::move(fence), std::move(kit.pmix), events_),
                                   std::move(input)});
           });
         });
   });
-  if (started) return;
+  if (started) {
+    present_->wire_up.on_pmi_init = std::bind_front(&Ranks::note_pmi, &present_->ranks);
+    return;
+  }
   events_.emplace_back(Unfit{started.error().message});
   events_.emplace_back(RanksGone{});
+}
+
+Ranks Crew::make_ranks(Kit& kit, const World& world) {
+  Ranks ranks(plan_, output_, std::move(kit.warden), std::move(kit.reports), world.local.size(),
+              [this](size_t position) { return present_->wire_up.stage(position); });
+  for (const auto& [warning, latest] : warnings_) ranks.signal(warning);
+  return ranks;
 }
 
 void Crew::release() {
@@ -66,36 +80,26 @@ void Crew::release() {
 }
 
 void Crew::signal(int signal, uint64_t latest) {
-  const bool whole = present_ && !present_->starting && present_->kill_all_at == kNever;
-  if (is_warning(signal) && (!whole || present_->stopped)) {
-    missed_warnings_[signal] = latest;
-    if (whole) present_->deferred.insert(signal);
-    return;
-  }
+  if (is_warning(signal)) warnings_[signal] = latest;
+  if (is_warning(signal) && last_ranks_) last_ranks_->signal(signal);  // so it counts as not given
   if (!present_) return;
-  if (signal == SIGCONT && whole) {
-    for (const int warning : std::exchange(present_->deferred, {})) {
-      missed_warnings_.erase(warning);
-      present_->ranks.signal(warning);
-      warned_.emplace(warning, false);
-    }
-  }
   present_->ranks.signal(signal);
-  if (is_warning(signal)) warned_.emplace(signal, false);
   if (signal == SIGSTOP || signal == SIGCONT) {
     present_->stopped = signal == SIGSTOP;
   } else if (!is_warning(signal)) {
     present_->starting = false;
-    present_->asked = true;
   }
 }
 
 void Crew::kill(Time now) {
   if (!present_) return;
   present_->starting = false;
-  const bool at_once = present_->stopped || present_->asked;
-  present_->kill_all_at = at_once ? now : now + time_for_wrappers(plan_.policy);
+  present_->kill_all_at = now + time_to_dump_core(plan_.policy);
   present_->ranks.kill_living(now);
+}
+
+void Crew::spare_detached() {
+  if (last_ranks_) last_ranks_->spare_detached();
 }
 
 void Crew::watch(Poller& poller) {
@@ -112,47 +116,50 @@ void Crew::watch(Poller& poller) {
 
 void Crew::serve(Time now) {
   while (waitpid(-1, nullptr, WNOHANG) > 0) continue;  // helpers, and any that we have inherited
+  if (last_ranks_) last_ranks_->tend_warden(now);
   if (!present_) return;
   Ranks& ranks = present_->ranks;
   WireUp& wire_up = present_->wire_up;
-  for (const Ranks::Exited& exited : ranks.collect(now)) report(exited);
+  for (const Ranks::Ended& ended : ranks.collect(now)) report(ended, now);
   if (const auto why = present_->input ? present_->input->take_failure() : std::nullopt) {
     output_.say(*why);
     events_.emplace_back(RankFailed{Ending::Kind::kExited, 0});
   }
   if (ranks.take_halt()) events_.emplace_back(Halted{});
   wire_up.release_aborts(now, present_->kill_all_at != kNever);
-  for (size_t position = 0; position < ranks.size(); ++position) {
-    ranks.note_in_mpi(position, wire_up.stage(position) == Stage::kInitialized, now);
-  }
-  if (now >= present_->kill_all_at) ranks.kill_all();
+  if (now >= present_->kill_all_at) ranks.signal(SIGKILL);
   if (present_->starting) {
-    start_next_rank(now);
-  } else if (ranks.clear(present_->input_descriptor())) {
+    for (size_t next = ranks.size();
+         next == ranks.size() && present_->starting && current_time() - now < kTimeToStartRanks;
+         ++next) {
+      start_next_rank(now);
+    }
+  } else if (ranks.clear()) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
     litter_.push_back(present_->folder);
     events_.emplace_back(RanksGone{have_ranks_run()});
+    last_ranks_.emplace(std::move(ranks));
     present_.reset();
     return;
   }
   if (ranks.size() > 0 && now >= next_look()) look(now);
 }
 
-void Crew::report(const Ranks::Exited& exited) {
-  const uint32_t rank = present_->world.local[exited.position].rank;
-  const Exit& exit = exited.exit;
+void Crew::report(const Ranks::Ended& ended, Time now) {
+  const uint32_t rank = present_->world.local[ended.position].rank;
+  const std::optional<Exit>& exit = ended.death.exit;
+  const Duration ago = now - ended.death.time;
   const Stage stage =
-      present_->wire_up.note_exit(exited.position, exit.status == 0 && !exited.loaded_mpi);
-  for (auto& [warning, fatal] : warned_) fatal |= exit.status == status_for(warning);
-  if (!exited.error.empty()) output_.say(exited.error);
-  if (!exited.told) {
-    events_.emplace_back(RankFailed{Ending::Kind::kVanished, rank, exit.status, exited.ago});
+      present_->wire_up.note_exit(ended.position, exit && exit->status == 0 && !ended.has_mpi);
+  if (ended.wrong_size || !exit) {
+    const auto kind = ended.wrong_size ? Ending::Kind::kSingleton : Ending::Kind::kVanished;
+    events_.emplace_back(RankFailed{kind, rank, 1, ago});
     return;
   }
-  events_.emplace_back(RankExited{
-      rank, exit.status, std::max(stage, exited.loaded_mpi ? Stage::kLoaded : Stage::kUnknown),
-      exit.killed, exited.ago});
+  events_.emplace_back(RankExited{rank, exit->status,
+                                  std::max(stage, ended.has_mpi ? Stage::kLoaded : Stage::kUnknown),
+                                  exit->killed, ago});
 }
 
 bool Crew::restore_files() {
@@ -179,12 +186,17 @@ void Crew::tidy() {
 
 Duration Crew::longest_wait(Time now) const {
   if (!present_ || present_->ranks.size() == 0) return Duration::max();
+  if (present_->starting && !present_->stopped && !present_->ranks.is_starting()) return {};
   return std::min(next_look(), present_->wire_up.next_release()) - now;
 }
 
 Result<Crew::Kit> Crew::make_kit() {
   Kit kit{scratch_.make_folder()};
-  return start_warden(scratch_.lifeline(), plan_.policy.longest_nap())
+  return Reports::open()
+      .and_then([&](Reports reports) {
+        kit.reports = std::move(reports);
+        return start_warden(scratch_.remains(), plan_.policy.longest_nap());
+      })
       .and_then([&](std::unique_ptr<Helper> warden) -> Result<std::unique_ptr<Helper>> {
         kit.warden = std::move(warden);
         if (spoke_pmi_ || plan_.pmix_helper.empty()) return nullptr;
@@ -245,7 +257,7 @@ Result<> Crew::start_rank(size_t position) {
                   .descriptors = {{1, outlets->output}, {2, outlets->errors}}};
   if (rank.rank == 0) command.descriptors[0] = present_->input->descriptor();
   return present_->wire_up.connect(position, command).and_then([&](const Descriptor& /*socket*/) {
-    return present_->ranks.start(command);
+    return present_->ranks.start(command, world.size());
   });
 }
 
@@ -253,41 +265,22 @@ void Crew::look(Time now) {
   // Time in which we did not run, as when the whole job is suspended, counts against nobody.
   const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
   if (present_->stopped) return;
-  if (present_->ranks.awaits_filters()) await_filters(elapsed);
-  if (!present_->starting && present_->kill_all_at == kNever) {
-    for (const auto& missed : std::exchange(missed_warnings_, {}))
-      present_->ranks.owe(missed.first);
-    present_->ranks.warn_late();
-  }
   if (const Helper* helper = present_->wire_up.helper()) helper->wake();
   const World& world = present_->world;
-  const auto is_silent = [&](size_t position) {
-    return world.size() > 1 && present_->wire_up.stage(position) == Stage::kUnknown;
-  };
-  for (const Ranks::Look& look :
-       present_->ranks.look(elapsed, present_->input_descriptor(), is_silent)) {
-    const uint32_t rank = world.local[look.position].rank;
+  size_t position = 0;
+  for (const Ranks::Look& look : present_->ranks.look(now, elapsed)) {
+    const uint32_t rank = world.local[position++].rank;
     if (look.stopped_for >= plan_.frozen_limit) {
       if (is_held()) return;
       events_.emplace_back(RankFailed{Ending::Kind::kFrozen, rank, status_for(SIGKILL)});
-    } else if ((look.cut_off && !spoke_pmi_) ||
-               (plan_.init_limit != Duration() && look.loaded_for >= plan_.init_limit)) {
+    } else if (world.size() > 1 && plan_.init_limit != Duration() &&
+               look.silent_for >= plan_.init_limit) {
       events_.emplace_back(RankFailed{Ending::Kind::kSingleton, rank});
     }
   }
 }
 
-// Like a rank, a filter may wait for whoever reads our output for as long as that takes.
-void Crew::await_filters(Duration elapsed) {
-  if (present_->kill_all_at != kNever || output_.is_busy()) return;
-  present_->filtered_for += elapsed;
-  if (present_->filtered_for < std::max(plan_.policy.grace, time_for_wrappers(plan_.policy)))
-    return;
-  output_.note_loss("a process still read from a pipe --grace after this node's ranks had exited");
-  present_->ranks.kill_all();
-}
-
-// Often at first, to see the MPI library of a program that runs only for a moment.
+// Often at first, to see the static MPI of a program that runs only for a moment.
 Time Crew::next_look() const {
   return present_->looked +
          std::clamp((present_->looked - present_->started) / 2, kFirstLook, kLookInterval);

@@ -25,6 +25,8 @@ class Crew {
   // `latest` is the number of the world that is running or is to come, wherever that is.
   void signal(int signal, uint64_t latest);
   void kill(Time now);
+  // No world will follow, so what has detached from the last one's ranks may outlive us.
+  void spare_detached();
 
   void watch(Poller& poller);
   // Moves on, and reports what has happened.
@@ -41,6 +43,7 @@ class Crew {
     std::filesystem::path folder;
     std::unique_ptr<Helper> warden;
     std::unique_ptr<Helper> pmix;
+    Reports reports;
   };
   struct Part {
     const World& world;
@@ -51,14 +54,9 @@ class Crew {
     bool held = true;
     bool starting = true;  // more ranks are to be started
     bool stopped = false;
-    bool asked = false;      // to exit
-    std::set<int> deferred;  // warnings that came while the ranks were stopped
     Time started;
     Time looked;
-    Duration filtered_for{};  // of running time, since the last rank exited
     Time kill_all_at = kNever;
-
-    [[nodiscard]] int input_descriptor() const { return input ? input->descriptor() : -1; }
   };
 
   [[nodiscard]] Result<Kit> make_kit();
@@ -66,11 +64,11 @@ class Crew {
   [[nodiscard]] Result<> write_files(const World& world, const Descriptor& world_file,
                                      const std::filesystem::path& folder);
   [[nodiscard]] Result<std::unique_ptr<Input>> open_input(const World& world) const;
-  void report(const Ranks::Exited& exited);
+  [[nodiscard]] Ranks make_ranks(Kit& kit, const World& world);
+  void report(const Ranks::Ended& ended, Time now);
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
   void look(Time now);
-  void await_filters(Duration elapsed);
   [[nodiscard]] Time next_look() const;
   [[nodiscard]] bool have_ranks_run() const;
   [[nodiscard]] bool is_held() const;
@@ -82,13 +80,12 @@ class Crew {
   std::deque<Event>& events_;
   std::optional<Kit> next_;
   std::optional<Part> present_;
+  std::optional<Ranks> last_ranks_;  // for what has detached from them
   // Other nodes may still be in its last fence, which a restarted daemon must be given again.
   std::optional<fence::Client> last_fence_;
   std::vector<std::filesystem::path> litter_;
-  std::map<int, uint64_t> missed_warnings_;  // that came while no ranks ran here; for which world
-  uint64_t next_world_ = 0;                  // the number after that of our last
-  // Those that our last world got, and whether a rank here died of it, for want of a handler.
-  std::map<int, bool> warned_;
+  std::map<int, uint64_t> warnings_;  // since our last world began; for which world each was
+  uint64_t next_world_ = 0;           // the number after that of our last
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };

@@ -67,7 +67,7 @@ std::string Ending::describe() const {
     case Kind::kServerLost:
       return "lost its PMIx server, or its files in /dev/shm";
     case Kind::kVanished:
-      return "died behind a wrapper that did not exit within --grace";
+      return "was killed, behind a wrapper that does not show by which signal";
     case Kind::kDisconnected:
       return "lost a connection to another rank";
     case Kind::kAborted:
@@ -77,7 +77,7 @@ std::string Ending::describe() const {
     case Kind::kNoInit:
       return "exited without calling MPI_Init, where other ranks wait for it";
     case Kind::kSingleton:
-      return "loaded an MPI library that never called the launcher, as in a world of size 1: the "
+      return "has an MPI library that never called the launcher, as in a world of size 1: the "
              "library must speak PMI-1 or PMIx, Open MPI needs pset-pmix beside pset, a wrapper "
              "must pass on the environment, and MPI_Init must come within --init-limit";
     case Kind::kOtherMpi:

@@ -77,6 +77,7 @@ class Launcher {
                    [&](const EndJob& job) { slots_->end_job(job.end); },
                    [&](const Say& say) { output_.say(say.text); },
                    [&](Quit quit) {
+                     if (quit.job_over) crew_.spare_detached();
                      if (quit.orderly) slots_->leave();
                      status_ = quit.status;
                    },

@@ -10,15 +10,15 @@ namespace {
 
 using Kind = Ending::Kind;
 
-// A wrapper script passes on its child's death by a signal as a status.
-bool is_signal(int status) { return status > status_for(0) && status <= status_for(SIGSYS); }
-
-uint8_t to_byte(int status) { return to_exit_status(status); }
+// Of an abort's code mpiexec gives the low byte. But 256 is no success.
+int status_of(const Ending& ending) {
+  return std::max(ending.status & 0xff, ending.status != 0 ? 1 : 0);
+}
 
 bool never_ran(const RankExited& exited) {
   return exited.stage < Stage::kInitialized &&
          (exited.status == kCannotExecute || exited.status == kNotFound ||
-          exited.status == status_for(SIGILL));
+          (exited.killed && exited.status == status_for(SIGILL)));
 }
 
 std::string cause_of(const Met& met, bool same_shape) {
@@ -77,12 +77,12 @@ std::optional<End> Machine::judge(const Met& met) {
   const Ending& least = met.least;
   const std::string what = fmt::format("{} {}", met.culprit, least.describe());
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
-  if (least.is_failure()) return End{least.status, what};
+  if (least.is_failure()) return End{status_of(least), what};
   // Another node's outage may be what excuses ours.
   if (least.kind == Kind::kOutOfTouch && (ending_.is_failure() || ending_.is_crash()))
     excused_ = ending_;
   if (excused_ && crashes_.note_doubt(clocks_.now - started_)) {
-    return End{std::max<int>(excused_->status, 1),
+    return End{std::max(status_of(*excused_), 1),
                fmt::format("rank {} {}, after {} restarts with no progress between", excused_->rank,
                            excused_->describe(), crashes_.count() - 1)};
   }
@@ -104,9 +104,8 @@ void Machine::on(const RankExited& exited) {
     return kill_ranks();
   }
   if (exited.status != 0) {
-    const Kind kind = exited.killed || is_signal(exited.status) ? Kind::kSignalled : Kind::kExited;
-    fail({kind, exited.rank, to_byte(exited.status), {}, never_ran(exited) && has_newcomers_},
-         exited.ago);
+    const Kind kind = exited.killed ? Kind::kSignalled : Kind::kExited;
+    fail({kind, exited.rank, exited.status, {}, never_ran(exited) && has_newcomers_}, exited.ago);
   } else if (exited.stage == Stage::kInitialized) {
     fail({Kind::kUnfinalized, exited.rank, 1}, exited.ago);
   } else if (exited.stage == Stage::kLoaded && world_.size() > 1) {
@@ -117,7 +116,7 @@ void Machine::on(const RankExited& exited) {
 void Machine::on(const RankFailed& failed) {
   if (!has_ranks() || exit_status_ || doubt_) return;
   if (failed.at_start && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
-  fail({failed.kind, failed.rank, to_byte(failed.status)}, failed.ago);
+  fail({failed.kind, failed.rank, failed.status}, failed.ago);
 }
 
 void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.size(); }
@@ -240,10 +239,11 @@ bool Machine::is_spokesman() const { return !world_.local.empty() && world_.loca
 void Machine::note(Ending ending, Duration ago) {
   ending.wall_time = clocks_.wall_time - ago;
   if (lost_files_ && ending.is_failure()) ending.kind = Kind::kServerLost;
+  const Time then = std::max(clocks_.now - ago, Time());
   // Whatever happens while a node's ranks are stopped, or just after an outage, may have happened
   // because of that.
-  if (phase_ == Phase::kStopped || clocks_.now < doubtful_until_ ||
-      (uses_network_ && clocks_.now < unsettled_until_)) {
+  if (phase_ == Phase::kStopped || then < doubtful_until_ ||
+      (uses_network_ && then < unsettled_until_)) {
     if (!excused_ && (ending.is_failure() || ending.is_crash())) excused_ = ending;
     ending.kind = Kind::kOutOfTouch;
   }
@@ -303,7 +303,7 @@ void Machine::leave(int status, int signal) {
 
 void Machine::quit() {
   phase_ = Phase::kOver;
-  effects_.emplace_back(Quit{exit_status_.value_or(1), asked_});
+  effects_.emplace_back(Quit{exit_status_.value_or(1), asked_, job_over_});
 }
 
 }  // namespace pset::launch

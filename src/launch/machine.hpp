@@ -38,7 +38,7 @@ struct RankExited {
   uint32_t rank = 0;
   int status = 0;  // 128 + the signal, if one killed it
   Stage stage = Stage::kUnknown;
-  bool killed = false;  // known to be so; a wrapper's status only suggests it
+  bool killed = false;
   Duration ago{};
 };
 
@@ -145,6 +145,7 @@ struct Say {
 struct Quit {
   int status = 0;
   bool orderly = false;  // the node was asked to leave, so that is no fault
+  bool job_over = false;
 };
 
 using Effect = std::variant<StartRanks, ReleaseRanks, SignalRanks, KillRanks, Arrive, Confirm,

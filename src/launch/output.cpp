@@ -22,6 +22,7 @@ constexpr std::chrono::milliseconds kLongestDelay{200};
 // A read this large is part of one long write, and not a progress mark.
 constexpr ssize_t kBulkBytes = 1024;
 constexpr size_t kLongestLineBytes = size_t{1} << 20;
+constexpr int kReadsToEmpty = 256;  // a terminal gives 4 KiB in each
 
 }  // namespace
 
@@ -42,6 +43,7 @@ Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock)
 
 bool Output::finish() {
   slots_.clear();
+  finishing_ = true;
   own_errors_ = {};
   if (thread_.joinable()) thread_.join();
   return !complained_ && !lost_;
@@ -76,8 +78,9 @@ Result<Descriptor> Output::add_terminal(const std::string& label) {
   termios raw{};
   cfmakeraw(&raw);
   std::array<int, 2> ends{};
-  if (openpty(ends.data(), &ends[1], nullptr, &raw, nullptr) != 0) {
-    return fail_errno("open a terminal for a slot's output");
+  // Linux has 4,096 terminals for all users.
+  if (openpty(ends.data(), &ends[1], nullptr, &raw, nullptr) != 0 && pipe(ends.data()) != 0) {
+    return fail_errno("open a terminal or a pipe for a slot's output");
   }
   for (const int end : ends) fcntl(end, F_SETFD, FD_CLOEXEC);
   return add_channel(ends, STDOUT_FILENO, label);
@@ -117,7 +120,8 @@ void Output::run() {
     for (const Channel& channel : channels) watched.push_back({channel.source.get(), POLLIN});
     const Time idle_since = current_time();
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(patience);
-    poll(watched.data(), watched.size(), static_cast<int>(wait.count()));
+    const bool finishing = finishing_;
+    poll(watched.data(), watched.size(), finishing ? 0 : static_cast<int>(wait.count()));
     const Time last_polled = std::exchange(polled, current_time());
     patience = kIdle;
     for (size_t position = 0; position < watched.size(); ++position) {
@@ -125,7 +129,10 @@ void Output::run() {
       const bool readable = watched[position].revents != 0;
       // More of a line may have come long ago, while we waited for our own reader.
       channel.waited += polled - (readable ? idle_since : last_polled);
-      const bool ended = readable && !take_in(channel);
+      // A process that has detached may hold it open, or even keep writing to it.
+      const bool ended =
+          readable ? !take_in(channel) || (finishing && ++channel.last_reads == kReadsToEmpty)
+                   : finishing;
       if (ended) channel.source = {};
       const bool overdue = channel.waited >= kLongestDelay;
       const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;

@@ -52,6 +52,7 @@ class Output {
     std::string buffered;  // the start of a line
     Duration waited{};     // for more of it
     bool in_line = false;  // some of that line has been written
+    int last_reads = 0;    // since finish()
   };
   // The ends that its process writes to.
   struct Slot {
@@ -81,6 +82,7 @@ class Output {
   bool lost_ = false;  // before it came here
   std::atomic<bool> busy_ = false;
   std::vector<Slot> slots_;
+  std::atomic<bool> finishing_ = false;
   Descriptor own_errors_;
   std::mutex mutex_;
   std::vector<Channel> added_;  // for the thread to take up

@@ -36,7 +36,7 @@ void become(const Command& command, pid_t parent, std::map<int, int>& descriptor
             char** environment) {
   sigset_t blocked;
   (command.blocks_signals ? sigfillset : sigemptyset)(&blocked);
-  setsid();
+  command.shares_session ? setpgid(0, 0) : setsid();
   sigprocmask(SIG_SETMASK, &blocked, nullptr);
   if (!command.outlives_us && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent))
     return;
@@ -80,6 +80,11 @@ const char* name_of_signal(int signal) {
 Exit Exit::from(const siginfo_t& info) {
   const bool killed = info.si_code != CLD_EXITED;
   return {info.si_pid, killed ? status_for(info.si_status) : info.si_status, killed};
+}
+
+Exit Exit::from_wait(pid_t pid, int wait_status) {
+  const bool killed = WIFSIGNALED(wait_status);
+  return {pid, killed ? status_for(WTERMSIG(wait_status)) : WEXITSTATUS(wait_status), killed};
 }
 
 std::string Exit::describe() const {

@@ -4,7 +4,6 @@
 #include <sys/types.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <map>
 #include <optional>
@@ -12,6 +11,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "launch/preload/report.hpp"
 
 namespace pset::launch {
 
@@ -25,12 +25,6 @@ constexpr int kNotFound = 127;
   return status >= 0 && status <= 255 ? status : 1;
 }
 
-// With these, schedulers and users tell a program something and expect it to go on.
-constexpr std::array kWarnings{SIGUSR1, SIGUSR2, SIGXCPU, SIGALRM, SIGURG};
-[[nodiscard]] constexpr bool is_warning(int signal) {
-  return std::ranges::count(kWarnings, signal) > 0;
-}
-
 // Without "SIG". Null unless it is a warning, or has a name and ends a process.
 [[nodiscard]] const char* name_of_signal(int signal);
 
@@ -40,6 +34,7 @@ struct Exit {
   bool killed = false;
 
   [[nodiscard]] static Exit from(const siginfo_t& info);
+  [[nodiscard]] static Exit from_wait(pid_t pid, int wait_status);
   // "exited with status 1", or "was killed by SIGSEGV".
   [[nodiscard]] std::string describe() const;
 };
@@ -57,6 +52,7 @@ struct Command {
   std::map<int, int> descriptors = {{0, -1}, {1, 1}, {2, 2}};
   bool outlives_us = false;     // if not, the kernel kills it when we die
   bool blocks_signals = false;  // all of them; or else none
+  bool shares_session = false;  // and leads only a process group
 };
 
 // The child leads a session of its own, so that a terminal's signals reach only us.

@@ -3,9 +3,9 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <span>
 
 #include "base/overloaded.hpp"
-#include "launch/audience.hpp"
 #include "launch/proc_files.hpp"
 #include "wire/stream.hpp"
 
@@ -13,281 +13,323 @@ namespace pset::launch {
 namespace {
 
 constexpr Duration kWakeInterval = std::chrono::milliseconds(20);
-// Of a core. Until then a process may be on its way out of open(), or have had its pipe open only
-// between two looks.
-constexpr Duration kTimeToShowAPipe = std::chrono::milliseconds(500);
+constexpr Duration kUsualTimeToStart = std::chrono::milliseconds(20);
+// For `setsid ./model &` to come as far as the program's first instruction.
+constexpr Duration kTimeToLoad = std::chrono::seconds(1);
 
-void time_while(bool holds, std::optional<Duration>& time, Duration elapsed) {
+Duration time_while(bool holds, std::optional<Duration>& time, Duration elapsed) {
   time = holds ? std::optional(time ? *time + elapsed : Duration()) : std::nullopt;
-}
-
-// The living among `processes` that are of those sessions.
-std::vector<pid_t> in_sessions(std::vector<pid_t> processes, const std::vector<pid_t>& sessions) {
-  std::erase_if(processes, [&](pid_t pid) {
-    const ProcessState state = state_of(pid);
-    return state.dead || std::ranges::count(sessions, state.session) == 0;
-  });
-  return processes;
+  return time.value_or(Duration());
 }
 
 }  // namespace
 
-Result<> Ranks::start(const Command& command) {
-  ranks_.emplace_back();
+Ranks::Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden, Reports reports,
+             size_t count, Stages stages)
+    : plan_(plan),
+      output_(output),
+      warden_(std::move(warden)),
+      reports_(std::move(reports)),
+      stages_(std::move(stages)),
+      ranks_(count),
+      leftovers_(plan.linger) {}
+
+Result<> Ranks::start(Command command, uint32_t world_size) {
+  command.variables[kLauncherVariable] = reports_.setting(started_, world_size);
   Result<> ordered = order_start(*warden_, command);
   // A warden that has been killed is noted when its socket is read.
   if (!ordered && ordered.error().status != PSET_UNREACHABLE && warden_->connection().is_open()) {
     return ordered;
   }
+  ++started_;
   starting_ = true;
+  Poller answer;
+  warden_->connection().watch(answer, [this] { hear_warden(); });
+  answer.run(kUsualTimeToStart);
   return {};
 }
 
 void Ranks::signal(int signal) {
-  hear_warden();  // the id of a rank that has been reaped may be another's
+  hear_warden();  // the id of a process that has been reaped may be another's
+  if (is_warning(signal)) {
+    for (Rank& rank : ranks_) {
+      rank.warnings.owe(signal);
+      give_warnings(rank);
+    }
+    return;
+  }
+  const bool pauses = signal == SIGSTOP || signal == SIGCONT;
+  const bool asks = !pauses && signal != SIGKILL;
+  if (pauses) stopped_ = signal == SIGSTOP;
+  if (asks) asked_ = true;
   if (starting_) missed_.push_back(signal);
+  // By group, so that no process that is being forked misses it, and none gets it twice.
+  std::set<pid_t> groups;
+  std::vector<pid_t> asked = asks ? attached(all_below()) : std::vector<pid_t>();
   for (Rank& rank : ranks_) {
-    if (rank.pid != 0) this->signal(rank, signal);
-    if (signal == SIGSTOP || signal == SIGCONT) rank.stopped_for.reset();
+    groups.insert(rank.pid);
+    if (asks) std::ranges::copy(rank.program.processes(), std::back_inserter(asked));
+    if (pauses) rank.stopped_for.reset();
   }
-  if (signal == SIGSTOP || signal == SIGCONT || signal == SIGKILL) signal_all_below(signal);
-}
-
-void Ranks::signal(const Rank& rank, int signal) {
-  const std::vector<pid_t> audience =
-      is_warning(signal) ? audience_of(rank.pid, signal) : std::vector<pid_t>();
-  const bool asks = signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
-  // Before the rank dies, and its children are its own no longer.
-  const std::set<pid_t> groups = asks ? groups_of(rank.pid) : std::set{rank.pid};
-  for (const pid_t pid : audience) kill(pid, signal);
-  if (!audience.empty()) return;
-  for (const pid_t group : groups) kill(-group, signal);
-  if (asks) asked_.push_back(rank.pid);
-}
-
-void Ranks::owe(int warning) {
-  for (Rank& rank : ranks_) rank.owed.insert(warning);
-}
-
-void Ranks::warn_late() {
-  for (Rank& rank : ranks_) {
-    if (rank.pid == 0) continue;
-    std::erase_if(rank.owed, [&](int warning) {
-      const std::vector<pid_t> handlers = handlers_of(rank.pid, warning);
-      for (const pid_t pid : handlers) kill(pid, warning);
-      return !handlers.empty();
-    });
+  for (const pid_t pid : asked) groups.insert(getpgid(pid));
+  for (const pid_t group : groups) {
+    if (group > 1) kill(-group, signal);
   }
+  if (asks) return;
+  for (const pid_t pid : all_below()) kill(pid, signal);
 }
 
-void Ranks::signal_all_below(int signal) {
-  if (!warden_->wake()) return;  // its id may be another's
-  for (const pid_t warden : children_of(warden_->pid())) signal_descendants(warden, signal);
+bool Ranks::has_given(int warning) const {
+  return std::ranges::any_of(ranks_,
+                             [&](const Rank& one) { return one.warnings.has_given(warning); });
 }
 
-void Ranks::note_in_mpi(size_t position, bool in_mpi, Time now) {
-  Rank& rank = ranks_[position];
-  if (!in_mpi) rank.in_mpi.reset();
-  if (!in_mpi || rank.in_mpi || rank.pid == 0) return;
-  InMpi& program = rank.in_mpi.emplace();
-  std::vector<pid_t> family = family_of(rank.pid);
-  if (family.size() == 1) return;
-  std::erase_if(family, [](pid_t pid) { return mpi_library_of(pid) == MpiLibrary::kNone; });
-  if (family.empty() || family[0] == rank.pid) return;
-  program.suspects = std::move(family);
-  program.look(now);
-}
-
-void Ranks::InMpi::look(Time now) {
-  if (suspects.empty()) return;
-  std::erase_if(suspects, [](pid_t pid) { return state_of(pid).dying; });
-  exit = suspects.empty() ? Descriptor() : watch_exit(suspects.back());
-  if (suspects.empty()) died = now;
+void Ranks::give_warnings(Rank& rank) {
+  if (stopped_ || killing_) return;
+  const auto catch_up = [this] { hear_reports(); };
+  if (!plan_.warn_wrapper && (rank.program.runs() || rank.program.has_called_init())) {
+    rank.warnings.give(rank.program.processes(), false, catch_up);
+  } else if (rank.pid != 0) {
+    rank.warnings.give({rank.pid}, true, catch_up);
+  }
 }
 
 void Ranks::kill_living(Time now) {
   hear_warden();
   killing_ = true;
   if (starting_) missed_.push_back(SIGKILL);
+  const auto is_dying = [](pid_t pid) { return state_of(pid).dying; };
+  // What has died already may tell why the world ends. What we kill must tell nothing.
   for (Rank& rank : ranks_) {
-    if (rank.pid == 0) continue;
-    std::optional<InMpi>& program = rank.in_mpi;
-    if (program) program->look(now);
-    rank.killed = !(program && program->died) && !state_of(rank.pid).dying;
+    const bool first_lives = !rank.first_end && (rank.pid == 0 || !is_dying(rank.pid));
+    if (!std::ranges::all_of(rank.program.processes(), is_dying)) rank.program = {};
+    if (first_lives) rank.first_end = {Exit(), now};
+    if (first_lives && !rank.program.has_called_init()) rank.is_over = true;
   }
-  if (starting_) ranks_.back().killed = true;
-  for (const Rank& rank : ranks_) {
-    if (rank.pid != 0 && rank.killed) kill(-rank.pid, SIGKILL);
+  for (const pid_t pid : all_below()) {
+    if (!is_dying(pid)) kill(pid, SIGKILL);
   }
 }
 
-void Ranks::kill_all() {
-  hear_warden();
-  for (Rank& rank : ranks_) {
-    if (rank.pid == 0 || rank.killed || state_of(rank.pid).dying) continue;
-    if (rank.in_mpi && rank.in_mpi->died) {
-      const pid_t pid = rank.pid;
-      note_end(rank, {.status = 1});
-      exits_.back().told = false;
-      rank.pid = pid;
-    }
-    rank.killed = true;
-  }
-  asked_.clear();
-  signal(SIGKILL);
+void Ranks::note_pmi(size_t position, pid_t sender, bool begun) {
+  hear_reports();  // those that were sent before the request
+  Rank& rank = ranks_[position];
+  if (rank.in_unseen_init) rank.warnings.doubt_handlers();
+  rank.in_unseen_init = begun && !rank.program.has_called_init();
+  if (begun) hear(rank, sender, {Report::Kind::kCallsInit});
 }
 
 void Ranks::watch(Poller& poller) {
   warden_->connection().watch(poller, [] {});
-  for (Rank& rank : ranks_) {
-    if (!rank.in_mpi) continue;
-    poller.add(rank.in_mpi->exit.get(),
-               [&program = *rank.in_mpi] { program.look(current_time()); });
-  }
+  poller.add(reports_.descriptor(), [] {});
 }
 
-std::vector<Ranks::Exited> Ranks::collect(Time now) {
+void Ranks::tend_warden(Time now) {
   if (now - woken_ >= kWakeInterval) {
     woken_ = now;
     warden_->wake();
   }
   hear_warden();
-  return std::exchange(exits_, {});
+}
+
+std::vector<Ranks::Ended> Ranks::collect(Time now) {
+  // Time in which we or the ranks did not run counts against nobody.
+  turn_ = std::min(now - std::exchange(collected_, now), stopped_ ? Duration() : 2 * kTickInterval);
+  tend_warden(now);
+  std::vector<Ended> ended;
+  std::vector<Ended> failures;
+  std::optional<Duration> time_to_show;
+  const bool is_patient = !killing_ && !asked_;
+  for (size_t position = 0; position < started_; ++position) {
+    Rank& rank = ranks_[position];
+    if (rank.is_over) continue;
+    if (killing_) rank.program.look(now);
+    const bool in_mpi = stages_(position) == Stage::kInitialized;
+    const std::optional<RankProgram::Death> death = rank.program.outcome(rank.first_end, in_mpi);
+    if (!death) continue;
+    const bool called = rank.program.has_called_init();
+    const bool crashed = !death->exit || death->exit->killed;
+    const bool failed = !crashed && (death->exit->status != 0 || (called && in_mpi));
+    if (!crashed && !failed && !called) {
+      if (!time_to_show) time_to_show = is_patient ? time_for_a_program_to_show() : Duration();
+      rank.is_over = killing_;
+      if (killing_ || now - death->time < *time_to_show) continue;
+    }
+    (failed && is_patient && !rank.program.runs() ? failures : ended)
+        .push_back({position, *death, called || rank.has_static_mpi, rank.wrong_size});
+  }
+  if (!awaits_last_words(failures)) ended.insert(ended.end(), failures.begin(), failures.end());
+  for (const Ended& one : ended) ranks_[one.position].is_over = true;
+  return ended;
+}
+
+// A rank that has exited without MPI may have left its program in the background.
+Duration Ranks::time_for_a_program_to_show() const {
+  const std::vector<pid_t> children = children_of(warden_pid());
+  std::set<pid_t> orphans(children.begin(), children.end());
+  for (const Rank& rank : ranks_) orphans.erase(rank.pid);
+  if (orphans.empty()) return {};
+  return attached({orphans.begin(), orphans.end()}).empty() ? kTimeToLoad : plan_.linger;
+}
+
+// A failure has the world killed, and its message may still be on its way through a `tee`.
+bool Ranks::awaits_last_words(const std::vector<Ended>& failures) {
+  if (failures.empty()) return false;
+  std::set<pid_t> groups;
+  for (const Ended& failure : failures) groups.insert(ranks_[failure.position].group);
+  std::vector<pid_t> left = attached(all_below());
+  std::erase_if(left, [&](pid_t pid) { return !groups.contains(getpgid(pid)); });
+  linger(left);
+  return !left.empty() && !leftovers_.has_killed();
+}
+
+void Ranks::linger(const std::vector<pid_t>& left) {
+  // Like a rank, a leftover may wait for whoever reads our output for as long as that takes.
+  const Leftovers::Step step =
+      leftovers_.wait_for(left, output_.is_busy() ? Duration() : std::exchange(turn_, {}));
+  if (!step.notice.empty()) output_.say(step.notice);
+  if (!step.loss.empty()) output_.note_loss(step.loss);
 }
 
 void Ranks::hear_warden() {
   Connection& connection = warden_->connection();
   connection.exchange();
+  hear_reports();  // a process has sent its last before the warden tells of its end
+  const Time now = current_time();
+  const auto note_end = [&](const ProcessEnded& ended) {
+    const Exit exit{ended.pid, ended.status, ended.killed};
+    const auto first = std::ranges::find(ranks_, exit.pid, &Rank::pid);
+    if (first == ranks_.end()) {
+      for (Rank& rank : ranks_) rank.program.note_reaped(exit, now);
+      return;
+    }
+    first->pid = 0;
+    if (!first->first_end) first->first_end = {exit, now};
+    first->program.note_reaped(exit, now);
+    first->program.look(now);
+  };
   while (const std::optional<FromWarden> message = connection.take<FromWarden>()) {
-    std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); },
-                          [&](const RankEnded& ended) {
-                            note_end(*std::ranges::find(ranks_, ended.pid, &Rank::pid),
-                                     {ended.pid, ended.status, ended.killed});
-                          },
+    std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); }, note_end,
                           [&](RanksHalted) { halted_ = true; }},
                *message);
   }
-  if (!connection.is_open()) note_lost_warden();
+  if (!connection.is_open() && !dismissed_ && strays_.empty()) note_lost_warden();
+}
+
+void Ranks::hear_reports() {
+  for (const auto& [sender, report] : reports_.take()) {
+    if (report.position < started_) hear(ranks_[report.position], sender, report);
+  }
+}
+
+void Ranks::hear(Rank& rank, pid_t sender, const Report& report) {
+  const bool introduces = report.kind <= Report::Kind::kCallsInit;
+  if (introduces && killing_) return;
+  if (introduces && !plan_.warn_wrapper && !rank.program.runs() &&
+      !rank.program.has_called_init()) {
+    // A program that has only just started may have its wrapper's id, by exec.
+    rank.warnings.owe_again(report.kind == Report::Kind::kCallsInit ? sender : 0);
+  }
+  if (introduces && !rank.program.has_called_init()) rank.is_over = false;
+  if (report.kind == Report::Kind::kWrongSize) rank.wrong_size = true;
+  rank.program.hear(sender, report, current_time());
+  rank.warnings.hear(sender, report);
 }
 
 void Ranks::note_start(const RankStarted& started) {
   starting_ = false;
-  Rank& rank = ranks_.back();
-  rank.pid = started.pid;
-  if (rank.pid != 0) rank.sessions = {rank.pid};
+  Rank& rank = ranks_[started_ - 1];
+  rank.pid = rank.group = started.pid;
   for (const int missed : std::exchange(missed_, {})) {
-    if (rank.pid != 0) signal(rank, missed);
+    if (rank.pid != 0) kill(-rank.pid, missed);
   }
-  if (rank.pid != 0 || rank.killed) return;
-  exits_.push_back({ranks_.size() - 1, {.status = kNotFound}});
-  exits_.back().error = started.error;
-}
-
-void Ranks::note_end(Rank& rank, Exit exit) {
-  rank.pid = 0;
-  if (rank.killed) return;
-  // Python passes on a signal as its negative. Programs exit with other negative numbers
-  // themselves.
-  const bool is_wrapper = rank.in_mpi && (rank.in_mpi->died || !rank.in_mpi->suspects.empty());
-  for (const int signal : {SIGKILL, SIGTERM}) {
-    if (is_wrapper && exit.status == static_cast<uint8_t>(-signal))
-      exit.status = status_for(signal);
-  }
-  const Time now = current_time();
-  const Time died = rank.in_mpi ? rank.in_mpi->died.value_or(now) : now;
-  exits_.push_back({static_cast<size_t>(&rank - ranks_.data()), exit, rank.loaded_mpi, now - died});
+  if (rank.pid != 0 || rank.is_over) return;
+  output_.say(started.error);
+  rank.first_end = {Exit{.status = kNotFound}, current_time()};
 }
 
 // The kernel has killed its ranks. What they started is left if the backstop was killed too.
 void Ranks::note_lost_warden() {
-  for (Rank& rank : ranks_) {
-    if (rank.pid != 0) {
-      strays_.insert(strays_.end(), rank.sessions.begin(), rank.sessions.end());
-    }
-    if (rank.pid != 0 || (starting_ && &rank == &ranks_.back())) {
-      note_end(rank, {rank.pid, status_for(SIGKILL), true});
-    }
-  }
+  strays_ = {warden_->pid()};
   starting_ = false;
-}
-
-bool Ranks::clear(int input) {
-  if (starting_ || !exits_.empty() || std::ranges::any_of(ranks_, &Rank::pid)) return false;
-  if (warden_->connection().is_open()) {
-    if (has_grace()) return false;
-    awaits_filters_ = spare_filters(input);
-    if (!awaits_filters_) shutdown(warden_->connection().descriptor(), SHUT_WR);
-    return false;
+  for (Rank& rank : ranks_) {
+    strays_.merge(rank.sessions);
+    rank.pid = 0;
+    // That is a crash even of a rank that had exited, since what it left has not finished.
+    if (!killing_) rank.is_over = false;
+    if (!killing_ || !rank.first_end) {
+      rank.first_end = {Exit{.status = status_for(SIGKILL), .killed = true}, current_time()};
+    }
   }
-  if (strays_.empty()) return true;
-  const std::vector<pid_t> left = in_sessions(all_processes(), strays_);
-  for (const pid_t pid : left) kill(pid, SIGKILL);
-  return left.empty();
 }
 
-// A shell dies at once of what asks the program behind it to save its state.
-bool Ranks::has_grace() const {
-  return !asked_.empty() && std::ranges::any_of(children_of(warden_->pid()), [&](pid_t warden) {
-    return !in_sessions(family_of(warden), asked_).empty();
-  });
-}
-
-// In a world that is killed, the program may be left too, behind `timeout` or a dead wrapper.
-bool Ranks::is_spared(pid_t pid, int input) {
-  const ProcessState state = state_of(pid);
-  const auto rank = std::ranges::find_if(
-      ranks_, [&](const Rank& one) { return one.sessions.contains(state.session); });
-  const bool is_known = rank != ranks_.end();
-  if (state.dying || (is_known ? rank->killed : killing_)) return false;
-  const auto has_mpi = [](pid_t member) { return mpi_library_of(member) != MpiLibrary::kNone; };
-  if (killing_ && std::ranges::any_of(family_of(pid), has_mpi)) return false;
-  if (is_known ? rank->filters.admit(pid, input) : Filters().admit(pid, input)) return true;
-  return !killing_ && state.running && state.cpu_time < kTimeToShowAPipe;
-}
-
-// False if there are none. Anything else is killed, since it may hold their pipes open.
-bool Ranks::spare_filters(int input) {
-  std::vector<pid_t> left;
-  for (const pid_t warden : children_of(warden_->pid())) {
-    const std::vector<pid_t> family = family_of(warden);
-    left.insert(left.end(), family.begin() + 1, family.end());
+pid_t Ranks::warden_pid() const {
+  if (!warden_->wake()) return 0;  // the backstop's id may be another's
+  for (const pid_t child : children_of(warden_->pid())) {
+    if (getpgid(child) == warden_->pid() && !state_of(child).dying) return child;
   }
-  std::set<pid_t> spared;
-  for (const pid_t pid : left) {
-    if (spared.contains(pid) || !is_spared(pid, input)) continue;
-    const std::vector<pid_t> family = family_of(pid);
-    spared.insert(family.begin(), family.end());
-  }
-  for (const pid_t pid : left) {
-    if (!spared.contains(pid)) kill(pid, SIGKILL);
-  }
-  return !spared.empty();
+  return 0;
 }
 
-std::vector<Ranks::Look> Ranks::look(Duration elapsed, int input,
-                                     const std::function<bool(size_t)>& wanted) {
+std::vector<pid_t> Ranks::all_below() const {
+  const std::vector<pid_t> family = family_of(warden_pid());
+  return {family.begin() + 1, family.end()};
+}
+
+std::vector<pid_t> Ranks::attached(std::vector<pid_t> processes) const {
+  return living_in(std::move(processes), {warden_->pid()});
+}
+
+bool Ranks::clear() {
+  const std::span started(ranks_.data(), started_);
+  const auto runs = [&](const Rank& rank) {
+    return rank.pid != 0 || (rank.program.runs() && !killing_);
+  };
+  if (starting_ || std::ranges::any_of(started, runs)) return false;
+  if (!killing_) {
+    std::vector<pid_t> left = attached(all_below());
+    // The last one may have forked and exited between the walk and the look at it.
+    if (left.empty()) left = attached(all_below());
+    if (!asked_) linger(left);
+    if (!left.empty()) return false;
+  }
+  if (!std::ranges::all_of(started, &Rank::is_over)) return false;
+  if (!warden_->connection().is_open()) {
+    if (strays_.empty()) return true;
+    const std::vector<pid_t> left = living_in(all_processes(), strays_);
+    for (const pid_t pid : left) kill(pid, SIGKILL);
+    return left.empty();
+  }
+  reports_ = {};  // or what has detached would wait for us to read its reports
+  if (!killing_) return warden_pid() != 0;  // or the leftovers have not finished, but been killed
+  dismissed_ = true;
+  shutdown(warden_->connection().descriptor(), SHUT_WR);
+  return false;
+}
+
+void Ranks::spare_detached() { order_release(*warden_); }
+
+std::vector<Ranks::Look> Ranks::look(Time now, Duration elapsed) {
   std::vector<Look> looks;
-  for (size_t position = 0; position < ranks_.size(); ++position) {
-    Rank& rank = ranks_[position];
-    if (rank.pid == 0) continue;
-    const std::vector<pid_t> family = family_of(rank.pid);
+  for (Rank& rank : std::span(ranks_).first(started_)) {
+    rank.program.look(now);
+    give_warnings(rank);
+    std::vector<pid_t> watched = rank.program.processes();
+    if (rank.pid != 0 && watched.empty()) watched = family_of(rank.pid, Threads::kFirst);
+    if (rank.pid != 0 && watched[0] != rank.pid) watched.push_back(rank.pid);
     bool stopped = false;
-    rank.sessions = {rank.pid};
-    rank.filters.look(family, input, elapsed);
-    for (const pid_t pid : family) {
+    rank.sessions.clear();
+    for (const pid_t pid : watched) {
       const ProcessState state = state_of(pid);
       stopped = stopped || state.stopped;
-      if (state.session != 0) rank.sessions.insert(state.session);
+      if (state.session > 0) rank.sessions.insert(state.session);
     }
-    time_while(stopped, rank.stopped_for, elapsed);
-    MpiLibrary library = MpiLibrary::kNone;
-    if (wanted(position)) {
-      for (const pid_t pid : family) library = std::max(library, mpi_library_of(pid));
-    }
-    rank.loaded_mpi = rank.loaded_mpi || library != MpiLibrary::kNone;
-    time_while(library != MpiLibrary::kNone, rank.loaded_for, elapsed);
-    looks.push_back({position, rank.stopped_for.value_or(Duration()),
-                     rank.loaded_for.value_or(Duration()), library == MpiLibrary::kCutOff});
+    const bool is_silent = stages_(looks.size()) == Stage::kUnknown;
+    const bool is_static = is_silent && std::ranges::any_of(watched, has_mpi_linked_in);
+    rank.has_static_mpi = rank.has_static_mpi || is_static;
+    looks.push_back(
+        {time_while(stopped, rank.stopped_for, elapsed),
+         time_while(is_static || (is_silent && rank.program.runs()), rank.silent_for, elapsed)});
   }
   return looks;
 }

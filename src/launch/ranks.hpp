@@ -1,111 +1,115 @@
-// The processes of a node's ranks in one world, and all that they start. They live below a warden.
+// The processes of a node's ranks in one world, and all that they start. They live below a warden,
+// in its session, and each rank leads a process group.
 #pragma once
 
 #include <functional>
 #include <set>
 #include <vector>
 
-#include "base/ids.hpp"
-#include "launch/filters.hpp"
+#include "launch/leftovers.hpp"
+#include "launch/output.hpp"
+#include "launch/plan.hpp"
+#include "launch/program.hpp"
+#include "launch/reports.hpp"
 #include "launch/warden.hpp"
+#include "launch/warnings.hpp"
 
 namespace pset::launch {
 
 class Ranks {
  public:
-  struct Exited {
+  struct Ended {
     size_t position = 0;  // in the order of starting
-    Exit exit;
-    bool loaded_mpi = false;
-    Duration ago{};     // its MPI program died, if that is a wrapper's child
-    bool told = true;   // or else the wrapper was killed before it had passed on a status
-    std::string error;  // why it never started
+    RankProgram::Death death;
+    bool has_mpi = false;     // that should have called the launcher
+    bool wrong_size = false;  // of its world
   };
   struct Look {
-    size_t position = 0;
-    Duration stopped_for{};  // some process of it, without a break
-    Duration loaded_for{};   // with an MPI library, without a break
-    bool cut_off = false;    // that library can't find us
+    Duration stopped_for{};  // without a break
+    Duration silent_for{};   // with MPI that has not called the launcher, without a break
   };
+  using Stages = std::function<Stage(size_t position)>;
 
-  explicit Ranks(std::unique_ptr<Helper> warden) : warden_(std::move(warden)) {}
+  Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden, Reports reports,
+        size_t count, Stages stages);
 
-  // Never waits for the program's file. One rank starts at a time.
-  [[nodiscard]] Result<> start(const Command& command);
+  // It waits only a moment for the program's file; one rank starts at a time.
+  [[nodiscard]] Result<> start(Command command, uint32_t world_size);
   [[nodiscard]] bool is_starting() const { return starting_; }
-  [[nodiscard]] size_t size() const { return ranks_.size(); }
-  // SIGSTOP and SIGCONT go to all that ranks have started, a warning to its audience, and any other
-  // to each rank's process groups.
+  [[nodiscard]] size_t size() const { return started_; }
+  // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and
+  // SIGKILL go to all that ranks have started, and any other to all that has not detached.
   void signal(int signal);
-  // Each rank gets it once it has a handler, since it may only just have started.
-  void owe(int warning);
-  // Gives what is owed. Call it again and again.
-  void warn_late();
-  // Call it whenever a rank may have entered MPI, or left it.
-  void note_in_mpi(size_t position, bool in_mpi, Time now);
-  // All but those that are dying already, whose status may tell why the world ends. A wrapper whose
-  // MPI program has died counts as such.
+  // Whether any rank has had that warning since it was last owed.
+  [[nodiscard]] bool has_given(int warning) const;
+  // Spares only a program that is dying already, and may be dumping its core.
   void kill_living(Time now);
-  void kill_all();
+  // A process has begun or finished MPI_Init, as its rank's PMI socket shows.
+  void note_pmi(size_t position, pid_t sender, bool begun);
 
   void watch(Poller& poller);
-  // Shows the warden that we run. Returns the ranks that have exited, but for those we killed.
-  [[nodiscard]] std::vector<Exited> collect(Time now);
+  // Shows the warden that we run, and hears it.
+  void tend_warden(Time now);
+  // Does that too. Returns the ranks that have ended, but for those we killed.
+  [[nodiscard]] std::vector<Ended> collect(Time now);
   // Whether the warden has stopped the ranks since the last call.
   [[nodiscard]] bool take_halt() { return std::exchange(halted_, false); }
-  // Once every rank has exited, kills what they have left, unless that is using its grace or is a
-  // filter. True when nothing is left. `input` is rank 0's, or -1.
-  [[nodiscard]] bool clear(int input);
-  // Only filters are left, such as a wrapper's `tee`. They end once they have passed all on.
-  [[nodiscard]] bool awaits_filters() const { return awaits_filters_; }
+  // True once nothing is left but what has detached. That is killed with this object, or spared.
+  [[nodiscard]] bool clear();
+  void spare_detached();
 
-  // Looks at each running rank, `elapsed` after the last look; for an MPI library only if `wanted`.
-  [[nodiscard]] std::vector<Look> look(Duration elapsed, int input,
-                                       const std::function<bool(size_t)>& wanted);
+  // Looks at each rank, `elapsed` after the last look, and gives the warnings that it can.
+  [[nodiscard]] std::vector<Look> look(Time now, Duration elapsed);
 
  private:
-  // A wrapper's process that is between MPI_Init and MPI_Finalize. Its helpers may have an MPI
-  // library too, so it has died only when all that had one at MPI_Init have.
-  struct InMpi {
-    std::vector<pid_t> suspects;
-    Descriptor exit;  // of the last of them
-    std::optional<Time> died;
-
-    void look(Time now);
-  };
   struct Rank {
-    pid_t pid = 0;  // 0 unless it runs
-    std::optional<InMpi> in_mpi;
-    std::set<int> owed;        // warnings
-    std::set<pid_t> sessions;  // its own, and those of its processes at the last look
-    Filters filters;
-    bool killed = false;
-    bool loaded_mpi = false;  // ever
+    pid_t group = 0;
+    pid_t pid = 0;  // of its first process, while that runs
+    std::optional<RankProgram::Death> first_end;
+    RankProgram program;
+    Warnings warnings;
+    std::set<pid_t> sessions;  // of its processes at the last look
+    bool is_over = false;      // its end has been returned, or is our doing
+    bool wrong_size = false;
+    bool has_static_mpi = false;
+    bool in_unseen_init = false;  // the preloaded library does not know that it is in MPI_Init
     std::optional<Duration> stopped_for;
-    std::optional<Duration> loaded_for;
+    std::optional<Duration> silent_for;
   };
 
   void hear_warden();
+  void hear_reports();
+  void hear(Rank& rank, pid_t sender, const Report& report);
   void note_start(const RankStarted& started);
-  void note_end(Rank& rank, Exit exit);
   void note_lost_warden();
-  void signal(const Rank& rank, int signal);
-  void signal_all_below(int signal);
-  [[nodiscard]] bool has_grace() const;
-  [[nodiscard]] bool is_spared(pid_t pid, int input);
-  [[nodiscard]] bool spare_filters(int input);
+  void give_warnings(Rank& rank);
+  // 0 if it has died. `warden_` has the backstop's.
+  [[nodiscard]] pid_t warden_pid() const;
+  [[nodiscard]] std::vector<pid_t> all_below() const;
+  [[nodiscard]] std::vector<pid_t> attached(std::vector<pid_t> processes) const;
+  [[nodiscard]] Duration time_for_a_program_to_show() const;
+  [[nodiscard]] bool awaits_last_words(const std::vector<Ended>& failures);
+  void linger(const std::vector<pid_t>& left);
 
+  const Plan& plan_;
+  Output& output_;
   std::unique_ptr<Helper> warden_;
+  Reports reports_;
+  Stages stages_;
   std::vector<Rank> ranks_;
-  bool starting_ = false;      // the last of them
-  std::vector<int> missed_;    // signals that it is owed
-  std::vector<pid_t> asked_;   // sessions that have been asked to exit, until they are killed
-  std::vector<pid_t> strays_;  // sessions whose warden was killed
-  std::vector<Exited> exits_;
-  bool awaits_filters_ = false;
+  Leftovers leftovers_;
+  size_t started_ = 0;
+  bool starting_ = false;    // the last of them
+  std::vector<int> missed_;  // signals that it is owed
+  bool asked_ = false;       // to exit, so --grace is what limits them
+  bool stopped_ = false;
   bool killing_ = false;
   bool halted_ = false;
-  Time woken_;  // the warden, last
+  bool dismissed_ = false;  // the warden is to kill what is left, and exit
+  std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something
+  Time collected_;
+  Duration turn_{};  // between the last two calls of collect()
+  Time woken_;       // the warden, last
 };
 
 }  // namespace pset::launch

@@ -2,16 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 
-#include <array>
 #include <csignal>
 #include <regex>
 
 #include "launch/connection.hpp"
-#include "launch/proc_files.hpp"
 
 namespace pset::launch {
 namespace {
@@ -76,11 +72,6 @@ Result<> write_file(const fs::path& path, std::string_view bytes) {
 Result<std::unique_ptr<Scratch>> Scratch::open(const fs::path& dir) {
   std::unique_ptr<Scratch> scratch(new Scratch);
   clock_gettime(CLOCK_REALTIME_COARSE, &scratch->made_);  // as files' times are
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
-  const Descriptor lifeline(ends[0]);
-  scratch->lifeline_ = Descriptor(ends[1]);
-
   std::string root = fmt::format("{}/{}XXXXXX", kSharedMemory, kOurPrefix);
   if (mkdtemp(root.data()) == nullptr) return fail_errno("make a folder in /dev/shm");
   scratch->root_ = root;
@@ -88,10 +79,6 @@ Result<std::unique_ptr<Scratch>> Scratch::open(const fs::path& dir) {
   if (symlink(root.c_str(), scratch->link_.c_str()) != 0) {
     return fail_errno("write in " + dir.string());
   }
-  const pid_t janitor = fork();
-  if (janitor == 0) scratch->be_janitor(lifeline);
-  if (janitor < 0) return fail_errno("start a process");
-  scratch->janitor_ = janitor;
   return scratch->lock_root()
       .and_then([&] { return scratch->put(scratch->root_ / kMark, ""); })
       .map([&] { return std::move(scratch); });
@@ -109,14 +96,7 @@ bool Scratch::has_root() const {
   return fstat(lock_.get(), &status) == 0 && status.st_nlink > 0;
 }
 
-// The janitor's id is still its own if it is our child, since only this thread reaps.
-Scratch::~Scratch() {
-  remove_all();
-  if (janitor_ > 0 && waitpid(janitor_, nullptr, WNOHANG) == 0) {
-    kill(janitor_, SIGKILL);
-    waitpid(janitor_, nullptr, 0);
-  }
-}
+Scratch::~Scratch() { remove_remains(remains()); }
 
 fs::path Scratch::make_folder() {
   fs::path folder = root_ / std::to_string(++folders_);
@@ -151,23 +131,13 @@ void Scratch::remove(const fs::path& folder) {
   remove_with_litter(folder, made_);
 }
 
-void Scratch::remove_all() const {
-  remove_with_litter(root_, made_);
-  unlink(link_.c_str());
+std::vector<std::string> Scratch::remains() const {
+  return {root_, link_, std::to_string(made_.tv_sec), std::to_string(made_.tv_nsec)};
 }
 
-void Scratch::be_janitor(const Descriptor& lifeline) const {
-  sigset_t all;
-  sigfillset(&all);
-  sigprocmask(SIG_BLOCK, &all, nullptr);
-  setsid();
-  prctl(PR_SET_NAME, "pset-janitor");
-  dup2(lifeline.get(), STDIN_FILENO);
-  for (const int descriptor : open_descriptors()) close(descriptor);  // close_range is too new
-  char nothing = 0;
-  while (read(STDIN_FILENO, &nothing, 1) != 0) continue;
-  remove_all();
-  _exit(0);
+void Scratch::remove_remains(const std::vector<std::string>& words) {
+  remove_with_litter(words.at(0), {std::stol(words.at(2)), std::stol(words.at(3))});
+  unlink(words[1].c_str());
 }
 
 }  // namespace pset::launch

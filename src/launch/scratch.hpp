@@ -1,12 +1,10 @@
-// A launcher's folder in /dev/shm, and the janitor: a process that outlives the launcher and its
-// wardens only to remove what the ranks have left.
+// A launcher's folder in /dev/shm.
 #pragma once
-
-#include <sys/types.h>
 
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "base/descriptor.hpp"
 
@@ -14,15 +12,15 @@ namespace pset::launch {
 
 class Scratch {
  public:
-  // A link to the folder is kept in `dir`, for a scheduler that kills the janitor too. It forks, so
-  // call it before any thread is started.
+  // A link to the folder is kept in `dir`, for a scheduler that kills the backstop too.
   [[nodiscard]] static Result<std::unique_ptr<Scratch>> open(const std::filesystem::path& dir);
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   ~Scratch();
 
-  // The janitor begins when no process has this open any more.
-  [[nodiscard]] int lifeline() const { return lifeline_.get(); }
+  // Words with which another process can do the destructor's work, if we are killed.
+  [[nodiscard]] std::vector<std::string> remains() const;
+  static void remove_remains(const std::vector<std::string>& words);
 
   // An empty folder for one world.
   [[nodiscard]] std::filesystem::path make_folder();
@@ -39,15 +37,11 @@ class Scratch {
   Scratch() = default;
   [[nodiscard]] bool has_root() const;
   [[nodiscard]] Result<> lock_root();
-  void remove_all() const;
-  [[noreturn]] void be_janitor(const Descriptor& lifeline) const;
 
   std::filesystem::path root_;
   std::filesystem::path link_;
   Descriptor lock_;  // on the root, to show that it is in use
-  Descriptor lifeline_;
   std::map<std::filesystem::path, std::string> files_;
-  pid_t janitor_ = 0;
   timespec made_{};
   uint64_t folders_ = 0;
 };

@@ -1,15 +1,13 @@
 #include "launch/warden.hpp"
 
 #include <fcntl.h>
-#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
-#include <set>
-
 #include "fence/labelled_file.hpp"
 #include "launch/proc_files.hpp"
+#include "launch/scratch.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::launch {
@@ -25,6 +23,7 @@ struct Order {
   std::vector<std::string> settings;  // NAME=VALUE
   PSET_FIELDS(arguments, settings)
 };
+constexpr uint32_t kReleaseLabel = kOrderLabel - 1;
 
 void tell(const FromWarden& message) { write_all(STDIN_FILENO, Connection::frame(message)); }
 
@@ -81,39 +80,16 @@ void take_post(const char* name) {
 
 void be_backstop(pid_t warden) {
   const Descriptor signals = open_signals();
+  bool released = false;
   const auto note = [&](const Exit& exit) {
-    if (exit.pid == warden) warden = 0;
+    if (exit.pid != warden) return;
+    warden = 0;
+    released = exit.status == 0;
   };
   while (reap(note) && warden != 0) {
     if (await_signals(signals, std::chrono::hours(1))) kill(warden, SIGCONT);
   }
-  kill_all_below(signals, note);
-}
-
-// A rank leads its session, so by opening /dev/stdout it would make its output its controlling
-// terminal, and its exit would send SIGHUP to its filters. But a terminal has only one session, and
-// this starts a process that is nothing but that session.
-Result<> occupy(int terminal) {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
-  const Descriptor report(ends[0]);
-  const pid_t warden = getpid();
-  const pid_t pid = fork();
-  if (pid == 0) {
-    prctl(PR_SET_NAME, "pset-terminal");
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    setsid();
-    ioctl(terminal, TIOCSCTTY, 0);
-    close(STDIN_FILENO);
-    for (const int number : open_descriptors()) close(number);
-    while (getppid() == warden) pause();
-    std::_Exit(0);
-  }
-  Result<> forked = pid > 0 ? Result<>() : fail_errno("start a process for a rank's terminal");
-  close(ends[1]);
-  char none = 0;
-  std::ignore = read(report.get(), &none, 1);  // until it has closed its files
-  return forked;
+  if (!released) kill_all_below(signals, note);
 }
 
 class Warden {
@@ -121,8 +97,8 @@ class Warden {
   Warden(pid_t backstop, Duration lapse) : backstop_(backstop), lapse_(lapse) {}
 
   void run() {
-    const auto note = [this](const Exit& exit) {
-      if (ranks_.erase(exit.pid) > 0) tell(RankEnded{exit.pid, exit.status, exit.killed});
+    const auto note = [](const Exit& exit) {
+      tell(ProcessEnded{exit.pid, exit.status, exit.killed});
     };
     while (!dismissed_ && getppid() == backstop_) {
       Poller poller;
@@ -144,6 +120,10 @@ class Warden {
         fence::receive_labelled_file(STDIN_FILENO);
     dismissed_ = !labelled;
     if (!labelled || !*labelled) return;
+    if ((*labelled)->label == kReleaseLabel) {
+      signal_descendants(getpid(), SIGCONT);
+      std::_Exit(0);
+    }
     if ((*labelled)->label != kOrderLabel) {
       files_[static_cast<int>((*labelled)->label)] = std::move((*labelled)->file);
       return;
@@ -153,16 +133,17 @@ class Warden {
           return start(order);
         });
     files_.clear();
-    if (pid) ranks_.insert(*pid);
     halt_at_ = current_time() + lapse_;
     tell(pid ? RankStarted{*pid} : RankStarted{.error = pid.error().message});
   }
 
   [[nodiscard]] Result<pid_t> start(const Order& order) const {
-    Command command{.arguments = order.arguments, .descriptors = {{0, -1}, {1, -1}, {2, -1}}};
+    Command command{.arguments = order.arguments,
+                    .descriptors = {{0, -1}, {1, -1}, {2, -1}},
+                    .shares_session = true};
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
-    return occupy(command.descriptors[STDOUT_FILENO]).and_then([&] { return spawn(command); });
+    return spawn(command);
   }
 
   void halt() {
@@ -175,19 +156,21 @@ class Warden {
   Duration lapse_;
   Descriptor signals_ = open_signals();
   std::map<int, Descriptor> files_;  // of the next order
-  std::set<pid_t> ranks_;
   Time halt_at_ = kNever;
   bool dismissed_ = false;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Helper>> start_warden(int lifeline, Duration lapse) {
+Result<std::unique_ptr<Helper>> start_warden(const std::vector<std::string>& remains,
+                                             Duration lapse) {
   // This name holds even if the program's file has been replaced.
-  return Helper::start(
-      {.arguments = {"/proc/self/exe", std::string(kFlag), std::to_string(lapse.count())},
-       .descriptors = {{STDOUT_FILENO, lifeline}, {STDERR_FILENO, -1}},
-       .outlives_us = true});
+  Command command{.arguments = {"/proc/self/exe", std::string(kFlag), std::to_string(lapse.count()),
+                                std::to_string(getpid())},
+                  .descriptors = {{STDOUT_FILENO, -1}, {STDERR_FILENO, -1}},
+                  .outlives_us = true};
+  command.arguments.insert(command.arguments.end(), remains.begin(), remains.end());
+  return Helper::start(std::move(command));
 }
 
 Result<> order_start(Helper& warden, const Command& command) {
@@ -204,8 +187,14 @@ Result<> order_start(Helper& warden, const Command& command) {
       });
 }
 
+void order_release(Helper& warden) {
+  std::ignore = fence::wrap(kReleaseLabel, "").and_then([&](const fence::LabelledFile& order) {
+    return fence::send_labelled_file(warden.connection().descriptor(), order.label, order.file);
+  });
+}
+
 void serve_if_warden(int argc, char** argv) {
-  if (argc != 3 || argv[1] != kFlag) return;
+  if (argc < 4 || argv[1] != kFlag) return;
   // A batch script ignores these so as to outlive them, and a rank's shell could then not trap
   // them.
   for (const int signal : kWarnings) std::signal(signal, SIG_DFL);
@@ -213,11 +202,16 @@ void serve_if_warden(int argc, char** argv) {
   const pid_t backstop = getpid();
   take_post("pset-backstop");
   const pid_t warden = fork();
-  if (warden > 0) be_backstop(warden);
   if (warden == 0) {
     take_post("pset-warden");
     Warden(backstop, Duration(std::strtoll(argv[2], nullptr, 10))).run();
+    std::_Exit(1);
   }
+  if (warden > 0) be_backstop(warden);
+  // A process closes its files before its children get another parent.
+  const pid_t launcher = std::stoi(argv[3]);
+  if (state_of(launcher).dying || getppid() != launcher)
+    Scratch::remove_remains({argv + 4, argv + argc});
   std::_Exit(0);
 }
 

@@ -7,6 +7,7 @@
 //
 // Its parent is the backstop, a subreaper too, which is the launcher's Helper and passes on its
 // wake-ups. If either is killed, the other kills all below itself. The socket closes with the last.
+// If the launcher has died, the backstop then removes its files.
 #pragma once
 
 #include <variant>
@@ -24,8 +25,8 @@ struct RankStarted {
   PSET_FIELDS(pid, error)
 };
 
-// Sent before the rank is reaped.
-struct RankEnded {
+// Of a rank's first process or of an orphan, before it is reaped.
+struct ProcessEnded {
   int32_t pid = 0;
   int32_t status = 0;  // as in Exit
   bool killed = false;
@@ -35,12 +36,15 @@ struct RankEnded {
 // The warden has stopped the ranks.
 struct RanksHalted {};
 
-using FromWarden = std::variant<RankStarted, RankEnded, RanksHalted>;
+using FromWarden = std::variant<RankStarted, ProcessEnded, RanksHalted>;
 
-// It holds `lifeline` open for as long as it lives. Wake it more often than `lapse`.
-[[nodiscard]] Result<std::unique_ptr<Helper>> start_warden(int lifeline, Duration lapse);
+// `remains` is from Scratch::remains(). Wake it more often than `lapse`.
+[[nodiscard]] Result<std::unique_ptr<Helper>> start_warden(const std::vector<std::string>& remains,
+                                                           Duration lapse);
 // Await the answer before the next order.
 [[nodiscard]] Result<> order_start(Helper& warden, const Command& command);
+// The warden is to exit, and leave alone all that is below it.
+void order_release(Helper& warden);
 
 // The warden is this same program, which must call this first. Returns if this is no warden.
 void serve_if_warden(int argc, char** argv);

@@ -85,6 +85,9 @@ Time WireUp::next_release() const {
 void WireUp::serve_rank(size_t position) {
   Connection& connection = connections_[position];
   while (const std::optional<std::string> line = connection.take_line()) {
+    const bool begun = line->starts_with("cmd=init ");
+    if (begun || line->starts_with("cmd=barrier_in"))
+      on_pmi_init(position, connection.writer(), begun);
     const PmiServer::Answer answer = pmi_.serve(world_.local[position], *line);
     connection.write(answer.reply);
     if (answer.event) handle(Speaker::kPmi, *answer.event);

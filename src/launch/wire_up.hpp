@@ -27,6 +27,9 @@ class WireUp {
   // World::local.
   [[nodiscard]] Result<Descriptor> connect(size_t position, Command& command);
 
+  // Is told which process begins MPI_Init over PMI-1, and when that has come to a barrier.
+  std::function<void(size_t position, pid_t sender, bool begun)> on_pmi_init;
+
   void watch(Poller& poller);
   // Takes in what the rank said last, and returns how far it came.
   [[nodiscard]] Stage note_exit(size_t position, bool quietly);

@@ -14,7 +14,6 @@
 #include "cli/run/local_cluster.hpp"
 #include "launch/environment.hpp"
 #include "launch/launcher.hpp"
-#include "launch/old_mpi.hpp"
 #include "launch/process.hpp"
 #include "local/job_note.hpp"
 
@@ -103,7 +102,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   const std::filesystem::path helper = program_beside_us("pset-pmix");
   if (exists(helper)) plan.pmix_helper = helper;
   const std::filesystem::path mend = program_beside_us("pset-preload.so");
-  if (exists(mend) && launch::may_use_old_mpi(plan.programs)) plan.preload = mend;
+  if (exists(mend)) plan.preload = mend;
   plan.policy.grace = options.grace;
   plan.policy.ride_through = status.settings.node_timeout / 2;
   plan.policy.tells_end = !options.supervised;

@@ -1,4 +1,5 @@
-add_library(pset-preload MODULE connections.cpp finalize.cpp)
+add_library(pset-preload MODULE children.cpp connections.cpp finalize.cpp launcher.cpp program.cpp
+            signals.cpp)
 set_target_properties(pset-preload PROPERTIES PREFIX ""
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 # It goes into other people's programs, so it brings no runtime along.

@@ -92,3 +92,9 @@ def compile_mpi(tmp_path_factory):
 def probe(request, compile_mpi):
     """probe.c, built with each MPI library."""
     return compile_mpi(request.param, Path(__file__).with_name("probe.c").read_text())
+
+
+@pytest.fixture(scope="session", params=COMPILERS)
+def model(request, compile_mpi):
+    """model.c, built with each MPI library."""
+    return compile_mpi(request.param, Path(__file__).with_name("model.c").read_text())

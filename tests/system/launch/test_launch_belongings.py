@@ -226,135 +226,7 @@ def test_another_user_cannot_block_the_pmix_server(start_world, probe):
         world.finish()
 
 
-SLOW_CAT = (f"{sys.executable} -c \"import time; pipe = open('p'); open('open', 'w'); "
-            "time.sleep(0.5); print(pipe.read(), end='')\"")
-
-
-@pytest.mark.parametrize("status", [0, 3])
-@pytest.mark.parametrize("wrapper", [
-    "exec > >(sleep 0.3; tee log); seq 1000",
-    "seq 1000 > >(sleep 0.3 </dev/null; gzip | gunzip | tee log)",
-    "exec > >(tac | tac | tee log); sleep 600 & seq 1000",
-    f"mkfifo p; {SLOW_CAT} | tee log & seq 1000 >p; until [ -e open ]; do sleep 0.05; done"],
-    ids=["tee", "chain", "held-open", "named-pipe"])
-def test_a_wrappers_filter_passes_on_all_output(start_world, wrapper, status):
-    world = start_world("--nodes", 1, "--grace", "10m", layout=ONE_RANK,
-                        program=["bash", "-c", f"{wrapper}; exit {status}"])
-    assert world.status() == status
-    lines = "".join(f"{number + 1}\n" for number in range(1000))
-    assert world.output.read_text() == (world.cluster.folder / "log").read_text() == lines
-
-
-def test_a_rank_that_opens_its_terminal_does_not_hang_up_on_its_filter(start_world):
-    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", """
-        exec 3<>/dev/stdout 4> >(touch open; sleep 0.5; cat)
-        until [ -e open ]; do sleep 0.05; done; echo result >&4"""])
-    assert world.status() == 0 and world.output.read_text() == "result\n"
-
-
-def test_a_filter_may_wait_for_a_slow_reader(make_cluster):
-    cluster = make_cluster().up(1, ONE_RANK)
-    launcher = cluster.start(
-        [BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1", "--grace=1s", "bash", "-c",
-         "seq 200000 > >(tac); touch exited"],
-        cwd=cluster.folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
-    eventually((cluster.folder / "exited").exists)
-    time.sleep(2.5)
-    assert len(launcher.communicate(timeout=PATIENCE_S)[0].split()) == 200000
-    assert launcher.returncode == 0
-
-
-def test_a_filter_that_never_ends_has_only_the_grace(start_world):
-    world = start_world("--nodes", 1, "--grace", "1s", layout=ONE_RANK, script="""
-        : | sh -c 'echo $$ >filter; exec sleep 600' & until [ -s filter ]; do sleep 0.05; done""")
-    assert world.status() == 74
-    assert world.errors.read_text().count("still read from a pipe") == 1
-    assert not is_running(pid_in(world.cluster.folder / "filter"))
-
-
-@pytest.mark.parametrize("helper", [
-    "sleep 600 <&0", "while :; do load=$(sleep 600 | tail -1); done",
-    "while read -r _; do :; done < <(sleep 600)"], ids=["input", "substitution", "own-source"])
-def test_a_helper_that_reads_other_pipes_is_no_filter(start_world, helper):
-    world = start_world("--nodes", 1, "--grace", "10m", layout=ONE_RANK, stdin=subprocess.PIPE,
-                        program=["bash", "-c", f"{helper} & sleep 0.2"])
-    with world.run.stdin:
-        assert world.run.wait(PATIENCE_S) == 0
-
-
-@pytest.mark.parametrize("helper", [
-    "sh <<END &\nwhile sleep 0.3; do :; done\nEND\n",
-    "while read -r _; do while sleep 0.3; do :; done & done < <(echo)",
-    "exec 3< <(echo); while sleep 0.3; do :; done &"], ids=["script", "loop", "inherited"])
-def test_a_helper_whose_pipe_was_spent_while_its_rank_ran_is_no_filter(start_world, helper):
-    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", f"{helper}\nsleep 4"])
-    assert world.status() == 0
-
-
-@pytest.mark.parametrize("wrapper", ["mkfifo p; filter <p & model >p", "model > >(filter)"],
-                         ids=["named", "plain"])
-def test_a_filter_may_close_its_pipe_before_it_writes(start_world, wrapper):
-    world = start_world("--nodes", 1, "--grace", "10m", layout=ONE_RANK, program=["bash", "-c", """
-        filter() { touch open; cat >kept; sleep 1; exec <&-; sleep 1; cat kept; }
-        model() { seq 1000; until [ -e open ]; do sleep 0.05; done; }
-        """ + wrapper])
-    assert world.status() == 0
-    assert len(world.output.read_text().split()) == 1000
-
-
-@pytest.mark.xfail(reason="it reads no pipe itself, and sleeps as a monitor does")
-def test_a_subshell_may_have_more_to_do_after_its_filter(start_world):
-    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", """mkfifo p
-        slow() { sh -c 'touch open; cat >part; sleep 1'; }
-        (cat p | slow; mv part whole) &
-        exec 3>p; until [ -e open ]; do sleep 0.05; done; echo result >&3"""])
-    assert world.status() == 74 or (world.cluster.folder / "whole").exists()
-
-
-def test_a_filter_is_at_work_while_any_of_its_threads_is(start_world, tmp_path):
-    (tmp_path / "filter.py").write_text("""import os, sys, threading, time
-text = sys.stdin.read()
-def work():
-    while not os.path.exists("done"): pass
-    time.sleep(0.5)
-    print(text, end="")
-threading.Thread(target=work).start()""")
-    world = start_world("--nodes", 1, layout=ONE_RANK, program=["bash", "-c", f"""
-        echo result > >({sys.executable} {tmp_path}/filter.py); sleep 3; touch done"""])
-    assert world.status() == 0 and world.output.read_text() == "result\n"
-
-
-def test_a_filter_may_have_its_pipe_open_only_for_a_moment(start_world):
-    late = ("import time; text = open('p').read()\n"
-            "while time.process_time() < 0.3: pass\nprint(text, end='')")
-    world = start_world("--nodes", 1, layout=ONE_RANK, script=f"""mkfifo p
-        {sys.executable} -c "{late}" & sleep 2; echo result >p; sleep 0.05""")
-    assert world.status() == 0 and world.output.read_text() == "result\n"
-
-
-def test_a_filter_may_wait_for_a_core_to_open_its_pipe(make_cluster, start_world):
-    core = min(os.sched_getaffinity(0))
-    make_cluster().start(["taskset", "-c", core, "sh", "-c", "while :; do :; done"])
-    world = start_world("--nodes", 1, "--grace", "10m",
-                        layout='[[set]]\nname = "all"\nranks = "0-7"\n', script=f"""
-        mkfifo p$$; taskset -c {core} nice -n 19 cat p$$ & sleep 1; echo result >p$$""")
-    assert world.status() == 0 and world.output.read_text() == "result\n" * 8
-
-
-def test_a_filter_may_be_fed_by_a_program_that_hides_its_descriptors(make_cluster):
-    cluster = make_cluster().up(1, ONE_RANK)
-    model = ("import ctypes, time; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # as mode 711 does\n"
-             "time.sleep(2); print('result')")
-    like_a_user = ["setpriv", "--bounding-set=-sys_ptrace"] if os.geteuid() == 0 else []
-    launcher = cluster.start(
-        [*like_a_user, BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1", "bash", "-c",
-         'exec "$0" -c "$1" > >(cat >kept; sleep 0.5; cp kept log)', sys.executable, model],
-        cwd=cluster.folder, stdin=subprocess.DEVNULL)
-    assert launcher.wait(PATIENCE_S) == 0
-    assert (cluster.folder / "log").read_text() == "result\n"
-
-
-def test_a_killed_ranks_program_is_no_filter_though_it_reads_a_pipe(start_world):
+def test_a_killed_ranks_program_is_killed_though_it_has_a_group_of_its_own(start_world):
     world = start_world("--nodes", 1, "--spare-nodes", 1, "--grace", "10m", layout=ONE_RANK,
                         script="""[ $PSET_RESTARTS = 0 ] || exit 0
         sleep 600 | timeout 1h sh -c 'echo $$ >program; exec sleep 600'""")
@@ -365,7 +237,6 @@ def test_a_killed_ranks_program_is_no_filter_though_it_reads_a_pipe(start_world)
 
 @pytest.mark.skipif("PSET_TEST_WHOLE_MACHINE" not in os.environ,
                     reason="it takes 8,000 process ids; set PSET_TEST_WHOLE_MACHINE")
-@pytest.mark.xfail(reason="the launcher takes its own long look at them for a sleep")
 def test_ranks_with_many_threads_behind_a_wrapper_are_not_stopped(start_world, tmp_path):
     subprocess.run(["cc", "-pthread", "-x", "c", "-", "-o", tmp_path / "model"], check=True,
                    text=True, input="""#include <pthread.h>

@@ -142,7 +142,6 @@ def test_a_reset_of_a_ranks_last_message_restarts_the_world(start_world, request
     eventually(lambda: re.search("restarting .* lost a connection", world.errors.read_text()), 10)
 
 
-@pytest.mark.xfail(reason="nothing tells it from a model that would run as a world of size 1")
 @pytest.mark.parametrize("probe", ["mpich"], indirect=True)
 def test_a_wrapper_may_run_a_tool_with_mpi_in_an_empty_environment(start_world, probe):
     world = start_world(script=f"env -i LD_PRELOAD=libmpich.so.12 sleep 2; exec {probe} .")
@@ -157,8 +156,8 @@ def test_worlds_of_size_one_are_an_error(start_world, probe):
     assert "never called the launcher, as in a world of size 1" in world.errors.read_text()
 
 
-def test_an_mpi_library_that_never_calls_is_an_error(start_world):
-    world = start_world("--init-limit", "1s", script="LD_PRELOAD=libmpich.so.12 sleep 600")
+def test_an_mpi_program_that_never_calls_is_an_error(start_world, model):
+    world = start_world("--init-limit", "1s", script=f"{model} sleep=600 init")
     assert world.status() == 1
     assert "never called the launcher" in world.errors.read_text()
 
@@ -216,7 +215,6 @@ def test_a_program_may_trap_floating_point_errors(start_world, probe, tmp_path):
     world.finish()
 
 
-@pytest.mark.xfail(reason="MPICH's own handler passes for the program's")
 def test_a_warning_in_mpichs_start_up_reaches_the_program(start_world, tmp_path):
     subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", tmp_path / "model"], check=True, text=True,
                    input="""#include <mpi.h>
@@ -235,7 +233,6 @@ def test_a_warning_in_mpichs_start_up_reaches_the_program(start_world, tmp_path)
     assert "saved" in world.output.read_text()
 
 
-@pytest.mark.xfail(reason="gfortran's own handler passes for the program's")
 def test_a_warning_that_gfortrans_library_catches_reaches_the_program(start_world, tmp_path):
     (tmp_path / "model.f90").write_text("""external keep
         call sleep(1); call signal(24, keep); call sleep(3)
@@ -246,7 +243,7 @@ def test_a_warning_that_gfortrans_library_catches_reaches_the_program(start_worl
     subprocess.run(["gfortran", "model.f90", "-o", "model"], check=True, cwd=tmp_path)
     world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0"\n', script=f"""
         [ $PSET_RESTARTS = 0 ] && kill -KILL $$
-        [ $PSET_RESTARTS = 1 ] && touch late && exec sleep 600
+        [ $PSET_RESTARTS = 1 ] && touch late && sleep 2 && kill -KILL $$
         exec {tmp_path}/model""")
     eventually((world.cluster.folder / "late").exists)
     world.run.send_signal(signal.SIGXCPU)

@@ -372,18 +372,20 @@ def test_a_warning_reaches_the_next_world_on_a_spare_or_a_node_that_slept(
 
 
 @pytest.mark.parametrize("nodes, victims", [(1, 1), (3, 6), (3, 1)])
-def test_a_warning_that_a_starting_rank_has_died_of_reaches_the_next_world(
+def test_a_warning_that_starting_ranks_were_not_ready_for_reaches_the_next_world(
         start_world, shell_rank, nodes, victims):
     size = 1 if nodes == 1 else 6
     layout = f'[[set]]\nname = "all"\nranks = "0-{size - 1}"\n'
     world = start_world("--nodes", nodes, layout=layout,
                         script=f"""[ $PSET_RESTARTS = 1 ] && {{
                                      [ $PSET_WORLD_RANK -lt {victims} ] || trap "" USR1
-                                     echo starting; sleep 600; }}
+                                     echo $$ >rank$PSET_WORLD_RANK; echo starting; sleep 600; }}
                                   trap "echo warned" USR1""" + shell_rank)
     os.kill(world.ranks(size=size)[0]["pid"], signal.SIGKILL)
     eventually(lambda: world.output.read_text().count("starting") == size)
     send(map(world.launcher_pid, range(nodes)), signal.SIGUSR1)
+    # As by a scheduler that signals every process.
+    os.kill(int((world.cluster.folder / "rank0").read_text()), signal.SIGUSR1)
     eventually(lambda: world.output.read_text().count("warned") == size, 20)
     world.finish()
 

@@ -139,7 +139,7 @@ TEST_F(MachineTest, AnAbortIsTheProgramsOwnOnlyIfNobodyWasLost) {
   begin();
   for (const auto& [shape, outcome] : {std::pair{kOtherShape, "start"}, {kOtherShape, "end:7"}}) {
     EXPECT_EQ(step(RankFailed{Kind::kAborted, 3, 7}), "kill");
-    EXPECT_EQ(step(RankExited{3, status_for(SIGSEGV), Stage::kInitialized}), "");
+    EXPECT_EQ(step(RankExited{3, status_for(SIGSEGV), Stage::kInitialized, true}), "");
     EXPECT_EQ(step(RanksGone{}), "arrive");
     EXPECT_EQ(meet(brought_, shape), outcome);
   }
@@ -159,7 +159,7 @@ TEST_F(MachineTest, AKillExplainsAnAbortThatWasSeenFirst) {
   begin();
   EXPECT_EQ(step(RankFailed{Kind::kAborted, 2, 1}), "kill");
   clocks_.wall_time += 1s;
-  EXPECT_EQ(step(RankExited{3, status_for(SIGKILL), Stage::kInitialized}), "");
+  EXPECT_EQ(step(RankExited{3, status_for(SIGKILL), Stage::kInitialized, true}), "");
   EXPECT_EQ(step(RanksGone{}), "arrive");
   EXPECT_EQ(brought_.rank, 3U);
   EXPECT_EQ(meet(brought_), "start");

@@ -1,0 +1,126 @@
+// What a wrapper does to its program. Only a parent learns how its child died, so it tells the
+// launcher. And a child whose environment is emptied or overwritten still gets this library.
+#include <alloca.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <string_view>
+
+#include "callers.hpp"
+#include "launcher.hpp"
+
+namespace pset::mend {
+namespace {
+
+PSET_NEXT(wait4);
+PSET_NEXT(waitid);
+PSET_NEXT(execve);
+PSET_NEXT(execvpe);
+PSET_NEXT(posix_spawn);
+PSET_NEXT(posix_spawnp);
+
+const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_wait4));
+
+bool sets(const char* setting, std::string_view name) {
+  return std::strncmp(setting, name.data(), name.size()) == 0 && setting[name.size()] == '=';
+}
+
+// It may run after vfork, so it allocates only on the stack.
+template <typename Start>
+int with_this_library(char* const* settings, Start start) {
+  constexpr std::string_view kPreload = "LD_PRELOAD";
+  const char* others = "";
+  bool has_launcher = false;
+  size_t count = 0;
+  for (; settings != nullptr && settings[count] != nullptr; ++count) {
+    if (sets(settings[count], kPreload)) others = settings[count] + kPreload.size() + 1;
+    has_launcher = has_launcher || sets(settings[count], launch::kLauncherVariable);
+  }
+  // To unset LD_PRELOAD alone is how a user does without us.
+  if (kOurFile == nullptr || launcher().setting[0] == '\0' ||
+      (has_launcher && (*others == '\0' || std::strstr(others, kOurFile) != nullptr))) {
+    return start(settings);
+  }
+  auto* preload = static_cast<char*>(
+      alloca(kPreload.size() + std::strlen(others) + std::strlen(kOurFile) + sizeof "=:"));
+  ::stpcpy(::stpcpy(::stpcpy(::stpcpy(preload, "LD_PRELOAD="), others), ":"), kOurFile);
+  auto** mended = static_cast<char**>(alloca((count + 3) * sizeof(char*)));
+  char** end = std::remove_copy_if(settings, settings + count, mended,
+                                   [&](const char* setting) { return sets(setting, kPreload); });
+  *end++ = preload;
+  if (!has_launcher) *end++ = const_cast<char*>(launcher().setting.data());
+  *end = nullptr;
+  return start(mended);
+}
+
+}  // namespace
+
+PSET_EXPORTED pid_t wait4(pid_t which, int* status, int options, rusage* usage) noexcept {
+  int found = 0;
+  const pid_t child = next_wait4()(which, &found, options, usage);
+  if (child <= 0) return child;
+  if (found != 0 && (WIFEXITED(found) || WIFSIGNALED(found))) {
+    tell(Report::Kind::kReaped, found, child);
+  }
+  if (status != nullptr) *status = found;
+  return child;
+}
+
+PSET_EXPORTED pid_t wait3(int* status, int options, rusage* usage) noexcept {
+  return mend::wait4(-1, status, options, usage);
+}
+
+PSET_EXPORTED pid_t waitpid(pid_t which, int* status, int options) {
+  return wait4(which, status, options, nullptr);
+}
+
+PSET_EXPORTED pid_t wait(int* status) { return wait4(-1, status, 0, nullptr); }
+
+PSET_EXPORTED int waitid(idtype_t type, id_t which, siginfo_t* info, int options) {
+  const int result = next_waitid()(type, which, info, options);
+  if (result == 0 && info != nullptr && info->si_status != 0 && info->si_code <= CLD_DUMPED) {
+    const bool exited = info->si_code == CLD_EXITED;
+    tell(Report::Kind::kReaped, exited ? W_EXITCODE(info->si_status, 0) : info->si_status,
+         info->si_pid);
+  }
+  return result;
+}
+
+PSET_EXPORTED int execve(const char* file, char* const* words, char* const* settings) noexcept {
+  retract_reports();
+  return with_this_library(settings, [&](auto* all) { return next_execve()(file, words, all); });
+}
+
+PSET_EXPORTED int execvpe(const char* file, char* const* words, char* const* settings) noexcept {
+  retract_reports();
+  return with_this_library(settings, [&](auto* all) { return next_execvpe()(file, words, all); });
+}
+
+PSET_EXPORTED int execv(const char* file, char* const* words) noexcept {
+  return execve(file, words, environ);
+}
+
+PSET_EXPORTED int execvp(const char* file, char* const* words) noexcept {
+  return execvpe(file, words, environ);
+}
+
+PSET_EXPORTED int posix_spawn(pid_t* child, const char* file,
+                              const posix_spawn_file_actions_t* acts,
+                              const posix_spawnattr_t* options, char* const* words,
+                              char* const* settings) {
+  return with_this_library(settings, [&](auto* all) {
+    return next_posix_spawn()(child, file, acts, options, words, all);
+  });
+}
+
+PSET_EXPORTED int posix_spawnp(pid_t* child, const char* file,
+                               const posix_spawn_file_actions_t* acts,
+                               const posix_spawnattr_t* options, char* const* words,
+                               char* const* settings) {
+  return with_this_library(settings, [&](auto* all) {
+    return next_posix_spawnp()(child, file, acts, options, words, all);
+  });
+}
+
+}  // namespace pset::mend

@@ -1,0 +1,57 @@
+#include "launcher.hpp"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+
+namespace pset::mend {
+namespace {
+
+Launcher find_launcher() {
+  Launcher found;
+  char* rest = std::getenv(launch::kLauncherVariable);
+  if (rest == nullptr) return {};
+  std::snprintf(found.setting.data(), found.setting.size(), "%s=%s", launch::kLauncherVariable,
+                rest);
+  found.position = std::strtoul(rest, &rest, 10);
+  if (*rest != ':') return {};
+  found.world_size = static_cast<int>(std::strtol(rest + 1, &rest, 10));
+  if (*rest != ':') return {};
+  found.address = launch::report_address(rest + 1);
+  return found;
+}
+
+[[maybe_unused]] const Launcher& found_at_start = launcher();
+pid_t teller = 0;  // a child after fork has told nothing yet
+
+}  // namespace
+
+const Launcher& launcher() {
+  static const Launcher kFound = find_launcher();
+  return kFound;
+}
+
+// A socket for each report, since a program may close any descriptor that we would keep.
+bool tell(Report::Kind kind, int value, int child) {
+  if (launcher().setting[0] == '\0') return false;
+  if (kind != Report::Kind::kReaped) teller = ::getpid();
+  const int error = errno;
+  const Report report{kind, value, child, launcher().position};
+  const int socket = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  ssize_t sent = 0;
+  do {
+    sent = ::sendto(socket, &report, sizeof report, MSG_NOSIGNAL,
+                    reinterpret_cast<const sockaddr*>(&launcher().address), sizeof(sockaddr_un));
+  } while (sent < 0 && errno == EINTR);
+  ::close(socket);
+  errno = error;
+  return sent > 0;
+}
+
+void retract_reports() {
+  if (teller == ::getpid()) tell(Report::Kind::kExecs);
+}
+
+}  // namespace pset::mend

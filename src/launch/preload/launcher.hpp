@@ -1,0 +1,41 @@
+// The preloaded library's way to the launcher, and to the functions that it stands in front of.
+#pragma once
+
+#include <dlfcn.h>
+
+#include "report.hpp"
+
+namespace pset::mend {
+
+using launch::Report;
+
+// From the environment with which this process started, since a program may empty that.
+struct Launcher {
+  std::array<char, 128> setting{};  // NAME=VALUE; empty if there is no launcher
+  uint32_t position = 0;
+  int world_size = 0;
+  sockaddr_un address{};
+};
+[[nodiscard]] const Launcher& launcher();
+
+// False if no launcher listens. It keeps errno, and is safe in a signal handler and after vfork.
+bool tell(Report::Kind kind, int value = 0, int child = 0);
+
+// Says that this process is its rank's program. Call it before MPI starts.
+void greet();
+
+// Call it before an exec, since the next program may report nothing.
+void retract_reports();
+
+// The C library's function, or another preloaded library's. It is looked up as we are loaded, since
+// a signal handler may call it, or earlier if another library's constructor does.
+#define PSET_NEXT(name)                                                                        \
+  auto* next_##name() {                                                                        \
+    static auto* const found = reinterpret_cast<decltype(&::name)>(::dlsym(RTLD_NEXT, #name)); \
+    return found;                                                                              \
+  }                                                                                            \
+  [[maybe_unused]] const bool has_##name = next_##name() != nullptr
+
+#define PSET_EXPORTED extern "C" [[gnu::visibility("default")]]
+
+}  // namespace pset::mend

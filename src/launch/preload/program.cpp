@@ -1,0 +1,149 @@
+// Tells the launcher which process is the program and that it exits, and ends a program whose MPI
+// has made a world of the wrong size before it can write that world's results.
+#include <link.h>
+#include <pthread.h>
+#include <strings.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <utility>
+
+#include "launcher.hpp"
+
+namespace pset::mend {
+namespace {
+
+PSET_NEXT(_exit);
+
+pid_t known_as = 0;  // to the launcher, as the program or as one that may become it
+bool has_greeted = false;
+
+// Python loads MPI for one module alone, where RTLD_NEXT does not look.
+template <typename Function>
+Function* from_mpi(const char* name) {
+  void* found = ::dlsym(RTLD_NEXT, name);
+  bool after_us = false;  // a profiler before us would call us again
+  for (const link_map* one = _r_debug.r_map; one && found == nullptr; one = one->l_next) {
+    void* library = after_us ? ::dlopen(one->l_name, RTLD_LAZY | RTLD_NOLOAD) : nullptr;
+    if (library != nullptr) found = ::dlsym(library, name);
+    after_us = after_us || one->l_ld == _DYNAMIC;
+  }
+  return reinterpret_cast<Function*>(found);
+}
+
+// The executable's own symbols count. A tool such as ncdump only has a library that needs MPI.
+bool has_mpi_calls() {
+  const link_map& program = *_r_debug.r_map;
+  uintptr_t table = 0;
+  size_t size = 0;
+  for (const auto* entry = program.l_ld; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_STRTAB) table = entry->d_un.d_ptr;
+    if (entry->d_tag == DT_STRSZ) size = entry->d_un.d_val;
+  }
+  if (table < program.l_addr) table += program.l_addr;       // some architectures don't relocate it
+  const auto* names = reinterpret_cast<const char*>(table);  // NOLINT(performance-no-int-to-ptr)
+  for (const char* name = names; name < names + size; name += std::strlen(name) + 1) {
+    if (::strncasecmp(name, "mpi_", 4) == 0) return true;
+  }
+  return false;
+}
+
+void announce() {
+  if (has_greeted) return;
+  known_as = ::getpid();
+  tell(Report::Kind::kLinkedToMpi);
+}
+
+// Julia and ctypes take MPI_Init from the library's handle, and so pass ours by.
+bool has_started_mpi_unseen() {
+  bool loaded = false;
+  for (const link_map* one = _r_debug.r_map; one != nullptr; one = one->l_next) {
+    loaded = loaded || std::strstr(one->l_name, "/libmpi") != nullptr;
+  }
+  auto* const ask = loaded ? from_mpi<int(int*)>("PMPI_Initialized") : nullptr;
+  int started = 0;
+  return ask != nullptr && ask(&started) == 0 && started != 0;
+}
+
+void note_exit(int status) {
+  if (known_as == ::getpid()) tell(Report::Kind::kExits, W_EXITCODE(status & 0xff, 0));
+}
+
+[[gnu::constructor]] void begin() {
+  const auto at_exit = [](int status, void* /*argument*/) {
+    if (!has_greeted && has_started_mpi_unseen()) greet();
+    note_exit(status);
+  };
+  ::on_exit(at_exit, nullptr);
+  if (!has_mpi_calls() || ::dlsym(RTLD_DEFAULT, "PMPI_Comm_size") == nullptr) return;
+  announce();
+  ::pthread_atfork(nullptr, nullptr, announce);  // it may detach, and leave MPI_Init to its child
+}
+
+// 0 if the library has none of the three known binary interfaces.
+int world_size() {
+  constexpr uintptr_t kMpichWorld = 0x44000000;
+  constexpr uintptr_t kStandardWorld = 0x101;
+  // The executable may have the copy that counts.
+  void* object = ::dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world");
+  auto world = reinterpret_cast<uintptr_t>(object ? object : from_mpi<void>("ompi_mpi_comm_world"));
+  if (world == 0 && from_mpi<void>("MPIR_Dup_fn") != nullptr) world = kMpichWorld;
+  int major = 0;
+  int minor = 0;
+  if (auto* ask = from_mpi<int(int*, int*)>("PMPI_Abi_get_version")) ask(&major, &minor);
+  if (major > 0) world = kStandardWorld;
+  int size = 0;
+  if (world != 0) from_mpi<int(uintptr_t, int*)>("PMPI_Comm_size")(world, &size);
+  return size;
+}
+
+template <typename... Arguments>
+int init(const char* name, Arguments... arguments) {
+  auto* const real = from_mpi<int(Arguments...)>(name);
+  // A serial stand-in for MPI has no profiling interface.
+  if (from_mpi<void>("PMPI_Comm_size") == nullptr) return real ? real(arguments...) : 1;
+  greet();
+  const int error = real(arguments...);
+  const int wanted = launcher().world_size;
+  const int size = error == 0 && wanted != 0 ? world_size() : 0;
+  // Nobody listens if this is a later job that has only inherited a rank's environment.
+  if (size != 0 && size != wanted && tell(Report::Kind::kWrongSize)) ::_exit(1);
+  return error;
+}
+
+}  // namespace
+
+void greet() {
+  if (std::exchange(has_greeted, true)) return;
+  known_as = ::getpid();
+  tell(Report::Kind::kCallsInit);
+}
+
+// Fortran's bindings and profilers call the names that begin with P.
+PSET_EXPORTED int MPI_Init(int* count, char*** words) { return init(__func__, count, words); }
+PSET_EXPORTED int PMPI_Init(int* count, char*** words) { return init(__func__, count, words); }
+
+PSET_EXPORTED int MPI_Init_thread(int* count, char*** words, int wanted, int* given) {
+  return init(__func__, count, words, wanted, given);
+}
+
+PSET_EXPORTED int PMPI_Init_thread(int* count, char*** words, int wanted, int* given) {
+  return init(__func__, count, words, wanted, given);
+}
+
+// Open MPI calls it however it was itself started. The PMIx server is not told the caller's id.
+PSET_EXPORTED int PMIx_Init(void* process, void* options, size_t count) {
+  greet();
+  return from_mpi<decltype(PMIx_Init)>(__func__)(process, options, count);
+}
+
+PSET_EXPORTED void _exit(int status) {  // NOLINT(bugprone-reserved-identifier)
+  note_exit(status);
+  next__exit()(status);
+  __builtin_unreachable();
+}
+
+PSET_EXPORTED void _Exit(int status) noexcept { _exit(status); }  // NOLINT(bugprone-reserved-*)
+
+}  // namespace pset::mend

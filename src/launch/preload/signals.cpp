@@ -1,0 +1,101 @@
+// Tells the launcher whose handler a warning has. /proc only shows that there is one, and a warning
+// that goes to a library's is lost, or kills the process.
+#include <sys/signalfd.h>
+
+#include <utility>
+
+#include "callers.hpp"
+#include "launcher.hpp"
+
+namespace pset::mend {
+namespace {
+
+PSET_NEXT(sigaction);
+PSET_NEXT(signal);
+PSET_NEXT(sysv_signal);
+PSET_NEXT(signalfd);
+PSET_NEXT(sigwait);
+PSET_NEXT(sigwaitinfo);
+PSET_NEXT(sigtimedwait);
+
+struct Told {
+  sighandler_t handler = nullptr;
+  Report::Kind kind = Report::Kind::kLinkedToMpi;  // which stands for nothing
+};
+std::array<Told, NSIG> told;
+
+void tell_of(int warning, Report::Kind kind) {
+  told[warning].kind = kind;
+  tell(kind, warning);
+}
+
+sighandler_t handler_of(int number) {
+  struct sigaction action {};
+  next_sigaction()(number, nullptr, &action);
+  return action.sa_handler;
+}
+
+// Before it is set, or the launcher could find a library's in /proc and take it for the program's.
+void note_handler(int number, sighandler_t handler) {
+  if (!launch::is_warning(number)) return;
+  Told& last = told[number];
+  if (handler == SIG_DFL || handler == SIG_IGN || std::exchange(last.handler, handler) == handler) {
+    return;
+  }
+  const bool is_mpis =
+      std::strstr(library_of(reinterpret_cast<void*>(handler)), "/libmpi") != nullptr;
+  // MPICH's calls the handler that it has replaced, and takes nothing from a sigwait().
+  if (last.kind == Report::Kind::kAwaitsSignal ||
+      (is_mpis && last.kind == Report::Kind::kOwnHandler)) {
+    return;
+  }
+  // What also handles SIGILL only tidies up and dies, as gfortran's and bash's trap on EXIT do.
+  const bool is_own = !is_mpis && handler != handler_of(SIGILL);
+  tell_of(number, is_own ? Report::Kind::kOwnHandler : Report::Kind::kLibraryHandler);
+}
+
+const sigset_t* awaited(const sigset_t* signals) {
+  for (const int warning : launch::kWarnings) {
+    if (sigismember(signals, warning) == 1 && told[warning].kind != Report::Kind::kAwaitsSignal) {
+      tell_of(warning, Report::Kind::kAwaitsSignal);
+    }
+  }
+  return signals;
+}
+
+}  // namespace
+
+PSET_EXPORTED int sigaction(int number, const struct sigaction* action,
+                            struct sigaction* old) noexcept {
+  if (action != nullptr) note_handler(number, action->sa_handler);
+  return next_sigaction()(number, action, old);
+}
+
+PSET_EXPORTED sighandler_t signal(int number, sighandler_t handler) noexcept {
+  note_handler(number, handler);
+  return next_signal()(number, handler);
+}
+
+// What signal() is in strict C. NOLINTNEXTLINE(bugprone-reserved-identifier)
+PSET_EXPORTED sighandler_t __sysv_signal(int number, sighandler_t handler) noexcept {
+  note_handler(number, handler);
+  return next_sysv_signal()(number, handler);
+}
+
+PSET_EXPORTED int signalfd(int file, const sigset_t* signals, int flags) noexcept {
+  return next_signalfd()(file, awaited(signals), flags);
+}
+
+PSET_EXPORTED int sigwait(const sigset_t* signals, int* number) {
+  return next_sigwait()(awaited(signals), number);
+}
+
+PSET_EXPORTED int sigwaitinfo(const sigset_t* signals, siginfo_t* info) {
+  return next_sigwaitinfo()(awaited(signals), info);
+}
+
+PSET_EXPORTED int sigtimedwait(const sigset_t* signals, siginfo_t* info, const timespec* limit) {
+  return next_sigtimedwait()(awaited(signals), info, limit);
+}
+
+}  // namespace pset::mend

@@ -1,0 +1,80 @@
+#include "launch/program.hpp"
+
+#include "launch/proc_files.hpp"
+
+namespace pset::launch {
+namespace {
+
+bool has_failed(const std::optional<RankProgram::Death>& death) {
+  return death && death->exit && death->exit->status != 0;
+}
+
+}  // namespace
+
+void RankProgram::hear(pid_t sender, const Report& report, Time now) {
+  if (report.kind == Report::Kind::kLinkedToMpi && !called_) {
+    living_[sender] = {};
+  } else if (report.kind == Report::Kind::kCallsInit) {
+    // A wrapper may run one MPI program after another, but the second hides no failure.
+    if (called_) look(now);
+    if (called_ && (runs() || has_failed(death_))) return;
+    called_ = true;
+    living_ = {{sender, {}}};
+  } else if (report.kind == Report::Kind::kExits && living_.contains(sender)) {
+    living_[sender].foretold = {Exit::from_wait(sender, report.value), now};
+  } else if (report.kind == Report::Kind::kExecs && !called_) {
+    living_.erase(sender);
+  } else if (report.kind == Report::Kind::kReaped) {
+    const Exit exit = Exit::from_wait(report.child, report.value);
+    if (exit.killed) fatal_.insert(exit.status);
+    note_reaped(exit, now);
+  }
+}
+
+void RankProgram::note_reaped(const Exit& exit, Time now) {
+  if (living_.contains(exit.pid)) note_death(exit.pid, exit, now);
+}
+
+void RankProgram::look(Time now) {
+  for (const pid_t pid : processes()) {
+    Process& process = living_[pid];
+    const ProcessState state = state_of(pid);
+    if (state.dying && state.wait_status != 0 && !process.foretold) {
+      process.foretold = {Exit::from_wait(pid, state.wait_status), now};
+    }
+    // Its parent reports only after it has reaped, so the first look may come between the two.
+    if (state.dead && (process.foretold || std::exchange(process.missed, true))) {
+      note_death(pid, std::nullopt, now);
+    }
+  }
+}
+
+void RankProgram::note_death(pid_t pid, const std::optional<Exit>& exit, Time now) {
+  Death death = living_.extract(pid).mapped().foretold.value_or(Death{.time = now});
+  if (exit) death.exit = exit;
+  death_ = death;
+}
+
+std::vector<pid_t> RankProgram::processes() const {
+  std::vector<pid_t> pids;
+  pids.reserve(living_.size());
+  for (const auto& [pid, process] : living_) pids.push_back(pid);
+  return pids;
+}
+
+std::optional<RankProgram::Death> RankProgram::outcome(const std::optional<Death>& first,
+                                                       bool in_mpi) const {
+  if (called_ && !runs() && (in_mpi || has_failed(death_))) return death_;
+  if (!first || !first->exit || first->exit->killed) return first;
+  if (runs()) return has_failed(first) ? first : std::nullopt;
+  if (called_) return first;
+  if (death_ && (!death_->exit || has_failed(death_))) return death_;
+  // A shell passes on a signal as 128 + its number, and Python as its negative. Programs exit with
+  // such numbers too, so the signal must really have killed a process of this rank.
+  for (const int status : {first->exit->status, status_for(256 - first->exit->status)}) {
+    if (fatal_.contains(status)) return Death{Exit{first->exit->pid, status, true}, first->time};
+  }
+  return first;
+}
+
+}  // namespace pset::launch

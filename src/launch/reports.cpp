@@ -1,0 +1,41 @@
+#include "launch/reports.hpp"
+
+#include <random>
+
+#include "launch/connection.hpp"
+
+namespace pset::launch {
+
+Result<Reports> Reports::open() {
+  std::random_device random;
+  Reports reports;
+  reports.name_ = fmt::format("pset-{:08x}{:08x}", random(), random());
+  reports.socket_ = Descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  name_senders(reports.descriptor());
+  const sockaddr_un address = report_address(reports.name_.c_str());
+  if (bind(reports.descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address) !=
+      0) {
+    return fail_errno("make a socket for the ranks' reports");
+  }
+  return reports;
+}
+
+std::string Reports::setting(size_t position, uint32_t world_size) const {
+  return fmt::format("{}:{}:{}", position, world_size, name_);
+}
+
+std::vector<std::pair<pid_t, Report>> Reports::take() const {
+  constexpr int kMostAtOnce = 4096;  // more than the socket holds; a flood must not stall the loop
+  std::vector<std::pair<pid_t, Report>> taken;
+  Report report;
+  ucred sender{};
+  for (int count = 0; count < kMostAtOnce; ++count) {
+    const ssize_t size = receive(descriptor(), &report, sizeof report, sender);
+    if (size < 0) break;
+    // Any user can write to an abstract socket.
+    if (size == sizeof report && sender.uid == getuid()) taken.emplace_back(sender.pid, report);
+  }
+  return taken;
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,27 @@
+// The socket on which one world's processes report to their launcher, from the preloaded library.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "launch/preload/report.hpp"
+
+namespace pset::launch {
+
+class Reports {
+ public:
+  [[nodiscard]] static Result<Reports> open();
+
+  // The value of kLauncherVariable for one rank.
+  [[nodiscard]] std::string setting(size_t position, uint32_t world_size) const;
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  // Those that have come, each with its sender.
+  [[nodiscard]] std::vector<std::pair<pid_t, Report>> take() const;
+
+ private:
+  std::string name_;
+  Descriptor socket_;
+};
+
+}  // namespace pset::launch
