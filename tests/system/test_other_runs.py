@@ -40,11 +40,13 @@ def test_one_missed_folder_does_not_spread_to_the_emptied_ones(site, still_runni
         job.start(node)
     eventually(lambda: all("took no log" in job.messages(node) or job.status(node)["job"]
                            for node in (1, 2)))
-    assert f"{host(3)} already belongs to a job" in job.pset(1, "init").stderr
+    assert job.pset(1, "init", "--wait=2s").returncode == 0
+    job.id = job.status(1)["job"]
+    assert job.id != earlier
     job.kill(3)
     shutil.rmtree(job.dir(3))
     job.start(3)
-    assert job.init().id != earlier
+    job.await_standing(3)
 
 
 def test_a_founder_whose_first_entry_reached_nobody_joins_the_job_that_began_instead(site):
