@@ -36,6 +36,13 @@ struct Settings {
   [[nodiscard]] Duration beat_interval() const { return election_timeout / 4; }
   // An outage this long evicts nobody.
   [[nodiscard]] Duration ride_through() const { return node_timeout / 2; }
+  // Ranks run for so long after the last beat at which their node was heard. It outlasts an outage
+  // within the ride-through, with the time to mend the links and to renew the lease.
+  [[nodiscard]] Duration lease() const { return 3 * ride_through(); }
+  // Later ranks wait for this: 200 ms more, and some for signals to land and for clocks' drift.
+  [[nodiscard]] Duration lease_with_margin() const {
+    return lease() + std::chrono::milliseconds(250) + lease() / 1000;
+  }
   // A beat or its reply that is this late is reason to probe.
   [[nodiscard]] Duration doubt_delay() const { return beat_interval() / 4; }
   PSET_FIELDS(node_timeout, process_timeout, election_timeout, burst_quiet, burst_limit, fanout,

@@ -6,7 +6,8 @@ namespace pset {
 
 bool Tally::merge(const Tally& other) {
   for (const Admission& admission : other.incarnations) {
-    if (!yes.test(admission.node)) incarnations.push_back(admission);
+    if (!yes.test(admission.node) && !assent.test(admission.node))
+      incarnations.push_back(admission);
   }
   bool news = other.term > term;
   term = std::max(term, other.term);

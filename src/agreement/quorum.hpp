@@ -35,7 +35,7 @@ struct Tally {
   Bitmap readable;                      // said yes, with a readable log
   Bitmap no;                            // will never say yes to this wave
   Term term;                            // the highest that any of them has seen
-  std::vector<Admission> incarnations;  // of those who said yes to a Census or a Vouch
+  std::vector<Admission> incarnations;  // of yeses to a Census or Vouch; for Grant::unlisted
   Bitmap vouched;                       // said yes, with an operator's word for its disk
   Bitmap named;                         // by those words, as having answered the operator
   Bitmap ailing;                // answer, but are stuck behind the log, or wait to be admitted

@@ -80,6 +80,9 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
     tally.diverged = tally.alive;
   if (given == Answer::kNo) tally.no = tally.alive;
   if (given == Answer::kAssent) tally.assent = tally.alive;
+  // A daemon that has restarted on a full disk is never admitted, but its ranks need a lease.
+  if (given == Answer::kAssent && beat && !listed)
+    tally.incarnations.push_back({self, membership.incarnation()});
   if (given != Answer::kYes) return;
 
   tally.yes = tally.alive;

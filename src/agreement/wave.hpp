@@ -57,6 +57,19 @@ struct Lapse {
   PSET_FIELDS(node, length)
 };
 
+// Renews the leases of seats whose replies to an earlier beat of the same origin have come.
+struct Grant {
+  uint64_t beat = 0;      // its number
+  Duration round_trip{};  // from its start until those replies had all come, in real time
+  Bitmap seats;
+  std::vector<Incarnation> unlisted;  // who replied, of those that the roster does not name
+
+  [[nodiscard]] bool valid() const {
+    return round_trip >= Duration() && round_trip <= std::chrono::years(10);
+  }
+  PSET_FIELDS(beat, round_trip, seats, unlisted)
+};
+
 // What the coordinator tells every daemon with each beat.
 struct Bulletin {
   Bitmap late;
@@ -74,9 +87,11 @@ struct Bulletin {
   Index upheaval;         // see Applier::last_upheaval()
   Bitmap voteless;        // of the turnout: can't write their logs
   Bitmap may_stop;        // signalled daemons without which there is still a majority
+  std::vector<Grant> grants;
+  Duration lease_left{};  // the most of any Ousted up to `upheaval`
 
   PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
-              startup_spent, unbacked, ended_by, upheaval, voteless, may_stop)
+              startup_spent, unbacked, ended_by, upheaval, voteless, may_stop, grants, lease_left)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.
@@ -141,9 +156,9 @@ struct Decision {
 // A candidate's report that it found no quorum, for `pset status`.
 struct Shortfall {
   Turnout turnout;
-  Bitmap awaited;   // by the quorum rule's second case
-  Bitmap refused;   // have a better log, or a coordinator
-  Bitmap voteless;  // answered, but can't write their logs
+  Bitmap awaited;             // by the quorum rule's second case
+  Bitmap refused;             // have a better log, or a coordinator
+  Bitmap voteless;            // answered, but can't write their logs
   bool has_majority = false;  // answered, each with a log of this job
   PSET_FIELDS(turnout, awaited, refused, voteless, has_majority)
 };

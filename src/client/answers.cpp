@@ -40,6 +40,7 @@ struct Outlook {
   MaybeAnswer operator()(const EndCall& /*call*/) const { return by_submission(); }
   MaybeAnswer operator()(const OfferCall& /*call*/) const { return open.immediate; }
   MaybeAnswer operator()(const CommitCall& /*call*/) const { return by_submission(); }
+  MaybeAnswer operator()(const SurrenderCall& /*call*/) const { return by_submission(); }
 
   MaybeAnswer operator()(const PublishCall& /*call*/) const {
     MaybeAnswer verdict = by_submission();

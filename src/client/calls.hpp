@@ -68,12 +68,15 @@ struct OfferCall {
 struct CommitCall {
   Keep keep;
 };
+struct SurrenderCall {
+  Surrender surrender;
+};
 // To try the same change again, pass the same submission from the same attachment.
 struct PublishCall {
   SubmissionPointer submission;
 };
 using Call = std::variant<JoinCall, LeaveCall, EndCall, LatestCall, LookupCall, WaitCall, MeetCall,
-                          RebuildCall, PublishCall, CommitCall, OfferCall>;
+                          RebuildCall, PublishCall, CommitCall, OfferCall, SurrenderCall>;
 using CallId = Tagged<struct CallTag, uint64_t>;
 
 // As pset_result, with the status.

@@ -61,6 +61,9 @@ void Client::begin(OpenCall& open) {
           [&](const EndCall& call) { retry(open, call.end); },
           [&](const PublishCall& call) { pursue(open, call.submission); },
           [&](const CommitCall& call) { retry(open, call.keep); },
+          [&](const SurrenderCall& call) {
+            pursue(open, std::make_shared<Submission>(call.surrender));
+          },
           [&](const LatestCall&) { open.ask = session_.queries.ask_latest(); },
           [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
           [&](const RebuildCall& call) { begin_meeting(open, call.name); },

@@ -208,6 +208,15 @@ bool DaemonLink::is_overtaken(const SetName& set) {
          (alarm != nullptr && alarm->find(set.name) != nullptr && !alarm->leaving.empty());
 }
 
+LeaseReading DaemonLink::read_lease() {
+  const Lock lock(mutex_);
+  const Lease lease = board_ ? board_->lease() : Lease();
+  catch_up();
+  const Session& session = client_.session();
+  const bool ended = session.closed && session.closed->status == PSET_ENDED;
+  return {lease, session.replica.view(), session.replica.index(), ended && !session.behind()};
+}
+
 std::optional<pset_member_info> DaemonLink::describe(ProcessId process) {
   const Lock lock(mutex_);
   return board_ ? board_->describe(process) : std::nullopt;

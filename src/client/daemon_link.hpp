@@ -34,6 +34,14 @@ struct LastTest {
   Time due{};
 };
 
+// The node's lease, and what the OS process knew just after it had read that.
+struct LeaseReading {
+  Lease lease;
+  View view;
+  Index index;        // of the view
+  bool last = false;  // the job has ended, and no entry before that is missing from the view
+};
+
 class DaemonLink {
  public:
   // `keeper_bell` calls for tend().
@@ -86,6 +94,7 @@ class DaemonLink {
     const Lock lock(mutex_);
     return client_.session().in_touch_until;
   }
+  [[nodiscard]] LeaseReading read_lease();
   [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process);
   [[nodiscard]] int descriptor();
   void acknowledge();

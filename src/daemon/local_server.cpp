@@ -52,6 +52,7 @@ class LocalServer::Server {
     const DeskEffects out = desk_.after_flush(now, effects);
     const bool news = show(effects, out.news);
     board_.stamp(now, node_.in_touch_until(now));
+    board_.show(node_.lease());
     stamped_ = now;
     keep_from_lapping(effects, out.news);
 

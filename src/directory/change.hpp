@@ -110,6 +110,16 @@ struct Disbanded {
   PSET_FIELDS(lost, summed)
 };
 
+// The entry takes launchers' slots on these nodes out of a set, and their ranks may still run.
+struct Ousted {
+  Bitmap nodes;
+  Duration lease_left{};  // with its margin, when the entry was made
+  [[nodiscard]] bool valid() const {
+    return lease_left >= Duration() && lease_left <= std::chrono::years(1);
+  }
+  PSET_FIELDS(nodes, lease_left)
+};
+
 // Its parts take effect together. It is a new epoch if it has any `sets`.
 struct Change {
   std::optional<Layout> layout;  // in the job's first entry
@@ -133,9 +143,11 @@ struct Change {
   std::optional<Disbanded> disbanded;
   std::optional<InputMark> input;  // that a launched world's rank 0 is given
   Runs released;                   // launchers' slots that become spares again
+  std::optional<Ousted> ousted;    // in the entry's first change
+  std::optional<Surrender> surrendered;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
-              released)
+              released, ousted, surrendered)
 };
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.

@@ -134,6 +134,15 @@ struct GiveInput {
   PSET_FIELDS(world, mark)
 };
 
+// A launcher's word that its ranks are gone, so that nobody need wait for its node's lease. It
+// covers the entries after `after`, which made its world's version, up to `through`.
+struct Surrender {
+  Index after;
+  Index through;
+  NodeId node;  // the coordinator fills this in
+  PSET_FIELDS(after, through, node)
+};
+
 // Applied at most once. The sender may repeat it until it sees an Outcome with its id in the log,
 // each time with `base` set to an index through which it has seen none. The coordinator ignores a
 // request whose base is before an earlier term's outcome, or before its last kRememberedOutcomes.
@@ -142,7 +151,8 @@ struct Request {
   Index base;
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
-  std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput>
+  std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
+               Surrender>
       action;
   PSET_FIELDS(id, base, node, author, action)
 };

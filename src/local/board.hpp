@@ -7,7 +7,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/lease.hpp"
 #include "directory/change.hpp"
+#include "local/clock_offset.hpp"
 #include "local/mapping.hpp"
 #include "local/member_table.hpp"
 #include "local/messages.hpp"
@@ -21,6 +23,10 @@ struct BoardLayout {
   std::atomic<uint64_t> alarmed;     // `applied`, as it was when the last alarm was posted
   std::atomic<Time> alive;           // when the daemon last ran, by its own clock
   std::atomic<Time> in_touch_until;  // zero until it has heard a majority
+  // A Lease, by the machine's clock. A reader's estimate of the daemon's clock could lengthen it.
+  std::atomic<Time> leased_until;
+  std::atomic<Time> clear_at;
+  std::atomic<uint64_t> lease_index;
   std::atomic<int32_t> job_status;
   std::atomic<bool> ended;
   std::atomic<uint64_t> reserved;  // bytes of `news` up to here may be half written
@@ -60,6 +66,7 @@ class BoardWriter {
   // For the same reader, the entries that it lacks, in their order. False if there is no room.
   [[nodiscard]] bool bequeath(const News& news);
   void stamp(Time now, Time in_touch_until);
+  void show(const Lease& lease);
 
  private:
   BoardWriter(Descriptor file, Mapping memory)
@@ -68,6 +75,7 @@ class BoardWriter {
 
   Descriptor file_;
   Mapping memory_;
+  Duration offset_ = clock_offset();
 };
 
 // applied(), alarmed(), alive() and in_touch_until() may be called by any thread at any time. Times
@@ -85,6 +93,7 @@ class BoardReader {
   [[nodiscard]] Time alive() const { return translate(board().alive.load()); }
   // Until when the daemon can be taken to hear a majority; zero if it has yet to hear one.
   [[nodiscard]] Time in_touch_until() const { return translate(board().in_touch_until.load()); }
+  [[nodiscard]] Lease lease() const;
   // The job's status, if it has ended.
   [[nodiscard]] std::optional<int32_t> end() const {
     return board().ended.load() ? std::optional(board().job_status.load()) : std::nullopt;

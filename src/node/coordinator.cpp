@@ -7,12 +7,13 @@
 
 namespace pset {
 
-Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, Time now,
-                         Duration wall_time)
+Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, LeaseGrantor grantor,
+                         Time now, Duration wall_time)
     : log_(log),
       applier_(applier),
       patience_(patience),
       replicator_(log, patience, now, wall_time),
+      grantor_(std::move(grantor)),
       judge_(log.membership(), applier.directory(), patience, log.term(), now),
       next_entry_(applier.directory()),
       expiry_(patience.settings(), now),
@@ -59,6 +60,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
   }
   if (beat && beat->routine && quorum) {
     judge_.backed(now, Time(wave.started));
+    grantor_.count(wave, tally);
     scheduler_.count(now, Time(wave.started), tally.alive.count(),
                      judge_.silence().standing().count());
   }
@@ -124,6 +126,7 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
   bulletin.startup_spent = planner_ ? planner_->startup_spent(now) : startup_spent_;
   bulletin.unbacked = wall_time - backed_at_wall_;
   bulletin.upheaval = applier_.last_upheaval();
+  if (routine && planner_) bulletin.grants = grantor_.take_grants(applier_.index());
   bulletin.turnout = turnout_;
   bulletin.voteless = voteless_;
   if (routine) bulletin.may_stop = std::exchange(may_stop_, {});
@@ -175,11 +178,18 @@ void Coordinator::propose(Time now, Duration wall_time) {
       log_.recorded_commit(log_.last()) < membership.committed_index() &&
       membership.committed().voters().count() < membership.committed().seats();
   if (roster || after_retirement || now >= next_entry_.deadline()) {
-    replicator_.propose(time, std::move(roster), encode(next_entry_.take()));
+    replicator_.propose(time, std::move(roster), encode(take_entry(index)));
     planner_->begin_round(now);
   } else if (alarm) {
     replicator_.sound(std::move(*alarm));
   }
+}
+
+Batch Coordinator::take_entry(Index index) {
+  Batch batch = next_entry_.take();
+  if (auto ousted = grantor_.oust(index, batch, applier_.directory(), planner_->view()))
+    batch.changes.front().ousted = std::move(ousted);
+  return batch;
 }
 
 // Late, or catching up: that ends, or the detector takes their processes. A full disk may last,

@@ -7,6 +7,7 @@
 #include "agreement/replicator.hpp"
 #include "detector/judge.hpp"
 #include "node/applier.hpp"
+#include "node/lease_grantor.hpp"
 #include "node/next_entry.hpp"
 #include "node/scheduler.hpp"
 #include "overlay/message.hpp"
@@ -17,7 +18,8 @@ namespace pset {
 class Coordinator {
  public:
   // `wall_time` is the time since the Unix epoch.
-  Coordinator(Log& log, const Applier& applier, Patience& patience, Time now, Duration wall_time);
+  Coordinator(Log& log, const Applier& applier, Patience& patience, LeaseGrantor grantor, Time now,
+              Duration wall_time);
   [[nodiscard]] Term term() const { return replicator_.term(); }
   [[nodiscard]] Judge& judge() { return judge_; }
 
@@ -51,6 +53,7 @@ class Coordinator {
   void note_turnout(Time now, Time started, const Tally& tally);
   void hand_over(Time now);
   void propose(Time now, Duration wall_time);
+  [[nodiscard]] Batch take_entry(Index index);
   [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
   [[nodiscard]] Duration longest_wait_for_arrivals() const;
   [[nodiscard]] bool has_many_applicants() const;
@@ -69,6 +72,7 @@ class Coordinator {
   const Applier& applier_;
   const Patience& patience_;
   Replicator replicator_;
+  LeaseGrantor grantor_;
   Judge judge_;
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner

@@ -22,6 +22,7 @@ LogPosition last_of_origin(const Wave& wave) {
 Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader& disk, Time now)
     : self_(std::move(config.self)),
       wall_offset_(config.wall_offset),
+      leased_family_(config.leased_family),
       log_(Membership(self_.address, config.incarnation, config.hosts,
                       std::move(config.roster_maker)),
            recovered, disk, config.unwritten_bytes),
@@ -36,6 +37,8 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       compactor_(log_, config.compaction, config.incarnation.value),
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
       freshness_(patience_.settings(), upstream_),
+      lease_(log_, patience_.settings()),
+      ousted_(patience_.settings()),
       enrolment_(log_, catch_up_, upstream_, self_,
                  {recovered.readable, config.reinstate,
                   std::ranges::count(config.hosts, self_.address, &Host::address) != 0}),
@@ -138,6 +141,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   const bool fresh = relay_.receive(now, from, down);
   if (wave.job == JobId() || (!log_.empty() && wave.job != log_.genesis().job)) return;
   if (!log_.empty() && wave.segment()) catch_up_.pushed(now, *wave.segment(), matched);
+  lease_.note_arrival(clock_.real(), wave);
   if (!fresh) return;
   if (log_.empty()) {
     catch_up_.want(now, from, Index(1), Index(1));
@@ -173,6 +177,8 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {
     bulletin_ = beat->bulletin;
     bulletin_at_ = now;
+    lease_.renew(wave.id.origin, bulletin_);
+    ousted_.shorten(clock_.real(), bulletin_.upheaval, bulletin_.lease_left);
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
       lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
@@ -269,6 +275,7 @@ Effects Node::Machine::flush(Time now) {
   effects_.compact = compactor_.take_order(now);
   effects_.confirmed = upstream_.take_confirmed(applier_.index());
   freshness_.flush(now, clock_.real(), applier_.index());
+  lease_.flush(applier_.index());
   clock_.expect(unfinished || applier_.busy() ? clock_.real() : next_deadline(now));
   return std::exchange(effects_, {});
 }
@@ -317,6 +324,7 @@ bool Node::Machine::step(Time now) {
     count(now, wave, tally);
   });
   if (auto applied = applier_.advance(effects_); !applied) effects_.stop = applied.error();
+  ousted_.absorb(clock_.real(), effects_);
   for (Upward& upward : upstream_.flush(now, coordinator_ ? coordinator_->room() : 0)) {
     if (coordinator_) coordinator_->receive(now, std::move(upward));
   }
@@ -325,7 +333,10 @@ bool Node::Machine::step(Time now) {
   const bool starting = !questions_.empty();
   for (NewWave& started : std::exchange(questions_, {})) {
     started.stalled = clock_.stalled();
+    if (auto* beat = std::get_if<Beat>(&started.question))
+      beat->bulletin.lease_left = std::max(ousted_.clear_at() - clock_.real(), Duration());
     const Wave& wave = relay_.start(now, std::move(started));
+    lease_.note_arrival(clock_.real(), wave);
     if (wave.segment()) follow_coordinator(now, self_.address, wave);
     note_vote(wave);
   }
@@ -356,7 +367,9 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
 }
 
 void Node::Machine::take_office(Time now) {
-  coordinator_.emplace(log_, applier_, patience_, now, wall_time());
+  coordinator_.emplace(log_, applier_, patience_,
+                       LeaseGrantor(patience_.settings(), clock_, leased_family_), now,
+                       wall_time());
   drop_lapse(self_.address);
   // Counts from before a longer gap may be of another silence.
   if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);

@@ -13,8 +13,10 @@
 #include "node/enrolment.hpp"
 #include "node/freshness.hpp"
 #include "node/keepalive.hpp"
+#include "node/lease_holder.hpp"
 #include "node/lookout.hpp"
 #include "node/node.hpp"
+#include "node/ousted_leases.hpp"
 #include "node/running_clock.hpp"
 #include "node/upstream.hpp"
 #include "overlay/relay.hpp"
@@ -65,6 +67,7 @@ class Node::Machine {
 
   Host self_;
   Duration wall_offset_;
+  Family leased_family_;
   Outbox outbox_;
   Log log_;
   RunningClock clock_;
@@ -78,6 +81,8 @@ class Node::Machine {
   Compactor compactor_;
   Upstream upstream_;
   Freshness freshness_;
+  LeaseHolder lease_;
+  OustedLeases ousted_;
   Enrolment enrolment_;
   Lookout lookout_;
   Keepalive keepalive_;

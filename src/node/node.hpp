@@ -12,8 +12,10 @@
 
 #include "agreement/log.hpp"
 #include "agreement/roster.hpp"
+#include "base/lease.hpp"
 #include "base/prefetch.hpp"
 #include "directory/directory.hpp"
+#include "directory/family.hpp"
 #include "node/compactor.hpp"
 #include "node/message.hpp"
 
@@ -41,6 +43,8 @@ struct NodeConfig {
   // ahead of their own logs, get each batch only if they are the first, and must take no snapshots.
   std::shared_ptr<AppliedDirectory> directory = nullptr;
   RosterMaker roster_maker = {};
+  // Whose leases an entry tells of. The simulator has no launchers, and names its own processes.
+  Family leased_family = family_named(kLaunchersFamily);
 };
 
 struct Applied {
@@ -219,6 +223,8 @@ class Node {
   // What processes are told, after a flush: until when pset_check may find them in touch, should
   // this daemon say no more. Zero until it has heard a majority.
   [[nodiscard]] Time in_touch_until(Time now) const;
+  // What a launcher is told, after a flush.
+  [[nodiscard]] Lease lease() const;
   [[nodiscard]] const std::vector<StuckMeeting>& stuck_meetings() const;
   // About how long a new change would wait behind others, as the coordinator last said.
   [[nodiscard]] Duration backlog() const;

@@ -57,6 +57,7 @@ void merge(Change& change, Change& part) {
   if (part.values_stay) change.values_stay = part.values_stay;
   move_onto(change.emptied, part.emptied);
   if (part.disbanded) change.disbanded = part.disbanded;
+  if (part.surrendered) change.surrendered = part.surrendered;
   if (part.author != ProcessId()) change.author = part.author;
 }
 

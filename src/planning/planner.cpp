@@ -183,6 +183,8 @@ Duration Planner::startup_spent(Time now) const {
   return state_->ahead.layout().startup_limit - (state_->startup_due - now);
 }
 
+const View& Planner::view() const { return state_->ahead.view(); }
+
 bool Planner::has_deaths() const { return !state_->deaths.empty(); }
 
 bool Planner::has_bulk() const { return state_->has_bulk(); }

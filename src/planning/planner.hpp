@@ -59,6 +59,8 @@ class Planner {
   [[nodiscard]] Time deadline() const;
   // How much of the layout's start-up limit has gone; 0 once no set waits for its ranks.
   [[nodiscard]] Duration startup_spent(Time now) const;
+  // With every batch that it has planned.
+  [[nodiscard]] const View& view() const;
   [[nodiscard]] bool has_deaths() const;
   // Whether attaches, leaves or users' changes wait.
   [[nodiscard]] bool has_bulk() const;

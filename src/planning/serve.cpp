@@ -168,6 +168,12 @@ class Server {
     return {};
   }
 
+  Result<> carry_out(const Request& request, const Surrender& surrender) {
+    batch_.writer().add(
+        {.surrendered = Surrender{surrender.after, surrender.through, request.node}});
+    return {};
+  }
+
   PlannerState& state_;
   const Directory& directory_;
   const Planner::Moment& moment_;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "sim/daemon.hpp"
+#include "sim/lease_check.hpp"
 #include "sim/ledger.hpp"
 #include "sim/set_model.hpp"
 
@@ -73,6 +74,7 @@ class Cluster {
   [[nodiscard]] Timeline& timeline() { return timeline_; }
   [[nodiscard]] Network& network() { return network_; }
   [[nodiscard]] Ledger& ledger() { return ledger_; }
+  [[nodiscard]] LeaseCheck& leases() { return leases_; }
   [[nodiscard]] const SetModel& sets() const { return sets_; }
 
   // Whether a `pset hold` is in force.
@@ -98,6 +100,7 @@ class Cluster {
   Network network_;
   Ledger ledger_;
   SetModel sets_;
+  LeaseCheck leases_;
   bool held_ = false;
   size_t retired_ = 0;  // seats, by operators
   std::vector<Host> first_hosts_;

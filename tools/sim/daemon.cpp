@@ -124,6 +124,7 @@ void Daemon::resume() {
 
 void Daemon::skew_clock(int64_t rate, Duration jump) {
   clock_.skew(timeline_.now(), rate, jump);
+  if (rate != Clock::kTrueRate || jump != 0s) cluster_.leases().excuse_all();
   cluster_.reach_changed();
   if (running()) local_->clock_changed();
   wake();
@@ -204,6 +205,7 @@ void Daemon::step() {
   for (Send& message : effects.sends) send(std::move(message));
   for (const Address address : effects.probes) probe(machine_at(address));
   if (!giant) local_->after_flush(now(), effects);
+  if (!giant) cluster_.leases().shown(timeline_.now(), machine_, clock_, node_->lease());
   if (effects.write) begin_write(std::move(*effects.write));
   if (effects.stop) return exit(*effects.stop);
 

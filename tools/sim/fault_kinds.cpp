@@ -87,6 +87,20 @@ void Faults::cut_one_way(const Machines& victims) {
   cut_for_a_while(outward ? victims : others, outward ? others : victims, false);
 }
 
+// The delay grows by such small steps that no single beat looks late.
+void Faults::fill_queue(const Machines& victims) {
+  constexpr int kSteps = 100;
+  const bool inbound = random_.chance(0.5);
+  const Duration deepest = random_.between(100ms, 2s);
+  const Duration step = random_.between(5ms, 80ms);
+  for (int count = 1; count <= 2 * kSteps; ++count) {
+    const Duration wait = count == 2 * kSteps ? 0s : deepest * std::min(count, kSteps) / kSteps;
+    later(step * count, [=, this] {
+      for (const Machine machine : victims) cluster_.network().set_queue(machine, inbound, wait);
+    });
+  }
+}
+
 void Faults::cut_some_links(const Machines& victims) {
   const size_t count = random_.between(1, cluster_.size());
   cut_for_a_while(victims, random_.sample(cluster_.all_but(victims), count), random_.chance(0.7));

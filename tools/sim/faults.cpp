@@ -40,6 +40,7 @@ const Faults::Kind Faults::kKinds[] = {
     {"black out, and recover", &Faults::black_out_and_recover, false},
     {"partition", &Faults::partition, false},
     {"cut one way", &Faults::cut_one_way, false},
+    {"fill a queue", &Faults::fill_queue, false},
     {"cut some links", &Faults::cut_some_links, false},
     {"flap", &Faults::flap_links, false},
     {"network storm", &Faults::storm, false},

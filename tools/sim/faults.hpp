@@ -62,6 +62,7 @@ class Faults {
   void pause(const Machines& victims);
   void partition(const Machines& victims);
   void cut_one_way(const Machines& victims);
+  void fill_queue(const Machines& victims);
   void cut_some_links(const Machines& victims);
   void flap_links(const Machines& victims);
   void narrow_path(const Machines& victims);

@@ -28,6 +28,9 @@ std::optional<Duration> Network::delay(Machine from, Machine to) {
   Duration delay = latency_ + Duration(hash_number(from, to) % latency_.count());
   if (weather_.jitter > 0s) delay += random_.between(0s, weather_.jitter);
   if (random_.chance(weather_.stragglers)) delay += random_.spread(10ms, kLongestStraggle);
+  for (const auto& end : {std::pair(from, false), std::pair(to, true)}) {
+    if (const auto queue = queues_.find(end); queue != queues_.end()) delay += queue->second;
+  }
   return delay;
 }
 
@@ -39,6 +42,7 @@ Network::CutId Network::cut(const Machines& from, const Machines& to, bool both_
 void Network::mend_all() {
   cuts_.clear();
   narrow_.clear();
+  queues_.clear();
 }
 
 void Network::set_narrow(Machine machine, bool narrow) {
@@ -47,6 +51,11 @@ void Network::set_narrow(Machine machine, bool narrow) {
   } else {
     narrow_.erase(machine);
   }
+}
+
+void Network::set_queue(Machine machine, bool inbound, Duration wait) {
+  queues_[{machine, inbound}] = wait;
+  has_had_stragglers_ = true;
 }
 
 bool Network::passes(Machine from, Machine to) const {

@@ -54,6 +54,9 @@ class Network {
   void set_narrow(Machine machine, bool narrow);
   [[nodiscard]] bool is_narrow(Machine machine) const { return narrow_.contains(machine); }
 
+  // Whatever goes to the machine waits so long in a queue; or whatever it sends.
+  void set_queue(Machine machine, bool inbound, Duration wait);
+
  private:
   struct Cut {
     std::vector<bool> from;
@@ -68,6 +71,7 @@ class Network {
   std::map<CutId, Cut> cuts_;
   CutId last_cut_ = 0;
   std::set<Machine> narrow_;
+  std::map<std::pair<Machine, bool>, Duration> queues_;
 };
 
 }  // namespace pset::sim

@@ -9,8 +9,9 @@ constexpr Duration kKeepersInterval = 500ms;
 constexpr size_t kMailInTheRing = 4;
 constexpr double kShareOverrun = 0.01;  // of entries: gone from shared memory before they are read
 
-constexpr const char* kCallNames[] = {"join", "leave",   "end",     "latest", "lookup", "wait",
-                                      "meet", "rebuild", "publish", "commit", "offer"};
+constexpr const char* kCallNames[] = {"join",    "leave",  "end",   "latest",
+                                      "lookup",  "wait",   "meet",  "rebuild",
+                                      "publish", "commit", "offer", "surrender"};
 static_assert(std::size(kCallNames) == std::variant_size_v<Call>);
 
 std::string describe(const Answer& answer) {

@@ -1,0 +1,86 @@
+#include "node/lease_grantor.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "directory/id_set.hpp"
+
+namespace pset {
+namespace {
+
+template <class Visit>
+void for_each_member(const SetPointer& set, Visit visit) {
+  if (!set) return;
+  set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
+    if (!is_vacant(slot)) visit(holder(slot));
+  });
+}
+
+Bitmap nodes_ousted_by(const Batch& batch, const Directory& before, const View& after,
+                       Family family) {
+  if (before.live_count_of(family) == 0) return {};
+  std::set<std::string_view> changed;
+  for (const Change& change : batch.changes) {
+    for (const SetChange& set : change.sets) {
+      const bool renewal = !set.deleted && !set.whole && set.splices.empty();
+      if (!renewal && before.view().all_meetings(set.set.name) > 0) changed.insert(set.set.name);
+    }
+  }
+  Bitmap nodes;
+  for (const std::string_view name : changed) {
+    IdSet staying;
+    for_each_member(after.find(name), [&](ProcessId member) { staying.insert(member); });
+    for_each_member(before.view().find(name), [&](ProcessId member) {
+      if (staying.contains(member) || before.family_of(member) != family) return;
+      if (const auto process = before.process(member)) nodes.set(process->node);
+    });
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void LeaseGrantor::count(const Wave& beat, const Tally& tally) {
+  const Time began(beat.sent());
+  // Not `alive`, which a relay also sets for the reply to a beat that it has forgotten.
+  Grant grant{beat.id.number, clock_.real() - began, tally.yes};
+  grant.seats.merge(tally.assent);
+  for (const Admission& named : tally.incarnations) grant.unlisted.push_back(named.incarnation);
+  counted_[beat.id.number] = {began, std::move(grant)};
+}
+
+std::vector<Grant> LeaseGrantor::take_grants(Index applied) {
+  if (applied >= withheld_until_) withheld_ = {};
+  std::vector<Grant> grants;
+  for (auto& [beat, counted] : std::exchange(counted_, {})) {
+    Bitmap renewed;
+    (counted.grant.seats - withheld_).for_each([&, began = counted.began](NodeId node) {
+      if (last_granted(node) >= began) return;
+      last_granted(node) = began;
+      renewed.set(node);
+    });
+    if (renewed.empty()) continue;
+    counted.grant.seats = std::move(renewed);
+    grants.push_back(std::move(counted.grant));
+  }
+  return grants;
+}
+
+std::optional<Ousted> LeaseGrantor::oust(Index entry, const Batch& batch, const Directory& before,
+                                         const View& after) {
+  Bitmap nodes = nodes_ousted_by(batch, before, after, family_);
+  if (nodes.empty()) return std::nullopt;
+  Time last = elected_at_;
+  nodes.for_each([&](NodeId node) { last = std::max(last, last_granted(node)); });
+  withheld_ = nodes;
+  withheld_until_ = entry;
+  const Duration left = last + settings_.lease_with_margin() - clock_.real();
+  return Ousted{std::move(nodes), std::max(left, Duration())};
+}
+
+Time& LeaseGrantor::last_granted(NodeId node) {
+  if (node.value >= granted_.size()) granted_.resize(node.value + 1);
+  return granted_[node.value];
+}
+
+}  // namespace pset

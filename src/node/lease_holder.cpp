@@ -1,0 +1,55 @@
+#include "node/lease_holder.hpp"
+
+#include <algorithm>
+
+namespace pset {
+namespace {
+
+constexpr size_t kMostArrivals = 16;  // more beats than a coordinator takes replies to
+constexpr size_t kMostRenewals = 64;
+
+}  // namespace
+
+void LeaseHolder::note_arrival(Time real, const Wave& wave) {
+  const auto* beat = std::get_if<Beat>(&wave.question);
+  if (!beat || !beat->routine) return;
+  // A second copy of a beat may come long after the reply to the first.
+  if (!arrivals_.empty() && std::pair(beat->log.term, wave.id.number) <=
+                                std::pair(arrivals_.back().term, arrivals_.back().beat.number)) {
+    return;
+  }
+  const Membership& membership = log_.membership();
+  const auto self = membership.self();
+  const bool listed = self && membership.latest().incarnation(*self) == membership.incarnation() &&
+                      membership.index() <= std::min(beat->roster_index, log_.matched());
+  if (arrivals_.size() == kMostArrivals) arrivals_.pop_front();
+  arrivals_.push_back({beat->log.term, wave.id, real, listed});
+}
+
+void LeaseHolder::renew(Incarnation origin, const Bulletin& bulletin) {
+  const Membership& membership = log_.membership();
+  const auto self = membership.self();
+  for (const Grant& grant : bulletin.grants) {
+    if (!self || !grant.seats.test(*self)) continue;
+    const auto arrival = std::ranges::find(arrivals_, WaveId{origin, grant.beat}, &Arrival::beat);
+    if (arrival == arrivals_.end()) continue;
+    if (!arrival->listed && std::ranges::count(grant.unlisted, membership.incarnation()) == 0)
+      continue;
+    // The beat came before its reply was heard, so this is no later than its true start.
+    const Time began = arrival->at - grant.round_trip;
+    add({bulletin.upheaval, began + settings_.lease()});
+  }
+}
+
+void LeaseHolder::add(Renewal renewal) {
+  if (renewals_.size() == kMostRenewals) renewals_.pop_back();
+  renewals_.push_back(renewal);
+}
+
+void LeaseHolder::flush(Index applied) {
+  for (; !renewals_.empty() && renewals_.front().needs <= applied; renewals_.pop_front()) {
+    until_ = std::max(until_, renewals_.front().until);
+  }
+}
+
+}  // namespace pset

@@ -1,0 +1,161 @@
+// When a node has its lease, and how long the others wait for it. LeaseCheck is on throughout.
+#include "stage.hpp"
+
+namespace pset::sim {
+namespace {
+
+// Five ranks have met, one on each node. The parameter is how far into a beat the fault comes.
+class Leases : public testing::TestWithParam<int> {
+ protected:
+  Leases() {
+    std::vector<Pending> meetings;
+    meetings.reserve(ranks.size());
+    for (Process* rank : ranks) meetings.push_back(stage.start(*rank, RebuildCall{"ocean"}));
+    for (const Pending& meeting : meetings) EXPECT_EQ(stage.finish(meeting).status, PSET_OK);
+    stage.run_for(3s + GetParam() * 1ms);
+  }
+
+  Lease lease(Machine machine) { return stage.daemon(machine).node().lease(); }
+  Duration left(Machine machine) { return lease(machine).until - stage.daemon(machine).now(); }
+  Duration wait(Machine machine) {
+    return std::max(lease(machine).clear_at - stage.daemon(machine).now(), Duration());
+  }
+
+  void await_version(Machine machine, uint64_t version) {
+    ASSERT_TRUE(stage.eventually([&] {
+      return stage.daemon(machine).node().directory().view().last_version("ocean").value >= version;
+    }));
+  }
+  void declare_dead(Machine machine) {
+    const uint64_t version = stage.version("ocean");
+    stage.population.excuse(machine);
+    stage.staff.submit(other, DeclareDead{Drain{NodeId(machine)}.nodes()});
+    await_version(other, version + 1);
+  }
+  void hold() {
+    stage.staff.submit(other, Hold{true});
+    ASSERT_TRUE(stage.eventually([&] { return stage.cluster.held(); }));
+  }
+  void expect_leases_for(Duration span, const Machines& machines) {
+    for (Duration passed{}; passed < span; passed += 5ms) {
+      stage.run_for(5ms);
+      for (const Machine machine : machines) ASSERT_GT(left(machine), 0s) << "n" << machine;
+    }
+  }
+
+  Stage stage{{.nodes = 5}, ocean_of(5)};
+  std::vector<Process*> ranks = stage.attach_ranks(5);
+  Machines all = stage.cluster.all_but({});
+  Machine chief = stage.coordinator();
+  Machine victim = stage.leaves().at(0);
+  Machine other = stage.leaves().at(1);
+};
+INSTANTIATE_TEST_SUITE_P(Phases, Leases, testing::Values(0, 35, 70));
+
+TEST_P(Leases, LastThroughACutWithinTheRideThrough) {
+  for (const Machine machine : {victim, chief}) {
+    const Network::CutId cut = stage.cluster.isolate({machine});
+    expect_leases_for(500ms, all);
+    stage.cluster.mend(cut);
+    expect_leases_for(3s, all);
+  }
+}
+
+TEST_P(Leases, LastThroughAnElectionOnSlowDisks) {
+  for (const Machine machine : all) stage.daemon(machine).set_sync_time(150ms);
+  stage.power_off(chief);
+  expect_leases_for(3s, stage.cluster.all_but({chief}));
+}
+
+TEST_P(Leases, EndOnANodeThatHearsButIsNotHeardAndComeBackWithItsReplies) {
+  hold();
+  const Network::CutId cut = stage.cluster.cut({victim}, stage.cluster.all_but({victim}), false);
+  stage.run_for(Settings().lease());
+  EXPECT_LE(left(victim), 0s);
+  stage.cluster.mend(cut);
+  EXPECT_TRUE(stage.eventually([&] { return left(victim) > 1s; }));
+}
+
+TEST_P(Leases, EndOnTheCoordinatorsSideOfACut) {
+  hold();
+  stage.cluster.isolate({chief, victim});
+  stage.run_for(Settings().lease());
+  EXPECT_LE(std::max(left(chief), left(victim)), 0s);
+}
+
+TEST_P(Leases, LastOnANodeWhoseRepliesComeSeveralBeatsLate) {
+  hold();
+  stage.cluster.network().set_queue(victim, true, 400ms);
+  expect_leases_for(5s, all);
+}
+
+TEST_P(Leases, GoToADaemonThatHasRestartedOnAFullDisk) {
+  stage.kill_daemon(victim);
+  stage.daemon(victim).set_disk_full(true);
+  stage.daemon(victim).start();
+  stage.run_for(1s);
+  expect_leases_for(5s, all);
+}
+
+TEST_P(Leases, TheWaitForASilentNodeCountsFromItsLastReply) {
+  const Time struck = stage.daemon(other).now();
+  stage.power_off(victim);
+  await_version(other, 2);
+  EXPECT_GT(lease(other).clear_at - struck, 1600ms);
+  EXPECT_LT(lease(other).clear_at - struck, 1800ms);
+}
+
+TEST_P(Leases, ANodeThatIsDeclaredDeadWhileItIsHeardIsWaitedForInFull) {
+  declare_dead(victim);
+  EXPECT_GE(wait(other), left(victim) + LeaseCheck::kGap);
+}
+
+TEST_P(Leases, NeitherAnotherChangeNorAnElectionMovesTheWait) {
+  declare_dead(victim);
+  stage.run_for(200ms);
+  const Time clear_at = lease(other).clear_at;
+  stage.publish(*ranks[other], create("ice"));
+  stage.kill_daemon(chief);
+  stage.daemon(chief).start();
+  stage.publish(*ranks[other], create("land"));
+  stage.run_for(200ms);
+  EXPECT_GT(wait(other), 0s);
+  EXPECT_LT(abs(lease(other).clear_at - clear_at), 1ms);
+}
+
+TEST_P(Leases, ADaemonThatReplaysAnOldRepairDoesNotWaitAgain) {
+  declare_dead(victim);
+  stage.run_for(2s);
+  stage.kill_daemon(other);
+  stage.daemon(other).start();
+  ASSERT_TRUE(stage.eventually([&] { return left(other) > 0s; }));
+  EXPECT_EQ(wait(other), 0s);
+}
+
+TEST_P(Leases, ATotalRestartForgetsNoWait) {
+  declare_dead(victim);
+  stage.run_for(200ms);
+  const Time clear_at = lease(other).clear_at;
+  stage.restart_all_daemons();
+  await_version(other, 2);
+  EXPECT_GE(stage.daemon(other).now() + wait(other), clear_at);
+}
+
+TEST_P(Leases, ASurrenderEndsTheWaitOnlyForItsOwnNodeAndEntries) {
+  Process& launcher = stage.observer(victim);
+  const Index before = lease(other).index;
+  declare_dead(victim);
+  const Index through = lease(other).index;
+  const auto wait_after = [&](Process& process, Surrender surrender) {
+    EXPECT_EQ(stage.call(process, SurrenderCall{surrender}).status, PSET_OK);
+    stage.run_for(10ms);
+    return wait(other);
+  };
+  EXPECT_GT(wait_after(*ranks[other], {before, through, NodeId(victim)}), 1s);
+  EXPECT_GT(wait_after(launcher, {Index(), before}), 1s);
+  EXPECT_GT(wait_after(launcher, {through, through.next()}), 1s);
+  EXPECT_EQ(wait_after(launcher, {before, through}), 0s);
+}
+
+}  // namespace
+}  // namespace pset::sim

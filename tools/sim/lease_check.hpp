@@ -1,0 +1,44 @@
+// Checks in true time that the lease of an ousted process's node is over before any daemon takes it
+// to be. Every process counts as a launcher's slot.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/lease.hpp"
+#include "sim/clock.hpp"
+#include "sim/ledger.hpp"
+#include "sim/set_model.hpp"
+
+namespace pset::sim {
+
+class LeaseCheck {
+ public:
+  // As promised, between the last old rank and the first new one.
+  static constexpr Duration kGap = 200ms;
+
+  // For each entry in turn, when `ledger` and `sets` have just taken it.
+  void committed(const Applied& applied, const Ledger& ledger, const SetModel& sets);
+  // What a daemon tells its launcher at the true time `now`.
+  void shown(Time now, Machine machine, const Clock& clock, const Lease& lease);
+  // The promise assumes that clocks keep time.
+  void excuse_all() { excused_ = true; }
+
+ private:
+  struct Ousting {
+    Index entry;
+    Machine machine = 0;
+    Time held_until;         // by a lease that its daemon showed without that entry
+    Time clear_at = kNever;  // the earliest that a daemon has shown with it
+  };
+
+  bool excused_ = false;
+  std::map<std::string, std::map<uint32_t, Machine>> members_;  // by set
+  std::set<std::string> met_;
+  std::map<Machine, Time> held_until_;  // under any of its daemons
+  std::map<Machine, Lease> last_shown_;
+  std::vector<Ousting> oustings_;
+};
+
+}  // namespace pset::sim
