@@ -89,9 +89,12 @@ struct Bulletin {
   Bitmap may_stop;        // signalled daemons without which there is still a majority
   std::vector<Grant> grants;
   Duration lease_left{};  // the most of any Ousted up to `upheaval`
+  Duration wall_time{};   // at which a routine beat began: see ClockLead
+  Duration round_trip{};  // of recent beats
 
   PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
-              startup_spent, unbacked, ended_by, upheaval, voteless, may_stop, grants, lease_left)
+              startup_spent, unbacked, ended_by, upheaval, voteless, may_stop, grants, lease_left,
+              wall_time, round_trip)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

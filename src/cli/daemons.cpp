@@ -180,6 +180,7 @@ Result<> submit_end(const fs::path& dir, const End& end, Duration patience,
     Result<> ended = find_daemon(dir).and_then([&](const Daemon& daemon) -> Result<> {
       if (daemon.status.ended || job.value_or(daemon.status.job) != daemon.status.job) return {};
       job = daemon.status.job;
+      if (daemon.status.ending && end.status == 0) return {};
       if (!daemon.status.in_touch) return fail(PSET_NO_QUORUM, "it has no quorum");
       return admin::call(daemon.dir, admin::Submit{end}).map([](const auto&) {});
     });

@@ -15,7 +15,7 @@ Result<Call> end_call(int status, const char* reason) {
     return fail(PSET_BAD_ARGUMENT, "the reason has {} bytes, and the limit is {}", text.size(),
                 kMaxReasonBytes);
   }
-  return EndCall{{status, std::string(text)}};
+  return EndCall{{status, std::string(text), true}};
 }
 
 Result<Call> lookup_call(const char* name, uint64_t version, bool history) {
@@ -117,7 +117,8 @@ pset_status attach(const pset_options* options, pset_process** process, Join joi
     Result<ResolvedOptions> resolved = resolve_options(options);
     if (!resolved) return tl::unexpected(resolved.error());
     return link_to(resolved->directory).map([&](std::shared_ptr<DaemonLink>&& link) {
-      auto fresh = std::make_unique<pset_process>(pset_process{LinkHandle(link), std::make_shared<Member>()});
+      auto fresh = std::make_unique<pset_process>(
+          pset_process{LinkHandle(link), std::make_shared<Member>()});
       link->attach(*fresh->member, std::move(resolved->attach));
       *process = fresh.release();
     });
@@ -298,9 +299,7 @@ void pset_cancel(pset_request* request) {
   const std::unique_ptr<pset_request> cancelled(request);
   if (!request) return;
   guarded([&] {
-    return check_process(&request->process).map([&] {
-      request->link->cancel(request->call);
-    });
+    return check_process(&request->process).map([&] { request->link->cancel(request->call); });
   });
 }
 

@@ -26,8 +26,11 @@ struct Visit {
   bool informed = false;          // as in an Arrival
   bool former = false;            // it was made under an id that the attachment has given up
   bool in_doubt = false;          // it may have held in entries that will never come
+  int64_t order = 0;              // as in an Arrival
 
-  [[nodiscard]] Arrival arrival() const { return {set, meeting, {}, value, foretold, informed}; }
+  [[nodiscard]] Arrival arrival() const {
+    return {set, meeting, {}, value, foretold, informed, order};
+  }
 };
 
 // At most one visit, and one waiting call, for each name.

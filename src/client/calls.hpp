@@ -36,6 +36,7 @@ struct Attachment {
   uint64_t promise = 0;  // the last that a check has made it: see Forewarning
   Duration away{};       // see Absentees
   Duration unheard{};    // since its last manual heartbeat
+  int64_t order = 0;     // of the values that it brings to meetings: see take_least()
 };
 using AttachmentPointer = std::shared_ptr<Attachment>;
 

@@ -195,6 +195,7 @@ void Client::apply(const Change& change) {
     joining_.erase(outcome.request);
   }
   if (const auto& end = change.end) {
+    session_.ended_by_program = end->by_program;
     shut(ended(end->status, describe_end(*end)));
   }
 }

@@ -203,6 +203,7 @@ void Client::arrive(Time now, Attachment& attachment, const Set& set, int64_t va
 }
 
 void Client::visit(Time now, Attachment& attachment, Visit visit) {
+  visit.order = attachment.order;
   if (session_.stage == Session::Stage::kWelcomed) {
     gatherings_.add(now, visit.arrival(), attachment.id);
   }

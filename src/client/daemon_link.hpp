@@ -107,6 +107,7 @@ class DaemonLink {
   // Whether new attachments should get a new link.
   [[nodiscard]] bool is_spent();
   [[nodiscard]] bool has_strays();
+  [[nodiscard]] bool is_ended_by_program();
   // In the child of a fork, where no lock can be taken.
   void disown();
   [[nodiscard]] bool is_disowned() const { return disowned_; }

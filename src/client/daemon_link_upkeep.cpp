@@ -186,6 +186,11 @@ bool DaemonLink::is_spent() {
   return client_.session().closed.has_value();
 }
 
+bool DaemonLink::is_ended_by_program() {
+  const Lock lock(mutex_);
+  return client_.session().ended_by_program;
+}
+
 void DaemonLink::disown() {
   disowned_ = true;
   serving_ = false;

@@ -19,6 +19,7 @@ struct Session {
   std::string trouble = "the daemon has not been reached yet";  // while disconnected
   std::optional<Answer> closed;                                 // why nothing will ever come again
 
+  bool ended_by_program = false;  // as in the End
   JobId job;
   std::vector<std::string> layout_names;
   Duration process_timeout = std::chrono::seconds(1);

@@ -39,6 +39,10 @@ class LocalServer::Server {
 
   void keep_strangers_waiting(bool waiting) { desk_.keep_strangers_waiting(waiting); }
 
+  void watch_attaches(std::function<void(ProcessId, pid_t)> watcher) {
+    on_attach_ = std::move(watcher);
+  }
+
   void before_flush(Time now) {
     if (now >= pulses_checked_ + pulse_check_interval()) check_pulses(now);
     // Out of descriptors, the listener stays readable. It rests until the next check of pulses.
@@ -242,7 +246,10 @@ class LocalServer::Server {
       const LocalConnection* connection = find(id);
       return connection ? connection->reached() : Index();
     };
-    return {is_debugged, tie, is_gone, read_boot_id(), reached};
+    const auto lives_in = [this](ProcessId process, ConnectionId id) {
+      if (const LocalConnection* connection = find(id)) on_attach_(process, connection->peer());
+    };
+    return {is_debugged, tie, is_gone, read_boot_id(), reached, lives_in};
   }
 
   [[nodiscard]] LocalConnection* find(ConnectionId id) const {
@@ -270,6 +277,7 @@ class LocalServer::Server {
   std::optional<Index> bequeathed_to_;
   bool bequest_is_full_ = false;
   ConnectionQuota quota_;
+  std::function<void(ProcessId, pid_t)> on_attach_ = [](ProcessId, pid_t) {};
   std::string refusal_;
   bool exhausted_ = false;
 };
@@ -299,6 +307,10 @@ void LocalServer::after_flush(Time now, const Effects& effects) {
 }
 
 void LocalServer::keep_strangers_waiting(bool waiting) { server_->keep_strangers_waiting(waiting); }
+
+void LocalServer::watch_attaches(std::function<void(ProcessId, pid_t)> watcher) {
+  server_->watch_attaches(std::move(watcher));
+}
 
 std::string LocalServer::take_refusal() { return server_->take_refusal(); }
 

@@ -31,6 +31,8 @@ class LocalServer {
 
   // As the Desk's.
   void keep_strangers_waiting(bool waiting);
+  // `watcher` is told of each attach, and of each return to this daemon, before the process is.
+  void watch_attaches(std::function<void(ProcessId, pid_t)> watcher);
   [[nodiscard]] Index last_read(ProcessId process) const;
 
   // Runs timers, and hands the node what processes have asked for.

@@ -64,10 +64,16 @@ Result<> NodeRunner::read_log(DirectoryLock lock) {
 }
 
 Result<> NodeRunner::serve_processes() {
+  SupervisorServer& supervisors = supervisors_.emplace(
+      around_.loop, *node_, [this](ProcessId spare) { return local_->last_read(spare); });
   auto local = LocalServer::open(around_.loop, around_.options->dir, *node_);
   if (!local) return tl::unexpected(local.error());
   local_ = std::move(*local);
   disk_->keep_socket(kClientSocket, std::bind_front(&LocalServer::listen, local_.get()));
+  local_->watch_attaches(std::bind_front(&SupervisorServer::note_attach, &supervisors));
+  Result<> made = disk_->make_socket(supervision::kSocketName,
+                                     std::bind_front(&SupervisorServer::listen, &supervisors));
+  if (!made) return made;
   fences_.emplace(around_.loop, *node_);
   return disk_->make_socket(fence::kSocketName, std::bind_front(&FenceServer::listen, &*fences_));
 }
@@ -103,7 +109,7 @@ void NodeRunner::flush_node(Time now) {
   }
   send(now, effects.sends);
   if (effects.write) disk_->start(*effects.write);
-  if (const std::optional<End>& end = node_->directory().ended()) {
+  if (const std::optional<End>& end = node_->directory().concluded()) {
     // A scheduler may kill the daemon, or a script copy its log, as soon as the end is known.
     if (std::optional<Write> last = node_->last_write(now)) disk_->start(std::move(*last));
     disk_->record_end({node_->job(), end->status});
@@ -119,6 +125,7 @@ void NodeRunner::flush_node(Time now) {
   for (const Address target : effects.probes) probe(now, target);
 
   operations_->after_flush(now, effects);
+  if (supervisors_->step(now, effects)) news_ = true;
   heap_.after_flush(now, effects);
   for (const std::string& note : effects.notes) around_.logger.say(note);
   departure_.step(now, *node_, {fences_->is_in_use(), fences_->owes_result()});
@@ -133,8 +140,8 @@ void NodeRunner::watch_run(Time now, const Effects& effects) {
   const bool unsure = other_runs_.is_unsure(now, *node_);
   if (std::exchange(unsure_, unsure) != unsure) local_->keep_strangers_waiting(unsure);
   // An admission comes after any end that the job has had.
-  if (contested_ && node_->in_touch(now) && !node_->is_replaying() && !node_->directory().ended() &&
-      node_->status(now).good_standing) {
+  if (contested_ && node_->in_touch(now) && !node_->is_replaying() &&
+      !node_->directory().concluded() && node_->status(now).good_standing) {
     contested_ = false;
     disk_->withdraw_contest();
   }
@@ -176,8 +183,8 @@ Time NodeRunner::deadline() const {
   if (halted_) return transport_->deadline();
   if (news_) return Time();
   return std::min({node_->deadline(), local_->deadline(), fences_->deadline(),
-                   operations_->deadline(), transport_->deadline(), prober_.deadline(),
-                   disk_->deadline(), departure_.deadline()});
+                   supervisors_->deadline(), operations_->deadline(), transport_->deadline(),
+                   prober_.deadline(), disk_->deadline(), departure_.deadline()});
 }
 
 std::vector<Memory> NodeRunner::hot_memory() const {
@@ -196,6 +203,7 @@ void NodeRunner::halt() {
   disk_->halt();
   local_.reset();
   fences_.reset();
+  supervisors_.reset();
 }
 
 // ---- From the network ----

@@ -10,6 +10,7 @@
 #include "daemon/operations.hpp"
 #include "daemon/other_runs.hpp"
 #include "daemon/overrun_meter.hpp"
+#include "daemon/supervisor_server.hpp"
 #include "wire/prober.hpp"
 #include "wire/transport.hpp"
 
@@ -98,6 +99,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   std::unique_ptr<LocalServer> local_;
   std::optional<FenceServer> fences_;
   Departure departure_;
+  std::optional<SupervisorServer> supervisors_;
   Mender mender_;
   HeapTrimmer heap_;
   OverrunMeter meter_;

@@ -156,7 +156,10 @@ std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Ef
     if (Result<> checked = check(now, pending.action); !checked) return checked;
     pending.approved = true;
   }
-  if (node_.directory().ended()) return fail(PSET_ENDED, "the job has ended");
+  const auto* request = std::get_if<Request>(&pending.action);
+  const bool is_end = request != nullptr && std::holds_alternative<End>(request->action);
+  if (is_end ? node_.directory().concluded() : node_.directory().ended())
+    return fail(PSET_ENDED, "the job has ended");
   if (now < pending.give_up()) return std::nullopt;
   const Duration spent = now - pending.since;
   if (!pending.sent || spent >= pending.patience || !node_.in_touch(now))

@@ -46,7 +46,7 @@ bool OtherRuns::is_unsure(Time now, const Node& node) {
 Result<> OtherRuns::check_end(Time now, const Node& node) {
   was_empty_ = was_empty_ || node.job() == JobId();
   if (!was_empty_ || was_readable_ || seen_before_its_end_) return {};
-  if (!node.directory().ended()) {
+  if (!node.directory().concluded()) {
     // A daemon without a seat hears no beats.
     seen_before_its_end_ =
         std::exchange(caught_up_, false) && !node.is_replaying() && !node.status(now).self;

@@ -35,7 +35,9 @@ void add_directory(admin::Status& status, const Directory& directory) {
   status.held = directory.held();
   status.input = directory.input();
   status.drained = directory.drained();
-  status.ended = directory.ended();
+  status.ended = directory.concluded();
+  if (!status.ended) status.ending = directory.ended();
+  status.supervised = directory.job_status().awaited();
   directory.view().for_each([&](const SetPointer& set) {
     if (set->parents.empty()) status.vacant_ranks += set->members.vacancies();
     if (is_emptied(*set, directory)) status.emptied.push_back(set->id.name);

@@ -24,7 +24,9 @@ void Residents::claim(ConnectionId from, ProcessId process) {
   Resident& resident = residents_[process];
   resident.owner = from;
   pulsed_.insert(from);
-  if (live_.contains(process)) kernel_.tie(resident.attach, from);
+  if (!live_.contains(process)) return;
+  kernel_.tie(resident.attach, from);
+  kernel_.lives_in(process, from);
 }
 
 void Residents::release(ConnectionId from, ProcessId process) {
@@ -117,6 +119,7 @@ void Residents::admit(const Attached& attached) {
   } else {
     look_at_ = Time();
   }
+  kernel_.lives_in(attached.process, resident.owner);
 }
 
 bool Residents::is_of_another_boot(ProcessId process) const {

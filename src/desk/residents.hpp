@@ -24,6 +24,8 @@ struct Kernel {
   BootId boot;
   // The last entry that the connection's OS process has read; 0 if that is not known.
   std::function<Index(ConnectionId)> reached = [](ConnectionId) { return Index(); };
+  // Like `tie`, once the log has the process.
+  std::function<void(ProcessId, ConnectionId)> lives_in = [](ProcessId, ConnectionId) {};
 };
 
 class Residents {

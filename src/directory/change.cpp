@@ -30,4 +30,10 @@ void append(std::vector<Enlisted>& enlisted, ProcessId spare, ProcessId predeces
   enlisted.push_back({spare, predecessor});
 }
 
+std::optional<End> conclusion_in(const Change& change) {
+  if (change.status && (change.status->provisional || change.status->conclusion))
+    return change.status->conclusion;
+  return change.end;
+}
+
 }  // namespace pset

@@ -9,6 +9,7 @@
 
 #include "base/runs.hpp"
 #include "directory/attached.hpp"
+#include "directory/job_status.hpp"
 #include "directory/layout.hpp"
 #include "directory/request.hpp"
 
@@ -145,10 +146,14 @@ struct Change {
   Runs released;                   // launchers' slots that become spares again
   std::optional<Ousted> ousted;    // in the entry's first change
   std::optional<Surrender> surrendered;
+  std::optional<StatusChange> status;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
-              released, ousted, surrendered)
+              released, ousted, surrendered, status)
 };
+
+// The job's final status, if this change gives it.
+[[nodiscard]] std::optional<End> conclusion_in(const Change& change);
 
 // The directory's part of one log entry. Empty bytes decode to an empty batch.
 struct Batch {

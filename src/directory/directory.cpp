@@ -148,6 +148,7 @@ void Directory::apply_values(const Change& change) {
 
 Result<> Directory::apply_controls(const Change& change) {
   if (change.end && !ended_) ended_ = change.end;
+  if (change.status) job_status_.apply(*change.status);
   if (change.hold) held_ = change.hold->held;
   if (change.input) input_ = change.input;
   if (!change.drain) return {};

@@ -48,7 +48,13 @@ class Directory {
   [[nodiscard]] const std::optional<Disbanded>& disbanded() const { return disbanded_; }
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
+  // As processes are told. From then on no set changes, but the status may be provisional.
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
+  // The job's one status, after which its daemons go.
+  [[nodiscard]] const std::optional<End>& concluded() const {
+    return job_status_.was_provisional() ? job_status_.conclusion() : ended_;
+  }
+  [[nodiscard]] const JobStatus& job_status() const { return job_status_; }
   // Of what a launched world's rank 0 was last given to read; nothing if none had any input.
   [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
   // The last value that a meeting on this name agreed on, or that was kept for it, whether or not
@@ -123,13 +129,14 @@ class Directory {
   RunTable<uint32_t> outlived_sets_;  // 1 for the last members of deleted sets
   std::optional<InputMark> input_;
   std::map<std::string, Family> layout_families_;
+  JobStatus job_status_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
   PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
-                  disbanded_, outlived_sets_, input_, layout_families_)
+                  disbanded_, outlived_sets_, input_, layout_families_, job_status_)
 };
 
 }  // namespace pset

@@ -9,7 +9,7 @@ void Gatherings::add(Time now, const Arrival& arrival, ProcessId process) {
   const auto place = std::ranges::lower_bound(gathering.arrived, process.value);
   if (place != gathering.arrived.end() && *place == process.value) return;
   gathering.arrived.insert(place, process.value);
-  gathering.value = std::min(gathering.value, arrival.value);
+  take_least(gathering, arrival);
   gathering.foretold = arrival.foretold;
   gathering.informed |= arrival.informed;
   gathering.send_at = std::min(gathering.send_at, now + kLinger);
@@ -35,7 +35,7 @@ std::vector<Arrival> Gatherings::take_ready(Time now, const View& view, const Al
     if (guests && now < gathering.send_at && !gathering.complete(*guests, locals)) continue;
     gathering.send_at = kNever;
     ready.push_back({key.first, key.second, to_runs(gathering.arrived), gathering.value,
-                     gathering.foretold, gathering.informed});
+                     gathering.foretold, gathering.informed, gathering.order});
   }
   return ready;
 }

@@ -38,6 +38,7 @@ class Gatherings {
   struct Gathering {
     std::vector<uint32_t> arrived;  // ids, sorted
     int64_t value = PSET_NO_VALUE;
+    int64_t order = 0;
     Index foretold;
     bool informed = false;
     ProcessId awaited;  // a local member; every one below it has arrived

@@ -28,6 +28,8 @@ size_t weight_of(const Request& request) {
                edit.parents.size() * sizeof(SetName);
     }
   }
+  if (const auto* supervision = std::get_if<Supervision>(&request.action))
+    bytes += supervision->exits.size() * sizeof(RankExit);
   return bytes;
 }
 

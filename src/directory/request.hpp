@@ -80,7 +80,35 @@ struct Renew {
 struct End {
   int32_t status = 0;
   std::string reason;
-  PSET_FIELDS(status, reason)
+  // By pset_end, whose callers go on to write their results. An operator's end with a status other
+  // than 0 also cuts the wait for those short.
+  bool by_program = false;
+  PSET_FIELDS(status, reason, by_program)
+};
+
+// What would be lost with a supervisor (see job_status.hpp), in rising order.
+enum class Stake : uint8_t {
+  kNone,
+  kMembers,  // the work of its node's members, if it has any
+  kRanks,    // work that spares can do again, until the job has ended
+  kResults   // those of a process that has left the job, and so will not be replaced
+};
+
+// How a command that `pset task` ran has exited.
+struct RankExit {
+  Label label;
+  int32_t status = 0;  // 128 + the signal, if one killed it
+  Index last_read;     // if it came as a spare, and its daemon saw it die: the last entry it read
+  PSET_FIELDS(label, status, last_read)
+};
+
+// A daemon's word for all of its node's supervisors. It may be repeated.
+struct Supervision {
+  Stake stake = Stake::kNone;
+  bool died = false;  // one went without a report
+  std::optional<End> loss;
+  std::vector<RankExit> exits;
+  PSET_FIELDS(stake, died, loss, exits)
 };
 
 // Stops or resumes evictions for silence.
@@ -152,7 +180,7 @@ struct Request {
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
-               Surrender>
+               Surrender, Supervision>
       action;
   PSET_FIELDS(id, base, node, author, action)
 };
@@ -174,8 +202,18 @@ struct Arrival {
   // If they came on an Alarm: its entry. They count only for the version that this entry makes.
   Index foretold;
   bool informed = false;  // some of them had been given the version before they came
-  PSET_FIELDS(set, meeting, processes, value, foretold, informed)
+  int64_t order = 0;      // of `value`: see take_least()
+  PSET_FIELDS(set, meeting, processes, value, foretold, informed, order)
 };
+
+// A meeting returns the least of the values that have the lowest order. Only launchers give an
+// order, below 0: the cause of a world's end and its time don't both fit into a value.
+template <class Least>
+void take_least(Least& least, const Arrival& arrival) {
+  if (std::tie(arrival.order, arrival.value) >= std::tie(least.order, least.value)) return;
+  least.order = arrival.order;
+  least.value = arrival.value;
+}
 
 enum class Cause : uint8_t {
   kCrashed,  // its daemon saw it die, or it did not reattach

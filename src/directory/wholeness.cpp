@@ -113,6 +113,20 @@ std::vector<std::string> unformed_sets(const Directory& directory) {
   return names;
 }
 
+bool has_members_on(const Directory& directory, NodeId node) {
+  return std::ranges::any_of(directory.live_processes_on(node),
+                             [&](ProcessId id) { return !directory.processes().is_spare(id); });
+}
+
+bool may_hold_results(const Directory& directory, NodeId node) {
+  return directory.job_status().stake_of(node) == Stake::kResults ||
+         (directory.ended() && has_members_on(directory, node));
+}
+
+End loss_of_supervisor() {
+  return {kResultsLost, "results may be lost: nothing has reported how the processes exited"};
+}
+
 Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeeting>& stuck) {
   const View& view = directory.view();
   bool vacancy = std::ranges::any_of(stuck, [&](const StuckMeeting& meeting) {

@@ -22,6 +22,13 @@ namespace pset {
 // The layout's sets that still wait for their ranks.
 [[nodiscard]] std::vector<std::string> unformed_sets(const Directory& directory);
 
+// Live processes other than spares.
+[[nodiscard]] bool has_members_on(const Directory& directory, NodeId node);
+// Whether the job fails if the node's supervisors never report: no spare would do their work again.
+[[nodiscard]] bool may_hold_results(const Directory& directory, NodeId node);
+// The job's status then.
+[[nodiscard]] End loss_of_supervisor();
+
 enum class Hindrance : uint8_t {
   kNone,
   kVacancy,     // a failed rank has no spare, or members wait at a meeting for one that has left

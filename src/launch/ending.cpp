@@ -10,19 +10,31 @@ namespace {
 
 using Kind = Ending::Kind;
 
-constexpr Duration kTick{16};
-constexpr uint64_t kTicks = uint64_t{1} << 28;
-constexpr uint64_t kKinds = 16;
-static_assert(static_cast<uint64_t>(Kind::kOvertaken) == kKinds - 1);
-// No number is left for kDisconnected. It is packed as kAborted, with this precedence.
-constexpr uint64_t kDisconnectedPrecedence = 4;
-constexpr uint64_t kStatuses = 256;
+// A packed ending has the sign bit, and then its kind, its rank and its status.
+constexpr int kStatusBits = 32;
+constexpr int kRankBits = 23;
+static_assert(kMaxWorldSize <= 1U << kRankBits);
+constexpr int kTimeBits = 56;  // of an order; enough for microseconds since 1970
+
+// Logs up to format 5 have a value above 0: precedence, 28 bits of time, rank, kind and status.
+Ending unpack_format_5(uint64_t rest) {
+  constexpr uint64_t kDisconnectedPrecedence = 4;
+  const auto take = [&](int bits) { return std::exchange(rest, rest >> bits) % (1U << bits); };
+  Ending ending;
+  ending.status = static_cast<int32_t>(take(8));
+  ending.kind = static_cast<Kind>(take(4));
+  ending.rank = take(20);
+  take(28);
+  if (ending.kind == Kind::kAborted && rest == kDisconnectedPrecedence)
+    ending.kind = Kind::kDisconnected;
+  return ending;
+}
 
 // A rank's peers may notice that it was killed, and abort, before its own launcher does. So a kill
 // comes before every failure whatever the clocks say, and so does a version that made launchers
 // kill their ranks. SIGABRT and SIGPIPE are what those peers may die of, so they are ordered by
 // time like exits. Nothing else explains that the program is gone.
-uint64_t precedence(const Ending& ending) {
+int64_t precedence(const Ending& ending) {
   switch (ending.kind) {
     case Kind::kOutOfTouch:
       return 0;
@@ -36,7 +48,7 @@ uint64_t precedence(const Ending& ending) {
     case Kind::kExited:
       return ending.program_gone ? 1 : 3;
     case Kind::kDisconnected:  // any other failure explains it
-      return kDisconnectedPrecedence;
+      return 4;
     case Kind::kSuperseded:
       return 5;
     case Kind::kFinished:
@@ -91,27 +103,21 @@ std::string Ending::describe() const {
   }
 }
 
+int64_t Ending::order() const {
+  const int64_t time = std::clamp<int64_t>(wall_time.count(), 0, (int64_t{1} << kTimeBits) - 1);
+  return INT64_MIN + (precedence(*this) << kTimeBits) + time;
+}
+
 int64_t Ending::pack() const {
-  uint64_t value = precedence(*this);
-  value = value * kTicks + static_cast<uint64_t>(wall_time / kTick) % kTicks;
-  value = value * kMaxWorldSize + rank % kMaxWorldSize;
-  value =
-      value * kKinds + static_cast<uint64_t>(kind == Kind::kDisconnected ? Kind::kAborted : kind);
-  return static_cast<int64_t>(value * kStatuses + status);
+  const int64_t high = static_cast<int64_t>(kind) << kRankBits | rank % kMaxWorldSize;
+  return INT64_MIN | high << kStatusBits | static_cast<uint32_t>(status);
 }
 
 Ending Ending::unpack(int64_t value) {
-  auto rest = static_cast<uint64_t>(value);
-  const auto take = [&](uint64_t range) { return std::exchange(rest, rest / range) % range; };
-  Ending ending;
-  ending.status = take(kStatuses);
-  ending.kind = static_cast<Kind>(take(kKinds));
-  ending.rank = take(kMaxWorldSize);
-  ending.wall_time = kTick * static_cast<int64_t>(take(kTicks));
-  if (ending.kind == Kind::kAborted && rest == kDisconnectedPrecedence) {
-    ending.kind = Kind::kDisconnected;
-  }
-  return ending;
+  if (value >= 0) return unpack_format_5(value);
+  const auto high = static_cast<uint32_t>((value & INT64_MAX) >> kStatusBits);
+  return {static_cast<Kind>(high >> kRankBits), high % (1U << kRankBits),
+          static_cast<int32_t>(value)};
 }
 
 bool is_bad_end(int status, std::string_view reason) {

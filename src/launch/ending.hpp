@@ -1,5 +1,5 @@
 // Why a world ended, as one launcher saw it. Each launcher brings its ending to the next meeting as
-// its value, and a meeting returns the least value, so all learn the same cause: the one that
+// its value, and a meeting returns the first in order, so all learn the same cause: the one that
 // explains the others.
 #pragma once
 
@@ -35,9 +35,9 @@ struct Ending {
 
   Kind kind = Kind::kAbsent;
   uint32_t rank = 0;
-  uint8_t status = 0;    // as a shell gives it: 128 + the signal, if one killed the rank
-  Duration wall_time{};  // orders failures; pack() keeps it roughly, and only within 71 minutes
-  // An exit since the program can't start where it has run before. Only its precedence is packed.
+  int32_t status = 0;    // as a shell gives it: 128 + the signal, if one killed the rank
+  Duration wall_time{};  // by the coordinator's clock; only for order()
+  // An exit since the program can't start where it has run before. Only for order().
   bool program_gone = false;
 
   // It might not happen again, so the world is restarted.
@@ -47,6 +47,8 @@ struct Ending {
   // Follows a rank's name: "was killed by SIGSEGV".
   [[nodiscard]] std::string describe() const;
 
+  // Lower for one that explains the other, or else that came first.
+  [[nodiscard]] int64_t order() const;
   [[nodiscard]] int64_t pack() const;
   [[nodiscard]] static Ending unpack(int64_t value);
 };

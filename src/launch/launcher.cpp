@@ -5,7 +5,9 @@
 #include <sys/signalfd.h>
 
 #include "base/overloaded.hpp"
+#include "directory/job_status.hpp"
 #include "launch/crew.hpp"
+#include "launch/exit_status.hpp"
 #include "launch/interfaces.hpp"
 #include "launch/peer_watch.hpp"
 #include "launch/slots.hpp"
@@ -17,22 +19,33 @@ namespace {
 constexpr std::string_view kStranded =
     "most of the job's daemons have gone; it may have ended while this node was out of touch";
 
+void report_loss(const Output& output, SupervisorLink& supervision) {
+  if (std::string why = output.loss(); !why.empty())
+    supervision.note_loss({kResultsLost, std::move(why)});
+}
+
 class Launcher {
  public:
-  Launcher(const Plan& plan, Descriptor signals, Scratch& scratch, Output& output,
-           const InputSource& input)
+  Launcher(const Plan& plan, const Descriptor& signals, Scratch& scratch, Output& output,
+           const InputSource& input, SupervisorLink& supervision)
       : plan_(plan),
-        signals_(std::move(signals)),
+        signals_(signals),
         output_(output),
+        supervision_(supervision),
         machine_(plan.policy),
         crew_(plan, scratch, output, input, events_),
         peers_(plan) {}
 
-  Result<int> run() {
+  // As processes were told, if the job has ended.
+  [[nodiscard]] std::optional<int> ended_with() const { return ended_with_; }
+
+  Result<Quit> run() {
     Result<std::unique_ptr<Slots>> slots = Slots::open(plan_, events_);
     if (!slots) return tl::unexpected(slots.error());
     slots_ = std::move(*slots);
     while (true) {
+      report_loss(output_, supervision_);
+      supervision_.serve(current_time());
       slots_->serve(current_time());
       crew_.serve(current_time());
       if (peers_.is_stranded()) events_.emplace_back(Unfit{fmt::format(kStranded)});
@@ -41,7 +54,7 @@ class Launcher {
       if (crew_.restore_files()) events_.emplace_front(FilesRemoved{});
       events_.emplace_back(Tick{slots_->touch_until()});
       const bool acted = decide();
-      if (status_) return *status_;
+      if (quit_) return *quit_;
       if (std::exchange(suspending_, false)) suspend_self();
       if (!acted) wait();
     }
@@ -51,9 +64,10 @@ class Launcher {
   // True if anything was done, which may have made more to do.
   bool decide() {
     bool acted = false;
-    for (; !events_.empty() && !status_; events_.pop_front()) {
-      const Clocks clocks{current_time(), std::chrono::duration_cast<Duration>(
-                                              std::chrono::system_clock::now().time_since_epoch())};
+    for (; !events_.empty() && !quit_; events_.pop_front()) {
+      if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
+      const Time now = current_time();
+      const Clocks clocks{now, now.time_since_epoch() + supervision_.notice().clock_offset};
       for (const Effect& effect : machine_.step(clocks, std::move(events_.front()))) {
         carry_out(effect);
         acted = true;
@@ -79,7 +93,7 @@ class Launcher {
                    [&](Quit quit) {
                      if (quit.job_over) crew_.spare_detached();
                      if (quit.orderly) slots_->leave();
-                     status_ = quit.status;
+                     quit_ = quit;
                    },
                },
                effect);
@@ -92,6 +106,7 @@ class Launcher {
     crew_.watch(poller);
     poller.add(signals_.get(), [this] { take_signals(); });
     poller.add(slots_->descriptor(), [] {});
+    poller.add(supervision_.descriptor(), [] {});
     poller.run(std::min(kTickInterval, crew_.longest_wait(current_time())));
   }
 
@@ -104,15 +119,17 @@ class Launcher {
   }
 
   const Plan& plan_;
-  Descriptor signals_;
+  const Descriptor& signals_;
   Output& output_;
+  SupervisorLink& supervision_;
   std::deque<Event> events_;
   Machine machine_;
   Crew crew_;
   PeerWatch peers_;
   Interfaces interfaces_;
   std::unique_ptr<Slots> slots_;
-  std::optional<int> status_;
+  std::optional<int> ended_with_;
+  std::optional<Quit> quit_;
   bool suspending_ = false;  // once the machine has stopped the ranks
 };
 
@@ -135,17 +152,23 @@ Result<Descriptor> open_shared_file(const Plan& plan) {
   return file;
 }
 
-Result<int> run_with(const Plan& plan, Descriptor signals, const Descriptor& shared) {
+Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descriptor& shared) {
   return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
     const int lock = plan.shared_file.empty() ? -1 : shared.get();
     return Output::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Output> output) {
-      const InputSource input(shared);
-      const Result<int> status = Launcher(plan, std::move(signals), *scratch, *output, input).run();
+      auto input = std::make_unique<InputSource>(shared);
+      SupervisorLink supervision(plan.dir, Stake::kMembers);
+      auto launcher =
+          std::make_unique<Launcher>(plan, signals, *scratch, *output, *input, supervision);
+      const Result<Quit> quit = launcher->run();
+      const std::optional<int> ended_with = launcher->ended_with();
+      launcher.reset();
+      input.reset();
       scratch.reset();  // before the output is waited for
-      const bool whole = output->finish();
-      return status.map([&](int code) {
-        return whole || (code > 0 && code < status_for(0)) ? code : kOutputLost;
-      });
+      output->finish();
+      report_loss(*output, supervision);
+      return quit.and_then(
+          [&](Quit how) { return await_exit_status(plan, supervision, how, ended_with, signals); });
     });
   });
 }
@@ -158,7 +181,7 @@ Result<int> run_launcher(const Plan& plan) {
   raise_file_limit();  // each slot takes six
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
     return open_shared_file(plan).and_then(
-        [&](const Descriptor& shared) { return run_with(plan, std::move(signals), shared); });
+        [&](const Descriptor& shared) { return run_with(plan, signals, shared); });
   });
 }
 

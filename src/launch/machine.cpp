@@ -247,7 +247,7 @@ void Machine::note(Ending ending, Duration ago) {
     if (!excused_ && (ending.is_failure() || ending.is_crash())) excused_ = ending;
     ending.kind = Kind::kOutOfTouch;
   }
-  if (ending.pack() < ending_.pack()) ending_ = ending;
+  if (ending.order() < ending_.order()) ending_ = ending;
 }
 
 void Machine::fail(const Ending& ending, Duration ago) {

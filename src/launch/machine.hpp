@@ -84,6 +84,7 @@ struct JobEnded {
   int status = 0;
   std::string message;
   bool in_our_world = false;  // the running one was the job's last
+  bool by_program = false;    // with pset_end, and not by an operator
 };
 
 // The node can't take part any more.

@@ -41,12 +41,15 @@ Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock)
       });
 }
 
-bool Output::finish() {
+void Output::finish() {
   slots_.clear();
   finishing_ = true;
   own_errors_ = {};
   if (thread_.joinable()) thread_.join();
-  return !complained_ && !lost_;
+}
+
+std::string Output::loss() const {
+  return loss_.empty() && complained_ ? "output was lost" : loss_;
 }
 
 Result<Output::Outlets> Output::assign(size_t slot, uint32_t rank) {
@@ -62,7 +65,9 @@ void Output::say(std::string_view text) const {
 }
 
 void Output::note_loss(std::string_view why) {
-  if (!std::exchange(lost_, true)) say(fmt::format("output may be lost: {}", why));
+  if (!loss_.empty()) return;
+  loss_ = fmt::format("output may be lost: {}", why);
+  say(loss_);
 }
 
 // The old channels may still hold another rank's lines. Their end wakes the thread.
@@ -195,7 +200,7 @@ bool Output::take_turn(int target) {
 }
 
 void Output::deliver(int target, std::string_view bytes) {
-  if (write_all(target, bytes) || errno == EPIPE || std::exchange(complained_, true)) return;
+  if (write_all(target, bytes) || errno == EPIPE || complained_.exchange(true)) return;
   write_all(STDERR_FILENO, fmt::format("pset: output is being lost: {}\n", std::strerror(errno)));
 }
 

@@ -29,9 +29,10 @@ class Output {
   Output& operator=(const Output&) = delete;
   ~Output() { finish(); }
 
-  // Returns when all has been written; false if some could not be, though its reader had not gone.
-  // No rank may be left.
-  bool finish();
+  // Returns when all has been written. No rank may be left.
+  void finish();
+  // What has been lost so far; empty if nothing has. Output whose reader has gone does not count.
+  [[nodiscard]] std::string loss() const;
 
   // Where the slot's process prints, now that it is this rank.
   [[nodiscard]] Result<Outlets> assign(size_t slot, uint32_t rank);
@@ -39,7 +40,7 @@ class Output {
   [[nodiscard]] int own_errors() const { return own_errors_.get(); }
   // A line of the launcher's, which is dropped if the reader is 64 KiB behind.
   void say(std::string_view text) const;
-  // Says that, and why finish() will be false.
+  // Says that, and keeps the first for loss().
   void note_loss(std::string_view why);
   // It is writing, and so those who print may have to wait for its reader.
   [[nodiscard]] bool is_busy() const { return busy_; }
@@ -78,8 +79,8 @@ class Output {
   bool label_ = false;
   int lock_ = -1;
   bool out_of_turn_ = false;  // the lock's holder seems to be stopped
-  bool complained_ = false;
-  bool lost_ = false;  // before it came here
+  std::atomic<bool> complained_ = false;
+  std::string loss_;  // before it came here
   std::atomic<bool> busy_ = false;
   std::vector<Slot> slots_;
   std::atomic<bool> finishing_ = false;

@@ -15,9 +15,6 @@ namespace pset::launch {
 
 constexpr uint32_t kMaxSlots = 1024;
 
-// A launcher exits with this if it could not write all output, unless the job has failed anyway.
-constexpr int kOutputLost = 74;  // EX_IOERR
-
 struct Program {
   std::string set;  // empty for the ranks that no earlier program has taken
   std::vector<std::string> arguments;

@@ -123,7 +123,7 @@ void Slots::arrive(const Ending& ending) {
   for (Slot& slot : slots_) {
     if (slot.step != Step::kHold) continue;
     slot.step = ending.kind == Ending::Kind::kFinished ? Step::kFinish : Step::kRebuild;
-    slot.value = ending.pack();
+    slot.ending = ending;
     slot.newer_than = pset_set_version(set_.get());
   }
 }
@@ -165,12 +165,13 @@ pset_status Slots::advance(RequestHandle& request, pset_result& result, Start st
 
 pset_status Slots::start(Slot& slot, pset_request** request) {
   pset_process* process = slot.process.get();
+  process->member->attachment->order = slot.ending.order();
   switch (slot.step) {
     case Step::kRebuild:
-      return pset_rebuild_start(process, plan_.set.c_str(), slot.value, slot.newer_than,
+      return pset_rebuild_start(process, plan_.set.c_str(), slot.ending.pack(), slot.newer_than,
                                 PSET_FOREVER, request);
     case Step::kFinish:
-      return pset_meet_start(process, set_.get(), slot.value, PSET_FOREVER, request);
+      return pset_meet_start(process, set_.get(), slot.ending.pack(), PSET_FOREVER, request);
     default:
       return pset_rejoin_start(process, PSET_FOREVER, request);
   }
@@ -304,6 +305,7 @@ void Slots::report_failure(pset_status status, const pset_result& result) {
   over_ = true;
   if (status == PSET_ENDED) {
     JobEnded ended{static_cast<int>(result.value), pset_error_message()};
+    ended.by_program = running_ && observer_->link->is_ended_by_program();
     OwnedResult same;
     ended.in_our_world = running_ && pset_lookup(observer_.get(), plan_.set.c_str(),
                                                  pset_set_version(set_.get()), 0, &same) == PSET_OK;

@@ -48,7 +48,7 @@ class Slots {
     ProcessHandle process;
     RequestHandle request;
     Step step = Step::kAttach;
-    int64_t value = Ending().pack();
+    Ending ending;
     uint64_t newer_than = 0;
   };
 

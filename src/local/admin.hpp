@@ -137,7 +137,9 @@ struct Status {
   Hindrance hindrance = Hindrance::kNone;
   bool held = false;
   Bitmap drained;
-  std::optional<End> ended;
+  std::optional<End> ended;   // as Directory::concluded()
+  std::optional<End> ending;  // the end, while it is provisional
+  Bitmap supervised;          // as JobStatus::awaited()
   std::optional<InputMark> input;
 
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
@@ -149,7 +151,7 @@ struct Status {
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
               since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
-              input, stays_for_ranks)
+              input, stays_for_ranks, ending, supervised)
 };
 
 struct Failure {

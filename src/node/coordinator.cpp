@@ -92,7 +92,7 @@ Result<> Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
   }
   if (can_propose() && next_entry_.empty()) judge_.begin_turn();
   if (planner_) hand_over(now);
-  if (applier_.directory().ended() && ended_by_ == Index()) note_end();
+  if (applier_.directory().concluded() && ended_by_ == Index()) note_end();
   if (can_propose()) propose(now, wall_time);
   if (std::exchange(backed_at_, replicator_.quorum_at()) != replicator_.quorum_at()) {
     backed_at_wall_ = wall_time;
@@ -127,6 +127,10 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
   bulletin.unbacked = wall_time - backed_at_wall_;
   bulletin.upheaval = applier_.last_upheaval();
   if (routine && planner_) bulletin.grants = grantor_.take_grants(applier_.index());
+  if (routine) {
+    bulletin.wall_time = wall_time;
+    bulletin.round_trip = replicator_.beat_time();
+  }
   bulletin.turnout = turnout_;
   bulletin.voteless = voteless_;
   if (routine) bulletin.may_stop = std::exchange(may_stop_, {});
@@ -159,6 +163,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
   scheduler_.end_round(now, has_bulk());
   if (next_entry_.empty()) release_deaths(now);
   evict_retired();
+  give_up_on_supervisors(now);
 
   const bool turn =
       !planner_->has_deaths() && scheduler_.take_turn(now, now >= planner_->deadline());
@@ -273,6 +278,19 @@ void Coordinator::evict_retired() {
     if (!roster.voters().test(node) && applier_.directory().has_live_processes(node)) {
       planner_->evict_node(node, Cause::kNodeRetired);
     }
+  }
+}
+
+void Coordinator::give_up_on_supervisors(Time now) {
+  if (!applier_.directory().job_status().is_pending()) return;
+  // A node with a full disk is missing, but answers, and so can report.
+  const Bitmap silent = judge_.silence().missing() & judge_.silence().late();
+  const Bitmap& voters = log_.membership().committed().voters();
+  for (const NodeId node : lost_supervisors_.find(now, applier_.directory(), voters, silent)) {
+    planner_->submit({.id = RequestId(hash_number(log_.last().value, node.value)),
+                      .base = log_.last(),
+                      .node = node,
+                      .action = Supervision{.died = true}});
   }
 }
 

@@ -8,6 +8,7 @@
 #include "detector/judge.hpp"
 #include "node/applier.hpp"
 #include "node/lease_grantor.hpp"
+#include "node/lost_supervisors.hpp"
 #include "node/next_entry.hpp"
 #include "node/scheduler.hpp"
 #include "overlay/message.hpp"
@@ -59,6 +60,7 @@ class Coordinator {
   [[nodiscard]] bool has_many_applicants() const;
   void release_deaths(Time now);
   void evict_retired();
+  void give_up_on_supervisors(Time now);
   void note_end();
   [[nodiscard]] std::shared_ptr<const RosterChange> plan_roster(Duration wall_time);
   void keep_drained(const RosterChange& change);
@@ -79,6 +81,7 @@ class Coordinator {
   NextEntry next_entry_;
   RosterQueue roster_queue_;
   Expiry expiry_;
+  LostSupervisors lost_supervisors_;
   Scheduler scheduler_;
   Duration startup_spent_{};  // under earlier coordinators
   Index retired_seen_at_;

@@ -58,10 +58,10 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
   const JobId job = voter_.reserved_for(now).value_or(log_.genesis().job);
   if (job != JobId() && message.job != JobId() && message.job != job) return;
   // A daemon with no log may be of the next run on these hosts, which must not inherit this end.
-  if (message.job == JobId() && applier_.directory().ended()) {
+  if (message.job == JobId() && applier_.directory().concluded()) {
     if (coordinator_) coordinator_->give_up_on(from);
     if (std::holds_alternative<Pull>(message.body))
-      outbox_.send(from, Pong{.ended = applier_.directory().ended()->status});
+      outbox_.send(from, Pong{.ended = applier_.directory().concluded()->status});
     return;
   }
   if (const auto* pong = std::get_if<Pong>(&message.body); pong && pong->ended) {
@@ -181,6 +181,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     ousted_.shorten(clock_.real(), bulletin_.upheaval, bulletin_.lease_left);
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
+      clock_lead_.note(wave.origin, bulletin_, wall_time());
       lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
       keepalive_.beat(now, from, wave.origin);
     }
@@ -261,7 +262,7 @@ Effects Node::Machine::flush(Time now) {
     pulled.in_touch = in_touch() && log_.position(log_.matched()).term == log_.term();
     outbox_.send(peer, std::move(pulled));
   }
-  effects_.farewell = enrolment_.reason_to_part(now, applier_.directory().ended());
+  effects_.farewell = enrolment_.reason_to_part(now, applier_.directory().concluded());
   if (bulletin_.all_told) enrolment_.parting().all_told(now);
   if (auto reason = enrolment_.reason_to_stop(now, effects_.farewell))
     effects_.stop = std::move(reason);

@@ -9,6 +9,7 @@
 #include "agreement/recovery.hpp"
 #include "agreement/voter.hpp"
 #include "node/applier.hpp"
+#include "node/clock_lead.hpp"
 #include "node/coordinator.hpp"
 #include "node/enrolment.hpp"
 #include "node/freshness.hpp"
@@ -91,6 +92,7 @@ class Node::Machine {
 
   Questions questions_;  // to start in this flush
   Effects effects_;
+  ClockLead clock_lead_;
   Bulletin bulletin_;
   Time bulletin_at_{};
   Shortfall last_count_;  // of the last beat, or of a later failed election

@@ -186,6 +186,8 @@ Duration Node::backlog() const {
   return machine_->in_touch() ? machine_->bulletin_.backlog : Duration();
 }
 
+Duration Node::clock_offset() const { return machine_->wall_offset_ - machine_->clock_lead_.get(); }
+
 NodeStatus Node::status(Time now) const { return machine_->status(now); }
 
 }  // namespace pset

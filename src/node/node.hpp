@@ -228,6 +228,8 @@ class Node {
   [[nodiscard]] const std::vector<StuckMeeting>& stuck_meetings() const;
   // About how long a new change would wait behind others, as the coordinator last said.
   [[nodiscard]] Duration backlog() const;
+  // What to add to this node's steady clock for the coordinator's wall time: see ClockLead.
+  [[nodiscard]] Duration clock_offset() const;
   [[nodiscard]] NodeStatus status(Time now) const;
 
  private:

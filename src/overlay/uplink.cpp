@@ -89,7 +89,7 @@ void Uplink::merge(Arrival arrival) {
            other.foretold == arrival.foretold;
   });
   if (same == pending_.arrivals.end()) return pending_.arrivals.push_back(std::move(arrival));
-  same->value = std::min(same->value, arrival.value);
+  take_least(*same, arrival);
   same->informed |= arrival.informed;
   same->processes.insert(same->processes.end(), arrival.processes.begin(), arrival.processes.end());
 }

@@ -48,6 +48,7 @@ void merge(Change& change, Change& part) {
   move_onto(change.met, part.met);
   move_onto(change.outcomes, part.outcomes);
   if (part.end) change.end = std::move(part.end);
+  if (part.status) change.status = std::move(part.status);
   if (part.hold) change.hold = part.hold;
   if (part.drain) change.drain = part.drain;
   if (part.kept) change.kept = std::move(part.kept);

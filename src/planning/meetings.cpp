@@ -109,7 +109,7 @@ void Meetings::count(const Arrival& arrival, const View& view, Time now) {
     if (open.arrived.insert(ProcessId(number))) --open.missing;
   });
   if (!any_member) return;
-  open.value = std::min(open.value, arrival.value);
+  take_least(open, arrival);
   if (open.opened == kNever) start_clock(open, now);
   open.opened = std::min(open.opened, now);
   if (open.missing == 0 && missing_before > 0) complete_.push_back(name);

@@ -73,6 +73,7 @@ class Meetings {
     IdSet arrived;
     uint32_t missing;  // vacant ranks count, so it never falls to 0 while there is one
     int64_t value = PSET_NO_VALUE;
+    int64_t order = 0;
   };
 
   [[nodiscard]] Time clock(Time now) const { return std::min(now, paused_at_) - paused_for_; }

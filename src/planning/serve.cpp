@@ -40,8 +40,16 @@ class Server {
   }
 
  private:
+  [[nodiscard]] bool bears_on_pending_status(const Request& request) const {
+    const auto* end = std::get_if<End>(&request.action);
+    return directory_.job_status().is_pending() &&
+           (end ? end->status != 0 && !end->by_program
+                : std::holds_alternative<Supervision>(request.action));
+  }
+
   [[nodiscard]] Result<> check_author(const Request& request) const {
-    if (directory_.ended()) return fail(PSET_ENDED, "the job has ended");
+    if (directory_.ended() && !bears_on_pending_status(request))
+      return fail(PSET_ENDED, "the job has ended");
     const ProcessId author = request.author;
     if (author == ProcessId() || directory_.processes().is_live(author) ||
         std::holds_alternative<Attach>(request.action)) {
@@ -104,7 +112,32 @@ class Server {
       return fail(PSET_BAD_ARGUMENT, "a reason has {} bytes at most, not {}", kMaxReasonBytes,
                   end.reason.size());
     }
-    batch_.writer().add({.end = end, .author = request.author});
+    const JobStatus& status = directory_.job_status();
+    Change change{.end = end, .author = request.author};
+    if (directory_.ended()) {
+      change = {.status = {{.conclusion = status.loss().value_or(end)}}};
+    } else if (end.status == 0 && (status.loss() || !status.awaited().empty())) {
+      change.status = {.provisional = true};
+      if (status.awaited().empty()) change.status->conclusion = status.loss();
+    }
+    batch_.writer().add(std::move(change));
+    return {};
+  }
+
+  Result<> carry_out(const Request& request, const Supervision& word) {
+    const NodeId node = request.node;
+    if (node.value >= kMaxNodes) return fail(PSET_BAD_ARGUMENT, "there is no node {}", node.value);
+    StatusChange change{NodeStake{node, word.stake}, word.loss, word.exits};
+    // Before the end, results that are still at stake are another supervisor's.
+    const bool others_hold_them = word.stake == Stake::kResults && !directory_.ended();
+    if (word.died && !word.loss && !others_hold_them && may_hold_results(directory_, node))
+      change.loss = loss_of_supervisor();
+    if (change.loss) change.loss->reason.insert(0, fmt::format("on node {}, ", node.value));
+    JobStatus next = directory_.job_status();
+    next.apply(change);
+    if (next.is_pending() && next.awaited().empty())
+      change.conclusion = next.loss() ? next.loss() : directory_.ended();
+    batch_.writer().add({.status = std::move(change)});
     return {};
   }
 

@@ -236,7 +236,7 @@ Result<std::optional<End>> StoredLog::find_end(Index through) {
         next.and_then([](const IndexedEntry& kept) { return decode<Batch>(kept.entry->batch); });
     if (!batch) return tl::unexpected(batch.error());
     for (const Change& change : batch->changes) {
-      if (change.end) return change.end;
+      if (std::optional<End> end = conclusion_in(change)) return end;
     }
     after = next->index;
   }

@@ -45,7 +45,7 @@ class StoredLog : public LogReader {
   [[nodiscard]] Result<IndexedEntry> read_archive(Index after) override;
   [[nodiscard]] Result<SnapshotPart> read_snapshot(uint32_t part) override;
 
-  // The job's end, if it is among the entries up to `through`.
+  // The job's conclusion, if it is among the entries up to `through`.
   [[nodiscard]] Result<std::optional<End>> find_end(Index through);
 
   // ---- For the log's writer ----

@@ -50,7 +50,7 @@ def test_up_refuses_a_running_cluster_and_keeps_the_last_job(cluster):
     assert again.returncode == 2 and "already running" in again.stderr
     assert cluster.status()["job"] == first
     assert cluster.json("down", node=1)["stopped"] == 3
-    assert "has ended with status 0" in cluster.pset("status").stderr
+    assert "has ended with status 143" in cluster.pset("status").stderr
     assert cluster.up(2).status()["job"] != first
     assert first in run_pset("log", "--dir", cluster.dir / "previous").stdout
     last = run_pset("wait", "--dir", cluster.dir / "previous")

@@ -30,8 +30,3 @@ def check(program, name):
                                   for name, reason in FAULTS.items()])
 def test_open_fault(name):
     check(SCRIPTS, name)
-
-
-@pytest.mark.xfail(reason="a launcher's value has 28 bits for the time")
-def test_failures_are_ordered_across_a_wrap_of_the_clock():
-    check(SCRIPTS.with_name("test_launch"), "FailuresAreOrdered")

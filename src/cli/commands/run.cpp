@@ -97,7 +97,6 @@ class Supervisor {
     } catch (const Interrupted&) {
       progress("stopping what is left of the job");
     }
-    if (end.status == 0 && lost_output_) return {launch::kOutputLost, "its output was lost"};
     return end;
   }
 
@@ -130,7 +129,6 @@ class Supervisor {
     const auto rank = running_.extract(exit.pid);
     if (rank && rank.mapped()->rank)
       exits_[*rank.mapped()->rank] = {exit.status, current_time() - unix_epoch_};
-    if (rank && options_.mpi && exit.status == launch::kOutputLost) lost_output_ = true;
     if (rank && first_failure_ == 0) first_failure_ = exit.status;
     if (!tell || exit.status == 0) return;
     progress(rank ? fmt::format("{} {}", rank.mapped()->name, exit.describe())
@@ -253,7 +251,6 @@ class Supervisor {
   Time unix_epoch_ = current_time() - std::chrono::floor<Duration>(
                                           std::chrono::system_clock::now().time_since_epoch());
   int first_failure_ = 0;
-  bool lost_output_ = false;
   bool warned_ = false;  // of the present obstacle
   Time launched_;
   std::optional<Time> hindered_;  // since when the job has had an obstacle

@@ -19,6 +19,7 @@ const char* state_of(const admin::Status& status) {
     return status.listed ? "waiting for pset init" : "waiting to join a job on the listed hosts";
   }
   if (status.ended) return "ended";
+  if (status.ending && status.in_touch) return "ending";
   return status.in_touch ? "running" : "no quorum";
 }
 
@@ -44,7 +45,9 @@ Json describe_quorum(const admin::Status& status) {
 class Sets {
  public:
   explicit Sets(const Daemon& daemon) {
-    if (daemon.status.epoch == Epoch() || daemon.status.ended || daemon.status.unsure) return;
+    if (daemon.status.epoch == Epoch() || daemon.status.ended || daemon.status.ending ||
+        daemon.status.unsure)
+      return;
     observer_ = std::make_unique<Observer>(daemon);
     view_ = observer_->next(1000).view;
   }
@@ -243,6 +246,7 @@ Json describe_job(const Daemon& daemon) {
           {"sets", sets.summaries()},
           {"stuck", describe_meetings(status, sets)},
           {"ended", ended ? Json{{"status", ended->status}, {"reason", ended->reason}} : Json()},
+          {"unreported", ranges_of(status.ending ? status.supervised : Bitmap())},
           {"settings", describe_settings(status.settings)}};
 }
 
@@ -259,6 +263,9 @@ std::string render_job(const Json& job) {
   if (const Json& ended = job["ended"]; !ended.is_null()) {
     return text + line("status", text_of(ended["status"])) +
            line("reason", text_of(ended["reason"]));
+  }
+  if (job["state"] == "ending") {
+    return text + line("waiting for", "processes to exit on nodes " + text_of(job["unreported"]));
   }
   text += line("as seen by", render_node(job["node"], job["host"]) +
                                  (job["good_standing"] ? "" : ", not yet in good standing"));

@@ -75,7 +75,10 @@ class Run {
 
 // Ending the job first tells its processes, and leaves its log complete.
 Result<> end_job(const std::filesystem::path& state, Duration patience) {
-  return submit_end(state, {0, "pset down"}, patience,
+  const Result<Daemon> daemon = find_daemon(state);
+  const bool finished = daemon && daemon->status.hindrance == Hindrance::kFinished &&
+                        daemon->status.supervised.empty();
+  return submit_end(state, {finished ? 0 : launch::status_for(SIGTERM), "pset down"}, patience,
                     [] { std::this_thread::sleep_for(kPollInterval); });
 }
 

@@ -21,7 +21,7 @@ class Chronicler {
     if (replay_.job() == JobId()) throw Failure(PSET_NOT_YET, "the log holds no job yet");
     story_.job = replay_.job();
     story_.gap = replay_.gap();
-    story_.end = replay_.directory().ended();
+    story_.end = replay_.directory().concluded();
     story_.coordinator = replay_.coordinator();
     // Compaction drops most meetings, but each that stays has its number.
     for (const auto& [name, set] : story_.sets) story_.meetings += view().all_meetings(name);

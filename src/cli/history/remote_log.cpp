@@ -128,7 +128,7 @@ void RemoteLog::learn(Time now, Address from, const SnapshotPart& part) {
   const SnapshotPointer snapshot = must(join(*parts));
   const Roster& roster = snapshot->roster;
   roster.voters().for_each([&](NodeId seat) { add_once(peers_, roster.host(seat).address); });
-  end_ = must(decode<AppliedState>(snapshot->state)).directory.ended();
+  end_ = must(decode<AppliedState>(snapshot->state)).directory.concluded();
   known_ = snapshot->index;
   ask(now, from);
 }
@@ -141,7 +141,7 @@ void RemoteLog::learn(const Entry& entry) {
     for (const NewSeat& seat : entry.roster->added) add_once(peers_, seat.host.address);
   }
   for (const Change& change : JobLog::batch_of(entry).changes) {
-    if (change.end) end_ = change.end;
+    if (!end_) end_ = conclusion_in(change);
   }
 }
 

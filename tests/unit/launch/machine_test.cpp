@@ -186,7 +186,7 @@ TEST_F(MachineTest, ANewcomerStaysToHearThatTheProgramIsGoneEverywhere) {
   end_unstarted();
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "arrive");
   const Ending gone{.kind = Kind::kExited, .status = 127, .wall_time = 1h, .program_gone = true};
-  EXPECT_LT(gone.pack(), brought_.pack());
+  EXPECT_LT(gone.order(), brought_.order());
   EXPECT_EQ(meet(gone), "end:127");
 }
 
@@ -196,7 +196,7 @@ TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramExplainsOtherFailures) {
   await_release();
   end_unstarted();
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "arrive");
-  EXPECT_LT(brought_.pack(), (Ending{Kind::kExited, 0, 1}.pack()));
+  EXPECT_LT(brought_.order(), (Ending{Kind::kExited, 0, 1}.order()));
   EXPECT_EQ(meet(brought_), "say quit:1");
 }
 
@@ -296,7 +296,7 @@ TEST_F(MachineTest, AVersionThatNoLauncherAskedForExplainsAnAbort) {
     ASSERT_EQ(meet({}), "start");
     clocks_.wall_time += 1s;
     end_with(Checked{PSET_STATE_CHANGED, renewed});
-    EXPECT_EQ(meet(brought_.pack() < abort.pack() ? brought_ : abort), outcome);
+    EXPECT_EQ(meet(brought_.order() < abort.order() ? brought_ : abort), outcome);
     if (!renewed) step(RanksGone{});
   }
 }
@@ -435,12 +435,23 @@ TEST_F(MachineTest, ANodeWhoseRanksWillNotDieLeaves) {
   EXPECT_EQ(run_for(Machine::kTimeToDie), "say quit:1");
 }
 
-// tests/system/test_open_faults.py expects it to fail.
-TEST(OpenFaults, DISABLED_FailuresAreOrderedAcrossAWrapOfTheClock) {
+TEST(Ending, FailuresAreOrderedAcrossAWrapOfTheClock) {
   constexpr Duration kWrap{int64_t{1} << 32};
   const Ending first{Kind::kAborted, 1, 42, kWrap - 50ms};
   const Ending second{Kind::kExited, 0, 7, kWrap + 50ms};
-  EXPECT_LT(first.pack(), second.pack());
+  EXPECT_LT(first.order(), second.order());
+}
+
+TEST(Ending, KeepsAWholeAbortCode) {
+  for (const int32_t code : {-1, 256, INT32_MAX})
+    EXPECT_EQ(Ending::unpack(Ending{Kind::kAborted, 7, code}.pack()).status, code);
+}
+
+TEST(Ending, IsReadFromALogOfFormat5) {
+  // Precedence 3, 1,000 ticks, rank 7, kind 4, status 42.
+  const Ending old = Ending::unpack(0x3'00003e8'00007'4'2a);
+  EXPECT_EQ(std::tuple(old.kind, old.rank, old.status), std::tuple(Kind::kAborted, 7U, 42));
+  EXPECT_EQ(Ending::unpack(0x4'00003e8'00007'4'2a).kind, Kind::kDisconnected);
 }
 
 TEST(Ending, TheLeastIsTheOneThatExplainsTheOthers) {
@@ -455,7 +466,7 @@ TEST(Ending, TheLeastIsTheOneThatExplainsTheOthers) {
                                       {Kind::kSuperseded},
                                       {Kind::kFinished},
                                       {Kind::kAbsent, kMaxWorldSize - 1, 255, 1h}};
-  EXPECT_TRUE(std::ranges::is_sorted(ascending, {}, &Ending::pack));
+  EXPECT_TRUE(std::ranges::is_sorted(ascending, {}, &Ending::order));
   for (const Ending& ending : ascending) {
     const Ending back = Ending::unpack(ending.pack());
     EXPECT_EQ(std::tie(back.kind, back.rank, back.status),

@@ -1,0 +1,174 @@
+#include "daemon/supervisor_server.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "directory/wholeness.hpp"
+#include "local/unix_socket.hpp"
+#include "wire/key.hpp"
+
+namespace pset {
+namespace {
+
+using supervision::Notice;
+using supervision::Report;
+
+// For a full socket, or for want of descriptors.
+constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void SupervisorServer::listen(Descriptor listener) {
+  listening_.reset();
+  listener_ = std::move(listener);
+  retry_at_ = Time();
+}
+
+void SupervisorServer::note_attach(ProcessId process, pid_t pid) {
+  const auto has_ranks = [](const Connection& one) {
+    return one.report && !one.report->ranks.empty();
+  };
+  if (std::ranges::any_of(connections_, has_ranks)) programs_.add(process, pid);
+}
+
+bool SupervisorServer::has_busy() const {
+  return std::ranges::any_of(connections_, [](const Connection& one) {
+    return one.report && one.report->stake != Stake::kNone;
+  });
+}
+
+bool SupervisorServer::step(Time now, const Effects& effects) {
+  const bool retrying = now >= retry_at_;
+  if (retrying) retry_at_ = kNever;
+  if (std::exchange(has_callers_, false) || retrying) accept(now);
+  bool news = retrying || effects.restored || !effects.applied.empty();
+  connections_.remove_if([&](Connection& connection) {
+    news = news || connection.readable;
+    return std::exchange(connection.readable, false) && !receive(connection);
+  });
+  // A snapshot may have passed over the outcome. A repeat does no harm.
+  if (effects.restored) submission_.reset();
+  for (const Applied& applied : effects.applied) {
+    for (const Change& change : applied.batch.changes) absorb(change);
+  }
+
+  const std::optional<NodeId> self = node_.is_replaying() ? std::nullopt : node_.self();
+  if (began_ == kNever && node_.in_touch(now)) began_ = now;
+  Supervision summary = self ? sum_up(now, *self) : Supervision();
+  const bool logged = self && is_logged(summary, *self);
+  if (!connections_.empty()) notify(now, logged, news);
+  return self && !logged && !node_.directory().concluded() && submit(now, std::move(summary));
+}
+
+void SupervisorServer::accept(Time now) {
+  while (Descriptor socket{
+      ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+    if (!same_user_peer(socket.get())) continue;
+    Connection& added = connections_.emplace_back(std::move(socket));
+    added.watch.emplace(loop_, added.channel.descriptor(), [&added] { added.readable = true; });
+  }
+  if (errno != EAGAIN) {  // the listener stays readable, and watching it would spin
+    listening_.reset();
+    retry_at_ = now + kRetryInterval;
+  } else if (!listening_) {
+    listening_.emplace(loop_, listener_.get(), [this] { has_callers_ = true; });
+  }
+}
+
+bool SupervisorServer::receive(Connection& connection) {
+  if (const std::optional<std::string> bytes = connection.channel.receive()) {
+    Result<Report> report = decode<Report>(*bytes);
+    // An earlier run's supervisor must not fail this one. Ours calls again once the log is back.
+    if (!report || (report->job != JobId() && report->job != node_.job())) return false;
+    has_heard_ = true;
+    if (!loss_) loss_ = report->loss;
+    for (const supervision::Rank& rank : report->ranks) programs_.recall(rank);
+    connection.report = *std::move(report);
+  }
+  if (!connection.channel.has_hung_up()) return true;
+  const Stake stake = connection.report ? connection.report->stake : Stake::kNone;
+  has_death_ = has_death_ || stake != Stake::kNone;
+  if (stake == Stake::kResults && !loss_) loss_ = loss_of_supervisor();
+  return false;
+}
+
+void SupervisorServer::absorb(const Change& change) {
+  if (!submission_ || std::ranges::count(change.outcomes, submission_->id, &Outcome::request) == 0)
+    return;
+  if (submission_->tells_of_death) has_death_ = false;
+  submission_.reset();
+  if (!change.status) return;
+  owns_stake_ = owns_stake_ || change.status->stake;
+  for (Connection& connection : connections_) {
+    const std::optional<RankExit> exit = connection.report ? connection.report->exit : std::nullopt;
+    if (exit && std::ranges::count(change.status->exits, exit->label, &RankExit::label) != 0)
+      connection.exit_is_logged = true;
+  }
+}
+
+Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
+  const Directory& directory = node_.directory();
+  Supervision summary{.died = has_death_};
+  if (!directory.job_status().loss()) summary.loss = loss_;
+  for (const Connection& connection : connections_) {
+    if (!connection.report) continue;
+    const Report& report = *connection.report;
+    Stake stake = report.stake;
+    // A launcher that was replaced while it was frozen would hold up the status for ever.
+    if (stake == Stake::kMembers)
+      stake = directory.ended() && !has_members_on(directory, self) ? Stake::kNone : Stake::kRanks;
+    summary.stake = std::max(summary.stake, stake);
+    if (report.exit && !connection.exit_is_logged) summary.exits.push_back(*report.exit);
+  }
+  const Stake logged = directory.job_status().stake_of(self);
+  if (owns_stake_ || logged <= summary.stake) return summary;
+  // The last daemon's supervisors get as long to come back as its processes do.
+  if (began_ == kNever || now - began_ < node_.settings().process_timeout) {
+    summary.stake = logged;
+  } else if (!has_heard_) {
+    summary.died = true;
+  }
+  return summary;
+}
+
+bool SupervisorServer::is_logged(const Supervision& summary, NodeId self) const {
+  return summary.stake == node_.directory().job_status().stake_of(self) && !summary.died &&
+         !summary.loss && summary.exits.empty();
+}
+
+bool SupervisorServer::submit(Time now, Supervision summary) {
+  const Spell spell = node_.spell();
+  if (spell == Spell() || (submission_ && submission_->spell == spell)) return false;
+  const bool died = summary.died;
+  Request request{.base = node_.applied(), .action = std::move(summary)};
+  if (!node_.can_submit(request)) return false;
+  request.id = RequestId(random_id());
+  submission_ = {request.id, spell, died};
+  node_.submit(now, std::move(request));
+  return true;
+}
+
+void SupervisorServer::notify(Time now, bool logged, bool news) {
+  const Directory& directory = node_.directory();
+  Notice notice{.logged = logged,
+                .job = node_.job(),
+                .in_touch = node_.in_touch(now),
+                .ended = directory.ended(),
+                .concluded = directory.concluded(),
+                .clock_offset = node_.clock_offset()};
+  // The midst of a replay would show members that have since been replaced.
+  if (node_.is_replaying()) return;
+  const std::string shared = encode(notice);
+  if (std::exchange(announced_, shared) == shared && !news) return;
+  programs_.update(directory);
+  for (Connection& connection : connections_) {
+    if (!connection.report) continue;
+    notice.number = connection.report->number;
+    notice.ranks = connection.report->ranks;
+    for (supervision::Rank& rank : notice.ranks) programs_.describe(rank, directory);
+    if (!connection.channel.send(notice)) retry_at_ = now + kRetryInterval;
+  }
+}
+
+}  // namespace pset

@@ -1,0 +1,72 @@
+// Serves DIR/supervisor.sock, and has the log show what this node's supervisors report.
+#pragma once
+
+#include <list>
+
+#include "daemon/local_connection.hpp"
+#include "daemon/programs.hpp"
+#include "node/node.hpp"
+
+namespace pset {
+
+class SupervisorServer {
+ public:
+  // `node` must outlive the server.
+  SupervisorServer(uv_loop_t* loop, Node& node, Programs::LastRead last_read)
+      : loop_(loop), node_(node), programs_(std::move(last_read)) {}
+
+  // Call it before the first step(), and again for a socket that replaces this one.
+  void listen(Descriptor listener);
+  // Call it before the process learns that it has attached, so that it can't have exited.
+  void note_attach(ProcessId process, pid_t pid);
+
+  // Call it after each flush of the node, and no later than deadline(). True if it has given the
+  // node a request.
+  [[nodiscard]] bool step(Time now, const Effects& effects);
+  [[nodiscard]] Time deadline() const { return retry_at_; }
+  // Some supervisor is connected, and still has something at stake.
+  [[nodiscard]] bool has_busy() const;
+
+ private:
+  struct Connection {
+    explicit Connection(Descriptor socket) : channel(std::move(socket)) {}
+
+    supervision::Channel channel;
+    std::optional<ReadWatch> watch;
+    bool readable = true;
+    std::optional<supervision::Report> report;
+    bool exit_is_logged = false;
+  };
+  struct Submission {
+    RequestId id;
+    Spell spell;
+    bool tells_of_death = false;
+  };
+
+  void accept(Time now);
+  // False once it is closed.
+  [[nodiscard]] bool receive(Connection& connection);
+  void absorb(const Change& change);
+  [[nodiscard]] Supervision sum_up(Time now, NodeId self) const;
+  [[nodiscard]] bool is_logged(const Supervision& summary, NodeId self) const;
+  [[nodiscard]] bool submit(Time now, Supervision summary);
+  void notify(Time now, bool logged, bool news);
+
+  uv_loop_t* loop_;
+  Node& node_;
+  Programs programs_;
+  Descriptor listener_;
+  std::optional<ReadWatch> listening_;
+  bool has_callers_ = false;
+  std::list<Connection> connections_;
+  std::optional<End> loss_;
+  std::optional<Submission> submission_;  // until its outcome is applied
+  std::string announced_;                 // the part of the last notices that they all shared
+  bool has_death_ = false;                // of a supervisor, which the log has yet to hear of
+  bool has_heard_ = false;                // from any supervisor
+  bool owns_stake_ = false;               // the log's is not from an earlier daemon of this node
+  Time began_ = kNever;                   // to be in touch
+  Time retry_at_ = kNever;
+};
+
+}  // namespace pset

@@ -1,0 +1,21 @@
+#include "directory/job_status.hpp"
+
+namespace pset {
+
+void JobStatus::apply(const StatusChange& change) {
+  if (change.stake) {
+    const auto [node, stake] = *change.stake;
+    stake != Stake::kNone ? awaited_.set(node) : awaited_.clear(node);
+    stake == Stake::kResults ? with_results_.set(node) : with_results_.clear(node);
+  }
+  if (!loss_) loss_ = change.loss;
+  provisional_ = provisional_ || change.provisional;
+  if (!conclusion_) conclusion_ = change.conclusion;
+}
+
+Stake JobStatus::stake_of(NodeId node) const {
+  if (with_results_.test(node)) return Stake::kResults;
+  return awaited_.test(node) ? Stake::kRanks : Stake::kNone;
+}
+
+}  // namespace pset

@@ -1,0 +1,63 @@
+// The job's one status. It is 0 only if the job has finished and nothing was lost.
+//
+// A supervisor is a launcher, `pset run` or `pset task`: it sees how the job's processes exit, and
+// whether their output is written. So an end with status 0 is provisional until every node's
+// supervisors have reported. The log then gets the conclusion. Any other end is its own conclusion.
+#pragma once
+
+#include <sysexits.h>
+
+#include <optional>
+#include <vector>
+
+#include "directory/request.hpp"
+
+namespace pset {
+
+// The status of a job that would have had 0, but whose results or output may be incomplete.
+constexpr int kResultsLost = EX_IOERR;
+
+struct NodeStake {
+  NodeId node;
+  Stake stake = Stake::kNone;
+  [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
+  PSET_FIELDS(node, stake)
+};
+
+// The part of a Change that bears on the status.
+struct StatusChange {
+  std::optional<NodeStake> stake;
+  std::optional<End> loss;
+  std::vector<RankExit> exits;  // for readers of the log
+  bool provisional = false;     // the change's `end` is
+  std::optional<End> conclusion;
+  PSET_FIELDS(stake, loss, exits, provisional, conclusion)
+};
+
+class JobStatus {
+ public:
+  void apply(const StatusChange& change);
+
+  // The nodes whose supervisors have yet to report.
+  [[nodiscard]] const Bitmap& awaited() const { return awaited_; }
+  // Never kMembers: a daemon logs that as kRanks, for as long as it holds.
+  [[nodiscard]] Stake stake_of(NodeId node) const;
+  // The first that was reported. It takes the place of an end with status 0.
+  [[nodiscard]] const std::optional<End>& loss() const { return loss_; }
+  [[nodiscard]] bool was_provisional() const { return provisional_; }
+  [[nodiscard]] bool is_pending() const { return provisional_ && !conclusion_; }
+  // Only of an end that was provisional: see Directory::concluded().
+  [[nodiscard]] const std::optional<End>& conclusion() const { return conclusion_; }
+
+ private:
+  Bitmap awaited_;
+  Bitmap with_results_;
+  std::optional<End> loss_;
+  bool provisional_ = false;
+  std::optional<End> conclusion_;
+
+ public:
+  PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_)
+};
+
+}  // namespace pset

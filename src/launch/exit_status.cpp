@@ -1,0 +1,45 @@
+#include "launch/exit_status.hpp"
+
+#include <sys/signalfd.h>
+
+#include "base/duration.hpp"
+#include "launch/poller.hpp"
+#include "launch/process.hpp"
+#include "wire/stream.hpp"
+
+namespace pset::launch {
+
+Result<int> await_exit_status(const Plan& plan, SupervisorLink& link, Quit quit,
+                              std::optional<int> ended_with, const Descriptor& signals) {
+  const bool for_the_end = ended_with && !quit.orderly;
+  if (for_the_end && *ended_with != 0) return quit.status;
+  if (for_the_end && quit.status != 0)
+    link.note_loss({quit.status, "a launcher failed after the job's end"});
+  link.set_stake(Stake::kNone);
+  link.serve(current_time());
+  const int own = link.loss() ? link.loss()->status : quit.status;
+  if (!for_the_end) return quit.orderly ? own : quit.status;
+
+  for (; !link.notice().concluded; link.serve(current_time())) {
+    if (link.out_of_touch_for() >= plan.patience) {
+      return fail(
+          PSET_UNKNOWN,
+          "the job has ended, but this node has been out of touch for {} and can't tell its "
+          "status; see pset wait",
+          format_duration(plan.patience));
+    }
+    for (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) > 0;) {
+      const auto signal = static_cast<int>(info.ssi_signo);
+      if (signal == SIGINT || signal == SIGTERM || signal == SIGHUP) return status_for(signal);
+    }
+    Poller poller;
+    poller.add(signals.get(), [] {});
+    poller.add(link.descriptor(), [] {});
+    poller.run(kTickInterval);
+  }
+  // The job does not wait for a node that it has replaced, so it may not have heard of our loss.
+  const int status = link.notice().concluded.value_or(End()).status;
+  return to_exit_status(status != 0 ? status : own);
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,82 @@
+#include "launch/supervisor_link.hpp"
+
+#include <algorithm>
+
+#include "directory/limits.hpp"
+#include "local/end_note.hpp"
+#include "local/job_note.hpp"
+
+namespace pset::launch {
+namespace {
+
+constexpr Duration kConnectInterval = std::chrono::milliseconds(50);
+constexpr Duration kLongestStep = std::chrono::seconds(1);
+
+}  // namespace
+
+void SupervisorLink::set_stake(Stake stake) {
+  if (std::exchange(report_.stake, stake) != stake) ask();
+}
+
+void SupervisorLink::note_loss(End loss) {
+  if (report_.loss) return;
+  loss.reason.resize(std::min<size_t>(loss.reason.size(), kMaxReasonBytes));
+  report_.loss = std::move(loss);
+  ask();
+}
+
+void SupervisorLink::log_exit(const RankExit& exit) {
+  report_.exit = exit;
+  ask();
+}
+
+size_t SupervisorLink::add_rank(Label label) {
+  report_.ranks.push_back({label});
+  ask();
+  return report_.ranks.size() - 1;
+}
+
+void SupervisorLink::set_session(size_t rank, pid_t session) {
+  report_.ranks[rank].session = session;
+  ask();
+}
+
+void SupervisorLink::serve(Time now) {
+  if (!channel_ && !notice_.concluded && now >= connect_at_) {
+    connect_at_ = now + kConnectInterval;
+    connect();
+  }
+  if (channel_) {
+    receive(*channel_);
+    channel_->send(report_);
+    if (channel_->has_hung_up()) channel_.reset();
+  }
+  const Duration step = std::min(now - std::min(now, std::exchange(served_, now)), kLongestStep);
+  out_of_touch_for_ = is_current() && notice_.in_touch ? Duration() : out_of_touch_for_ + step;
+}
+
+void SupervisorLink::connect() {
+  Result<Descriptor> socket =
+      connect_to_job(dir_, supervision::kSocketName, JobClaim::from_environment(), Intent::kLook);
+  if (socket) {
+    channel_.emplace(*std::move(socket));
+    return ask();
+  }
+  // Without the job's id, the note could be an earlier run's.
+  if (report_.job == JobId()) return;
+  if (const auto status = read_end_note(dir_, report_.job)) notice_.concluded = End{*status};
+}
+
+void SupervisorLink::receive(supervision::Channel& channel) {
+  const std::optional<std::string> bytes = channel.receive();
+  if (!bytes) return;
+  Result<supervision::Notice> notice = decode<supervision::Notice>(*bytes);
+  if (!notice) return;
+  notice_ = *std::move(notice);
+  // A daemon that hears no majority may have copied an earlier run's log.
+  if (notice_.in_touch) report_.job = notice_.job;
+  // An older notice lacks the ranks and sessions that have been added since.
+  if (notice_.number == report_.number) report_.ranks = std::move(notice_.ranks);
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,58 @@
+// A supervisor's connection to its daemon (see directory/job_status.hpp). It outlasts the daemon's
+// restarts, and never blocks.
+#pragma once
+
+#include <filesystem>
+
+#include "local/supervision.hpp"
+
+namespace pset::launch {
+
+class SupervisorLink {
+ public:
+  SupervisorLink(std::filesystem::path dir, Stake stake)
+      : dir_(std::move(dir)), report_{.number = 1, .stake = stake} {}
+
+  // Each of these is sent by the next serve().
+  void set_stake(Stake stake);
+  // The job gets this status in place of 0. Only the first loss counts.
+  void note_loss(End loss);
+  void log_exit(const RankExit& exit);
+  // Returns its place in ranks().
+  size_t add_rank(Label label);
+  void set_session(size_t rank, pid_t session);
+  // Makes is_current() false until the daemon has looked again.
+  void ask() { ++report_.number; }
+
+  // Call it when descriptor() is readable, and every so often unless is_current().
+  void serve(Time now);
+  // -1 while there is no daemon.
+  [[nodiscard]] int descriptor() const { return channel_ ? channel_->descriptor() : -1; }
+
+  // The daemon's last word.
+  [[nodiscard]] const supervision::Notice& notice() const { return notice_; }
+  [[nodiscard]] const std::vector<supervision::Rank>& ranks() const { return report_.ranks; }
+  [[nodiscard]] const std::optional<End>& loss() const { return report_.loss; }
+  // The daemon has answered all that was reported.
+  [[nodiscard]] bool is_current() const { return channel_ && notice_.number == report_.number; }
+  // And the log has it, or it is too late for that.
+  [[nodiscard]] bool is_logged() const {
+    return (is_current() && notice_.logged) || notice_.concluded;
+  }
+  // For how long there has been no daemon that hears a majority. Our own pauses don't count.
+  [[nodiscard]] Duration out_of_touch_for() const { return out_of_touch_for_; }
+
+ private:
+  void connect();
+  void receive(supervision::Channel& channel);
+
+  std::filesystem::path dir_;
+  supervision::Report report_;
+  supervision::Notice notice_;
+  std::optional<supervision::Channel> channel_;
+  Time connect_at_;
+  Time served_ = kNever;
+  Duration out_of_touch_for_{};
+};
+
+}  // namespace pset::launch

@@ -1,0 +1,99 @@
+// What a supervisor (see directory/job_status.hpp) and its daemon tell each other on
+// DIR/supervisor.sock. Each message has its sender's whole state, so a new connection needs no
+// history.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "directory/request.hpp"
+#include "local/ring.hpp"
+
+namespace pset::supervision {
+
+constexpr std::string_view kSocketName = "supervisor.sock";
+
+// What the log says of a process. A rank with several has the greatest of theirs.
+enum class Standing : uint8_t {
+  kEvicted,
+  kSpare,     // it has never had a rank
+  kDetached,  // without leaving: it crashed, exited or closed its handle
+  kExpected,  // the layout has a place for it, and it has not attached
+  kMember,
+  kLeft
+};
+
+// An attachment, and the OS process that made it.
+struct Program {
+  int32_t pid = 0;
+  ProcessId process;
+  Standing standing = Standing::kSpare;
+  std::optional<int32_t> wait_status;  // once a wrapper has reaped it; Linux tells since 6.15
+  PSET_FIELDS(pid, process, standing, wait_status)
+};
+
+// A command that a supervisor runs without the launcher. The daemon fills in all but the first two.
+struct Rank {
+  Label label;
+  int32_t session = 0;  // its first process leads it; 0 before the start
+  std::vector<Program> programs;
+  Standing standing = Standing::kExpected;
+  Index last_read;  // as in RankExit
+  PSET_FIELDS(label, session, programs, standing, last_read)
+};
+
+// From the supervisor. If it hangs up with a stake, it has died.
+struct Report {
+  uint64_t number = 0;
+  JobId job;  // 0 until a daemon has told
+  Stake stake = Stake::kNone;
+  std::optional<End> loss;
+  std::optional<RankExit> exit;  // to be logged
+  std::vector<Rank> ranks;
+  PSET_FIELDS(number, job, stake, loss, exit, ranks)
+};
+
+// From the daemon.
+struct Notice {
+  uint64_t number = 0;  // of the last Report
+  bool logged = false;  // that report is
+  JobId job;
+  bool in_touch = false;
+  std::optional<End> ended;
+  std::optional<End> concluded;
+  std::vector<Rank> ranks;
+  Duration clock_offset{};  // see Node::clock_offset()
+  PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset)
+};
+
+// One end of the socket. It never blocks, and a slow reader misses only outdated messages.
+class Channel {
+ public:
+  explicit Channel(Descriptor socket) : socket_(std::move(socket)) {}
+
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  [[nodiscard]] bool has_hung_up() const { return hung_up_; }
+  // The newest message that has come since the last call.
+  [[nodiscard]] std::optional<std::string> receive();
+  // Does nothing if the last message was the same. False if it must be called again.
+  template <class Message>
+  bool send(const Message& message) {
+    std::string frame;
+    append_frame(frame, message);
+    return send_frame(std::move(frame));
+  }
+
+ private:
+  bool send_frame(std::string frame);
+  bool flush();
+
+  Descriptor socket_;
+  std::string received_;
+  std::string unsent_;
+  std::string last_;
+  bool hung_up_ = false;
+};
+
+}  // namespace pset::supervision

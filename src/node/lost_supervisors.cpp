@@ -1,0 +1,19 @@
+#include "node/lost_supervisors.hpp"
+
+#include "directory/wholeness.hpp"
+
+namespace pset {
+
+std::vector<NodeId> LostSupervisors::find(Time now, const Directory& directory,
+                                          const Bitmap& voters, const Bitmap& missing) {
+  std::vector<NodeId> lost;
+  std::erase_if(missing_since_, [&](const auto& item) { return !missing.test(item.first); });
+  (directory.job_status().awaited() - (voters - missing)).for_each([&](NodeId node) {
+    const Time since = missing_since_.try_emplace(node, now).first->second;
+    if (!voters.test(node) || !may_hold_results(directory, node) || now - since >= kPatience)
+      lost.push_back(node);
+  });
+  return lost;
+}
+
+}  // namespace pset
