@@ -89,11 +89,6 @@ class DaemonLink {
   }
   // Whether what ends this version, committed or foretold, is anything but a renewal.
   [[nodiscard]] bool is_overtaken(const SetName& set);
-  // When a check will say OUT_OF_TOUCH, unless the daemon shows again that it is in touch.
-  [[nodiscard]] Time in_touch_until() {
-    const Lock lock(mutex_);
-    return client_.session().in_touch_until;
-  }
   [[nodiscard]] LeaseReading read_lease();
   [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process);
   [[nodiscard]] int descriptor();

@@ -69,7 +69,8 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
 }
 
 Ranks Crew::make_ranks(Kit& kit, const World& world) {
-  Ranks ranks(plan_, output_, std::move(kit.warden), std::move(kit.reports), world.local.size(),
+  Ranks ranks(plan_, output_, std::move(kit.warden), std::move(kit.permit), std::move(kit.reports),
+              world.local.size(),
               [this](size_t position) { return present_->wire_up.stage(position); });
   for (const auto& [warning, latest] : warnings_) ranks.signal(warning);
   return ranks;
@@ -77,6 +78,13 @@ Ranks Crew::make_ranks(Kit& kit, const World& world) {
 
 void Crew::release() {
   if (present_) present_->held = false;
+}
+
+void Crew::run_until(Time until) {
+  if (present_) present_->ranks.run_until(until);
+  if (last_ranks_) last_ranks_->run_until(until);
+  // Their world is replaced, and this node may have no part in the next.
+  if (last_ranks_ && until == Time()) last_ranks_->signal(SIGKILL);
 }
 
 void Crew::signal(int signal, uint64_t latest) {
@@ -125,7 +133,6 @@ void Crew::serve(Time now) {
     output_.say(*why);
     events_.emplace_back(RankFailed{Ending::Kind::kExited, 0});
   }
-  if (ranks.take_halt()) events_.emplace_back(Halted{});
   wire_up.release_aborts(now, present_->kill_all_at != kNever);
   if (now >= present_->kill_all_at) ranks.signal(SIGKILL);
   if (present_->starting) {
@@ -195,7 +202,11 @@ Result<Crew::Kit> Crew::make_kit() {
   return Reports::open()
       .and_then([&](Reports reports) {
         kit.reports = std::move(reports);
-        return start_warden(scratch_.remains(), plan_.policy.longest_nap());
+        return Permit::create();
+      })
+      .and_then([&](std::unique_ptr<Permit> permit) {
+        kit.permit = std::move(permit);
+        return start_warden(scratch_.remains(), *kit.permit);
       })
       .and_then([&](std::unique_ptr<Helper> warden) -> Result<std::unique_ptr<Helper>> {
         kit.warden = std::move(warden);

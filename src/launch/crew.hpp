@@ -22,6 +22,8 @@ class Crew {
   // release(). `last_status` is that of StartRanks.
   void start(const World& world, const Descriptor& world_file, int last_status);
   void release();
+  // The end of the lease, for all that the last world has started.
+  void run_until(Time until);
   // `latest` is the number of the world that is running or is to come, wherever that is.
   void signal(int signal, uint64_t latest);
   void kill(Time now);
@@ -42,6 +44,7 @@ class Crew {
   struct Kit {
     std::filesystem::path folder;
     std::unique_ptr<Helper> warden;
+    std::unique_ptr<Permit> permit;
     std::unique_ptr<Helper> pmix;
     Reports reports;
   };

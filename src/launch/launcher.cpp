@@ -52,8 +52,10 @@ class Launcher {
       // Before the failures that it may explain.
       if (interfaces_.take_change()) events_.emplace_front(Flapped{});
       if (crew_.restore_files()) events_.emplace_front(FilesRemoved{});
-      events_.emplace_back(Tick{slots_->touch_until()});
+      const Lease lease = slots_->lease();
+      events_.emplace_back(Tick{lease});
       const bool acted = decide();
+      crew_.run_until(lease.until);
       if (quit_) return *quit_;
       if (std::exchange(suspending_, false)) suspend_self();
       if (!acted) wait();
@@ -80,7 +82,6 @@ class Launcher {
     std::visit(Overloaded{
                    [&](StartRanks start) {
                      crew_.start(machine_.world(), slots_->world_file(), start.last_status);
-                     if (!start.held) crew_.release();
                    },
                    [&](ReleaseRanks) { crew_.release(); },
                    [&](SignalRanks ranks) { crew_.signal(ranks.signal, slots_->latest_world()); },
@@ -107,7 +108,8 @@ class Launcher {
     poller.add(signals_.get(), [this] { take_signals(); });
     poller.add(slots_->descriptor(), [] {});
     poller.add(supervision_.descriptor(), [] {});
-    poller.run(std::min(kTickInterval, crew_.longest_wait(current_time())));
+    const Time now = current_time();
+    poller.run(std::min(machine_.deadline() - now, crew_.longest_wait(now)));
   }
 
   void take_signals() {

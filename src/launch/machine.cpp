@@ -36,8 +36,18 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   if (slept) lost_touch_ = false;
   if (slept && phase_ == Phase::kRunning) stop_ranks();
   if (!slept) in_phase_ += gap;
+  if (!slept && has_ranks() && !has_lease()) unleased_for_ += gap;
+  // Before the event, which the ranks' stop may explain.
+  if (!held_until_ && !has_lease()) lose_touch();
   std::visit([&](auto& alternative) { on(alternative); }, event);
   return std::exchange(effects_, {});
+}
+
+// No bell rings for a lease, and a job's first world may meet before its first.
+Time Machine::deadline() const {
+  const Time tick = clocks_.now + kTickInterval;
+  if (phase_ != Phase::kRunning || !held_until_) return tick;
+  return std::min(tick, has_lease() ? *held_until_ : clocks_.now + kTickInterval / 10);
 }
 
 void Machine::on(Met& met) {
@@ -49,11 +59,8 @@ void Machine::on(Met& met) {
   }
   if (doubt_) return on(Unfit{doubt_->why});
   const std::string cause = cause_of(met, has_same_members(met.world));
-  if (met.world.restarts > 0 && !has_same_members(met.world)) {
-    has_newcomers_ = true;
-    held_until_ = clocks_.now + policy_.lease();
-  }
-  releasing_ = false;
+  if (met.world.restarts > 0 && !has_same_members(met.world)) has_newcomers_ = true;
+  held_until_ = kNever;
   world_ = std::move(met.world);
   if (++worlds_ == 1) in_first_world_ = world_.restarts == 0;
   phase_ = Phase::kRunning;
@@ -68,7 +75,7 @@ void Machine::on(Met& met) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(StartRanks{held_until_.has_value(), met.least.status});
+  effects_.emplace_back(StartRanks{met.least.status});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
@@ -98,7 +105,7 @@ void Machine::on(const RankExited& exited) {
   if (never_ran(exited) && is_newcomer()) {
     doubt_ = {
         fmt::format("rank {} could not start here, with status {}", exited.rank, exited.status),
-        clocks_.now + (clocks_.now - started_) + policy_.lease()};
+        clocks_.now + (clocks_.now - started_) + 3 * policy_.ride_through + 2 * kTickInterval};
     // Like any change of members, our leaving explains what fails elsewhere.
     note({Kind::kOvertaken});
     return kill_ranks();
@@ -125,16 +132,6 @@ void Machine::on(Flapped /*flapped*/) { unsettled_until_ = clocks_.now + kAfterm
 
 void Machine::on(FilesRemoved /*removed*/) { lost_files_ = true; }
 
-void Machine::on(Halted /*halted*/) {
-  if (phase_ == Phase::kRunning) {
-    lost_touch_ = false;
-    stop_ranks();
-  }
-  if (phase_ == Phase::kRunning || phase_ == Phase::kKilling) {
-    effects_.emplace_back(SignalRanks{SIGCONT});
-  }
-}
-
 void Machine::on(RanksGone gone) {
   if (!has_ranks()) return;
   has_run_ = has_run_ || gone.ran;
@@ -156,13 +153,19 @@ void Machine::on(Checked checked) {
 }
 
 void Machine::on(Confirmed /*confirmed*/) {
-  const bool asked = std::exchange(releasing_, false);
-  if (phase_ == Phase::kRunning && asked) {
+  confirmed_ = true;
+  follow_lease();
+}
+
+void Machine::follow_lease() {
+  if (!has_lease()) return;
+  unleased_for_ = {};
+  if (phase_ == Phase::kRunning && held_until_ && clocks_.now >= *held_until_) {
     held_until_.reset();
     started_ = clocks_.now;
     effects_.emplace_back(ReleaseRanks{});
   }
-  if (phase_ != Phase::kStopped) return;
+  if (phase_ != Phase::kStopped || !confirmed_) return;
   if (std::exchange(lost_touch_, false) && uses_network_)
     doubtful_until_ = clocks_.now + kAftermath;
   continue_ranks();
@@ -182,7 +185,7 @@ void Machine::on(const JobEnded& ended) {
     effects_.emplace_back(Say{ended.message});
   }
   // Ranks of a world that another has followed never run again.
-  if (phase_ == Phase::kStopped && !ended.in_our_world) kill_ranks();
+  if (has_ranks() && !ended.in_our_world) kill_ranks();
   if (!exit_status_) leave(to_exit_status(ended.status), SIGTERM);
   if (phase_ == Phase::kStopped) continue_ranks();
 }
@@ -197,7 +200,6 @@ void Machine::on(Signalled signalled) {
   if (is_warning(signalled.signal)) {
     effects_.emplace_back(SignalRanks{signalled.signal});
   } else if (signalled.signal == SIGTSTP) {
-    // Nobody would stop them later, when the node has been replaced.
     if (phase_ == Phase::kRunning) stop_ranks();
   } else if (!exit_status_) {
     asked_ = true;
@@ -208,12 +210,13 @@ void Machine::on(Signalled signalled) {
 }
 
 void Machine::on(Tick tick) {
-  // In their grace a check may say CHANGED for ever, of a version that has only been foretold.
-  if (exit_status_ && clocks_.now >= tick.touch_until) lose_touch();
-  if (phase_ == Phase::kRunning && held_until_ && clocks_.now >= *held_until_ &&
-      !std::exchange(releasing_, true)) {
-    effects_.emplace_back(Confirm{});
-  }
+  leased_until_ = tick.lease.until;
+  // Each bound is true, and a later one may be longer for entries that come after this world.
+  if (held_until_) held_until_ = std::min(*held_until_, tick.lease.clear_at);
+  follow_lease();
+  // A node may be heard too late for a lease, but not too late to keep its slots.
+  if (policy_.stall != Duration() && unleased_for_ >= policy_.stall)
+    on(Unfit{fmt::format("its ranks have had no lease for {}", format_duration(policy_.stall))});
   if (phase_ == Phase::kDoubting && clocks_.now >= doubt_->until) return on(Unfit{doubt_->why});
   if (exit_status_ && has_ranks() && phase_ != Phase::kKilling && in_phase_ >= policy_.grace)
     return kill_ranks();
@@ -274,6 +277,7 @@ void Machine::lose_touch() {
 void Machine::stop_ranks() {
   if (job_over_) return;  // no world can follow theirs
   phase_ = Phase::kStopped;
+  confirmed_ = false;
   effects_.emplace_back(SignalRanks{SIGSTOP});
   effects_.emplace_back(Confirm{});
 }

@@ -3,9 +3,8 @@
 // Whatever ends a world, the launcher kills and reaps its ranks, and then meets the others on a
 // newer version, bringing its Ending. So a meeting that holds shows that no rank of the old world
 // runs on any member. If it also has the old world's shape, every launcher is still alive, and a
-// failure can't have been caused by a lost node. No timer takes part in that judgement. If it has
-// not, the next ranks start only when a launcher that is cut off has had to stop its own, and a
-// majority has confirmed their world after that.
+// failure can't have been caused by a lost node. No timer takes part in that judgement. Ranks of
+// slots that are not at the meeting stop when their lease ends, and the next ranks wait for that.
 #pragma once
 
 #include <map>
@@ -15,6 +14,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/lease.hpp"
 #include "launch/crashes.hpp"
 #include "launch/ending.hpp"
 #include "launch/world.hpp"
@@ -60,9 +60,6 @@ struct Flapped {};
 // Somebody has removed the launcher's files in /dev/shm, and the ranks' with them.
 struct FilesRemoved {};
 
-// The warden has stopped the ranks, since the launcher did not run.
-struct Halted {};
-
 // No rank is left, nor anything that one started.
 struct RanksGone {
   bool ran = true;  // each has shown that its program can start here
@@ -97,21 +94,19 @@ struct Signalled {
   int signal = 0;
 };
 
-// Comes at least every kTickInterval while the launcher runs.
+// Comes after each Met, and by Machine::deadline().
 struct Tick {
-  Time touch_until;  // the node counts as in touch, unless it hears more
+  Lease lease;  // of the last Met's world
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-using Event =
-    std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, Halted, RanksGone, Checked,
-                 Confirmed, Isolated, JobEnded, Unfit, Signalled, Tick, FilesRemoved>;
+using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked,
+                           Confirmed, Isolated, JobEnded, Unfit, Signalled, Tick, FilesRemoved>;
 
 // ---- Effects ----
 
-// Those of Machine::world().
+// Those of Machine::world(). They are held until ReleaseRanks.
 struct StartRanks {
-  bool held = false;    // until ReleaseRanks
   int last_status = 0;  // of the rank that all nodes blame for the last world's end
 };
 
@@ -157,14 +152,10 @@ struct Policy {
   Duration grace = std::chrono::seconds(10);               // from a request to stop until SIGKILL
   Duration ride_through = std::chrono::milliseconds(500);  // half the node timeout
   bool tells_end = true;
+  Duration stall = std::chrono::minutes(10);  // with ranks and no lease; 0 is for ever
 
   // A launcher that has not run for this long may have been replaced.
   [[nodiscard]] Duration longest_nap() const { return kTickInterval + ride_through; }
-  // From the moment at which ranks must stop until they have: a tick, and one to spare.
-  static constexpr Duration kTimeToNotice = 2 * kTickInterval;
-  // For so long after it has last heard of the job, a launcher may leave its ranks running: until
-  // pset_check says that it is out of touch, and it has noticed.
-  [[nodiscard]] Duration lease() const { return 3 * ride_through + kTimeToNotice; }
 };
 
 struct Clocks {
@@ -186,12 +177,13 @@ class Machine {
 
   // The last that was started.
   [[nodiscard]] const World& world() const { return world_; }
+  [[nodiscard]] Time deadline() const;
 
  private:
   enum class Phase : uint8_t {
     kWaiting,   // for a meeting, with no ranks
     kRunning,   // until all have exited
-    kStopped,   // the ranks are, until a majority confirms their world
+    kStopped,   // the ranks are, until a majority confirms their world and they have a lease
     kKilling,   // until all are gone
     kDoubting,  // they could not start here; the old members may find the same
     kDeciding,  // the job's end is on its way to the log
@@ -204,7 +196,6 @@ class Machine {
   void on(MpiBegan);
   void on(Flapped);
   void on(FilesRemoved);
-  void on(Halted);
   void on(RanksGone gone);
   void on(Checked checked);
   void on(Confirmed);
@@ -218,11 +209,13 @@ class Machine {
   [[nodiscard]] bool is_newcomer() const;
   [[nodiscard]] bool has_ranks() const;
   [[nodiscard]] bool is_spokesman() const;
+  [[nodiscard]] bool has_lease() const { return clocks_.now < leased_until_; }
   [[nodiscard]] std::optional<End> judge(const Met& met);
   void note(Ending ending, Duration ago = {});
   void fail(const Ending& ending, Duration ago);
   void arrive();
   void lose_touch();
+  void follow_lease();
   void stop_ranks();
   void continue_ranks();
   void kill_ranks();
@@ -249,7 +242,9 @@ class Machine {
   Time doubtful_until_;             // the aftermath of that
   Time unsettled_until_;            // that of Flapped, in whichever world
   std::optional<Time> held_until_;  // no rank of an earlier world runs after this
-  bool releasing_ = false;          // that time has come, and a majority has been asked
+  Time leased_until_;               // as of the last Tick, which is all that the LeaseGuard knows
+  Duration unleased_for_{};         // of running time with ranks, since the last lease
+  bool confirmed_ = false;          // their world, since they were last stopped
   bool has_newcomers_ = false;      // some world has had, and they may still be new
   std::optional<Doubt> doubt_;
   bool in_first_world_ = false;  // of the job, this launcher had a part

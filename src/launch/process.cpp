@@ -40,6 +40,7 @@ void become(const Command& command, pid_t parent, std::map<int, int>& descriptor
   sigprocmask(SIG_SETMASK, &blocked, nullptr);
   if (!command.outlives_us && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent))
     return;
+  if (command.before_exec && !command.before_exec()) return;
   if (!renumber(descriptors)) return;
   if (users_file_limit) setrlimit(RLIMIT_NOFILE, &*users_file_limit);
   execvpe(arguments[0], arguments, environment);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -53,6 +54,8 @@ struct Command {
   bool outlives_us = false;     // if not, the kernel kills it when we die
   bool blocks_signals = false;  // all of them; or else none
   bool shares_session = false;  // and leads only a process group
+  // The child calls it first. It must not allocate, and fails by returning false with errno set.
+  std::function<bool()> before_exec;
 };
 
 // The child leads a session of its own, so that a terminal's signals reach only us.

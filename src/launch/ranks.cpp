@@ -24,11 +24,12 @@ Duration time_while(bool holds, std::optional<Duration>& time, Duration elapsed)
 
 }  // namespace
 
-Ranks::Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden, Reports reports,
-             size_t count, Stages stages)
+Ranks::Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden,
+             std::unique_ptr<Permit> permit, Reports reports, size_t count, Stages stages)
     : plan_(plan),
       output_(output),
       warden_(std::move(warden)),
+      permit_(std::move(permit)),
       reports_(std::move(reports)),
       stages_(std::move(stages)),
       ranks_(count),
@@ -60,16 +61,20 @@ void Ranks::signal(int signal) {
   }
   const bool pauses = signal == SIGSTOP || signal == SIGCONT;
   const bool asks = !pauses && signal != SIGKILL;
-  if (pauses) stopped_ = signal == SIGSTOP;
+  if (pauses) {
+    stopped_ = signal == SIGSTOP;
+    for (Rank& rank : ranks_) rank.stopped_for.reset();
+    if (!stopped_) return permit_->ask_to_continue();
+    run_until({});
+  }
   if (asks) asked_ = true;
-  if (starting_) missed_.push_back(signal);
+  if (starting_ && !pauses) missed_.push_back(signal);
   // By group, so that no process that is being forked misses it, and none gets it twice.
   std::set<pid_t> groups;
   std::vector<pid_t> asked = asks ? attached(all_below()) : std::vector<pid_t>();
   for (Rank& rank : ranks_) {
     groups.insert(rank.pid);
     if (asks) std::ranges::copy(rank.program.processes(), std::back_inserter(asked));
-    if (pauses) rank.stopped_for.reset();
   }
   for (const pid_t pid : asked) groups.insert(getpgid(pid));
   for (const pid_t group : groups) {
@@ -77,6 +82,13 @@ void Ranks::signal(int signal) {
   }
   if (asks) return;
   for (const pid_t pid : all_below()) kill(pid, signal);
+}
+
+void Ranks::run_until(Time until) {
+  if (stopped_) until = {};
+  if (until == permit_->until()) return;
+  permit_->set(until);
+  warden_->wake();
 }
 
 bool Ranks::has_given(int warning) const {
@@ -209,8 +221,7 @@ void Ranks::hear_warden() {
     first->program.look(now);
   };
   while (const std::optional<FromWarden> message = connection.take<FromWarden>()) {
-    std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); }, note_end,
-                          [&](RanksHalted) { halted_ = true; }},
+    std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); }, note_end},
                *message);
   }
   if (!connection.is_open() && !dismissed_ && strays_.empty()) note_lost_warden();
@@ -307,7 +318,10 @@ bool Ranks::clear() {
   return false;
 }
 
-void Ranks::spare_detached() { order_release(*warden_); }
+void Ranks::spare_detached() {
+  permit_->set(kNever);
+  order_release(*warden_);
+}
 
 std::vector<Ranks::Look> Ranks::look(Time now, Duration elapsed) {
   std::vector<Look> looks;

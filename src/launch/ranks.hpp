@@ -30,8 +30,8 @@ class Ranks {
   };
   using Stages = std::function<Stage(size_t position)>;
 
-  Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden, Reports reports,
-        size_t count, Stages stages);
+  Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden,
+        std::unique_ptr<Permit> permit, Reports reports, size_t count, Stages stages);
 
   // It waits only a moment for the program's file; one rank starts at a time.
   [[nodiscard]] Result<> start(Command command, uint32_t world_size);
@@ -40,6 +40,8 @@ class Ranks {
   // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and
   // SIGKILL go to all that ranks have started, and any other to all that has not detached.
   void signal(int signal);
+  // The end of their lease. Without one they are stopped, also after SIGCONT.
+  void run_until(Time until);
   // Whether any rank has had that warning since it was last owed.
   [[nodiscard]] bool has_given(int warning) const;
   // Spares only a program that is dying already, and may be dumping its core.
@@ -48,12 +50,10 @@ class Ranks {
   void note_pmi(size_t position, pid_t sender, bool begun);
 
   void watch(Poller& poller);
-  // Shows the warden that we run, and hears it.
+  // Lets the warden go on if somebody has stopped it, and hears it.
   void tend_warden(Time now);
   // Does that too. Returns the ranks that have ended, but for those we killed.
   [[nodiscard]] std::vector<Ended> collect(Time now);
-  // Whether the warden has stopped the ranks since the last call.
-  [[nodiscard]] bool take_halt() { return std::exchange(halted_, false); }
   // True once nothing is left but what has detached. That is killed with this object, or spared.
   [[nodiscard]] bool clear();
   void spare_detached();
@@ -94,6 +94,7 @@ class Ranks {
   const Plan& plan_;
   Output& output_;
   std::unique_ptr<Helper> warden_;
+  std::unique_ptr<Permit> permit_;
   Reports reports_;
   Stages stages_;
   std::vector<Rank> ranks_;
@@ -104,7 +105,6 @@ class Ranks {
   bool asked_ = false;       // to exit, so --grace is what limits them
   bool stopped_ = false;
   bool killing_ = false;
-  bool halted_ = false;
   bool dismissed_ = false;  // the warden is to kill what is left, and exit
   std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something
   Time collected_;

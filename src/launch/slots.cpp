@@ -79,8 +79,6 @@ void Slots::serve(Time now) {
   }
 }
 
-Time Slots::touch_until() const { return observer_->link->in_touch_until(); }
-
 // The first world to finish would end the job under the others, so a job has one: that of the first
 // launcher in the log. A launcher looks for another set's before it attaches, and again after,
 // since two may come at once. Once launchers have met, the matter is settled.
@@ -120,6 +118,7 @@ std::optional<std::string> Slots::set_claimed_by(std::string_view contact) const
 
 void Slots::arrive(const Ending& ending) {
   running_ = false;
+  lease_.note_ranks_gone();
   for (Slot& slot : slots_) {
     if (slot.step != Step::kHold) continue;
     slot.step = ending.kind == Ending::Kind::kFinished ? Step::kFinish : Step::kRebuild;
@@ -148,6 +147,7 @@ void Slots::leave() {
     for (pset_request* request : requests) done = pset_finish(request, nullptr) == PSET_OK && done;
     if (!done) return;
   }
+  lease_.finish();
 }
 
 // Starts the call unless it is under way, and collects its outcome if it has one.
@@ -221,6 +221,7 @@ void Slots::begin_world(pset_result& meeting) {
     slot.step = Step::kHold;
   }
   running_ = true;
+  lease_.begin(*observer_, *meeting.set, ids);
   world_file_ = Descriptor(memfd_create("pset-world", MFD_CLOEXEC));
   const pset_status saved = pset_world_save(&meeting, world_file_.get());
   if (saved != PSET_OK) return report_failure(saved, meeting);
@@ -306,9 +307,7 @@ void Slots::report_failure(pset_status status, const pset_result& result) {
   if (status == PSET_ENDED) {
     JobEnded ended{static_cast<int>(result.value), pset_error_message()};
     ended.by_program = running_ && observer_->link->is_ended_by_program();
-    OwnedResult same;
-    ended.in_our_world = running_ && pset_lookup(observer_.get(), plan_.set.c_str(),
-                                                 pset_set_version(set_.get()), 0, &same) == PSET_OK;
+    ended.in_our_world = lease().until == kNever;
     events_.emplace_back(std::move(ended));
   } else {
     events_.emplace_back(Unfit{pset_error_message()});

@@ -9,6 +9,7 @@
 #include "base/api_handles.hpp"
 #include "base/descriptor.hpp"
 #include "launch/plan.hpp"
+#include "launch/world_lease.hpp"
 
 namespace pset::launch {
 
@@ -21,8 +22,8 @@ class Slots {
   [[nodiscard]] int descriptor() const { return pset_descriptor(observer_.get()); }
   // Moves every call on, and reports what has happened.
   void serve(Time now);
-  // As of the last serve().
-  [[nodiscard]] Time touch_until() const;
+  // Of the last Met's world.
+  [[nodiscard]] Lease lease() { return lease_.read(); }
 
   void arrive(const Ending& ending);
   void confirm() { confirming_ = true; }
@@ -70,6 +71,7 @@ class Slots {
   std::deque<Event>& events_;
   ProcessHandle observer_;
   std::vector<Slot> slots_;
+  WorldLease lease_;
   RequestHandle watch_;
   RequestHandle confirmation_;
   RequestHandle ending_;

@@ -14,6 +14,7 @@ namespace pset::launch {
 namespace {
 
 constexpr std::string_view kFlag = "--warden";
+constexpr int kPermitFile = 3;
 constexpr Duration kKillInterval = std::chrono::milliseconds(20);
 
 // An order is a labelled for each descriptor, labelled with its number, and then one with this.
@@ -78,7 +79,7 @@ void take_post(const char* name) {
   prctl(PR_SET_PDEATHSIG, SIGCONT);  // it may have been stopped with its parent
 }
 
-void be_backstop(pid_t warden) {
+void be_backstop(pid_t warden, LeaseGuard& guard) {
   const Descriptor signals = open_signals();
   bool released = false;
   const auto note = [&](const Exit& exit) {
@@ -87,14 +88,16 @@ void be_backstop(pid_t warden) {
     released = exit.status == 0;
   };
   while (reap(note) && warden != 0) {
-    if (await_signals(signals, std::chrono::hours(1))) kill(warden, SIGCONT);
+    if (!await_signals(signals, std::chrono::hours(1))) continue;
+    guard.tend(warden);
+    kill(warden, SIGCONT);
   }
   if (!released) kill_all_below(signals, note);
 }
 
 class Warden {
  public:
-  Warden(pid_t backstop, Duration lapse) : backstop_(backstop), lapse_(lapse) {}
+  Warden(pid_t backstop, const Permit& permit) : backstop_(backstop), permit_(permit) {}
 
   void run() {
     const auto note = [](const Exit& exit) {
@@ -104,12 +107,9 @@ class Warden {
       Poller poller;
       poller.add(signals_.get(), [] {});
       poller.add(STDIN_FILENO, [this] { take_parcel(); });
-      poller.run(std::min<Duration>(halt_at_ - current_time(), std::chrono::hours(1)));
-      const Time now = current_time();
-      const bool woken = take_signals(signals_);
-      // A program may outlive its rank's first process, as in its grace behind a shell.
-      if (reap(note) && woken) halt_at_ = current_time() + lapse_;
-      if (now >= halt_at_) halt();
+      poller.run(std::chrono::hours(1));
+      take_signals(signals_);
+      reap(note);
     }
     kill_all_below(signals_, note);
   }
@@ -133,42 +133,42 @@ class Warden {
           return start(order);
         });
     files_.clear();
-    halt_at_ = current_time() + lapse_;
     tell(pid ? RankStarted{*pid} : RankStarted{.error = pid.error().message});
   }
 
-  [[nodiscard]] Result<pid_t> start(const Order& order) const {
+  [[nodiscard]] Result<pid_t> start(const Order& order) {
     Command command{.arguments = order.arguments,
                     .descriptors = {{0, -1}, {1, -1}, {2, -1}},
                     .shares_session = true};
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
-    return spawn(command);
-  }
-
-  void halt() {
-    halt_at_ = kNever;
-    signal_descendants(getpid(), SIGSTOP);
-    tell(RanksHalted{});
+    return GroupTie::open().and_then([&](GroupTie&& made) {
+      // The child looks at the permit itself. If it holds then, the guard will find the child.
+      command.before_exec = [this, &tie = ties_.emplace_back(std::move(made))] {
+        permit_.await();
+        return tie.bind();
+      };
+      return spawn(command);
+    });
   }
 
   pid_t backstop_;
-  Duration lapse_;
+  const Permit& permit_;
   Descriptor signals_ = open_signals();
   std::map<int, Descriptor> files_;  // of the next order
-  Time halt_at_ = kNever;
+  std::vector<GroupTie> ties_;
   bool dismissed_ = false;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Helper>> start_warden(const std::vector<std::string>& remains,
-                                             Duration lapse) {
+                                             const Permit& permit) {
   // This name holds even if the program's file has been replaced.
-  Command command{.arguments = {"/proc/self/exe", std::string(kFlag), std::to_string(lapse.count()),
-                                std::to_string(getpid())},
-                  .descriptors = {{STDOUT_FILENO, -1}, {STDERR_FILENO, -1}},
-                  .outlives_us = true};
+  Command command{
+      .arguments = {"/proc/self/exe", std::string(kFlag), std::to_string(getpid())},
+      .descriptors = {{STDOUT_FILENO, -1}, {STDERR_FILENO, -1}, {kPermitFile, permit.file()}},
+      .outlives_us = true};
   command.arguments.insert(command.arguments.end(), remains.begin(), remains.end());
   return Helper::start(std::move(command));
 }
@@ -194,24 +194,30 @@ void order_release(Helper& warden) {
 }
 
 void serve_if_warden(int argc, char** argv) {
-  if (argc < 4 || argv[1] != kFlag) return;
+  if (argc < 3 || argv[1] != kFlag) return;
   // A batch script ignores these so as to outlive them, and a rank's shell could then not trap
   // them.
   for (const int signal : kWarnings) std::signal(signal, SIG_DFL);
   for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, SIG_DFL);
   const pid_t backstop = getpid();
   take_post("pset-backstop");
+  const pid_t launcher = std::stoi(argv[2]);
+  fcntl(kPermitFile, F_SETFD, FD_CLOEXEC);
+  const Result<std::unique_ptr<Permit>> permit = Permit::open(Descriptor(kPermitFile));
+  Result<LeaseGuard> guard =
+      permit.and_then([&](const auto& opened) { return LeaseGuard::open(*opened, launcher); });
+  if (!guard) std::_Exit(1);
   const pid_t warden = fork();
   if (warden == 0) {
     take_post("pset-warden");
-    Warden(backstop, Duration(std::strtoll(argv[2], nullptr, 10))).run();
+    raise_file_limit();  // for the ties
+    Warden(backstop, **permit).run();
     std::_Exit(1);
   }
-  if (warden > 0) be_backstop(warden);
+  if (warden > 0) be_backstop(warden, *guard);
   // A process closes its files before its children get another parent.
-  const pid_t launcher = std::stoi(argv[3]);
   if (state_of(launcher).dying || getppid() != launcher)
-    Scratch::remove_remains({argv + 4, argv + argc});
+    Scratch::remove_remains({argv + 3, argv + argc});
   std::_Exit(0);
 }
 

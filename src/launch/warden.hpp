@@ -2,12 +2,12 @@
 // all that is below it is the world's, and nothing else is. The launcher can't be that process: it
 // may have inherited children, and it may be killed or frozen.
 //
-// When its socket closes, the warden kills all that is below it, and exits once that is gone. When
-// the launcher has not woken it for a while, it stops all that, since the node may be replaced.
+// When its socket closes, the warden kills all that is below it, and exits once that is gone.
 //
 // Its parent is the backstop, a subreaper too, which is the launcher's Helper and passes on its
 // wake-ups. If either is killed, the other kills all below itself. The socket closes with the last.
-// If the launcher has died, the backstop then removes its files.
+// If the launcher has died, the backstop then removes its files. The backstop also runs the
+// LeaseGuard, since the warden may be waiting for a program's file.
 #pragma once
 
 #include <variant>
@@ -15,6 +15,7 @@
 #include "base/codec.hpp"
 #include "base/ids.hpp"
 #include "launch/helper.hpp"
+#include "launch/lease_guard.hpp"
 
 namespace pset::launch {
 
@@ -33,14 +34,11 @@ struct ProcessEnded {
   PSET_FIELDS(pid, status, killed)
 };
 
-// The warden has stopped the ranks.
-struct RanksHalted {};
+using FromWarden = std::variant<RankStarted, ProcessEnded>;
 
-using FromWarden = std::variant<RankStarted, ProcessEnded, RanksHalted>;
-
-// `remains` is from Scratch::remains(). Wake it more often than `lapse`.
+// `remains` is from Scratch::remains().
 [[nodiscard]] Result<std::unique_ptr<Helper>> start_warden(const std::vector<std::string>& remains,
-                                                           Duration lapse);
+                                                           const Permit& permit);
 // Await the answer before the next order.
 [[nodiscard]] Result<> order_start(Helper& warden, const Command& command);
 // The warden is to exit, and leave alone all that is below it.

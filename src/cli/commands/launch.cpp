@@ -24,6 +24,7 @@ struct LaunchOptions {
   LaunchFlags flags;
   std::optional<uint32_t> first_rank;
   Duration grace = launch::Policy().grace;
+  Duration stall = launch::Policy().stall;
   Duration patience = launch::Plan().patience;
   bool supervised = false;
   std::string shared_file;
@@ -104,6 +105,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   const std::filesystem::path mend = program_beside_us("pset-preload.so");
   if (exists(mend)) plan.preload = mend;
   plan.policy.grace = options.grace;
+  plan.policy.stall = options.stall;
   plan.policy.ride_through = status.settings.node_timeout / 2;
   plan.policy.tells_end = !options.supervised;
   plan.frozen_limit = status.settings.process_timeout;
@@ -212,6 +214,8 @@ void add_launch(Commands& commands) {
   add_duration(app, "--grace", options.grace, "How long ranks that are asked to exit may take")
       ->take_last();  // the Slurm script gives one before the user's
   add_duration(app, "--patience", options.patience, "Give up when no daemon answers for this long");
+  add_duration(app, "--stall", options.stall,
+               "Leave the job when the ranks have had no lease for this long; 0 waits for ever");
   app.add_flag("--supervised", options.supervised)->group("");  // pset run tells of the job's end
   app.add_option("--shared-file", options.shared_file)->group("");
   add_program(app);

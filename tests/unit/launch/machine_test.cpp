@@ -38,7 +38,6 @@ class MachineTest : public testing::Test {
     std::vector<std::string> words;
     for (const Effect& effect : machine_.step(clocks_, std::move(event))) {
       if (const auto* arrive = std::get_if<Arrive>(&effect)) brought_ = arrive->ending;
-      if (const auto* start = std::get_if<StartRanks>(&effect)) held_ = start->held;
       words.push_back(word_for(effect));
     }
     return fmt::to_string(fmt::join(words, " "));
@@ -50,14 +49,18 @@ class MachineTest : public testing::Test {
                       .shape = shape,
                       .nodes = {0, 0, 1, 1},
                       .local = {{.rank = 2}, {.rank = 3}}};
-    return step(Met{world, Ending::unpack(least.pack())});
+    std::string words = step(Met{world, Ending::unpack(least.pack())});
+    if (words == "start") released_ = tick() == "release";
+    return words;
   }
+
+  std::string tick() { return step(Tick{{leased_until_.value_or(clocks_.now + 1h), clear_at_}}); }
 
   std::string run_for(Duration time) {
     std::string words;
     for (const Time end = clocks_.now + time; clocks_.now < end;) {
       clocks_.now += kTickInterval;
-      words += step(Tick{touch_until_.value_or(clocks_.now + 1500ms)});
+      words += tick();
     }
     return words;
   }
@@ -75,39 +78,23 @@ class MachineTest : public testing::Test {
 
   void begin() { ASSERT_EQ(meet({}), "start"); }
 
-  void await_release() {
-    EXPECT_EQ(run_for(1600ms), "");
-    EXPECT_EQ(run_for(100ms), "confirm");
-    EXPECT_EQ(step(Confirmed{}), "release");
-  }
-
   void end_unstarted() {
     EXPECT_EQ(step(RankExited{2, 127}), "kill");
     EXPECT_EQ(step(RanksGone{}), "");
   }
 
-  // The daemon shows for the last time that it is in touch.
-  void hear_last() {
-    touch_until_ = clocks_.now + 1500ms;
-    EXPECT_EQ(step(Tick{*touch_until_}), "");
-  }
-
-  // Checks at each tick, as the launcher does.
-  std::string go_unheard(Duration time, pset_state state = PSET_STATE_UNCHANGED) {
-    std::string words;
-    for (const Time end = clocks_.now + time; clocks_.now < end;) {
-      words += run_for(kTickInterval);
-      const bool out = state == PSET_STATE_UNCHANGED && clocks_.now >= *touch_until_;
-      words += step(Checked{out ? PSET_STATE_OUT_OF_TOUCH : state});
-    }
-    return words;
+  std::string lose_lease() {
+    leased_until_ = clocks_.now + 1500ms;
+    EXPECT_EQ(run_for(1400ms), "");
+    return run_for(100ms);
   }
 
   Machine machine_{Policy{}};
   Clocks clocks_;
   Ending brought_;
-  std::optional<Time> touch_until_;
-  bool held_ = false;
+  std::optional<Time> leased_until_;  // or else it is renewed
+  Time clear_at_;
+  bool released_ = false;  // at the last meeting
   uint64_t restarts_ = 0;
   std::optional<int64_t> checkpoint_;
 };
@@ -173,7 +160,6 @@ TEST_F(MachineTest, ANewcomerLeavesTheJudgementToThoseWhoWereThere) {
 TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramLeaves) {
   restarts_ = 3;
   begin();
-  await_release();
   end_unstarted();
   EXPECT_EQ(run_for(1600ms), "");
   EXPECT_EQ(run_for(100ms), "say quit:1");
@@ -182,7 +168,6 @@ TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramLeaves) {
 TEST_F(MachineTest, ANewcomerStaysToHearThatTheProgramIsGoneEverywhere) {
   restarts_ = 3;
   begin();
-  await_release();
   end_unstarted();
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "arrive");
   const Ending gone{.kind = Kind::kExited, .status = 127, .wall_time = 1h, .program_gone = true};
@@ -193,7 +178,6 @@ TEST_F(MachineTest, ANewcomerStaysToHearThatTheProgramIsGoneEverywhere) {
 TEST_F(MachineTest, ANewcomerThatCannotRunTheProgramExplainsOtherFailures) {
   restarts_ = 3;
   begin();
-  await_release();
   end_unstarted();
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "arrive");
   EXPECT_LT(brought_.order(), (Ending{Kind::kExited, 0, 1}.order()));
@@ -206,7 +190,6 @@ TEST_F(MachineTest, ANodeIsNewUntilItsRanksHaveRun) {
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
   EXPECT_EQ(step(RanksGone{.ran = false}), "arrive");
   EXPECT_EQ(meet(brought_, kOtherShape), "start");
-  await_release();
   end_unstarted();
   EXPECT_EQ(run_for(1700ms), "say quit:1");
 }
@@ -268,23 +251,43 @@ TEST_F(MachineTest, StoppedRanksGoOnOnlyOnAMajoritysWord) {
   EXPECT_EQ(brought_.kind, Kind::kOutOfTouch);
 }
 
-TEST_F(MachineTest, AWorldWaitsUntilLostLaunchersHaveHadToStopTheirRanks) {
+TEST_F(MachineTest, AWorldStartsAtTheVeryMomentThatOustedLeasesAreOver) {
   begin();
-  EXPECT_FALSE(held_);
-  EXPECT_EQ(crash(0, SIGKILL), "start");
-  EXPECT_FALSE(held_);
+  EXPECT_TRUE(released_);
   EXPECT_EQ(step(RanksGone{}), "arrive");
+  const Time over = clear_at_ = clocks_.now + 1230ms;
   EXPECT_EQ(meet({}, kOtherShape), "start");
-  EXPECT_TRUE(held_);
-  // A restart in that time does not cut it short.
+  EXPECT_FALSE(released_);
+  // A restart in that time does not cut it short, and a later entry does not lengthen it.
   EXPECT_EQ(run_for(1s) + step(Confirmed{}), "");
   end_with(Checked{PSET_STATE_CHANGED});
   EXPECT_EQ(meet(brought_, kOtherShape), "start");
-  EXPECT_TRUE(held_);
-  EXPECT_EQ(run_for(600ms), "");
-  EXPECT_EQ(run_for(100ms), "confirm");
-  EXPECT_EQ(run_for(1s), "");
-  EXPECT_EQ(step(Confirmed{}), "release");
+  EXPECT_FALSE(released_);
+  clear_at_ += 1s;
+  EXPECT_EQ(run_for(200ms), "");
+  EXPECT_EQ(machine_.deadline(), over);
+  clocks_.now = over;
+  EXPECT_EQ(tick(), "release");
+}
+
+TEST_F(MachineTest, AWorldStartsOnlyUnderItsOwnLease) {
+  leased_until_ = Time();
+  begin();
+  EXPECT_FALSE(released_);
+  EXPECT_EQ(run_for(5s) + step(Confirmed{}), "");
+  leased_until_.reset();
+  EXPECT_EQ(tick(), "release");
+}
+
+TEST_F(MachineTest, ANodeThatNeverGetsItsLeaseBackLeaves) {
+  begin();
+  for (const bool returns : {true, false}) {
+    EXPECT_EQ(lose_lease(), "STOP confirm");
+    EXPECT_EQ(step(Confirmed{}) + run_for(9min), "");
+    if (returns) leased_until_.reset();
+    EXPECT_EQ(run_for(1min), returns ? "CONT" : "say kill");
+  }
+  EXPECT_EQ(step(RanksGone{}), "quit:1");
 }
 
 TEST_F(MachineTest, AVersionThatNoLauncherAskedForExplainsAnAbort) {
@@ -308,7 +311,7 @@ TEST_F(MachineTest, AnOutageRestartsOnlyAWorldWithConnections) {
   EXPECT_EQ(step(Confirmed{}), "CONT");
   EXPECT_EQ(step(MpiBegan{}), "");
   clocks_.now += 30s;
-  EXPECT_EQ(step(Tick{}), "STOP confirm");
+  EXPECT_EQ(tick(), "STOP confirm");
   EXPECT_EQ(step(Isolated{}), "") << "the daemons wake one by one from a suspension";
   EXPECT_EQ(step(Confirmed{}), "CONT");
   EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
@@ -364,9 +367,15 @@ TEST_F(MachineTest, AnExitCountsFromItsProgramsDeath) {
   EXPECT_EQ(meet(brought_), "end:42");
 }
 
-TEST_F(MachineTest, RanksThatTheWardenStoppedGoOnOnlyOnAMajoritysWord) {
+TEST_F(MachineTest, RanksWhoseLeaseHasEndedNeedANewOneAndAMajoritysWord) {
   begin();
-  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(lose_lease(), "STOP confirm");
+  EXPECT_EQ(step(Confirmed{}), "");
+  leased_until_.reset();
+  EXPECT_EQ(tick(), "CONT");
+  EXPECT_EQ(lose_lease(), "STOP confirm");
+  leased_until_.reset();
+  EXPECT_EQ(tick(), "");
   EXPECT_EQ(step(Confirmed{}), "CONT");
 }
 
@@ -379,7 +388,7 @@ TEST_F(MachineTest, RanksThatHaveBeenReplacedLoseTheirGrace) {
 TEST_F(MachineTest, ALauncherThatSleptStopsItsRanks) {
   begin();
   clocks_.now += 30s;
-  EXPECT_EQ(step(Tick{}), "STOP confirm");
+  EXPECT_EQ(tick(), "STOP confirm");
   EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
   EXPECT_EQ(run_for(9s), "");
   EXPECT_EQ(run_for(1s), "kill");
@@ -387,34 +396,35 @@ TEST_F(MachineTest, ALauncherThatSleptStopsItsRanks) {
 
 TEST_F(MachineTest, RanksUseTheirGraceOnlyWhileInTouch) {
   begin();
-  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(lose_lease(), "STOP confirm");
   EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
+  leased_until_.reset();
+  EXPECT_EQ(tick(), "");
   EXPECT_EQ(step(Confirmed{}), "CONT");
   EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
   EXPECT_EQ(step(Confirmed{}), "CONT");
-  hear_last();
-  EXPECT_EQ(go_unheard(1400ms, PSET_STATE_CHANGED), "");
-  EXPECT_EQ(go_unheard(100ms, PSET_STATE_CHANGED), "STOP confirm");
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "");
+  EXPECT_EQ(lose_lease(), "STOP confirm");
 }
 
 TEST_F(MachineTest, StoppedRanksGetNoGraceWithoutAMajority) {
   begin();
-  hear_last();
-  EXPECT_EQ(go_unheard(1500ms), "STOP confirm");
+  EXPECT_EQ(lose_lease(), "STOP confirm");
   EXPECT_EQ(step(Signalled{SIGTERM}), "linger TERM");
-  EXPECT_EQ(go_unheard(10s), "kill");
+  EXPECT_EQ(run_for(10s), "kill");
 }
 
 TEST_F(MachineTest, StoppedRanksOfTheJobsLastWorldGetTheirGrace) {
   begin();
-  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(lose_lease(), "STOP confirm");
   EXPECT_EQ(step(JobEnded{.in_our_world = true}), "linger TERM CONT");
-  EXPECT_EQ(step(Halted{}), "CONT");
+  clocks_.now += 1s;
+  EXPECT_EQ(tick(), "");
 }
 
 TEST_F(MachineTest, StoppedRanksOfAnEarlierWorldGetNone) {
   begin();
-  EXPECT_EQ(step(Halted{}), "STOP confirm");
+  EXPECT_EQ(lose_lease(), "STOP confirm");
   EXPECT_EQ(step(JobEnded{}), "kill");
   EXPECT_EQ(step(RanksGone{}), "quit:0");
 }

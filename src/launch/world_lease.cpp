@@ -1,0 +1,72 @@
+#include "launch/world_lease.hpp"
+
+#include "client/handles.hpp"
+
+namespace pset::launch {
+namespace {
+
+// A surrender that fails is not repeated: the others then wait for the lease's end.
+constexpr int64_t kSurrenderPatienceMs = 1000;
+
+}  // namespace
+
+void WorldLease::begin(pset_process& observer, const pset_set& set,
+                       const std::vector<uint32_t>& slot_ids) {
+  observer_ = &observer;
+  set_ = set.set;
+  meetings_ = pset_set_meetings(&set);
+  followed_ = set_->id.version;
+  ranks_gone_ = owes_surrender_ = false;
+  slots_.clear();
+  for (const uint32_t id : slot_ids) {
+    if (set_->members.rank_of(ProcessId(id))) slots_.emplace_back(id);
+  }
+}
+
+Lease WorldLease::read() {
+  if (!set_) return {};
+  if (surrender_ && pset_test(surrender_.get(), nullptr) != PSET_PENDING)
+    std::ignore = surrender_.release();
+  const LeaseReading reading = observer_->link->read_lease();
+  follow(reading.view);
+  if (ranks_gone_ && std::exchange(owes_surrender_, false)) surrender(reading.index);
+
+  const Lease& lease = reading.lease;
+  if (reading.index >= lease.index) until_ = std::max(until_, lease.until);
+  if (reading.last) until_ = kNever;
+  if (slots_.empty()) until_ = {};
+  // A daemon that has restarted may have yet to apply the entries before this world.
+  return {until_, lease.index >= set_->index ? lease.clear_at : kNever, lease.index};
+}
+
+void WorldLease::follow(const View& view) {
+  const SetPointer newest = view.find(set_->id.name);
+  if (!newest || std::exchange(followed_, newest->id.version) != newest->id.version) {
+    const auto is_ousted = [&](ProcessId slot) {
+      return !newest || !newest->members.rank_of(slot);
+    };
+    if (std::erase_if(slots_, is_ousted) > 0) owes_surrender_ = true;
+  }
+  // A launcher that has slept may find its slots put back, after a world that ran without them.
+  if (followed_ != set_->id.version && view.all_meetings(set_->id.name) != meetings_)
+    slots_.clear();
+}
+
+void WorldLease::surrender(Index through) {
+  const SurrenderCall call{{set_->index, through}};
+  surrender_.reset(new pset_request{
+      .process = *observer_,
+      .call = observer_->link->start(*observer_->member, call, kSurrenderPatienceMs)});
+}
+
+void WorldLease::note_ranks_gone() {
+  ranks_gone_ = true;
+  std::ignore = read();
+}
+
+void WorldLease::finish() {
+  note_ranks_gone();
+  if (surrender_) pset_finish(surrender_.release(), nullptr);
+}
+
+}  // namespace pset::launch

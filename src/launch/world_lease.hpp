@@ -1,0 +1,42 @@
+// What the node's lease means for the ranks of one world.
+//
+// They may use it while one of their slots is in the set, since no later world can meet without
+// this launcher. A node that is still heard keeps its lease after its slots are ousted, so it is
+// passed on only with a view that has every entry which it rests on.
+#pragma once
+
+#include <vector>
+
+#include "base/api_handles.hpp"
+#include "base/lease.hpp"
+#include "directory/view.hpp"
+
+namespace pset::launch {
+
+class WorldLease {
+ public:
+  // A meeting has returned `set`. `observer` must outlive this.
+  void begin(pset_process& observer, const pset_set& set, const std::vector<uint32_t>& slot_ids);
+  // Its `until` is zero once the world is replaced, and kNever if it was the job's last.
+  [[nodiscard]] Lease read();
+  // From now on the job is told of ousted slots' ranks being gone, so that nobody waits for them.
+  void note_ranks_gone();
+  // Waits a moment for the job to hear that.
+  void finish();
+
+ private:
+  void follow(const View& view);
+  void surrender(Index through);
+
+  pset_process* observer_ = nullptr;
+  SetPointer set_;
+  uint64_t meetings_ = 0;         // on all of the set's versions, with this world's
+  std::vector<ProcessId> slots_;  // that have a rank in it, and have not been ousted
+  Version followed_;              // slots_ is as of this version
+  Time until_;                    // it lasts through a restart of the daemon
+  bool ranks_gone_ = false;
+  bool owes_surrender_ = false;
+  RequestHandle surrender_;
+};
+
+}  // namespace pset::launch

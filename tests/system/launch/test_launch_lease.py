@@ -1,0 +1,166 @@
+"""No rank of an old world runs beside a later one, whatever becomes of pset's own processes."""
+
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from harness import BIN, PATIENCE_S, eventually, is_running, is_stopped, stat_fields
+from test_launch_pauses import QUIET_RANK, filter_packets, send
+from test_shortage import ran_in_own_network
+
+# A program behind a shell, which notes its world and the time for two minutes at most.
+TICKING_RANK = QUIET_RANK.replace("exec sleep 600", f"""{sys.executable} -Suc 'import os, time
+for _ in range(12000):
+    os.write(1, b"%s %f\\n" % (os.environb[b"PSET_RESTARTS"], time.monotonic()))
+    time.sleep(0.01)' >>ticks; exit""")
+
+
+def ticks_of(world, restarts):
+    file = world.cluster.folder / "ticks"
+    rows = [line.split() for line in file.read_text().splitlines()[:-1]] if file.exists() else []
+    return [float(at) for count, at in rows if int(count) == restarts]
+
+
+def start_ticking(start_world, *flags, **options):
+    """Also returns the ids of pset's processes on node 2."""
+    world = start_world("--spare-nodes", 2, *flags, script=TICKING_RANK, **options)
+    warden = int(stat_fields(world.ranks()[5]["pid"])[1])
+    eventually(lambda: len(ticks_of(world, 0)) > 300 and world.cluster.status()["spares"] == 4)
+    return world, {"warden": warden, "backstop": int(stat_fields(warden)[1]),
+                   "launcher": world.launcher_pid(2), "daemon": world.cluster.daemon_pid(2)}
+
+
+def declare_dead(world):
+    eventually(lambda: world.cluster.pset("dead", 2, node=0).returncode == 0)
+
+
+def check_worlds_are_apart(world, old=0):
+    eventually(lambda: len(ticks_of(world, old + 1)) > 300)
+    gap = min(ticks_of(world, old + 1)) - max(ticks_of(world, old))
+    print(f"{gap:.3f} s between the worlds")
+    assert gap > 0
+
+
+@pytest.mark.parametrize("stopped, killed", [
+    ("launcher", ""), ("launcher backstop warden", ""), ("launcher backstop warden daemon", ""),
+    ("daemon", ""), ("", "daemon"), ("backstop warden", "launcher"),
+    ("launcher backstop", "warden"), ("launcher warden", "backstop"),
+    ("launcher backstop warden", "warden backstop launcher daemon")])
+def test_ranks_stop_in_time_whichever_of_psets_processes_fail(start_world, stopped, killed):
+    world, pids = start_ticking(start_world)
+    send(map(pids.get, stopped.split()), signal.SIGSTOP)
+    send(map(pids.get, killed.split()), signal.SIGKILL)
+    declare_dead(world)
+    check_worlds_are_apart(world)
+
+
+def test_a_launcher_that_stalls_just_before_its_lease_ends_gains_no_time(start_world):
+    world, pids = start_ticking(start_world)
+    os.kill(pids["daemon"], signal.SIGSTOP)
+    declare_dead(world)
+    time.sleep(1.25)
+    os.kill(pids["launcher"], signal.SIGSTOP)
+    check_worlds_are_apart(world)
+
+
+def test_ranks_stop_on_a_node_that_is_cut_off(start_world, request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    world, _ = start_ticking(start_world)
+    filter_packets(world, (0, 1, 3, 4), "drop")
+    check_worlds_are_apart(world)
+
+
+@pytest.mark.parametrize("total", [False, True], ids=["coordinator", "all"])
+def test_a_restart_of_daemons_does_not_cut_the_wait_short(start_world, total):
+    world, pids = start_ticking(start_world, "--node-timeout", "3s", "--process-timeout", "30s")
+    nodes = range(5) if total else [world.cluster.status()["coordinator"]]
+    send([pids["launcher"], pids["backstop"], pids["warden"]], signal.SIGSTOP)
+    declare_dead(world)
+    for act in world.cluster.kill_daemon, world.cluster.spawn_daemon:
+        for node in nodes:
+            act(node)
+    check_worlds_are_apart(world)
+
+
+def write_anew(program):
+    program.unlink(missing_ok=True)
+    program.write_text("#!/bin/sh" + TICKING_RANK)
+    program.chmod(0o755)
+
+
+def children(pid):
+    with open(f"/proc/{pid}/task/{pid}/children") as file:
+        return file.read().split()
+
+
+def test_a_rank_whose_start_outlasts_the_lease_never_runs(start_world, tmp_path):
+    program = tmp_path / "slow"
+    write_anew(program)
+    world, pids = start_ticking(start_world, program=[program])
+    victim = world.ranks()[0]["pid"]
+    write_anew(program)
+    with open(program) as file:
+        # Whoever opens the file now waits, as for a server that does not answer.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGWINCH)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        os.kill(victim, signal.SIGKILL)
+        eventually(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        eventually(lambda: any(children(warden) for backstop in children(pids["launcher"])
+                               for warden in children(backstop)))
+        os.kill(pids["launcher"], signal.SIGSTOP)
+        write_anew(program)
+        declare_dead(world)
+        world.ranks(restarts=2)
+    count = len(ticks_of(world, 2))
+    eventually(lambda: len(ticks_of(world, 2)) > count + 300)
+    assert '"restarts": 1' not in world.output.read_text() and not ticks_of(world, 1)
+
+
+@pytest.mark.parametrize("how", ["drain", "signal", "resize"])
+def test_nobody_waits_for_the_lease_of_a_launcher_that_leaves_alive(start_world, how):
+    world = start_world("--nodes", 3, "--spare-nodes", 1, "--node-timeout", "1h", script=QUIET_RANK,
+                        layout='[[set]]\nname = "all"\nranks = "0-5"\n')
+    old = world.ranks()
+    eventually(lambda: world.cluster.status()["spares"] == 2)
+    if how == "drain":
+        world.cluster.json("drain", 2)
+    elif how == "signal":
+        os.kill(world.launcher_pid(2), signal.SIGTERM)
+    else:
+        world.cluster.json("publish", "remove", "all", "4-6")
+    world.ranks(restarts=1, size=3 if how == "resize" else 6)
+    assert not any(is_running(rank["pid"]) for rank in old)
+
+
+def launch_one_rank(make_cluster, *flags, prefix=()):
+    cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0"\n')
+    pid_file = cluster.folder / "pid"
+    launcher = cluster.start([*prefix, BIN / "pset", "launch", "--dir", cluster.node(0), *flags,
+                              "--slots=1", "sh", "-c", f"echo $$ >{pid_file}; exec sleep 600"],
+                             stderr=subprocess.PIPE)
+    return cluster, launcher, int(eventually(lambda: pid_file.exists() and pid_file.read_text()))
+
+
+def test_a_launcher_that_gets_no_lease_for_the_stall_time_leaves(make_cluster):
+    cluster, launcher, rank = launch_one_rank(make_cluster, "--stall=1s")
+    os.kill(cluster.daemon_pid(0), signal.SIGSTOP)
+    assert launcher.wait(PATIENCE_S) == 1 and not is_running(rank)
+    assert "no lease for 1s" in str(launcher.stderr.read())
+
+
+@pytest.mark.parametrize("offset_s", [-100, 100000])
+def test_the_lease_holds_for_a_launcher_in_another_time_namespace(make_cluster, offset_s):
+    prefix = ["unshare", "--time", "--fork", "--kill-child", f"--monotonic={offset_s}"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        pytest.skip("it needs root and time namespaces")
+    cluster, _, rank = launch_one_rank(make_cluster, "--patience=10m", prefix=prefix)
+    launcher = rank
+    for _ in "warden", "backstop", "launcher":
+        launcher = int(stat_fields(launcher)[1])
+    os.kill(launcher, signal.SIGSTOP)
+    eventually(lambda: is_stopped(rank))
