@@ -34,6 +34,15 @@ void add_directory(admin::Status& status, const Directory& directory) {
   status.spares = directory.spare_count();
   status.held = directory.held();
   status.input = directory.input();
+  if (!directory.layout().sets.empty()) {
+    admin::SlotsBefore& before = status.slots_before.emplace();
+    for (const auto& [node, count] : directory.slot_counts()) {
+      before.own_are_known = node == status.self;
+      if (node >= status.self) break;
+      ++before.nodes;
+      before.slots += count;
+    }
+  }
   status.drained = directory.drained();
   status.ended = directory.concluded();
   if (!status.ended) status.ending = directory.ended();

@@ -121,6 +121,13 @@ struct Ousted {
   PSET_FIELDS(nodes, lease_left)
 };
 
+// See DeclareSlots.
+struct NodeSlots {
+  NodeId node;
+  uint32_t count = 0;
+  PSET_FIELDS(node, count)
+};
+
 // Its parts take effect together. It is a new epoch if it has any `sets`.
 struct Change {
   std::optional<Layout> layout;  // in the job's first entry
@@ -147,9 +154,10 @@ struct Change {
   std::optional<Ousted> ousted;    // in the entry's first change
   std::optional<Surrender> surrendered;
   std::optional<StatusChange> status;
+  std::vector<NodeSlots> slots;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
-              released, ousted, surrendered, status)
+              released, ousted, surrendered, status, slots)
 };
 
 // The job's final status, if this change gives it.

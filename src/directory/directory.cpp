@@ -132,6 +132,7 @@ Result<> Directory::apply_sets(const Change& change, Index index) {
   }
   layout_.sets = std::vector<LayoutSet>();
   successors_.clear();
+  slot_counts_.clear();
   return {};
 }
 
@@ -150,6 +151,9 @@ Result<> Directory::apply_controls(const Change& change) {
   if (change.end && !ended_) ended_ = change.end;
   if (change.status) job_status_.apply(*change.status);
   if (change.hold) held_ = change.hold->held;
+  for (const auto& [node, count] : change.slots) {
+    if (!layout_.sets.empty()) slot_counts_[node] = count;
+  }
   if (change.input) input_ = change.input;
   if (!change.drain) return {};
   const Drain& drain = *change.drain;

@@ -57,6 +57,8 @@ class Directory {
   [[nodiscard]] const JobStatus& job_status() const { return job_status_; }
   // Of what a launched world's rank 0 was last given to read; nothing if none had any input.
   [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
+  // As launchers have declared them. It is empty once the layout's sets all exist.
+  [[nodiscard]] const std::map<NodeId, uint32_t>& slot_counts() const { return slot_counts_; }
   // The last value that a meeting on this name agreed on, or that was kept for it, whether or not
   // its set has been deleted since; PSET_NO_VALUE if there is none.
   [[nodiscard]] int64_t kept_value(const std::string& name) const;
@@ -130,13 +132,14 @@ class Directory {
   std::optional<InputMark> input_;
   std::map<std::string, Family> layout_families_;
   JobStatus job_status_;
+  std::map<NodeId, uint32_t> slot_counts_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
   PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
-                  disbanded_, outlived_sets_, input_, layout_families_, job_status_)
+                  disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_)
 };
 
 }  // namespace pset

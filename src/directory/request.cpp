@@ -13,6 +13,7 @@ Bitmap Drain::nodes() const {
 Urgency urgency_of(const Request& request) {
   return std::visit(Overloaded{[](const Attach&) { return Urgency::kComingOrGoing; },
                                [](const Leave&) { return Urgency::kComingOrGoing; },
+                               [](const DeclareSlots&) { return Urgency::kComingOrGoing; },
                                [](const Publish&) { return Urgency::kChange; },
                                [](const Keep&) { return Urgency::kChange; },
                                [](const auto&) { return Urgency::kUrgent; }},

@@ -171,6 +171,12 @@ struct Surrender {
   PSET_FIELDS(after, through, node)
 };
 
+// How many slots the launcher of the request's node has, so that later nodes can number theirs.
+struct DeclareSlots {
+  uint32_t count = 0;
+  PSET_FIELDS(count)
+};
+
 // Applied at most once. The sender may repeat it until it sees an Outcome with its id in the log,
 // each time with `base` set to an index through which it has seen none. The coordinator ignores a
 // request whose base is before an earlier term's outcome, or before its last kRememberedOutcomes.
@@ -180,7 +186,7 @@ struct Request {
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
-               Surrender, Supervision>
+               Surrender, Supervision, DeclareSlots>
       action;
   PSET_FIELDS(id, base, node, author, action)
 };

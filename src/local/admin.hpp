@@ -49,7 +49,7 @@ struct ForceRecovery {};
 
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
-  std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput> action;
+  std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput, DeclareSlots> action;
   Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
   PSET_FIELDS(action, patience)
 };
@@ -87,6 +87,14 @@ struct EndNearby {
   JobId job;
   int32_t status = 0;
   PSET_FIELDS(job, status)
+};
+
+// What the launchers of the nodes before this one have declared.
+struct SlotsBefore {
+  uint32_t nodes = 0;
+  uint32_t slots = 0;
+  bool own_are_known = false;
+  PSET_FIELDS(nodes, slots, own_are_known)
 };
 
 struct Status {
@@ -141,6 +149,7 @@ struct Status {
   std::optional<End> ending;  // the end, while it is provisional
   Bitmap supervised;          // as JobStatus::awaited()
   std::optional<InputMark> input;
+  std::optional<SlotsBefore> slots_before;  // until the layout's sets all exist
 
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
   Index last_read;                         // by that spare, if this daemon saw it die; otherwise 0
@@ -151,7 +160,7 @@ struct Status {
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
               since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
-              input, stays_for_ranks, ending, supervised)
+              input, stays_for_ranks, ending, supervised, slots_before)
 };
 
 struct Failure {

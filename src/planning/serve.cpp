@@ -29,7 +29,8 @@ class Server {
     Outcome outcome{request.id};
     if (!done) outcome = {request.id, done.error().status, done.error().message};
     Change answer{.outcomes = {std::move(outcome)}};
-    if (done && request.author == ProcessId()) answer.origin = request.node;
+    const bool shares_its_change = urgency_of(request) == Urgency::kComingOrGoing;
+    if (done && request.author == ProcessId() && !shares_its_change) answer.origin = request.node;
     batch_.writer().add(std::move(answer));
     // It may have lifted what kept a spare from a vacancy. Filling that is an epoch of its own.
     if (done && std::holds_alternative<Publish>(request.action) && directory_.spare_count() != 0 &&
@@ -186,6 +187,11 @@ class Server {
     Change change{.author = request.author, .kept = keep};
     change.disbanded = disbanded_by(change, directory_);
     batch_.writer().add(std::move(change));
+    return {};
+  }
+
+  Result<> carry_out(const Request& request, const DeclareSlots& slots) {
+    batch_.writer().add({.slots = {{request.node, slots.count}}});
     return {};
   }
 

@@ -7,6 +7,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/commands/empty_watch.hpp"
+#include "cli/commands/first_rank.hpp"
 #include "cli/daemons.hpp"
 #include "cli/history/job_log.hpp"
 #include "cli/observer.hpp"
@@ -99,7 +100,6 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.job = status.job;
   plan.exported = std::move(exported);
   if (options.supervised) plan.shared_cores = core_count();
-  plan.first_rank = options.first_rank.value_or(status.self.value_or(NodeId()).value * plan.slots);
   const std::filesystem::path helper = program_beside_us("pset-pmix");
   if (exists(helper)) plan.pmix_helper = helper;
   const std::filesystem::path mend = program_beside_us("pset-preload.so");
@@ -111,11 +111,9 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.frozen_limit = status.settings.process_timeout;
   plan.patience = options.patience;
   plan.shared_file = options.shared_file;
-  const uint64_t slots = uint64_t{status.roster_size} * plan.slots;
-  if (plan.first_rank == 0 && !options.first_rank && slots < named_ranks(layout)) {
-    progress(fmt::format("the layout has {} ranks, and {} nodes of {} slots hold only {}",
-                         named_ranks(layout), status.roster_size, plan.slots, slots));
-  }
+  plan.first_rank = options.first_rank ? *options.first_rank
+                                       : agree_on_first_rank(context.dir, status, plan.slots,
+                                                             layout, options.patience);
   plan.contacts_in_order = [&] { return contacts_in(context.dir); };
   return must(launch::run_launcher(plan));
 }
@@ -209,7 +207,7 @@ void add_launch(Commands& commands) {
       "launch", "Run this node's ranks of an MPI job, and restart them after a fault", launch);
   options.flags.add_flags(app, "its cores");
   app.add_option("--first-rank", options.first_rank,
-                 "The first slot's rank in the layout [the node's number times its slots]")
+                 "The first slot's rank in the layout [after all earlier nodes' slots]")
       ->check(CLI::Range(0U, kMaxProcesses));
   add_duration(app, "--grace", options.grace, "How long ranks that are asked to exit may take")
       ->take_last();  // the Slurm script gives one before the user's

@@ -55,6 +55,7 @@ Workload launchers_for(const Venue& venue, const Layout& layout, LaunchFlags fla
     std::vector<std::string> words{
         program_beside_us("pset"), "launch", "--supervised", "--dir", dir, "--grace",
         format_duration(grace)};
+    words.push_back(fmt::format("--first-rank={}", node * flags.slots));
     std::ranges::move(flags.words(), std::back_inserter(words));
     if (!program.empty()) words.emplace_back("--");
     words.insert(words.end(), program.begin(), program.end());

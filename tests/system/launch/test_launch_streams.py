@@ -131,8 +131,8 @@ def test_a_launcher_without_rank_0_does_not_hold_up_the_writer_of_its_input(make
     """srun writes to all launchers in step, so rank 0 would wait with it."""
     cluster = make_cluster().up(2, ONE_RANK)
     writer = cluster.start(["head", "-c", "1M", "/dev/zero"], stdout=subprocess.PIPE)
-    cluster.start([BIN / "pset", "launch", "--dir", cluster.node(1), "--slots=1", "true"],
-                  stdin=writer.stdout)
+    cluster.start([BIN / "pset", "launch", "--dir", cluster.node(1), "--slots=1", "--first-rank=1",
+                   "true"], stdin=writer.stdout)
     assert writer.wait(PATIENCE_S) == 0
 
 

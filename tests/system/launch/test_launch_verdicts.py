@@ -85,7 +85,7 @@ def test_a_launcher_for_a_second_set_is_refused(make_cluster, node):
 
 def test_a_second_set_is_refused_though_its_ranks_are_the_lower(make_cluster):
     cluster = make_cluster().up(2, TWO_SETS)
-    launch(cluster, 1, "--set=b", "sh", "-c", "touch b; exec sleep 600")
+    launch(cluster, 1, "--set=b", "--first-rank=1", "sh", "-c", "touch b; exec sleep 600")
     eventually((cluster.folder / "b").exists)
     assert launch(cluster, 0, "--set=a", "true").wait(PATIENCE_S) == 2
 
@@ -331,7 +331,8 @@ def test_a_spare_is_new_until_the_program_has_started_there(start_world, shell_r
 
 def test_a_launcher_gives_up_beside_an_emptied_daemon_that_missed_the_end(make_cluster):
     cluster = make_cluster().up(3, TWO_SETS)
-    launcher = launch(cluster, 2, "--set=a", "--patience=3s", "true", stderr=subprocess.PIPE)
+    launcher = launch(cluster, 2, "--set=a", "--first-rank=2", "--patience=3s", "true",
+                      stderr=subprocess.PIPE)
     eventually(lambda: cluster.status()["processes"] == 1)
     cluster.kill_daemon(2)
     for name in "log", "archive":
