@@ -157,6 +157,11 @@ def start_stubborn_world(start_world, spare_nodes, *flags):
     return world, world.ranks()[5]["pid"]
 
 
+def shut_node_down(world):
+    world.cluster.kill_daemon(2)  # after SIGTERM it would stay for the ranks
+    os.kill(world.launcher_pid(2), signal.SIGTERM)
+
+
 def check_next_world_finds_it_stopped(world, old):
     world.ranks(restarts=1)
     stopped = is_stopped(old)
@@ -181,7 +186,7 @@ def test_worlds_do_not_overlap_if_a_node_is_shut_down_with_its_daemon(start_worl
         world.lose_node(node)
     if retired:
         eventually(lambda: world.cluster.pset("retire", "--force", "4,5", node=0).returncode == 0)
-    send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    shut_node_down(world)
     check_next_world_finds_it_stopped(world, old)
 
 
@@ -216,7 +221,7 @@ def test_worlds_do_not_overlap_if_half_of_the_daemons_are_gone_for_a_moment(star
     world, old = start_stubborn_world(start_world, 1, "--node-timeout", "4s",
                                       "--process-timeout", "20s")
     cluster = world.cluster
-    send([cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    shut_node_down(world)
     eventually(lambda: "restarting" in world.errors.read_text())
     cluster.json("retire", "--force", 2, node=0)  # or the others would wait for it
     time.sleep(1.5)
@@ -238,7 +243,7 @@ def test_worlds_do_not_overlap_behind_a_firewall_that_rejects_calls(
     world, old = start_stubborn_world(start_world, 1)
     filter_packets(world, (0, 1, 3), rule)
     time.sleep(seconds)
-    send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    shut_node_down(world)
     check_next_world_finds_it_stopped(world, old)
 
 
@@ -262,7 +267,7 @@ def test_worlds_do_not_overlap_if_idle_connections_are_given_up(start_world, req
     world, old = start_stubborn_world(start_world, 1, "--node-timeout", "8s",
                                       "--process-timeout", "30s")
     filter_packets(world, (0, 1, 3), "tcp flags == syn reject with tcp reset")
-    send([world.cluster.daemon_pid(2), world.launcher_pid(2)], signal.SIGTERM)
+    shut_node_down(world)
     world.ranks(restarts=1)
     watched = time.monotonic() + 8
     while is_stopped(old) and time.monotonic() < watched:
