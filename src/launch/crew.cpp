@@ -106,6 +106,10 @@ void Crew::kill(Time now) {
   present_->ranks.kill_living(now);
 }
 
+void Crew::note_latest_world(uint64_t latest) {
+  if (last_ranks_ && latest >= next_world_) last_ranks_->dismiss_warden();
+}
+
 void Crew::spare_detached() {
   if (last_ranks_) last_ranks_->spare_detached();
 }

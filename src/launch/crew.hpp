@@ -27,6 +27,8 @@ class Crew {
   // `latest` is the number of the world that is running or is to come, wherever that is.
   void signal(int signal, uint64_t latest);
   void kill(Time now);
+  // If our last world has been replaced, what has detached from its ranks is killed.
+  void note_latest_world(uint64_t latest);
   // No world will follow, so what has detached from the last one's ranks may outlive us.
   void spare_detached();
 

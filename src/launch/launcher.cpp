@@ -101,6 +101,7 @@ class Launcher {
   }
 
   void wait() {
+    crew_.note_latest_world(slots_->latest_world());
     crew_.tidy();
     Poller poller;
     poller.add(interfaces_.descriptor(), [] {});

@@ -191,16 +191,16 @@ bool Ranks::awaits_last_words(const std::vector<Ended>& failures) {
   for (const Ended& failure : failures) groups.insert(ranks_[failure.position].group);
   std::vector<pid_t> left = attached(all_below());
   std::erase_if(left, [&](pid_t pid) { return !groups.contains(getpgid(pid)); });
-  linger(left);
+  linger(left, false);  // the world may yet be restarted, and then nothing is lost
   return !left.empty() && !leftovers_.has_killed();
 }
 
-void Ranks::linger(const std::vector<pid_t>& left) {
+void Ranks::linger(const std::vector<pid_t>& left, bool is_clean_end) {
   // Like a rank, a leftover may wait for whoever reads our output for as long as that takes.
   const Leftovers::Step step =
       leftovers_.wait_for(left, output_.is_busy() ? Duration() : std::exchange(turn_, {}));
   if (!step.notice.empty()) output_.say(step.notice);
-  if (!step.loss.empty()) output_.note_loss(step.loss);
+  if (!step.loss.empty()) is_clean_end ? output_.note_loss(step.loss) : output_.say(step.loss);
 }
 
 void Ranks::hear_warden() {
@@ -301,7 +301,7 @@ bool Ranks::clear() {
     std::vector<pid_t> left = attached(all_below());
     // The last one may have forked and exited between the walk and the look at it.
     if (left.empty()) left = attached(all_below());
-    if (!asked_) linger(left);
+    if (!asked_) linger(left, true);
     if (!left.empty()) return false;
   }
   if (!std::ranges::all_of(started, &Rank::is_over)) return false;
@@ -313,9 +313,12 @@ bool Ranks::clear() {
   }
   reports_ = {};  // or what has detached would wait for us to read its reports
   if (!killing_) return warden_pid() != 0;  // or the leftovers have not finished, but been killed
-  dismissed_ = true;
-  shutdown(warden_->connection().descriptor(), SHUT_WR);
+  dismiss_warden();
   return false;
+}
+
+void Ranks::dismiss_warden() {
+  if (!std::exchange(dismissed_, true)) shutdown(warden_->connection().descriptor(), SHUT_WR);
 }
 
 void Ranks::spare_detached() {

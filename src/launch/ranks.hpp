@@ -57,6 +57,8 @@ class Ranks {
   // True once nothing is left but what has detached. That is killed with this object, or spared.
   [[nodiscard]] bool clear();
   void spare_detached();
+  // It kills all that is left, and exits.
+  void dismiss_warden();
 
   // Looks at each rank, `elapsed` after the last look, and gives the warnings that it can.
   [[nodiscard]] std::vector<Look> look(Time now, Duration elapsed);
@@ -89,7 +91,7 @@ class Ranks {
   [[nodiscard]] std::vector<pid_t> attached(std::vector<pid_t> processes) const;
   [[nodiscard]] Duration time_for_a_program_to_show() const;
   [[nodiscard]] bool awaits_last_words(const std::vector<Ended>& failures);
-  void linger(const std::vector<pid_t>& left);
+  void linger(const std::vector<pid_t>& left, bool is_clean_end);
 
   const Plan& plan_;
   Output& output_;
@@ -105,7 +107,7 @@ class Ranks {
   bool asked_ = false;       // to exit, so --grace is what limits them
   bool stopped_ = false;
   bool killing_ = false;
-  bool dismissed_ = false;  // the warden is to kill what is left, and exit
+  bool dismissed_ = false;
   std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something
   Time collected_;
   Duration turn_{};  // between the last two calls of collect()

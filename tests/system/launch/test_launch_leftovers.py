@@ -104,11 +104,14 @@ def test_everything_of_a_replaced_world_is_killed_at_once(start, rest):
     assert world.run.wait(20) == 0 and not any(map(is_running, pids))
 
 
-def test_what_detached_on_a_finished_node_is_killed_if_the_world_restarts(start_world):
-    world = start_world("--nodes", 2, layout='[[set]]\nname = "all"\nranks = "0-1"\n', script="""
+@pytest.mark.parametrize("fault", ["kill -9 $$", f"{BIN}/pset drain 0; sleep 600"],
+                         ids=["crash", "drain"])
+def test_what_detached_on_a_finished_node_is_killed_if_the_world_restarts(start_world, fault):
+    world = start_world("--nodes", 2, "--spare-nodes", 1,
+                        layout='[[set]]\nname = "all"\nranks = "0-1"\n', script=f"""
         case $PSET_RESTARTS$PSET_WORLD_RANK in
             00) setsid sleep 60 & echo $! >detached;;
-            01) sleep 2; kill -9 $$;;
+            01) sleep 2; {fault};;
         esac""")
     assert world.status() == 0 and not is_running(pid_in(world, "detached"))
 

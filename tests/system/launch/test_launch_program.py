@@ -154,6 +154,22 @@ def test_a_fortran_program_with_the_wrong_world_exits_too(start, tmp_path, compi
     assert "world of size 1" in world.errors.read_text()
 
 
+@pytest.mark.xfail(reason="nothing outside the program sees its MPI_Init")
+def test_a_static_program_with_the_wrong_world_exits_too(start, static_model):
+    world = start(f"env -i {static_model} init say=result sleep=1 finalize")
+    assert world.status() == 1 and "result" not in world.output.read_text()
+
+
+@pytest.mark.parametrize("library", ["mpich", "open-mpi-4"])
+@pytest.mark.parametrize("prefix, status", [("", 0), ("env -i PATH=/usr/bin HOME=.", 1)])
+def test_the_world_of_a_python_modules_mpi_is_checked(start, compile_mpi, library, prefix, status):
+    module = compile_mpi(library, SOURCE.read_text(), "-shared", "-fPIC")
+    world = start(f"""{prefix} {sys.executable} -c 'from ctypes import *
+CDLL("{module}").main(4, (c_char_p * 4)(b"", b"init", b"say=result", b"finalize"))'""")
+    assert world.status() == status
+    assert world.output.read_text().count("result") == (0 if status else 2)
+
+
 @only("mpich")
 def test_a_wrapper_may_run_an_mpi_tool_by_itself(start, model):
     world = start(f"env -u LD_PRELOAD env -i {model} {WHOLE} sleep=1 && {model} {WHOLE}")
