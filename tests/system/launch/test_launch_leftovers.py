@@ -142,7 +142,8 @@ def test_a_filter_may_wait_for_a_slow_reader(make_cluster):
 
 
 def test_slots_do_without_terminals_if_there_are_too_few(make_cluster):
-    private = ["unshare", "--mount", "sh", "-c", """mount -t devpts -o newinstance,max=2 - /dev/pts &&
+    private = ["unshare", "--mount", "sh", "-c", """
+               mount -t devpts -o newinstance,max=2 - /dev/pts &&
                mount --bind /dev/pts/ptmx /dev/ptmx && exec "$@" """, "sh"]
     if subprocess.run([*private, "true"], capture_output=True).returncode:
         pytest.skip("it takes root, for a mount namespace")

@@ -134,7 +134,8 @@ def test_an_abort_code_is_quoted_whole(start, model, code, status):
 
 
 @pytest.mark.parametrize("wrapper", [
-    "env -i PATH=/usr/bin HOME=. {}; echo done", "unset ${{!PMI@}} ${{!OMPI_MCA@}}; {}"],
+    "sleep 2; env -i PATH=/usr/bin HOME=. {}; echo done",
+    "unset ${{!PMI@}} ${{!OMPI_MCA@}}; IGNORED_PMI_FD=1 IGNORED_PMIX_NAMESPACE=1 {}"],
     ids=["emptied", "other-pmi"])
 def test_a_program_with_the_wrong_world_exits_inside_mpi_init(start, model, wrapper):
     world = start(wrapper.format(f"{model} init say=result finalize"))

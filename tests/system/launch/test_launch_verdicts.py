@@ -213,7 +213,7 @@ def test_mpichs_mend_is_loaded_from_a_folder_with_a_space(make_cluster, probe):
     for name in "pset", "psetd", "pset-preload.so":
         shutil.copy(BIN / name, prefix)
     done = subprocess.run([prefix / "pset", "run", "--mpi", "--dir", cluster.dir, "--layout",
-                           cluster.layout(), "sh", "-c", "grep -l preload.so /proc/self/maps", probe],
+                           cluster.layout(), "sh", "-c", "grep preload.so /proc/self/maps", probe],
                           stdin=subprocess.DEVNULL, capture_output=True, timeout=PATIENCE_S)
     assert (done.returncode, done.stderr) == (0, b"")
 
