@@ -72,6 +72,7 @@ CLI::Option* add_program(CLI::App& app);
 // Each is defined in the file of its name.
 void add_run(Commands& commands);
 void add_launch(Commands& commands);
+void add_task(Commands& commands);
 void add_up_down(Commands& commands);
 void add_hosts(Commands& commands);
 void add_init(Commands& commands);

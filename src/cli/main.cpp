@@ -10,6 +10,7 @@ int main(int argc, char** argv) {
   commands.begin_group("Starting and ending");
   add_run(commands);
   add_launch(commands);
+  add_task(commands);
   add_up_down(commands);
   add_hosts(commands);
   add_init(commands);

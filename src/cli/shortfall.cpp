@@ -7,6 +7,9 @@
 namespace pset::cli {
 namespace {
 
+constexpr const char* kDisksFail =
+    "the log can't be written here, and perhaps on other nodes: make room, or mend the disks";
+
 // The roster that a daemon shows is the committed one, and a join needs a quorum of the next too.
 std::optional<std::string> unfinished_join(const admin::Status& status) {
   Bitmap lacking = status.awaited;
@@ -28,6 +31,8 @@ std::optional<std::string> unfinished_join(const admin::Status& status) {
 
 std::string what_is_missing(const admin::Status& status) {
   const uint32_t majority = majority_of(status.roster_size);
+  // Such a daemon never stands, so if all are like it, nobody counts them.
+  if (status.answering == 0 && !status.disk_error.empty()) return kDisksFail;
   if (status.answering == 0) return "not known yet: no count of the daemons has ended";
   if (status.answering < majority) {
     return fmt::format("{} more must answer: restart them, or mend the network",
@@ -41,11 +46,7 @@ std::string what_is_missing(const admin::Status& status) {
                        list_some(hosts_of(status.roster, status.voteless)));
   }
   if (status.standing >= majority || (status.awaited.empty() && status.readable >= majority)) {
-    // Such a daemon never stands, so if all are like it, the count is from before the trouble.
-    if (!status.disk_error.empty()) {
-      return "the log can't be written here, and perhaps on other nodes: make room, or mend the "
-             "disks";
-    }
+    if (!status.disk_error.empty()) return kDisksFail;
     return "nothing that this daemon knows of: an election should end soon";
   }
   if (!status.awaited.empty()) {

@@ -47,12 +47,14 @@ void Programs::watch(pid_t session, const Program& program) {
   const auto is_it = [&](const Watched& one) { return one.program.process == program.process; };
   if (std::ranges::any_of(known, is_it)) return;
   const bool is_wrapped = program.pid != session && ::getsid(program.pid) == session;
-  known.push_back({program, is_wrapped ? open_pidfd(program.pid) : Descriptor()});
+  known.push_back({program, is_wrapped ? open_pidfd(program.pid) : Descriptor(), updates_});
 }
 
 void Programs::update(const Directory& directory) {
+  ++updates_;
   for (auto& [session, known] : sessions_) {
-    for (auto& [program, pidfd] : known) {
+    for (auto& [program, pidfd, live_until] : known) {
+      if (directory.processes().is_live(program.process)) live_until = updates_;
       program.standing = standing_of(program, directory);
       if (pidfd && is_reaped(pidfd)) program.wait_status = wait_status_of(std::exchange(pidfd, {}));
     }
@@ -66,12 +68,13 @@ void Programs::describe(supervision::Rank& rank, const Directory& directory) con
     return;
   }
   rank.programs.clear();
-  rank.standing = Standing::kEvicted;
-  for (const auto& [program, pidfd] : known->second) {
+  std::pair<uint64_t, Standing> latest;
+  for (const auto& [program, pidfd, live_until] : known->second) {
     rank.programs.push_back(program);
-    rank.standing = std::max(rank.standing, program.standing);
+    latest = std::max(latest, {live_until, program.standing});
     rank.last_read = std::max(rank.last_read, last_read_(program.process));
   }
+  rank.standing = latest.second;
 }
 
 }  // namespace pset

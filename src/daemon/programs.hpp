@@ -29,12 +29,14 @@ class Programs {
  private:
   struct Watched {
     supervision::Program program;
-    Descriptor pidfd;  // until it is reaped; none if the supervisor is its parent
+    Descriptor pidfd;         // until it is reaped; none if the supervisor is its parent
+    uint64_t live_until = 0;  // the last update() at which it was in the job
   };
 
   void watch(pid_t session, const supervision::Program& program);
 
   std::map<pid_t, std::vector<Watched>> sessions_;
+  uint64_t updates_ = 0;
   LastRead last_read_;
 };
 

@@ -29,13 +29,10 @@ void SupervisorServer::note_attach(ProcessId process, pid_t pid) {
   const auto has_ranks = [](const Connection& one) {
     return one.report && !one.report->ranks.empty();
   };
-  if (std::ranges::any_of(connections_, has_ranks)) programs_.add(process, pid);
-}
-
-bool SupervisorServer::has_busy() const {
-  return std::ranges::any_of(connections_, [](const Connection& one) {
-    return one.report && one.report->stake != Stake::kNone;
-  });
+  // After a restart, a process may be back before its supervisor is.
+  const std::optional<NodeId> self = node_.self();
+  const bool expects = !has_heard_ && self && node_.directory().job_status().awaited().test(*self);
+  if (expects || std::ranges::any_of(connections_, has_ranks)) programs_.add(process, pid);
 }
 
 bool SupervisorServer::step(Time now, const Effects& effects) {

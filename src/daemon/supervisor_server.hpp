@@ -24,8 +24,6 @@ class SupervisorServer {
   // node a request.
   [[nodiscard]] bool step(Time now, const Effects& effects);
   [[nodiscard]] Time deadline() const { return retry_at_; }
-  // Some supervisor is connected, and still has something at stake.
-  [[nodiscard]] bool has_busy() const;
 
  private:
   struct Connection {

@@ -51,6 +51,7 @@ ProcessState state_in(const std::string& file) {
           .forked = (flags & kForkedOnly) != 0,
           .session = static_cast<pid_t>(field(6)),
           .caught = static_cast<uint32_t>(field(34)),
+          .blocked = static_cast<uint32_t>(field(32)),
           .wait_status = static_cast<int>(field(52))};
 }
 

@@ -15,8 +15,9 @@ struct ProcessState {
   bool dead = false;     // reaped or not
   bool forked = false;   // it has run no program of its own yet
   pid_t session = 0;
-  uint32_t caught = 0;  // of signals 1 to 31; the lowest bit is 1's
-  int wait_status = 0;  // of one that is dying; 0 if that is hidden or not yet settled
+  uint32_t caught = 0;   // of signals 1 to 31; the lowest bit is 1's
+  uint32_t blocked = 0;  // likewise, by its first thread
+  int wait_status = 0;   // of one that is dying; 0 if that is hidden or not yet settled
 };
 
 // Whose children count. Each thread costs a file, and a node's ranks may have thousands.

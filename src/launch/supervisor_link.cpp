@@ -48,11 +48,15 @@ void SupervisorLink::serve(Time now) {
   }
   if (channel_) {
     receive(*channel_);
-    channel_->send(report_);
     if (channel_->has_hung_up()) channel_.reset();
   }
+  send();
   const Duration step = std::min(now - std::min(now, std::exchange(served_, now)), kLongestStep);
   out_of_touch_for_ = is_current() && notice_.in_touch ? Duration() : out_of_touch_for_ + step;
+}
+
+void SupervisorLink::send() {
+  if (channel_ && !is_current()) channel_->send(report_);
 }
 
 void SupervisorLink::connect() {

@@ -13,7 +13,7 @@ class SupervisorLink {
   SupervisorLink(std::filesystem::path dir, Stake stake)
       : dir_(std::move(dir)), report_{.number = 1, .stake = stake} {}
 
-  // Each of these is sent by the next serve().
+  // Each of these is sent by the next serve() or send().
   void set_stake(Stake stake);
   // The job gets this status in place of 0. Only the first loss counts.
   void note_loss(End loss);
@@ -26,6 +26,7 @@ class SupervisorLink {
 
   // Call it when descriptor() is readable, and every so often unless is_current().
   void serve(Time now);
+  void send();
   // -1 while there is no daemon.
   [[nodiscard]] int descriptor() const { return channel_ ? channel_->descriptor() : -1; }
 
@@ -35,10 +36,8 @@ class SupervisorLink {
   [[nodiscard]] const std::optional<End>& loss() const { return report_.loss; }
   // The daemon has answered all that was reported.
   [[nodiscard]] bool is_current() const { return channel_ && notice_.number == report_.number; }
-  // And the log has it, or it is too late for that.
-  [[nodiscard]] bool is_logged() const {
-    return (is_current() && notice_.logged) || notice_.concluded;
-  }
+  // And the log has it.
+  [[nodiscard]] bool is_logged() const { return is_current() && notice_.logged; }
   // For how long there has been no daemon that hears a majority. Our own pauses don't count.
   [[nodiscard]] Duration out_of_touch_for() const { return out_of_touch_for_; }
 

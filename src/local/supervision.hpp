@@ -15,7 +15,7 @@ namespace pset::supervision {
 
 constexpr std::string_view kSocketName = "supervisor.sock";
 
-// What the log says of a process. A rank with several has the greatest of theirs.
+// What the log says of a process. A rank has the greatest of those that were in the job last.
 enum class Standing : uint8_t {
   kEvicted,
   kSpare,     // it has never had a rank

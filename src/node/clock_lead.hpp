@@ -16,10 +16,11 @@ class ClockLead {
   void note(NodeId coordinator, const Bulletin& bulletin, Duration wall_time) {
     if (std::exchange(coordinator_, coordinator) != coordinator) count_ = 0;
     ages_[count_++ % ages_.size()] = wall_time - bulletin.wall_time;
-    if (count_ < ages_.size()) return;
+    const Duration least =
+        *std::min_element(ages_.begin(), ages_.begin() + std::min(count_, ages_.size()));
+    if (count_ < ages_.size() && least >= Duration()) return;  // a few beats may all be late
     // A beat's age is the lead and its time on the way. So an age that the way can explain shows no
     // lead, and clocks that agree better than that are left alone.
-    const Duration least = std::ranges::min(ages_);
     lead_ = least < Duration() || least > 2 * bulletin.round_trip + kSlack ? least : Duration();
   }
 

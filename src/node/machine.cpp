@@ -9,6 +9,7 @@ namespace pset {
 namespace {
 
 constexpr int kStepsInAFlush = 8;
+constexpr Duration kCountLasts = std::chrono::seconds(5);
 
 // Of a wave that comes before an election.
 LogPosition last_of_origin(const Wave& wave) {
@@ -149,7 +150,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
     catch_up_.want(now, from, segment->last(), std::max(segment->commit, enrolment_.awaited()));
     follow_coordinator(now, from, wave);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
-    if (!in_touch()) last_count_ = *shortfall;
+    if (!in_touch()) note_count(now, *shortfall);
   } else if (const auto* overrun = std::get_if<Overrun>(&wave.question)) {
     patience_.note_overrun(overrun->length);
   } else if (last_of_origin(wave) > log_.end() && !in_touch()) {
@@ -157,6 +158,11 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   }
   note_vote(wave);
   election_.heard(now, wave);  // last, since a Beat may have lengthened the patience
+}
+
+void Node::Machine::note_count(Time now, Shortfall count) {
+  last_count_ = std::move(count);
+  counted_at_ = now;
 }
 
 void Node::Machine::note_vote(const Wave& wave) {
@@ -185,7 +191,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
       lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
       keepalive_.beat(now, from, wave.origin);
     }
-    last_count_ = {.turnout = bulletin_.turnout, .voteless = bulletin_.voteless};
+    note_count(now, {.turnout = bulletin_.turnout, .voteless = bulletin_.voteless});
     // If another daemon ever sends a wave, this coordinator has probably failed.
     Bitmap doubtful = bulletin_.late;
     doubtful.set(wave.origin);
@@ -404,7 +410,7 @@ void Node::Machine::run_role(Time now) {
   for (const NewWave& started : questions_) {
     const auto* shortfall = std::get_if<Shortfall>(&started.question);
     if (!shortfall) continue;
-    last_count_ = *shortfall;
+    note_count(now, *shortfall);
     // The others who have refused will stand themselves.
     pull_from_one_of(now, shortfall->refused & shortfall->voteless);
   }
@@ -438,7 +444,12 @@ std::optional<NodeId> Node::Machine::heard_within(Time real, Duration span) cons
 
 NodeStatus Node::Machine::status(Time real) const {
   const bool founding = founding_ && log_.empty();
-  const Turnout turnout = founding ? founding_->turnout() : last_count_.turnout;
+  // Only candidates count, and a daemon that can't write never stands. If none can write, the last
+  // count is from before the trouble.
+  const bool outdated = log_.voteless() && !in_touch(real) &&
+                        (counted_at_ == bulletin_at_ || clock_.now() - counted_at_ > kCountLasts);
+  const Turnout counted = outdated ? Turnout() : last_count_.turnout;
+  const Turnout turnout = founding ? founding_->turnout() : counted;
   return {.job = log_.genesis().job,
           .self = log_.membership().self(),
           .good_standing = log_.membership().good_standing(),

@@ -49,6 +49,7 @@ class Node::Machine {
 
   void receive_wave(Time now, Address from, const Down& down);
   void follow_coordinator(Time now, Address from, const Wave& wave);
+  void note_count(Time now, Shortfall count);
   void note_vote(const Wave& wave);
   void pull_from_one_of(Time now, const Bitmap& seats);
   void look_out(Time now);
@@ -96,7 +97,8 @@ class Node::Machine {
   Bulletin bulletin_;
   Time bulletin_at_{};
   Shortfall last_count_;  // of the last beat, or of a later failed election
-  WaveId newest_;         // of the coordinator's waves
+  Time counted_at_{};
+  WaveId newest_;  // of the coordinator's waves
   Recovery recovery_;
   AssentGate gate_;
   uint64_t elections_won_ = 0;

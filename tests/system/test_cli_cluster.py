@@ -54,7 +54,7 @@ def test_up_refuses_a_running_cluster_and_keeps_the_last_job(cluster):
     assert cluster.up(2).status()["job"] != first
     assert first in run_pset("log", "--dir", cluster.dir / "previous").stdout
     last = run_pset("wait", "--dir", cluster.dir / "previous")
-    assert last.returncode == 0 and "waiting" not in last.stderr
+    assert last.returncode == 143 and "waiting" not in last.stderr
 
 
 def test_up_leaves_other_files_alone(make_cluster):

@@ -155,6 +155,7 @@ def test_status_blames_the_disks_when_all_are_full(job):
         job.start_pset("publish", "create", "ice", "none")
         eventually(lambda: "can't be written" in (job.status(1)["quorum"]["missing"] or ""))
         assert job.status(1)["quorum"]["voteless"]
+        assert job.status(1)["quorum"]["standing"] == 0
         assert "ask on another node" not in job.pset("wait", "--timeout=1s").stderr
 
 
@@ -448,7 +449,6 @@ def test_a_joiner_with_a_full_disk_does_not_take_a_sound_job_for_stalled(job, ha
     assert done.returncode == 75 and "vacant rank" in done.stderr, done.stderr
 
 
-@pytest.mark.xfail(reason="a daemon takes 5 s to find that its disk hangs")
 def test_a_joiner_whose_disk_begins_to_hang_does_not_take_the_job_for_stalled(job):
     hand = by_hand.Job(job, [1, 2, 3])
     hand.start(4)

@@ -113,15 +113,13 @@ if os.environ["PSET_RANK"] == "0":
 """
 
 
-@pytest.mark.parametrize("writing_s, patience, status, reason", [
-    (4, "60s", 0, "every process has exited"), (60, "2s", 1, "no working process")])
-def test_a_rank_that_has_left_is_finished_only_once_it_has_exited(
-        make_cluster, writing_s, patience, status, reason):
+@pytest.mark.parametrize("patience", ["60s", "2s"])
+def test_a_rank_that_has_left_is_finished_only_once_it_has_exited(make_cluster, patience):
     cluster = make_cluster()
     layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
     done = cluster.pset("run", "--layout", layout, "--patience", patience, "--grace", "1s", "--",
-                        sys.executable, "-c", WRITER, writing_s)
-    assert done.returncode == status and reason in done.stdout + done.stderr, done.stderr
+                        sys.executable, "-c", WRITER, 4)
+    assert done.returncode == 0 and "every process has exited" in done.stdout, done.stderr
 
 
 @pytest.mark.parametrize("status", [0, 75])

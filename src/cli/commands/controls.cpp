@@ -2,6 +2,7 @@
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/node_names.hpp"
+#include "cli/run/run_status.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -123,13 +124,25 @@ int release(const Context& context, const NoOptions& /*options*/) {
   return set_hold(context, false);
 }
 
-int end(const Context& context, const End& request) {
-  const admin::Status status =
-      must(call_patiently(find_job(context.dir).dir, admin::Submit{request}));
+struct EndOptions {
+  End end;
+  bool by_exits = false;
+};
+
+int end(const Context& context, const EndOptions& options) {
+  const Daemon daemon = find_job(context.dir);
+  admin::Status status = daemon.status;
+  End request = options.end;
+  if (options.by_exits && !status.ending && !status.ended)
+    request = {judge_logged_exits(context.dir).value_or(LoggedExits()).status, kAllHaveExited};
+  if (!status.ending || request.status != 0)
+    status = must(call_patiently(daemon.dir, admin::Submit{request}));
   // Somebody else's end may have come first.
-  const End ended = status.ended.value_or(request);
-  context.out.say({{"status", ended.status}, {"reason", ended.reason}},
-                  fmt::format("the job has ended with status {}", ended.status));
+  const End ended = status.ended.value_or(status.ending.value_or(request));
+  context.out.say(
+      {{"status", ended.status}, {"reason", ended.reason}},
+      fmt::format("the job has ended with status {}{}", ended.status,
+                  status.ending ? ", unless a process fails to finish; see pset wait" : ""));
   return kExitOk;
 }
 
@@ -153,11 +166,16 @@ void add_controls(Commands& commands) {
   retiring.app.add_flag("--force", retiring.options.force, kForceHelp);
 
   auto ending = commands.add("end", "End the job: its processes are told, its daemons stop", end);
-  ending.options.reason = "pset end";
-  ending.app.add_option("--status", ending.options.status, "What pset wait and pset run exit with")
+  End& asked = ending.options.end;
+  asked.reason = "pset end";
+  ending.app.add_option("--status", asked.status, "What pset wait and pset run exit with")
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
-  ending.app.add_option("--reason", ending.options.reason, "For the log")->capture_default_str();
+  ending.app.add_option("--reason", asked.reason, "For the log")->capture_default_str();
+  ending.app
+      .add_flag("--by-exits", ending.options.by_exits,
+                "Take the status from how each pset task exited")
+      ->excludes("--status", "--reason");
 }
 
 }  // namespace pset::cli

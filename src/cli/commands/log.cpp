@@ -90,7 +90,7 @@ int log(const Context& context, const LogOptions& options) {
   std::deque<Json> tail;
   replay.run([&](const Event& event) {
     const bool routine = event.kind == EventKind::kAttach || event.kind == EventKind::kMeeting ||
-                         event.kind == EventKind::kValue;
+                         event.kind == EventKind::kValue || event.kind == EventKind::kExit;
     if ((routine && !options.all) || (!wanted.name.empty() && !concerns(event, wanted))) return;
     if (options.last == 0) return context.out.print(describe(event, replay, wanted), render_event);
     tail.push_back(describe(event, replay, wanted));

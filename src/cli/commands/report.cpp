@@ -23,7 +23,9 @@ std::string describe_cost(const Chronicle& story) {
 
 std::string describe_verdict(const Chronicle& story) {
   if (!story.gap.empty()) return "; the log is incomplete, so there is no verdict";
-  return story.problems.empty() ? "" : "; the job is NOT whole: " + list_some(story.problems, "; ");
+  std::string text = story.end ? fmt::format("; status {}", story.end->status) : "";
+  if (!story.problems.empty()) text += "; the job is NOT whole: " + list_some(story.problems, "; ");
+  return text;
 }
 
 Json summarize(const Chronicle& story, const std::string& file) {
@@ -44,6 +46,8 @@ Json summarize(const Chronicle& story, const std::string& file) {
   return {{"file", file},
           {"job", to_text(story.job)},
           {"whole", story.gap.empty() ? Json(story.problems.empty()) : Json()},
+          {"status", story.end ? Json(story.end->status) : Json()},
+          {"reason", story.end ? Json(story.end->reason) : Json()},
           {"problems", story.problems},
           {"spares", story.spares_left},
           {"nodes", story.nodes.size()},

@@ -8,6 +8,7 @@
 #include "cli/observer.hpp"
 #include "cli/run/local_cluster.hpp"
 #include "cli/run/run_status.hpp"
+#include "cli/run/tasks.hpp"
 #include "cli/run/workload.hpp"
 #include "cli/words.hpp"
 
@@ -49,7 +50,7 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting) {
   if (!daemon) return "no daemon answered";
   const admin::Status& status = daemon->status;
   if (!status.in_touch) return "there was no quorum";
-  if (starting && status.epoch == Epoch()) return "";
+  if (status.ending || status.ended || (starting && status.epoch == Epoch())) return "";
   if (status.live <= status.spares) return "no working process was attached";
   for (const StuckMeeting& stuck : status.stuck) {
     if (has_vacancy(*daemon, stuck.set)) {
@@ -75,7 +76,8 @@ class Supervisor {
         state_(state_directory(context.dir)),
         init_(options.cluster.job.request()),
         workload_(workload_for(context, options, init_.layout)),
-        cluster_(state_) {}
+        cluster_(state_),
+        tasks_(children_, {options.launch.linger, options.launch.warn_wrapper}) {}
 
   End run() {
     End end;
@@ -103,37 +105,59 @@ class Supervisor {
  private:
   void launch() {
     for (const Workload::Process& process : workload_.processes) {
-      running_[children_.start(process.launch, process.pid_file)] = &process;
-      if (running_.size() == 1) cluster_.confirm();
-      children_.pause(Duration::zero());
+      if (process.rank) tasks_.add(process.launch.variables.at("PSET_DIR"), {0, *process.rank});
+    }
+    tasks_.await_log(options_.patience);
+    for (size_t number = 0; number < workload_.processes.size(); ++number) {
+      const Workload::Process& process = workload_.processes[number];
+      running_[process.rank ? tasks_.start(number, process.launch, process.pid_file)
+                            : children_.start(process.launch, process.pid_file)] = &process;
+      if (number == 0) cluster_.confirm();
+      tasks_.pause(Duration::zero());
     }
     launched_ = working_ = current_time();
   }
 
   End await_end() {
-    while (true) {
-      if (const int warning = children_.pause(kLookInterval)) signal_workload(warning);
+    // Daemons wake the tasks more often than they should be asked for their status.
+    for (Time look_at = current_time();;) {
+      const int warning = tasks_.pause(std::max(look_at - current_time(), Duration()));
+      if (warning != 0 && options_.mpi) signal_workload(warning);
       const std::vector<Exit> exits = children_.reap();
-      const std::optional<End> ended = find_end(state_).value_or(std::nullopt);
-      for (const Exit& exit : exits) note(exit, !ended);
+      const bool looks = !exits.empty() || current_time() >= look_at || tasks_.conclusion();
+      const std::optional<End> ended =
+          looks ? find_end(state_).value_or(std::nullopt) : std::nullopt;
+      note(exits, !ended);
       if (ended) return *ended;
-      if (const std::optional<End> verdict = judge()) return end_job(*verdict, options_.patience);
+      if (!looks) continue;
+      if (const std::optional<End> own = judge(); own && !submit(*own, options_.patience))
+        return logged_or(*own);
+      look_at = current_time() + kLookInterval;
     }
   }
 
   void signal_workload(int signal) const {
-    for (const auto& [pid, process] : running_) kill(-pid, signal);
+    for (const auto& [pid, process] : running_) children_.signal(pid, signal);
   }
 
-  void note(const Exit& exit, bool tell) {
-    const auto rank = running_.extract(exit.pid);
-    if (rank && rank.mapped()->rank)
-      exits_[*rank.mapped()->rank] = {exit.status, current_time() - unix_epoch_};
-    if (rank && first_failure_ == 0) first_failure_ = exit.status;
-    if (!tell || exit.status == 0) return;
-    progress(rank ? fmt::format("{} {}", rank.mapped()->name, exit.describe())
-                  : fmt::format("node {}'s daemon {}", cluster_.node_of(exit.pid).value_or(0),
-                                exit.describe()));
+  // A rank counts as running until all that it has left is gone too.
+  void note(const std::vector<Exit>& exits, bool tell) {
+    for (const Exit& exit : exits) {
+      const auto found = running_.find(exit.pid);
+      if (tell && exit.status != 0) {
+        progress(found != running_.end()
+                     ? fmt::format("{} {}", found->second->name, exit.describe())
+                     : fmt::format("node {}'s daemon {}", cluster_.node_of(exit.pid).value_or(0),
+                                   exit.describe()));
+      }
+      tasks_.note(exit);
+      if (options_.mpi && running_.erase(exit.pid) != 0 && first_failure_ == 0)
+        first_failure_ = exit.status;
+    }
+    for (const RankExit& exit : tasks_.serve()) {
+      exits_.push_back(exit);
+      std::erase_if(running_, [&](const auto& one) { return one.second->rank == exit.label.rank; });
+    }
   }
 
   // Says once why nothing moves, since the patience is long.
@@ -163,20 +187,24 @@ class Supervisor {
   }
 
   [[nodiscard]] int status() const {
-    return has_succeeded(state_, init_.layout, exits_, running_ranks())
-               ? 0
-               : std::max(first_failure_, 1);
+    if (options_.mpi) return std::max(first_failure_, 1);
+    return status_by_exits(state_, init_.layout, exits_, running_ranks());
   }
 
-  // How the job ends, if its program will never end it.
+  // How the job ends, if its program will never end it, or no majority can conclude it.
   std::optional<End> judge() {
-    if (running_.empty()) return End{status(), "every process has exited"};
     const Result<Daemon> daemon = find_daemon(state_);
-    const std::string why =
-        obstacle(daemon, current_time() - launched_ < init_.layout.startup_limit);
+    if (daemon && daemon->status.ending && !std::exchange(ending_, true))
+      children_.signal_all(SIGCONT);
+    if (running_.empty() && !ending_) return End{status(), kAllHaveExited};
+    const bool starting = current_time() - launched_ < init_.layout.startup_limit;
+    const std::string why = tasks_.is_writing() ? "" : obstacle(daemon, starting);
     if (note_obstacle(why) > options_.patience) {
-      return End{status(), fmt::format("for {}, {}", format_duration(options_.patience), why)};
+      const int code = ending_ ? kResultsLost : status();
+      if (code == 0) return End{0, kOnlySparesAreLeft};
+      return End{code, fmt::format("for {}, {}", format_duration(options_.patience), why)};
     }
+    if (ending_) return std::nullopt;
     if (options_.mpi || !daemon || daemon->status.live > daemon->status.spares ||
         running_.size() > daemon->status.spares) {
       working_ = current_time();
@@ -184,25 +212,29 @@ class Supervisor {
     // A spare that has just been given a rank may not show as a member yet.
     if (current_time() - working_ <= std::chrono::seconds(1)) return std::nullopt;
     // The count has those that an operator has added too.
-    if (are_spares(state_, init_.layout, running_ranks()))
-      return End{status(), "only idle spares are left"};
+    if (are_spares(state_, init_.layout, running_ranks())) return End{status(), kOnlySparesAreLeft};
     working_ = current_time();
     return std::nullopt;
   }
 
-  // The end that the log records, which is ours unless another came first or there is no quorum.
-  End end_job(const End& end, Duration patience) {
-    std::ignore = submit_end(state_, end, patience, [this] { children_.pause(kLookInterval); });
-    return find_end(state_).value_or(std::nullopt).value_or(end);
+  Result<> submit(const End& end, Duration patience) {
+    return submit_end(state_, end, patience, [this] { children_.pause(kLookInterval); });
+  }
+
+  // The job's status, or else `own`, which a lack of quorum has kept from the log.
+  [[nodiscard]] End logged_or(const End& own) const {
+    return find_end(state_)
+        .value_or(std::nullopt)
+        .value_or(own.status == 0 ? tasks_.loss().value_or(own) : own);
   }
 
   // SIGKILL may follow soon, so the ranks don't wait for slow disks to commit the end.
   End end_job_in_haste(const End& end) {
     const Result<> ended = submit_end(state_, end, Duration::zero(), [] {});
-    if (ended || ended.error().status != PSET_UNKNOWN)
-      return find_end(state_).value_or(std::nullopt).value_or(end);
+    if (ended || ended.error().status != PSET_UNKNOWN) return logged_or(end);
     options_.mpi ? await_launchers() : signal_workload(SIGTERM);
-    return end_job(end, kTimeToCommit);
+    std::ignore = submit(end, kTimeToCommit);
+    return logged_or(end);
   }
 
   // Each gives its ranks their grace, and then passes on the last of their output.
@@ -218,11 +250,11 @@ class Supervisor {
         limit = std::min(limit, current_time() + 2 * options_.grace);
       }
       if (current_time() >= limit) throw Interrupted{SIGTERM};
-      for (const Exit& exit : children_.reap()) note(exit, false);
+      note(children_.reap(), false);
     }
   }
 
-  // Processes may have results to write, and daemons their logs. Frozen ones are woken for it.
+  // Processes may have their state to save, and daemons their logs. Frozen ones are woken for it.
   void await_exits(Duration grace) {
     if (!find_end(state_).value_or(std::nullopt)) return;
     children_.signal_all(SIGCONT);
@@ -231,7 +263,7 @@ class Supervisor {
            current_time() - start < std::max(running_.empty() ? Duration() : grace, kTimeToStop)) {
       if (running_.empty() && all_know_of_the_end(state_)) return;
       children_.pause(kLookInterval);
-      for (const Exit& exit : children_.reap()) note(exit, false);
+      note(children_.reap(), false);
     }
     if (!running_.empty()) {
       progress(
@@ -245,13 +277,12 @@ class Supervisor {
   Workload workload_;
   LocalCluster cluster_;
   Children children_;
+  Tasks tasks_;  // none with --mpi
   std::map<pid_t, const Workload::Process*> running_;
-  ExitStatuses exits_;
-  // As in the daemons, a later step of the wall clock changes nothing.
-  Time unix_epoch_ = current_time() - std::chrono::floor<Duration>(
-                                          std::chrono::system_clock::now().time_since_epoch());
-  int first_failure_ = 0;
-  bool warned_ = false;  // of the present obstacle
+  std::vector<RankExit> exits_;
+  int first_failure_ = 0;  // of a launcher
+  bool ending_ = false;    // the job has had a provisional end
+  bool warned_ = false;    // of the present obstacle
   Time launched_;
   std::optional<Time> hindered_;  // since when the job has had an obstacle
   Time working_;                  // when it last had more than idle spares
@@ -259,6 +290,7 @@ class Supervisor {
 
 int run(const Context& context, const RunOptions& options) {
   outlive_readers();
+  launch::raise_file_limit();  // each node takes one
   const End end = Supervisor(context, options).run();
   if (!options.mpi || context.out.is_json()) return conclude(context.out, end);
   // As under mpiexec, standard output is the program's alone.
@@ -279,7 +311,8 @@ void add_run(Commands& commands) {
       app.add_option("--spares", options.spares, "Spares to launch beyond the layout's")
           ->check(CLI::Range(0U, kMaxProcesses));
   add_duration(app, "--patience", options.patience, "End a job that can't go on for this long");
-  add_duration(app, "--grace", options.grace, "How long processes may outlive the job's end");
+  add_duration(app, "--grace", options.grace,
+               "How long processes may run once the job has its status");
   CLI::Option* mpi =
       app.add_flag("--mpi", options.mpi, "Run an MPI program, with pset launch on each node");
   spares->excludes(mpi);

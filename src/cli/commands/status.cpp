@@ -126,12 +126,14 @@ std::string render_quorum(const Json& quorum) {
   const std::string rule = fmt::format("needs {} of {}", text_of(quorum["majority"]),
                                        counted(quorum["voters"], "daemon"));
   if (quorum["missing"].is_null()) return line("quorum", "yes; " + rule);
+  const std::string missing = line("missing", text_of(quorum["missing"]));
+  if (quorum["answering"] == 0) return line("quorum", "NO; " + rule) + missing;
   return line("quorum",
               fmt::format("NO; {}. Last count: {} answering, {} in good standing, {} with "
                           "a readable log",
                           rule, text_of(quorum["answering"]), text_of(quorum["standing"]),
                           text_of(quorum["readable"]))) +
-         line("missing", text_of(quorum["missing"]));
+         missing;
 }
 
 // A line of its own, under the one that it is about.

@@ -12,6 +12,7 @@
 #include "cli/history/job_log.hpp"
 #include "cli/history/remote_log.hpp"
 #include "cli/run/local_cluster.hpp"
+#include "cli/run/run_status.hpp"
 #include "launch/peer_watch.hpp"
 #include "local/end_note.hpp"
 #include "wire/port_survey.hpp"
@@ -30,8 +31,6 @@ constexpr Duration kLongestLook = 1s;
 constexpr Duration kSurelyTold = 10s;
 
 constexpr int kExitStalled = EX_TEMPFAIL;
-// To run it again would not help.
-constexpr std::string_view kFinished = "has not been ended, though every member has left,";
 
 struct WaitOptions {
   Duration timeout{};  // 0 for none
@@ -39,29 +38,53 @@ struct WaitOptions {
   Duration stall{};  // 0 for none
 };
 
+// Why the job can't go on, as far as a daemon here can tell.
+struct Stall {
+  std::string what;  // empty if it can
+  Hindrance hindrance = Hindrance::kNone;
+  Duration doubt{};  // for so long the daemon may be mistaken
+};
+
 // What one look at the job shows.
 struct Sight {
   std::optional<End> end;
   std::optional<Error> lost;  // why no daemon is left, not even a paused one
-  std::string hindrance;      // why the job can't go on, as far as a daemon here can tell
+  Stall stall;
 };
 
-std::string hindrance_in(const admin::Status& status) {
-  if (status.job == JobId()) return "has not begun";
+Stall stall_in(const admin::Status& status) {
+  if (status.job == JobId()) return {"has not begun"};
   // A joiner whose disk takes no writes gets no seat, and so no beats. It still follows the log.
-  const bool hears_beats = status.self || status.disk_error.empty();
-  if (hears_beats && !status.in_touch) return "has had no quorum";
+  const Duration time_to_find_a_hang = status.settings.process_timeout + kLongestLook;
+  if (!status.in_touch && (status.self || status.disk_error.empty()))
+    return {.what = "has had no quorum", .doubt = status.self ? Duration() : time_to_find_a_hang};
+  if (status.ending) return {};
   switch (status.hindrance) {
     case Hindrance::kVacancy:
-      return "has had a vacant rank";
+      return {"has had a vacant rank", status.hindrance};
     case Hindrance::kOnlySpares:
-      return "has had no member left";
+      return {"has had no member left", status.hindrance};
     case Hindrance::kFinished:
-      return std::string(kFinished);
+      if (!status.supervised.empty()) break;  // they are writing their results
+      return {"has not been ended, though every member has left,", status.hindrance};
     case Hindrance::kNone:
       break;
   }
-  return "";
+  return {};
+}
+
+// Idle spares keep `srun` from returning, so a script can't end such a job as `pset run` does.
+// False if its tasks' exits don't explain the stall.
+bool end_by_exits(const fs::path& dir, Hindrance hindrance) try {
+  if (hindrance == Hindrance::kNone) return false;
+  const std::optional<LoggedExits> exits = judge_logged_exits(dir);
+  if (!exits) return false;
+  // With other nodes, another run may succeed.
+  if (exits->status != 0 && (hindrance == Hindrance::kVacancy || exits->ends_in_node_loss))
+    return false;
+  return submit_end(dir, {exits->status, kOnlySparesAreLeft}, kTimeForDisks, [] {}).has_value();
+} catch (const Failure& failure) {
+  return failure.status() == PSET_ENDED;
 }
 
 // Each run of a local cluster has addresses of its own.
@@ -121,7 +144,7 @@ class ClusterWatch {
         if (end && *end) return {*end};
         if (end && !followed_) followed_ = run;
         if (const Result<Daemon> daemon = end ? find_daemon(state) : tl::unexpected(end.error())) {
-          return {.hindrance = hindrance_in(daemon->status)};
+          return {.stall = stall_in(daemon->status)};
         }
         if (end || std::ranges::any_of(daemon_directories(state), has_daemon)) return {};
         return {.lost = end.error()};
@@ -155,7 +178,7 @@ class NodeWatch {
       remote_.reset();
       survey_.reset();
       std::this_thread::sleep_for(kLookInterval);
-      return {.hindrance = hindrance_in(*status)};
+      return {.stall = stall_in(*status)};
     }
     if (status || has_daemon(dir_)) {
       if (peers_.empty() && log_has_changed()) {
@@ -167,7 +190,7 @@ class NodeWatch {
                               "the job's other daemons went while this node was out of touch, so "
                               "it may have ended; another node's log would tell"}};
       }
-      return {.end = std::move(end), .hindrance = status ? hindrance_in(*status) : ""};
+      return {.end = std::move(end), .stall = status ? stall_in(*status) : Stall()};
     }
     if (log_has_changed()) {
       if (std::optional<End> end = learn_from_log()) return {end};
@@ -193,7 +216,7 @@ class NodeWatch {
     const EmptyWatch::Verdict verdict =
         (empty_ ? *empty_ : empty_.emplace(dir_, patience_, kLookInterval)).look(status);
     return {.lost = verdict.lost,
-            .hindrance = verdict.alone || was_told_of_its_end(status) ? "" : hindrance_in(status)};
+            .stall = verdict.alone || was_told_of_its_end(status) ? Stall() : stall_in(status)};
   }
 
   bool finds_no_majority(const std::vector<Address>& among) {
@@ -362,6 +385,7 @@ int wait(const Context& context, const WaitOptions& options) {
   Duration lost_for{};
   Duration stalled_for{};
   bool told = false;
+  bool was_finished = false;
   while (true) {
     const Time before = current_time();
     cluster = cluster || is_cluster();  // an empty directory may become one
@@ -378,11 +402,17 @@ int wait(const Context& context, const WaitOptions& options) {
       progress(fmt::format("{}; waiting up to {}", sight.lost->message,
                            format_duration(options.patience)));
     }
-    stalled_for = sight.hindrance.empty() ? Duration() : stalled_for + spent;
-    if (options.stall != Duration::zero() && stalled_for >= options.stall) {
-      context.out.print(Failure(PSET_TIMED_OUT, "the job {} for {}", sight.hindrance,
-                                format_duration(options.stall)));
-      return sight.hindrance == kFinished ? kExitFailure : kExitStalled;
+    const Stall stall = options.stall == Duration::zero() ? Stall() : sight.stall;
+    const bool finished = stall.hindrance == Hindrance::kFinished;
+    const bool just_finished = !std::exchange(was_finished, finished) && finished;
+    stalled_for = stall.what.empty() ? Duration() : stalled_for + spent;
+    const bool overdue = !stall.what.empty() && stalled_for >= std::max(options.stall, stall.doubt);
+    if ((overdue || just_finished) && end_by_exits(context.dir, stall.hindrance)) {
+      stalled_for = {};
+    } else if (overdue) {
+      context.out.print(
+          Failure(PSET_TIMED_OUT, "the job {} for {}", stall.what, format_duration(options.stall)));
+      return finished ? kExitFailure : kExitStalled;  // to run a finished job again would not help
     }
     if (options.timeout != Duration::zero() && current_time() - start >= options.timeout) {
       throw Failure(PSET_TIMED_OUT, "the job has not ended after {}",

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "cli/history/page.hpp"
 #include "cli/history/replay.hpp"
 #include "cli/observer.hpp"
+#include "cli/run/run_status.hpp"
 #include "cli/words.hpp"
 #include "directory/needs.hpp"
 #include "directory/reserves.hpp"
@@ -22,6 +24,8 @@ class Chronicler {
     story_.job = replay_.job();
     story_.gap = replay_.gap();
     story_.end = replay_.directory().concluded();
+    if (story_.gap.empty() && replay_.directory().job_status().is_pending())
+      story_.gap = "the job has ended, but not every node has reported how its processes exited";
     story_.coordinator = replay_.coordinator();
     // Compaction drops most meetings, but each that stays has its number.
     for (const auto& [name, set] : story_.sets) story_.meetings += view().all_meetings(name);
@@ -49,6 +53,7 @@ class Chronicler {
       case EventKind::kVersion:
         note_versions(event);
         note_faults(event);
+        note_planned_restart(event);
         return recoveries_.advance(event.time, *event.change, replay_.directory().view());
       case EventKind::kDeparture:
         return note_faults(event);
@@ -61,6 +66,8 @@ class Chronicler {
         return recoveries_.advance(event.time, *event.change, replay_.directory().view());
       case EventKind::kValue:
         return work_.advance(event.time, *event.change, view());
+      case EventKind::kExit:
+        return;
       case EventKind::kWorld:
         if (event.world && event.world->node) return note_rank(event, *event.world);
         break;
@@ -117,15 +124,41 @@ class Chronicler {
       losses.insert(sets_of(process, *event.change, awaited));
     });
     if (fault.processes == 0) return;
-    for (const SetChange& change : event.change->sets) {
-      fault.versions.push_back(to_text(change));
-      const std::optional<LostWork> lost = work_.interrupt(event.time, change.set.name);
-      if (lost && (!fault.lost || lost->time > fault.lost->time)) fault.lost = lost;
-    }
+    for (const SetChange& change : event.change->sets) fault.versions.push_back(to_text(change));
+    fault.lost = interrupt_sets(event);
     fault.hosts = replay_.hosts_of(event.nodes);
     fault.effects = replay_.effects(event);
     recoveries_.add_fault(event.time, losses, before);
     story_.faults.push_back(std::move(fault));
+  }
+
+  // The most work that any of the changed sets has to do again.
+  std::optional<LostWork> interrupt_sets(const Event& event) {
+    std::optional<LostWork> most;
+    for (const SetChange& change : event.change->sets) {
+      const std::optional<LostWork> lost = work_.interrupt(event.time, change.set.name);
+      if (lost && (!most || lost->time > most->time)) most = lost;
+    }
+    return most;
+  }
+
+  // A drain, a retirement or a launched world's resizing is no fault, but undoes as much work.
+  void note_planned_restart(const Event& event) {
+    const auto is_moved = [](const Departed& departed) { return departed.cause != Cause::kLeft; };
+    const auto changes_world = [&](const SetChange& change) {
+      const SetPointer old = replay_.before().find(change.set.name);
+      return old && replay_.is_world(change.set.name) && old->digest != change.digest;
+    };
+    if (std::ranges::none_of(event.change->departed, is_moved) &&
+        std::ranges::none_of(event.change->sets, changes_world)) {
+      return;
+    }
+    const std::optional<LostWork> lost = interrupt_sets(event);
+    if (!lost || lost->time == Duration()) return;  // or a fault has been charged with it
+    story_.planned_loss = story_.planned_loss.value_or(Duration()) + lost->time;
+    story_.milestones.push_back(
+        {event.time, fmt::format("{}; work lost {}, after checkpoint {}", replay_.headline(event),
+                                 rough_duration(lost->time), lost->checkpoint)});
   }
 
   // The layout's sets that have yet to be formed, with those who were to be in them.
@@ -188,7 +221,10 @@ class Chronicler {
     for (const std::string& name : unformed_sets(directory)) {
       story_.problems.push_back(name + (story_.end ? " was never formed" : " is not formed yet"));
     }
-    const std::vector<Recovery> recoveries = std::move(recoveries_).finish(directory.view());
+    const std::optional<End>& end = directory.ended();
+    const bool finished = end && end->status == 0 && (end->by_program || is_by_exits(*end));
+    const std::vector<Recovery> recoveries =
+        std::move(recoveries_).finish(directory.view(), finished);
     for (size_t fault = 0; fault < recoveries.size(); ++fault) {
       story_.faults[fault].recovery = recoveries[fault];
     }
@@ -251,7 +287,7 @@ size_t Chronicle::unrecovered() const {
 }
 
 std::optional<Duration> Chronicle::lost_work() const {
-  std::optional<Duration> total;
+  std::optional<Duration> total = planned_loss;
   for (const Fault& fault : faults) {
     if (fault.lost) total = total.value_or(Duration()) + fault.lost->time;
   }

@@ -62,6 +62,7 @@ struct Chronicle {
   std::vector<std::string> problems;  // why the job is not whole at the log's end, if it is not
   std::optional<NodeId> coordinator;  // the last
   std::vector<Fault> faults;
+  std::optional<Duration> planned_loss;  // work that drains and their like undid
   std::vector<Milestone> milestones;
   std::map<std::string, SetStory> sets;
   std::vector<NodeStory> nodes;  // by NodeId
@@ -69,7 +70,7 @@ struct Chronicle {
   // Of the faults that were recovered from, in rising order.
   [[nodiscard]] std::vector<Duration> recoveries() const;
   [[nodiscard]] size_t unrecovered() const;
-  // Of the faults for which it is known, if there are any.
+  // Of the faults and planned restarts for which it is known, if there are any.
   [[nodiscard]] std::optional<Duration> lost_work() const;
 };
 

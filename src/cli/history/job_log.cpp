@@ -88,13 +88,17 @@ JobLog::JobLog(const fs::path& dir) {
     } else if (log_->state().last > last_ && !end()) {
       gap_ = "its daemons were stopped before they had noted whether the last entries count";
     }
+    // A cut passes for a torn write. Only room at its tail shows that a copy has every record.
+    may_be_cut_short_ = !end() && log_->intact_size() == log_->end().offset &&
+                        !fs::exists(daemon_directories(dir)[0] / kLockName, missing);
+    if (may_be_cut_short_) gap_ = "this copy of the log has no end, and may be cut short";
   }
   last_ = std::min(last_, log_->state().last);
   if (is_damaged()) gap_ = "showing the log up to its damage: " + log_->damage();
 }
 
 void JobLog::warn() const {
-  if (!gap_.empty() && (is_behind_ || is_damaged())) progress(gap_);
+  if (!gap_.empty() && (is_behind_ || may_be_cut_short_ || is_damaged())) progress(gap_);
 }
 
 std::optional<Error> JobLog::take_longest_log(const fs::path& dir) {

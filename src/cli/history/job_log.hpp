@@ -22,7 +22,8 @@ class JobLog {
   // Why the job is known to have more than that; empty if it is not.
   [[nodiscard]] const std::string& gap() const { return gap_; }
   [[nodiscard]] bool is_damaged() const { return !log_->damage().empty(); }
-  // Says so if the log is damaged, or behind its own daemon.
+  [[nodiscard]] bool may_be_cut_short() const { return may_be_cut_short_; }
+  // Says so if the log is damaged, cut short, or behind its own daemon.
   void warn() const;
   // The next one that is kept. Compaction drops entries that have only meetings, or nothing.
   [[nodiscard]] std::optional<IndexedEntry> after(Index index);
@@ -43,6 +44,7 @@ class JobLog {
   Index last_;
   std::string gap_;
   bool is_behind_ = false;
+  bool may_be_cut_short_ = false;
 };
 
 // The job's end if it has come: from a daemon, or else from what the daemons left on disk.

@@ -72,10 +72,10 @@ void Recoveries::advance(Duration time, const Change& change, const View& view) 
   });
 }
 
-std::vector<Recovery> Recoveries::finish(const View& view) && {
+std::vector<Recovery> Recoveries::finish(const View& view, bool finished) && {
   using enum Recovery::State;
   const auto meets = [&](const std::string& set) {
-    return ever_met_.contains(set) && view.find(set);
+    return !finished && ever_met_.contains(set) && view.find(set);
   };
   for (const Loss& loss : open_) {
     const Recovery::State settled = loss.deleted ? kDeleted : kRepaired;

@@ -46,8 +46,8 @@ class Recoveries {
   void note_fatal(size_t fault) { recoveries_[fault].state = Recovery::State::kFatal; }
   // Call it for every change, with the view after it.
   void advance(Duration time, const Change& change, const View& view);
-  // By fault.
-  [[nodiscard]] std::vector<Recovery> finish(const View& view) &&;
+  // By fault. If the program has `finished`, a set that never met again had no more need to.
+  [[nodiscard]] std::vector<Recovery> finish(const View& view, bool finished = false) &&;
 
  private:
   struct Loss {

@@ -96,11 +96,20 @@ const char* explain_unasked(const Change& change) {
   return is_renewal(change) ? "renewed on request" : "spares filled vacant ranks";
 }
 
+std::string explain_exits(const std::vector<RankExit>& exits) {
+  std::vector<std::string> clauses;
+  clauses.reserve(exits.size());
+  for (const RankExit& exit : exits)
+    clauses.push_back(fmt::format("rank {} exited with status {}", exit.label.rank, exit.status));
+  return list_some(clauses, "; ");
+}
+
 }  // namespace
 
 const char* to_text(EventKind kind) {
-  constexpr std::array kWords{"begin",  "version", "departure", "attach", "meeting", "election",
-                              "roster", "control", "value",     "end",    "world"};
+  constexpr std::array kWords{"begin",    "version", "departure", "attach", "meeting",
+                              "election", "roster",  "control",   "value",  "end",
+                              "world",    "exit",    "loss"};
   return kWords.at(static_cast<size_t>(kind));
 }
 
@@ -118,6 +127,7 @@ bool is_node_fault(Cause cause) {
 }
 
 void Replay::run(const std::function<void(const Event&)>& visit) {
+  std::pair<ProcessId, std::optional<NodeId>> ended_by;
   for (auto next = log_.after(Index()); next; next = log_.after(next->index)) {
     const Index index = next->index;
     const EntryPointer& entry = next->entry;
@@ -132,7 +142,10 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
       }
     };
     tell(apply_to_roster(*entry), nullptr);
-    for (const Change& change : JobLog::batch_of(*entry).changes) {
+    for (Change& change : JobLog::batch_of(*entry).changes) {
+      // A conclusion is told as the deed of whoever ended the job.
+      if (change.end) ended_by = {change.author, change.origin};
+      if (conclusion_in(change)) std::tie(change.author, change.origin) = ended_by;
       time =
           entry->time + std::clamp<Duration>(change.delay.value_or(Duration()), {}, kLongestDelay);
       before_ = change.sets.empty() ? View() : directory_.view();
@@ -306,7 +319,12 @@ std::vector<Event> Replay::explain(const Change& change) const {
   for (const Met& met : change.met) {
     note(EventKind::kMeeting, explain_meeting(met, worlds_.has(met.set.name)), "members");
   }
-  if (const std::optional<End>& end = change.end) {
+  const StatusChange status = change.status.value_or(StatusChange());
+  if (!status.exits.empty()) note(EventKind::kExit, explain_exits(status.exits), kCoordinator);
+  if (status.loss) note(EventKind::kLoss, status.loss->reason, kCoordinator);
+  if (status.provisional && !status.conclusion)
+    note(EventKind::kExit, "the job was ended, and waits for its processes", author_of(change));
+  if (const std::optional<End> end = conclusion_in(change)) {
     note(EventKind::kEnd, fmt::format("the job ended with status {}: {}", end->status, end->reason),
          author_of(change));
   }

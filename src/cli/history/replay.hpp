@@ -23,7 +23,9 @@ enum class EventKind {
   kControl,  // hold, release, drain
   kValue,    // kept for later meetings
   kEnd,
-  kWorld  // why one of MPI has ended
+  kWorld,  // why one of MPI has ended
+  kExit,   // of tasks
+  kLoss    // of results or output
 };
 [[nodiscard]] const char* to_text(EventKind kind);
 
@@ -58,7 +60,9 @@ class Replay {
   [[nodiscard]] const View& before() const { return before_; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] const std::string& gap() const { return log_.gap(); }
-  [[nodiscard]] bool is_damaged() const { return log_.is_damaged(); }
+  [[nodiscard]] bool is_damaged() const { return log_.is_damaged() || log_.may_be_cut_short(); }
+  // Whether launchers have met on this name.
+  [[nodiscard]] bool is_world(const std::string& name) const { return worlds_.has(name); }
   [[nodiscard]] JobId job() const { return job_; }
   [[nodiscard]] std::optional<NodeId> coordinator() const;
 

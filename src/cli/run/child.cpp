@@ -1,6 +1,8 @@
 #include "cli/run/child.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/signalfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -36,9 +38,14 @@ std::filesystem::path program_beside_us(const std::string& name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }
 
-Children::Children() : blocked_(launch::block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP})) {}
+Children::Children() {
+  const sigset_t blocked = launch::block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
+  signals_ = Descriptor(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!signals_) throw system_failure("watch for signals");
+}
 
 Children::~Children() {
+  keep_leftovers_.clear();
   signal_all(SIGTERM);
   signal_all(SIGCONT);
   const Time deadline = current_time() + kTimeToTerminate;
@@ -51,6 +58,8 @@ Children::~Children() {
 pid_t Children::start(const Launch& launch, const std::filesystem::path& pid_file) {
   const pid_t pid = spawn(launch);
   running_.insert(pid);
+  if (launch.keeps_leftovers) keep_leftovers_.insert(pid);
+  if (pid_file.empty()) return pid;
   // Renamed into place, so that a reader never finds it empty.
   const std::filesystem::path draft = pid_file.string() + ".new";
   std::ofstream(draft) << pid << '\n';
@@ -66,7 +75,7 @@ std::vector<Exit> Children::reap() {
     const pid_t pid = exit.pid;
     if (running_.erase(pid) != 0) {
       // Until it is reaped, its id can't name anybody else's process group.
-      kill(-pid, SIGKILL);
+      if (keep_leftovers_.erase(pid) == 0) kill(-pid, SIGKILL);
       exits.push_back(exit);
     }
     waitpid(pid, nullptr, 0);
@@ -74,17 +83,26 @@ std::vector<Exit> Children::reap() {
   return exits;
 }
 
+void Children::signal(pid_t child, int signal) const {
+  if (running_.contains(child)) kill(-child, signal);
+}
+
 void Children::signal_all(int signal) const {
   for (const pid_t pid : running_) kill(-pid, signal);
 }
 
-int Children::pause(Duration limit) const {
+int Children::pause(Duration limit, const std::vector<int>& descriptors) const {
   const timespec timeout{limit.count() / 1'000'000, limit.count() % 1'000'000 * 1000};
-  const int signal = sigtimedwait(&blocked_, nullptr, &timeout);
+  std::vector<pollfd> watched{{signals_.get(), POLLIN}};
+  for (const int descriptor : descriptors) watched.push_back({descriptor, POLLIN});
+  ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  signalfd_siginfo info{};
+  if (read(signals_.get(), &info, sizeof info) <= 0) return 0;
+  const auto signal = static_cast<int>(info.ssi_signo);
   if (launch::is_warning(signal)) return signal;
   if (signal == SIGTSTP) {
     suspend();
-  } else if (signal > 0 && signal != SIGCHLD) {
+  } else if (signal != SIGCHLD) {
     throw Interrupted{signal};
   }
   return 0;

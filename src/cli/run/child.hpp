@@ -21,6 +21,7 @@ struct Launch {
   std::filesystem::path output;                  // for stdout and stderr; empty to share ours
   bool outlives_us = false;                      // if not, the kernel kills it when we die
   bool reads_input = false;                      // ours; if not, /dev/null
+  bool keeps_leftovers = false;  // if not, its process group is killed when it exits
 };
 
 using launch::Exit;
@@ -41,24 +42,29 @@ class Children {
   // Ends those that remain, stopped ones too: SIGTERM, then SIGKILL after 2 s.
   ~Children();
 
-  // Writes its id to `pid_file`.
+  // Writes its id to `pid_file`, unless that is empty.
   pid_t start(const Launch& launch, const std::filesystem::path& pid_file);
   // Those that have exited since the last call.
   [[nodiscard]] std::vector<Exit> reap();
   [[nodiscard]] bool empty() const { return running_.empty(); }
+  // Its process group, unless it has been reaped.
+  void signal(pid_t child, int signal) const;
   void signal_all(int signal) const;
   // Lets all of them run on after us.
   void release() { running_.clear(); }
 
-  // Sleeps until a child exits, or for `limit`. Throws Interrupted if we are asked to stop.
-  // Returns a warning signal if one has come, or else 0. Ctrl-Z suspends the children with us.
-  int pause(Duration limit) const;  // NOLINT(modernize-use-nodiscard): most callers ignore both
+  // Sleeps until a child exits or one of `descriptors` is readable, or for `limit`. Throws
+  // Interrupted if we are asked to stop. Returns a warning signal if one has come, or else 0.
+  // Ctrl-Z suspends the children with us. NOLINTNEXTLINE(modernize-use-nodiscard): most callers
+  // ignore both
+  int pause(Duration limit, const std::vector<int>& descriptors = {}) const;
 
  private:
   void suspend() const;
 
-  sigset_t blocked_{};
+  Descriptor signals_;
   std::set<pid_t> running_;
+  std::set<pid_t> keep_leftovers_;
 };
 
 struct Interrupted {

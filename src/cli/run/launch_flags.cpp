@@ -70,8 +70,14 @@ launch::Program parse_program(const std::string& text) {
 
 }  // namespace
 
-std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::string& default_slots) {
+void LaunchFlags::add_wrapper_flags(CLI::App& app) {
   add_duration(app, "--linger", linger, "How long what a rank leaves running may go on");
+  app.add_flag("--warn-wrapper", warn_wrapper,
+               "Pass SIGUSR1 and its like to a rank's wrapper, not to its program");
+}
+
+std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::string& default_slots) {
+  add_wrapper_flags(app);
   return {
       app.add_option("--slots", slots, fmt::format("Ranks that a node can run [{}]", default_slots))
           ->check(CLI::Range(1U, launch::kMaxSlots)),
@@ -81,8 +87,6 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
           ->type_name("SET=COMMAND")
           ->allow_extra_args(false),
       app.add_flag("--label", label, "Begin each line of output with its rank"),
-      app.add_flag("--warn-wrapper", warn_wrapper,
-                   "Pass SIGUSR1 and its like to a rank's wrapper, not to its program"),
       app.add_option("--max-crashes", max_crashes, "Crashes without progress that end the job")
           ->check(CLI::Range(1U, 1'000'000U))
           ->capture_default_str(),

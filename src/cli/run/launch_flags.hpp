@@ -20,7 +20,9 @@ struct LaunchFlags {
   Duration linger = launch::kDefaultLinger;
   bool warn_wrapper = false;
 
-  // Returns the options that it adds, but for --linger, which applies without MPI too.
+  // Those that apply without the launcher too.
+  void add_wrapper_flags(CLI::App& app);
+  // Adds all, and returns the others.
   std::vector<CLI::Option*> add_flags(CLI::App& app, const std::string& default_slots);
   // The same flags as words, for `pset launch`.
   [[nodiscard]] std::vector<std::string> words() const;

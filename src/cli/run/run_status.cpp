@@ -1,10 +1,12 @@
 #include "cli/run/run_status.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 #include "cli/history/replay.hpp"
+#include "cli/observer.hpp"
 #include "directory/slot.hpp"
 
 namespace pset::cli {
@@ -38,9 +40,10 @@ bool are_spares_of_other_labels(const Directory& directory, const Layout& layout
 
 class Places {
  public:
-  Places(const std::filesystem::path& state, const Layout& layout, const ExitStatuses& exits,
-         const std::set<uint32_t>& running)
-      : state_(state), layout_(layout), exits_(exits) {
+  Places(const std::filesystem::path& state, const Layout& layout,
+         const std::vector<RankExit>& exits, const std::set<uint32_t>& running)
+      : layout_(layout) {
+    for (const RankExit& exit : exits) exits_[exit.label] = exit;
     try {
       Replay replay(state);
       replay.run([&](const Event& event) {
@@ -79,7 +82,7 @@ class Places {
       const bool has_formed = present_.contains(set.name) || deleted_.contains(set.name);
       if (has_formed || set.repair == PSET_REPAIR_SHRINK) continue;
       for (const uint32_t rank : expand(set.ranks)) {
-        finished = finished && exits_.contains(rank) && exits_.at(rank).status == 0;
+        finished = finished && exits_.contains({0, rank}) && exits_.at({0, rank}).status == 0;
       }
     }
     return finished;
@@ -89,7 +92,6 @@ class Places {
   using Sets = std::map<std::string, SetPointer>;
   struct Succession {
     ProcessId predecessor;
-    Duration time{};
     Index index;
   };
 
@@ -99,7 +101,7 @@ class Places {
       for (uint32_t pair = 0; pair <= pairs.followers; ++pair) {
         const ProcessId spare(pairs.spare.value + pair);
         const ProcessId predecessor(pairs.predecessor.value + pair);
-        successions_[spare] = {predecessor, event.time, event.index};
+        successions_[spare] = {predecessor, event.index};
         successors_[predecessor] = spare;
       }
     }
@@ -111,8 +113,7 @@ class Places {
   }
 
   [[nodiscard]] std::optional<RankExit> exit_of(ProcessId process) const {
-    const Label label = label_of(process);
-    const auto exit = label.launch == 0 ? exits_.find(label.rank) : exits_.end();
+    const auto exit = exits_.find(label_of(process));
     return exit == exits_.end() ? std::nullopt : std::optional(exit->second);
   }
 
@@ -127,8 +128,7 @@ class Places {
       const Succession came = found == successions_.end() ? Succession() : found->second;
       if (const std::optional<RankExit> exit = exit_of(process)) {
         // The job may give a rank to a spare of whose exit it has yet to hear.
-        if (exit->time >= came.time && !(cause != Cause::kLeft && died_before(process, came.index)))
-          return exit->status == 0;
+        if (cause == Cause::kLeft || exit->last_read >= came.index) return exit->status == 0;
       } else if (cause) {
         const Label label = label_of(process);
         return cause == Cause::kLeft && !(label.launch == 0 && busy_.contains(label.rank));
@@ -138,24 +138,14 @@ class Places {
     return false;
   }
 
-  // Its exit may have been seen late, as behind a wrapper. Its daemon knows how far it had read.
-  [[nodiscard]] bool died_before(ProcessId spare, Index entry) const {
-    const std::optional<ProcessRecord> record = directory_.process(spare);
-    if (!record || entry == Index()) return false;
-    const Result<admin::Status> status =
-        admin::call(node_directory(state_, record->node.value), admin::GetStatus{.spare = spare});
-    return status && status->last_read != Index() && status->last_read < entry;
-  }
-
   // One that never attached has the id that was kept for its rank.
   [[nodiscard]] Label label_of(ProcessId process) const {
     const std::optional<ProcessRecord> record = directory_.process(process);
     return record ? record->label : Label{0, process.value - 1};
   }
 
-  const std::filesystem::path& state_;
   const Layout& layout_;
-  const ExitStatuses& exits_;
+  std::map<Label, RankExit> exits_;
   Directory directory_;
   std::set<uint32_t> busy_;                      // ranks that are running, and not as spares
   std::map<ProcessId, Succession> successions_;  // by the spare
@@ -179,10 +169,34 @@ bool are_spares(const std::filesystem::path& state, const Layout& layout,
   }
 }
 
-bool has_succeeded(const std::filesystem::path& state, const Layout& layout,
-                   const ExitStatuses& exits, const std::set<uint32_t>& running) {
-  return std::ranges::any_of(exits, [](const auto& exit) { return exit.second.status == 0; }) &&
-         Places(state, layout, exits, running).are_finished();
+int status_by_exits(const std::filesystem::path& state, const Layout& layout,
+                    const std::vector<RankExit>& exits, const std::set<uint32_t>& running) {
+  if (std::ranges::count(exits, 0, &RankExit::status) != 0 &&
+      Places(state, layout, exits, running).are_finished()) {
+    return 0;
+  }
+  const auto failure =
+      std::ranges::find_if(exits, [](const RankExit& exit) { return exit.status != 0; });
+  return failure == exits.end() ? 1 : failure->status;
+}
+
+std::optional<LoggedExits> judge_logged_exits(const std::filesystem::path& dir) {
+  std::ignore = Observer(find_job(dir)).latest();  // or this node might lack the last exits
+  Replay replay(dir);
+  Layout layout;
+  std::vector<RankExit> exits;
+  LoggedExits judged;
+  replay.run([&](const Event& event) {
+    if (layout.sets.empty()) layout = replay.directory().layout();
+    if (event.change == nullptr) return;
+    for (const Departed& departed : event.change->departed)
+      judged.ends_in_node_loss = is_node_fault(departed.cause);
+    if (const auto& status = event.change->status; status && event.kind == EventKind::kExit)
+      exits.insert(exits.end(), status->exits.begin(), status->exits.end());
+  });
+  if (exits.empty()) return std::nullopt;
+  judged.status = status_by_exits(dir, layout, exits, {});
+  return judged;
 }
 
 }  // namespace pset::cli

@@ -67,6 +67,14 @@ TEST_F(RecoveriesTest, EachSetThatMetRegularlyMustMeetAgain) {
   EXPECT_EQ(outcome().taken, 4s);
 }
 
+TEST_F(RecoveriesTest, ASetThatStoppedMeetingIsRepairedOnceTheProgramHasFinished) {
+  publish(0s, "spin-up", {1});
+  for (const Duration time : {0s, 1s}) meet(time, "spin-up");
+  recoveries_.add_fault(2s, {{"spin-up"}}, view_);
+  EXPECT_EQ(Recoveries(recoveries_).finish(view_)[0].state, kUnmet);
+  EXPECT_EQ(Recoveries(recoveries_).finish(view_, true)[0].state, kRepaired);
+}
+
 TEST_F(RecoveriesTest, ASetThatNeverMeetsIsOnlyRepaired) {
   publish(0s, "ocean", {1});
   recoveries_.add_fault(1s, {{"ocean"}});

@@ -1,0 +1,270 @@
+#include "cli/run/tasks.hpp"
+
+#include <algorithm>
+
+#include "cli/output.hpp"
+#include "cli/run/run_status.hpp"
+#include "cli/words.hpp"
+#include "directory/job_status.hpp"
+#include "launch/proc_files.hpp"
+#include "wire/stream.hpp"
+
+namespace pset::cli {
+namespace {
+
+using supervision::Program;
+using supervision::Rank;
+using supervision::Standing;
+
+constexpr Duration kLookInterval = std::chrono::milliseconds(100);
+// A daemon that takes longer is frozen, and a wrapper's status must then do.
+constexpr Duration kTimeToAnswer = std::chrono::seconds(5);
+// Most programs exit within this of the end, and are not worth a line.
+constexpr Duration kQuietWait = std::chrono::seconds(5);
+
+std::string name_of(const Rank& rank) { return fmt::format("rank {}", rank.label.rank); }
+
+// Its wrapper, which may go on to copy the results, has seen the program exit with 0.
+bool has_program_succeeded(const Rank& rank) {
+  return !rank.programs.empty() && rank.programs.back().wait_status == 0;
+}
+
+// A process id that is still in the rank's session can't be a stranger's.
+std::vector<pid_t> living_programs(const Rank& rank) {
+  std::set<pid_t> pids;
+  for (const Program& program : rank.programs) pids.insert(program.pid);
+  return launch::living_in({pids.begin(), pids.end()}, {rank.session});
+}
+
+}  // namespace
+
+Tasks::~Tasks() {
+  for (const auto& [session, left] : find_leftovers()) {
+    for (const pid_t pid : left) kill(pid, SIGKILL);
+  }
+}
+
+void Tasks::add(const std::filesystem::path& dir, Label label) {
+  launch::SupervisorLink& link = links_.try_emplace(dir, dir, Stake::kRanks).first->second;
+  tasks_.push_back({link, link.add_rank(label), launch::Leftovers(options_.linger)});
+}
+
+pid_t Tasks::start(size_t number, Launch launch, const std::filesystem::path& pid_file) {
+  Task& task = tasks_[number];
+  launch.keeps_leftovers = true;
+  const pid_t pid = children_.start(launch, pid_file);
+  task.link.set_session(task.place, pid);
+  return pid;
+}
+
+void Tasks::note(const Exit& exit) {
+  for (Task& task : tasks_) {
+    if (task.phase != Phase::kRunning || task.rank().session != exit.pid) continue;
+    task.exit = exit;
+    task.phase = Phase::kAsking;
+    task.link.ask();
+  }
+}
+
+std::vector<RankExit> Tasks::serve() {
+  const Time now = current_time();
+  const Duration elapsed = std::min(now - std::exchange(served_, now), 2 * kLookInterval);
+  for (auto& [dir, link] : links_) link.serve(now);
+  std::map<pid_t, std::vector<pid_t>> leftovers = find_leftovers();
+  std::map<const launch::SupervisorLink*, Stake> stakes;
+  std::vector<RankExit> over;
+  for (Task& task : tasks_) {
+    const std::vector<pid_t>& left = leftovers[task.rank().session];
+    learn_exit(task, left);
+    if (task.phase >= Phase::kLingering && !task.is_judged) judge(task);
+    if (task.phase == Phase::kLingering) linger(task, left, elapsed);
+    if (task.phase == Phase::kLingering && left.empty()) {
+      task.phase = Phase::kOver;
+      over.push_back({task.rank().label, task.exit.status, task.rank().last_read});
+      if (options_.is_one_of_many) task.link.log_exit(over.back());
+    }
+    deliver_warnings(task);
+    stakes[&task.link] = std::max(stakes[&task.link], stake_of(task));
+  }
+  for (auto& [dir, link] : links_) {
+    link.set_stake(stakes[&link]);
+    link.send();
+  }
+  if (!options_.is_one_of_many) tell_of_waiting(elapsed);
+  return over;
+}
+
+std::map<pid_t, std::vector<pid_t>> Tasks::find_leftovers() const {
+  std::set<pid_t> sessions;
+  for (const Task& task : tasks_) {
+    if (task.is_exiting()) sessions.insert(task.rank().session);
+  }
+  std::map<pid_t, std::vector<pid_t>> leftovers;
+  if (sessions.empty()) return leftovers;
+  for (const pid_t pid : launch::living_in(launch::all_processes(), sessions)) {
+    const pid_t session = getsid(pid);
+    if (sessions.contains(session)) leftovers[session].push_back(pid);
+  }
+  return leftovers;
+}
+
+void Tasks::learn_exit(Task& task, const std::vector<pid_t>& left) {
+  if (task.phase != Phase::kOrphaned && task.phase != Phase::kAsking) return;
+  const Rank& rank = task.rank();
+  const auto runs = [&](const Program& one) { return std::ranges::count(left, one.pid) != 0; };
+  if (task.exit.status == 0 && std::ranges::any_of(rank.programs, runs)) {
+    task.phase = Phase::kOrphaned;
+    return;
+  }
+  launch::SupervisorLink& link = task.link;
+  if (std::exchange(task.phase, Phase::kAsking) == Phase::kOrphaned) link.ask();
+  if (!link.is_current() && link.descriptor() >= 0 && link.out_of_touch_for() < kTimeToAnswer)
+    return;
+  for (const Program& program : rank.programs) {
+    const bool counts = program.standing >= Standing::kMember || &program == &rank.programs.back();
+    if (counts && program.wait_status.value_or(0) != 0)
+      task.exit = Exit::from_wait(program.pid, program.wait_status.value_or(0));
+  }
+  task.phase = Phase::kLingering;
+}
+
+void Tasks::linger(Task& task, const std::vector<pid_t>& left, Duration elapsed) {
+  // A spare may be about to write the same files.
+  if (task.exit.status != 0 || task.rank().standing == Standing::kEvicted) {
+    for (const pid_t pid : left) kill(pid, SIGKILL);
+    return;
+  }
+  const auto [notice, loss] = task.leftovers.wait_for(left, elapsed);
+  if (notice.empty() && loss.empty()) return;
+  progress(fmt::format("{}: {}{}", name_of(task.rank()), notice, loss));
+  if (!loss.empty() && stake_of(task) != Stake::kNone) task.link.note_loss({kResultsLost, loss});
+}
+
+// The log's order decides: a member's failure counts unless the job learned of it before its end.
+void Tasks::judge(Task& task) {
+  const Rank& rank = task.rank();
+  const std::optional<End>& end = task.link.notice().ended;
+  task.is_judged = task.exit.status == 0 || end || rank.standing != Standing::kMember;
+  const bool counts = rank.standing == Standing::kLeft ||
+                      (rank.standing == Standing::kDetached && has_program_succeeded(rank)) ||
+                      (rank.standing >= Standing::kExpected && end && !is_by_exits(*end));
+  if (task.exit.status == 0 || !counts) return;
+  task.link.note_loss(
+      {task.exit.status, fmt::format("{} {} after {}", name_of(rank), task.exit.describe(),
+                                     end ? "the job's end" : "it had left the job")});
+}
+
+Stake Tasks::stake_of(const Task& task) {
+  if (task.phase == Phase::kOver && task.is_judged) return Stake::kNone;
+  const Rank& rank = task.rank();
+  const std::optional<End>& end = task.link.notice().ended;
+  switch (rank.standing) {
+    case Standing::kLeft:
+      return Stake::kResults;
+    case Standing::kDetached:
+      return rank.programs.empty() || rank.programs.back().wait_status.value_or(0) == 0
+                 ? Stake::kRanks
+                 : Stake::kNone;
+    case Standing::kExpected:
+    case Standing::kMember:  // or a spare in the place of one that has finished
+      return end && is_by_exits(*end) ? Stake::kNone : Stake::kRanks;
+    default:
+      return Stake::kNone;
+  }
+}
+
+// Without a handler a warning would kill its receiver, as it does a wrapper's shell.
+void Tasks::deliver_warnings(Task& task) const {
+  if (task.phase > Phase::kOrphaned) task.warnings.clear();
+  if (task.warnings.empty()) return;
+  std::vector<pid_t> receivers;
+  if (!options_.warn_wrapper) receivers = living_programs(task.rank());
+  const bool attached = !receivers.empty();
+  if (!attached && task.rank().session > 0) receivers = {task.rank().session};
+  std::erase_if(task.warnings, [&](int warning) {
+    bool sent = false;
+    for (const pid_t pid : receivers) {
+      const launch::ProcessState state = launch::state_of(pid);
+      // A program may block it for sigwait(). A shell blocks signals only while it forks.
+      const uint32_t taken = state.caught | (attached ? state.blocked : 0);
+      if ((taken >> (warning - 1) & 1) != 0 && kill(pid, warning) == 0) sent = true;
+    }
+    return sent;
+  });
+}
+
+void Tasks::tell_of_waiting(Duration elapsed) {
+  const auto is_pending = [](const Task& task) {
+    return task.link.notice().ended && !task.link.notice().concluded;
+  };
+  if (std::ranges::none_of(tasks_, is_pending)) return;
+  if (std::exchange(waited_, waited_ + elapsed) >= kQuietWait || waited_ < kQuietWait) return;
+  std::vector<std::string> names;
+  for (const Task& task : tasks_) {
+    if (stake_of(task) != Stake::kNone) names.push_back(name_of(task.rank()));
+  }
+  if (!names.empty())
+    progress(fmt::format("the job has ended; waiting for {} to exit", list_some(names)));
+}
+
+int Tasks::pause(Duration limit) {
+  std::vector<int> descriptors;
+  bool must_look = std::ranges::any_of(
+      tasks_, [](const Task& task) { return task.is_exiting() || !task.warnings.empty(); });
+  for (const auto& [dir, link] : links_) {
+    descriptors.push_back(link.descriptor());
+    must_look = must_look || !link.is_current() || !link.notice().in_touch;
+  }
+  const int warning =
+      children_.pause(must_look ? std::min(limit, kLookInterval) : limit, descriptors);
+  for (Task& task : tasks_) {
+    if (warning != 0) task.warnings.insert(warning);
+  }
+  return warning;
+}
+
+void Tasks::signal(int number) const {
+  for (const Task& task : tasks_) {
+    if (task.phase > Phase::kOrphaned || task.rank().session <= 0) continue;
+    const std::vector<pid_t> programs = living_programs(task.rank());
+    if (programs.empty() || options_.warn_wrapper) {
+      kill(-task.rank().session, number);
+    } else {
+      for (const pid_t pid : programs) kill(pid, number);
+    }
+  }
+}
+
+bool Tasks::is_writing() const {
+  return std::ranges::any_of(tasks_, [](const Task& task) {
+    const Rank& rank = task.rank();
+    return task.phase != Phase::kOver && stake_of(task) != Stake::kNone &&
+           (rank.standing == Standing::kLeft || rank.standing == Standing::kDetached ||
+            task.phase == Phase::kLingering || task.link.notice().ended);
+  });
+}
+
+void Tasks::await_log(Duration patience) {
+  const auto is_settled = [&](const Task& task) {
+    return (task.link.is_logged() && (task.is_judged || task.phase != Phase::kOver)) ||
+           task.link.notice().concluded || task.link.out_of_touch_for() >= patience;
+  };
+  for (std::ignore = serve(); !std::ranges::all_of(tasks_, is_settled); std::ignore = serve())
+    pause(kLookInterval);
+}
+
+std::optional<End> Tasks::loss() const {
+  for (const auto& [dir, link] : links_) {
+    if (link.loss()) return link.loss();
+  }
+  return std::nullopt;
+}
+
+std::optional<End> Tasks::conclusion() const {
+  for (const auto& [dir, link] : links_) {
+    if (link.notice().concluded) return link.notice().concluded;
+  }
+  return std::nullopt;
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,96 @@
+// The supervisor (see directory/job_status.hpp) of commands that use libpset without the launcher.
+// `pset run` has one task for each rank, and `pset task` has one.
+//
+// A task's program is the process that attaches, whatever wraps it. Its failure is the job's unless
+// the job has put it out or never needed it. A clean end waits for all whose failure would count.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cli/run/child.hpp"
+#include "launch/leftovers.hpp"
+#include "launch/supervisor_link.hpp"
+
+namespace pset::cli {
+
+class Tasks {
+ public:
+  struct Options {
+    Duration linger = launch::kDefaultLinger;
+    bool warn_wrapper = false;
+    // It then logs its exits for `pset end --by-exits`, and does not say that the end waits for it.
+    bool is_one_of_many = false;
+  };
+
+  Tasks(Children& children, const Options& options) : children_(children), options_(options) {}
+  Tasks(const Tasks&) = delete;
+  Tasks& operator=(const Tasks&) = delete;
+  // Kills what the tasks that have exited have left running.
+  ~Tasks();
+
+  // Tasks are numbered from 0. `dir` is its daemon's.
+  void add(const std::filesystem::path& dir, Label label);
+  // Call await_log() first, or else a quick end would not wait for the task.
+  pid_t start(size_t number, Launch launch, const std::filesystem::path& pid_file = {});
+  // Takes every exit that Children::reap() gives.
+  void note(const Exit& exit);
+  // Call it after each pause(). Returns the tasks of which nothing is left, once each.
+  [[nodiscard]] std::vector<RankExit> serve();
+  // As Children::pause(), but it passes warnings on, and also returns when there is work to do.
+  int pause(Duration limit);
+  // Until the log has all that there is to report, or `patience` has passed without a majority.
+  // Call it only while no task runs.
+  void await_log(Duration patience);
+
+  // To each task's programs, or else to its process group.
+  void signal(int number) const;
+
+  // Some task has given up its place, or outlived a provisional end, and may be writing its
+  // results.
+  [[nodiscard]] bool is_writing() const;
+  // One that would fail the job, whether or not the log has it.
+  [[nodiscard]] std::optional<End> loss() const;
+  // As some task's daemon has said.
+  [[nodiscard]] std::optional<End> conclusion() const;
+
+ private:
+  enum class Phase : uint8_t {
+    kRunning,    // or yet to start
+    kOrphaned,   // a wrapper has exited with 0, and its program runs on
+    kAsking,     // the daemon, how the program exited
+    kLingering,  // until nothing is left in its session
+    kOver
+  };
+  struct Task {
+    launch::SupervisorLink& link;
+    size_t place;  // among the link's ranks
+    launch::Leftovers leftovers;
+    Phase phase = Phase::kRunning;
+    Exit exit;
+    bool is_judged = false;  // it is settled whether the exit counts
+    std::set<int> warnings;  // for which it has had no handler yet
+
+    [[nodiscard]] const supervision::Rank& rank() const { return link.ranks()[place]; }
+    [[nodiscard]] bool is_exiting() const {
+      return phase != Phase::kRunning && phase != Phase::kOver;
+    }
+  };
+
+  [[nodiscard]] std::map<pid_t, std::vector<pid_t>> find_leftovers() const;
+  static void learn_exit(Task& task, const std::vector<pid_t>& left);
+  static void linger(Task& task, const std::vector<pid_t>& left, Duration elapsed);
+  static void judge(Task& task);
+  [[nodiscard]] static Stake stake_of(const Task& task);
+  void deliver_warnings(Task& task) const;
+  void tell_of_waiting(Duration elapsed);
+
+  Children& children_;
+  Options options_;
+  std::map<std::filesystem::path, launch::SupervisorLink> links_;
+  std::deque<Task> tasks_;
+  Time served_;
+  Duration waited_{};  // since a provisional end
+};
+
+}  // namespace pset::cli

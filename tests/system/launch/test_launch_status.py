@@ -1,0 +1,79 @@
+"""A launched job has one status, which is 0 only if it has finished and nothing was lost."""
+
+import os
+import signal
+import subprocess
+
+import by_hand
+from harness import BIN, PATIENCE_S, eventually, stat_fields
+
+TWO_RANKS = '[[set]]\nname = "coupled"\nranks = "0-1"\n'
+CLOCK_A_MINUTE_BEHIND = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec -= 60;
+  return result;
+}
+"""
+
+
+def test_output_that_one_node_loses_fails_the_job_for_all(make_cluster):
+    cluster = make_cluster().up(3, TWO_RANKS)
+    with open("/dev/full", "w") as full:
+        launchers = [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots",
+                                    1, "echo", "results"], stdin=subprocess.DEVNULL, stdout=output)
+                     for node, output in enumerate([subprocess.DEVNULL, full])]
+    assert [launcher.wait(PATIENCE_S) for launcher in launchers] == [74, 74]
+    waited = cluster.pset("wait", "--patience", "0")
+    assert waited.returncode == 74 and "on node 1, output was lost" in waited.stdout
+    assert cluster.json("report", "-o", cluster.folder / "page")["status"] == 74
+
+
+def test_pset_down_ends_a_running_world_with_143(start_world):
+    world = start_world()
+    world.ranks()
+    assert world.cluster.pset("down").returncode == 0
+    assert world.status() == 143
+
+
+def test_the_first_failure_gives_the_status_though_anothers_clock_is_behind(make_cluster):
+    cluster = make_cluster()
+    shim = cluster.folder / "behind.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=CLOCK_A_MINUTE_BEHIND,
+                   text=True, check=True)
+    job = by_hand.Job(cluster, [1, 2, 3])
+    right, behind = job.env, job.env | {"LD_PRELOAD": str(shim)}
+    for node, job.env in (2, behind), (1, right), (3, right):
+        job.start(node)
+    job.pset(1, "init", "--layout", cluster.layout(TWO_RANKS), "--node-timeout", "5s",
+             "--election-timeout", "2s").check_returncode()
+    script = ("echo $$; until [ -e fail$PSET_WORLD_RANK ]; do sleep 0.01; done; "
+              "exit 4$PSET_WORLD_RANK")
+    launchers = [cluster.start([BIN / "pset", "launch", "--dir", job.dir(node), "--slots", 1,
+                                "sh", "-c", script], env=env, cwd=cluster.folder,
+                               stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+                 for node, env in [(1, right), (2, behind)]]
+    ranks = [int(launcher.stdout.readline()) for launcher in launchers]
+    job.pset(2, "wait", "--timeout", "1s")  # for a few beats
+    job.daemons[1].send_signal(signal.SIGSTOP)  # or rank 1 would be killed before it fails
+    for rank, pid in enumerate(ranks):
+        (cluster.folder / f"fail{rank}").touch()
+        eventually(lambda: not stat_fields(pid))
+    job.daemons[1].send_signal(signal.SIGCONT)
+    assert [launcher.wait(PATIENCE_S) for launcher in launchers] == [40, 40]
+
+
+def test_the_report_counts_the_work_that_a_drain_undoes(start_world, shell_rank):
+    world = start_world("--spare-nodes", 1, script="[ $PSET_WORLD_RANK$PSET_RESTARTS != 00 ] || "
+                        f"{BIN}/pset checkpoint 1" + shell_rank)
+    world.ranks()
+    world.cluster.json("drain", 1)
+    world.ranks(restarts=1)
+    world.finish()
+    page = world.cluster.folder / "page"
+    summary = world.cluster.pset("report", "-o", page).stdout
+    assert "0 faults" in summary and "work lost" in summary
+    assert "after checkpoint 1" in page.read_text()

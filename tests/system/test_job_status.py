@@ -1,0 +1,274 @@
+"""A job that uses libpset without the launcher has one status, which is 0 only if it has finished
+and nothing was lost."""
+
+import os
+import platform
+import shutil
+import signal
+import subprocess
+import sys
+
+import pytest
+from harness import BIN, PATIENCE_S, eventually, is_running, run_pset
+
+LAYOUT = '[[set]]\nname = "ocean"\nranks = "0-1"\n'
+# Ranks 0 and 1 meet, and do the first argument. Rank 1 then waits for `go`, and does the second.
+MODEL = """
+import os, pathlib, signal, sys, time, pset
+signal.signal(signal.SIGUSR1, lambda *_: pathlib.Path(f"warned{rank}").touch())
+rank, me = int(os.environ["PSET_RANK"]), pset.attach()
+def end():
+    if rank == 0:
+        me.end(0, "done")
+    try:
+        while True:
+            me.wait()
+    except pset.Ended:
+        pass
+try:
+    ocean = me.rebuild("ocean").set
+except pset.NotFound:  # the spare stays, though the set is deleted
+    end()
+exec(sys.argv[1])
+if rank == 1:
+    pathlib.Path("pid").write_text(str(os.getpid()))
+    os.rename("pid", "writing")
+    while not os.path.exists("go"):
+        time.sleep(0.02)
+    exec(sys.argv[2])
+    pathlib.Path("results").touch()
+"""
+PIPED = ["sh", "-c", '"$@" | cat', "sh"]
+needs_exit_info = pytest.mark.skipif(
+    tuple(map(int, platform.release().split(".")[:2])) < (6, 15),
+    reason="only Linux 6.15 tells how another's child has exited")
+
+
+class Job:
+    """Two ranks and a spare on three nodes, under `pset run`, or as the Slurm script runs them."""
+
+    def __init__(self, cluster, supervisor, first, last, wrapper, flags):
+        self.cluster = cluster
+        command = [*flags, "--", *wrapper, sys.executable, "-c", MODEL, first, last]
+        self.errors = cluster.folder / "errors"
+        with open(self.errors, "a") as errors:
+            options = {"cwd": cluster.folder, "stderr": errors}
+            if supervisor == "run":
+                self.tasks = 3 * [cluster.start(
+                    [BIN / "pset", "run", "--dir", cluster.dir, "--layout", cluster.layout(LAYOUT),
+                     "--spares", 1, *command], **options)]
+                self.waiter = self.tasks[0]
+            else:
+                cluster.up(3, LAYOUT)
+                self.tasks = [cluster.start_rank(rank, rank, [BIN / "pset", "task", *command],
+                                                 **options) for rank in range(3)]
+                self.waiter = cluster.start(
+                    [BIN / "pset", "wait", "--dir", cluster.node(0), "--stall", "3s"], **options)
+        eventually(lambda: self.has("writing"))
+        self.writer = int((cluster.folder / "writing").read_text())
+
+    def has(self, name):
+        return (self.cluster.folder / name).exists()
+
+    def go(self):
+        (self.cluster.folder / "go").touch()
+
+    def stays_open(self, seconds):
+        with pytest.raises(subprocess.TimeoutExpired):
+            self.waiter.wait(seconds)
+
+    def logged_status(self):
+        """On which `pset wait`, `pset report` and `pset log` must agree."""
+        status = self.cluster.pset("wait", "--patience", "0").returncode
+        assert self.cluster.json("report", "-o", self.cluster.folder / "page")["status"] == status
+        ends = [event["why"] for event in self.cluster.json_lines("log") if event["kind"] == "end"]
+        assert len(ends) == 1 and f"with status {status}:" in ends[0]
+        self.reason = ends[0]
+        return status
+
+    def status(self):
+        status = self.waiter.wait(PATIENCE_S)
+        assert self.logged_status() == status, self.errors.read_text()
+        return status
+
+
+@pytest.fixture(params=["run", "task"])
+def start(make_cluster, request):
+    def begin(first="end()", last="", wrapper=(), flags=()):
+        return Job(make_cluster(), request.param, first, last, wrapper, flags)
+    return begin
+
+
+only_tasks = pytest.mark.parametrize("start", ["task"], indirect=True)
+
+
+@pytest.mark.parametrize("first", ["end()", "me.leave()"])
+def test_results_are_waited_for_beyond_the_grace_and_the_patience(start, first):
+    job = start(first, flags=["--grace", "0.1s", "--patience", "1s"])
+    job.stays_open(5)
+    job.go()
+    assert job.status() == 0 and job.has("results")
+
+
+def test_a_program_that_outlives_its_wrapper_is_waited_for_beyond_the_linger(start):
+    wrapper = ["sh", "-c", '"$@" & until [ -e writing ]; do sleep 0.05; done', "sh"]
+    job = start(wrapper=wrapper, flags=["--linger", "0.1s"])
+    job.stays_open(2)
+    job.go()
+    assert job.status() == 0 and job.has("results")
+
+
+@pytest.mark.parametrize("first", ["end()", "me.leave()"])
+def test_a_failure_while_writing_results_is_the_jobs(start, first):
+    job = start(first, "sys.exit(3)")
+    job.go()
+    assert job.status() == 3
+
+
+def test_a_failure_after_leaving_counts_for_a_later_end(start):
+    job = start("""
+if rank == 1:
+    me.leave()
+else:
+    while not os.path.exists("finish"):
+        time.sleep(0.02)
+    end()""", "sys.exit(3)")
+    job.go()
+    eventually(lambda: "rank 1 exited with status 3" in job.cluster.pset("log").stdout)
+    (job.cluster.folder / "finish").touch()
+    assert job.status() == 3
+
+
+def test_one_ranks_failure_does_not_cut_anothers_writing_short(start):
+    job = start("end(); rank == 0 and sys.exit(3)", flags=["--grace", "0.1s"])
+    job.stays_open(3)
+    job.go()
+    assert job.status() == 3 and job.has("results")
+
+
+@needs_exit_info
+def test_a_pipe_does_not_hide_that_the_program_was_killed(start):
+    job = start(wrapper=PIPED)
+    os.kill(job.writer, signal.SIGKILL)
+    assert job.status() == 128 + signal.SIGKILL and "rank 1 was killed by SIGKILL" in job.reason
+
+
+def test_a_warning_reaches_the_program_and_spares_its_wrapper(start):
+    job = start(wrapper=PIPED)
+    job.tasks[1].send_signal(signal.SIGUSR1)
+    eventually(lambda: job.has("warned1"))
+    job.go()
+    assert job.status() == 0 and job.has("results")
+
+
+@pytest.mark.parametrize("leftover, linger, status, copied", [
+    ("sleep 1; cp results copy", "60s", 0, True), ("sleep 60", "0.5s", 74, False),
+    ("sleep 60", "0", 0, False)])
+def test_what_a_rank_leaves_running_gets_the_linger(start, leftover, linger, status, copied):
+    wrapper = ["sh", "-c", f'"$@" && if [ $PSET_RANK = 1 ]; then ({leftover}) & fi', "sh"]
+    job = start(wrapper=wrapper, flags=["--linger", linger])
+    job.go()
+    assert (job.status(), job.has("copy")) == (status, copied)
+    assert status == 0 or "sleep (pid" in job.reason
+
+
+def test_pset_down_ends_the_wait_for_results_with_143(start):
+    job = start(flags=["--grace", "0.1s"])
+    eventually(lambda: job.cluster.status()["unreported"] == "1")
+    assert job.cluster.status()["state"] == "ending"
+    assert job.cluster.pset("down").returncode == 0
+    assert job.status() == 143
+    eventually(lambda: not is_running(job.writer))
+
+
+def test_ranks_that_exit_with_0_finish_the_job_without_leaving(start):
+    job = start("", flags=["--patience", "3s"])
+    job.go()
+    assert job.status() == 0
+
+
+def test_a_crash_after_the_last_deletion_is_a_failure_and_no_stall(start):
+    job = start("if rank == 0: me.publish(pset.Change().delete(ocean)); me.leave()", "os.abort()")
+    eventually(lambda: job.cluster.status()["processes"] == 2 and not job.cluster.version("ocean"))
+    job.go()
+    assert job.status() == 128 + signal.SIGABRT
+
+
+def test_a_daemons_restart_after_the_end_loses_nothing(start):
+    job = start()
+    job.cluster.kill_daemon(1)
+    job.cluster.restart_daemon(1)
+    job.stays_open(7)  # longer than the daemon waits for its supervisors to come back
+    job.go()
+    assert job.status() == 0 and job.has("results")
+
+
+@only_tasks
+def test_a_supervisor_that_dies_after_the_end_fails_the_job(start):
+    job = start()
+    job.tasks[1].kill()
+    assert job.status() == 74 and "node 1" in job.reason
+
+
+@only_tasks
+@pytest.mark.parametrize("node, status", [(1, 74), (2, 0)])
+def test_a_node_that_is_lost_after_the_end_counts_if_it_has_a_member(start, node, status):
+    job = start()
+    job.cluster.kill_daemon(node)
+    job.tasks[node].kill()
+    job.go()
+    assert job.status() == status
+
+
+@only_tasks
+def test_a_total_restart_before_the_results_are_written_fails_the_job(start):
+    job = start()
+    job.waiter.kill()
+    for node in range(3):
+        job.cluster.kill_daemon(node)
+    for task in job.tasks:
+        task.kill()
+    assert job.cluster.pset("wait", "--patience", "0").returncode == 1
+    assert job.cluster.pset("report", "-o", job.cluster.folder / "page").returncode == 1
+    for node in range(3):
+        job.cluster.restart_daemon(node)
+    assert job.logged_status() == 74
+
+
+@pytest.mark.parametrize("last, status", [("", 0), ("me.leave()", 0), ("exit(5 * me.id - 5)", 5)])
+def test_pset_end_judges_tasks_by_their_exits_as_pset_run_does(make_cluster, last, status):
+    program = [sys.executable, "-c", f"import pset; me = pset.attach(); me.rebuild('ocean'); {last}"]
+    cluster = make_cluster().up(3, LAYOUT)
+    for task in [cluster.start_rank(rank, 0, [BIN / "pset", "task", *program]) for rank in (0, 1)]:
+        task.wait(PATIENCE_S)
+    assert cluster.json("end", "--by-exits", node=2)["status"] == status
+    other = make_cluster()
+    assert other.pset("run", "--layout", other.layout(LAYOUT), *program).returncode == status
+
+
+def test_pset_down_gives_0_only_to_a_job_whose_members_have_left(make_cluster):
+    for last, status in ("me.leave()", 0), ("os.abort()", 143):
+        cluster = make_cluster().up(3, LAYOUT)
+        program = f"import os, pset; me = pset.attach(); me.rebuild('ocean'); {last}"
+        for rank in [cluster.start_rank(n, n, [sys.executable, "-c", program]) for n in (0, 1)]:
+            rank.wait(PATIENCE_S)
+        eventually(lambda: all(cluster.status(node)["processes"] == 0 for node in range(3)))
+        assert cluster.pset("down").returncode == 0
+        assert cluster.pset("wait", "--patience", "0").returncode == status
+
+
+def test_no_cut_of_a_copied_log_passes_for_a_whole_job(job):
+    for rank in 0, 1, 2:
+        job.ranks[rank].kill()
+    eventually(lambda: job.status()["processes"] == 5)
+    job.pset("down")
+    copy = job.folder / "copy"
+    copy.mkdir(0o700)
+    records = len((job.node(0) / "log").read_bytes().rstrip(b"\xa5"))
+    for size in range(records // 30, records, records // 30):
+        shutil.copy(job.node(0) / "log", copy)
+        os.truncate(copy / "log", size)
+        log = run_pset("log", "--dir", copy)
+        if "ended with status" not in log.stdout:
+            report = run_pset("report", "--json", "--dir", copy, "-o", job.folder / "page")
+            assert log.returncode and report.returncode and '"whole":true' not in report.stdout
