@@ -6,3 +6,13 @@ set_target_properties(pset-preload PROPERTIES PREFIX ""
 target_compile_options(pset-preload PRIVATE -fno-sanitize=all -fno-threadsafe-statics -fno-exceptions)
 target_link_options(pset-preload PRIVATE -fno-sanitize=all -Wl,--as-needed)
 target_link_libraries(pset-preload PRIVATE ${CMAKE_DL_LIBS})
+
+# MPI Sessions. They load libpset once a program asks for a set.
+target_sources(pset-preload PRIVATE context_ids.cpp sessions.cpp world_sets.cpp)
+target_include_directories(pset-preload PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_compile_definitions(pset-preload PRIVATE PSET_LIBRARY_NAME="$<TARGET_SONAME_FILE_NAME:pset>")
+add_dependencies(pset-preload pset)
+cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_LIBDIR BASE_DIRECTORY ${CMAKE_INSTALL_FULL_BINDIR}
+           OUTPUT_VARIABLE programs_to_libraries)
+set_target_properties(pset-preload PROPERTIES BUILD_WITH_INSTALL_RPATH ON
+                      INSTALL_RPATH "$ORIGIN/${programs_to_libraries};$ORIGIN/../lib")

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "launcher.hpp"
+#include "mpi_symbols.hpp"
 
 namespace pset::mend {
 namespace {
@@ -18,19 +19,6 @@ PSET_NEXT(_exit);
 
 pid_t known_as = 0;  // to the launcher, as the program or as one that may become it
 bool has_greeted = false;
-
-// Python loads MPI for one module alone, where RTLD_NEXT does not look.
-template <typename Function>
-Function* from_mpi(const char* name) {
-  void* found = ::dlsym(RTLD_NEXT, name);
-  bool after_us = false;  // a profiler before us would call us again
-  for (const link_map* one = _r_debug.r_map; one && found == nullptr; one = one->l_next) {
-    void* library = after_us ? ::dlopen(one->l_name, RTLD_LAZY | RTLD_NOLOAD) : nullptr;
-    if (library != nullptr) found = ::dlsym(library, name);
-    after_us = after_us || one->l_ld == _DYNAMIC;
-  }
-  return reinterpret_cast<Function*>(found);
-}
 
 // The executable's own symbols count. A tool such as ncdump only has a library that needs MPI.
 bool has_mpi_calls() {
@@ -85,9 +73,7 @@ void note_exit(int status) {
 int world_size() {
   constexpr uintptr_t kMpichWorld = 0x44000000;
   constexpr uintptr_t kStandardWorld = 0x101;
-  // The executable may have the copy that counts.
-  void* object = ::dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world");
-  auto world = reinterpret_cast<uintptr_t>(object ? object : from_mpi<void>("ompi_mpi_comm_world"));
+  uintptr_t world = open_mpi_constant("ompi_mpi_comm_world");
   if (world == 0 && from_mpi<void>("MPIR_Dup_fn") != nullptr) world = kMpichWorld;
   int major = 0;
   int minor = 0;
