@@ -259,6 +259,10 @@ class Run {
       reason = cluster_.disagreement();
       if (!reason) reason = population_.disagreement();
       if (!reason) reason = workload_.unfinished();
+      const auto lacks_lease = [](const Daemon& daemon) {
+        return daemon.running() && daemon.node().lease().until <= daemon.now();
+      };
+      if (!reason && !cluster_.select(lacks_lease).empty()) reason = "a daemon has no lease";
       return !reason;
     };
     const bool converged = run_unheld({faults_.draw_stayer()}, agreed);
