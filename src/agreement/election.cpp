@@ -93,6 +93,9 @@ void Election::heard(Time now, const Wave& wave) {
     wait(now, wave.origin);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
     come_forward(now, shortfall->refused);
+  } else if (const auto* resignation = std::get_if<Resignation>(&wave.question)) {
+    const bool current = resignation->term == log_.term() && after_ == wave.origin;
+    if (current && !is_standing()) phase_ = Waiting{.until = now, .resigned = wave.origin};
   }
 }
 
@@ -198,7 +201,7 @@ void Election::tick(Time now, const Bitmap& late, Questions& questions) {
   if (auto* waiting = std::get_if<Waiting>(&phase_)) {
     if (!std::exchange(waiting->ranked, true)) waiting->until += delay_for_rank(*self, late);
     if (now < deadline()) return;
-    if (!waiting->early) return stand(now, questions);
+    if (!waiting->early) return stand(now, questions, waiting->resigned);
     if (begin_pre_vote(now)) ask_early(now, std::get<PreVoting>(phase_), questions);
   } else if (auto* pre_voting = std::get_if<PreVoting>(&phase_)) {
     if (now >= pre_voting->repeat_at) return ask_early(now, *pre_voting, questions);

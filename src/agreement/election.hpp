@@ -45,6 +45,7 @@ class Election {
     bool ranked = false;  // `until` includes this daemon's place in the order
     bool early = false;
     bool gave_way = false;
+    std::optional<NodeId> resigned;  // the last coordinator
   };
   struct PreVoting {
     Time since;

@@ -17,6 +17,7 @@ bool Segment::valid() const {
 
 bool Wave::wants_reply() const {
   return !std::holds_alternative<Decision>(question) &&
+         !std::holds_alternative<Resignation>(question) &&
          !std::holds_alternative<Shortfall>(question) && !std::holds_alternative<Overrun>(question);
 }
 

@@ -78,6 +78,7 @@ struct Bulletin {
   uint32_t shift = 0;  // which of its candidates now observe each late daemon
   Delays delays;
   std::vector<Lapse> lapses;    // for its successor
+  Bitmap accused;               // a verdict on them is near, so bystanders should try them
   Duration backlog{};           // about how long a new change would wait behind others
   std::vector<Lapse> silences;  // for its successor: see Expiry::longest()
   Duration startup_spent{};     // for its successor: see Planner::startup_spent()
@@ -92,7 +93,7 @@ struct Bulletin {
   Duration wall_time{};   // at which a routine beat began: see ClockLead
   Duration round_trip{};  // of recent beats
 
-  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
+  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, accused, backlog, silences, all_told,
               startup_spent, unbacked, ended_by, upheaval, voteless, may_stop, grants, lease_left,
               wall_time, round_trip)
 };
@@ -187,8 +188,24 @@ struct Overrun {
   PSET_FIELDS(length)
 };
 
-using Question =
-    std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall, Vouch, Overrun>;
+// The coordinator of `term` has stepped down of its own accord, so nobody need wait for its beats.
+struct Resignation {
+  Term term;
+  PSET_FIELDS(term)
+};
+
+// When a wave began, by a clock that each origin takes over from the last wave that it has heard.
+// It loses that wave's way, so a wave can seem older than it is, but not younger.
+struct WaveDate {
+  Incarnation clock;  // the daemon that set it going
+  Duration time{};
+
+  [[nodiscard]] bool valid() const { return is_clock_reading(time); }
+  PSET_FIELDS(clock, time)
+};
+
+using Question = std::variant<Census, PreVote, Vote, Append, Beat, Decision, Shortfall, Vouch,
+                              Overrun, Resignation>;
 // A wave that needs only a quorum can leave part of the roster asleep.
 enum class Reach { kEveryone, kMajority };
 
@@ -196,6 +213,7 @@ struct NewWave {
   Question question;
   Reach reach = Reach::kEveryone;
   Duration stalled{};  // as in a Wave
+  WaveDate date;
 };
 using Questions = std::vector<NewWave>;
 
@@ -214,6 +232,7 @@ struct Wave {
   Duration started{};  // by the origin's running clock
   Question question;
   Duration stalled{};  // what that clock had left out by then
+  WaveDate date;
 
   // In the origin's real time, so others can only compare it with more of the same.
   [[nodiscard]] Duration sent() const { return started + stalled; }
@@ -225,7 +244,7 @@ struct Wave {
   [[nodiscard]] bool valid() const {
     return origin.value < kMaxNodes && is_clock_reading(started) && is_clock_reading(stalled);
   }
-  PSET_FIELDS(id, job, origin, started, question, stalled)
+  PSET_FIELDS(id, job, origin, started, question, stalled, date)
 };
 using WavePointer = std::shared_ptr<const Wave>;
 

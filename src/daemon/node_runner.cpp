@@ -148,7 +148,9 @@ void NodeRunner::watch_run(Time now, const Effects& effects) {
 }
 
 void NodeRunner::probe(Time now, Address target) {
-  if (!prober_.probe(now, target)) node_->probed(now, target, Probed::kUnsent);
+  if (transport_->lacks_carrier(target) || !prober_.probe(now, target)) {
+    node_->probed(now, target, Probed::kUnsent);
+  }
   if (const auto ages = transport_->link_ages(target)) {
     node_->link_open(now, target, ages->acknowledged, ages->sent);
   }
@@ -241,6 +243,13 @@ void NodeRunner::on_arriving(Time now, Address from, uint64_t topic) {
 void NodeRunner::on_link_lost(Time now, Address peer) {
   if (halted_) return;
   node_->link_lost(now, peer);
+  news_ = true;
+}
+
+void NodeRunner::on_carrier_returned(Time now) {
+  if (halted_) return;
+  around_.logger.say("this node's link lost its carrier, and has it again");
+  node_->carrier_returned(now);
   news_ = true;
 }
 

@@ -37,6 +37,16 @@ Bitmap Evidence::unwatched() const {
   return nodes;
 }
 
+Bitmap Evidence::accused(Time by) const {
+  Bitmap nodes;
+  for (const auto& [node, file] : files_) {
+    Time since = kNever;
+    for (const auto& [witness, word] : file.words) since = std::min(since, word.since());
+    if (!walled_until_.contains(node) && due(node, file, since) <= by) nodes.set(node);
+  }
+  return nodes;
+}
+
 void Evidence::forget_old(Time now) {
   std::erase_if(walled_until_, [&](const auto& item) { return now >= item.second; });
   for (auto& [node, file] : files_) {

@@ -31,6 +31,8 @@ class Evidence {
   void start_afresh(Time now) { counts_from_ = now; }
   // Silent to this daemon, which can't vouch for itself. A beat should call others to watch them.
   [[nodiscard]] Bitmap unwatched() const;
+  // Those whose silence will be long enough for a verdict `by` that time.
+  [[nodiscard]] Bitmap accused(Time by) const;
 
   struct Findings {
     Bitmap dead;

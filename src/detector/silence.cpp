@@ -26,14 +26,14 @@ Silence::Watch& Silence::watch(NodeId node) {
 
 // The node may have come back during the election. So the election counts only while that leaves
 // room for a brief outage after it, and the node always has a beat or two to show itself. Counts
-// as old as a ride-through may have missed a whole rest, and must leave that room too.
+// as old as a ride-through may have missed a whole rest between two long stalls, and are dropped.
 void Silence::inherit(const std::vector<Lapse>& lapses, const Bitmap& late, Duration age) {
+  if (age >= settings_.ride_through()) return;
   const Duration limit = patience_.for_daemon();
   const Duration roomy = limit - settings_.ride_through() - patience_.for_election();
   for (const Lapse& lapse : lapses) {
     Watch& known = watch(lapse.node);
-    const Duration sure = age < settings_.ride_through() ? lapse.length : Duration();
-    known.unwell = std::min(std::max(sure, std::min(lapse.length + age, roomy)),
+    known.unwell = std::min(std::max(lapse.length, std::min(lapse.length + age, roomy)),
                             limit - 2 * patience_.for_reply());
     if (late.test(lapse.node)) known.silent = known.unwell;
   }

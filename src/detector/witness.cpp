@@ -27,14 +27,31 @@ Time Witness::tell_at(const Watch& watch) const {
   return watch.began + sampling() / 4 + slowness;
 }
 
-void Witness::doubt(Time now, NodeId node, bool alone) {
-  if (node == membership_.self() || !membership_.audience().test(node)) return;
+std::optional<Address> Witness::address_of(NodeId node) const {
+  if (node == membership_.self() || !membership_.audience().test(node)) return std::nullopt;
   const Address address = membership_.latest().host(node).address;
+  return is_unknown(address) ? std::nullopt : std::optional(address);
+}
+
+void Witness::knock(Time now, NodeId node) {
+  const std::optional<Address> address = address_of(node);
+  if (address && !watches_.contains(node)) knocks_[*address] = {node, now + patience_.for_reply()};
+}
+
+void Witness::send_knocks(Time now, std::vector<Address>& probes) {
+  std::erase_if(knocks_, [&](const auto& item) { return now >= item.second.until; });
+  for (auto& [address, knock] : knocks_) {
+    if (!std::exchange(knock.sent, true)) probes.push_back(address);
+  }
+}
+
+void Witness::doubt(Time now, NodeId node, bool alone) {
+  const std::optional<Address> address = address_of(node);
   std::erase_if(spared_until_, [&](const auto& item) { return now >= item.second; });
-  if (is_unknown(address) || spared_until_.contains(address)) return;
+  if (!address || spared_until_.contains(*address)) return;
   watches_.try_emplace(
       node,
-      Watch{.address = address, .began = now, .probe_at = now, .named_at = now, .alone = alone});
+      Watch{.address = *address, .began = now, .probe_at = now, .named_at = now, .alone = alone});
 }
 
 void Witness::heard(Time now, Address peer) {
@@ -71,9 +88,8 @@ void Witness::failed_to_probe(Address peer) {
 }
 
 void Witness::check(Time now, NodeId node) {
-  if (node == membership_.self() || !membership_.audience().test(node)) return;
-  const Address address = membership_.latest().host(node).address;
-  if (!is_unknown(address) && !watches_.contains(node)) walls_.check(now, node, address, false);
+  const std::optional<Address> address = address_of(node);
+  if (address && !watches_.contains(node)) walls_.check(now, node, *address, false);
 }
 
 // The node is starved, not dead, and probes starve it further. So the slower its kernel answers,
@@ -84,6 +100,9 @@ void Witness::accepted(Time now, Address peer) {
     if (watch.address != peer) continue;
     const Duration least = 3 * settings_.beat_interval();
     spared_until_[peer] = now + std::max(least, 10 * std::min(now - watch.began, least));
+  }
+  if (const auto knock = knocks_.extract(peer); knock && now < knock.mapped().until) {
+    ended_.push_back({.node = knock.mapped().node, .ended = true});
   }
   end(now, peer);
 }
@@ -150,6 +169,7 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
   const auto self = membership_.self();
   if (!self) return forget();
   walls_.flush(now, *self, probes, pings_, testimony);
+  send_knocks(now, probes);
   for (Testimony& ended : ended_) ended.witness = *self;
   move_onto(testimony, ended_);
   ended_.clear();

@@ -33,10 +33,19 @@ void Freshness::heard(Time real, const Wave& wave) {
 // gap between two arrivals than between the two starts. A lag that lasts is the path's own, or the
 // clocks' drift, so it fades.
 void Freshness::note_arrival(Time real, const Wave& wave) {
-  const Duration gap = wave.sent() - last_.sent;
-  const Duration lag =
-      wave.id.origin == last_.origin ? last_.lag + (real - last_.came) - gap - gap / 8 : Duration();
-  last_ = {wave.id.origin, wave.sent(), real, std::max(lag, Duration())};
+  const bool comparable = wave.date.clock == last_.date.clock;
+  // A wave that is dated by an unknown clock may be of any age. In the job's first election that
+  // does no harm, since there is no version yet.
+  const auto* vote = std::get_if<Vote>(&wave.question);
+  if (!comparable && !(vote && vote->last.index == Index(1))) needs_proof_ = true;
+  const Duration gap = wave.date.time - last_.date.time;
+  const Duration lag = comparable ? last_.lag + (real - last_.came) - gap - gap / 8 : Duration();
+  last_ = {wave.date, real, std::max(lag, Duration())};
+}
+
+WaveDate Freshness::date(Time real, Incarnation self) const {
+  if (last_.date.clock == Incarnation()) return {self, real.time_since_epoch()};
+  return {last_.date.clock, last_.date.time + last_.lag + (real - last_.came)};
 }
 
 void Freshness::note_upheaval(Index index) {

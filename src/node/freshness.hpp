@@ -18,6 +18,8 @@ class Freshness {
 
   // Takes the coordinator's waves, in their order, and the Votes of this term.
   void heard(Time real, const Wave& wave);
+  // For a wave that this daemon, `self`, starts now.
+  [[nodiscard]] WaveDate date(Time real, Incarnation self) const;
   // What a daemon hears after a long stall may have waited for it, or be its own beats. So nothing
   // counts until it has asked for 'latest', and has applied that. The same holds once it is out of
   // touch, since a relay may have stalled.
@@ -41,8 +43,7 @@ class Freshness {
     std::optional<Time> since;  // the last beat before it, if there has been one
   };
   struct Arrival {
-    Incarnation origin;
-    Duration sent{};  // by its origin's clock
+    WaveDate date;
     Time came;
     Duration lag{};  // how much longer it has been on its way than is usual
   };

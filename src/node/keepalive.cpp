@@ -6,7 +6,8 @@
 namespace pset {
 namespace {
 
-constexpr uint32_t kCalls = 4;  // a later one would come after the verdict
+constexpr uint32_t kCalls = 4;     // a later one would come after the verdict
+constexpr size_t kGreetings = 12;  // in a large job that leaves the bystanders fresh
 
 }  // namespace
 
@@ -23,6 +24,27 @@ void Keepalive::beat(Time now, Address from, NodeId coordinator) {
 
 void Keepalive::pong(Address from, bool has_beat) {
   if (from == parent_) parent_waits_ = !has_beat;
+  if (has_beat) ungreeted_.clear();
+}
+
+void Keepalive::carrier_returned(Time now) {
+  const auto self = membership_.self();
+  if (!self || beat_at_ == Time::min()) return;
+  const Roster& roster = membership_.latest();
+  ungreeted_.clear();
+  for (const NodeId node : acquaintances_of(roster, *self)) {
+    if (ungreeted_.size() < kGreetings) ungreeted_.push_back(roster.host(node).address);
+  }
+  greet_at_ = now;
+}
+
+// One at a time, since a switch may not forward at once, and each lost one spoils a neighbour.
+std::optional<Address> Keepalive::take_greeting(Time now) {
+  if (ungreeted_.empty() || now < greet_at_) return std::nullopt;
+  greet_at_ = now + patience_.settings().doubt_delay();
+  const Address next = ungreeted_.front();
+  ungreeted_.erase(ungreeted_.begin());
+  return next;
 }
 
 bool Keepalive::has_beat(Time now) const {

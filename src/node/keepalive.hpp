@@ -8,6 +8,9 @@
 //
 // Before its first beat it has no parent, and after a long cut its calls are used up. It then asks
 // any peer that has answered its pull and is in touch.
+//
+// When its carrier returns, its kernel may be unable to reach some neighbours for a second more. So
+// it asks one acquaintance after another for beats, until one that has them answers.
 #pragma once
 
 #include <vector>
@@ -28,6 +31,7 @@ class Keepalive {
   void pong(Address from, bool has_beat);
   // The peer's kernel has accepted a probe.
   void accepted(Address peer) { parent_is_up_ |= peer == parent_; }
+  void carrier_returned(Time now);
   [[nodiscard]] bool has_beat(Time now) const;
   [[nodiscard]] bool has_nobody_to_call(Time now) const {
     return step_at_ == kNever && !has_beat(now);
@@ -38,7 +42,12 @@ class Keepalive {
   // Its last parent and the coordinator are asked for beats. Observers send those anyway.
   [[nodiscard]] bool asks_for_beats(Address peer) const;
   [[nodiscard]] bool wants_probe(Address pinged) const;
-  [[nodiscard]] Time deadline() const { return step_at_; }
+  // The acquaintance to ask now.
+  [[nodiscard]] std::optional<Address> take_greeting(Time now);
+  [[nodiscard]] bool misses_beats(Time now) const { return now >= step_at_; }
+  [[nodiscard]] Time deadline() const {
+    return ungreeted_.empty() ? step_at_ : std::min(step_at_, greet_at_);
+  }
 
  private:
   const Membership& membership_;
@@ -48,6 +57,8 @@ class Keepalive {
   Time beat_at_ = Time::min();
   Time step_at_ = kNever;
   uint32_t steps_ = 0;  // it asks its parent and calls its observers in turn
+  std::vector<Address> ungreeted_;
+  Time greet_at_{};
   bool parent_waits_ = false;
   bool parent_is_up_ = false;
 };

@@ -35,6 +35,7 @@ void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
   if (coordinator == *self && (roster.voters() - late).count() <= kWitnesses) {
     late.for_each([&](NodeId node) { doubt(now, node); });
   }
+  for (const NodeId node : accused_before(roster, beat.bulletin, *self)) witness_.knock(now, node);
   witness_.beat(now, beat.log.term, wave.started);
   const auto has_turn = [&](NodeId node) { return (node.value + beats_) % kBeatsInARound == 0; };
   ++beats_;

@@ -294,7 +294,8 @@ void Node::Machine::look_out(Time now) {
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
-  if (now >= keepalive_.deadline()) deny_lapse();
+  if (const auto peer = keepalive_.take_greeting(now)) outbox_.send(*peer, Ping{.orphan = true});
+  if (keepalive_.misses_beats(now)) deny_lapse();
   for (const Address peer : keepalive_.take_pings(now, bulletin_)) {
     outbox_.send(peer, Ping{keepalive_.asks_for_beats(peer)});
     if (keepalive_.wants_probe(peer)) effects_.probes.push_back(peer);
@@ -342,6 +343,7 @@ bool Node::Machine::step(Time now) {
     started.stalled = clock_.stalled();
     if (auto* beat = std::get_if<Beat>(&started.question))
       beat->bulletin.lease_left = std::max(ousted_.clear_at() - clock_.real(), Duration());
+    started.date = freshness_.date(clock_.real(), log_.membership().incarnation());
     const Wave& wave = relay_.start(now, std::move(started));
     lease_.note_arrival(clock_.real(), wave);
     if (wave.segment()) follow_coordinator(now, self_.address, wave);
@@ -389,6 +391,10 @@ void Node::Machine::run_role(Time now) {
   if (coordinator_ && coordinator_->must_step_down(now)) {
     const bool deposed = coordinator_->term() != log_.term() && coordinator_->was_working(now);
     const bool unheeded = coordinator_->is_unheeded() && !deposed;
+    // After a stall the others would wait a whole node timeout for its beats, and be out of touch.
+    if (coordinator_->term() == log_.term() && coordinator_->was_working(now)) {
+      questions_.push_back({Resignation{log_.term()}});
+    }
     coordinator_.reset();
     effects_.notes.emplace_back("no longer the coordinator");
     if (unheeded) {

@@ -60,6 +60,7 @@ std::string text(const Question& question) {
                         },
                         [](const Shortfall&) -> std::string { return "shortfall"; },
                         [](const Overrun&) -> std::string { return "overrun"; },
+                        [](const Resignation&) -> std::string { return "resignation"; },
                         [](const Vouch& asked) { return "vouch " + text(asked.seats); },
                     },
                     question);

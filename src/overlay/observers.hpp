@@ -19,4 +19,12 @@ namespace pset {
 [[nodiscard]] std::vector<NodeId> observed_by(const Roster& roster, const Bulletin& bulletin,
                                               NodeId coordinator, NodeId observer);
 
+// The two dozen daemons from which a node's observers are drawn, the likeliest first.
+[[nodiscard]] std::vector<NodeId> acquaintances_of(const Roster& roster, NodeId node);
+
+// The `accused` nodes for which this daemon is a bystander: one of the last eight acquaintances
+// that are not late. The node is least likely to have written to those while it had no carrier.
+[[nodiscard]] std::vector<NodeId> accused_before(const Roster& roster, const Bulletin& bulletin,
+                                                 NodeId bystander);
+
 }  // namespace pset

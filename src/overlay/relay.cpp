@@ -44,7 +44,8 @@ const Wave& Relay::start(Time now, NewWave started) {
             membership.self().value_or(NodeId(kMaxNodes - 1)),
             now.time_since_epoch(),
             std::move(started.question),
-            started.stalled};
+            started.stalled,
+            started.date};
   Passage& passage = remember(now, std::make_shared<const Wave>(std::move(wave)));
   spread(now, passage, kWholeRing, started.reach);
   if (passage.wave->segment()) {

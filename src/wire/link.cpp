@@ -121,6 +121,7 @@ void Link::send(std::string_view body, Time now) {
 }
 
 void Link::send(const FileMessage& message, Time now) {
+  PSET_ASSERT(!muted());
   channel_.send_header(message.size(), message.digest);
   channel_.output() += message.head;
   wrote_long_ = true;
@@ -137,7 +138,7 @@ void Link::send(const Piece& piece, Time now) {
 }
 
 void Link::flush() {
-  if (phase_ == Phase::kConnecting || ended() || channel_.output().empty()) return;
+  if (phase_ == Phase::kConnecting || ended() || muted() || channel_.output().empty()) return;
   wrote_long_ |= channel_.output().size() > kNarrowSegmentBytes;
   if (const int error = write(channel_.output()); error != 0) on_error(error);
 }
@@ -187,6 +188,7 @@ Link::Outflow Link::outflow() const {
 }
 
 Time Link::deadline() const {
+  if (muted() && !ended()) return muted_until_;
   switch (phase_) {
     case Phase::kConnecting:
       return started_ + times_.connect + (overdue_ ? times_.overdue : Duration());
@@ -204,6 +206,7 @@ Time Link::deadline() const {
 
 void Link::tick(Time now) {
   if (now < deadline()) return;
+  if (muted()) return abort();
   if (phase_ == Phase::kOpen) {
     phase_ = Phase::kLeaving;
     send(kGoodbye, now);
@@ -222,6 +225,20 @@ void Link::tick(Time now) {
 void Link::abort() {
   reset_on_close();
   end(Ending::kBroken);
+}
+
+// TCP's own retries and acknowledgements would still ask for the next hop. SO_DONTROUTE stops those
+// that go by a gateway, whose one neighbour entry serves every peer.
+void Link::set_muted(Time now, bool muted) {
+  muted_until_ = muted ? now + times_.unacknowledged : kNever;
+  const int on = muted ? 1 : 0;
+  ::setsockopt(descriptor(), SOL_SOCKET, SO_DONTROUTE, &on, sizeof on);
+  owner_.on_changed(*this);
+}
+
+// The reset goes to lo, and no further.
+void Link::abort_silently() {
+  if (::setsockopt(descriptor(), SOL_SOCKET, SO_BINDTODEVICE, "lo", sizeof "lo") == 0) abort();
 }
 
 void Link::end(Ending ending) {

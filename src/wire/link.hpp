@@ -90,12 +90,18 @@ class Link final : private Stream, private Channel::Listener {
   void end(Ending ending);
   // What it holds is never delivered.
   void abort();
+  // While it has no carrier a link is muted: it keeps its output, and ends if that lasts too long.
+  void set_muted(Time now, bool muted);
+  // Aborts it without a packet, so that TCP has nothing left to repeat or to acknowledge. Before
+  // Linux 5.7 that needs a privilege, and the link stays.
+  void abort_silently();
 
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] Address peer() const { return channel_.peer(); }
   [[nodiscard]] bool dialed() const { return dialed_; }
   [[nodiscard]] bool opening() const { return phase_ <= Phase::kHandshaking; }
   [[nodiscard]] bool open() const { return phase_ == Phase::kOpen; }
+  [[nodiscard]] bool muted() const { return muted_until_ != kNever; }
   [[nodiscard]] bool ended() const { return phase_ == Phase::kEnded; }
   [[nodiscard]] bool authenticated() const { return channel_.established(); }
   // It waits for the peer's kernel: for a connection, or for TCP's next retry after one that
@@ -138,6 +144,7 @@ class Link final : private Stream, private Channel::Listener {
   Time started_;
   Time established_;
   Time heard_{};
+  Time muted_until_ = kNever;
   Time active_;  // the last traffic
 };
 

@@ -55,7 +55,7 @@ bool Transport::admit(Address to, size_t backlog, size_t size) {
 
 void Transport::send(Time now, Address to, const FileMessage& message) {
   Peer& peer = peers_[to];
-  if (!peer.reachable()) {
+  if (!peer.reachable() || peer.current->muted()) {
     std::string body(message.head);
     return message.rest.append_to(body) ? send(now, to, body) : note_loss(to);
   }
@@ -116,6 +116,7 @@ void Transport::dial(Time now, Address address, Peer& peer) {
   const bool narrow = peer.reachable() && peer.current->may_be_too_wide();
   peer.dialing =
       &links_.emplace_back(static_cast<Owner&>(*this), self_, address, limits_.times, now);
+  if (lacks_carrier(address)) return peer.dialing->end(Link::Ending::kRefused);
   peer.dialing->dial(loop_, self_.address, narrow);
 }
 
@@ -148,6 +149,7 @@ void Transport::path_works(Time now, Address address, Time asked) {
   const auto known = peers_.find(address);
   if (known == peers_.end()) return;
   Peer& peer = known->second;
+  peer.takes_calls_until = now + limits_.times.idle;
   const Link* link = peer.dialing != nullptr ? peer.dialing : peer.current;
   // A dial that began after the probe has had no time to be answered.
   if (link != nullptr && (link->started() >= asked || !link->stalled())) return;
@@ -180,7 +182,8 @@ void Transport::tick(Time now) {
     set_tcp_option(descriptor_of(listener_), TCP_MAXSEG, 0);
     narrow_until_ = kNever;
   }
-  next_tick_ = narrow_until_;
+  if (now >= reroute_at_) follow_carrier(now);
+  next_tick_ = std::min(narrow_until_, reroute_at_);
   for (Link& link : links_) {
     link.tick(now);
     tick_by(link.deadline());
@@ -208,6 +211,30 @@ bool Transport::drained() const {
 }
 
 void Transport::note_loss(Address peer) { add_once(lost_, peer); }
+
+// On a muted link to a neighbour TCP may still repeat or acknowledge something, and that neighbour
+// is then out of reach for a second. A small job's coordinator has a link to everybody, and could
+// answer nobody. So every second link that can be opened again is given up. The rest stay, in case
+// a firewall has only just begun.
+void Transport::follow_carrier(Time now) {
+  reroute_at_ = kNever;
+  bool returned = false;
+  size_t replaceable = 0;
+  for (Link& link : links_) {
+    if (link.ended() || link.peer() == Address()) continue;
+    const bool lost = lacks_carrier(link.peer());
+    if (lost) reroute_at_ = now + limits_.times.hold_down;
+    if (lost == link.muted()) continue;
+    link.set_muted(now, lost);
+    returned |= !lost;
+    if (lost && link.open() && now < peers_.at(link.peer()).takes_calls_until &&
+        ++replaceable % 2 == 0) {
+      link.abort_silently();
+    }
+  }
+  tick_by(reroute_at_);
+  if (returned) receiver_.on_carrier_returned(now);
+}
 
 // ---- Accepting ----
 

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "wire/carrier.hpp"
 #include "wire/counters.hpp"
 #include "wire/pacer.hpp"
 
@@ -30,6 +31,8 @@ class Transport final : private Link::Owner {
     virtual void on_arriving(Time /*now*/, Address /*from*/, uint64_t /*topic*/) {}
     // A link broke or could not be made, or a message was dropped. Called from flush().
     virtual void on_link_lost(Time now, Address peer) = 0;
+    // Links that had lost their carrier have it again.
+    virtual void on_carrier_returned(Time /*now*/) {}
     virtual void on_bad_input(Address from, const Error& error) = 0;
   };
 
@@ -58,6 +61,8 @@ class Transport final : private Link::Owner {
   // The peer's kernel has answered a probe that was sent at `asked`. So a cut is over, and a link
   // or a dial that it has stalled is not worth waiting for.
   void path_works(Time now, Address peer, Time asked);
+  // Nothing at all must be sent to such a peer: see Carrier.
+  [[nodiscard]] bool lacks_carrier(Address peer) const { return carrier_.is_lost_towards(peer); }
   // Nothing without an open link.
   [[nodiscard]] std::optional<Link::Ages> link_ages(Address peer) const;
   // Runs timers, writes once to each link that has output, and reports losses. Call it before each
@@ -76,6 +81,7 @@ class Transport final : private Link::Owner {
     std::vector<std::string> waiting;  // for a link, or for one in place of a stuck one
     size_t waiting_bytes = 0;
     Time hold_until;
+    Time takes_calls_until;  // it has lately accepted a probe, so no firewall bars a new link
     Assembly assembly;
     Time assembly_until;  // it outlives a link, for the next one's sake
 
@@ -108,6 +114,7 @@ class Transport final : private Link::Owner {
   void invite_if_too_wide(Link& link);
   void release_overdue(Peer& peer);
   [[nodiscard]] bool supersedes(const Link& fresh, const Link& current) const;
+  void follow_carrier(Time now);
   void note_loss(Address peer);
   void tick(Time now);
   void tick_by(Time time) { next_tick_ = std::min(next_tick_, time); }
@@ -119,6 +126,7 @@ class Transport final : private Link::Owner {
   Receiver& receiver_;
   TransportCounters& counters_;
   TransportLimits limits_;
+  Carrier carrier_{loop_, self_.address, [this] { follow_carrier(current_time()); }};
   Handle listener_;
   std::list<Link> links_;  // oldest first
   std::unordered_map<Address, Peer> peers_;
@@ -129,6 +137,7 @@ class Transport final : private Link::Owner {
   size_t overdue_dials_ = 0;
   bool any_ended_ = false;
   Time next_tick_ = kNever;
+  Time reroute_at_ = kNever;    // muted links may have been given another route by then
   Time narrow_until_ = kNever;  // links that are accepted meanwhile are narrow
 };
 

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Callable, Iterable, Literal
 
+from cables import drop_packets
 from disks import Disk, flagged
 from record import Writer
 
@@ -193,13 +194,8 @@ class Cluster:
 
     def cut(self, links: Iterable[tuple[list[int], list[int]]], percent: int = 100) -> None:
         """Drops that share of the packets from the first nodes of each pair to the second."""
-        chance = f"numgen random mod 100 < {percent} " if percent < 100 else ""
-        rules = "".join(f"ip saddr {{ {', '.join(map(address, senders))} }} "
-                        f"ip daddr {{ {', '.join(map(address, receivers))} }} {chance}drop\n"
-                        for senders, receivers in links)
-        subprocess.run(["nft", "-f", "-"], check=True, text=True, input=(
-            "table ip cuts\ndelete table ip cuts\ntable ip cuts {\nchain input {\n"
-            f"type filter hook input priority 0\n{rules}}}\n}}\n"))
+        drop_packets(((map(address, senders), map(address, receivers))
+                      for senders, receivers in links), percent)
 
     def pset_command(self, node: int, *words: str) -> list[str | Path]:
         return [self.build / "bin/pset", *words, "--dir", self.directory(node), "--json"]

@@ -12,7 +12,8 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, Iterable, Iterator
 
-from cluster import Client, Cluster, freeze, node_of, thaw, until
+from cables import Cable
+from cluster import Client, Cluster, address, freeze, node_of, thaw, until
 from loops import Workers
 from record import BALLAST_PREFIX
 
@@ -35,6 +36,7 @@ class Injector:
         self._roster_since = 0.0
         self._cut_off: list[int] = []
         self._cut_since = 0.0
+        self._cables: dict[int, Cable] = {}
         self._gone: set[str] = set()  # ranks, whose process ids may be used again
 
     def calm(self, seconds: float) -> None:
@@ -207,6 +209,16 @@ class Injector:
 
     def heal(self) -> None:
         self.cut([], [])
+
+    @contextmanager
+    def without_carrier(self, node: int) -> Iterator[None]:
+        if node not in self._cables:
+            self._cables[node] = Cable(node, address(node))
+        self.isolate([node])
+        self._cables[node].set_carrier(False)
+        yield
+        self._cables[node].set_carrier(True)
+        self.heal()
 
     @contextmanager
     def split(self, *sides: list[int]) -> Iterator[None]:

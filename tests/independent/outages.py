@@ -22,6 +22,18 @@ def hiccups(job: Injector) -> None:
         time.sleep(1)
 
 
+def carrier_flaps(job: Injector) -> None:
+    """A node's link loses its carrier several times, each within the ride-through."""
+    job.cluster.settle()
+    (node,) = job.pick(1)
+    with job.span("hiccups"):
+        for _ in range(4):
+            with job.without_carrier(node):
+                time.sleep(job.random.uniform(0.1, 0.35))
+            time.sleep(job.random.uniform(0.5, 1.2))
+        time.sleep(1)
+
+
 def brief_outages(job: Injector) -> None:
     """Long enough to be reported, and often too short for an eviction."""
     for how in job.random.sample(["cut", "down", "frozen", "halves"], 4):
@@ -140,5 +152,5 @@ def lose_a_node(job: Injector) -> None:
 
 
 EPISODES = [hiccups, brief_outages, pause_daemons, pause_nodes, suspend_the_job, packet_loss,
-            full_disks, deleted_logs, declare_dead, another_job_on_a_node]
+            full_disks, deleted_logs, declare_dead, another_job_on_a_node, carrier_flaps]
 UNDER_THE_LAUNCHER = [kill_a_rank, lose_a_node]

@@ -140,6 +140,18 @@ def cut(job, command, dice):
     eventually(lambda: all(state_of(pid) == "Z" for pid in old_ranks), "the old ranks go")
 
 
+def flap(job, command, dice):
+    """A link loses its carrier for a moment, three times, and the world goes on."""
+    get_going(job, command, dice, step_ms=2 * STEP_MS)
+    worlds = len(job.find(STARTED))
+    for turn in range(3):
+        node = job.nodes[job.ask("status")["coordinator"]] if turn == 1 else some_node(job, dice)
+        node.lose_carrier(dice.uniform(0.1, 0.35))
+        time.sleep(dice.uniform(2, 3))
+    if len(job.find(STARTED)) > worlds or job.find("restarting"):
+        raise Failed("a loss of carrier within the ride-through restarted the world")
+
+
 def storm(job, command, dice):
     """Six faults of mixed kinds, which don't wait for the job to recover."""
     def replace_node():
@@ -166,4 +178,4 @@ def storm(job, command, dice):
 
 
 FAULTS = {fault.__name__: fault for fault in
-          [kill, freeze, silent, coordinator, rack, sleep, init, drain, dry, cut, storm]}
+          [kill, freeze, silent, coordinator, rack, sleep, init, drain, dry, cut, storm, flap]}

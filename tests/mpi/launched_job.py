@@ -122,6 +122,11 @@ class Node:
     def heal(self):
         ip("link", "set", self._cable, "master", self._bridge)
 
+    def lose_carrier(self, seconds):
+        ip("link", "set", self._cable, "down")
+        time.sleep(seconds)
+        ip("link", "set", self._cable, "up")
+
     def power_off(self):
         if self.alive:
             if self._machine.poll() is None:

@@ -13,6 +13,7 @@ const Faults::Kind Faults::kKinds[] = {
     {"starve", &Faults::starve, true},
     {"restart at once", &Faults::bounce, true},
     {"cut briefly", &Faults::blink_links, true},
+    {"lose the carrier", &Faults::lose_carrier, true},
     {"lose a fifth", &Faults::lose_a_fifth, true},
     {"lie to probes", &Faults::lie_to_probes, true},
     {"limit the rate", &Faults::limit_rate, true},

@@ -81,6 +81,31 @@ void Faults::blink(const Machines& victims, uint64_t times) {
   later(length + ride_through(), [=, this] { blink(victims, times - 1); });
 }
 
+// Linux then can't reach the neighbours that the node wrote to meanwhile, until it repeats its ARP
+// requests. Those are half of the voters. The node depends on the other half, so they all must be
+// between hiccups.
+void Faults::lose_carrier(const Machines& victims) {
+  constexpr Duration kArpRetry = 1s;
+  const Machine machine = random_.pick(victims);
+  const Duration length = draw_up_to(ride_through());
+  const Duration unresolved_for = random_.between(0s, length) + kArpRetry;
+  Machines others = cluster_.voters();
+  std::erase(others, machine);
+  const Machines written_to = random_.sample(others, others.size() / 2);
+  const Machines needed = cluster_.all_but(written_to);
+  const auto is_booked = [&](Machine one) {
+    return cluster_.timeline().now() < booked_until_[one];
+  };
+  if (std::ranges::any_of(needed, is_booked)) return;
+  for (const Machine one : needed) std::ignore = book(one, unresolved_for);
+  later(unresolved_for,
+        [this, cut = cluster_.cut({machine}, written_to, false)] { cluster_.mend(cut); });
+  later(length, [this, &daemon = cluster_.daemon(machine), cut = cluster_.isolate({machine})] {
+    cluster_.mend(cut);
+    daemon.post([&daemon] { daemon.node().carrier_returned(daemon.now()); });
+  });
+}
+
 void Faults::lose_a_fifth(const Machines& /*victims*/) {
   weather_for_a_while({.loss = 0.2, .jitter = random_.spread(10us, 5ms)});
 }

@@ -81,9 +81,9 @@ TEST_F(SilenceTest, ATermWhoseFirstBeatFindsItsQuorumLateVouchesForNoTimeBefore)
   EXPECT_EQ(silence_.with_quorum(kStart - 200ms), kStart - 200ms);
 }
 
-TEST_F(SilenceTest, CountsThatMayHaveMissedARestLeaveRoomForAnotherOutage) {
+TEST_F(SilenceTest, CountsThatMayHaveMissedARestLeaveRoomForAnotherLongStall) {
   silence_.inherit({{NodeId(2), 4700ms}}, seats({2}), 700ms);
-  pass(600ms, {.alive = most_, .standing = most_});
+  pass(4700ms, {.alive = most_, .standing = most_});
   EXPECT_TRUE(silence_.broken().empty());
 }
 

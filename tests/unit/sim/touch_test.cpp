@@ -52,6 +52,16 @@ TEST_P(Touch, EndsAfterTheNodeTimeoutThoughDelaysHaveLengthenedTheElectionTimeou
   expect_for(2s, {leaf}, PSET_STATE_OUT_OF_TOUCH);
 }
 
+TEST_P(Touch, OutlastsAStallOfAllAndThenTheCoordinatorsFullDisk) {
+  stall(all, 490ms);
+  stage.run_for(1s);
+  const Machine full = stage.coordinator();
+  stage.daemon(full).set_disk_full(true);
+  stage.start(*ranks[leaf], create("ice"));
+  expect_for(2s, all, PSET_STATE_UNCHANGED);
+  EXPECT_NE(stage.coordinator(), full);
+}
+
 TEST_P(Touch, IsNotProlongedByADaemonThatFreezesDuringACut) {
   stage.cluster.isolate({leaf});
   stage.run_for(800ms);
@@ -169,6 +179,27 @@ TEST(OldBeats, ARelayThatWakesEarlyInACutKeepsNobodyInTouch) {
   stage.run_for(800ms);
   for (const Machine machine : rack) {
     EXPECT_EQ(ranks[machine]->check({"ocean", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+  }
+}
+
+TEST(OldBeats, ANewCoordinatorsWavesThatARelayHasHeldKeepNobodyInTouch) {
+  for (size_t pair = 0; pair < 8; ++pair) {
+    Stage stage({.nodes = 9, .settings = {.fanout = 2}}, ocean_of(9));
+    const std::vector<Process*> ranks = stage.attach_ranks(9);
+    stage.run_for(1s);
+    stage.population.excuse_all();
+    const Machine relay = stage.relays().at(stage.relays().size() - 1 - pair / 4);
+    const Machine leaf = stage.leaves().at(pair % stage.leaves().size());
+    const Machines rest = stage.cluster.all_but({relay, leaf});
+    stage.kill_daemon(stage.coordinator());
+    stage.daemon(relay).pause();
+    stage.cluster.cut({leaf}, rest);
+    stage.run_for(300ms);
+    stage.cluster.cut({relay}, rest);
+    stage.run_for(550ms);
+    stage.daemon(relay).resume();
+    stage.run_for(550ms);
+    EXPECT_EQ(ranks[leaf]->check(kOcean), PSET_STATE_OUT_OF_TOUCH) << relay << " " << leaf;
   }
 }
 

@@ -82,6 +82,10 @@ Result<> place_events(Scenario& scenario, const Site& site) {
       return fail(PSET_BAD_ARGUMENT, "{}: {}: needs --machines", event.origin,
                   event.outside ? "outside_s" : "machines");
     }
+    if (event.carrier_lost) {
+      return fail(PSET_BAD_ARGUMENT, "{}: carrier_lost: works only without --machines",
+                  event.origin);
+    }
     if (event.cuts_network() && (needs_coordinator(event.victims) || event.victims.relays ||
                                  event.during != During::kAnyTime || event.over != Nanos{})) {
       return fail(PSET_BAD_ARGUMENT,

@@ -27,20 +27,21 @@ bool is_nobody(const Addresses& addresses) {
 }
 
 std::string rule(const Drop& drop) {
-  std::string text = match("saddr", drop.from) + match("daddr", drop.to);
-  if (drop.port != 0) text += fmt::format("tcp dport {} ", drop.port);
-  if (drop.only_new) text += "tcp flags & (syn | ack) == syn ";
+  const std::string addresses = match("saddr", drop.from) + match("daddr", drop.to);
+  std::string chance;
   if (drop.probability < 1) {
     const int64_t dropped = std::min<int64_t>(std::llround(drop.probability * kDraws), kDraws - 1);
-    text += fmt::format("numgen random mod {} < {} ", kDraws, dropped);
+    chance = fmt::format("numgen random mod {} < {} ", kDraws, dropped);
   }
-  return "    " + text + "drop\n";
+  if (drop.port == 0) return fmt::format("    {}{}drop\n", addresses, chance);
+  return fmt::format("    {0}tcp dport {1} {3}{2}drop\n    {0}udp dport {1} {2}drop\n", addresses,
+                     drop.port, chance, drop.only_new ? "tcp flags & (syn | ack) == syn " : "");
 }
 
 std::string exemptions(const Scope& scope) {
   return fmt::format(
-      "    ip daddr != {0} accept\n    ip protocol != tcp accept\n"
-      "    tcp sport != {1}-{2} tcp dport != {1}-{2} accept\n",
+      "    ip daddr != {0} accept\n    ip protocol != {{ tcp, udp }} accept\n"
+      "    th sport != {1}-{2} th dport != {1}-{2} accept\n",
       dotted(scope.address), scope.first_port, scope.last_port);
 }
 

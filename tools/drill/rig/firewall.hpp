@@ -22,11 +22,11 @@ struct Drop {
   Addresses from;
   Addresses to;
   double probability = 1;
-  uint16_t port = 0;      // only TCP to this one, unless it is 0
-  bool only_new = false;  // only packets that would open a connection
+  uint16_t port = 0;      // only TCP and UDP to this one, unless it is 0
+  bool only_new = false;  // with a port: of TCP, only packets that would open a connection
 };
 
-// On a network that others use too, drops touch only TCP to `address`, from or to these ports.
+// On a shared network, drops touch only TCP and UDP to `address`, from or to these ports.
 struct Scope {
   uint32_t address = 0;
   uint16_t first_port = 0;

@@ -55,6 +55,7 @@ Injector::Injector(const Plan& plan, const Folders& folders, Cluster& cluster, F
       cluster_(cluster),
       faults_(faults),
       firewall_(folders.logs(), scope_of(plan.site)),
+      cables_(folders.logs()),
       controls_(Mapping::create(folders.disk_controls(), sizeof(DiskControls))) {}
 
 Injector::Hit Injector::hit(const Event& event, const Nodes& victims, const Nodes& chosen) {
@@ -164,7 +165,7 @@ Injector::Hit Injector::partition(const Event& event, const Nodes& nodes, const 
     std::ranges::set_difference(sequence(0, plan_.scenario.all_nodes()), chosen,
                                 std::back_inserter(cut.others));
   }
-  return impose({cut}, event.outside);
+  return impose({cut}, event.outside, event.carrier_lost);
 }
 
 Injector::Hit Injector::degrade(const Event& event, const Nodes& nodes) {
@@ -190,12 +191,14 @@ Nanos Injector::heal() {
 }
 
 // Where in nft's run a rule takes effect is not known, so times count from its start.
-Injector::Hit Injector::impose(std::vector<Fault> faults, std::optional<Nanos> outside) {
+Injector::Hit Injector::impose(std::vector<Fault> faults, std::optional<Nanos> outside,
+                               bool carrier_lost) {
   if (outside) return declare(faults, *outside);
   std::vector<uint64_t> ids;
   for (Fault& fault : faults) {
     fault.id = ids.emplace_back(faults_.new_id());
     imposed_[fault.id] = fault;
+    if (carrier_lost) carrier_losses_.insert(fault.id);
   }
   const Moment moment = enforce();
   for (const Fault& fault : faults) faults_.begin(fault, moment);
@@ -238,6 +241,7 @@ Moment Injector::enforce() {
   }
   std::vector<int64_t> delays(plan_.scenario.all_nodes());
   std::vector<bool> full(delays.size());
+  std::set<uint32_t> unplugged;
   bool busy = false;
   for (const auto& [id, fault] : imposed_) {
     if (fault.kind == FaultKind::kCut) add_cut(plan_.site, fault, drops);
@@ -248,6 +252,7 @@ Moment Injector::enforce() {
     busy |= fault.kind == FaultKind::kBusyCores;
     for (const uint32_t node : fault.targets) {
       if (fault.kind == FaultKind::kSlowDisk) delays[node] = std::max(delays[node], fault.amount);
+      if (carrier_losses_.contains(id)) unplugged.insert(ip_of(plan_.site.address(node)));
       if (fault.kind == FaultKind::kFullDisk) full[node] = true;
       if (fault.kind == FaultKind::kProbesDropped) drops.push_back(new_links_to(plan_.site, node));
     }
@@ -256,7 +261,9 @@ Moment Injector::enforce() {
     controls().nodes[node].sync_delay_ns = delays[node];
     controls().nodes[node].full = full[node];
   }
+  // As on real hardware, packets are lost a little before the kernel learns why.
   firewall_.enforce(drops);
+  cables_.unplug_only(unplugged);
   if (!busy) spinners_.reset();
   if (busy && !spinners_) spinners_.emplace();
   return {from, now()};

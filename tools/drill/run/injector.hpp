@@ -5,6 +5,7 @@
 #include <set>
 
 #include "disk/controls.hpp"
+#include "rig/cables.hpp"
 #include "rig/firewall.hpp"
 #include "rig/spinners.hpp"
 #include "run/cluster.hpp"
@@ -45,7 +46,7 @@ class Injector {
   Nanos heal();
 
   // For faults of the network, the disks and the cores.
-  Hit impose(std::vector<Fault> faults, std::optional<Nanos> outside);
+  Hit impose(std::vector<Fault> faults, std::optional<Nanos> outside, bool carrier_lost = false);
   // Only records them: someone else makes them, within `slack` of now.
   Hit declare(const std::vector<Fault>& faults, Nanos slack);
   Nanos lift(const std::vector<uint64_t>& ids);
@@ -57,6 +58,8 @@ class Injector {
   Cluster& cluster_;
   FaultLog& faults_;
   Firewall firewall_;
+  Cables cables_;
+  std::set<uint64_t> carrier_losses_;  // the cuts that take their targets' carrier too
   Mapping controls_;
   std::optional<Spinners> spinners_;
   std::map<uint64_t, Fault> imposed_;

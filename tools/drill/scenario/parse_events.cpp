@@ -21,7 +21,7 @@ Section::Words own_keys(Action action) {
     case Action::kRestart:
       return {"disk"};
     case Action::kPartition:
-      return {"one_way", "from_nodes", "for_s", "outside_s"};
+      return {"one_way", "from_nodes", "carrier_lost", "for_s", "outside_s"};
     case Action::kDegrade:
       return {"loss", "fsync_ms", "disk_full", "cpu_busy", "drop_probes", "for_s", "outside_s"};
     case Action::kJoin:
@@ -156,6 +156,10 @@ Event parse_event(const Section& section, const Scenario& scenario) {
     case Action::kPartition:
       if (const auto way = section.choice("one_way", {"in", "out"})) {
         event.direction = *way == 0 ? Direction::kIn : Direction::kOut;
+      }
+      event.carrier_lost = section.flag("carrier_lost").value_or(false);
+      if (event.carrier_lost && (section.has("one_way") || section.has("from_nodes"))) {
+        section.refuse("carrier_lost", "cuts a node off from all, both ways");
       }
       break;
     case Action::kDegrade:

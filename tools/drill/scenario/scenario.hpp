@@ -129,6 +129,7 @@ struct Event {
   bool declared = false;                   // power_off
   Direction direction = Direction::kBoth;  // partition
   std::vector<uint32_t> from_nodes;        // partition; empty means all the others
+  bool carrier_lost = false;               // partition
   Limp limp;                               // degrade
   uint32_t set = 0;                        // publish, storm
   uint32_t count = 0;                      // publish, join

@@ -1,0 +1,35 @@
+// Tells whether the interface that leads to a peer has its carrier.
+//
+// Linux drops its neighbour entries with the carrier. A packet that is sent meanwhile begins an ARP
+// request, which is lost and is repeated only after a second. Until then the kernel can't answer
+// that neighbour, however soon the carrier returns. So a daemon sends nothing without a carrier.
+#pragma once
+
+#include <functional>
+
+#include "base/descriptor.hpp"
+#include "wire/stream.hpp"
+
+namespace pset {
+
+class Carrier {
+ public:
+  // `on_change` is called from the loop whenever one of this node's interfaces has changed.
+  Carrier(uv_loop_t* loop, Address self, std::function<void()> on_change);
+  Carrier(const Carrier&) = delete;
+  Carrier& operator=(const Carrier&) = delete;
+
+  // False until an interface has changed, and if the kernel can't tell.
+  [[nodiscard]] bool is_lost_towards(Address peer) const;
+
+ private:
+  void read_news();
+
+  Address self_;
+  std::function<void()> on_change_;
+  Descriptor news_;
+  Handle poll_;  // of news_, and so closed before it
+  bool has_changed_ = false;
+};
+
+}  // namespace pset

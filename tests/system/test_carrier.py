@@ -1,0 +1,78 @@
+"""Links that lose their carrier, with the kernel's real neighbour tables."""
+
+import contextlib
+import select
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from by_hand import Job, host
+from harness import eventually
+from test_shortage import ran_in_own_network
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "independent"))
+from cables import Cable, drop_packets, ip  # noqa: E402
+
+FIREWALL_CHECK_S = 1.7  # by then a coordinator has probed each of its children
+AFTERMATH_S = 1.5  # a verdict would come before ARP's retry
+
+
+def job_with_a_rank_on_its_coordinator(cluster):
+    job = Job(cluster, [1, 2, 3]).begin()
+    chief = job.nodes[job.status(1)["coordinator"]]
+    job.start_rank(chief)
+    eventually(lambda: job.status(1)["processes"] == 1)
+    return job, chief
+
+
+def assert_nobody_was_evicted(job, node):
+    time.sleep(AFTERMATH_S)
+    log = job.pset(node % 3 + 1, "log")
+    assert log.returncode == 0 and "node silent" not in log.stdout
+
+
+@pytest.mark.parametrize("gateway", [False, True], ids=["neighbours", "gateway"])
+def test_flaps_of_a_small_jobs_coordinator_evict_nobody(make_cluster, request, gateway):
+    if ran_in_own_network(request, "nft list tables && ip link add type veth"):
+        return
+    job, node = job_with_a_rank_on_its_coordinator(make_cluster())
+    cable = Cable(node, host(node), gateway)
+    others = [host(other) for other in job.nodes if other != node]
+    time.sleep(FIREWALL_CHECK_S)
+    for _ in range(3):
+        drop_packets([(others, [host(node)])])
+        time.sleep(0.11)  # so that TCP has a beat to repeat on every link
+        cable.set_carrier(False)
+        time.sleep(0.25)
+        cable.set_carrier(True)
+        drop_packets([])
+        time.sleep(0.6)
+    assert_nobody_was_evicted(job, node)
+
+
+def test_a_node_follows_its_route_away_from_a_dead_interface(make_cluster, request):
+    if ran_in_own_network(request, "ip link add type veth"):
+        return
+    job, node = job_with_a_rank_on_its_coordinator(make_cluster())
+    Cable(node, host(node)).set_carrier(False)
+    time.sleep(0.1)
+    ip("rule delete priority 1")
+    assert_nobody_was_evicted(job, node)
+    assert "lost its carrier" in job.messages(node)
+
+
+def test_the_independent_rigs_cut_stops_datagrams(request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    drop_packets([([host(1)], [host(3)])])
+    with contextlib.ExitStack() as stack:
+        ends = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(3)]
+        for node, end in enumerate(ends, 1):
+            end.bind((host(node), 0))
+        for end in ends[:2]:
+            end.sendto(b"", ends[2].getsockname())
+        assert ends[2].recvfrom(1)[1] == ends[1].getsockname()
+        assert not select.select(ends, [], [], 0)[0]
