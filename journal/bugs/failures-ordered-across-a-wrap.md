@@ -1,8 +1,10 @@
-# Two failures are misordered if the packed clock wraps between them (open)
+# The second of two failures gave the job its status
 
 - **Found by** a model tester of the clients, by reading, and shown by another with a shifted wall clock: status 7 for 42.
-- **Cause.** Launchers agree on the least of one 63-bit value each. It has 28 bits for the time, which wrap every 71 minutes. Of two failures 0.1 s apart, the second is blamed once in 43,000 times.
-- **No fix within that value.** Any clock of a fixed width wraps somewhere, and a world has no longest life. Coarser ticks would make that rarer, and a floating-point age would end it, but both tie failures that are close, which is far commoner.
-  The values are brought before the version on which they meet exists, so there is no recent time that all share and could count from.
-- **Not built.** A second meeting with a shifted clock, when the least time is just after a wrap. Each meeting on a version counts as a world, in the log and in `PSET_RESTARTS`.
-- **Test.** `test_failures_are_ordered_across_a_wrap_of_the_clock`, which is expected to fail.
+- **Cause.** Launchers agreed on the least of one 63-bit value each. Its 28 bits of time wrapped every 71 minutes, and came from each node's own clock.
+- **No fix within that value.** Coarser ticks or a floating-point age tie failures that are close. The values are brought before their version exists, so there is no recent time to count from.
+- **Fix.** An arrival has an order beside its value. The order has the precedence and the whole time, and is never logged; the value has the whole ending.
+  Beats carry the coordinator's time. A node takes the least age of eight as its clock's lead, unless the round trip can explain it.
+- **Rejected.** The time at which arrivals reach the coordinator: a node arrives only when its last rank is gone, so that measures the slowest kill.
+- **Tests.** `Ending.FailuresAreOrderedAcrossAWrapOfTheClock`, and `test_the_first_failure_gives_the_status_though_anothers_clock_is_behind`.
+- **Left.** A lead below two round trips and 1 ms is not corrected, nor is any in a coordinator's first eight beats. A lag is.

@@ -184,6 +184,7 @@ Result<> submit_end(const fs::path& dir, const End& end, Duration patience,
       if (!daemon.status.in_touch) return fail(PSET_NO_QUORUM, "it has no quorum");
       return admin::call(daemon.dir, admin::Submit{end}).map([](const auto&) {});
     });
+    if (!ended && ended.error().status == PSET_ENDED) return {};
     if (ended || ended.error().status != PSET_UNKNOWN || current_time() >= limit) return ended;
   }
 }

@@ -78,6 +78,7 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   // One that has retired itself has no seat to sign its last word with.
   if (status.coordinator && status.coordinator->value >= status.seats) status.coordinator.reset();
   status.drained = status.drained & node.roster().voters();
+  status.supervised = status.supervised & node.roster().voters();
   status.absent = node.roster().absent();
   if (!with_roster) return;
   status.roster = list_seats(node.roster(), node.directory());

@@ -155,7 +155,7 @@ def test_a_daemon_refuses_a_whole_clusters_folder(site):
     assert job.spawn(1).wait(PATIENCE_S) == 2 and "whole cluster's" in job.messages(1)
     assert site.pset("wait").returncode == 1
     site.up(1).json("down")
-    assert site.pset("wait").returncode == 0
+    assert site.pset("wait").returncode == 143
 
 
 def test_a_start_that_fails_deletes_no_jobs_log(site):
@@ -420,7 +420,7 @@ def test_commands_neither_trust_nor_write_a_strangers_folder(site, as_link):
         done = run_pset(words[0], "--dir", folder, *words[1:])
         assert done.returncode == 2 and f"belongs to user {STRANGER}" in done.stderr
     if not as_link:
-        assert "ended with status 0" in site.pset("log").stdout
+        assert "ended with status 143" in site.pset("log").stdout
         attach = [sys.executable, "-c", "import pset; pset.attach(timeout=0.2)"]
         rank = site.start_rank(0, 0, attach, stderr=subprocess.PIPE)
         assert "Unreachable" in rank.communicate(timeout=PATIENCE_S)[1]  # and not "Ended"

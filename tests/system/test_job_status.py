@@ -65,7 +65,10 @@ class Job:
                 self.waiter = cluster.start(
                     [BIN / "pset", "wait", "--dir", cluster.node(0), "--stall", "3s"], **options)
         eventually(lambda: self.has("writing"))
-        self.writer = int((cluster.folder / "writing").read_text())
+
+    @property
+    def writer(self):
+        return int((self.cluster.folder / "writing").read_text())
 
     def has(self, name):
         return (self.cluster.folder / name).exists()
@@ -218,6 +221,22 @@ def test_a_node_that_is_lost_after_the_end_counts_if_it_has_a_member(start, node
     job.tasks[node].kill()
     job.go()
     assert job.status() == status
+
+
+@only_tasks
+def test_a_node_that_was_lost_earlier_does_not_keep_a_finished_job_open(start):
+    job = start("""
+if rank == 0:
+    time.sleep(60)
+if rank == 1:
+    pathlib.Path("writing").touch()
+    me.rebuild("ocean", newer_than=ocean.version)
+me.leave()""")
+    job.cluster.kill_daemon(0)
+    job.tasks[0].kill()
+    job.go()
+    done = job.cluster.pset("wait", "--stall", "3s", node=1)
+    assert done.returncode == 0 and job.has("results"), done.stderr
 
 
 @only_tasks

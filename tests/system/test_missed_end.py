@@ -165,7 +165,7 @@ def test_a_clusters_history_is_not_that_of_a_daemon_that_missed_the_end(cluster)
                or cluster.version("late"))
     cluster.json("down")
     cluster.restart_daemon(2)
-    assert "ended with status 0" in cluster.pset("log").stdout
+    assert "ended with status 143" in cluster.pset("log").stdout
     assert cluster.json("get", "late@1")["version"] == 1
 
 
@@ -217,7 +217,7 @@ def test_down_ends_the_job_just_after_a_retirement(make_cluster):
     cluster = make_cluster().up(5)
     cluster.json("retire", 0, node=1)
     cluster.json("down")
-    assert cluster.pset("wait", "--patience=0").returncode == 0
+    assert cluster.pset("wait", "--patience=0").returncode == 143
 
 
 def test_the_next_job_waits_for_daemons_that_wait_for_a_lost_node(make_cluster):

@@ -98,6 +98,30 @@ def test_an_idle_spare_whose_exit_is_seen_late_changes_no_status(make_cluster):
     assert done.returncode == 128 + signal.SIGABRT, done.stderr
 
 
+def test_a_spare_that_died_with_its_daemon_does_not_hide_a_failure(make_cluster):
+    cluster = make_cluster()
+    layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')
+    program = """import os, signal, time, pset
+me = pset.attach()
+if me.id == 3:
+    while not os.path.exists(os.environ["PSET_DIR"] + "/../met"):
+        time.sleep(0.02)
+    os.kill(int(open(os.environ["PSET_DIR"] + "/pid").read()), signal.SIGKILL)
+    os.kill(int(open(os.environ["PSET_DIR"] + "/../node1/victim").read()), signal.SIGKILL)
+    os._exit(0)
+with open(os.environ["PSET_DIR"] + "/victim", "w") as victim:
+    victim.write(str(os.getpid()))
+me.rebuild("ocean")
+open(os.environ["PSET_DIR"] + "/../met", "w").close()
+while me.latest()["ocean"].version == 1:
+    time.sleep(0.02)
+me.leave()"""
+    # The spare gets the rank long before its node is missed, and its wrapper exits after that.
+    done = cluster.pset("run", "--layout", layout, "--spares", 1, "--node-timeout", "20s", "--",
+                        "sh", "-c", '"$@" && sleep 2', "sh", sys.executable, "-c", program)
+    assert done.returncode == 128 + signal.SIGKILL, done.stderr
+
+
 # Rank 0 leaves, and takes that long over its results. Rank 1 adds a spare of another launch.
 WRITER = """
 import os, subprocess, sys, time, pset

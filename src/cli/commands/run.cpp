@@ -194,8 +194,9 @@ class Supervisor {
   // How the job ends, if its program will never end it, or no majority can conclude it.
   std::optional<End> judge() {
     const Result<Daemon> daemon = find_daemon(state_);
-    if (daemon && daemon->status.ending && !std::exchange(ending_, true))
-      children_.signal_all(SIGCONT);
+    // That daemon may not yet have the end for which the last rank has exited.
+    const bool ending = tasks_.has_seen_end() || (daemon && daemon->status.ending);
+    if (ending && !std::exchange(ending_, true)) children_.signal_all(SIGCONT);
     if (running_.empty() && !ending_) return End{status(), kAllHaveExited};
     const bool starting = current_time() - launched_ < init_.layout.startup_limit;
     const std::string why = tasks_.is_writing() ? "" : obstacle(daemon, starting);

@@ -42,7 +42,8 @@ struct WaitOptions {
 struct Stall {
   std::string what;  // empty if it can
   Hindrance hindrance = Hindrance::kNone;
-  Duration doubt{};  // for so long the daemon may be mistaken
+  Duration doubt{};      // for so long the daemon may be mistaken
+  bool is_over = false;  // every member has left, and every supervisor has reported
 };
 
 // What one look at the job shows.
@@ -58,15 +59,19 @@ Stall stall_in(const admin::Status& status) {
   const Duration time_to_find_a_hang = status.settings.process_timeout + kLongestLook;
   if (!status.in_touch && (status.self || status.disk_error.empty()))
     return {.what = "has had no quorum", .doubt = status.self ? Duration() : time_to_find_a_hang};
-  if (status.ending) return {};
+  // With no member left, a supervisor that answers waits only for results to be written.
+  const bool writing = !(status.supervised - status.late).empty();
+  if (status.ending || (writing && status.hindrance != Hindrance::kVacancy)) return {};
   switch (status.hindrance) {
     case Hindrance::kVacancy:
       return {"has had a vacant rank", status.hindrance};
     case Hindrance::kOnlySpares:
       return {"has had no member left", status.hindrance};
     case Hindrance::kFinished:
-      if (!status.supervised.empty()) break;  // they are writing their results
-      return {"has not been ended, though every member has left,", status.hindrance};
+      return {"has not been ended, though every member has left,",
+              status.hindrance,
+              {},
+              status.supervised.empty()};
     case Hindrance::kNone:
       break;
   }
@@ -385,7 +390,7 @@ int wait(const Context& context, const WaitOptions& options) {
   Duration lost_for{};
   Duration stalled_for{};
   bool told = false;
-  bool was_finished = false;
+  bool was_over = false;
   while (true) {
     const Time before = current_time();
     cluster = cluster || is_cluster();  // an empty directory may become one
@@ -404,7 +409,7 @@ int wait(const Context& context, const WaitOptions& options) {
     }
     const Stall stall = options.stall == Duration::zero() ? Stall() : sight.stall;
     const bool finished = stall.hindrance == Hindrance::kFinished;
-    const bool just_finished = !std::exchange(was_finished, finished) && finished;
+    const bool just_finished = !std::exchange(was_over, stall.is_over) && stall.is_over;
     stalled_for = stall.what.empty() ? Duration() : stalled_for + spent;
     const bool overdue = !stall.what.empty() && stalled_for >= std::max(options.stall, stall.doubt);
     if ((overdue || just_finished) && end_by_exits(context.dir, stall.hindrance)) {

@@ -162,11 +162,12 @@ Stake Tasks::stake_of(const Task& task) {
     case Standing::kLeft:
       return Stake::kResults;
     case Standing::kDetached:
-      return rank.programs.empty() || rank.programs.back().wait_status.value_or(0) == 0
-                 ? Stake::kRanks
-                 : Stake::kNone;
+      if (has_program_succeeded(rank)) return Stake::kResults;
+      if (!rank.programs.empty() && rank.programs.back().wait_status) return Stake::kNone;
+      return end && task.exit.status == 0 ? Stake::kResults : Stake::kRanks;
     case Standing::kExpected:
-    case Standing::kMember:  // or a spare in the place of one that has finished
+    case Standing::kMember:
+      // After an end by exits, it can only be a spare in the place of a rank that has finished.
       return end && is_by_exits(*end) ? Stake::kNone : Stake::kRanks;
     default:
       return Stake::kNone;
@@ -194,10 +195,7 @@ void Tasks::deliver_warnings(Task& task) const {
 }
 
 void Tasks::tell_of_waiting(Duration elapsed) {
-  const auto is_pending = [](const Task& task) {
-    return task.link.notice().ended && !task.link.notice().concluded;
-  };
-  if (std::ranges::none_of(tasks_, is_pending)) return;
+  if (!has_seen_end() || conclusion()) return;
   if (std::exchange(waited_, waited_ + elapsed) >= kQuietWait || waited_ < kQuietWait) return;
   std::vector<std::string> names;
   for (const Task& task : tasks_) {
@@ -258,6 +256,11 @@ std::optional<End> Tasks::loss() const {
     if (link.loss()) return link.loss();
   }
   return std::nullopt;
+}
+
+bool Tasks::has_seen_end() const {
+  return std::ranges::any_of(
+      links_, [](const auto& item) { return item.second.notice().ended.has_value(); });
 }
 
 std::optional<End> Tasks::conclusion() const {

@@ -52,6 +52,7 @@ class Tasks {
   // One that would fail the job, whether or not the log has it.
   [[nodiscard]] std::optional<End> loss() const;
   // As some task's daemon has said.
+  [[nodiscard]] bool has_seen_end() const;
   [[nodiscard]] std::optional<End> conclusion() const;
 
  private:
