@@ -8,7 +8,7 @@ import sys
 import time
 
 import pytest
-from harness import BIN, eventually, run_pset
+from harness import BIN, ROOT, eventually, run_pset
 from test_cli_operations import crash, has_met
 from test_cli_truth import report
 
@@ -180,3 +180,10 @@ def test_a_cluster_that_was_killed_just_after_a_fault_is_not_whole(make_cluster)
         job.kill_daemon(node)
     done = job.pset("report", "--json", "--output", job.folder / "page")
     assert not json.loads(done.stdout)["whole"]
+
+
+def test_a_launched_jobs_log_of_format_5_tells_the_same_story(tmp_path):
+    shutil.copy(ROOT / "tests/unit/daemon/format_5_log.bin", tmp_path / "log")
+    told = run_pset("log", "--dir", tmp_path).stdout
+    assert "the world of ocean@1 ended: rank 1 (on node 1) was killed by SIGSEGV" in told
+    assert "the job ended with status 0: every rank has exited" in told

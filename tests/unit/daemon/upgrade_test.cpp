@@ -102,5 +102,12 @@ TEST_F(Upgrade, FromFormat4) {
   EXPECT_EQ(directory.committed_value("ocean"), 42);
 }
 
+// By psetd at commit 4e19038, in a launched job that had restarted once. It must never be remade.
+TEST_F(Upgrade, FromFormat5) {
+  replay("format_5_log.bin", make_address(0x7fdab001, 14139));
+  EXPECT_EQ(node_->directory().view().last_version("ocean"), Version(2));
+  EXPECT_EQ(node_->directory().ended().value_or(End{}).reason, "every rank has exited");
+}
+
 }  // namespace
 }  // namespace pset

@@ -230,7 +230,7 @@ TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   flipped[8] ^= 2;  // one bit, to a version that exists
   for (const std::string& header : {newer, flipped, newer.substr(0, 12) + "another layout"}) {
     dir_.write("log", header + records);
-    EXPECT_ERROR(open(), "format version 6");
+    EXPECT_ERROR(open(), "format version 7");
     EXPECT_EQ(dir_.read("log"), header + records);
   }
 }
