@@ -44,8 +44,10 @@ int main(int argc, char** argv) {
   pset_process* me = NULL;
   pset_mpi* mpi = NULL;
   if (pset_mpi_init() != PSET_OK) return complain(pset_mpi_error_message());
-  if (pset_attach(NULL, 60000, &me) != PSET_OK) return complain(pset_error_message());
-  pset_status status = pset_mpi_open(me, argv[1], (const char* const*)names, count, &mpi);
+  pset_status status = pset_attach(NULL, 60000, &me);
+  if (status == PSET_ENDED) return 0; /* a spare that came too late */
+  if (status != PSET_OK) return complain(pset_error_message());
+  status = pset_mpi_open(me, argv[1], (const char* const*)names, count, &mpi);
 
   int64_t step = PSET_NO_VALUE; /* a process that has computed nothing has no say */
   while (status == PSET_OK || status == PSET_NO_QUORUM || status == PSET_UNKNOWN) {

@@ -1,5 +1,5 @@
-! Tidewater in Fortran and MPI. It ends with the same fields, bit for bit, whichever ranks die or
-! freeze. docs/mpi-library.md says how to run it.
+! Tidewater in Fortran and MPI. It ends with the same fields, bit for bit, whichever ranks or
+! nodes fail. docs/mpi-library.md says how to run it.
 program tidewater
   use, intrinsic :: iso_c_binding, only: c_int
   use, intrinsic :: iso_fortran_env, only: error_unit, int64, output_unit
@@ -30,7 +30,9 @@ program tidewater
 
   call read_arguments()
   call pset_mpi_init()
-  call pset_attach(me)
+  call pset_attach(me, ierr=ierr)
+  if (ierr == PSET_ENDED) stop  ! a spare that came too late
+  if (ierr /= PSET_OK) call give_up(pset_error_message())
   call pset_mpi_open(mpi, me, 'coupled', comm_names)
   saved = PSET_NO_VALUE  ! a process that has computed nothing has no say
   do

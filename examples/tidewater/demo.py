@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Runs Tidewater, and then an unmodified MPI program, without faults and with them, and compares
-the results."""
+"""Runs Tidewater, an unmodified MPI program, and Tidewater in Fortran with the MPI library, each
+without faults and with them, and compares the results."""
 
 import argparse
+import contextlib
+import re
 import signal
 import subprocess
 import sys
@@ -16,6 +18,7 @@ SPARES = 6
 STEPS = 1500
 LAYOUT = Path(__file__).with_name("layout.toml")
 COUPLED = Path(__file__).resolve().parents[1] / "coupled"
+IN_PLACE = COUPLED.with_name("tidewater-mpi")
 REBUILT = r"coupled@\d+ runs from step"
 CHECKPOINT = r"checkpoint at step"
 
@@ -36,7 +39,7 @@ def start(programs: Path, folder: Path, step_ms: int) -> LocalJob:
 
 
 def result(job: LocalJob) -> str:
-    checksum = job.await_line(r"checksum (\w+)")[1]
+    checksum = job.await_line(r"(?:checksum|has the result) (\S+)")[1]
     if status := job.finish():
         raise JobError(f"the job ended with status {status}")
     return checksum
@@ -98,9 +101,64 @@ def show_mpi(programs: Path, folder: Path) -> bool:
     with start_coupled(programs, folder, "stormy", step_ms=60) as job:
         job.await_line("checkpoint at step 20")
         say("Killing node 0, with its daemon, its launcher and ranks 0 and 1")
-        for name in "pid", "launcher.pid":
-            job.send(int((job.state / "node0" / name).read_text()), signal.SIGKILL)
+        job.kill_launched_node(0)
         job.await_line("starting from step")
+        return compare(expected, result(job))
+
+
+def start_in_place(programs: Path, folder: Path, step_ms: int) -> tuple[LocalJob, list[str]]:
+    """Returns the job, and what its launchers are told."""
+    (checkpoints := folder / "checkpoints").mkdir(parents=True)
+    words = ["--slots", "4", "--", f"{programs}/tidewater-mpi", str(checkpoints), "100",
+             str(step_ms)]
+
+    def show_some(line: str) -> None:
+        if re.search(r"/0 in|ocean/0 has|saved step|^pset", line):
+            show(line)
+
+    # There may be fewer cores than ranks, and a node that is added by hand must use loopback too.
+    settings = {"OMPI_MCA_mpi_yield_when_idle": "1", "OMPI_MCA_btl_tcp_if_include": "lo"}
+    return LocalJob(programs / "pset", folder / "state", [
+        "--mpi", "--nodes", "4", "--layout", IN_PLACE / "layout.toml", *words],
+        show_some, settings), words
+
+
+def ranks_on(daemons: list[Path]) -> list[int]:
+    """The process ids of those nodes' ranks."""
+    pids = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (process / "comm").read_text() != "tidewater-mpi\n":
+                continue
+            settings = (process / "environ").read_bytes().split(b"\0")
+            if any(b"PSET_DIR=" + bytes(daemon) in settings for daemon in daemons):
+                pids.append(int(process.name))
+    return sorted(pids)
+
+
+def show_in_place(programs: Path, folder: Path) -> bool:
+    if not (programs / "tidewater-mpi").exists():
+        say("The MPI library is not shown: it needs Open MPI 5, which micromamba can install")
+        return True
+    say("Tidewater in Fortran, with the MPI library: 16 ranks on 4 nodes, and no spare")
+    with start_in_place(programs, folder / "in-place-calm", step_ms=0)[0] as job:
+        expected = result(job)
+    say("The same again, slowed down")
+    job, words = start_in_place(programs, folder / "in-place-stormy", step_ms=50)
+    with job:
+        job.await_line("saved step 20")
+        survivors = [job.state / f"node{node}" for node in (1, 2, 3)]
+        before = ranks_on(survivors)
+        say("Killing node 0, with its daemon, its launcher and half of the ocean")
+        job.kill_launched_node(0)
+        job.await_line("launcher was killed")
+        say("Starting a spare node only now")
+        job.add_node(words)
+        job.await_line(r"in coupled@\d+ from step")
+        after = ranks_on(survivors)
+        if len(before) != 12 or after != before:
+            raise JobError(f"the survivors were {before}, and are now {after}")
+        say(f"The 12 survivors are the same processes: {after}")
         return compare(expected, result(job))
 
 
@@ -116,7 +174,8 @@ def main() -> int:
     programs = parser.parse_args().programs.resolve()
     try:
         with tempfile.TemporaryDirectory(prefix="pset-demo-") as folder:
-            equal = [act(programs, Path(folder)) for act in (show_tidewater, show_mpi)]
+            equal = [act(programs, Path(folder))
+                     for act in (show_tidewater, show_mpi, show_in_place)]
             return 0 if all(equal) else 1
     except (JobError, OSError, subprocess.CalledProcessError) as error:
         print(f"demo: {error}", file=sys.stderr)

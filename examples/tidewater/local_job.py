@@ -1,6 +1,7 @@
 """A job under `pset run`, with the means to follow its output and to break its parts."""
 
 import contextlib
+import ipaddress
 import json
 import os
 import queue
@@ -24,16 +25,18 @@ class LocalJob:
     """Leaving its `with` block stops whatever is left of the job."""
 
     def __init__(self, pset: Path, state: Path, arguments: Sequence[str | Path],
-                 show: Callable[[str], None] = print) -> None:
+                 show: Callable[[str], None] = print,
+                 variables: dict[str, str] | None = None) -> None:
         """`arguments` follow `pset run`. `show` gets each line of output as it comes."""
         self.lines: list[str] = []
         self._pset = pset
+        self._environment = os.environ | (variables or {})
         self.state = state
         self._show = show
         self._showing = threading.Lock()
         self._unread: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._children: list[tuple[subprocess.Popen[str], threading.Thread]] = []
-        self._start(["run", *arguments], self._unread)
+        self._start([pset, "run", "--dir", state, *arguments], self._unread)
 
     def __enter__(self) -> "LocalJob":
         return self
@@ -46,7 +49,17 @@ class LocalJob:
 
     def watch(self, node: int) -> None:
         """Also shows each new version, as that node learns of it."""
-        self._start(["watch"], queue.SimpleQueue(), self.state / f"node{node}")
+        self._start([self._pset, "watch", "--dir", self.state / f"node{node}"])
+
+    def add_node(self, arguments: Sequence[str]) -> None:
+        """Starts a daemon that joins the job, and its launcher, which gets `arguments`."""
+        hosts = (self.state / "hosts").read_text().split()
+        host, port = hosts[-1].split(":")
+        directory = self.state.with_name("added-node")
+        self._start([self._pset.with_name("psetd"), "--dir", directory, "--allow-unnamed",
+                     "--listen", f"{ipaddress.ip_address(host) + 1}:{port}",
+                     "--hosts-file", self.state / "hosts", "--key", self.state / "key"])
+        self._start([self._pset, "launch", "--dir", directory, *arguments])
 
     def await_line(self, pattern: str) -> re.Match[str]:
         """Reads on until a line matches."""
@@ -92,18 +105,23 @@ class LocalJob:
         for pid in [daemon, *map(self.launched_pid, ranks)]:
             self.send(pid, signal.SIGKILL)
 
+    def kill_launched_node(self, node: int) -> None:
+        """The same under `pset run --mpi`."""
+        for name in "pid", "launcher.pid":
+            self.send(int((self.state / f"node{node}" / name).read_text()), signal.SIGKILL)
+
     def send(self, pid: int, number: signal.Signals) -> None:
         """Signals a part of this job, unless it has gone: its pid may be another's by now."""
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             if f"\nPPid:\t{self._children[0][0].pid}\n" in Path(f"/proc/{pid}/status").read_text():
                 os.kill(pid, number)
 
-    def _start(self, command: Sequence[str | Path], unread: "queue.SimpleQueue[str | None]",
-               directory: Path | None = None) -> None:
-        child = subprocess.Popen(
-            [self._pset, command[0], "--dir", directory or self.state, *command[1:]], text=True,
-            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-        reader = threading.Thread(target=self._read, args=(child.stdout, unread), daemon=True)
+    def _start(self, command: Sequence[str | Path],
+               unread: "queue.SimpleQueue[str | None] | None" = None) -> None:
+        child = subprocess.Popen(command, env=self._environment, stdin=subprocess.DEVNULL,
+                                 text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        reader = threading.Thread(target=self._read, daemon=True,
+                                  args=(child.stdout, unread or queue.SimpleQueue()))
         reader.start()
         self._children.append((child, reader))
 

@@ -278,6 +278,11 @@ pset_status pset_publish_start(pset_process* process, pset_change* change, int64
   return start(process, timeout_ms, request, [&] { return publish_call(*process, change); });
 }
 
+pset_status pset::submit_start(pset_process* process, const SubmissionPointer& submission,
+                               pset_request** request) {
+  return start(process, PSET_FOREVER, request, [&] { return PublishCall{submission}; });
+}
+
 pset_view* pset::view_made_by(const pset_process& process, pset_change& change) {
   const Call call = publish_call(process, &change).value();
   return new pset_view{std::get<PublishCall>(call).submission->view, {process.link->job()}};

@@ -173,6 +173,7 @@ void Client::observe_touch(Time until) {
 }
 
 void Client::apply(const Change& change) {
+  if (changes_) changes_->push_back(change);
   moved_ = moved_ || !change.sets.empty();
   if (!change.sets.empty() || !change.met.empty()) {
     for (const auto& [id, member] : members_) member->attendance.absorb(change, session_.replica);

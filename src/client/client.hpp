@@ -74,6 +74,12 @@ class Client {
   // Whether, since this was last asked, one call's end may have let another finish.
   [[nodiscard]] bool take_stirred() { return std::exchange(stirred_, false); }
 
+  // The changes since the last call, as far as processes are told them. None are kept before the
+  // first call.
+  [[nodiscard]] std::vector<Change> take_changes() {
+    return std::exchange(changes_, std::vector<Change>()).value_or(std::vector<Change>());
+  }
+
   [[nodiscard]] const Session& session() const { return session_; }
 
  private:
@@ -136,6 +142,7 @@ class Client {
   std::set<ProcessId> released_;                    // closed, though the log has them live
   std::set<SetName> renewals_;                      // asked of this daemon
   std::vector<ToDesk> outbox_;
+  std::optional<std::vector<Change>> changes_;
   EarlyNews early_;
   std::optional<News> untimely_alarm_;
   std::optional<LateTouch> late_touch_;

@@ -90,6 +90,11 @@ class DaemonLink {
   // Whether what ends this version, committed or foretold, is anything but a renewal.
   [[nodiscard]] bool is_overtaken(const SetName& set);
   [[nodiscard]] LeaseReading read_lease();
+  // As Client's.
+  [[nodiscard]] std::vector<Change> take_changes() {
+    const Lock lock(mutex_);
+    return client_.take_changes();
+  }
   [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process);
   [[nodiscard]] int descriptor();
   void acknowledge();

@@ -108,6 +108,8 @@ std::string_view explain(Cause cause) {
       return "its node came back under another boot id";
     case Cause::kMissedMeeting:
       return "it did not come to a meeting within the layout's limit";
+    case Cause::kNeighbour:
+      return "another rank of its node failed";
     default:
       return "the job went on without it";
   }

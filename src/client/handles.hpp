@@ -136,6 +136,9 @@ Value guarded_or(Value fallback, Body body) noexcept {
 // pset_wait, but it gives the views that came before the job's end first.
 [[nodiscard]] pset_status wait_in_full(pset_process* process, int64_t timeout_ms,
                                        pset_result* result);
+// As pset_publish_start with no timeout, for any request.
+[[nodiscard]] pset_status submit_start(pset_process* process, const SubmissionPointer& submission,
+                                       pset_request** request);
 // The view that a change made, once pset_publish has said PSET_OK. The caller frees it.
 [[nodiscard]] pset_view* view_made_by(const pset_process& process, pset_change& change);
 

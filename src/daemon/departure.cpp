@@ -10,14 +10,14 @@ namespace pset {
 Departure::Ranks Departure::find_ranks(const Node& node) {
   const Directory& directory = node.directory();
   const ProcessTable& processes = directory.processes();
-  const Family launched = family_named(kLaunchersFamily);
-  const auto is_launched = [&](ProcessId id) { return directory.family_of(id) == launched; };
+  const uint32_t launched = directory.live_count_of(family_named(kLaunchersFamily)) +
+                            directory.live_count_of(family_named(kBlocksFamily));
+  const auto is_launched = [&](ProcessId id) { return pset::is_launched(directory.family_of(id)); };
   const auto has_rank = [&](ProcessId id) { return is_launched(id) && !processes.is_spare(id); };
   const std::optional<NodeId> self = node.self();
   return {.index = node.applied(),
           .here = self && std::ranges::any_of(processes.live_on(*self), has_rank),
-          .anywhere = directory.live_count_of(launched) >
-                      std::ranges::count_if(processes.spares(), is_launched)};
+          .anywhere = launched > std::ranges::count_if(processes.spares(), is_launched)};
 }
 
 bool Departure::is_needed(Time now, const Node& node, Duties duties) {

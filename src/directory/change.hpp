@@ -75,11 +75,20 @@ struct Met {
   PSET_FIELDS(set, meeting, value, committed)
 };
 
+// What a Reserve is granted.
+struct Block {
+  NodeId node;
+  Runs numbers;  // rising
+  std::string report;
+  PSET_FIELDS(node, numbers, report)
+};
+
 struct Outcome {
   RequestId request;
   pset_status status = PSET_OK;
   std::string message;
-  PSET_FIELDS(request, status, message)
+  std::optional<Block> block;
+  PSET_FIELDS(request, status, message, block)
 };
 
 // Processes that attach in the same change, and have this in common.

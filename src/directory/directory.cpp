@@ -64,7 +64,9 @@ Result<> Directory::apply_departed(const Departed& departed, Duration time) {
       if (disbanded_ && departed.cause != Cause::kLeft) {
         disbanded_->lost |= disbanded_->summed ? outlived_sets_.get(id) != 0 : !record->spare;
       }
-      faults_.departed(id, *record, departed.cause, time);
+      // Launchers count a block's crashes themselves, and end the job rather than bar a rank.
+      faults_.departed(id, *record, departed.cause, time,
+                       /*may_bar=*/!is_in_block(id));
       const Family family = family_of(id);
       if (family != Family() && --family_sizes_[family] == 0) family_sizes_.erase(family);
     }
@@ -91,6 +93,10 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
     if (Result<> done = processes_.attach(cohort); !done) return done;
     if (!first_attach_time_) first_attach_time_ = time;
   }
+  const auto is_starting = [&](NodeId node) { return blocks_.is_starting(node); };
+  for (const Attached& row : change.attached.rows_on(is_starting)) {
+    blocks_.note_attach(row.node, row.label);
+  }
   Result<> noted = note_shared(change.boots, change.attached, processes_, boots_).and_then([&] {
     return note_shared(change.families, change.attached, processes_, families_);
   });
@@ -106,6 +112,9 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
     for (uint32_t position = 0; position < run.count; ++position) {
       if (Result<> done = processes_.release(ProcessId(run.at(position))); !done) return done;
     }
+  }
+  for (const Outcome& outcome : change.outcomes) {
+    if (outcome.block) blocks_.grant(*outcome.block, layout_ranks_);
   }
   return {};
 }
@@ -203,6 +212,11 @@ std::vector<ProcessId> Directory::live_processes_on(NodeId node) const {
 }
 
 bool Directory::has_live_processes(NodeId node) const { return processes_.live_count_on(node) > 0; }
+
+bool Directory::is_in_block(ProcessId id) const {
+  const std::optional<ProcessRecord> record = process(id);
+  return record && blocks_.holds(record->node, record->label);
+}
 
 Result<SetPointer> Directory::history(const SetName& set, const ReadBatch& read) const {
   return history_.find(set, view_, read);

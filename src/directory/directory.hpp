@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bitmap.hpp"
+#include "directory/blocks.hpp"
 #include "directory/fault_memory.hpp"
 #include "directory/history.hpp"
 #include "directory/process_table.hpp"
@@ -30,6 +31,8 @@ class Directory {
   }
   [[nodiscard]] std::vector<ProcessId> live_processes_on(NodeId node) const;
   [[nodiscard]] bool has_live_processes(NodeId node) const;
+  // Whether it is a rank of its node's last block.
+  [[nodiscard]] bool is_in_block(ProcessId id) const;
   // Spares included.
   [[nodiscard]] uint32_t live_count() const { return processes_.live_count(); }
   [[nodiscard]] uint32_t live_count_of(Family family) const;
@@ -75,6 +78,7 @@ class Directory {
   // ---- What a new coordinator needs to plan as the last one would have ----
   [[nodiscard]] const ProcessTable& processes() const { return processes_; }
   [[nodiscard]] const FaultMemory& faults() const { return faults_; }
+  [[nodiscard]] const Blocks& blocks() const { return blocks_; }
   // Without its sets, once they all exist.
   [[nodiscard]] const Layout& layout() const { return layout_; }
   // Ids up to this one are kept for the layout's ranks.
@@ -133,13 +137,15 @@ class Directory {
   std::map<std::string, Family> layout_families_;
   JobStatus job_status_;
   std::map<NodeId, uint32_t> slot_counts_;
+  Blocks blocks_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
   PSET_ALL_FIELDS(view_, history_, processes_, boots_, families_, family_sizes_, faults_, values_,
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
-                  disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_)
+                  disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_,
+                  blocks_)
 };
 
 }  // namespace pset

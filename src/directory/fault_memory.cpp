@@ -19,13 +19,13 @@ bool CrashBar::allows(NodeId node) const {
 }
 
 void FaultMemory::departed(ProcessId process, const ProcessRecord& record, Cause cause,
-                           Duration time) {
+                           Duration time, bool may_bar) {
   if (cause == Cause::kNodeSilent || cause == Cause::kNodeDead || cause == Cause::kNodeRebooted) {
     nodes_[record.node].lost = time;
   }
   const bool crash = cause == Cause::kCrashed || cause == Cause::kMissedMeeting;
   if (record.spare || !(crash || cause == Cause::kFrozen)) return;
-  if (crash) crashed(process, record.node, time);
+  if (crash && may_bar) crashed(process, record.node, time);
   const auto past = nodes_.find(record.node);
   if (past != nodes_.end() && time < past->second.enlisted + kFlapWindow) {
     past->second.failed_spare = time;

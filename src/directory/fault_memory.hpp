@@ -33,7 +33,8 @@ struct Doubt {
 class FaultMemory {
  public:
   // `record` is from before the departure.
-  void departed(ProcessId process, const ProcessRecord& record, Cause cause, Duration time);
+  void departed(ProcessId process, const ProcessRecord& record, Cause cause, Duration time,
+                bool may_bar = true);
   // A spare on this node was given work.
   void enlisted(NodeId node, Duration time) { nodes_[node].enlisted = time; }
   // A rank's crashes follow it from holder to holder.

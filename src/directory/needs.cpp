@@ -23,7 +23,7 @@ std::set<Family> families_among(const Directory& directory, const Slots& slots) 
 }
 
 // No other process can meet with those, so a set of them has no part for another program.
-bool is_of_slots(std::optional<Family> family) { return family == family_named(kLaunchersFamily); }
+bool is_of_slots(std::optional<Family> family) { return family && is_launched(*family); }
 
 std::optional<Family> only_one(const std::set<Family>& families) {
   return families.size() == 1 ? std::optional(*families.begin()) : std::nullopt;

@@ -16,6 +16,7 @@ Urgency urgency_of(const Request& request) {
                                [](const DeclareSlots&) { return Urgency::kComingOrGoing; },
                                [](const Publish&) { return Urgency::kChange; },
                                [](const Keep&) { return Urgency::kChange; },
+                               [](const Reserve&) { return Urgency::kChange; },
                                [](const auto&) { return Urgency::kUrgent; }},
                     request.action);
 }
@@ -58,6 +59,8 @@ std::string_view to_string(Cause cause) {
       return "node rebooted";
     case Cause::kMissedMeeting:
       return "missed a meeting";
+    case Cause::kNeighbour:
+      return "neighbour failed";
   }
   return "unknown cause";
 }

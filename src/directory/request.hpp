@@ -177,6 +177,13 @@ struct DeclareSlots {
   PSET_FIELDS(count)
 };
 
+// A launcher is about to start its node's ranks, and its earlier ones are gone: see blocks.hpp.
+struct Reserve {
+  Run ranks;           // of its slots, in the layout
+  std::string report;  // on the end of the earlier ones, for the other launchers
+  PSET_FIELDS(ranks, report)
+};
+
 // Applied at most once. The sender may repeat it until it sees an Outcome with its id in the log,
 // each time with `base` set to an index through which it has seen none. The coordinator ignores a
 // request whose base is before an earlier term's outcome, or before its last kRememberedOutcomes.
@@ -186,7 +193,7 @@ struct Request {
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
-               Surrender, Supervision, DeclareSlots>
+               Surrender, Supervision, DeclareSlots, Reserve>
       action;
   PSET_FIELDS(id, base, node, author, action)
 };
@@ -229,12 +236,13 @@ enum class Cause : uint8_t {
   kDrained,
   kLeft,
   kNeverCame,
-  kRejoined,      // it left to come back as a spare, so its ranks are refilled
-  kNodeDead,      // see DeclareDead
-  kNodeRebooted,  // its daemon runs under another boot id
-  kMissedMeeting  // see Layout::meeting_limit
+  kRejoined,       // it left to come back as a spare, so its ranks are refilled
+  kNodeDead,       // see DeclareDead
+  kNodeRebooted,   // its daemon runs under another boot id
+  kMissedMeeting,  // see Layout::meeting_limit
+  kNeighbour       // another rank of its block failed: see blocks.hpp
 };
-constexpr Cause kLastCause = Cause::kMissedMeeting;
+constexpr Cause kLastCause = Cause::kNeighbour;
 
 // A few words for a log, such as "node silent".
 [[nodiscard]] std::string_view to_string(Cause cause);

@@ -9,12 +9,13 @@ namespace pset::launch {
 namespace {
 
 bool is_own_making(const Ending& crash) {
+  if (crash.is_failure()) return true;  // only in place does that count as a crash
   return crash.kind == Ending::Kind::kSignalled && crash.status != status_for(SIGKILL) &&
          crash.status != status_for(SIGTERM);
 }
 
 bool are_alike(const Ending& one, const Ending& other) {
-  return one.is_crash() && other.is_crash() &&
+  return one.kind != Ending::Kind::kOutOfTouch && other.kind != Ending::Kind::kOutOfTouch &&
          (one.rank == other.rank || (is_own_making(one) && one.status == other.status));
 }
 
@@ -27,6 +28,10 @@ bool Crashes::note(const Ending& crash, Duration lifetime) {
   crashes_.push_back(crash);
   return std::ranges::count_if(crashes_, is_alike) >= limit_ ||
          crashes_.size() >= size_t{kUnlikeFactor} * limit_;
+}
+
+std::string Crashes::explain(std::string_view last) const {
+  return fmt::format("{}, which was crash number {} with no progress between", last, count());
 }
 
 bool Crashes::note_doubt(Duration lifetime) {

@@ -49,10 +49,11 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   }
   const Result<> started = take_kit().and_then([&](Kit kit) {
     return write_files(world, world_file, kit.folder)
-        .and_then([&] {
+        .and_then([&]() -> Result<std::optional<fence::Client>> {
+          if (world.in_place) return std::nullopt;  // pset-pmix has one for each version
           return fence::Client::open(plan_.dir, {world.set, world.stamp});
         })
-        .and_then([&](fence::Client fence) {
+        .and_then([&](std::optional<fence::Client> fence) {
           return open_input(world).map([&](std::unique_ptr<Input> input) {
             present_.emplace(Part{world, kit.folder, make_ranks(kit, world),
                                   WireUp(world, std::move(fence), std::move(kit.pmix), events_),
@@ -232,13 +233,13 @@ Result<Crew::Kit> Crew::take_kit() {
 
 Result<> Crew::write_files(const World& world, const Descriptor& world_file,
                            const std::filesystem::path& folder) {
+  for (const auto& [file, text] : files_for(plan_, world, folder)) {
+    if (Result<> done = scratch_.put(file, text); !done) return done;
+  }
+  if (world.in_place) return {};
   std::ifstream saved(path_of(world_file), std::ios::binary);
   if (!saved) return fail_errno("read the world's meeting");
-  Result<> done = scratch_.put(world_file_in(folder), {std::istreambuf_iterator<char>(saved), {}});
-  for (const auto& [file, text] : files_for(plan_, world, folder)) {
-    if (done) done = scratch_.put(file, text);
-  }
-  return done;
+  return scratch_.put(world_file_in(folder), {std::istreambuf_iterator<char>(saved), {}});
 }
 
 Result<std::unique_ptr<Input>> Crew::open_input(const World& world) const {

@@ -98,7 +98,8 @@ std::string parameters_for(const Plan& plan, const World& world,
   if (!plan.shared_cores) return text;
   // Pretend nodes reach each other on loopback, which MPI libraries pass over.
   if (!is_set("OMPI_MCA_btl_tcp_if_exclude")) text += "btl_tcp_if_include = lo\n";
-  if (world.size() > *plan.shared_cores) text += "mpi_yield_when_idle = 1\n";
+  const uint32_t ranks = world.in_place ? plan.layout_ranks : world.size();
+  if (ranks > *plan.shared_cores) text += "mpi_yield_when_idle = 1\n";
   return text;
 }
 
@@ -137,14 +138,18 @@ std::map<std::filesystem::path, std::string> files_for(const Plan& plan, const W
 
 Variables variables_for(const Plan& plan, const World& world, const LocalRank& rank,
                         const std::filesystem::path& folder) {
-  Variables variables{{"PSET_DIR", plan.dir},
-                      {"PSET_WORLD_JOB", std::to_string(plan.job.value)},
-                      {"PSET_SET", world.set.name},
+  Variables variables{{"PSET_DIR", plan.dir}, {"PSET_SET", world.set.name}};
+  if (world.in_place) {
+    variables.insert(
+        {{"PSET_IN_PLACE", "1"}, {"PSET_LAUNCH", "0"}, {"PSET_RANK", std::to_string(rank.rank)}});
+  } else {
+    variables.insert({{"PSET_WORLD_JOB", std::to_string(plan.job.value)},
                       {"PSET_VERSION", std::to_string(world.set.version.value)},
                       {"PSET_STAMP", fmt::format("{:016x}", world.stamp)},
                       {"PSET_RESTARTS", std::to_string(world.restarts)},
                       {"PSET_SETS", fmt::format("{}", fmt::join(rank.sets, ","))},
-                      {"PSET_WORLD_FILE", world_file_in(folder)}};
+                      {"PSET_WORLD_FILE", world_file_in(folder)}});
+  }
   variables.merge(rank_variables(world, rank));
   variables.insert(plan.exported.begin(), plan.exported.end());
   // Whatever the user has set: an address reaches other nodes only through a fence.

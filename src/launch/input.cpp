@@ -117,7 +117,7 @@ bool Input::log_mark() {
   const InputMark mark = source_.mark();
   const uint64_t known = logged_ ? logged_->size : 0;
   const bool due = mark.terminal ? !logged_ : mark.size > (complete ? known : 2 * known);
-  if (!due) return true;
+  if (!due || world_.version == Version()) return true;  // in place, no later rank gets the input
   const admin::Submit request{GiveInput{world_, mark}};
   for (Result<admin::Status> done = admin::call(dir_, request, kCallLimit);
        !done && !logged_ && done.error().status != PSET_ENDED;) {

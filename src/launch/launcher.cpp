@@ -8,6 +8,7 @@
 #include "directory/job_status.hpp"
 #include "launch/crew.hpp"
 #include "launch/exit_status.hpp"
+#include "launch/in_place.hpp"
 #include "launch/interfaces.hpp"
 #include "launch/peer_watch.hpp"
 #include "launch/slots.hpp"
@@ -40,19 +41,22 @@ class Launcher {
   [[nodiscard]] std::optional<int> ended_with() const { return ended_with_; }
 
   Result<Quit> run() {
-    Result<std::unique_ptr<Slots>> slots = Slots::open(plan_, events_);
-    if (!slots) return tl::unexpected(slots.error());
-    slots_ = std::move(*slots);
+    if (plan_.in_place) {
+      membership_ = std::make_unique<InPlace>(plan_, events_, output_, supervision_);
+    } else {
+      membership_ = std::make_unique<Slots>(plan_, events_);
+    }
+    if (const Result<> opened = membership_->open(); !opened) return tl::unexpected(opened.error());
     while (true) {
       report_loss(output_, supervision_);
       supervision_.serve(current_time());
-      slots_->serve(current_time());
+      membership_->serve(current_time());
       crew_.serve(current_time());
       if (peers_.is_stranded()) events_.emplace_back(Unfit{fmt::format(kStranded)});
       // Before the failures that it may explain.
       if (interfaces_.take_change()) events_.emplace_front(Flapped{});
       if (crew_.restore_files()) events_.emplace_front(FilesRemoved{});
-      const Lease lease = slots_->lease();
+      const Lease lease = membership_->lease();
       events_.emplace_back(Tick{lease});
       const bool acted = decide();
       crew_.run_until(lease.until);
@@ -70,44 +74,47 @@ class Launcher {
       if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
       const Time now = current_time();
       const Clocks clocks{now, now.time_since_epoch() + supervision_.notice().clock_offset};
-      for (const Effect& effect : machine_.step(clocks, std::move(events_.front()))) {
-        carry_out(effect);
-        acted = true;
+      for (Event& event : membership_->interpret(std::move(events_.front()))) {
+        for (const Effect& effect : machine_.step(clocks, std::move(event))) {
+          carry_out(effect);
+          acted = true;
+        }
       }
     }
     return acted;
   }
 
   void carry_out(const Effect& effect) {
-    std::visit(Overloaded{
-                   [&](StartRanks start) {
-                     crew_.start(machine_.world(), slots_->world_file(), start.last_status);
-                   },
-                   [&](ReleaseRanks) { crew_.release(); },
-                   [&](SignalRanks ranks) { crew_.signal(ranks.signal, slots_->latest_world()); },
-                   [&](KillRanks) { crew_.kill(current_time()); },
-                   [&](const Arrive& arrive) { slots_->arrive(arrive.ending); },
-                   [&](Confirm) { slots_->confirm(); },
-                   [&](Linger) { slots_->linger(); },
-                   [&](const EndJob& job) { slots_->end_job(job.end); },
-                   [&](const Say& say) { output_.say(say.text); },
-                   [&](Quit quit) {
-                     if (quit.job_over) crew_.spare_detached();
-                     if (quit.orderly) slots_->leave();
-                     quit_ = quit;
-                   },
-               },
-               effect);
+    std::visit(
+        Overloaded{
+            [&](StartRanks start) {
+              crew_.start(machine_.world(), membership_->world_file(), start.last_status);
+            },
+            [&](ReleaseRanks) { crew_.release(); },
+            [&](SignalRanks ranks) { crew_.signal(ranks.signal, membership_->latest_world()); },
+            [&](KillRanks) { crew_.kill(current_time()); },
+            [&](const Arrive& arrive) { membership_->arrive(arrive.ending); },
+            [&](Confirm) { membership_->confirm(); },
+            [&](Linger) { membership_->linger(); },
+            [&](const EndJob& job) { membership_->end_job(job.end); },
+            [&](const Say& say) { output_.say(say.text); },
+            [&](Quit quit) {
+              if (quit.job_over) crew_.spare_detached();
+              if (quit.orderly) membership_->leave();
+              quit_ = quit;
+            },
+        },
+        effect);
   }
 
   void wait() {
-    crew_.note_latest_world(slots_->latest_world());
+    crew_.note_latest_world(membership_->latest_world());
     crew_.tidy();
     Poller poller;
     poller.add(interfaces_.descriptor(), [] {});
     crew_.watch(poller);
     poller.add(signals_.get(), [this] { take_signals(); });
-    poller.add(slots_->descriptor(), [] {});
+    poller.add(membership_->descriptor(), [] {});
     poller.add(supervision_.descriptor(), [] {});
     const Time now = current_time();
     poller.run(std::min(machine_.deadline() - now, crew_.longest_wait(now)));
@@ -130,7 +137,7 @@ class Launcher {
   Crew crew_;
   PeerWatch peers_;
   Interfaces interfaces_;
-  std::unique_ptr<Slots> slots_;
+  std::unique_ptr<Membership> membership_;
   std::optional<int> ended_with_;
   std::optional<Quit> quit_;
   bool suspending_ = false;  // once the machine has stopped the ranks

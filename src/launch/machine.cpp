@@ -94,13 +94,15 @@ std::optional<End> Machine::judge(const Met& met) {
                            excused_->describe(), crashes_.count() - 1)};
   }
   if (least.is_crash() && crashes_.note(least, clocks_.now - started_)) {
-    return End{least.status, fmt::format("{}, which was crash number {} with no progress between",
-                                         what, crashes_.count())};
+    return End{least.status, crashes_.explain(what)};
   }
   return std::nullopt;
 }
 
 void Machine::on(const RankExited& exited) {
+  if (finishing_ && exited.status != 0) {
+    fail_after_end({exited.killed ? Kind::kSignalled : Kind::kExited, exited.rank, exited.status});
+  }
   if (!has_ranks() || exit_status_ || doubt_) return;
   if (never_ran(exited) && is_newcomer()) {
     doubt_ = {
@@ -121,12 +123,13 @@ void Machine::on(const RankExited& exited) {
 }
 
 void Machine::on(const RankFailed& failed) {
+  if (finishing_) fail_after_end({failed.kind, failed.rank, failed.status});
   if (!has_ranks() || exit_status_ || doubt_) return;
   if (failed.at_start && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
   fail({failed.kind, failed.rank, failed.status}, failed.ago);
 }
 
-void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.size(); }
+void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.nodes.size(); }
 
 void Machine::on(Flapped /*flapped*/) { unsettled_until_ = clocks_.now + kAftermath; }
 
@@ -186,7 +189,8 @@ void Machine::on(const JobEnded& ended) {
   }
   // Ranks of a world that another has followed never run again.
   if (has_ranks() && !ended.in_our_world) kill_ranks();
-  if (!exit_status_) leave(to_exit_status(ended.status), SIGTERM);
+  finishing_ = ended.by_program && ended.status == 0 && ended.in_our_world && !exit_status_;
+  if (!exit_status_) leave(to_exit_status(ended.status), finishing_ ? SIGCONT : SIGTERM);
   if (phase_ == Phase::kStopped) continue_ranks();
 }
 
@@ -201,7 +205,7 @@ void Machine::on(Signalled signalled) {
     effects_.emplace_back(SignalRanks{signalled.signal});
   } else if (signalled.signal == SIGTSTP) {
     if (phase_ == Phase::kRunning) stop_ranks();
-  } else if (!exit_status_) {
+  } else if (!exit_status_ || std::exchange(finishing_, false)) {
     asked_ = true;
     leave(status_for(signalled.signal), signalled.signal);
   } else if (signalled.signal == SIGINT && has_ranks()) {
@@ -218,7 +222,8 @@ void Machine::on(Tick tick) {
   if (policy_.stall != Duration() && unleased_for_ >= policy_.stall)
     on(Unfit{fmt::format("its ranks have had no lease for {}", format_duration(policy_.stall))});
   if (phase_ == Phase::kDoubting && clocks_.now >= doubt_->until) return on(Unfit{doubt_->why});
-  if (exit_status_ && has_ranks() && phase_ != Phase::kKilling && in_phase_ >= policy_.grace)
+  if (exit_status_ && !finishing_ && has_ranks() && phase_ != Phase::kKilling &&
+      in_phase_ >= policy_.grace)
     return kill_ranks();
   if (phase_ == Phase::kKilling && in_phase_ >= kTimeToDie) {
     effects_.emplace_back(
@@ -237,7 +242,9 @@ bool Machine::is_newcomer() const { return !has_run_ && !in_first_world_; }
 
 bool Machine::has_ranks() const { return phase_ >= Phase::kRunning && phase_ <= Phase::kKilling; }
 
-bool Machine::is_spokesman() const { return !world_.local.empty() && world_.local[0].rank == 0; }
+bool Machine::is_spokesman() const {
+  return !world_.in_place && !world_.local.empty() && world_.local[0].rank == 0;
+}
 
 void Machine::note(Ending ending, Duration ago) {
   ending.wall_time = clocks_.wall_time - ago;
@@ -303,6 +310,14 @@ void Machine::leave(int status, int signal) {
   effects_.emplace_back(SignalRanks{signal});
   // Ranks that we have stopped may be of a world that is over, so they still wait for a majority.
   if (phase_ == Phase::kRunning) continue_ranks();
+}
+
+// The other ranks may wait for that one in MPI for ever.
+void Machine::fail_after_end(const Ending& ending) {
+  finishing_ = false;
+  effects_.emplace_back(
+      Say{fmt::format("rank {} {}, after the job's end", ending.rank, ending.describe())});
+  leave(std::max(to_exit_status(ending.status), 1), SIGTERM);
 }
 
 void Machine::quit() {

@@ -81,7 +81,7 @@ struct JobEnded {
   int status = 0;
   std::string message;
   bool in_our_world = false;  // the running one was the job's last
-  bool by_program = false;    // with pset_end, and not by an operator
+  bool by_program = false;    // with pset_end; or by anyone, if the ranks are told themselves
 };
 
 // The node can't take part any more.
@@ -219,6 +219,7 @@ class Machine {
   void stop_ranks();
   void continue_ranks();
   void kill_ranks();
+  void fail_after_end(const Ending& ending);
   void leave(int status, int signal);
   void quit();
 
@@ -251,6 +252,7 @@ class Machine {
   bool has_run_ = false;         // ranks of an earlier world did, here
   bool asked_ = false;           // by a signal, to leave
   bool job_over_ = false;
+  bool finishing_ = false;  // the job has succeeded, and ranks may take their time over results
   std::optional<int> exit_status_;  // once the node is leaving
   Clocks clocks_;
   Time started_;

@@ -2,25 +2,12 @@
 
 #include <algorithm>
 
-#include "base/api_handles.hpp"
 #include "base/hash.hpp"
 #include "launch/process_mapping.hpp"
+#include "launch/requests.hpp"
 
 namespace pset::launch {
 namespace {
-
-std::vector<uint32_t> members_of(const pset_set& set) {
-  std::vector<uint32_t> members(pset_set_size(&set));
-  pset_set_members(&set, members.data(), members.size());
-  return members;
-}
-
-// Null if the view has none of that name.
-SetHandle set_in(const pset_view& view, const std::string& name) {
-  pset_set* set = nullptr;
-  pset_view_set(&view, name.c_str(), &set);
-  return SetHandle(set);
-}
 
 std::vector<std::string> sets_of(const pset_view& view, uint32_t member) {
   std::vector<size_t> indexes(pset_view_sets_of(&view, member, nullptr, 0));
@@ -44,13 +31,8 @@ struct Shape {
 
 std::string name_of(pset_process& reader, const pset_result& meeting, uint32_t rank) {
   const uint32_t member = pset_set_member(meeting.set, rank);
-  std::vector<Place> places;
-  for (const std::string& name : sets_of(*meeting.view, member)) {
-    if (name == pset_set_name(meeting.set)) continue;
-    places.push_back(
-        {name, static_cast<uint32_t>(pset_set_rank(set_in(*meeting.view, name).get(), member))});
-  }
-  return name_rank(rank, places, node_of(reader, member));
+  return name_rank(rank, places_of(*meeting.view, member, pset_set_name(meeting.set)),
+                   node_of(reader, member));
 }
 
 Result<uint32_t> program_of(const Plan& plan, const LocalRank& rank) {
@@ -63,6 +45,16 @@ Result<uint32_t> program_of(const Plan& plan, const LocalRank& rank) {
 }
 
 }  // namespace
+
+std::vector<Place> places_of(const pset_view& view, uint32_t member, std::string_view whole) {
+  std::vector<Place> places;
+  for (const std::string& name : sets_of(view, member)) {
+    if (name == whole) continue;
+    places.push_back(
+        {name, static_cast<uint32_t>(pset_set_rank(set_in(view, name).get(), member))});
+  }
+  return places;
+}
 
 Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_result& meeting,
                          std::span<const uint32_t> slot_ids) {

@@ -7,6 +7,10 @@
 
 namespace pset::launch {
 
+// In all sets but `whole`.
+[[nodiscard]] std::vector<Place> places_of(const pset_view& view, uint32_t member,
+                                           std::string_view whole);
+
 // `slot_ids` has each slot's process. Fails if the world is too large, or a rank has no program.
 [[nodiscard]] Result<Met> read_meeting(const Plan& plan, pset_process& reader,
                                        const pset_result& meeting,

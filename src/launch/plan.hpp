@@ -18,7 +18,7 @@ constexpr uint32_t kMaxSlots = 1024;
 struct Program {
   std::string set;  // empty for the ranks that no earlier program has taken
   std::vector<std::string> arguments;
-  std::string file;  // the first word of the user's command
+  std::string file;  // the first word of the user's command, or the program that it wraps
 };
 
 struct Plan {
@@ -30,6 +30,7 @@ struct Plan {
   uint32_t slots = 1;
   uint32_t first_rank = 0;  // in the layout, of slot 0
   std::vector<Program> programs;
+  bool in_place = false;              // the one program is linked to the MPI library
   std::filesystem::path pmix_helper;  // empty to serve only PMI-1
   std::filesystem::path preload;      // a library for every rank, or empty
   Variables exported;                 // by the user, and no longer in our own environment

@@ -26,8 +26,14 @@ struct FenceOver {
   PSET_FIELDS(bytes)
 };
 
+// In place, a rank's neighbours may outlive it.
+struct RankGone {
+  uint32_t rank = 0;
+  PSET_FIELDS(rank)
+};
+
 // The World comes first, and once.
-using ToPmix = std::variant<World, FenceOver>;
+using ToPmix = std::variant<World, FenceOver, RankGone>;
 
 struct RankSettings {
   std::vector<std::string> settings;  // NAME=VALUE

@@ -28,6 +28,9 @@ class RankProgram {
   void look(Time now);
 
   [[nodiscard]] bool has_called_init() const { return called_; }
+  [[nodiscard]] bool has_succeeded() const {
+    return death_ && death_->exit && death_->exit->status == 0;
+  }
   [[nodiscard]] bool runs() const { return !living_.empty(); }
   [[nodiscard]] std::vector<pid_t> processes() const;
   // How the rank has ended, once that is settled. `first` is the end of its first process, and

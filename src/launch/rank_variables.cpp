@@ -46,8 +46,7 @@ std::string list_with_repeats(const std::vector<uint32_t>& counts) {
 }
 
 std::vector<Fact> facts_about(const World& world, const LocalRank& rank) {
-  std::vector<uint32_t> ranks_by_node(std::ranges::max(world.nodes) + 1);
-  for (const uint32_t node : world.nodes) ++ranks_by_node[node];
+  const std::vector<uint32_t> ranks_by_node = world.ranks_by_node();
   std::vector<uint32_t> neighbours;
   std::ranges::transform(world.local, std::back_inserter(neighbours), &LocalRank::rank);
   return {
@@ -65,7 +64,7 @@ std::vector<Fact> facts_about(const World& world, const LocalRank& rank) {
        {"PSET_LOCAL_SIZE", "OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_WORLD_LOCAL_SIZE",
         "MPI_LOCALNRANKS"},
        {"PALS_LOCAL_SIZE"}},
-      {std::to_string(world.nodes[rank.rank]), {}, {"SLURM_NODEID", "PALS_NODEID"}},
+      {std::to_string(world.node_of(rank.rank)), {}, {"SLURM_NODEID", "PALS_NODEID"}},
       {std::to_string(ranks_by_node.size()),
        {},
        {"SLURM_NNODES", "SLURM_STEP_NUM_NODES", "FLUX_JOB_NNODES"}},

@@ -156,7 +156,9 @@ std::vector<Ranks::Ended> Ranks::collect(Time now) {
     Rank& rank = ranks_[position];
     if (rank.is_over) continue;
     if (killing_) rank.program.look(now);
-    const bool in_mpi = stages_(position) == Stage::kInitialized;
+    // A program of the MPI library ends without MPI_Finalize.
+    const bool in_mpi = stages_(position) == Stage::kInitialized &&
+                        !(plan_.in_place && rank.program.has_succeeded());
     const std::optional<RankProgram::Death> death = rank.program.outcome(rank.first_end, in_mpi);
     if (!death) continue;
     const bool called = rank.program.has_called_init();

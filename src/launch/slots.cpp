@@ -12,58 +12,26 @@ namespace {
 
 // A launcher's first slot has this for its contact, and then the name of its set.
 constexpr std::string_view kContactPrefix = "pset launch --set ";
-// A wait that times out tells whether the daemon is there.
-constexpr int64_t kWatchMs = 500;
-
-struct OwnedResult : pset_result {
-  OwnedResult() : pset_result{} {}
-  OwnedResult(const OwnedResult&) = delete;
-  OwnedResult& operator=(const OwnedResult&) = delete;
-  ~OwnedResult() { pset_result_clear(this); }
-};
-
-// The same call may succeed later.
-bool is_passing(pset_status status) {
-  return status == PSET_PENDING || status == PSET_NO_QUORUM || status == PSET_UNKNOWN ||
-         status == PSET_UNREACHABLE || status == PSET_TIMED_OUT;
-}
 
 }  // namespace
 
-Result<std::unique_ptr<Slots>> Slots::open(const Plan& plan, std::deque<Event>& events) {
-  std::unique_ptr<Slots> slots(new Slots(plan, events));
-  pset_options options{.directory = plan.dir.c_str(), .role = PSET_ROLE_OBSERVER};
+Result<> Slots::begin(const pset_view* first) {
+  settled_ = first != nullptr && first->view->all_meetings(plan_.set) > 0;
+  if (Result<> alone = check_only_world(0); !alone) return alone;
+  pset_options options{.directory = plan_.dir.c_str(), .role = PSET_ROLE_LAYOUT};
   pset_process* process = nullptr;
   pset_request* request = nullptr;
-  pset_status status =
-      pset_attach_start(&options, plan.patience / std::chrono::milliseconds(1), &process, &request);
-  slots->observer_.reset(process);
-  OwnedResult attached;
-  if (status == PSET_OK) status = pset_finish(request, &attached);
-  if (status == PSET_ENDED) {
-    slots->report_failure(status, attached);
-    return slots;
-  }
-  if (status == PSET_OK) {
-    OwnedResult first;
-    if (pset_wait(process, 0, &first) == PSET_OK) {
-      slots->settled_ = first.view->view->all_meetings(plan.set) > 0;
-      slots->follow(*first.view);
-    }
-    if (Result<> alone = slots->check_only_world(0); !alone) return tl::unexpected(alone.error());
-  }
-  options.role = PSET_ROLE_LAYOUT;
-  const std::string contact = std::string(kContactPrefix) + plan.set;
+  pset_status status = PSET_OK;
+  const std::string contact = std::string(kContactPrefix) + plan_.set;
   pset_use_family(kLaunchersFamily);
-  for (uint32_t slot = 0; slot < plan.slots && status == PSET_OK; ++slot) {
-    options.rank = int64_t{plan.first_rank} + slot;
+  for (uint32_t slot = 0; slot < plan_.slots && status == PSET_OK; ++slot) {
+    options.rank = int64_t{plan_.first_rank} + slot;
     options.contact = slot == 0 ? contact.c_str() : nullptr;
     status = pset_attach_start(&options, PSET_FOREVER, &process, &request);
-    if (status == PSET_OK)
-      slots->slots_.push_back({ProcessHandle(process), RequestHandle(request)});
+    if (status == PSET_OK) slots_.push_back({ProcessHandle(process), RequestHandle(request)});
   }
   if (status != PSET_OK) return fail(status, "{}", pset_error_message());
-  return slots;
+  return {};
 }
 
 void Slots::serve(Time now) {
@@ -150,19 +118,6 @@ void Slots::leave() {
   lease_.finish();
 }
 
-// Starts the call unless it is under way, and collects its outcome if it has one.
-template <class Start>
-pset_status Slots::advance(RequestHandle& request, pset_result& result, Start start) {
-  if (!request) {
-    pset_request* started = nullptr;
-    if (const pset_status status = start(&started); status != PSET_OK) return status;
-    request.reset(started);
-  }
-  const pset_status status = pset_test(request.get(), &result);
-  if (status != PSET_PENDING) std::ignore = request.release();
-  return status;
-}
-
 pset_status Slots::start(Slot& slot, pset_request** request) {
   pset_process* process = slot.process.get();
   process->member->attachment->order = slot.ending.order();
@@ -234,45 +189,6 @@ void Slots::begin_world(pset_result& meeting) {
   }
 }
 
-void Slots::serve_observer(Time now) {
-  if (over_) return;
-  pset_process* observer = observer_.get();
-  pset_status status = PSET_OK;
-  while (status == PSET_OK) {
-    OwnedResult result;
-    status = advance(watch_, result,
-                     [&](pset_request** out) { return pset_wait_start(observer, kWatchMs, out); });
-    if (status == PSET_OK) follow(*result.view);
-    if (status != PSET_OK) report_failure(status, result);
-    if (status != PSET_PENDING) daemon_gone_ = status == PSET_UNREACHABLE;
-  }
-  // Time in which we did not run counts against nobody.
-  const Duration elapsed = std::min(now - std::exchange(served_, now), plan_.policy.longest_nap());
-  gone_for_ = daemon_gone_ ? gone_for_ + elapsed : Duration();
-  if (daemon_gone_ && gone_for_ >= plan_.patience) {
-    events_.emplace_back(Unfit{
-        fmt::format("its daemon has been gone for over {}", format_duration(plan_.patience))});
-  }
-  if (OwnedResult latest; confirming_) {
-    status = advance(confirmation_, latest, [&](pset_request** out) {
-      return pset_latest_start(observer, PSET_FOREVER, out);
-    });
-    confirming_ = status != PSET_OK;
-    if (!confirming_) follow(*latest.view);
-    if (status == PSET_NO_QUORUM) events_.emplace_back(Isolated{});
-    if (!confirming_ && running_ &&
-        pset_view_version(latest.view, plan_.set.c_str()) == pset_set_version(set_.get())) {
-      events_.emplace_back(Confirmed{});
-    }
-  }
-  if (OwnedResult nothing; end_) {
-    status = advance(ending_, nothing, [&](pset_request** out) {
-      return pset_end_start(speaker_, end_->status, end_->reason.c_str(), PSET_FOREVER, out);
-    });
-    if (status == PSET_EVICTED) speaker_ = observer;
-  }
-}
-
 void Slots::follow(const pset_view& view) {
   latest_world_ = view.view->all_meetings(plan_.set) - view.view->meetings(plan_.set);
   if (!lingering_ || !running_) return;
@@ -301,17 +217,8 @@ std::optional<Checked> Slots::check() {
   return std::nullopt;
 }
 
-void Slots::report_failure(pset_status status, const pset_result& result) {
-  if (is_passing(status)) return;
-  over_ = true;
-  if (status == PSET_ENDED) {
-    JobEnded ended{static_cast<int>(result.value), pset_error_message()};
-    ended.by_program = running_ && observer_->link->is_ended_by_program();
-    ended.in_our_world = lease().until == kNever;
-    events_.emplace_back(std::move(ended));
-  } else {
-    events_.emplace_back(Unfit{pset_error_message()});
-  }
+bool Slots::is_current(const pset_view& latest) {
+  return running_ && pset_view_version(&latest, plan_.set.c_str()) == pset_set_version(set_.get());
 }
 
 }  // namespace pset::launch

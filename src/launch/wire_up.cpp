@@ -15,8 +15,8 @@ using Kind = Ending::Kind;
 // death that caused it comes before it, and those that the kill causes come after.
 constexpr Duration kAbortLag = std::chrono::milliseconds(150);
 
-WireUp::WireUp(const World& world, fence::Client fence, std::unique_ptr<Helper> helper,
-               std::deque<Event>& events)
+WireUp::WireUp(const World& world, std::optional<fence::Client> fence,
+               std::unique_ptr<Helper> helper, std::deque<Event>& events)
     : world_(world),
       events_(events),
       fence_(std::move(fence)),
@@ -57,6 +57,9 @@ Stage WireUp::note_exit(size_t position, bool quietly) {
   if (helper_) helper_->connection().exchange();
   serve_helper();
   release_aborts_for(world_.local[position].rank);
+  if (world_.in_place) {
+    helper_->connection().write(Connection::frame(ToPmix(RankGone{world_.local[position].rank})));
+  }
   if (quietly && stages_[position] == Stage::kUnknown && !without_mpi_) {
     // That is fine if no rank uses MPI. Those that do are told, or they would wait for ever.
     without_mpi_ = world_.local[position].rank;

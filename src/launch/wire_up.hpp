@@ -17,8 +17,8 @@ namespace pset::launch {
 
 class WireUp {
  public:
-  // `world` must outlive it. Without a helper it offers only PMI-1.
-  WireUp(const World& world, fence::Client fence, std::unique_ptr<Helper> helper,
+  // `world` must outlive it. Without a helper it offers only PMI-1. In place it has no fence.
+  WireUp(const World& world, std::optional<fence::Client> fence, std::unique_ptr<Helper> helper,
          std::deque<Event>& events);
 
   // Whether ranks can start.

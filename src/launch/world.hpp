@@ -1,6 +1,7 @@
 // One MPI world: the ranks of one version of a set, as one node sees them.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,14 @@ struct LocalRank {
   PSET_FIELDS(rank, slot, sets, program)
 };
 
+// For ranks that are linked to the MPI library. Their world is declared large, and has no versions:
+// all that a node knows of it is its own block of ranks.
+struct DeclaredWorld {
+  uint32_t size = 0;
+  std::string dir;  // the daemon's
+  PSET_FIELDS(size, dir)
+};
+
 struct World {
   SetName set;
   uint64_t stamp = 0;
@@ -28,9 +37,21 @@ struct World {
   uint64_t shape = 0;
   std::vector<uint32_t> nodes;   // by rank; numbered from 0 in the order of their first ranks
   std::vector<LocalRank> local;  // in rank order
-  PSET_FIELDS(set, stamp, restarts, checkpoint, shape, nodes, local)
+  std::optional<DeclaredWorld> in_place;
+  PSET_FIELDS(set, stamp, restarts, checkpoint, shape, nodes, local, in_place)
 
-  [[nodiscard]] uint32_t size() const { return nodes.size(); }
+  [[nodiscard]] uint32_t size() const { return in_place ? in_place->size : nodes.size(); }
+  [[nodiscard]] bool is_local(uint32_t rank) const {
+    return std::ranges::binary_search(local, rank, {}, &LocalRank::rank);
+  }
+  // In place, these know only our own node.
+  [[nodiscard]] uint32_t node_of(uint32_t rank) const { return in_place ? 0 : nodes[rank]; }
+  [[nodiscard]] std::vector<uint32_t> ranks_by_node() const {
+    if (in_place) return {static_cast<uint32_t>(local.size())};
+    std::vector<uint32_t> counts(std::ranges::max(nodes) + 1);
+    for (const uint32_t node : nodes) ++counts[node];
+    return counts;
+  }
   // What MPI libraries call it. They name their shared memory after it.
   [[nodiscard]] std::string name() const { return fmt::format("pset-{:016x}", stamp); }
 };

@@ -10,6 +10,11 @@ constexpr int64_t kSurrenderPatienceMs = 1000;
 
 }  // namespace
 
+Time extend_lease(Time until, const LeaseReading& reading) {
+  if (reading.last) return kNever;
+  return reading.index >= reading.lease.index ? std::max(until, reading.lease.until) : until;
+}
+
 void WorldLease::begin(pset_process& observer, const pset_set& set,
                        const std::vector<uint32_t>& slot_ids) {
   observer_ = &observer;
@@ -32,8 +37,7 @@ Lease WorldLease::read() {
   if (ranks_gone_ && std::exchange(owes_surrender_, false)) surrender(reading.index);
 
   const Lease& lease = reading.lease;
-  if (reading.index >= lease.index) until_ = std::max(until_, lease.until);
-  if (reading.last) until_ = kNever;
+  until_ = extend_lease(until_, reading);
   if (slots_.empty()) until_ = {};
   // A daemon that has restarted may have yet to apply the entries before this world.
   return {until_, lease.index >= set_->index ? lease.clear_at : kNever, lease.index};

@@ -11,7 +11,14 @@
 #include "base/lease.hpp"
 #include "directory/view.hpp"
 
+namespace pset {
+struct LeaseReading;
+}
+
 namespace pset::launch {
+
+// When ranks must stop, unless the reading's entries have ousted them. `until` was the last answer.
+[[nodiscard]] Time extend_lease(Time until, const LeaseReading& reading);
 
 class WorldLease {
  public:

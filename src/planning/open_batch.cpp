@@ -37,6 +37,12 @@ void OpenBatch::depart(ProcessId process, Cause cause) {
   if (directory_.has_died_out(directory_.family_of(process))) unsettled_ = true;
 }
 
+void OpenBatch::depart_block(NodeId node, Cause cause) {
+  for (const ProcessId process : directory_.live_processes_on(node)) {
+    if (directory_.is_in_block(process)) depart(process, cause);
+  }
+}
+
 void OpenBatch::settle() {
   state_.owes_epoch = false;
   if (std::exchange(unsettled_, false) && !directory_.ended()) {

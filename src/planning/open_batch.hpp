@@ -22,6 +22,8 @@ class OpenBatch {
   [[nodiscard]] size_t departures() const { return departures_; }
 
   void depart(ProcessId process, Cause cause);
+  // All that are left of the node's last block.
+  void depart_block(NodeId node, Cause cause);
   // The open change may call for an epoch.
   void unsettle() { unsettled_ = true; }
   // That epoch is by choice, so it gives no rank to a spare that may be dead.

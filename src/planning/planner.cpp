@@ -23,6 +23,7 @@ class Round {
     const bool awaited = last_call || state_.has_awaited_crowd();
     take_deaths();
     take_absentees();
+    broken_blocks_.for_each([&](NodeId node) { batch_.depart_block(node, Cause::kNeighbour); });
     // An operator's word may be about the very nodes whose attaches wait.
     const bool ordered = state_.inbox.size(Urgency::kUrgent) != 0;
     if (!ordered && (bulk || awaited || lacks_spares())) take_comings_and_goings();
@@ -59,8 +60,14 @@ class Round {
 
   void take_deaths() {
     for (const auto& [process, cause] : std::exchange(state_.deaths, {})) {
-      if (!directory_.ended()) batch_.depart(process, cause);
+      if (!directory_.ended()) evict(process, cause);
     }
+  }
+
+  void evict(ProcessId process, Cause cause) {
+    const std::optional<ProcessRecord> record = directory_.process(process);
+    if (record && directory_.is_in_block(process)) broken_blocks_.set(record->node);
+    batch_.depart(process, cause);
   }
 
   // A meeting that is about to be superseded by other deaths is not judged.
@@ -72,7 +79,7 @@ class Round {
     };
     const Meetings::Overdue overdue = state_.meetings.take_overdue(moment_.now, is_held_up);
     if (directory_.ended()) return;
-    for (const ProcessId process : overdue.absent) batch_.depart(process, Cause::kMissedMeeting);
+    for (const ProcessId process : overdue.absent) evict(process, Cause::kMissedMeeting);
     for (const SetName& set : overdue.unheard) state_.renewals.try_emplace(set);
   }
 
@@ -117,6 +124,7 @@ class Round {
   const Directory& directory_;
   const Planner::Moment& moment_;
   OpenBatch batch_;
+  Bitmap broken_blocks_;
 };
 
 }  // namespace

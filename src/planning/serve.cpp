@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "directory/family.hpp"
 #include "directory/wholeness.hpp"
 #include "planning/drain.hpp"
 #include "planning/publish.hpp"
@@ -25,7 +26,9 @@ class Server {
       return std::visit([&](const auto& action) { return carry_out(request, action); },
                         request.action);
     });
-    if (done && std::holds_alternative<Attach>(request.action)) return;
+    const bool answered = std::holds_alternative<Attach>(request.action) ||
+                          std::holds_alternative<Reserve>(request.action);
+    if (done && answered) return;
     Outcome outcome{request.id};
     if (!done) outcome = {request.id, done.error().status, done.error().message};
     Change answer{.outcomes = {std::move(outcome)}};
@@ -64,7 +67,10 @@ class Server {
     return fail(PSET_SUPERSEDED, "{} is no longer current", to_string(set));
   }
 
-  Result<> carry_out(const Request& request, const Attach& attach) {
+  Result<> carry_out(const Request& request, Attach attach) {
+    if (directory_.blocks().holds(request.node, attach.label)) {
+      attach.family = family_named(kBlocksFamily);
+    }
     return state_.startup.admit(request, attach).map([&](const Attached& attached) {
       batch_.depart(attach.previous, Cause::kRejoined);
       batch_.writer().add({.attached = {attached},
@@ -210,6 +216,31 @@ class Server {
   Result<> carry_out(const Request& request, const Surrender& surrender) {
     batch_.writer().add(
         {.surrendered = Surrender{surrender.after, surrender.through, request.node}});
+    return {};
+  }
+
+  Result<> carry_out(const Request& request, const Reserve& reserve) {
+    if (request.node.value >= kMaxNodes || reserve.report.size() > kMaxReasonBytes) {
+      return fail(PSET_BAD_ARGUMENT, "a block needs a node, and a report of {} bytes at most",
+                  kMaxReasonBytes);
+    }
+    batch_.depart_block(request.node, Cause::kCrashed);
+    // Or else spares would wait for the layout's startup_limit.
+    Runs missing;
+    for (const uint32_t rank : directory_.blocks().numbers_on(request.node)) {
+      if (rank < directory_.layout_ranks() && directory_.processes().is_unused(id_of_rank(rank))) {
+        append(missing, id_of_rank(rank).value);
+      }
+    }
+    if (!missing.empty()) {
+      batch_.writer().add({.departed = {{std::move(missing), Cause::kNeverCame}}});
+      batch_.unsettle();
+    }
+    const Block block{request.node,
+                      directory_.blocks().choose(reserve.ranks, directory_.processes(),
+                                                 directory_.layout_ranks()),
+                      reserve.report};
+    batch_.writer().add({.outcomes = {{.request = request.id, .block = block}}});
     return {};
   }
 

@@ -20,6 +20,8 @@ void SparePicker::take_stock() {
   for (const ProcessId id : pool_) {
     const NodeId node = node_of(id);
     if (barred_.test(node)) continue;
+    // Used as they came, a block's ranks would make a version each, and be split among places.
+    if (directory_.blocks().is_starting(node) && directory_.is_in_block(id)) continue;
     if (node.value >= spares_on_.size()) spares_on_.resize(node.value + 1);
     ++spares_on_[node.value];
     kinds_[kind_of(directory_, id)].push_back(id);

@@ -43,8 +43,7 @@ Result<Attached> Startup::admit(const Request& request, const Attach& attach) co
   const ProcessId kept = id_of_rank(attach.label.rank);
   const bool in_layout = attach.label.launch == 0 && attach.label.rank < directory_.layout_ranks();
   if (in_layout && !attach.spare && attach.previous == ProcessId() && processes.is_unused(kept)) {
-    const bool idle_slot =
-        !listed_.contains(kept) && attach.family == family_named(kLaunchersFamily);
+    const bool idle_slot = !listed_.contains(kept) && is_launched(attach.family);
     return Attached{request.id,   kept,           request.node,
                     attach.label, attach.contact, spares_.contains(kept) || idle_slot};
   }

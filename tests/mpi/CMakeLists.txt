@@ -12,10 +12,9 @@ target_link_libraries(fault_in_creation PRIVATE MPI::MPI_C)
 add_executable(death-after-death death_after_death.c fault_in_creation.c)
 target_link_libraries(death-after-death PRIVATE pset::mpi m)
 
-add_library(deaf_mpirun MODULE deaf_mpirun.c)
 add_library(strict_pmix MODULE strict_pmix.c)
 
-foreach(program aborts corners derived edges long-messages partitions waits)
+foreach(program aborts corners derived diskless edges long-messages partitions waits)
   string(REPLACE "-" "_" source ${program})
   add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)

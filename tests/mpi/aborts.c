@@ -4,8 +4,10 @@
  * call of pset_mpi_rebuild waits. With `exit` or `_exit` it fails in that way at the first step,
  * and with `early` before it rebuilds. After the job's end, rank 0 takes longest over its results.
  * With `all`, every rank then fails: with `open` it has not closed its handle, and with `hang` rank
- * 2 never gets past its first step. With `together`, all members abort in the first step. */
+ * 2 never gets past its first step. With `together`, all members abort in the first step. With
+ * `always` or `segv`, whoever holds the third place fails in every version. */
 #include <pset_mpi.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -64,6 +66,10 @@ int main(int argc, char** argv) {
   pset_result met;
   while (rebuild(mpi, strcmp(argv[1], "poll") == 0 ? 0 : PSET_FOREVER, &all, &met) == PSET_OK) {
     abort_if(argv[1], "step");
+    if (pset_set_rank(met.set, pset_id(me)) == 2) {
+      if (strcmp(argv[1], "always") == 0) return 7;
+      if (strcmp(argv[1], "segv") == 0) raise(SIGSEGV);
+    }
     if (strcmp(argv[1], "close") == 0 && pset_set_rank(met.set, pset_id(me)) == 2) {
       pset_mpi_close(mpi);
       MPI_Abort(MPI_COMM_WORLD, 7);

@@ -69,19 +69,21 @@ class Node:
     def __init__(self, job, index):
         self.index = index
         self.name = f"node{index}"
+        self.address = address_of(index)
         self.alive = True
+        self.retired = False
         self._bridge = job.bridge
-        self._cable = f"{job.bridge}n{index}"
+        self._cable = f"cable{next(_numbers)}"
         self._machine = subprocess.Popen(
             ["unshare", "--net", "--uts", "--ipc", "--pid", "--mount-proc", "--kill-child",
-             "sh", "-ec", BOOT, self.name, address_of(index), job.folder,
-             "--slots", str(SLOTS), *job.words],
+             "sh", "-ec", BOOT, self.name, self.address, job.folder,
+             "--slots", str(job.slots), *job.words],
             env=os.environ | SETTINGS, cwd=job.folder, text=True, errors="replace",
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         self._machine.stdout.readline()
         self._network = os.readlink(f"/proc/{self._machine.pid}/ns/net")
         ip("link", "add", self._cable, "up", "master", self._bridge, "type", "veth",
-           "peer", "eth0", "netns", self._machine.pid)
+           "peer", "eth0", "address", f"02:00:00:00:00:{index:02x}", "netns", self._machine.pid)
         self._machine.stdin.write("\n")
         self._machine.stdin.close()
         job.follow(self._machine.stdout)
@@ -110,8 +112,8 @@ class Node:
     def describe(self):
         return f"{self.name}: alive {self.alive}, its first process's status {self._machine.poll()}"
 
-    def signal_all(self, number):
-        for pid in self.processes():
+    def signal_all(self, number, pids=None):
+        for pid in pids or self.processes():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
@@ -143,8 +145,9 @@ class LaunchedJob(Transcript):
     def __init__(self, how="exec"):
         super().__init__()
         self._how = how
+        self.slots, self.layout = SLOTS, LAYOUT
 
-    def start(self, command, nodes, late_rank=None):
+    def start(self, command, nodes, late_rank=None, flags=(), init=()):
         """The first world's `late_rank` does not begin until release_late_rank()."""
         self.bridge = f"job{next(_numbers)}"
         ip("link", "add", self.bridge, "up", "type", "bridge")
@@ -154,15 +157,15 @@ class LaunchedJob(Transcript):
                   "until [ -e released ]; do sleep 0.01; done; "
                   f"LD_PRELOAD=$LD_PRELOAD:{doze} "
                   + STARTS[self._how].format(shlex.join(map(str, command))))
-        self.words = (["--program", f"coupled={script}"] if self._how == "program"
-                      else ["--", "sh", "-c", script])
+        self.words = [*flags, *(["--program", f"coupled={script}"] if self._how == "program"
+                                else ["--", "sh", "-c", script])]
         (self.folder / "hosts").write_text(
             "".join(f"{address_of(index)} rack{index // RACK_SIZE}\n" for index in range(nodes)))
         self.nodes = []
         for _ in range(nodes):
             self.add_node()
         eventually(lambda: "waiting" in self.pset("status").stdout, "the first daemon answers")
-        self.ask("init", "--layout", LAYOUT)
+        self.ask("init", "--layout", self.layout, *init)
         return self
 
     def add_node(self):
@@ -170,17 +173,22 @@ class LaunchedJob(Transcript):
         self.callback(node.power_off)
         return node
 
+    def reboot(self, old):
+        old.power_off()
+        self.nodes[old.index] = Node(self, old.index)
+        self.callback(self.nodes[old.index].power_off)
+
     def release_late_rank(self):
         (self.folder / "released").touch()
 
-    def pset(self, command, *arguments):
-        """Runs on the first node that lives."""
-        node = next(node for node in self.nodes if node.alive)
+    def pset(self, command, *arguments, node=None):
+        """Runs on the first node that lives, by default."""
+        node = node or next(node for node in self.nodes if node.alive)
         return subprocess.run([BIN / "pset", command, "--dir", self.folder / node.name,
                                *map(str, arguments)], capture_output=True, text=True)
 
-    def ask(self, *command):
-        answer = self.pset(*command, "--json")
+    def ask(self, *command, node=None):
+        answer = self.pset(*command, "--json", node=node)
         if answer.returncode != 0:
             raise Failed(f"pset {command[0]}: {answer.stdout}{answer.stderr}")
         return json.loads(answer.stdout)

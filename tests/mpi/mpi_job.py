@@ -1,20 +1,21 @@
-"""A program under real mpirun, on three local daemons, and a verdict from its ranks' own output."""
+"""A program of the MPI library under launchers on one machine, and a verdict from its own output."""
 
 import contextlib
+import json
 import os
 import re
 import shlex
 import signal
-import struct
 import subprocess
 import time
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
+from launched_job import eventually
 from transcript import BIN, PATIENCE_S, ROOT, Failed, Transcript
 
-MPIRUN = Path(os.environ.get("PSET_MPIRUN", ROOT / ".deps/mpi/bin/mpirun"))
+OPEN_MPI = Path(os.environ.get("PSET_OPEN_MPI", ROOT / ".deps/mpi"))
 LAYOUT = ROOT / "examples/tidewater-mpi/layout.toml"
 SMALL_LAYOUT = ROOT / "tests/mpi/small.toml"
 SMALL_MEMBERS = 6
@@ -29,45 +30,42 @@ SETTINGS = {
     "OMPI_MCA_mpi_yield_when_idle": "1",
     "OMPI_MCA_threads_pthreads_yield_strategy": "nanosleep",
     "OMPI_MCA_threads_pthreads_nanosleep_time": "1000000",
-    "OMPI_MCA_btl": "self,sm",
+    "OMPI_MCA_btl": "self,sm,tcp",
     "OMPI_MCA_btl_tcp_if_include": "lo",
     "OMPI_MCA_osc": "^ucx",
     "OMPI_MCA_coll": "^ucc,han",
-    "OMPI_ALLOW_RUN_AS_ROOT": "1",
-    "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
 }
-
-
-class BrokenQueue(Failed):
-    """A kill has fallen amid a write to shared memory, which is a known issue."""
 
 
 class MpiJob(Transcript):
     """Leaving its `with` block stops whatever is left of the job."""
 
-    def start(self, program, ranks, layout=LAYOUT, init=(), faults=None, ft="ulfm", deaf=False,
-              tcp=False):
-        """`faults` maps ranks to the FAULT of fault_in_creation.c. `deaf` is deaf_mpirun.c."""
-        self.pset("up", "--nodes", "3", "--layout", layout, *init).check_returncode()
+    def start(self, program, ranks, layout=LAYOUT, init=(), faults=None, tcp=False, slots=2,
+              flags=()):
+        """`ranks` are rounded up to whole nodes, whose ranks share memory unless `tcp` is set.
+        `faults` maps ranks to the FAULT of fault_in_creation.c."""
+        self.slots, nodes = slots, -(-ranks // slots)
+        self.ranks = nodes * slots
+        self.pset("up", "--nodes", str(max(nodes, 3)), "--layout", layout, *init).check_returncode()
         self.callback(self.pset, "down")
         preload = shlex.quote(str(BIN.parent / "lib/libfault_in_creation.so"))
-        cases = "".join(f"{rank}) export FAULT='{fault}' LD_PRELOAD={preload};; "
+        cases = "".join(f"{rank}) export FAULT='{fault}' LD_PRELOAD=$LD_PRELOAD:{preload};; "
                         for rank, fault in (faults or {}).items())
-        if deaf:
-            preload = shlex.quote(str(BIN.parent / "lib/libdeaf_mpirun.so"))
-            cases += f"*) export LD_PRELOAD={preload};;"
-        wrapper = (f"r=$OMPI_COMM_WORLD_RANK; case $r in {cases} esac; echo rank $r: pid $$; "
-                   'PSET_DIR=$0/node$((r % 3)) exec "$@"')
-        files = {"TMPDIR": str(self.folder), "OMPI_MCA_btl_sm_backing_directory": str(self.folder)}
+        wrapper = (f"r=$PSET_WORLD_RANK; case $r in {cases} esac; "
+                   'echo rank $r: pid $$ under $PPID; exec "$@"')
+        model = [word for word in program if isinstance(word, Path) and word.is_file()][-1]
         transport = {"OMPI_MCA_btl": "self,tcp"} if tcp else {}
-        self.mpirun = subprocess.Popen(
-            [MPIRUN, "--with-ft", ft, "--oversubscribe", "--bind-to", "none", "-n", str(ranks),
-             "sh", "-c", wrapper, self.folder / "state", *map(str, program)],
-            env=SETTINGS | os.environ | files | transport, cwd=self.folder, text=True,
-            errors="replace", stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT)
-        self.follow(self.mpirun.stdout)
-        self.callback(self._stop)
+        self.launchers = [subprocess.Popen(
+            [BIN / "pset", "launch", "--dir", self.folder / f"state/node{node}",
+             "--slots", str(slots), "--wrapped", model, *flags,
+             "--", "sh", "-c", wrapper, "sh", *map(str, program)],
+            env=SETTINGS | os.environ | transport, cwd=self.folder, text=True, errors="replace",
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            start_new_session=True) for node in range(nodes)]
+        for launcher in self.launchers:
+            self.follow(launcher.stdout)
+            self.callback(launcher.wait)
+            self.callback(launcher.kill)
         return self
 
     def pset(self, command, *arguments):
@@ -86,29 +84,29 @@ class MpiJob(Transcript):
                    for (before, _), (when, what) in pairwise(timed))
 
     def send(self, rank, number):
-        """Signals a rank, unless it has gone."""
-        pid = int(self.await_lines(rf"^rank {rank}: pid (\d+)")[0][1])
-        with contextlib.suppress(ProcessLookupError):
-            if self._is_running(pid):
-                os.kill(pid, number)
+        """Signals a rank, unless it has gone: its pid may be another's by now."""
+        pid, warden = self.await_lines(rf"^rank {rank}: pid (\d+) under (\d+)")[0].groups()
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if f"\nPPid:\t{warden}\n" in Path(f"/proc/{pid}/status").read_text():
+                os.kill(int(pid), number)
+
+    def block_of(self, rank):
+        """The ranks that were started with this one, on its node."""
+        warden = self.await_lines(rf"^rank {rank}: pid \d+ under (\d+)")[0][1]
+        return {int(match[1]) for match in self.find(rf"^rank (\d+): pid \d+ under {warden}$")}
+
+    def await_spares(self):
+        """Until the ranks that a launcher has started anew have attached."""
+        eventually(lambda: json.loads(self.pset("status", "--json").stdout)["processes"]
+                   == self.ranks, "every slot has a process")
 
     def await_exit(self):
+        """The one status of all launchers."""
         if not self.await_last_line(PATIENCE_S):
-            raise Failed("mpirun did not exit")
-
-    def _is_running(self, pid):
-        """The pid of a rank that has gone may be another's by now."""
-        try:
-            status = Path(f"/proc/{pid}/status").read_text()
-        except (FileNotFoundError, ProcessLookupError):
-            return False
-        return f"\nPPid:\t{self.mpirun.pid}\n" in status and "\nState:\tZ" not in status
-
-    def _stop(self):
-        for started in self.find(r"^rank (\d+): pid"):
-            self.send(started[1], signal.SIGKILL)
-        self.mpirun.kill()
-        self.mpirun.wait()
+            raise Failed("a launcher did not exit")
+        if len(statuses := {launcher.wait() for launcher in self.launchers}) != 1:
+            raise Failed(f"the launchers exited with {statuses}")
+        return statuses.pop()
 
 
 class Tidewater(MpiJob):
@@ -116,9 +114,8 @@ class Tidewater(MpiJob):
 
     def launch(self, steps, step_ms=50, spares=4, program=BIN / "tidewater-mpi", checkpoints=None,
                **options):
-        self.ranks = len(ROLES) + spares
         folder = checkpoints or self.folder
-        return self.start([program, folder, steps, step_ms], self.ranks, **options)
+        return self.start([program, folder, steps, step_ms], len(ROLES) + spares, slots=4, **options)
 
     def strike(self, number, dice):
         """Signals a random member soon after the next checkpoint, and waits until all have rebuilt.
@@ -134,12 +131,16 @@ class Tidewater(MpiJob):
         return victim, struck
 
     def verdict(self, victims=()):
-        """The one result that every role printed. No other rank may have died or been evicted."""
-        self.await_lines("the job has ended", self.ranks - len(victims))
-        self.await_exit()
+        """The one result that every role printed. Only the victims' nodes may have lost ranks."""
+        if status := self.await_exit():
+            raise Failed(f"the launchers exited with {status}")
         stayed = {int(match[1]) for match in self.find(r"^rank (\d+): the job has ended")}
-        if (lost := set(range(self.ranks)) - stayed) != {*victims}:
-            raise Failed(f"ranks {lost} dropped out, and not {victims}")
+        worked = {int(match[1]) for match in self.find(r"^rank (\d+): \S+ in coupled@")}
+        doomed = set().union(*map(self.block_of, victims))
+        if (lost := (set(range(self.ranks)) | worked) - stayed) != doomed:
+            raise Failed(f"ranks {lost} dropped out, and not {doomed}")
+        if len(self.find(r"^rank \d+: pid")) > self.ranks + len(doomed):
+            raise Failed("spares dropped out")
         results = {match.groups() for match in self.find(r": (\S+) has the result (\S+)")}
         values = {value for _, value in results}
         if {role for role, _ in results} != {*ROLES} or len(values) != 1:
@@ -173,7 +174,7 @@ def death_in_creation(job, steps, dice, call=None):
 
 def death_after_death(job, deaths, dice):
     """Many deaths in creations in one job, each followed by a creation that must succeed."""
-    job.start([BIN / "death-after-death", deaths, dice.randrange(10 ** 6)], len(ROLES) + deaths)
+    job.start([BIN / "death-after-death", deaths, dice.randrange(10 ** 6)], len(ROLES) + 4, slots=4)
     for done in range(deaths + 1):
         job.await_lines(f"^round {done} is done")
     job.await_exit()
@@ -181,30 +182,20 @@ def death_after_death(job, deaths, dice):
         raise Failed(f"{crashes} ranks crashed, and not {deaths}")
 
 
-def has_broken_queue(segment):
-    """A rank's segment begins with its queue, which then has a tail and no head."""
-    empty = -2
-    head, tail = struct.unpack("qq", os.pread(segment.fileno(), 16, 0))
-    return head == empty and tail != empty
+def start_for_kills(job, program, members=SMALL_MEMBERS, layout=SMALL_LAYOUT, tcp=False):
+    """With a spare node. These programs make no progress that would excuse their crashes."""
+    job.start(program, members + 2, layout, tcp=tcp, flags=["--max-crashes", "1000"])
 
 
 def kill_in_each_version(job, kills, dice, members=SMALL_MEMBERS):
-    """For a program of small.toml whose ranks say what they hold, and what is WRONG."""
-    segments = {}  # by rank, and open, since that of a rank which kills itself is removed
+    """For a program whose ranks say what they hold, and what is WRONG."""
     for done in range(kills + 1):
-        try:
-            holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$",
-                                      members, unless="WRONG")
-        except Failed as failure:
-            if job.find("WRONG|Signal:") or not any(map(has_broken_queue, segments.values())):
-                raise
-            raise BrokenQueue(f"{failure}, and a queue in shared memory is broken") from failure
-        segments = segments or {path.suffix[1:]: job.enter_context(path.open("rb"))
-                                for path in job.folder.glob("sm_segment.*")}
+        holders = job.await_lines(rf"^rank (\d+): holds (\d+) in coupled@{done + 1}$", members,
+                                  unless="WRONG")
+        job.await_spares()
         time.sleep(dice.uniform(0, 0.1))
-        if done < kills:  # by turns, since a rank that crashes too often stays vacant
+        if done < kills:
             victim, = (match[1] for match in holders if int(match[2]) == done % members)
-            segments.pop(victim, None)  # a kill amid a read leaves it so too, and harms nobody
             job.send(victim, signal.SIGKILL)
     if wrong := job.find("WRONG"):
         raise Failed(wrong[0].string)
@@ -212,13 +203,13 @@ def kill_in_each_version(job, kills, dice, members=SMALL_MEMBERS):
 
 def faults_on_derived(job, kills, dice, mode="churn"):
     """One kill for each way in which derived.c makes its communicator."""
-    job.start([BIN / "mpi-derived", mode], SMALL_MEMBERS + kills, SMALL_LAYOUT)
+    start_for_kills(job, [BIN / "mpi-derived", mode])
     kill_in_each_version(job, kills, dice)
 
 
 def versions_on_derived(job, versions, dice, mode):
     """New versions with the same members, which come quicker than deaths."""
-    job.start([BIN / "mpi-derived", mode], SMALL_MEMBERS, SMALL_LAYOUT)
+    job.start([BIN / "mpi-derived", mode], SMALL_MEMBERS, SMALL_LAYOUT, slots=SMALL_MEMBERS)
     for version in range(1, versions + 1):
         job.await_lines(rf"holds \d+ in coupled@{version}$", SMALL_MEMBERS, "WRONG|Signal:|^pset:")
         time.sleep(dice.uniform(0, 0.02))
@@ -228,18 +219,17 @@ def versions_on_derived(job, versions, dice, mode):
 
 def faults_in_long_messages(job, kills, dice, tcp=True, wait=()):
     """One kill for each call of long_messages.c, on its kinds of communicator by turns."""
-    job.start([BIN / "mpi-long-messages", dice.randrange(1000), *wait], SMALL_MEMBERS + kills,
-              SMALL_LAYOUT, tcp=tcp)
+    start_for_kills(job, [BIN / "mpi-long-messages", dice.randrange(1000), *wait], tcp=tcp)
     kill_in_each_version(job, kills, dice)
 
 
 def faults_in_wide_messages(job, kills, dice):
     """The same with ten ranks."""
-    job.start([BIN / "mpi-wide-messages", dice.randrange(1000)], WIDE_MEMBERS + kills, WIDE_LAYOUT,
-              tcp=True)
+    start_for_kills(job, [BIN / "mpi-wide-messages", dice.randrange(1000)], WIDE_MEMBERS,
+                    WIDE_LAYOUT, tcp=True)
     kill_in_each_version(job, kills, dice, WIDE_MEMBERS)
 
 
 def faults_in_partitions(job, kills, dice):
-    job.start([BIN / "mpi-partitions"], SMALL_MEMBERS + kills, SMALL_LAYOUT)
+    start_for_kills(job, [BIN / "mpi-partitions"])
     kill_in_each_version(job, kills, dice)

@@ -1,4 +1,4 @@
-/* Preloaded into a rank, this says when it asks PMIx for what slows mpirun down, or can crash. */
+/* Preloaded into a rank, this says when it asks PMIx for a group, which pset does not serve. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdio.h>
@@ -8,7 +8,7 @@ typedef int Construct(const char*, const void*, size_t, const void*, size_t, voi
 int PMIx_Group_construct(const char* name, const void* members, size_t member_count,
                          const void* directives, size_t count, void* results,
                          size_t* result_count) {
-  puts(count > 1 ? "PMIx: WRONG: mpirun keeps a value" : "PMIx: a group");
+  puts(count > 1 ? "PMIx: WRONG: the server keeps a value" : "PMIx: a group");
   Construct* const construct = (Construct*)dlsym(RTLD_NEXT, __func__);
   return construct(name, members, member_count, directives, count, results, result_count);
 }

@@ -1,4 +1,4 @@
-"""What jobs under mpirun and under `pset launch` share: a folder, and output to wait for."""
+"""What the rigs' jobs share: a folder, and output to wait for."""
 
 import contextlib
 import os
@@ -56,7 +56,7 @@ class Transcript(contextlib.ExitStack):
         with output:
             for line in output:
                 with self._news:
-                    self.lines.append(line.strip("\0").rstrip())  # mpirun's notices end in a NUL
+                    self.lines.append(line.rstrip())
                     self._news.notify_all()
         with self._news:
             self._open_outputs -= 1

@@ -102,6 +102,10 @@ int launch(const Context& context, const LaunchOptions& options) {
   if (options.supervised) plan.shared_cores = core_count();
   const std::filesystem::path helper = program_beside_us("pset-pmix");
   if (exists(helper)) plan.pmix_helper = helper;
+  if (plan.in_place && plan.pmix_helper.empty()) {
+    throw Failure(PSET_BAD_ARGUMENT, "a program that is linked to the MPI library needs {}",
+                  helper.string());
+  }
   const std::filesystem::path mend = program_beside_us("pset-preload.so");
   if (exists(mend)) plan.preload = mend;
   plan.policy.grace = options.grace;

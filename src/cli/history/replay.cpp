@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/words.hpp"
+#include "launch/in_place_machine.hpp"
 
 namespace pset::cli {
 namespace {
@@ -36,6 +37,8 @@ const char* word_for(Cause cause) {
       return "went with the node's reboot";
     case Cause::kMissedMeeting:
       return "did not come to a meeting in time";
+    case Cause::kNeighbour:
+      return "went with a rank of the same node";
   }
   return "departed";
 }
@@ -296,6 +299,13 @@ std::vector<Event> Replay::explain(const Change& change) const {
         {.kind = kind, .why = std::move(why), .by = std::move(by), .nodes = std::move(nodes)});
   };
   if (!change.attached.empty()) note(EventKind::kAttach, explain_attachments(change), kCoordinator);
+  for (const Outcome& outcome : change.outcomes) {
+    const auto failure =
+        outcome.block ? launch::BlockFailure::before(*outcome.block) : std::nullopt;
+    if (!failure) continue;
+    note(EventKind::kControl, "its ranks started anew, since " + failure->describe(), kLauncher);
+    events.back().nodes.set(outcome.block->node);
+  }
   if (change.hold) {
     note(EventKind::kControl, change.hold->held ? "evictions held" : "evictions resumed",
          kOperator);

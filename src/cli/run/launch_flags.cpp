@@ -11,6 +11,7 @@
 #include "cli/words.hpp"
 #include "launch/environment.hpp"
 #include "launch/input_source.hpp"
+#include "launch/library_note.hpp"
 #include "launch/process.hpp"
 
 namespace pset::cli {
@@ -56,6 +57,10 @@ void check_programs(const launch::Plan& plan, const RanksBySet& sets) {
                 format_ranges(to_runs(std::vector(left.begin(), left.end()))));
 }
 
+bool is_linked_to_library(const launch::Program& program) {
+  return launch::find_program(program.file).map(launch::has_library_note).value_or(false);
+}
+
 launch::Program parse_program(const std::string& text) {
   const size_t mark = text.find('=');
   if (mark == std::string::npos || text.find_first_not_of(' ', mark + 1) == std::string::npos) {
@@ -86,6 +91,8 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
       app.add_option("--program", programs, "A shell command for one set's ranks; may be repeated")
           ->type_name("SET=COMMAND")
           ->allow_extra_args(false),
+      app.add_option("--wrapped", wrapped, "The MPI program, if a script or a tool starts it")
+          ->type_name("FILE"),
       app.add_flag("--label", label, "Begin each line of output with its rank"),
       app.add_option("--max-crashes", max_crashes, "Crashes without progress that end the job")
           ->check(CLI::Range(1U, 1'000'000U))
@@ -105,6 +112,7 @@ std::vector<std::string> LaunchFlags::words() const {
   for (const std::string& program : programs) words.push_back("--program=" + program);
   words.push_back("--linger=" + format_duration(linger));
   if (warn_wrapper) words.emplace_back("--warn-wrapper");
+  if (!wrapped.empty()) words.push_back("--wrapped=" + wrapped);
   if (label) words.emplace_back("--label");
   return words;
 }
@@ -124,6 +132,14 @@ std::vector<launch::Program> LaunchFlags::all_programs(
     all.push_back({"", program, program[0]});
   }
   if (all.empty()) throw Failure(PSET_BAD_ARGUMENT, "give a program after --, or --program");
+  for (launch::Program& one : all) {
+    if (!wrapped.empty()) one.file = must(launch::find_program(wrapped));
+  }
+  if (all.size() > 1 && std::ranges::any_of(all, is_linked_to_library)) {
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "the MPI library needs one program for all ranks, since a spare starts before it "
+                  "has a set");
+  }
   return all;
 }
 
@@ -139,6 +155,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .init_limit = init_limit,
                     .linger = linger,
                     .warn_wrapper = warn_wrapper};
+  plan.in_place = is_linked_to_library(plan.programs[0]);
   must(check_name(plan.set));
   for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);
   check_programs(plan, sets);

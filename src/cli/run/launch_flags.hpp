@@ -14,6 +14,7 @@ struct LaunchFlags {
   uint32_t slots = 0;  // 0 for the command's default
   std::string set;
   std::vector<std::string> programs;  // SET=COMMAND
+  std::string wrapped;
   bool label = false;
   uint32_t max_crashes = launch::Policy().max_crashes;
   Duration init_limit = launch::Plan().init_limit;

@@ -2,7 +2,6 @@
 // launch` starts it, talks to it on its standard input, and kills it.
 #include <hwloc.h>
 #include <pmix_server.h>
-#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -12,6 +11,7 @@
 
 #include "base/overloaded.hpp"
 #include "launch/connection.hpp"
+#include "launch/pmix/in_place_server.hpp"
 #include "launch/pmix/info_list.hpp"
 #include "launch/pmix/registration.hpp"
 #include "launch/process.hpp"
@@ -32,8 +32,8 @@ struct Shared {
   std::atomic<bool> library_failed = false;
   std::atomic<bool> disconnected = false;
   std::deque<OpenFence> fences;
-  std::vector<std::pair<pmix_op_cbfunc_t, void*>> logged;   // and not yet answered
-  Descriptor bell{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};  // for those
+  TaskQueue tasks;
+  std::optional<InPlaceServer> in_place;  // made before any rank has started
 };
 
 Shared& shared() {
@@ -75,25 +75,19 @@ void on_log(const pmix_proc_t* /*process*/, const pmix_info_t* data, size_t coun
     print_line(text);
   }
   // libpmix holds a lock that the answer takes, so that comes from our own thread.
-  const std::lock_guard lock(shared().mutex);
-  if (done) shared().logged.emplace_back(done, context);
-  eventfd_write(shared().bell.get(), 1);
-}
-
-void answer_logs() {
-  std::unique_lock lock(shared().mutex);
-  eventfd_t rings = 0;
-  eventfd_read(shared().bell.get(), &rings);
-  const auto logged = std::exchange(shared().logged, {});
-  lock.unlock();
-  for (const auto& [done, context] : logged) done(PMIX_SUCCESS, context);
+  if (done) shared().tasks.add([=] { done(PMIX_SUCCESS, context); });
 }
 
 // It is never answered, so the rank stays alive, and its peers calm, until the launcher kills it.
+// But the MPI library has ended the job itself, and its rank is to exit.
 pmix_status_t on_abort(const pmix_proc_t* process, void* /*object*/, int status,
                        const char* message, pmix_proc_t* /*victims*/, size_t /*count*/,
-                       pmix_op_cbfunc_t /*done*/, void* /*context*/) {
+                       pmix_op_cbfunc_t done, void* context) {
   if (message && *message && message != std::string_view("N/A")) print_line(message);
+  if (shared().in_place) {
+    shared().tasks.add([=] { done(PMIX_SUCCESS, context); });
+    return PMIX_SUCCESS;
+  }
   tell(RankAborted{process->rank, status, shared().library_failed, shared().disconnected});
   return PMIX_SUCCESS;
 }
@@ -101,6 +95,11 @@ pmix_status_t on_abort(const pmix_proc_t* process, void* /*object*/, int status,
 pmix_status_t on_fence(const pmix_proc_t* processes, size_t count, const pmix_info_t* /*info*/,
                        size_t /*info_count*/, char* bytes, size_t size, pmix_modex_cbfunc_t finish,
                        void* context) {
+  // So MPI_Init waits only for this node's ranks, and a late node can start.
+  if (shared().in_place) {
+    finish(PMIX_SUCCESS, nullptr, 0, context, nullptr, nullptr);
+    return PMIX_SUCCESS;
+  }
   {
     const std::lock_guard lock(shared().mutex);
     const bool whole = count == shared().world_size || processes[0].rank == PMIX_RANK_WILDCARD;
@@ -111,15 +110,19 @@ pmix_status_t on_fence(const pmix_proc_t* processes, size_t count, const pmix_in
   return PMIX_SUCCESS;
 }
 
+pmix_status_t on_get(const pmix_proc_t* process, const pmix_info_t* /*info*/, size_t /*count*/,
+                     pmix_modex_cbfunc_t answer, void* context) {
+  if (!shared().in_place || process->rank >= PMIX_RANK_VALID) return PMIX_ERR_NOT_FOUND;
+  shared().in_place->fetch(process->rank, answer, context);
+  return PMIX_SUCCESS;
+}
+
 void finish_fence(FenceOver& over) {
   std::unique_lock lock(shared().mutex);
   const OpenFence fence = shared().fences.front();
   shared().fences.pop_front();
   lock.unlock();
-  auto* bytes = new std::string(std::move(over.bytes));
-  fence.finish(
-      PMIX_SUCCESS, bytes->empty() ? nullptr : bytes->data(), bytes->size(), fence.context,
-      [](void* used) { delete static_cast<std::string*>(used); }, bytes);
+  hand_over(std::move(over.bytes), fence.finish, fence.context);
 }
 
 // Looking at the hardware takes longer than all else that the server does.
@@ -144,6 +147,7 @@ void start_server(const std::string& folder) {
                                      .client_finalized = on_finalized,
                                      .abort = on_abort,
                                      .fence_nb = on_fence,
+                                     .direct_modex = on_get,
                                      .log = on_log};
   const pmix_data_array_t options = InfoList()
                                         .add(PMIX_SERVER_TMPDIR, folder)
@@ -163,18 +167,24 @@ void serve(const std::string& folder, bool same_library) {
   const bool with_maps = !same_library || std::getenv("PMIX_MCA_gds") != nullptr;
   const auto begin = [&](const World& world) {
     shared().world_size = world.size();  // no rank has started yet
-    tell(register_world(world, folder, with_maps));
+    const Registered registered = register_world(world, folder, with_maps);
+    if (world.in_place) shared().in_place.emplace(world, shared().tasks);
+    tell(registered);
   };
   Connection launcher{Descriptor(dup(STDIN_FILENO))};
   while (launcher.is_open()) {
     Poller poller;
     launcher.watch(poller, [&] {
       while (std::optional<ToPmix> message = launcher.take<ToPmix>()) {
-        std::visit(Overloaded{begin, [](FenceOver& over) { finish_fence(over); }}, *message);
+        std::visit(Overloaded{begin, [](FenceOver& over) { finish_fence(over); },
+                              [](RankGone gone) { shared().in_place->note_exit(gone.rank); }},
+                   *message);
       }
     });
-    poller.add(shared().bell.get(), answer_logs);
+    shared().tasks.watch(poller);
+    if (shared().in_place) shared().in_place->watch(poller);
     poller.run(std::chrono::hours(1));
+    if (shared().in_place) shared().in_place->serve();
   }
 }
 

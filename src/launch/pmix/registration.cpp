@@ -47,21 +47,21 @@ InfoList describe(const World& world, const std::string& folder, bool with_maps)
       .add(PMIX_JOB_SIZE, world.size())
       .add(PMIX_UNIV_SIZE, world.size())
       .add(PMIX_MAX_PROCS, world.size())
-      .add(PMIX_NUM_NODES, std::ranges::max(world.nodes) + 1)
       .add(PMIX_LOCAL_SIZE, static_cast<uint32_t>(world.local.size()))
       .add(PMIX_LOCAL_PEERS, fmt::to_string(fmt::join(local_ranks(world), ",")))
       .add_rank(PMIX_LOCALLDR, world.local[0].rank)
       .add(PMIX_TMPDIR, folder)
       .add(PMIX_NSDIR, folder)
       .add_flag(PMIX_TDIR_RMCLEAN);
-  if (with_maps) add_maps(job, world);
+  if (!world.in_place) job.add(PMIX_NUM_NODES, std::ranges::max(world.nodes) + 1);
+  if (with_maps && !world.in_place) add_maps(job, world);
   uint16_t position = 0;
   for (const LocalRank& rank : world.local) {
     job.add(PMIX_PROC_DATA, InfoList()
                                 .add_rank(PMIX_RANK, rank.rank)
                                 .add(PMIX_LOCAL_RANK, position)
                                 .add(PMIX_NODE_RANK, position)
-                                .add(PMIX_NODEID, world.nodes[rank.rank])
+                                .add(PMIX_NODEID, world.node_of(rank.rank))
                                 .add(PMIX_HOSTNAME, host_name())
                                 .add(PMIX_APPNUM, rank.program));
     ++position;
@@ -70,8 +70,7 @@ InfoList describe(const World& world, const std::string& folder, bool with_maps)
 }
 
 RankSettings register_rank(const World& world, uint32_t rank) {
-  pmix_proc_t process{.rank = rank};
-  world.name().copy(process.nspace, PMIX_MAX_NSLEN);
+  const pmix_proc_t process = process_of(world, rank);
   require_success(
       PMIx_server_register_client(&process, geteuid(), getegid(), nullptr, nullptr, nullptr),
       "PMIx_server_register_client");
@@ -85,6 +84,12 @@ RankSettings register_rank(const World& world, uint32_t rank) {
 }
 
 }  // namespace
+
+pmix_proc_t process_of(const World& world, uint32_t rank) {
+  pmix_proc_t process{.rank = rank};
+  world.name().copy(process.nspace, PMIX_MAX_NSLEN);
+  return process;
+}
 
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};

@@ -1,10 +1,13 @@
 // Describing a world to libpmix.
 #pragma once
 
+#include <pmix.h>
+
 #include "launch/pmix_messages.hpp"
 
 namespace pset::launch {
 
+[[nodiscard]] pmix_proc_t process_of(const World& world, uint32_t rank);
 [[nodiscard]] std::string host_name();
 // `folder` is for the ranks' files. The maps, of which ranks each node has, cost 0.2 s and hundreds
 // of megabytes at 40,000 ranks.

@@ -1,7 +1,5 @@
-"""The MPI library under real mpirun. tests/mpi/trials runs the same faults many times."""
+"""The MPI library under the launcher. tests/mpi/trials runs the same faults many times."""
 
-import contextlib
-import json
 import os
 import random
 import signal
@@ -10,6 +8,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from pathlib import Path
 
 import pytest
 from harness import BIN, ROOT, eventually
@@ -20,19 +19,10 @@ import mpi_job  # noqa: E402
 import pset  # noqa: E402
 
 pytestmark = pytest.mark.skipif(
-    not (mpi_job.MPIRUN.exists() and (BIN / "tidewater-mpi").exists()),
+    not (BIN / "tidewater-mpi").exists(),
     reason="Open MPI 5 is missing; ./dev test installs it if micromamba is on PATH")
 
 STEPS = 200
-COUNTED_TWICE = pytest.mark.xfail(reason="mpirun counts a failed rank twice", strict=False)
-
-
-@contextlib.contextmanager
-def excusing_a_broken_queue():
-    try:
-        yield
-    except mpi_job.BrokenQueue as known:
-        pytest.xfail(str(known))
 
 
 @pytest.fixture(scope="module")
@@ -76,41 +66,27 @@ def test_senders_of_long_messages_get_away_from_a_frozen_receiver(job, expected)
     assert job.verdict([0]) == expected
 
 
-def test_senders_wait_as_long_as_their_receiver_may_be_alive(job, expected):
-    job.launch(STEPS, 10, deaf=True)
-    job.await_lines("saved step")
-    job.send(0, signal.SIGSTOP)
-    eventually(lambda: job.pset("get", "coupled@2").returncode == 0)
-    time.sleep(6)
-    assert not job.find(" in coupled@2 ")  # its answer could complete one of their later messages
-    job.send(0, signal.SIGCONT)
-    assert job.verdict([0]) == expected
-
-
-def test_senders_that_stay_stuck_are_replaced_at_the_meeting_limit(job, expected):
+@pytest.mark.parametrize("wakes", [True, False], ids=["wakes", "sleeps-on"])
+@pytest.mark.parametrize("limit", ["8s", "60s"])
+def test_senders_get_away_from_a_receiver_that_nobody_can_kill(job, expected, limit, wakes):
     layout = job.folder / "layout.toml"
-    layout.write_text(mpi_job.LAYOUT.read_text().replace('"60s"', '"8s"'))
-    job.launch(STEPS, 10, spares=16, layout=layout, deaf=True)
+    layout.write_text(mpi_job.LAYOUT.read_text().replace('"60s"', f'"{limit}"'))
+    job.launch(STEPS, 10, layout=layout, init=["--process-timeout", "2s"])
     job.await_lines("saved step")
     job.send(0, signal.SIGSTOP)
-    job.await_lines("evicted, and MPI does not let go")
-    results = job.await_lines(r"has the result (\S+)", len(mpi_job.ROLES))
-    assert {match[1] for match in results} == {expected}
-
-
-def test_senders_that_stay_stuck_make_way_for_spares(job, expected):
-    job.launch(STEPS, 10, spares=16, deaf=True)
-    job.await_lines("saved step")
-    job.send(0, signal.SIGSTOP)
-    job.await_lines("makes way for a spare", unless="was evicted, and MPI")
-    results = job.await_lines(r"has the result (\S+)", len(mpi_job.ROLES))
-    assert {match[1] for match in results} == {expected}
+    job.launchers[0].send_signal(signal.SIGSTOP)
+    job.await_lines(" in coupled@2 ", len(mpi_job.ROLES))
+    for rank in job.block_of(0) if wakes else []:  # their answers must complete no later message
+        job.send(rank, signal.SIGCONT)
+    job.await_lines("has the result", len(mpi_job.ROLES))
+    job.launchers[0].send_signal(signal.SIGCONT)
+    assert job.verdict([0]) == expected
 
 
 @pytest.mark.parametrize("kind", ["freed", "get_status", "isendrecv", "dist_graph", "issend",
                                   "precv", "waitsome", "late"])
 def test_every_kind_of_wait_fails_at_a_new_version(job, kind):
-    start_one_loop(job, kind, program=BIN / "mpi-waits", tcp=kind == "issend")
+    start_one_loop(job, kind, program=BIN / "mpi-waits", tcp=kind == "issend", slots=6)
     job.await_lines("rebuilt", 6, unless="succeeded|makes way|WRONG")
     assert job.find("failed")
 
@@ -122,37 +98,42 @@ def test_a_rank_may_go_on_with_a_second_handle(job):
     job.await_lines("went on", 4, unless="makes way")
 
 
-def test_a_death_before_mpi_has_started_ends_the_job_for_a_requeue(job):
-    # It dies once another rank has got as far as MPI_Init's shared memory.
-    last_dies = '''[ $OMPI_COMM_WORLD_RANK != 6 ] && exec "$@"
-                   until ls sm_segment* >/dev/null 2>&1; do sleep 0.1; done; kill -9 $$'''
-    start_one_loop(job, "-c", last_dies, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
-    assert job.pset("wait", "--timeout", "60s").returncode == 75
+def start_behind(job, script, how="never", **options):
+    """aborts.c behind a wrapper."""
+    start_one_loop(job, "-c", script, "sh", BIN / "mpi-aborts", how, program="sh", **options)
 
 
-def test_an_exit_before_mpi_has_started_ends_the_job_too(job):
-    last_exits = '[ $OMPI_COMM_WORLD_RANK != 6 ] && exec "$@"; exit 1'
-    start_one_loop(job, "-c", last_exits, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
-    assert job.pset("wait", "--timeout", "15s").returncode == 75
+@pytest.mark.parametrize("rank", [1, 6], ids=["member", "spare"])
+@pytest.mark.parametrize("name", ["KILL", "STOP"])
+def test_a_rank_that_dies_or_freezes_before_mpi_has_started_is_replaced(job, name, rank):
+    # It goes once its neighbour has got as far as MPI_Init's shared memory.
+    start_behind(job, f"""[ $PSET_WORLD_RANK != {rank} ] && exec "$@"
+                          until ls $PMIX_SERVER_TMPDIR/sm_segment* >/dev/null 2>&1
+                          do sleep 0.1; done; kill -{name} $$""",
+                 ranks=rank + 1 if rank == 6 else 6, init=["--process-timeout", "2s"])
+    job.await_lines(f"replacing this node's ranks, since rank {rank} ")
+    job.await_spares()
+    job.await_lines("in coupled@", 6)
 
 
-def test_an_exit_with_0_before_mpi_has_started_ends_the_job(job):
-    first_exits = '[ $OMPI_COMM_WORLD_RANK = 6 ] && exit 0; sleep 0.5; exec "$@"'
-    start_one_loop(job, "-c", first_exits, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
-    assert job.pset("wait", "--timeout", "60s").returncode == 75
+@pytest.mark.parametrize("status, ending", [(3, 3), (0, 1)])
+def test_an_exit_before_mpi_has_started_ends_the_job(job, status, ending):
+    start_behind(job, f'[ $PSET_WORLD_RANK = 5 ] && exit {status}; sleep 0.5; exec "$@"')
+    assert job.await_exit() == job.pset("wait").returncode == ending
+
+
+def test_a_spare_node_on_which_the_program_cannot_start_leaves_the_job(job):
+    start_behind(job, '[ $PSET_WORLD_RANK -ge 6 ] && exit 127; exec "$@"', ranks=8)
+    assert job.launchers.pop().wait(60) == 127
+    job.await_lines("in coupled@1", 6)
+    job.pset("end")
+    assert job.await_exit() == 0
 
 
 def test_a_partitioned_receive_fails_at_a_new_version(job):
     start_one_loop(job, "precv", program=BIN / "mpi-waits")
     eventually(lambda: job.pset("get", "coupled@2").returncode == 0)
     eventually(lambda: job.find("failed"), 3)
-
-
-@pytest.mark.xfail(reason="it looks like a slow start")
-def test_a_freeze_before_mpi_has_started_counts_as_a_stall(job):
-    last_stops = '[ $OMPI_COMM_WORLD_RANK = 6 ] && kill -STOP $$; exec "$@"'
-    start_one_loop(job, "-c", last_stops, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=7)
-    assert job.pset("wait", "--stall", "1s", "--timeout", "5s").returncode == 75
 
 
 @pytest.mark.parametrize("how", ["exit", "early", "error", "_exit"])
@@ -163,23 +144,22 @@ def test_a_failed_rank_costs_no_other_its_results(job, how):
         job.send(4, signal.SIGKILL)
     job.await_lines("in coupled@" if how == "early" else "in coupled@[2-9]", 6)
     job.pset("end")
-    job.await_exit()
+    assert job.await_exit() == 0
     assert job.find("results written") and (how != "exit" or job.find("last words"))
 
 
-@pytest.mark.parametrize("afterwards", ["true", pytest.param("sleep 1", marks=COUNTED_TWICE)])
-def test_a_wrapper_that_passes_a_death_on_costs_no_rank_its_results(job, afterwards):
-    wrapper = f'"$@" || exit; [ $OMPI_COMM_WORLD_RANK != 0 ] || {afterwards}'
-    dies = '[ $OMPI_COMM_WORLD_RANK != 2 ] || echo victim $$; exec "$@"'
-    start_one_loop(job, "-c", wrapper + "; echo wrapped up", "sh", "sh", "-c", dies, "sh",
-                   BIN / "mpi-aborts", "never", program="sh", ranks=8)
+@pytest.mark.parametrize("afterwards", ["true", "sleep 1"])
+def test_a_death_that_a_wrapper_passes_on_costs_no_other_wrapper_its_work(job, afterwards):
+    start_behind(job, f"""sh -c '[ $PSET_WORLD_RANK != 2 ] || echo victim $$; exec "$@"' sh "$@" ||
+                          exit; [ $PSET_WORLD_RANK != 0 ] || {afterwards}; echo wrapped up""",
+                 ranks=8)
     job.await_lines("in coupled@1", 6)
     os.kill(int(job.await_lines(r"victim (\d+)")[0][1]), signal.SIGKILL)
     job.await_lines("in coupled@[2-9]", 6)
+    job.await_spares()
     job.pset("end")
-    job.await_exit()
-    assert job.find("results written")
-    assert afterwards == "true" or len(job.find("wrapped up")) == 7
+    assert job.await_exit() == 0
+    assert job.find("results written") and len(job.find("wrapped up")) == 8
 
 
 @pytest.mark.parametrize("how", ["all", "open"])
@@ -187,17 +167,16 @@ def test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status(job
     start_one_loop(job, how, program=BIN / "mpi-aborts", ranks=8)
     job.await_lines("in coupled@1", 6)
     job.pset("end")
-    job.await_exit()
-    assert job.find("results written") and job.mpirun.wait() == 7
-    assert not job.find("reported dead")
+    assert job.await_exit() == job.pset("wait").returncode == 7
+    assert job.find("results written") and not job.find("reported dead")
 
 
-@pytest.mark.parametrize("how", ["hang", "all"], ids=["evicted", "stopped-spare"])
-def test_ranks_that_fail_after_the_end_do_not_wait_for_a_frozen_rank(job, how):
-    start_one_loop(job, "-c", '"$@"; echo wrapped up', "sh", "sh", "-c",
-                   'echo $OMPI_COMM_WORLD_RANK is $$; exec "$@"', "sh", BIN / "mpi-aborts", how,
-                   program="sh", ranks=8)
+@pytest.mark.parametrize("how", ["hang", "all"], ids=["removed", "stopped-spare"])
+def test_ranks_that_fail_after_the_end_do_not_wait_for_a_frozen_one(job, how):
+    start_behind(job, """sh -c 'echo $PSET_WORLD_RANK is $$; exec "$@"' sh "$@"; echo wrapped up""",
+                 how, ranks=8)
     job.await_lines("in coupled@1", 5)
+    job.await_spares()
     if how == "hang":
         job.pset("publish", "replace", "ocean", "2", "spare").check_returncode()
         job.await_lines("in coupled@[2-9]", 6)
@@ -207,40 +186,44 @@ def test_ranks_that_fail_after_the_end_do_not_wait_for_a_frozen_rank(job, how):
     job.await_lines("wrapped up", 7)
 
 
-@pytest.mark.xfail(reason="nobody wakes it")
-def test_mpirun_exits_though_a_replaced_rank_is_still_stopped(job):
+def test_launchers_exit_though_a_replaced_rank_is_still_stopped(job):
     start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=7)
     job.await_lines("in coupled@1", 6)
+    job.await_spares()
     job.send(2, signal.SIGSTOP)
     job.pset("publish", "replace", "ocean", "2", "spare").check_returncode()
     job.await_lines("in coupled@[2-9]", 6)
     job.pset("end")
-    job.await_lines("results written")
-    job.mpirun.wait(5)
+    assert job.await_exit() == 0 and job.find("results written")
 
 
-@COUNTED_TWICE
-def test_mpirun_exits_after_all_wrappers_have_exited_with_an_error(job, monkeypatch):
-    monkeypatch.setenv("MALLOC_PERTURB_", "165")  # or its double free shows only at times
-    # Two count as four. The count fills with the fourth of the rest, and with each later one.
-    # The end of their output must reach mpirun before their exits do.
-    wrapper = '''"$@"; echo wrapped up; exec >/dev/null 2>&1
-                 until [ -e go$((OMPI_COMM_WORLD_RANK < 2)) ]; do sleep 0.1; done; exit 1'''
-    start_one_loop(job, "-c", wrapper, "sh", BIN / "mpi-aborts", "never", program="sh", ranks=8)
+def test_wrappers_that_all_exit_with_an_error_after_the_end_give_the_job_their_status(job):
+    start_behind(job, '"$@"; echo wrapped up; exit 1', ranks=8)
     job.await_lines("in coupled@1", 6)
+    job.await_spares()
     job.pset("end")
-    job.await_lines("wrapped up", 8)
-    (job.folder / "go1").touch()
-    time.sleep(1)
-    job.mpirun.send_signal(signal.SIGSTOP)  # as on busy cores, it finds the other exits at once
-    (job.folder / "go0").touch()
-    time.sleep(1)
-    job.mpirun.send_signal(signal.SIGCONT)
-    assert job.mpirun.wait(5) == 1
+    assert job.await_exit() == 1 and len(job.find("wrapped up")) == 8
+
+
+@pytest.mark.parametrize("ranks", [6, 10], ids=["no-spares", "spares"])
+@pytest.mark.parametrize("how, status", [("always", 7), ("segv", 139)])
+def test_a_program_that_always_fails_ends_the_job_with_its_own_status(job, how, status, ranks):
+    start_one_loop(job, how, program=BIN / "mpi-aborts", ranks=ranks)
+    assert job.await_exit() == status
+    ended = job.pset("wait")
+    assert ended.returncode == status
+    assert "(ocean/2, " in ended.stdout + ended.stderr
+    assert "crash number 5" in ended.stdout + ended.stderr
+
+
+def test_ranks_that_exit_with_0_are_not_started_again(job):
+    start_one_loop(job, "copy_of_self", program=BIN / "mpi-corners")
+    job.await_exit()
+    assert len(job.find("^done")) == len(job.find(r"^rank \d+: pid")) == 6
 
 
 def test_a_send_fails_if_its_receiver_exits_with_an_error(job):
-    start_one_loop(job, "gone", program=BIN / "mpi-waits")
+    start_one_loop(job, "gone", program=BIN / "mpi-waits", slots=1)  # a neighbour would go too
     job.await_lines("^failed", unless="succeeded|makes way")
 
 
@@ -250,7 +233,7 @@ def test_a_buffered_send_to_the_dead_gives_its_buffer_back(job):
 
 
 def test_a_freed_request_does_not_outlast_the_rebuild(job):
-    start_one_loop(job, "orphans", program=BIN / "mpi-waits")
+    start_one_loop(job, "orphans", program=BIN / "mpi-waits", slots=6)
     job.await_lines("untouched", unless="WRONG|makes way")
 
 
@@ -259,12 +242,12 @@ def test_a_freed_request_does_not_outlast_the_rebuild(job):
                                   "file_requests", "beside_revoked", "copy_of_self", "small_grid",
                                   "small_graph", "derives_in_free"])
 def test_a_request_or_message_that_is_left_open_harms_no_rank(job, play):
-    start_one_loop(job, play, program=BIN / "mpi-corners")
+    start_one_loop(job, play, program=BIN / "mpi-corners", slots=6)
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
 
 
 def test_a_late_send_does_not_hold_up_a_creation_that_offers_have_begun(job):
-    start_one_loop(job, "late_send", program=BIN / "mpi-corners")
+    start_one_loop(job, "late_send", program=BIN / "mpi-corners", slots=6)
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
 
 
@@ -284,15 +267,16 @@ def test_a_rank_with_a_freed_send_outlasts_a_time_without_a_quorum(job, stopped)
     job.await_lines("^done", 6, unless="WRONG|Signal:|makes way")
 
 
-@pytest.mark.xfail(reason="Open MPI's queues in shared memory don't survive a writer's death")
-def test_a_death_amid_a_write_to_shared_memory_leaves_the_receiver_able_to_rebuild(job):
-    start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=7)
+def test_a_death_amid_a_write_to_shared_memory_leaves_the_job_able_to_rebuild(job):
+    start_behind(job, 'echo $PSET_WORLD_RANK is in $PMIX_SERVER_TMPDIR; exec "$@"', ranks=7)
     job.await_lines("in coupled@1", 6)
     # A kill seldom falls between the two steps of a write, so this takes the first for rank 5: it
-    # puts a place in that rank's segment at the tail of rank 2's queue.
-    with next(job.folder.glob("sm_segment.*.2")).open("r+b") as segment:
+    # puts a place in that rank's segment at the tail of rank 4's queue.
+    job.send(5, signal.SIGSTOP)
+    folder = Path(job.find("^4 is in (.*)")[0][1])
+    with next(folder.glob("sm_segment.*.0")).open("r+b") as segment:
         segment.seek(8)
-        segment.write(struct.pack("q", 5 << 32 | 1 << 20))
+        segment.write(struct.pack("q", 1 << 32 | 1 << 20))
     job.send(5, signal.SIGKILL)
     eventually(lambda: len(job.find("in coupled@[2-9]")) >= 6, 10)
 
@@ -309,8 +293,7 @@ def test_a_collective_on_a_file_succeeds_only_with_its_data(job):
 
 
 def test_partitioned_messages_go_on_with_spares(job):
-    with excusing_a_broken_queue():
-        mpi_job.faults_in_partitions(job, 6, random.Random(1))
+    mpi_job.faults_in_partitions(job, 6, random.Random(1))
 
 
 @pytest.mark.parametrize("way", ["all", "some", "any"])
@@ -318,7 +301,7 @@ def test_a_fault_in_a_wait_for_several_requests_leaves_nothing_behind(job, way):
     mpi_job.faults_in_long_messages(job, 12, random.Random(1), wait=[way])
 
 
-def test_a_creation_leaves_mpirun_no_value_and_destructs_no_group(job):
+def test_a_creation_asks_pmix_for_no_group(job):
     start_one_loop(job, f"LD_PRELOAD={BIN.parent / 'lib/libstrict_pmix.so'}", BIN / "mpi-aborts",
                    "never", program="env")
     job.await_lines("in coupled@1", 6, unless="WRONG")
@@ -334,8 +317,7 @@ def test_a_later_job_goes_on_from_the_last_checkpoint(job, expected):
 
 @pytest.mark.parametrize("mode", ["keep", "churn", "idups"])
 def test_derived_communicators_are_interrupted_too(job, mode):
-    with excusing_a_broken_queue():
-        mpi_job.faults_on_derived(job, 8, random.Random(1), mode)
+    mpi_job.faults_on_derived(job, 8, random.Random(1), mode)
 
 
 @pytest.mark.parametrize("mode", ["split", "inter", "isend"])
@@ -346,8 +328,7 @@ def test_a_new_version_within_a_derivation_harms_no_rank(job, mode):
 @pytest.mark.parametrize("seed", [2, 3])
 @pytest.mark.parametrize("tcp", [True, False])
 def test_no_long_message_outlives_its_call_or_succeeds_with_other_data(job, tcp, seed):
-    with excusing_a_broken_queue():
-        mpi_job.faults_in_long_messages(job, 22, random.Random(seed), tcp)
+    mpi_job.faults_in_long_messages(job, 22, random.Random(seed), tcp)
 
 
 def test_a_rebuild_that_times_out_goes_on_in_the_next_call(job):
@@ -365,10 +346,9 @@ def test_an_abort_ends_the_job_with_its_code(job, when):
     job.await_exit()
 
 
-def test_mpirun_exits_after_all_ranks_have_aborted(job):
+def test_launchers_exit_with_the_code_after_all_ranks_have_aborted(job):
     start_one_loop(job, "together", program=BIN / "mpi-aborts")
-    job.await_exit()
-    assert job.mpirun.wait() == 7
+    assert job.await_exit() == 7
 
 
 def test_an_abort_after_a_fault_is_only_a_crash(job):
@@ -380,25 +360,26 @@ def test_an_abort_after_a_fault_is_only_a_crash(job):
 
 def test_an_abort_after_a_peer_has_seen_a_fault_first_is_only_a_crash(job):
     start_one_loop(job, "declined", program=BIN / "mpi-aborts", ranks=8)
-    job.await_lines("in coupled@2", 6)
+    job.await_lines("in coupled@[23]", 6)  # version 2 has vacancies if the spares are slow to start
+    assert len(job.find("as a crash")) == 1
 
 
 def test_a_spare_of_another_launch_takes_no_rank(job):
-    start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=7)
+    start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=8)
     job.await_lines("in coupled@1", 6)
-    with pset.attach(job.folder / "state/node0", launch=7, rank=0):
-        eventually(lambda: json.loads(job.pset("status", "--json").stdout)["processes"] == 8)
-        job.send(3, signal.SIGKILL)
+    job.await_spares()
+    with pset.attach(job.folder / "state/node0", launch=7, rank=0) as stranger:
+        job.launchers[1].kill()
         job.await_lines("in coupled@[23]", 6)
-        job.send(0, signal.SIGKILL)
+        job.launchers[0].kill()
         eventually(lambda: "vacant" in job.pset("get", "coupled").stdout)
+        assert stranger.id not in stranger.latest(timeout=60)["coupled"]
 
 
 def test_a_member_of_another_launch_is_waited_out(job):
     start_one_loop(job, "never", program=BIN / "mpi-aborts", ranks=7)
     job.await_lines("in coupled@1", 6)
     with pset.attach(job.folder / "state/node0", launch=7, rank=0) as stranger:
-        eventually(lambda: json.loads(job.pset("status", "--json").stdout)["processes"] == 8)
         ocean = stranger.latest(timeout=60)["ocean"]
         stranger.publish(pset.Change().add(ocean, [stranger.id]))
         stranger.rebuild("coupled", timeout=60)
@@ -440,9 +421,29 @@ def test_a_set_that_is_wider_than_the_meeting_is_named(job):
         assert job.await_lines("coupled does not lie within ocean")
 
 
-def test_mpirun_without_fault_tolerance_is_refused(job):
-    start_one_loop(job, "coupled", "ocean", ft="no")
-    assert job.await_lines("start the program with mpirun --with-ft ulfm")
+def run_one_loop(job, *words):
+    return subprocess.run(
+        [BIN / "pset", "run", "--dir", job.folder / "state", "--layout", mpi_job.SMALL_LAYOUT,
+         "--nodes", "3", *words, BIN / "one-loop-mpi", "coupled", "ocean"],
+        env=mpi_job.SETTINGS | os.environ, stdin=subprocess.DEVNULL, capture_output=True,
+        text=True, timeout=120)
+
+
+def test_pset_run_knows_a_program_of_the_library_without_a_flag(job):
+    ran = run_one_loop(job, "--mpi", "--spare-nodes", "1", "--label", "--")
+    assert (ran.returncode, ran.stderr) == (0, "")
+    assert "3: rank 3 of ocean hears 4\n" in ran.stdout
+
+
+@pytest.mark.parametrize("words", [["--mpi", "--", "env"], ["--"]], ids=["hidden", "no-launcher"])
+def test_a_program_that_is_started_in_another_way_is_told_so(job, words):
+    ran = run_one_loop(job, *words)
+    assert ran.returncode == 1 and "--wrapped" in ran.stderr and "hears" not in ran.stdout
+
+
+def test_several_programs_are_refused_since_a_spare_has_no_set(job):
+    ran = run_one_loop(job, "--mpi", "--program", "ocean=true", "--")
+    assert ran.returncode == 2 and "one program for all ranks" in ran.stderr
 
 
 @pytest.mark.parametrize("compiler, package, sources", [
@@ -458,7 +459,7 @@ def test_programs_build_against_the_installed_library(job, compiler, package, so
     libraries = next(prefix.rglob("libpset.so")).parent
     subprocess.run(
         ["sh", "-ec", 'flags=$(pkg-config --cflags --libs "$0"); exec "$@" $flags', package,
-         mpi_job.MPIRUN.with_name(compiler), *(ROOT / "examples" / source for source in sources),
+         mpi_job.OPEN_MPI / "bin" / compiler, *(ROOT / "examples" / source for source in sources),
          "-O2", "-o", program, f"-Wl,-rpath,{libraries}"], check=True, cwd=job.folder,
         env={**os.environ, "PKG_CONFIG_PATH": str(libraries / "pkgconfig"),
              "OMPI_CC": "gcc", "OMPI_FC": "gfortran"})

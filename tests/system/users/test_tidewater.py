@@ -52,7 +52,9 @@ def test_the_demo():
     assert demo.returncode == 0, demo.stdout
     for text in ["ocean@2", "was evicted, and is back as spare", "restarting coupled@"]:
         assert text in demo.stdout
-    assert demo.stdout.count("The checksums are equal.") == 2
+    has_library = (BIN / "tidewater-mpi").exists()
+    assert demo.stdout.count("The checksums are equal.") == 2 + has_library
+    assert ("survivors are the same processes" in demo.stdout) == has_library
 
 
 def test_the_checksum_sees_one_more_step(launch, tmp_path, expected):

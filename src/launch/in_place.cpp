@@ -1,0 +1,115 @@
+#include "launch/in_place.hpp"
+
+#include "base/overloaded.hpp"
+#include "client/handles.hpp"
+#include "launch/meeting.hpp"
+#include "launch/world_lease.hpp"
+#include "wire/stream.hpp"
+
+namespace pset::launch {
+namespace {
+
+// Each rank's MPI_Init costs time and memory in proportion to it.
+uint32_t declared_size(uint32_t layout_ranks) {
+  constexpr uint64_t kStartsOfEachRank = 4096;
+  return std::min<uint64_t>(std::max(layout_ranks, 16U) * kStartsOfEachRank, kMaxWorldSize);
+}
+
+}  // namespace
+
+InPlace::InPlace(const Plan& plan, std::deque<Event>& events, Output& output,
+                 SupervisorLink& supervision)
+    : Membership(plan, events),
+      output_(output),
+      supervision_(supervision),
+      machine_(plan.layout_ranks, plan.policy) {}
+
+Result<> InPlace::begin(const pset_view* /*first*/) {
+  read_log();  // from here on the observer keeps the changes
+  return {};
+}
+
+void InPlace::serve(Time now) {
+  pset_acknowledge(observer_.get());
+  serve_observer(now);
+  ask_for_block();
+  read_log();
+}
+
+Lease InPlace::lease() {
+  leased_until_ = extend_lease(leased_until_, observer_->link->read_lease());
+  read_log();  // the node keeps its lease after its ranks are put out
+  return {machine_.is_ousted() ? Time() : leased_until_};
+}
+
+// The machine turns the Confirmed into an eviction, if the log has one.
+bool InPlace::is_current(const pset_view& /*latest*/) { return true; }
+
+void InPlace::arrive(const Ending& ending) { machine_.arrive(current_time(), ending); }
+
+void InPlace::ask_for_block() {
+  if (!wants_block_) return;
+  OwnedResult result;
+  const pset_status status = advance(reserving_, result, [&](pset_request** out) {
+    return submit_start(observer_.get(), reserve_, out);
+  });
+  wants_block_ = is_passing(status);
+  if (!wants_block_ && status != PSET_OK && status != PSET_ENDED) {
+    events_.emplace_back(Unfit{pset_error_message()});
+  }
+}
+
+void InPlace::read_log() {
+  for (const Change& change : observer_->link->take_changes()) {
+    machine_.learn(current_time(), change, reserve_ ? reserve_->request.id : RequestId());
+  }
+}
+
+void InPlace::follow(const pset_view& view) {
+  read_log();
+  const SetHandle set = set_in(view, plan_.set);
+  machine_.find_seats([&](ProcessId id) -> std::optional<InPlaceMachine::Seat> {
+    const int64_t rank = set ? pset_set_rank(set.get(), id.value) : -1;
+    if (rank < 0) return std::nullopt;
+    return {{static_cast<uint32_t>(rank), places_of(view, id.value, plan_.set)}};
+  });
+}
+
+std::vector<Event> InPlace::interpret(Event event) {
+  machine_.take(std::move(event));
+  std::vector<Event> events;
+  for (InPlaceMachine::Effect& effect : machine_.take_effects()) {
+    std::visit(
+        Overloaded{
+            [&](Event& passed) { events.push_back(std::move(passed)); },
+            [&](InPlaceMachine::AskForBlock& ask) {
+              reserve_ = std::make_shared<Submission>(
+                  Reserve{{plan_.first_rank, plan_.slots}, std::move(ask.report)});
+              reserving_.reset();
+              wants_block_ = true;
+              ask_for_block();
+            },
+            [&](InPlaceMachine::StartBlock& block) { events.push_back(start(block.numbers)); },
+            [&](EndJob& job) { end_job(job.end); },
+            [&](InPlaceMachine::Loss& loss) { supervision_.note_loss(loss.end); },
+            [&](Say& say) { output_.say(say.text); },
+        },
+        effect);
+  }
+  return events;
+}
+
+Event InPlace::start(const std::vector<uint32_t>& numbers) const {
+  World block{.set = {plan_.set},
+              .stamp = pset_job(observer_.get()),
+              .in_place = {{declared_size(plan_.layout_ranks), plan_.dir}}};
+  if (numbers.back() >= block.size()) {
+    return Unfit{fmt::format("the job has used all of its {} MPI rank numbers", block.size())};
+  }
+  for (const uint32_t number : numbers) {
+    block.local.push_back({.rank = number, .slot = static_cast<uint32_t>(block.local.size())});
+  }
+  return Met{std::move(block)};
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,218 @@
+#include "launch/in_place_machine.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+#include "launch/process.hpp"
+
+namespace pset::launch {
+namespace {
+
+using Kind = Ending::Kind;
+
+// `death` is a RankExited or a RankFailed.
+Ending ending_of(const Event& death) {
+  if (const auto* failed = std::get_if<RankFailed>(&death)) {
+    return {failed->kind, failed->rank, failed->status};
+  }
+  const auto& exited = std::get<RankExited>(death);
+  return {exited.killed ? Kind::kSignalled : Kind::kExited, exited.rank, exited.status};
+}
+
+End end_for(const Ending& ending, std::string why) {
+  return {std::max(to_exit_status(ending.status), 1), std::move(why)};
+}
+
+}  // namespace
+
+std::optional<BlockFailure> BlockFailure::before(const Block& block) {
+  const Result<BlockFailure> failure = decode<BlockFailure>(block.report);
+  return failure && !block.report.empty() ? std::optional(*failure) : std::nullopt;
+}
+
+std::string BlockFailure::describe() const {
+  return fmt::format("{} {}", culprit, Ending::unpack(ending).describe());
+}
+
+InPlaceMachine::InPlaceMachine(uint32_t layout_ranks, const Policy& policy)
+    : layout_ranks_(layout_ranks),
+      tells_end_(policy.tells_end),
+      crashes_(policy.max_crashes),
+      effects_{AskForBlock{}} {}
+
+void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
+  for (const Attached& row : change.attached.rows_on([&](NodeId node) { return node == node_; })) {
+    const auto rank = ranks_.find(row.label.rank);
+    if (row.label.launch == 0 && rank != ranks_.end() && rank->second.id == ProcessId()) {
+      rank->second.id = row.process;
+    }
+  }
+  for (const Departed& departed : change.departed) {
+    for (const auto& [number, rank] : ranks_) {
+      if (!departed.among({rank.id}).empty()) depart(number, departed.cause);
+    }
+  }
+  const auto note_value = [&](const std::string& set, int64_t value) {
+    if (value == PSET_NO_VALUE || (values_.contains(set) && value <= values_[set])) return;
+    values_[set] = value;
+    crashes_.note_progress();
+  };
+  for (const pset::Met& met : change.met) {
+    met_on_ = met.set.version;
+    note_value(met.set.name, met.value);
+  }
+  if (change.kept) note_value(change.kept->set.name, change.kept->value);
+  for (const Outcome& outcome : change.outcomes) {
+    if (!outcome.block) continue;
+    const Block& block = *outcome.block;
+    if (const auto failure = BlockFailure::before(block)) count(block.node, *failure);
+    if (outcome.request == request && !job_over_) begin(now, block);
+  }
+}
+
+void InPlaceMachine::begin(Time now, const Block& block) {
+  node_ = block.node;
+  started_ = now;
+  finished_ = ousted_ = false;
+  evicted_after_.reset();
+  speaks_ = block.numbers[0].first == 0;
+  for_each_number(block.numbers, [&](uint32_t number) { ranks_[number] = {}; });
+  effects_.emplace_back(StartBlock{expand(block.numbers)});
+}
+
+void InPlaceMachine::find_seats(const std::function<std::optional<Seat>(ProcessId)>& seat_of) {
+  for (auto& [number, rank] : ranks_) {
+    if (rank.id != ProcessId() && !rank.departure) rank.seat = seat_of(rank.id);
+    speaks_ = speaks_ || (rank.seat && rank.seat->rank == 0);
+  }
+}
+
+// After a crash the others are killed only once its status is known, which names the culprit.
+void InPlaceMachine::depart(uint32_t number, Cause cause) {
+  ranks_.at(number).departure = cause;
+  if (cause != Cause::kLeft && !evicted_after_) evicted_after_ = met_on_;
+  if (cause == Cause::kFrozen || cause == Cause::kMissedMeeting) {
+    effects_.emplace_back(RankFailed{Kind::kFrozen, number, status_for(SIGKILL)});
+  } else if (cause != Cause::kCrashed && cause != Cause::kNeighbour && cause != Cause::kLeft) {
+    ousted_ = true;
+    effects_.emplace_back(Checked{PSET_STATE_EVICTED});
+  }
+  judge_death(number);
+}
+
+void InPlaceMachine::take(Event event) {
+  const auto pass_on = [&](const auto& /*any*/) { effects_.emplace_back(std::move(event)); };
+  std::visit(Overloaded{
+                 [&](const RankExited& exited) { note_death(exited.rank, exited); },
+                 [&](const RankFailed& failed) {
+                   const bool attached = ranks_.at(failed.rank).id != ProcessId();
+                   if (failed.kind == Kind::kServerLost) return pass_on(failed);
+                   // The daemon judges the freeze of a member.
+                   if (failed.kind != Kind::kFrozen || !attached) note_death(failed.rank, failed);
+                 },
+                 [&](Confirmed confirmed) {
+                   if (!evicted_after_) return pass_on(confirmed);
+                   effects_.emplace_back(Checked{PSET_STATE_EVICTED});
+                 },
+                 [&](JobEnded ended) {
+                   job_over_ = true;
+                   for (const auto& [number, rank] : ranks_) judge_death(number);
+                   if (tells_end_ && speaks_ && is_bad_end(ended.status, ended.message)) {
+                     effects_.emplace_back(Say{ended.message});
+                   }
+                   ended.in_our_world = ended.in_our_world && !ousted_;
+                   ended.by_program = has_attached();
+                   effects_.emplace_back(std::move(ended));
+                 },
+                 [&](RanksGone gone) { gone_ = gone; },
+                 [&](const Unfit& unfit) { leaving_ = true, pass_on(unfit); },
+                 [&](Signalled signalled) {
+                   leaving_ |= !is_warning(signalled.signal) && signalled.signal != SIGTSTP;
+                   pass_on(signalled);
+                 },
+                 pass_on,
+             },
+             event);
+}
+
+std::vector<InPlaceMachine::Effect> InPlaceMachine::take_effects() {
+  const auto is_unjudged = [](const auto& rank) { return rank.second.death.has_value(); };
+  if (gone_ && (leaving_ || std::ranges::none_of(ranks_, is_unjudged))) {
+    effects_.emplace_back(*std::exchange(gone_, std::nullopt));
+  }
+  return std::exchange(effects_, {});
+}
+
+// Killed before the log has put them out, the other ranks would be taken for further crashes.
+void InPlaceMachine::note_death(uint32_t number, Event death) {
+  Rank& rank = ranks_.at(number);
+  if (rank.id == ProcessId()) return void(effects_.emplace_back(std::move(death)));
+  if (!rank.death) rank.death = std::move(death);
+  judge_death(number);
+}
+
+void InPlaceMachine::judge_death(uint32_t number) {
+  Rank& rank = ranks_.at(number);
+  if (!rank.death || !(rank.departure || job_over_)) return;
+  Event death = *std::exchange(rank.death, std::nullopt);
+  const Cause cause = rank.departure.value_or(Cause::kLeft);
+  if (cause != Cause::kCrashed && cause != Cause::kLeft) return;  // it had been evicted
+  const Ending ending = ending_of(death);
+  if (ending.status == 0) {
+    finished_ = true;
+  } else if (cause == Cause::kCrashed) {
+    effects_.emplace_back(std::move(death));
+  } else if (rank.seat) {
+    effects_.emplace_back(
+        Loss{end_for(ending, fmt::format("{} {} after {}", name_of(number), ending.describe(),
+                                         rank.departure ? "it had left" : "the job's end"))});
+  }
+}
+
+void InPlaceMachine::arrive(Time now, const Ending& ending) {
+  if (ending.is_crash() || ending.is_failure()) {
+    const Rank& rank = ranks_.at(ending.rank);
+    const Ending in_set{ending.kind, rank.seat ? rank.seat->rank : ending.rank, ending.status};
+    const BlockFailure failure{in_set.pack(), name_of(ending.rank), now - started_,
+                               evicted_after_.value_or(met_on_)};
+    // Until it attaches, a rank has had no word from another node, so no fault there explains it.
+    if (ending.is_crash() || rank.id != ProcessId()) {
+      effects_.emplace_back(Say{"replacing this node's ranks, since " + failure.describe()});
+      effects_.emplace_back(AskForBlock{encode(failure)});
+    } else if (ending.rank < layout_ranks_) {
+      speaks_ = true;
+      effects_.emplace_back(EndJob{end_for(ending, failure.describe())});
+    } else {
+      effects_.emplace_back(Unfit{failure.describe(), end_for(ending, "").status});
+    }
+  } else if (finished_) {
+    effects_.emplace_back(
+        Unfit{fmt::format("its {} ranks have exited before the job's end", ranks_.size()), 0});
+  } else {
+    effects_.emplace_back(AskForBlock{});
+  }
+  ranks_.clear();
+}
+
+void InPlaceMachine::count(NodeId node, const BlockFailure& failure) {
+  const bool same_fault = failure.met_on == counted_after_ && !counted_nodes_.empty();
+  if (job_over_ || (same_fault && counted_nodes_.insert(node).second)) return;
+  counted_after_ = failure.met_on;
+  counted_nodes_ = {node};
+  const Ending ending = Ending::unpack(failure.ending);
+  if (!crashes_.note(ending, failure.lifetime)) return;
+  job_over_ = true;
+  speaks_ = node == node_;
+  effects_.emplace_back(EndJob{end_for(ending, crashes_.explain(failure.describe()))});
+}
+
+bool InPlaceMachine::has_attached() const {
+  return std::ranges::any_of(ranks_,
+                             [](const auto& rank) { return rank.second.id != ProcessId(); });
+}
+
+std::string InPlaceMachine::name_of(uint32_t number) const {
+  return name_rank(number, ranks_.at(number).seat.value_or(Seat()).places, node_.value);
+}
+
+}  // namespace pset::launch
