@@ -1,9 +1,9 @@
 # Static, since the code belongs to the MPI library that it was built against.
 add_library(pset_mpi STATIC abort.cpp api.cpp blueprint.cpp buffered.cpp chains.cpp collectives.cpp
-                            connections.cpp crash.cpp creation.cpp deaths.cpp derived.cpp failures.cpp
+                            connections.cpp creation.cpp derived.cpp failures.cpp
                             files.cpp freed.cpp generation.cpp groups.cpp idup_tags.cpp links.cpp
-                            open_mpi.cpp partitioned.cpp probed.cpp transfers.cpp waits.cpp watcher.cpp
-                            ${PROJECT_SOURCE_DIR}/src/launch/preload/context_ids.cpp)
+                            open_mpi.cpp partitioned.cpp probed.cpp start.cpp transfers.cpp waits.cpp
+                            watcher.cpp ${PROJECT_SOURCE_DIR}/src/launch/preload/context_ids.cpp)
 add_library(pset::mpi ALIAS pset_mpi)
 target_include_directories(pset_mpi PUBLIC include)
 # Two libraries that Open MPI is built on. They must be the very copies that it uses.

@@ -6,10 +6,6 @@
 
 namespace pset::mpi {
 
-// MPI_Init waits for ever for a rank that has died. If that happens before the result is destroyed,
-// this process exits, and ends a job that has no sets yet with the status that asks for a requeue.
-[[nodiscard]] std::jthread watch_start();
-
 // While it exists, an abort ends the job through `process`, unless a fault may have caused it.
 class AbortHandler {
  public:

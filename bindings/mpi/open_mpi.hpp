@@ -8,9 +8,6 @@
 
 namespace pset::mpi {
 
-// The name that mpirun has given to its ranks together; null without mpirun.
-const char* mpirun_job();
-
 // Before MPI_Init.
 void tune_open_mpi();
 
@@ -60,8 +57,5 @@ void forget_failed_creations();
 // Makes each thread that waits in a probe look again whether its call has failed. A revocation does
 // that once, which a thread misses if it has just looked and is not waiting yet.
 void rouse_waiting_threads();
-
-// Asks mpirun to send SIGCONT to every rank; it can't signal just one.
-void wake_stopped_ranks();
 
 }  // namespace pset::mpi

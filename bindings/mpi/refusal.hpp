@@ -17,4 +17,8 @@ class Refusal : public std::runtime_error {
   pset_status status_;
 };
 
+inline void require(bool condition, const std::string& otherwise) {
+  if (!condition) throw Refusal(PSET_BAD_ARGUMENT, otherwise);
+}
+
 }  // namespace pset::mpi

@@ -9,6 +9,7 @@
 #include "idup_tags.hpp"
 #include "internals.hpp"
 #include "probed.hpp"
+#include "start.hpp"
 
 // It needs mpi.h first.
 #include <mpi-ext.h>
@@ -105,6 +106,7 @@ int guard(int error, const MPI_Request* request, int tag) {
 
 int guard_send(decltype(mca_pml_ob1_isend)* make, const void* buffer, size_t count,
                MPI_Datatype type, int to, int tag, int mode, MPI_Comm comm, MPI_Request* request) {
+  refuse_world(comm);
   const auto begin = [&] { return make(buffer, count, type, to, tag, mode, comm, request); };
   const int error = mode == kBuffered ? begin_buffered(count, type, to, request, begin) : begin();
   return guard<Kind::kSend>(error, request, tag);
@@ -131,6 +133,7 @@ void tune_transfers() {
   // These collectives have transfers or communicators of their own, which a revocation doesn't end.
   ::setenv("OMPI_MCA_coll_adapt_priority", "-1", 1);
   ::setenv("OMPI_MCA_coll_han_priority", "-1", 1);
+  ::setenv("OMPI_MCA_coll_hcoll_enable", "0", 1);
   ::setenv("OMPI_MCA_coll_sm_priority", "-1", 1);
   ::setenv("OMPI_MCA_coll_ucc_enable", "0", 1);
 }
@@ -178,6 +181,7 @@ int mca_pml_ob1_isend_init(const void* buffer, size_t count, MPI_Datatype type, 
 int mca_pml_ob1_irecv(void* buffer, size_t count, MPI_Datatype type, int from, int tag,
                       MPI_Comm comm, MPI_Request* request) {
   static const auto begin = original(mca_pml_ob1_irecv, __func__);
+  refuse_world(comm);
   tag = tag_for_message(tag);
   return guard<Kind::kReceive>(begin(buffer, count, type, from, tag, comm, request), request, tag);
 }
@@ -185,6 +189,7 @@ int mca_pml_ob1_irecv(void* buffer, size_t count, MPI_Datatype type, int from, i
 int mca_pml_ob1_irecv_init(void* buffer, size_t count, MPI_Datatype type, int from, int tag,
                            MPI_Comm comm, MPI_Request* request) {
   static const auto make = original(mca_pml_ob1_irecv_init, __func__);
+  refuse_world(comm);
   return guard<Kind::kReceive>(make(buffer, count, type, from, tag, comm, request), request, tag);
 }
 

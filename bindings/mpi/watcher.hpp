@@ -1,12 +1,10 @@
-// The thread that gets a program out of MPI when its set changes. It takes four steps, since:
+// The thread that gets a program out of MPI when its set changes. It takes three steps, since:
 //
 // - a frozen peer gives no MPI error, so the communicators are revoked;
 // - a long send outlasts that until its receiver declines it, so MPI is kept turning over;
-// - a stopped receiver declines nothing, so if that is not enough, it is woken;
-// - a silent one can't be woken, so in the end this rank exits, and a spare takes its place.
+// - some calls outlast even that, so in the end this rank exits, and a spare takes its place.
 //
-// MPI is never told to give up a message to a process that may be alive: a late answer would
-// complete some other message. Only mpirun reports deaths, once it has seen them.
+// A send to a rank that has been evicted ends when the launcher reports that rank as dead.
 #pragma once
 
 #include <mutex>
@@ -38,7 +36,6 @@ class Watcher {
   void run(const std::stop_token& stop);
   void look();
   void renew_at_broken_link();
-  void free_the_program();
   bool is_change_only_foretold();
   void note_standstill(Clock::duration turn);
 
@@ -48,7 +45,6 @@ class Watcher {
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
   std::optional<Clock::time_point> member_lost_;
-  Clock::duration stuck_after_{};  // from the revocation
   Clock::duration standstill_{};
   bool is_change_agreed_ = false;
   uint64_t pieces_ = 0;  // as last seen

@@ -1,7 +1,7 @@
-/* MPI communicators that follow pset's sets. Needs Open MPI 5 and `mpirun --with-ft ulfm`.
+/* MPI communicators that follow pset's sets. Needs Open MPI 5.0, and `pset launch` or `pset run`.
  *
- * Membership comes only from pset. Every member must belong to one mpirun, and be attached with its
- * rank in MPI_COMM_WORLD, which is the default. Use a pset_mpi from one thread at a time. */
+ * Membership comes only from pset. Every member must be attached with its rank in MPI_COMM_WORLD,
+ * which is the default. Use a pset_mpi from one thread at a time. */
 #ifndef PSET_MPI_H
 #define PSET_MPI_H
 
@@ -17,12 +17,11 @@ extern "C" {
 typedef struct pset_mpi pset_mpi;
 
 /* Takes the place of MPI_Init. It asks for MPI_THREAD_MULTIPLE, makes MPI's errors return, keeps
- * revocations local and ignores SIGPIPE. Don't call MPI_Finalize: it waits for frozen ranks.
+ * revocations local and ignores SIGPIPE. MPI_Finalize then does nothing, and a message on
+ * MPI_COMM_WORLD ends the job.
  *
  * From then on MPI_Abort ends the job with its code, unless a fault has struck since this process's
- * last rebuild. In that case it is a crash like any other. So is, after pset_mpi_open, an
- * exit with a status other than 0 before the job's end: the process then dies of SIGKILL.
- * After the end, if any rank has such a status, exit waits until all ranks have called it. */
+ * last rebuild. In that case it is a crash like any other. */
 pset_status pset_mpi_init(void);
 
 /* Names the communicators to make: "ocean" for a set's, "ocean:coupler" for an inter-communicator
@@ -34,16 +33,16 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
 
 /* pset_rebuild on `whole`, and then one communicator for each name, from the meeting's view.
  * Ranks are those of the sets; a process gets MPI_COMM_NULL where it is no member, and everywhere
- * after a failure. If a member dies meanwhile, the call starts over. It can stall for 15 s or more
- * if another thread is in MPI meanwhile. After PSET_TIMED_OUT the next call goes on waiting for the
- * same communicators.
+ * after a failure. If a member dies meanwhile, the call starts over. After PSET_TIMED_OUT the next
+ * call goes on waiting for the same communicators.
  *
  * When `whole` changes or this process is evicted, the communicators are revoked, and so are those
  * derived from them: every MPI call on them, blocked or new, returns
  * an error. Call this again then, or after any other MPI error. If `whole` has not changed, the
  * call asks for a new version, which brings the other members here too. A version with members of
- * several launches is waited out, as one with a vacant rank is. `result` is as for pset_rebuild,
- * and may be NULL. On success, no request that was freed while under way touches its buffer again.
+ * several launches is waited out, as one with a vacant rank is. If a connection between two
+ * members has broken, the call kills one of them. `result` is as for pset_rebuild, and may be NULL.
+ * On success, no request that was freed while under way touches its buffer again.
  *
  * A process that has dropped out of `whole` is dead to the others' MPI, and can't come back. After
  * PSET_EVICTED it should exit. If MPI keeps it from getting here, the library kills it. */
