@@ -35,7 +35,6 @@ class Watcher {
  private:
   void run(const std::stop_token& stop);
   void look();
-  void renew_at_broken_link();
   bool is_change_only_foretold();
   void note_standstill(Clock::duration turn);
 
@@ -44,7 +43,6 @@ class Watcher {
   Set whole_;
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
-  std::optional<Clock::time_point> member_lost_;
   Clock::duration standstill_{};
   bool is_change_agreed_ = false;
   uint64_t pieces_ = 0;  // as last seen
