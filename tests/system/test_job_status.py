@@ -256,7 +256,8 @@ def test_a_total_restart_before_the_results_are_written_fails_the_job(start):
 
 @pytest.mark.parametrize("last, status", [("", 0), ("me.leave()", 0), ("exit(5 * me.id - 5)", 5)])
 def test_pset_end_judges_tasks_by_their_exits_as_pset_run_does(make_cluster, last, status):
-    program = [sys.executable, "-c", f"import pset; me = pset.attach(); me.rebuild('ocean'); {last}"]
+    program = [sys.executable, "-c",
+               f"import pset; me = pset.attach(); me.rebuild('ocean'); {last}"]
     cluster = make_cluster().up(3, LAYOUT)
     for task in [cluster.start_rank(rank, 0, [BIN / "pset", "task", *program]) for rank in (0, 1)]:
         task.wait(PATIENCE_S)

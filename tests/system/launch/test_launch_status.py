@@ -1,6 +1,5 @@
 """A launched job has one status, which is 0 only if it has finished and nothing was lost."""
 
-import os
 import signal
 import subprocess
 
