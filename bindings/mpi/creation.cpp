@@ -17,9 +17,12 @@ int Creator::create(const Blueprint& blueprint, MPI_Comm* comm) {
   if (blueprint.remote.empty()) {
     return MPI_Comm_create_from_group(local, tag, MPI_INFO_NULL, MPI_ERRORS_RETURN, comm);
   }
+  // Open MPI would send every rank the other side's list, and have it fetch all their addresses. So
+  // it is given only that side's leader, until the stand-ins below put in the whole group.
+  MPI_Group leader = group_of({blueprint.remote.front()});
   other_side = group_of(blueprint.remote);
   const int error = follow(MPI_COMM_NULL, [&] {
-    return MPI_Intercomm_create_from_groups(local, 0, other_side, 0, tag, MPI_INFO_NULL,
+    return MPI_Intercomm_create_from_groups(local, 0, leader, 0, tag, MPI_INFO_NULL,
                                             MPI_ERRORS_RETURN, comm);
   });
   other_side = nullptr;
@@ -43,23 +46,25 @@ using namespace pset::mpi;
 #pragma GCC visibility push(default)
 extern "C" {
 
-// Open MPI's own has the leaders exchange their lists of members, and then every rank fetches the
-// address of each on the other side. Our ranks have the list, and fetch an address as they use it.
-int ompi_comm_get_rprocs(MPI_Comm side, MPI_Comm bridge, int leader, int other_leader, int tag,
-                         int count, void*** members) {
-  static const auto exchange = original(ompi_comm_get_rprocs, __func__);
-  if (other_side == nullptr)
-    return exchange(side, bridge, leader, other_leader, tag, count, members);
-  *members = nullptr;
-  return Collective::current->error();
+// A leader sends the other its list, of which only the first is read.
+int ompi_proc_pack(void** members, int count, void* buffer) {
+  static const auto pack = original(ompi_proc_pack, __func__);
+  return pack(members, other_side == nullptr ? count : 1, buffer);
 }
 
-// The list that the function above has given comes here.
-MPI_Group ompi_group_allocate_plist_w_procs(MPI_Group origin, void** members, int count) {
-  static const auto make = original(ompi_group_allocate_plist_w_procs, __func__);
-  if (other_side == nullptr || members != nullptr) return make(origin, members, count);
-  ++references_to(other_side);
-  return other_side;
+// Without this call, a rank fetches an address when it first uses it.
+int mca_pml_ob1_add_procs(void** members, size_t count) {
+  static const auto add = original(mca_pml_ob1_add_procs, __func__);
+  return other_side == nullptr ? add(members, count) : MPI_SUCCESS;
+}
+
+int ompi_comm_set(MPI_Comm* made, MPI_Comm parent, int local_size, int* local_ranks,
+                  int remote_size, int* remote_ranks, void* attributes, MPI_Errhandler handler,
+                  MPI_Group local, MPI_Group remote, uint32_t flags) {
+  static const auto set = original(ompi_comm_set, __func__);
+  if (other_side != nullptr && remote != nullptr) remote = other_side;
+  return set(made, parent, local_size, local_ranks, remote_size, remote_ranks, attributes, handler,
+             local, remote, flags);
 }
 
 }  // extern "C"

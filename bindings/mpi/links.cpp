@@ -19,8 +19,9 @@ struct Report {
 };
 
 struct Link {
-  uint32_t one;
+  uint32_t one;  // has reported the other
   uint32_t other;
+  auto operator<=>(const Link&) const = default;
 };
 
 std::vector<Report> reports_in(const View& view) {
@@ -34,12 +35,12 @@ std::vector<Report> reports_in(const View& view) {
   return reports;
 }
 
-std::vector<Link> broken_links(const View& view, const Set& whole) {
-  std::vector<Link> links;
+std::set<Link> broken_links(const View& view, const Set& whole) {
+  std::set<Link> links;
   for (const auto& [reporter, set] : reports_in(view)) {
     if (!whole.rank(reporter)) continue;
     for (const uint32_t member : set.members()) {
-      if (member != reporter && whole.rank(member)) links.push_back({reporter, member});
+      if (member != reporter && whole.rank(member)) links.insert({reporter, member});
     }
   }
   return links;
@@ -47,7 +48,7 @@ std::vector<Link> broken_links(const View& view, const Set& whole) {
 
 // Takes the node that has lost most other nodes, until no link is left. Of two such it takes the
 // one with the newer process, so a node whose links always break replaces no other but the first.
-std::set<uint32_t> choose_nodes(const Process& process, const std::vector<Link>& links) {
+std::set<uint32_t> choose_nodes(const Process& process, const std::set<Link>& links) {
   struct End {
     std::set<uint32_t> lost_nodes;
     uint32_t newest_process = 0;
@@ -89,48 +90,40 @@ std::optional<Change> report(const View& view, uint32_t self, std::vector<uint32
   return change;
 }
 
-// Any other error goes to the program.
-template <typename Call>
-void ignoring(pset_status status, const Call& call) {
-  try {
-    call();
-  } catch (const Error& error) {
-    if (error.status() != status) throw;
-  }
-}
-
 }  // namespace
 
-bool LinkRepair::approve(const Result& meeting, const std::vector<uint32_t>& lost) {
-  report_ = report(meeting.view, process_.id(), lost);
-  if (!broken_links(meeting.view, meeting.set).empty())
-    to_meet_on_ = meeting.view.set(meeting.set.name());
-  if (report_ || to_meet_on_) return false;
-  if (meeting.set.rank(process_.id()) == 0) erase_spent_reports(meeting.view);
-  return true;
-}
-
-// A death breaks connections too. The second meeting holds only if both ends have outlived the
-// report, and since nobody gives it a value, the set keeps the one that it has.
-bool LinkRepair::resume(Clock::time_point deadline) {
-  if (report_) ignoring(PSET_CONFLICT, [&] { process_.publish(*report_, time_until(deadline)); });
-  report_.reset();
-  if (!to_meet_on_) return false;
-  Result meeting;
-  ignoring(PSET_SUPERSEDED,
-           [&] { meeting = process_.meet(to_meet_on_, PSET_NO_VALUE, time_until(deadline)); });
-  to_meet_on_ = {};
-  if (!meeting.view) return false;
-  const std::vector<Link> links = broken_links(meeting.view, meeting.set);
+bool LinkRepair::approve(const Result& meeting, std::vector<uint32_t> lost) {
   const uint32_t self = process_.id();
-  const auto own = std::ranges::find_if(
-      links, [&](const Link& link) { return link.one == self || link.other == self; });
-  if (own != links.end() && choose_nodes(process_, links).contains(process_.describe(self).node)) {
+  const std::set<Link> links = broken_links(meeting.view, meeting.set);
+  for (const Link& link : links) {
+    if (link.other == self && std::ranges::count(lost, link.one) == 0) lost.push_back(link.one);
+  }
+  report_ = report(meeting.view, self, lost);
+  if (report_) return false;
+  if (links.empty()) {
+    if (meeting.set.rank(self) == 0) erase_spent_reports(meeting.view);
+    return true;
+  }
+  const auto is_confirmed = [&](const Link& link) {
+    return links.contains({link.other, link.one});
+  };
+  if (!lost.empty() && std::ranges::all_of(links, is_confirmed) &&
+      choose_nodes(process_, links).contains(process_.describe(self).node)) {
     fmt::print(stderr, "pset: MPI's connection to node {} has broken, so a spare takes this rank\n",
-               process_.describe(own->one == self ? own->other : own->one).node);
+               process_.describe(lost.front()).node);
     crash();
   }
-  return !links.empty();
+  return false;
+}
+
+// After a conflict, the next meeting leads to a new report.
+void LinkRepair::publish_report(Clock::time_point deadline) {
+  try {
+    if (report_) process_.publish(*report_, time_until(deadline));
+  } catch (const Error& error) {
+    if (error.status() != PSET_CONFLICT) throw;
+  }
+  report_.reset();
 }
 
 // Nobody waits for this. If it fails, the next rebuild tries again.

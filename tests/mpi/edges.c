@@ -153,7 +153,9 @@ int main(int argc, char** argv) {
   if (strcmp(play, "idups") == 0) polls_beside_idups(comms[0], RANKS);
   if (strcmp(play, "inter_idups") == 0) polls_beside_idups(comms[1], rank < 4 ? 2 : 4);
   if (strcmp(play, "file_with_hole") == 0) file_with_hole();
+  if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+  if (strcmp(play, "finalize") == 0) expect(MPI_Finalize() == MPI_SUCCESS, "MPI_Finalize failed");
   puts("done");
   return 0;
 }

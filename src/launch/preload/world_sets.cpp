@@ -19,7 +19,7 @@ constexpr const char* kScheme = "pset://";
 void* library = nullptr;
 std::span<WorldSet> sets;
 
-#define PSET_CALL(name) reinterpret_cast<decltype(name)*>(::dlsym(library, #name))
+#define PSET_CALL(name) (reinterpret_cast<decltype(name)*>(::dlsym(library, #name)))
 
 // To go on without the sets would make this rank disagree with the others.
 [[noreturn]] void give_up(const char* why) {

@@ -14,7 +14,7 @@ pytestmark = pytest.mark.skipif(not (BIN / "mpi-edges").exists(), reason="Open M
 def play(name):
     with mpi_job.MpiJob() as job:
         job.callback(lambda: print(*job.lines, sep="\n"))
-        job.start([BIN / "mpi-edges", name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT)
+        job.start([BIN / "mpi-edges", name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT, slots=6)
         job.await_lines("^done", mpi_job.SMALL_MEMBERS, unless="WRONG|Signal:|makes way")
 
 
@@ -38,3 +38,14 @@ def test_a_poll_beside_an_idup_mixes_no_collectives(kind):
 
 def test_a_collective_write_succeeds_only_with_every_ranks_part():
     play("file_with_hole")
+
+
+def test_mpi_finalize_does_not_wait_for_ranks_that_never_were():
+    play("finalize")
+
+
+def test_a_message_on_the_world_ends_the_job_with_the_reason():
+    with mpi_job.MpiJob() as job:
+        job.start([BIN / "mpi-edges", "world"], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT)
+        assert job.await_exit() == 70
+        assert job.find("MPI_COMM_WORLD can't carry messages") and not job.find("^done")
