@@ -16,6 +16,9 @@ namespace pset::mend {
 namespace {
 
 void report_break() {
+  // The MPI library mends its own, and its ranks break connections as they exit after the job's
+  // end.
+  if (std::getenv("PSET_IN_PLACE") != nullptr) return;
   constexpr std::string_view kReport = "cmd=pset_disconnected\n";
   // Under Open MPI a wrapper may have closed it, and the number be another's by now.
   int family = 0;
