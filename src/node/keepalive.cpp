@@ -1,5 +1,8 @@
 #include "node/keepalive.hpp"
 
+#include <algorithm>
+
+#include "base/arp.hpp"
 #include "base/lists.hpp"
 #include "overlay/observers.hpp"
 
@@ -24,27 +27,27 @@ void Keepalive::beat(Time now, Address from, NodeId coordinator) {
 
 void Keepalive::pong(Address from, bool has_beat) {
   if (from == parent_) parent_waits_ = !has_beat;
-  if (has_beat) ungreeted_.clear();
+  if (has_beat && greet_at_ != kNever) greeted_ = {from};
 }
 
 void Keepalive::carrier_returned(Time now) {
   const auto self = membership_.self();
   if (!self || beat_at_ == Time::min()) return;
   const Roster& roster = membership_.latest();
-  ungreeted_.clear();
+  greeted_.clear();
   for (const NodeId node : acquaintances_of(roster, *self)) {
-    if (ungreeted_.size() < kGreetings) ungreeted_.push_back(roster.host(node).address);
+    if (greeted_.size() < kGreetings) greeted_.push_back(roster.host(node).address);
   }
-  greet_at_ = now;
+  greet_at_ = greeted_.empty() ? kNever : now;
+  greet_until_ = now + kArpRetry;
 }
 
 // One at a time, since a switch may not forward at once, and each lost one spoils a neighbour.
 std::optional<Address> Keepalive::take_greeting(Time now) {
-  if (ungreeted_.empty() || now < greet_at_) return std::nullopt;
-  greet_at_ = now + patience_.settings().doubt_delay();
-  const Address next = ungreeted_.front();
-  ungreeted_.erase(ungreeted_.begin());
-  return next;
+  if (now < greet_at_) return std::nullopt;
+  greet_at_ = now < greet_until_ ? now + patience_.settings().doubt_delay() : kNever;
+  std::ranges::rotate(greeted_, greeted_.begin() + 1);
+  return greeted_.back();
 }
 
 bool Keepalive::has_beat(Time now) const {

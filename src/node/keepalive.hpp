@@ -10,7 +10,8 @@
 // any peer that has answered its pull and is in touch.
 //
 // When its carrier returns, its kernel may be unable to reach some neighbours for a second more. So
-// it asks one acquaintance after another for beats, until one that has them answers.
+// it asks one acquaintance after another for beats, and for that second stays with one that has
+// them.
 #pragma once
 
 #include <vector>
@@ -45,9 +46,7 @@ class Keepalive {
   // The acquaintance to ask now.
   [[nodiscard]] std::optional<Address> take_greeting(Time now);
   [[nodiscard]] bool misses_beats(Time now) const { return now >= step_at_; }
-  [[nodiscard]] Time deadline() const {
-    return ungreeted_.empty() ? step_at_ : std::min(step_at_, greet_at_);
-  }
+  [[nodiscard]] Time deadline() const { return std::min(step_at_, greet_at_); }
 
  private:
   const Membership& membership_;
@@ -56,9 +55,10 @@ class Keepalive {
   Address parent_;
   Time beat_at_ = Time::min();
   Time step_at_ = kNever;
-  uint32_t steps_ = 0;  // it asks its parent and calls its observers in turn
-  std::vector<Address> ungreeted_;
-  Time greet_at_{};
+  uint32_t steps_ = 0;            // it asks its parent and calls its observers in turn
+  std::vector<Address> greeted_;  // in turn, from the first
+  Time greet_at_ = kNever;
+  Time greet_until_{};
   bool parent_waits_ = false;
   bool parent_is_up_ = false;
 };

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstring>
+#include <fstream>
 #include <utility>
 
 #include "base/address.hpp"
@@ -78,6 +79,10 @@ bool Carrier::is_lost_towards(Address peer) const {
   return ::ioctl(netlink.get(), SIOCGIFNAME, &interface) == 0 &&
          ::ioctl(netlink.get(), SIOCGIFFLAGS, &interface) == 0 &&
          (interface.ifr_flags & IFF_RUNNING) == 0;
+}
+
+bool Carrier::loss_drops_neighbours() {
+  return std::ifstream("/proc/sys/net/ipv4/conf/all/arp_evict_nocarrier").get() != '0';
 }
 
 }  // namespace pset

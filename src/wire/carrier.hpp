@@ -21,6 +21,8 @@ class Carrier {
 
   // False until an interface has changed, and if the kernel can't tell.
   [[nodiscard]] bool is_lost_towards(Address peer) const;
+  // False if net.ipv4.conf.all.arp_evict_nocarrier is 0.
+  [[nodiscard]] static bool loss_drops_neighbours();
 
  private:
   void read_news();

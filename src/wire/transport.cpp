@@ -5,9 +5,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/arp.hpp"
 #include "base/lists.hpp"
 
 namespace pset {
+namespace {
+
+// A little over the time between two of a parent's checks for a firewall.
+constexpr Duration kProbeRemembered = std::chrono::seconds(2);
+
+}  // namespace
 
 Transport::Transport(uv_loop_t* loop, const Identity& self, Receiver& receiver,
                      TransportCounters& counters, const TransportLimits& limits)
@@ -149,7 +156,7 @@ void Transport::path_works(Time now, Address address, Time asked) {
   const auto known = peers_.find(address);
   if (known == peers_.end()) return;
   Peer& peer = known->second;
-  peer.takes_calls_until = now + limits_.times.idle;
+  peer.takes_calls_until = now + kProbeRemembered;
   const Link* link = peer.dialing != nullptr ? peer.dialing : peer.current;
   // A dial that began after the probe has had no time to be answered.
   if (link != nullptr && (link->started() >= asked || !link->stalled())) return;
@@ -214,8 +221,8 @@ void Transport::note_loss(Address peer) { add_once(lost_, peer); }
 
 // On a muted link to a neighbour TCP may still repeat or acknowledge something, and that neighbour
 // is then out of reach for a second. A small job's coordinator has a link to everybody, and could
-// answer nobody. So every second link that can be opened again is given up. The rest stay, in case
-// a firewall has only just begun.
+// answer nobody. So every second link that can be opened again is given up. A firewall may have
+// only just begun, so the rest stay, and all do if the job's or the node's settings allow it.
 void Transport::follow_carrier(Time now) {
   reroute_at_ = kNever;
   bool returned = false;
@@ -228,7 +235,8 @@ void Transport::follow_carrier(Time now) {
     link.set_muted(now, lost);
     returned |= !lost;
     if (lost && link.open() && now < peers_.at(link.peer()).takes_calls_until &&
-        ++replaceable % 2 == 0) {
+        ++replaceable % 2 == 0 && receiver_.ride_through() < 2 * kArpRetry &&
+        Carrier::loss_drops_neighbours()) {
       link.abort_silently();
     }
   }

@@ -33,6 +33,8 @@ class Transport final : private Link::Owner {
     virtual void on_link_lost(Time now, Address peer) = 0;
     // Links that had lost their carrier have it again.
     virtual void on_carrier_returned(Time /*now*/) {}
+    // For how long this node may be silent without harm.
+    [[nodiscard]] virtual Duration ride_through() const { return Duration::max(); }
     virtual void on_bad_input(Address from, const Error& error) = 0;
   };
 

@@ -14,31 +14,33 @@ from harness import eventually
 from test_shortage import ran_in_own_network
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "independent"))
-from cables import Cable, drop_packets, ip  # noqa: E402
+from cables import SETTINGS, Cable, drop_packets, ip  # noqa: E402
 
 FIREWALL_CHECK_S = 1.7  # by then a coordinator has probed each of its children
 AFTERMATH_S = 1.5  # a verdict would come before ARP's retry
 
 
-def job_with_a_rank_on_its_coordinator(cluster):
+def job_with_a_rank_on_each_node(cluster):
     job = Job(cluster, [1, 2, 3]).begin()
     chief = job.nodes[job.status(1)["coordinator"]]
-    job.start_rank(chief)
-    eventually(lambda: job.status(1)["processes"] == 1)
+    for rank, node in enumerate(job.nodes):
+        job.start_rank(node, rank)
+    eventually(lambda: job.status(1)["processes"] == 3)
     return job, chief
 
 
-def assert_nobody_was_evicted(job, node):
+def assert_nobody_was_evicted(job):
     time.sleep(AFTERMATH_S)
-    log = job.pset(node % 3 + 1, "log")
-    assert log.returncode == 0 and "node silent" not in log.stdout
+    for node in job.nodes:
+        log = job.pset(node, "log", "--all")
+        assert log.returncode == 0 and "node silent" not in log.stdout
 
 
 @pytest.mark.parametrize("gateway", [False, True], ids=["neighbours", "gateway"])
 def test_flaps_of_a_small_jobs_coordinator_evict_nobody(make_cluster, request, gateway):
     if ran_in_own_network(request, "nft list tables && ip link add type veth"):
         return
-    job, node = job_with_a_rank_on_its_coordinator(make_cluster())
+    job, node = job_with_a_rank_on_each_node(make_cluster())
     cable = Cable(node, host(node), gateway)
     others = [host(other) for other in job.nodes if other != node]
     time.sleep(FIREWALL_CHECK_S)
@@ -50,17 +52,48 @@ def test_flaps_of_a_small_jobs_coordinator_evict_nobody(make_cluster, request, g
         cable.set_carrier(True)
         drop_packets([])
         time.sleep(0.6)
-    assert_nobody_was_evicted(job, node)
+    assert_nobody_was_evicted(job)
+
+
+def test_with_the_sysctl_a_flap_behind_a_new_firewall_costs_no_link(make_cluster, request):
+    sysctl = SETTINGS / "all/arp_evict_nocarrier"
+    if ran_in_own_network(request, f"nft list tables && ip link add type veth && echo 0 >{sysctl}"):
+        return
+    job, node = job_with_a_rank_on_each_node(make_cluster())
+    cable = Cable(node, host(node))
+    time.sleep(FIREWALL_CHECK_S)
+    subprocess.run(["nft", "table ip wall { chain c { type filter hook input priority 0; "
+                    "tcp flags & (syn | ack) == syn drop; }; }"], check=True)
+    cable.set_carrier(False)
+    time.sleep(0.2)
+    cable.set_carrier(True)
+    assert_nobody_was_evicted(job)
+
+
+@pytest.mark.xfail(reason="Linux then carries nothing for a second, which looks like a dead node")
+def test_a_flap_behind_a_gateway_that_another_program_writes_to_evicts_nobody(
+        make_cluster, request):
+    if ran_in_own_network(request, "ip link add type veth"):
+        return
+    job, node = job_with_a_rank_on_each_node(make_cluster())
+    cable = Cable(node, host(node), gateway=True)
+    cable.set_carrier(False)
+    time.sleep(0.1)
+    with socket.socket(type=socket.SOCK_DGRAM) as other:
+        other.bind((host(node), 0))
+        other.sendto(b"", (host(node % 3 + 1), 9))
+    cable.set_carrier(True)
+    assert_nobody_was_evicted(job)
 
 
 def test_a_node_follows_its_route_away_from_a_dead_interface(make_cluster, request):
     if ran_in_own_network(request, "ip link add type veth"):
         return
-    job, node = job_with_a_rank_on_its_coordinator(make_cluster())
+    job, node = job_with_a_rank_on_each_node(make_cluster())
     Cable(node, host(node)).set_carrier(False)
     time.sleep(0.1)
     ip("rule delete priority 1")
-    assert_nobody_was_evicted(job, node)
+    assert_nobody_was_evicted(job)
     assert "lost its carrier" in job.messages(node)
 
 

@@ -1,4 +1,5 @@
 // The faults that must evict nobody, not even their victims.
+#include "base/arp.hpp"
 #include "sim/faults.hpp"
 
 namespace pset::sim {
@@ -85,7 +86,6 @@ void Faults::blink(const Machines& victims, uint64_t times) {
 // requests. Those are half of the voters. The node depends on the other half, so they all must be
 // between hiccups.
 void Faults::lose_carrier(const Machines& victims) {
-  constexpr Duration kArpRetry = 1s;
   const Machine machine = random_.pick(victims);
   const Duration length = draw_up_to(ride_through());
   const Duration unresolved_for = random_.between(0s, length) + kArpRetry;

@@ -8,7 +8,7 @@ from harness import ROOT
 
 
 @pytest.mark.parametrize("compiler, faults", [
-    ("mpif90.mpich", ["kill", "rack", "init", "drain"]),
+    ("mpif90.mpich", ["kill", "rack", "init", "drain", "flap"]),
     ("mpif90.openmpi", ["freeze", "silent", "coordinator", "dry", "cut"]),
 ])
 def test_the_coupled_model_gets_the_result_of_a_run_without_faults(tmp_path, compiler, faults):

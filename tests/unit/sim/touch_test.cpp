@@ -53,6 +53,7 @@ TEST_P(Touch, EndsAfterTheNodeTimeoutThoughDelaysHaveLengthenedTheElectionTimeou
 }
 
 TEST_P(Touch, OutlastsAStallOfAllAndThenTheCoordinatorsFullDisk) {
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(20ms);
   stall(all, 490ms);
   stage.run_for(1s);
   const Machine full = stage.coordinator();
