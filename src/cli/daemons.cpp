@@ -5,14 +5,10 @@
 
 #include <algorithm>
 #include <charconv>
-#include <thread>
 
-#include "base/duration.hpp"
 #include "base/own_folder.hpp"
 #include "base/stride.hpp"
 #include "cli/failure.hpp"
-#include "cli/output.hpp"
-#include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "storage/data_directory.hpp"
 #include "storage/stored_log.hpp"
@@ -29,20 +25,6 @@ constexpr size_t kMostAwaited = 8;
 // After a restart nothing may have been applied yet.
 auto knowledge(const admin::Status& status) {
   return std::tuple(!status.unsure, status.self.has_value(), status.applied, status.last);
-}
-
-// The note comes a moment after the end, and never if the disk is full. A copy of a log has no
-// lock, and is no daemon's directory.
-std::optional<End> end_shown_in(const fs::path& dir) {
-  const auto status = admin::call(dir, admin::GetStatus{}, kQuickAnswer);
-  if (status) return status->ended;
-  const std::optional<int32_t> noted = read_end_note(dir);
-  if (!noted && !id_of(dir / kLockName)) return std::nullopt;
-  const auto log = StoredLog::open_read_only(dir);
-  std::optional<End> end =
-      log ? (*log)->find_end((*log)->state().commit).value_or(std::nullopt) : std::nullopt;
-  if (!end && noted) end = End{*noted};
-  return end;
 }
 
 // For a directory without a note. A shelf is there to be read from the next job.
@@ -106,36 +88,6 @@ Result<> check_owner(const fs::path& dir) {
         }
         return error;
       });
-}
-
-void announce_wait_for_successor(const fs::path& dir, Duration patience) {
-  progress(fmt::format("the job in {} has ended; waiting {} for a new job's daemon", dir.string(),
-                       format_duration(patience)));
-}
-
-// The end is kept from the first look, since its daemon may leave no trace of it.
-std::optional<End> await_successor(const fs::path& dir, Duration patience) {
-  const JobClaim claim = JobClaim::from_environment();
-  const auto may_be_ours = [&] {
-    return check_job(dir, claim, Intent::kTakePart) && check_owner(dir);
-  };
-  patience = std::min(patience, kHandoverTime);
-  if (patience == Duration::zero() || !may_be_ours()) return std::nullopt;
-  const Result<JobNote> first = read_job_note(dir);
-  std::optional<End> end = end_shown_in(dir);
-  if (!end) return std::nullopt;
-  announce_wait_for_successor(dir, patience);
-  for (const Time until = current_time() + patience; current_time() < until;) {
-    std::this_thread::sleep_for(kPollInterval);
-    const Result<JobNote> note = read_job_note(dir);
-    const auto status = admin::call(dir, admin::GetStatus{}, kQuickAnswer);
-    if (!may_be_ours() || (first && note && note->identity != first->identity) ||
-        (status && !status->ended)) {
-      return std::nullopt;
-    }
-  }
-  // A daemon that has yet to answer may be a new one.
-  return has_daemon(dir) ? end_shown_in(dir) : end;
 }
 
 Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {

@@ -31,12 +31,6 @@ void require_own_folder(const std::filesystem::path& dir);
 // Fails with PSET_CONFLICT if the directory is another job's, whether or not a daemon is there.
 [[nodiscard]] Result<> check_owner(const std::filesystem::path& dir);
 
-// If the directory's job has already ended, the caller may be of a new one whose daemon is just
-// starting. Gives that daemon up to kHandoverTime, or `patience`, to take or mark the directory.
-// Returns that end, if none has come.
-std::optional<End> await_successor(const std::filesystem::path& dir, Duration patience);
-void announce_wait_for_successor(const std::filesystem::path& dir, Duration patience);
-
 // Disks that take longer to commit a request are taken to hang.
 constexpr Duration kTimeForDisks = std::chrono::seconds(20);
 

@@ -13,6 +13,7 @@
 #include "cli/observer.hpp"
 #include "cli/run/launch_flags.hpp"
 #include "cli/run/local_cluster.hpp"
+#include "cli/which_run.hpp"
 #include "launch/environment.hpp"
 #include "launch/launcher.hpp"
 #include "launch/process.hpp"
@@ -34,7 +35,7 @@ struct LaunchOptions {
 // The daemon's status once it has a seat in a job, or the job has ended.
 admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
-  if (const std::optional<End> end = await_successor(dir, patience)) return {.ended = end};
+  if (const std::optional<End> end = await_successor(dir, "launch", patience)) return {.ended = end};
   // Every node has a launcher, and at a job's start all of them are here.
   EmptyWatch empty(dir, patience, std::max<Duration>(patience / 16, kPollInterval));
   for (Time heard = current_time();; std::this_thread::sleep_for(kPollInterval)) {
@@ -119,7 +120,9 @@ int launch(const Context& context, const LaunchOptions& options) {
                                        : agree_on_first_rank(context.dir, status, plan.slots,
                                                              layout, options.patience);
   plan.contacts_in_order = [&] { return contacts_in(context.dir); };
-  return must(launch::run_launcher(plan));
+  const int exit_status = must(launch::run_launcher(plan));
+  note_status_given(context.dir, "launch");
+  return exit_status;
 }
 
 struct CheckpointOptions {

@@ -3,6 +3,7 @@
 #include <sysexits.h>
 
 #include <algorithm>
+#include <charconv>
 #include <thread>
 
 #include "base/duration.hpp"
@@ -13,6 +14,7 @@
 #include "cli/history/remote_log.hpp"
 #include "cli/run/local_cluster.hpp"
 #include "cli/run/run_status.hpp"
+#include "cli/which_run.hpp"
 #include "launch/peer_watch.hpp"
 #include "local/end_note.hpp"
 #include "wire/port_survey.hpp"
@@ -36,6 +38,7 @@ struct WaitOptions {
   Duration timeout{};  // 0 for none
   Duration patience = 30s;
   Duration stall{};  // 0 for none
+  JobId id;          // 0 for whichever run is there, or comes
 };
 
 // Why the job can't go on, as far as a daemon here can tell.
@@ -168,17 +171,22 @@ class ClusterWatch {
 // Watches the job through one node's daemon, and through the others when that can't tell.
 class NodeWatch {
  public:
-  NodeWatch(fs::path dir, Duration patience) : dir_(std::move(dir)), patience_(patience) {}
+  NodeWatch(fs::path dir, Duration patience, JobId meant)
+      : dir_(std::move(dir)), patience_(patience), meant_(meant) {}
 
   Sight look() {
     if (const Result<> ours = check_directory(); !ours) return look_elsewhere(ours.error());
     const auto status = admin::call(dir_, admin::GetStatus{peers_.empty()}, kLookInterval);
+    if (status && is_another(status->job)) {
+      return look_elsewhere(
+          Error{PSET_CONFLICT, fmt::format("another run has taken {}", dir_.string())});
+    }
     if (status && status->ended) return {status->ended};
     if (status) learn_from(*status);
-    if (status && job_ == JobId()) return look_beside_empty_daemon(*status);
-    if (status && status->end_nearby && status->end_nearby->job == job_) {
+    if (status && status->end_nearby && status->end_nearby->job == run()) {
       return {End{status->end_nearby->status}};
     }
+    if (status && job_ == JobId()) return look_beside_empty_daemon(*status);
     if (status && status->in_touch) {
       remote_.reset();
       survey_.reset();
@@ -201,7 +209,7 @@ class NodeWatch {
       if (std::optional<End> end = learn_from_log()) return {end};
     }
     // A slow disk may have kept the end from the log.
-    if (const std::optional<int32_t> noted = read_end_note(dir_, job_)) {
+    if (const std::optional<int32_t> noted = read_end_note(dir_, run())) {
       const Result<> ours = check_owner(dir_);
       return ours ? Sight{End{*noted}} : look_elsewhere(ours.error());
     }
@@ -214,6 +222,11 @@ class NodeWatch {
 
  private:
   using LogStamp = std::tuple<ino_t, off_t, time_t, long>;
+
+  [[nodiscard]] JobId run() const { return meant_ != JobId() ? meant_ : job_; }
+  [[nodiscard]] bool is_another(JobId job) const {
+    return meant_ != JobId() && job != JobId() && job != meant_;
+  }
 
   // A job that may have ended must not be requeued.
   Sight look_beside_empty_daemon(const admin::Status& status) {
@@ -275,6 +288,7 @@ class NodeWatch {
       return;
     }
     follow(status.job);
+    if (status.in_touch) meant_ = status.job;
     sure_at_ = Time();
     if (status.since_in_touch) {
       accounted_until_ =
@@ -299,6 +313,7 @@ class NodeWatch {
 
   // The log may be damaged, or be moved as it is read. Other nodes can still tell.
   std::optional<End> learn_from_log() {
+    if (is_another(run_id_in(dir_))) return std::nullopt;
     Roster roster;
     try {
       JobLog log(dir_);
@@ -323,7 +338,7 @@ class NodeWatch {
     const std::vector<Address>& hosts = hosts_.empty() && note_ ? note_->some_hosts : hosts_;
     const std::vector<Address>& peers = job_ == JobId() ? hosts : peers_;
     if (!remote_ && note_ && !peers.empty() && fs::exists(note_->key_file)) {
-      remote_.emplace(*note_, job_, peers, known_);
+      remote_.emplace(*note_, run(), peers, known_);
     }
     if (!remote_) {
       std::this_thread::sleep_for(kLookInterval);
@@ -342,6 +357,7 @@ class NodeWatch {
 
   fs::path dir_;
   Duration patience_;
+  JobId meant_;  // as given, or else the first run that was seen at work
   Time began_ = current_time();
   std::optional<JobNote> note_;
   // Until then the note may be an earlier job's, unless its daemon has answered.
@@ -381,11 +397,17 @@ int wait(const Context& context, const WaitOptions& options) {
   bool cluster = is_cluster();
   if (cluster) must(check_uncontested(context.dir, JobClaim::from_environment()));
   ClusterWatch nodes(context.dir);
-  if (const auto end = cluster ? nodes.await_next_run(options.patience)
-                               : await_successor(context.dir, options.patience)) {
-    return conclude(context.out, *end);
+  const auto tell = [&](const End& end) {
+    note_status_given(context.dir, "wait");
+    return conclude(context.out, end);
+  };
+  if (options.id != JobId()) {
+    await_run(context.dir, options.id, options.patience);
+  } else if (const auto end = cluster ? nodes.await_next_run(options.patience)
+                                      : await_successor(context.dir, "wait", options.patience)) {
+    return tell(*end);
   }
-  NodeWatch node(context.dir, options.patience);
+  NodeWatch node(context.dir, options.patience, options.id);
   const Time start = current_time();
   Duration lost_for{};
   Duration stalled_for{};
@@ -393,13 +415,14 @@ int wait(const Context& context, const WaitOptions& options) {
   bool was_over = false;
   while (true) {
     const Time before = current_time();
-    cluster = cluster || is_cluster();  // an empty directory may become one
+    // An empty directory may become one, but not for a run that has its id already.
+    cluster = cluster || (options.id == JobId() && is_cluster());
     if (cluster && before - start < kHandoverTime) {
       must(check_uncontested(context.dir, JobClaim::from_environment()));
     }
     const Sight sight = cluster ? nodes.look() : node.look();
     if (sight.end && !cluster) await_end_on_disk(context.dir);
-    if (sight.end) return conclude(context.out, *sight.end);
+    if (sight.end) return tell(*sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);
     lost_for = sight.lost ? lost_for + spent : Duration();
     if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
@@ -433,6 +456,13 @@ void add_wait(Commands& commands) {
   add_duration(app, "--timeout", options.timeout, "Give up after this long; 0 waits for ever");
   add_duration(app, "--patience", options.patience,
                "Give up when the job has had no daemon for this long");
+  const auto read_id = [&id = options.id](const std::string& text) {
+    const char* end = text.data() + text.size();
+    if (std::from_chars(text.data(), end, id.value, 16).ptr != end || id == JobId())
+      throw CLI::ValidationError("--id", "it takes a job's id, as pset init prints it");
+  };
+  app.add_option_function<std::string>("--id", read_id, "Answer only for the run with this id")
+      ->type_name("ID");
   add_duration(app, "--stall", options.stall,
                "Exit with 75 after this long with a vacant rank or no quorum; 0 waits for ever");
 }

@@ -27,6 +27,10 @@ class RemoteLog final : private Transport::Receiver {
   [[nodiscard]] bool watch(Duration time);
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
   [[nodiscard]] bool has_job() const { return job_ != JobId(); }
+  // For one that was given no job. Fewer empty daemons may be nodes of `ended` that have rebooted.
+  [[nodiscard]] bool shows_a_run_after(JobId ended) const {
+    return (has_job() && job_ != ended) || 2 * seen_empty_.size() > peers_.size();
+  }
 
  private:
   void on_message(Time now, Address from, std::string_view body) override;

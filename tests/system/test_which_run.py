@@ -1,0 +1,99 @@
+"""Commands answer for no other run, though it has the same name, hosts and folders."""
+
+import json
+import shutil
+import signal
+import subprocess
+
+import pytest
+from by_hand import Job
+from harness import PATIENCE_S
+
+BEYOND_THE_HANDOVER_S = 6
+
+
+def begin(cluster, *nodes):
+    return Job(cluster, nodes, PSET_JOB="tide").begin()
+
+
+def end(job, status=0):
+    assert job.pset(1, "end", f"--status={status}").returncode == 0
+    for daemon in job.daemons.values():
+        daemon.wait(PATIENCE_S)
+
+
+def start_afresh(job, *nodes):
+    for node in nodes:
+        shutil.rmtree(job.dir(node))
+        job.start(node)
+
+
+def assert_still_waits(command, seconds=BEYOND_THE_HANDOVER_S):
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.wait(seconds)
+
+
+def test_wait_outlasts_a_late_daemon_once_the_last_runs_status_has_been_given(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job)
+    assert job.pset(1, "wait", "--patience=100ms").returncode == 0
+    again = job.pset(1, "wait", "--patience=100ms")
+    assert again.returncode == 1 and f"pset wait --id {job.id}" in again.stderr
+    wait = job.start_pset(1, "wait")
+    assert_still_waits(wait)
+    start_afresh(job, 1)
+    end(job.init(), 7)
+    assert wait.wait(PATIENCE_S) == 7
+
+
+@pytest.mark.parametrize("begun", [False, True])
+def test_wait_outlasts_a_late_daemon_if_other_hosts_show_the_next_run(make_cluster, begun):
+    job = begin(make_cluster(), 1, 2, 3)
+    end(job)
+    del job.daemons[3]
+    start_afresh(job, 1, 2)
+    if begun:
+        job.init("--wait=500ms")
+    wait = job.start_pset(3, "wait")
+    assert_still_waits(wait)
+    start_afresh(job, 3)
+    job.await_standing(3) if begun else job.init()
+    end(job, 7)
+    assert wait.wait(PATIENCE_S) == 7
+
+
+def test_a_second_launcher_does_not_take_the_last_runs_end_for_its_own(make_cluster):
+    job = begin(make_cluster(), 1)
+    assert job.pset(1, "launch", "--slots=1", "--", "true").returncode == 0
+    launcher = job.start_pset(1, "launch", "--slots=1", "--", "sh", "-c", "exit 7")
+    assert_still_waits(launcher)
+    job.daemons[1].wait(PATIENCE_S)
+    start_afresh(job, 1)
+    assert job.pset(1, "init", "--layout", job.cluster.folder / "layout.toml").returncode == 0
+    assert launcher.wait(PATIENCE_S) == 7
+
+
+def test_wait_with_an_id_answers_for_that_run_as_often_as_asked_and_for_no_other(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job)
+    start_afresh(job, 1)
+    second = json.loads(job.pset(1, "init", "--json").stdout)["job"]
+    end(job, 7)
+    for _ in range(2):
+        assert job.pset(1, "wait", "--id", second).returncode == 7
+    refused = job.pset(1, "wait", "--id", job.id, "--patience=100ms")
+    assert refused.returncode == 1 and f"and not job {job.id}" in refused.stderr
+    for bad in "", "0", "tide", "1" * 17:
+        assert job.pset(1, "wait", "--id", bad).returncode == 2
+
+
+def test_wait_does_not_go_over_to_the_run_that_replaces_the_one_it_has_seen_at_work(make_cluster):
+    job = begin(make_cluster(), 1)
+    wait = job.start_pset(1, "wait", "--patience=2s")
+    assert_still_waits(wait, 2)
+    wait.send_signal(signal.SIGSTOP)
+    job.kill(1)
+    start_afresh(job, 1)
+    end(job.init(), 7)
+    wait.send_signal(signal.SIGCONT)
+    assert wait.wait(PATIENCE_S) == 1
