@@ -47,3 +47,23 @@ MPICH and 401 against 658 with Open MPI. pset reached `main` sooner, in 30 and 1
 that. Over 16 and 64 ranks and both libraries a restart now takes 0.12 to 0.33 of plain `srun`. Given
 the same variables, `srun` closes much of the gap: 0.22 to 0.55, the worst with MPICH at 64 ranks. The
 machine was busy throughout.
+
+## Input and output without the first node
+
+`srun` runs on the first node and carries all output, so that node's loss dropped the rest. The choices were argued, not timed.
+
+| Option | Why not, or why |
+| --- | --- |
+| `srun --output` to a file for each node | The job's own output file would be empty, or the script would poll thousands of files to fill it. Tasks that share a file also mix their lines |
+| **A `tee` beside each task, into a file for each node** | Chosen. The usual output is as before, at the price of storing it twice. A task epilog waits for the `tee`, since Slurm kills what a task leaves |
+
+Input had the same path, and never arrived, since bash gives a background `srun` none. The script copies it to the shared folder, where
+nodes that are added later find it too.
+
+A job that ends without its first node shows as CANCELLED, because only the batch script can give Slurm a status. A requeue just to
+exit with it would queue for the whole allocation again.
+
+## Signals twice
+
+Where Slurm signals every process, a rank gets its own copy and the launcher's. The script could read `ProctrackType` and silence the launcher,
+but a warning that comes between two worlds would then be lost. Twice is the lesser harm, and it stays open.
