@@ -15,7 +15,22 @@ set -eu
 
 launcher() { # the node's first task runs all of its ranks; it is for Slurm to kill them
   IFS=, read -ra tasks <<<"$SLURM_GTIDS"
-  ((SLURM_LOCALID)) || exec pset launch --slots ${#tasks[@]} --first-rank "${tasks[0]}" --grace 24h "$@"
+  ((SLURM_LOCALID)) || become launch --slots ${#tasks[@]} --first-rank "${tasks[0]}" --grace 24h "$@"
+}
+
+task() { become task --grace 24h "$@"; }
+
+become() { # srun dies with the first node, so the input and a copy of the output bypass it
+  exec pset "$@" <"$first/input" > >(copy_output) 2> >(copy_output >&2)
+}
+
+copy_output() {
+  ignore_signals
+  exec -a "$copier" tee --output-error=warn-nopipe --append "$shared/output-$SLURMD_NODENAME.log"
+}
+
+drain() { # after a task; Slurm then kills what it has left
+  for _ in {1..80}; do pgrep --full "^$copier " >/dev/null && sleep 0.05 || return 0; done
 }
 
 daemon() {
@@ -64,18 +79,19 @@ end_in() { # whether the job has ended; sets `end` to the line that says so, and
   [[ $end ]]
 }
 
+ignore_signals() { trap '' TERM HUP INT USR1 USR2 XCPU ALRM; } # to stay as long as the program
+has_started() { while read -r node _; do [[ -e $shared/output-$node.log ]] || return; done <"$shared/hosts"; }
 goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})); }
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
 
-role=${0##*/}
-if [[ $role != launcher ]]; then
-  trap '' TERM HUP INT USR1 USR2 XCPU ALRM # pset stays as long as the program
-  unset "${!SQUEUE_@}" "${!SCANCEL_@}"     # the user's filters would hide this job
-fi
-case $role in launcher | daemon | epilog) "$role" "$@"; exit ;; esac
+role=${0##*/} copier=pset-output-${SLURM_JOB_ID-}-${SLURM_PROCID-}
+case $role in launcher | task) "$role" "$@"; exit ;; esac
+ignore_signals
+unset "${!SQUEUE_@}" "${!SCANCEL_@}" # the user's filters would hide this job
+case $role in drain | daemon | epilog) "$role"; exit ;; esac
 
 # ---- On the first node ----
 
@@ -86,9 +102,14 @@ export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
 mkdir -m 700 "$shared"
 PSET_DIR=$(mktemp -d "/tmp/pset-$PSET_JOB.XXXXXXXXXX") # a name that no other user can take first
 ln -s "$PSET_DIR" "$shared/local"
-for role in launcher daemon epilog; do install -m 700 "$0" "$shared/$role"; done
-[[ $1 != --mpi ]] || set -- "$2" --mpi=none --cpu-bind=none --distribution=block \
-  "$shared/launcher" "${@:3}"
+for role in launcher task drain daemon epilog; do install -m 700 "$0" "$shared/$role"; done
+cat >"$shared/input"
+runner=("$shared/task")
+if [[ $1 == --mpi ]]; then
+  runner=(--mpi=none --cpu-bind=none --distribution=block "$shared/launcher")
+  unset SLURM_{GPUS_PER_TASK,NTASKS_PER_GPU,GPU_BIND,TRES_PER_TASK,TRES_BIND} # one task has all ranks
+  shift
+fi
 if [[ -d $1 ]]; then # the tasks of another launch are spares
   first=$(realpath "$1")
   export PSET_JOB=${first##*/pset-} PSET_LAUNCH=$SLURM_JOB_ID adding=yes
@@ -116,12 +137,20 @@ keepers=$(awk '{ host[NR] = $1 } END { print host[1], host[int(NR / 2) + 1], $1 
   echo "$line"
   [[ $line != *"Node failure on "* ]] || pset retire --force "${line##* }" || true
 done &
-[[ -d $1 ]] || pset init --layout "$1"
+
+finish() {
+  if [[ ! ${adding-} ]] && goes_again; then scontrol requeue "$job" || true; fi
+  exit "$status"
+}
+
+# One bad node fails the start of a whole step, in spite of --no-kill. Only bad input would recur.
+[[ -d $1 ]] || pset init --layout "$1" || status=$(($? == 2 ? 2 : 75)) finish
 
 {
-  "${step[@]}" "${@:2}" || true
+  "${step[@]}" --task-epilog="$shared/drain" "${runner[@]}" "${@:2}" || true
   [[ -d $1 ]] && exec pset retire --force "$nodes" &>/dev/null
-  pset end --status 1 --reason 'every process has exited' &>/dev/null
+  has_started || exec pset end --status 75 --reason 'srun could not start every task' &>/dev/null
+  pset end --by-exits &>/dev/null
 } &
 program=$!
 end=$(pset wait --stall "${PSET_STALL:-10m}") && status=0 || status=$?
@@ -134,5 +163,4 @@ if [[ $end ]]; then
   timeout "${PSET_GRACE:-30}" tail --pid $program -s 0.1 -f /dev/null || true # results may be on their way
   (end_in "$shared" 30s) || echo "no log in $shared shows the end; see $PSET_DIR on $keepers" >&2
 fi
-if [[ ! -d $1 ]] && goes_again; then scontrol requeue "$job" || true; fi
-exit "$status"
+finish

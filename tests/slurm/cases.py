@@ -1,158 +1,20 @@
 """The batch scripts of examples/slurm, as a user submits them. ./run gives them their cluster."""
 
-import contextlib
 import os
 import re
 import shutil
 import signal
-import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
 import pytest
+from slurm_site import (LAYOUT, SLOWLY, TIDEWATER, WORKER, eventually, left_on_nodes, power_off,
+                        reboot, run, set_down)
 
-sys.path.append(str(Path(__file__).parents[1] / "system"))
-from harness import ROOT, eventually, is_running  # noqa: E402
-
-HERE = Path(__file__).parent
-SCRIPTS = ROOT / "examples/slurm"
-LAYOUT = ROOT / "examples/tidewater/layout.toml"  # twelve ranks
-# Each task notes its pid under its job and rank, so that a test can strike it.
-TIDEWATER = ["sh", "-c", """echo $$ >pid-$SLURM_JOB_ID-$SLURM_PROCID
-             exec tidewater --address 10.9.0.${SLURMD_NODENAME#nid00} "$@" """, "sh",
-             "--steps", "400"]
-SLOWLY = [*TIDEWATER, "--step-ms", "30"]
-# It runs until a test ends the job, and ignores warnings.
-WORKER = ["sh", "-c", 'trap "" USR1; PSET_RANK=$SLURM_PROCID exec "$@"', "sh", sys.executable,
-          ROOT / "tests/system/worker.py"]
-
-
-def run(*command, check=True, **options):
-    return subprocess.run(list(map(str, command)), check=check, stdout=subprocess.PIPE, text=True,
-                          timeout=120, **options).stdout.strip()
-
-
-def set_down(node):
-    run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
-
-
-def power_off(node):
-    # Children first: the kernel wakes a stopped srun whose parent dies, and it then kills its step.
-    pids = sorted(map(int, run("ip", "netns", "pids", node).split()), reverse=True)
-    for number in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, number)
-    eventually(lambda: not any(map(is_running, pids)))
-
-
-def reboot(node):
-    """Everything on it dies at once, and Slurm is told."""
-    power_off(node)
-    set_down(node)
-    run(HERE / "boot", node)
-
-
-@pytest.fixture
-def default_kill_wait():
-    """Slurm's 30 s from SIGTERM to SIGKILL, in place of this cluster's 5."""
-    def configure(text):
-        conf.write_text(text)
-        run("scontrol", "reconfigure")
-        time.sleep(2)
-
-    conf = Path(os.environ["SLURM_CONF"])
-    usual = conf.read_text()
-    configure(usual.replace("KillWait=5\n", ""))
-    yield
-    configure(usual)
-
-
-def left_on_nodes():
-    return [*Path("/run/slurm").glob("nid*/tmp/*"), *Path("/run/slurm").glob("nid*/shm/*")]
-
-
-class Job:
-    """`nodes` are sbatch's flags for them; " : " separates a heterogeneous job's components."""
-
-    def __init__(self, folder, nodes, script, *arguments, tasks=4, **variables):
-        self.folder = folder
-        components = " : ".join(f"{part} --ntasks-per-node {tasks}" for part in nodes.split(" : "))
-        self.id = run("sbatch", "--parsable", *components.split(), SCRIPTS / script, *arguments,
-                      cwd=folder, env=os.environ | variables)
-
-    def output(self):
-        path = self.folder / f"slurm-{self.id}.out"
-        return path.read_text() if path.exists() else ""
-
-    def await_output(self, pattern, count=1):
-        return eventually(lambda: re.findall(pattern, self.output())[count - 1:])[0]
-
-    def exit_status(self):
-        eventually(lambda: not run("squeue", "--noheader", "--jobs", self.id))
-        return int(re.search(r" ExitCode=(\d+):0", run("scontrol", "show", "job", self.id))[1])
-
-    def restarts(self):
-        return int(re.search(r" Restarts=(\d+)", run("scontrol", "show", "job", self.id))[1])
-
-    def checksum(self):
-        assert self.exit_status() == 0
-        return self.await_output(r"tidewater: checksum (\w+)")
-
-    def kill_rank(self, rank):
-        run("sh", "-c", 'kill -9 "$(cat "$0")"', self.folder / f"pid-{self.id}-{rank}")
-
-    def pset(self, command, *arguments, check=True):
-        """As an operator would run it, on the job's first node."""
-        return run("srun", "--jobid", self.id, "--overlap", "--nodes", 1, "--ntasks", 1,
-                   "pset", command, "--dir", self.folder / f"pset-{self.id}.0/local", *arguments,
-                   check=check)
-
-    def await_status(self, pattern):
-        eventually(lambda: "has begun" in self.output())
-        eventually(lambda: re.search(pattern, self.pset("status", check=False), re.S))
-
-    def history(self, restarts=0):
-        return run("pset", "log", "--dir", self.state(restarts))
-
-    def state(self, restarts=0):
-        return self.folder / f"pset-{self.id}.{restarts}"
-
-
-@pytest.fixture
-def submit():
-    """Afterwards it checks that the jobs, finished or cancelled, left nothing on the nodes."""
-    jobs = []
-    with tempfile.TemporaryDirectory(dir="/run/slurm") as name:
-        folder = Path(name)
-        for layout, ranks in [("three.toml", "0-2"), ("four.toml", "0-3")]:
-            (folder / layout).write_text(f'[[set]]\nname = "coupled"\nranks = "{ranks}"\n')
-        yield lambda *words, **options: jobs.append(Job(folder, *words, **options)) or jobs[-1]
-        for job in jobs:
-            print(job.output())
-            run("scancel", "--quiet", job.id)
-        for node in run("sinfo", "--noheader", "--Node", "--states=down", "--format=%N").split():
-            run("scontrol", "update", f"NodeName={node}", "State=RESUME")
-        eventually(lambda: not run("squeue", "--noheader"))
-        assert not left_on_nodes(), run("ls", "-lR", "--full-time", *left_on_nodes())
-
-
-@pytest.fixture(scope="module", params=["mpich", "openmpi"])
-def model(request):
-    """An MPI program that knows nothing of pset."""
-    program = Path("/run/slurm") / f"model-{request.param}"
-    run(f"mpicc.{request.param}", "-O1", "-o", program, HERE / "model.c")
-    return program
-
-
-@pytest.fixture(scope="module")
-def expected(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("calm")
-    output = run("pset", "run", "--dir", folder / "state", "--layout", LAYOUT, "--",
-                 "tidewater", "--steps", 400, cwd=folder)
-    return re.search(r"checksum (\w+)", output)[1]
+# A member of the layout's set, which goes on with the statements in its argument.
+MEMBER = [sys.executable, "-c", "import os, pset, sys, time; me = pset.attach(); "
+          "me.rebuild('coupled'); exec(sys.argv[1])"]
 
 
 def test_a_killed_task_is_replaced_and_the_history_is_kept(submit, expected):
@@ -362,6 +224,30 @@ def test_results_may_be_written_after_the_end(submit):
     assert job.exit_status() == 0 and (job.folder / "results").exists()
 
 
+def test_results_are_waited_for_beyond_the_grace_after_a_clean_end(submit):
+    job = submit("-w nid001", "job.sbatch", "one.toml", *MEMBER,
+                 "me.end(); time.sleep(12); open('results', 'w')", tasks=1, PSET_GRACE="1")
+    assert job.exit_status() == 0 and (job.folder / "results").exists()
+
+
+@pytest.mark.parametrize("last_words, status", [("me.end(); sys.exit(3)", 3), ("me.leave()", 0)])
+def test_slurm_gets_the_status_that_pset_run_would_give(submit, last_words, status):
+    job = submit("-w nid001", "job.sbatch", "one.toml", *MEMBER, last_words, tasks=1)
+    assert job.exit_status() == status
+
+
+def test_a_node_that_is_dead_at_the_start_costs_a_requeue_and_not_the_job(submit):
+    power_off("nid003")
+    job = submit("-w nid00[1-3]", "job.sbatch", "three.toml", "pset", "end", tasks=1)
+    try:
+        eventually(lambda: job.restarts() or not run("squeue", "--noheader"), 150)
+    finally:
+        reboot("nid003")
+        run("scontrol", "update", "NodeName=nid003", "State=RESUME")
+    assert job.restarts() == 1
+    job.await_output("has ended")
+
+
 def test_nodes_are_not_added_to_a_job_that_has_gone(submit):
     job = submit("-w nid001", "job.sbatch", "four.toml", "pset", "end", tasks=1)
     assert job.exit_status() == 0
@@ -428,3 +314,85 @@ def test_the_history_survives_the_first_node_and_the_job_resumes(submit, model):
     job.await_output("model: runs from step [1-9]")
     finish(job)
     assert "coupled@1" in job.history()
+
+
+@pytest.mark.parametrize("mode", [[], ["--mpi"]], ids=["tasks", "mpi"])
+def test_output_after_the_first_nodes_loss_is_kept(submit, mode):
+    program = """echo ready on $SLURMD_NODENAME; until [ -e go ]; do sleep 0.1; done
+                 seq 100000; echo complaint >&2; exec sleep 600"""
+    job = submit("-w nid00[1-4]", "job.sbatch", *mode, "three.toml", "sh", "-c", program, tasks=1,
+                 PSET_REQUEUES="0")
+    job.await_output("ready on", count=3)
+    power_off("nid001")
+    (job.folder / "go").touch()
+    try:
+        eventually(lambda: any("100000" in path.read_text() and "complaint" in path.read_text()
+                               for path in job.state().glob("output-*.log")))
+    finally:
+        reboot("nid001")
+
+
+def test_rank_0_reads_the_jobs_input_on_whichever_node_it_runs(submit):
+    job = submit("-w nid001 --input three.toml", "job.sbatch", "--mpi", "one.toml",
+                 *(program := ["sh", "-c", 'echo "$SLURMD_NODENAME read $(wc -l)"; sleep 600']),
+                 tasks=1)
+    job.await_output("nid001 read 3")
+    more = submit("-w nid002", "add-nodes.sbatch", "--mpi", job.state(), *program, tasks=1)
+    job.await_status(r"spares left +1")
+    job.pset("drain", "nid001")
+    more.await_output("nid002 read 3")
+
+
+def test_what_a_rank_has_lost_is_in_the_status_that_slurm_gets(submit):
+    job = submit("-w nid001", "job.sbatch", "--mpi", "one.toml", "--linger=1s", "sh", "-c",
+                 "sleep 600 & exit", tasks=1)
+    assert job.exit_status() == 74
+
+
+def test_ranks_see_all_of_their_nodes_gpus(submit):
+    job = submit("-w nid001 -N 1 --gpus-per-task 1", "job.sbatch", "--mpi", "one.toml", "sh", "-c",
+                 "echo devices $CUDA_VISIBLE_DEVICES.", tasks=2)
+    assert job.await_output(r"devices (.*)\.") == "0,1"
+
+
+def start_counting_warnings(submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "--mpi", "three.toml", sys.executable, "-uc", """
+import os, signal, time
+heard, told = os.pipe2(os.O_NONBLOCK)
+signal.set_wakeup_fd(told)
+signal.signal(signal.SIGUSR1, lambda *_: print("warned"))
+signal.signal(signal.SIGTERM, lambda *_: exit())
+try:
+    print("ready")
+    time.sleep(600)
+finally:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    time.sleep(3)
+    print("warnings:", os.read(heard, 100).count(signal.SIGUSR1))""", tasks=1)
+    job.await_output("ready", count=3)
+    return job
+
+
+def signal_tasks(number):
+    """As proctrack/cgroup does: the steps' tasks, and none of their children."""
+    steps = run("pgrep", "--delimiter=,", "--full", r"^slurmstepd: \[[0-9.]+\]")
+    for pid in run("pgrep", "--parent", steps).split():
+        os.kill(int(pid), number)
+
+
+def test_signals_that_slurm_sends_only_to_tasks_reach_each_rank_once(submit):
+    job = start_counting_warnings(submit)
+    signal_tasks(signal.SIGUSR1)
+    job.await_output("warned", count=3)
+    signal_tasks(signal.SIGTERM)
+    job.await_output("warnings: 1", count=3)
+
+
+@pytest.mark.xfail(reason="the launcher can't know that Slurm has signalled the ranks too")
+def test_a_warning_that_slurm_sends_to_every_process_reaches_each_rank_once(submit):
+    job = start_counting_warnings(submit)
+    run("scancel", "--signal=USR1", job.id)
+    job.await_output("warned", count=3)
+    signal_tasks(signal.SIGTERM)
+    job.await_output("warnings:", count=3)
+    assert job.output().count("warnings: 1") == 3
