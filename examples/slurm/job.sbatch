@@ -54,6 +54,7 @@ watch() { # stands in for the script once Slurm has taken its node; fails when t
   [[ $now =~ ^(RUNNING|SUSPENDED)\ $restarts\  ]] || return 1
   now=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || return 0
   ! grep -qxF "$home" <<<"$now" || return 0
+  [[ $(pset status --json) != *'"state":"ending"'* ]] || return 0 # results are being written
   end_in "$PSET_DIR" || end_in "$shared" || status=75
   [[ $end ]] && is_in_grace && return # results may be on their way
   if goes_again; then scontrol requeue "$job"; else scancel "$job"; fi || true
@@ -147,9 +148,9 @@ finish() {
 [[ -d $1 ]] || pset init --layout "$1" || status=$(($? == 2 ? 2 : 75)) finish
 
 {
-  "${step[@]}" --task-epilog="$shared/drain" "${runner[@]}" "${@:2}" || true
+  "${step[@]}" --task-epilog="$shared/drain" "${runner[@]}" "${@:2}" || has_started || aborted=yes
   [[ -d $1 ]] && exec pset retire --force "$nodes" &>/dev/null
-  has_started || exec pset end --status 75 --reason 'srun could not start every task' &>/dev/null
+  [[ ! ${aborted-} ]] || exec pset end --status 75 --reason 'srun could not start every task' &>/dev/null
   pset end --by-exits &>/dev/null
 } &
 program=$!

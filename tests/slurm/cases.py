@@ -333,14 +333,14 @@ def test_output_after_the_first_nodes_loss_is_kept(submit, mode):
 
 
 def test_rank_0_reads_the_jobs_input_on_whichever_node_it_runs(submit):
-    job = submit("-w nid001 --input three.toml", "job.sbatch", "--mpi", "one.toml",
+    job = submit("-w nid002 --input three.toml", "job.sbatch", "--mpi", "one.toml",
                  *(program := ["sh", "-c", 'echo "$SLURMD_NODENAME read $(wc -l)"; sleep 600']),
                  tasks=1)
-    job.await_output("nid001 read 3")
-    more = submit("-w nid002", "add-nodes.sbatch", "--mpi", job.state(), *program, tasks=1)
+    job.await_output("nid002 read 3")
+    more = submit("-w nid004", "add-nodes.sbatch", "--mpi", job.state(), *program, tasks=1)
     job.await_status(r"spares left +1")
-    job.pset("drain", "nid001")
-    more.await_output("nid002 read 3")
+    job.pset("drain", "nid002")
+    more.await_output("nid004 read 3")
 
 
 def test_what_a_rank_has_lost_is_in_the_status_that_slurm_gets(submit):
