@@ -28,8 +28,8 @@ include(cmake/Targets.cmake)
 # Each folder depends only on those before it.
 set(folders
     src/base src/directory src/layout_file src/planning src/agreement src/detector src/overlay
-    src/node src/local src/desk src/wire src/storage src/fence src/client src/daemon src/launch
-    src/cli bindings examples packaging)
+    src/node src/local src/desk src/wire src/storage src/fence src/client src/daemon src/keep
+    src/launch src/cli bindings examples packaging)
 if(PSET_TESTS)
   enable_testing()
   list(APPEND folders tools/sim tools/drill bench tests/unit tests/api tests/bindings tests/fuzz

@@ -149,6 +149,12 @@ pset_status pset_offer(pset_process* process, const char* name);
 pset_status pset_commit(pset_process* process, const char* name, uint64_t version, int64_t value,
                         int64_t timeout_ms, pset_result* result);
 
+/* Under `pset launch --keep`: seals the files in $PSET_KEEP/next as this rank's part of checkpoint
+ * `number`, and leaves that folder empty. Every rank must seal the same rising numbers. It needs no
+ * attachment and no barrier, and waits only for the rank's previous checkpoint, for 10 s at most.
+ * PSET_BAD_ARGUMENT if the files are too large, or one is still open for writing. */
+pset_status pset_keep(int64_t number);
+
 /* For a program that `pset launch` started: the result of the meeting that made its MPI world, read
  * from $PSET_WORLD_FILE. It needs no attachment. A rank in `set` is a rank in MPI_COMM_WORLD. */
 pset_status pset_world(pset_result* result);

@@ -153,6 +153,9 @@ Result call(Function function, Arguments... arguments) {
 
 }  // namespace detail
 
+// Seals $PSET_KEEP/next as this rank's part of a checkpoint.
+inline void keep(int64_t number) { detail::check(pset_keep(number)); }
+
 // The meeting that made this program's MPI world.
 inline Result world() { return detail::call(pset_world); }
 inline void world_save(const Result& met, int descriptor) {

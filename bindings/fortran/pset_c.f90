@@ -167,6 +167,10 @@ module pset_c
       integer(c_int64_t), value :: timeout_ms
       type(c_ptr), intent(inout) :: process, request
     end function
+    integer(c_int) function c_keep(number) bind(c, name='pset_keep')
+      import
+      integer(c_int64_t), value :: number
+    end function
     integer(c_int) function c_world(result) bind(c, name='pset_world')
       import
       type(c_result), intent(out) :: result

@@ -7,7 +7,7 @@ module pset_calls
   public :: pset_use_family, pset_attach, pset_leave, pset_rejoin, pset_detach, pset_end
   public :: pset_id, pset_job, pset_heartbeat, pset_describe
   public :: pset_latest, pset_lookup, pset_history, pset_wait, pset_check
-  public :: pset_meet, pset_rebuild, pset_offer, pset_commit
+  public :: pset_meet, pset_rebuild, pset_offer, pset_commit, pset_keep
   public :: pset_world, pset_world_save, pset_publish
 
 contains
@@ -203,6 +203,12 @@ contains
     status = c_commit(process%handle, to_c(name), version, value, c_timeout(timeout_ms), &
                       c_loc(result))
     call deliver(status, result, ierr, job_status=job_status)
+  end subroutine
+
+  subroutine pset_keep(number, ierr)
+    integer(int64), intent(in) :: number
+    integer, intent(out), optional :: ierr
+    call report(c_keep(number), ierr)
   end subroutine
 
   subroutine pset_world(set, view, least, meeting, ierr)

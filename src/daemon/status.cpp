@@ -43,6 +43,7 @@ void add_directory(admin::Status& status, const Directory& directory) {
       before.slots += count;
     }
   }
+  status.in_memory = directory.in_memory();
   status.drained = directory.drained();
   status.ended = directory.concluded();
   if (!status.ended) status.ending = directory.ended();

@@ -164,9 +164,10 @@ struct Change {
   std::optional<Surrender> surrendered;
   std::optional<StatusChange> status;
   std::vector<NodeSlots> slots;
+  std::optional<MemoryCheckpoint> in_memory;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
-              released, ousted, surrendered, status, slots)
+              released, ousted, surrendered, status, slots, in_memory)
 };
 
 // The job's final status, if this change gives it.

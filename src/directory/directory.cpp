@@ -164,6 +164,7 @@ Result<> Directory::apply_controls(const Change& change) {
     if (!layout_.sets.empty()) slot_counts_[node] = count;
   }
   if (change.input) input_ = change.input;
+  if (change.in_memory && change.in_memory->follows(in_memory_)) in_memory_ = change.in_memory;
   if (!change.drain) return {};
   const Drain& drain = *change.drain;
   if (drain.node.value >= kMaxNodes) {

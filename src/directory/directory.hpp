@@ -60,6 +60,8 @@ class Directory {
   [[nodiscard]] const JobStatus& job_status() const { return job_status_; }
   // Of what a launched world's rank 0 was last given to read; nothing if none had any input.
   [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
+  // The last that was committed. It may have been lost since.
+  [[nodiscard]] const std::optional<MemoryCheckpoint>& in_memory() const { return in_memory_; }
   // As launchers have declared them. It is empty once the layout's sets all exist.
   [[nodiscard]] const std::map<NodeId, uint32_t>& slot_counts() const { return slot_counts_; }
   // The last value that a meeting on this name agreed on, or that was kept for it, whether or not
@@ -138,6 +140,7 @@ class Directory {
   JobStatus job_status_;
   std::map<NodeId, uint32_t> slot_counts_;
   Blocks blocks_;
+  std::optional<MemoryCheckpoint> in_memory_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
@@ -145,7 +148,7 @@ class Directory {
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
                   disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_,
-                  blocks_)
+                  blocks_, in_memory_)
 };
 
 }  // namespace pset

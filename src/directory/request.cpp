@@ -17,6 +17,7 @@ Urgency urgency_of(const Request& request) {
                                [](const Publish&) { return Urgency::kChange; },
                                [](const Keep&) { return Urgency::kChange; },
                                [](const Reserve&) { return Urgency::kChange; },
+                               [](const MemoryCheckpoint&) { return Urgency::kChange; },
                                [](const auto&) { return Urgency::kUrgent; }},
                     request.action);
 }

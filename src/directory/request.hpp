@@ -138,6 +138,33 @@ struct Keep {
   PSET_FIELDS(set, value)
 };
 
+// A checkpoint in the launchers' memory. The number alone is no name: two worlds can both seal
+// step 120, with different bytes.
+struct CheckpointId {
+  Version version;  // of the world that sealed it
+  int64_t number = 0;
+  auto operator<=>(const CheckpointId&) const = default;
+  PSET_FIELDS(version, number)
+};
+
+// A launcher's word on such a checkpoint. It fails with PSET_SUPERSEDED unless `world` is current.
+struct MemoryCheckpoint {
+  // A dropped one was never committed. A lost one was, and `world` could not restore it.
+  enum class Fate : uint8_t { kDropped, kCommitted, kLost };
+
+  SetName world;
+  CheckpointId id;
+  uint32_t ranks = 0;
+  Fate fate = Fate::kCommitted;
+  std::string why;  // it was dropped or lost
+
+  // Whether it takes the other's place as the job's last. A repeated or late request does not.
+  [[nodiscard]] bool follows(const std::optional<MemoryCheckpoint>& last) const {
+    return fate != Fate::kDropped && (!last || std::tie(id, fate) > std::tie(last->id, last->fate));
+  }
+  PSET_FIELDS(world, id, ranks, fate, why)
+};
+
 // The word of an operator or a scheduler. The nodes' processes go in one epoch, ahead of all
 // waiting requests, and even while the job is held.
 struct DeclareDead {
@@ -193,7 +220,7 @@ struct Request {
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
-               Surrender, Supervision, DeclareSlots, Reserve>
+               Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint>
       action;
   PSET_FIELDS(id, base, node, author, action)
 };

@@ -1,4 +1,4 @@
-pset_library(launch pset::static pset_fence pset_storage pset_wire Threads::Threads util)
+pset_library(launch pset::static pset_fence pset_keep pset_storage pset_wire Threads::Threads util)
 
 add_subdirectory(preload)
 if(PSET_PMIX)

@@ -32,6 +32,7 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource
       input_(input),
       events_(events),
       pmix_library_(modern_pmix_of(plan.programs)) {
+  if (plan.keep) keep_ = std::make_unique<keep::Service>(*plan.keep, scratch.make_folder());
   tidy();
 }
 
@@ -49,6 +50,7 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   }
   const Result<> started = take_kit().and_then([&](Kit kit) {
     return write_files(world, world_file, kit.folder)
+        .and_then([&] { return begin_keeping(world); })
         .and_then([&]() -> Result<std::optional<fence::Client>> {
           if (world.in_place) return std::nullopt;  // pset-pmix has one for each version
           return fence::Client::open(plan_.dir, {world.set, world.stamp});
@@ -63,10 +65,26 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   });
   if (started) {
     present_->wire_up.on_pmi_init = std::bind_front(&Ranks::note_pmi, &present_->ranks);
+    present_->wire_up.on_gathered = std::bind_front(&keep::Service::gathered, keep_.get());
     return;
   }
   events_.emplace_back(Unfit{started.error().message});
   events_.emplace_back(RanksGone{});
+}
+
+Result<> Crew::begin_keeping(const World& world) {
+  if (!keep_) return {};
+  std::vector<uint32_t> ranks(world.local.size());
+  std::ranges::transform(world.local, ranks.begin(), &LocalRank::rank);
+  return keep_->begin(world.set, world.size(), std::move(ranks));
+}
+
+void Crew::serve_keep(Time now) {
+  const keep::News news = keep_->take_news(now);
+  if (news.give && present_) present_->wire_up.gather(*news.give);
+  for (const std::string& line : news.lines) output_.say(line);
+  if (news.committed) events_.emplace_back(CheckpointKept{});
+  if (!news.failure.empty()) events_.emplace_back(Unfit{news.failure});
 }
 
 Ranks Crew::make_ranks(Kit& kit, const World& world) {
@@ -102,6 +120,7 @@ void Crew::signal(int signal, uint64_t latest) {
 
 void Crew::kill(Time now) {
   if (!present_) return;
+  if (keep_) keep_->end();
   present_->starting = false;
   present_->kill_all_at = now + time_to_dump_core(plan_.policy);
   present_->ranks.kill_living(now);
@@ -116,6 +135,7 @@ void Crew::spare_detached() {
 }
 
 void Crew::watch(Poller& poller) {
+  if (keep_) poller.add(keep_->descriptor(), [] {});
   if (last_fence_) {
     poller.add(last_fence_->descriptor(), [this] {
       if (!last_fence_->take()) last_fence_.reset();
@@ -130,6 +150,7 @@ void Crew::watch(Poller& poller) {
 void Crew::serve(Time now) {
   while (waitpid(-1, nullptr, WNOHANG) > 0) continue;  // helpers, and any that we have inherited
   if (last_ranks_) last_ranks_->tend_warden(now);
+  if (keep_) serve_keep(now);
   if (!present_) return;
   Ranks& ranks = present_->ranks;
   WireUp& wire_up = present_->wire_up;
@@ -251,7 +272,8 @@ void Crew::start_next_rank(Time now) {
   Part& part = *present_;
   // Not while there are events: one may say that the world is over.
   if (!events_.empty() || part.stopped || part.held || !part.wire_up.is_ready() ||
-      (part.input && !part.input->is_ready()) || part.ranks.is_starting()) {
+      (part.input && !part.input->is_ready()) || (keep_ && !keep_->is_ready()) ||
+      part.ranks.is_starting()) {
     return;
   }
   const size_t position = part.ranks.size();
@@ -271,6 +293,7 @@ Result<> Crew::start_rank(size_t position) {
   Command command{.arguments = plan_.programs[rank.program].arguments,
                   .variables = variables_for(plan_, world, rank, present_->folder),
                   .descriptors = {{1, outlets->output}, {2, outlets->errors}}};
+  if (keep_) command.variables.merge(keep_->variables_for(rank.rank));
   if (rank.rank == 0) command.descriptors[0] = present_->input->descriptor();
   return present_->wire_up.connect(position, command).and_then([&](const Descriptor& /*socket*/) {
     return present_->ranks.start(command, world.size());

@@ -71,6 +71,8 @@ class Crew {
   [[nodiscard]] Result<std::unique_ptr<Input>> open_input(const World& world) const;
   [[nodiscard]] Ranks make_ranks(Kit& kit, const World& world);
   void report(const Ranks::Ended& ended, Time now);
+  [[nodiscard]] Result<> begin_keeping(const World& world);
+  void serve_keep(Time now);
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
   void look(Time now);
@@ -83,6 +85,7 @@ class Crew {
   Output& output_;
   const InputSource& input_;
   std::deque<Event>& events_;
+  std::unique_ptr<keep::Service> keep_;  // null without --keep
   std::optional<Kit> next_;
   std::optional<Part> present_;
   std::optional<Ranks> last_ranks_;  // for what has detached from them

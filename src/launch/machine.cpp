@@ -79,7 +79,8 @@ void Machine::on(Met& met) {
 }
 
 std::optional<End> Machine::judge(const Met& met) {
-  if (met.world.checkpoint != world_.checkpoint) crashes_.note_progress();
+  if (std::exchange(kept_, false) || met.world.checkpoint != world_.checkpoint)
+    crashes_.note_progress();
   if (!has_same_members(met.world)) return std::nullopt;
   const Ending& least = met.least;
   const std::string what = fmt::format("{} {}", met.culprit, least.describe());
@@ -134,6 +135,8 @@ void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < wor
 void Machine::on(Flapped /*flapped*/) { unsettled_until_ = clocks_.now + kAftermath; }
 
 void Machine::on(FilesRemoved /*removed*/) { lost_files_ = true; }
+
+void Machine::on(CheckpointKept /*kept*/) { kept_ = true; }
 
 void Machine::on(RanksGone gone) {
   if (!has_ranks()) return;

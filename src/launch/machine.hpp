@@ -60,6 +60,9 @@ struct Flapped {};
 // Somebody has removed the launcher's files in /dev/shm, and the ranks' with them.
 struct FilesRemoved {};
 
+// A checkpoint in memory has been committed.
+struct CheckpointKept {};
+
 // No rank is left, nor anything that one started.
 struct RanksGone {
   bool ran = true;  // each has shown that its program can start here
@@ -100,8 +103,9 @@ struct Tick {
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked,
-                           Confirmed, Isolated, JobEnded, Unfit, Signalled, Tick, FilesRemoved>;
+using Event =
+    std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked, Confirmed,
+                 Isolated, JobEnded, Unfit, Signalled, Tick, FilesRemoved, CheckpointKept>;
 
 // ---- Effects ----
 
@@ -196,6 +200,7 @@ class Machine {
   void on(MpiBegan);
   void on(Flapped);
   void on(FilesRemoved);
+  void on(CheckpointKept);
   void on(RanksGone gone);
   void on(Checked checked);
   void on(Confirmed);
@@ -239,6 +244,7 @@ class Machine {
   std::set<uint32_t> spent_;        // its ranks that have aborted, or lost a connection
   bool uses_network_ = false;       // its ranks have MPI connections to other nodes
   bool lost_files_ = false;         // in /dev/shm
+  bool kept_ = false;               // a checkpoint in memory, since the last meeting
   bool lost_touch_ = false;         // that, and no pause of ours, is why they were last stopped
   Time doubtful_until_;             // the aftermath of that
   Time unsettled_until_;            // that of Flapped, in whichever world

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "keep/service.hpp"
 #include "launch/leftovers.hpp"
 #include "launch/machine.hpp"
 #include "launch/process.hpp"
@@ -38,6 +39,7 @@ struct Plan {
   std::optional<uint32_t> shared_cores;
   // The same for all launchers that share their input and output. Empty if this one has its own.
   std::filesystem::path shared_file;
+  std::optional<keep::Settings> keep;  // for checkpoints in memory
   bool label = false;
   Policy policy;
   Duration frozen_limit = std::chrono::seconds(5);

@@ -10,6 +10,8 @@ namespace {
 // Each is the start of a NAME=VALUE.
 constexpr std::array kOuterSettings{
     "PSET_CHECKPOINT=", "PSET_RANK=", "SLURM_TASK_PID=",
+    // An outer --keep
+    "PSET_KEEP=", "PSET_KEEP_NODE=", "PSET_KEPT=",
     // PMI, as Hydra, Slurm and Cray serve it
     "PMI_FD=", "PMI_PORT=", "PMI_ID=", "PMI_RANK=", "PMI_SIZE=", "PMI_JOBID=", "PMI_SPAWNED=",
     "PMI_VERSION=", "PMI_SUBVERSION=", "PMI_LOCAL_", "PMI_UNIVERSE_SIZE=", "PMI_CONTROL_",

@@ -166,6 +166,16 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
   const auto speaker = static_cast<Speaker>(parts_.front()[0]);
   parts_.pop_front();
   if (speaker == Speaker::kNone) return;
+  std::vector<std::string_view> own;
+  for (const fence::Part& part : gathered.parts()) {
+    if (part.bytes.starts_with(static_cast<char>(Speaker::kKeep)))
+      own.push_back(part.bytes.substr(1));
+  }
+  if (own.size() == gathered.parts().size()) return on_gathered(own);
+  if (!own.empty()) {
+    events_.emplace_back(Unfit{"only some launchers have --keep; give it to all, or to none"});
+    return;
+  }
   if (speaker == Speaker::kPmi) gathered_.push_back(gathered);
   FenceOver over;
   for (const fence::Part& part : gathered.parts()) {

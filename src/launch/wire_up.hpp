@@ -30,6 +30,11 @@ class WireUp {
   // Is told which process begins MPI_Init over PMI-1, and when that has come to a barrier.
   std::function<void(size_t position, pid_t sender, bool begun)> on_pmi_init;
 
+  // Enters a fence of the launcher's own, before any rank has started.
+  void gather(std::string_view bytes) { enter_fence(Speaker::kKeep, bytes); }
+  // Is given every node's bytes of such a fence.
+  std::function<void(const std::vector<std::string_view>& parts)> on_gathered;
+
   void watch(Poller& poller);
   // Takes in what the rank said last, and returns how far it came.
   [[nodiscard]] Stage note_exit(size_t position, bool quietly);
@@ -45,7 +50,7 @@ class WireUp {
 
  private:
   // The first byte of a node's part of a fence.
-  enum class Speaker : char { kNone = 'N', kPmi = '1', kPmix = 'X' };
+  enum class Speaker : char { kNone = 'N', kPmi = '1', kPmix = 'X', kKeep = 'K' };
   struct Abort {
     Ending::Kind kind = Ending::Kind::kAborted;
     uint32_t rank = 0;

@@ -49,7 +49,8 @@ struct ForceRecovery {};
 
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
-  std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput, DeclareSlots> action;
+  std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput, DeclareSlots, MemoryCheckpoint>
+      action;
   Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
   PSET_FIELDS(action, patience)
 };
@@ -149,6 +150,7 @@ struct Status {
   std::optional<End> ending;  // the end, while it is provisional
   Bitmap supervised;          // as JobStatus::awaited()
   std::optional<InputMark> input;
+  std::optional<MemoryCheckpoint> in_memory;
   std::optional<SlotsBefore> slots_before;  // until the layout's sets all exist
 
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
@@ -160,7 +162,7 @@ struct Status {
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
               since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
-              input, stays_for_ranks, ending, supervised, slots_before)
+              input, stays_for_ranks, ending, supervised, slots_before, in_memory)
 };
 
 struct Failure {

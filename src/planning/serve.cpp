@@ -196,6 +196,15 @@ class Server {
     return {};
   }
 
+  Result<> carry_out(const Request& /*request*/, const MemoryCheckpoint& checkpoint) {
+    return check_current(checkpoint.world).map([&] {
+      if (checkpoint.fate == MemoryCheckpoint::Fate::kDropped ||
+          checkpoint.follows(directory_.in_memory())) {
+        batch_.writer().add({.in_memory = checkpoint});
+      }
+    });
+  }
+
   Result<> carry_out(const Request& request, const DeclareSlots& slots) {
     batch_.writer().add({.slots = {{request.node, slots.count}}});
     return {};

@@ -113,6 +113,8 @@ contains
     call pset_finish(request)
     call expect(least == 2_int64**41 .and. pset_set_meetings(mine) == 3, 'the committed value')
     call expect(pset_set_committed(mine) == least, 'the same, apart from the meeting')
+    call pset_keep(2_int64**41, ierr)
+    call expect(ierr == PSET_NOT_FOUND, 'no --keep')
     call pset_world(ierr=ierr)
     call expect(ierr == PSET_NOT_FOUND, 'no launcher')
     call pset_set_free(mine)

@@ -6,6 +6,11 @@ from .request import Meeting, Outcome, take_meeting
 from .views import Set, View
 
 
+def keep(number: int) -> None:
+    """Under `pset launch --keep`: seals $PSET_KEEP/next as this rank's part of a checkpoint."""
+    require(_native.keep(_native.signed(number, 64)))
+
+
 def world() -> Meeting:
     """For a program that `pset launch` started: the meeting that made its MPI world."""
     outcome = Outcome()

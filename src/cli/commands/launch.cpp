@@ -1,4 +1,4 @@
-// pset launch, pset checkpoint
+// pset launch, pset checkpoint, pset keep
 #include <poll.h>
 
 #include <thread>
@@ -16,6 +16,7 @@
 #include "cli/which_run.hpp"
 #include "launch/environment.hpp"
 #include "launch/launcher.hpp"
+#include "launch/peer_watch.hpp"
 #include "launch/process.hpp"
 #include "local/job_note.hpp"
 
@@ -116,6 +117,10 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.frozen_limit = status.settings.process_timeout;
   plan.patience = options.patience;
   plan.shared_file = options.shared_file;
+  if (flags.keep_bytes != 0) {
+    plan.keep = {flags.keep_bytes, context.dir,
+                 must(read_job_note(context.dir).and_then(launch::identity_in)), status.host.rack};
+  }
   plan.first_rank = options.first_rank ? *options.first_rank
                                        : agree_on_first_rank(context.dir, status, plan.slots,
                                                              layout, options.patience);
@@ -207,6 +212,19 @@ int checkpoint(const Context& context, const CheckpointOptions& options) {
   return kExitOk;
 }
 
+struct KeepOptions {
+  int64_t number = 0;
+};
+
+int seal(const Context& context, const KeepOptions& options) {
+  check(pset_keep(options.number));
+  if (context.out.is_json()) {
+    context.out.say({{"sealed", options.number}},
+                    fmt::format("checkpoint {} is sealed", options.number));
+  }
+  return kExitOk;
+}
+
 }  // namespace
 
 void add_launch(Commands& commands) {
@@ -230,6 +248,11 @@ void add_launch(Commands& commands) {
   committing.app.add_option("value", committing.options.value, "The checkpoint that is complete")
       ->required();
   add_duration(committing.app, "--timeout", committing.options.timeout, "Give up after this long");
+
+  auto sealing =
+      commands.add("keep", "From a rank: seal $PSET_KEEP/next as a checkpoint in memory", seal);
+  sealing.app.add_option("number", sealing.options.number, "The checkpoint's, on every rank")
+      ->required();
 }
 
 }  // namespace pset::cli

@@ -27,6 +27,9 @@ bool concerns(const Event& event, const SetName& wanted) {
     return std::ranges::any_of(event.change->met,
                                [&](const Met& met) { return matches(wanted, met.set); });
   }
+  if (const auto checkpoint = event.change ? event.change->in_memory : std::nullopt) {
+    return matches(wanted, checkpoint->world);
+  }
   if (const std::optional<Keep> kept =
           event.kind == EventKind::kValue ? event.change->kept : std::nullopt) {
     return matches(wanted, kept->set);

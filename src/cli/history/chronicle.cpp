@@ -69,6 +69,10 @@ class Chronicler {
       case EventKind::kExit:
         return;
       case EventKind::kWorld:
+        if (event.change && event.change->in_memory &&
+            event.change->in_memory->fate == MemoryCheckpoint::Fate::kLost) {
+          return note_lost_memory(event, event.change->in_memory->world.name);
+        }
         if (event.world && event.world->node) return note_rank(event, *event.world);
         break;
       case EventKind::kEnd:
@@ -159,6 +163,13 @@ class Chronicler {
     story_.milestones.push_back(
         {event.time, fmt::format("{}; work lost {}, after checkpoint {}", replay_.headline(event),
                                  rough_duration(lost->time), lost->checkpoint)});
+  }
+
+  void note_lost_memory(const Event& event, const std::string& set) {
+    const Duration lost = work_.lose_memory(set);
+    story_.planned_loss = story_.planned_loss.value_or(Duration()) + lost;
+    story_.milestones.push_back(
+        {event.time, fmt::format("{}; further work lost {}", event.why, rough_duration(lost))});
   }
 
   // The layout's sets that have yet to be formed, with those who were to be in them.

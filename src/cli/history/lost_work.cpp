@@ -7,11 +7,20 @@
 namespace pset::cli {
 
 void WorkLedger::advance(Duration time, const Change& change, const View& view) {
-  if (change.kept) sets_[change.kept->set.name] = {change.kept->value, time};
+  if (const std::optional<Keep>& kept = change.kept) {
+    sets_[kept->set.name] = {kept->value, time};
+    on_disk_[kept->set.name] = kept->value;
+    in_memory_.erase(kept->set.name);
+  }
+  if (change.in_memory && change.in_memory->fate == MemoryCheckpoint::Fate::kCommitted) {
+    const std::string& name = change.in_memory->world.name;
+    const Progress before = std::exchange(sets_[name], {change.in_memory->id.number, time});
+    in_memory_[name] += std::max(time - before.working_since.value_or(meeting_[name]), Duration());
+  }
   for (const Met& met : change.met) {
     if (met.meeting != 1) continue;
     for (const std::string& name : sets_within(met.set.name, view)) {
-      meeting_.insert(name);
+      meeting_[name] = time;
       if (const auto set = sets_.find(name); set != sets_.end()) set->second.working_since = time;
     }
   }
@@ -24,6 +33,15 @@ std::optional<LostWork> WorkLedger::interrupt(Duration time, const std::string& 
   const Duration since = std::exchange(found->second.working_since, std::nullopt).value_or(time);
   // The two times may be of different coordinators' clocks.
   return LostWork{found->second.checkpoint, std::max(time - since, Duration())};
+}
+
+Duration WorkLedger::lose_memory(const std::string& set) {
+  if (on_disk_.contains(set)) {
+    sets_[set].checkpoint = on_disk_[set];
+  } else {
+    sets_.erase(set);
+  }
+  return std::exchange(in_memory_[set], {});
 }
 
 }  // namespace pset::cli

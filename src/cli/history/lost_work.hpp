@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "directory/view.hpp"
@@ -21,6 +20,8 @@ class WorkLedger {
   void advance(Duration time, const Change& change, const View& view);
   // The set has lost a member. It does no more work until it, or a union of it, has met again.
   [[nodiscard]] std::optional<LostWork> interrupt(Duration time, const std::string& set);
+  // The set's checkpoint in memory is lost. Returns the work that only such checkpoints held.
+  [[nodiscard]] Duration lose_memory(const std::string& set);
 
  private:
   struct Progress {
@@ -29,7 +30,9 @@ class WorkLedger {
   };
 
   std::map<std::string, Progress> sets_;
-  std::set<std::string> meeting_;  // the sets whose restarts the log shows
+  std::map<std::string, Duration> meeting_;  // when each set last restarted, if the log shows that
+  std::map<std::string, int64_t> on_disk_;
+  std::map<std::string, Duration> in_memory_;  // work since that
 };
 
 }  // namespace pset::cli

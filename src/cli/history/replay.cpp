@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/words.hpp"
+#include "keep/machine.hpp"
 #include "launch/in_place_machine.hpp"
 
 namespace pset::cli {
@@ -325,6 +326,10 @@ std::vector<Event> Replay::explain(const Change& change) const {
     const char* deed = worlds_.has(kept->set.name) ? "committed checkpoint" : "kept the value";
     note(EventKind::kValue, fmt::format("{} {} {}", to_text(kept->set), deed, kept->value),
          author_of(change));
+  }
+  if (const std::optional<MemoryCheckpoint>& checkpoint = change.in_memory) {
+    const bool routine = checkpoint->fate == MemoryCheckpoint::Fate::kCommitted;
+    note(routine ? EventKind::kValue : EventKind::kWorld, keep::describe(*checkpoint), kLauncher);
   }
   for (const Met& met : change.met) {
     note(EventKind::kMeeting, explain_meeting(met, worlds_.has(met.set.name)), "members");

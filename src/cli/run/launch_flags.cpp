@@ -3,6 +3,8 @@
 #include <uv.h>
 
 #include <algorithm>
+#include <charconv>
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -61,6 +63,20 @@ bool is_linked_to_library(const launch::Program& program) {
   return launch::find_program(program.file).map(launch::has_library_note).value_or(false);
 }
 
+// Turns "16M" into its number of bytes. Returns why it can't, or nothing.
+std::string to_bytes(std::string& size) {
+  constexpr std::string_view kUnits = "KMGT";
+  double number = 0;
+  const char* end = size.data() + size.size();
+  const std::string_view unit(std::from_chars(size.data(), end, number).ptr, end);
+  const size_t power = unit.size() == 1 ? kUnits.find(unit) + 1 : 0;  // 0 if there is no such unit
+  const double bytes = std::ldexp(number, 10 * static_cast<int>(power));
+  if ((power == 0 && !unit.empty()) || !(bytes >= 1 && bytes < 0x1p60))
+    return fmt::format("{:?} is no size; give one such as 512K, 16M or 1.5G", size);
+  size = std::to_string(static_cast<uint64_t>(bytes));
+  return "";
+}
+
 launch::Program parse_program(const std::string& text) {
   const size_t mark = text.find('=');
   if (mark == std::string::npos || text.find_first_not_of(' ', mark + 1) == std::string::npos) {
@@ -91,6 +107,10 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
       app.add_option("--program", programs, "A shell command for one set's ranks; may be repeated")
           ->type_name("SET=COMMAND")
           ->allow_extra_args(false),
+      app.add_option("--keep", keep_bytes,
+                     "Keep checkpoints in memory, of up to this size for each rank, such as 16M")
+          ->transform(CLI::Validator(to_bytes, ""))
+          ->type_name("SIZE"),
       app.add_option("--wrapped", wrapped, "The MPI program, if a script or a tool starts it")
           ->type_name("FILE"),
       app.add_flag("--label", label, "Begin each line of output with its rank"),
@@ -108,6 +128,7 @@ std::vector<std::string> LaunchFlags::words() const {
   // The launchers that one process starts share its input and output.
   static const Descriptor shared = must(launch::record_input());
   words.push_back("--shared-file=" + launch::path_of(shared));
+  if (keep_bytes != 0) words.push_back(fmt::format("--keep={}", keep_bytes));
   if (!set.empty()) words.push_back("--set=" + set);
   for (const std::string& program : programs) words.push_back("--program=" + program);
   words.push_back("--linger=" + format_duration(linger));
@@ -139,6 +160,12 @@ std::vector<launch::Program> LaunchFlags::all_programs(
     throw Failure(PSET_BAD_ARGUMENT,
                   "the MPI library needs one program for all ranks, since a spare starts before it "
                   "has a set");
+  }
+  if (keep_bytes != 0 && is_linked_to_library(all[0])) {
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "--keep serves only programs that are restarted after a fault, and {} is linked "
+                  "to the MPI library",
+                  all[0].file);
   }
   return all;
 }

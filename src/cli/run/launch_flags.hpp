@@ -15,6 +15,7 @@ struct LaunchFlags {
   std::string set;
   std::vector<std::string> programs;  // SET=COMMAND
   std::string wrapped;
+  uint64_t keep_bytes = 0;  // 0 for no checkpoints in memory
   bool label = false;
   uint32_t max_crashes = launch::Policy().max_crashes;
   Duration init_limit = launch::Plan().init_limit;

@@ -1,0 +1,1 @@
+pset_library(keep pset_local pset_wire Threads::Threads)

@@ -1,0 +1,175 @@
+#include "keep/folder.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/descriptor.hpp"
+#include "base/hash.hpp"
+
+namespace pset::keep {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<Listing> list(const fs::path& folder) {
+  Listing listing;
+  std::error_code error;
+  for (fs::recursive_directory_iterator next(folder, error), end; !error && next != end;
+       next.increment(error)) {
+    const fs::path& path = next->path();
+    struct stat facts {};
+    if (lstat(path.c_str(), &facts) != 0) return fail_errno("read " + path.string());
+    if (!S_ISREG(facts.st_mode) && !S_ISDIR(facts.st_mode)) {
+      return fail(PSET_BAD_ARGUMENT, "{} is neither a file nor a folder", path.string());
+    }
+    if (listing.entries.size() == kMaxEntries) {
+      return fail(PSET_BAD_ARGUMENT, "{} holds more than {} files", folder.string(), kMaxEntries);
+    }
+    listing.entries.push_back({path.lexically_relative(folder), facts.st_mode,
+                               S_ISREG(facts.st_mode) ? static_cast<uint64_t>(facts.st_size) : 0});
+  }
+  if (error) return fail(PSET_SYSTEM_ERROR, "cannot read {}: {}", folder.string(), error.message());
+  std::ranges::sort(listing.entries, {}, &Listing::Entry::path);
+  return listing;
+}
+
+// A read lease is granted only while nobody has the file open or mapped for writing.
+Result<> check_closed(const fs::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file) return fail_errno("read " + path.string());
+  fcntl(file.get(), F_SETSIG, SIGURG);  // a broken lease would otherwise kill us with SIGIO
+  if (fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0 || errno != EAGAIN) return {};
+  return fail(PSET_BAD_ARGUMENT, "{} is still open for writing; close it first", path.string());
+}
+
+// Filling /dev/shm to the brim could kill ranks, whose MPI library maps files there.
+Result<> check_room(const fs::path& folder, uint64_t bytes) {
+  std::error_code unknown;  // which gives the largest size
+  const uint64_t free = fs::space(folder, unknown).available;
+  if (bytes <= free) return {};
+  return fail(PSET_SYSTEM_ERROR, "its memory is full: /dev/shm has {} bytes free, and needs {}",
+              free, bytes);
+}
+
+Result<Descriptor> create(const fs::path& path, uint32_t mode) {
+  if (S_ISDIR(mode)) return make_folder(path).map([] { return Descriptor(); });
+  Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file || fchmod(file.get(), mode & ALLPERMS) != 0) return fail_errno("make " + path.string());
+  return file;
+}
+
+Result<> write_piece(const Descriptor& file, std::string_view piece) {
+  while (!piece.empty()) {
+    const ssize_t count = write(file.get(), piece.data(), piece.size());
+    if (count < 0) return fail_errno("write in /dev/shm");
+    piece.remove_prefix(count);
+  }
+  return {};
+}
+
+}  // namespace
+
+bool Listing::Entry::valid() const {
+  const fs::path inner(path);
+  return !inner.empty() && inner.is_relative() && std::ranges::count(inner, fs::path("..")) == 0;
+}
+
+uint64_t Listing::bytes() const {
+  uint64_t total = 0;
+  for (const Entry& entry : entries) total += entry.size;
+  return total;
+}
+
+Result<Listing> list_finished(const fs::path& folder, uint64_t limit_bytes) {
+  return list(folder).and_then([&](Listing listing) -> Result<Listing> {
+    if (listing.bytes() > limit_bytes) {
+      return fail(PSET_BAD_ARGUMENT, "{} holds {} bytes, and --keep allows {}", folder.string(),
+                  listing.bytes(), limit_bytes);
+    }
+    Result<> closed;
+    for (const Listing::Entry& entry : listing.entries) {
+      if (closed && S_ISREG(entry.mode)) closed = check_closed(folder / entry.path);
+    }
+    return closed.map([&] { return std::move(listing); });
+  });
+}
+
+Result<> move_files(const Listing& listing, const fs::path& from, const fs::path& to) {
+  Result<> moved = make_folder(to);
+  for (const Listing::Entry& entry : listing.entries) {
+    if (!moved) break;
+    if (S_ISDIR(entry.mode)) {
+      moved = make_folder(to / entry.path);
+    } else if (::rename((from / entry.path).c_str(), (to / entry.path).c_str()) != 0) {
+      moved = fail_errno("seal " + (from / entry.path).string());
+    }
+  }
+  if (!moved) remove_folder(to);
+  for (const Listing::Entry& entry : listing.entries) {
+    if (S_ISDIR(entry.mode)) remove_folder(from / entry.path);
+  }
+  return moved;
+}
+
+Result<uint64_t> read_folder(const fs::path& folder, const Sink& sink) {
+  const Result<Listing> listing = list(folder);
+  if (!listing) return tl::unexpected(listing.error());
+  std::string piece = encode(*listing);
+  uint64_t checksum = hash_bytes(piece);
+  Result<> done = sink(piece);
+  for (const Listing::Entry& entry : listing->entries) {
+    if (entry.size == 0) continue;
+    const fs::path path = folder / entry.path;
+    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) return fail_errno("read " + path.string());
+    for (uint64_t left = entry.size; done && left > 0; left -= piece.size()) {
+      piece.resize(std::min<uint64_t>(left, kPieceBytes));
+      if (read(file.get(), piece.data(), piece.size()) != std::ssize(piece)) {
+        return fail(PSET_SYSTEM_ERROR, "{} has changed since it was sealed", path.string());
+      }
+      checksum = hash_bytes(piece, checksum);
+      done = sink(piece);
+    }
+  }
+  return done.map([&] { return checksum; });
+}
+
+Result<uint64_t> write_folder(const fs::path& folder, const Source& source) {
+  uint64_t checksum = 0;
+  const auto next_piece = [&] {
+    Result<std::string_view> piece = source();
+    if (piece) checksum = hash_bytes(*piece, checksum);
+    return piece;
+  };
+  const Result<Listing> listing = next_piece().and_then(decode<Listing>);
+  if (!listing) return tl::unexpected(listing.error());
+  Result<> done =
+      make_folder(folder).and_then([&] { return check_room(folder, listing->bytes()); });
+  for (const Listing::Entry& entry : listing->entries) {
+    const auto file = done.and_then([&] { return create(folder / entry.path, entry.mode); });
+    if (!file) done = tl::unexpected(file.error());
+    for (uint64_t taken = 0; taken < entry.size;) {
+      const Result<std::string_view> piece = next_piece();
+      if (!piece) return tl::unexpected(piece.error());
+      if (done) done = write_piece(*file, *piece);
+      taken += piece->size();
+    }
+  }
+  return done.map([&] { return checksum; });
+}
+
+// A folder's mode is in the checksum, so it must not depend on the umask or on its parent.
+Result<> make_folder(const fs::path& folder) {
+  if (mkdir(folder.c_str(), 0700) == 0 && chmod(folder.c_str(), 0700) == 0) return {};
+  return fail_errno("make " + folder.string());
+}
+
+void remove_folder(const fs::path& folder) {
+  std::error_code ignored;
+  fs::remove_all(folder, ignored);
+}
+
+}  // namespace pset::keep

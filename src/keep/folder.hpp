@@ -1,0 +1,53 @@
+// A rank's files as a series of pieces: a listing, and then the files' bytes. Its checksum covers
+// them all, and is the same on every node.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/codec.hpp"
+
+namespace pset::keep {
+
+constexpr size_t kMaxEntries = 10'000;
+constexpr size_t kPieceBytes = 128 << 10;
+
+struct Listing {
+  struct Entry {
+    std::string path;  // within the folder
+    uint32_t mode = 0;
+    uint64_t size = 0;
+    [[nodiscard]] bool valid() const;
+    PSET_FIELDS(path, mode, size)
+  };
+  std::vector<Entry> entries;  // sorted, so a folder comes before what it holds
+
+  [[nodiscard]] uint64_t bytes() const;
+  PSET_FIELDS(entries)
+};
+
+// Fails with PSET_BAD_ARGUMENT if it holds more than `limit_bytes`, anything but files and folders,
+// or a file that is open for writing, whose end may still be in a program's buffer.
+[[nodiscard]] Result<Listing> list_finished(const std::filesystem::path& folder,
+                                            uint64_t limit_bytes);
+// Makes `to`, and leaves `from` empty. It moves the files one by one, so that a program whose
+// working directory is in `from` can't write among them. After a failure there is no `to`.
+[[nodiscard]] Result<> move_files(const Listing& listing, const std::filesystem::path& from,
+                                  const std::filesystem::path& to);
+
+using Sink = std::function<Result<>(std::string_view piece)>;
+using Source = std::function<Result<std::string_view>()>;
+
+// Both return the checksum.
+[[nodiscard]] Result<uint64_t> read_folder(const std::filesystem::path& folder, const Sink& sink);
+// Makes the folder. It takes every piece even if it can't write, so the sender can be told why.
+[[nodiscard]] Result<uint64_t> write_folder(const std::filesystem::path& folder,
+                                            const Source& source);
+
+[[nodiscard]] Result<> make_folder(const std::filesystem::path& folder);
+// With all that it holds, if it is there.
+void remove_folder(const std::filesystem::path& folder);
+
+}  // namespace pset::keep

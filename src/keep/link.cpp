@@ -1,0 +1,177 @@
+#include "keep/link.hpp"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <poll.h>
+
+#include <array>
+#include <cstring>
+
+#include "base/address.hpp"
+#include "base/duration.hpp"
+#include "wire/sodium.hpp"
+
+namespace pset::keep {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPatience = 10s;
+constexpr std::chrono::milliseconds kWaitStep = 100ms;
+// The most that copies add to the wait of a daemon's message at the slowest link on their way.
+constexpr Duration kQueueTime = 2ms;
+constexpr size_t kLeastWindowBytes = 32 << 10;
+constexpr size_t kFirstBufferBytes = 4 << 10;
+
+Time now() { return std::chrono::time_point_cast<Duration>(Time::clock::now()); }
+
+sockaddr_in socket_address(uint32_t ip, uint16_t port) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(ip)}};
+}
+
+Result<Descriptor> socket_on(uint32_t ip, bool to_dial) {
+  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int late_port = to_dial;  // connect() can give one port to many destinations
+  setsockopt(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &late_port, sizeof late_port);
+  const sockaddr_in own = socket_address(ip, 0);
+  if (socket && bind(socket.get(), reinterpret_cast<const sockaddr*>(&own), sizeof own) == 0)
+    return socket;
+  return fail_errno("open a socket on " + ip_to_string(ip));
+}
+
+Nonce new_nonce() {
+  start_sodium();
+  Nonce nonce;
+  randombytes_buf(nonce.data(), nonce.size());
+  return nonce;
+}
+
+}  // namespace
+
+Result<Listener> listen_on(uint32_t ip) {
+  return socket_on(ip, false).and_then([&](Descriptor socket) -> Result<Listener> {
+    sockaddr_in own{};
+    socklen_t size = sizeof own;
+    if (listen(socket.get(), SOMAXCONN) != 0 ||
+        getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &size) != 0) {
+      return fail_errno("listen on " + ip_to_string(ip));
+    }
+    return Listener{std::move(socket), make_address(ip, ntohs(own.sin_port))};
+  });
+}
+
+Link::Link(const Identity& self, Descriptor socket, int stop)
+    : socket_(std::move(socket)), stop_(stop), digester_(self.key), buffer_(kFirstBufferBytes) {
+  const int on = 1;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+}
+
+Result<Link> Link::dial(const Identity& self, Address peer, int stop) {
+  return socket_on(ip_of(self.address), true).and_then([&](Descriptor socket) -> Result<Link> {
+    const sockaddr_in to = socket_address(ip_of(peer), port_of(peer));
+    if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to) != 0 &&
+        errno != EINPROGRESS) {
+      return fail_errno("connect", PSET_UNREACHABLE);
+    }
+    Link link(self, std::move(socket), stop);
+    std::string hello;
+    Handshake handshake = Handshake::dial(self, peer, new_nonce(), hello);
+    return link.shake_hands(std::move(handshake), hello).map([&] { return std::move(link); });
+  });
+}
+
+Result<Link> Link::accept(const Identity& self, Descriptor socket, int stop) {
+  Link link(self, std::move(socket), stop);
+  return link.shake_hands(Handshake::accept(self, new_nonce()), "").map([&] {
+    return std::move(link);
+  });
+}
+
+Result<> Link::shake_hands(Handshake handshake, std::string output) {
+  while (true) {
+    const Result<std::optional<LinkKeys>> outcome = handshake.receive(unread_, output);
+    Result<> written = write(std::exchange(output, {}));
+    if (!outcome) return tl::unexpected(outcome.error());
+    if (const std::optional<LinkKeys>& keys = *outcome) {
+      peer_ = handshake.peer();
+      writer_ = FrameWriter(keys->sending);
+      reader_ = FrameReader(keys->receiving);
+      return written;
+    }
+    if (Result<> more = written.and_then([&] { return read_more(); }); !more) return more;
+  }
+}
+
+Result<> Link::send(std::string_view body) {
+  waited_ = {};
+  std::string header;
+  writer_.append_header(header, body.size(), digester_(body));
+  return write(header, body.empty() ? 0 : MSG_MORE).and_then([&] { return write(body); }).map([&] {
+    pace(body.size());
+  });
+}
+
+// TCP alone would fill the slowest link's queue, and a repair would wait behind that. So the send
+// buffer, which bounds what is in flight, holds only what the link has lately carried in its least
+// round trip and kQueueTime. The shares of all copies on a link add up to one such queue.
+void Link::pace(size_t sent_bytes) {
+  unpaced_bytes_ += sent_bytes;
+  const Duration elapsed = now() - paced_;
+  if (elapsed < 2 * kQueueTime) return;
+  paced_ += elapsed;
+  tcp_info facts{};
+  socklen_t size = sizeof facts;
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &facts, &size);
+  const size_t carried =
+      std::exchange(unpaced_bytes_, 0) * (Duration(facts.tcpi_min_rtt) + kQueueTime) / elapsed;
+  // With fewer segments in flight, the receiver would delay its acknowledgements.
+  const size_t window = std::max({carried, kLeastWindowBytes, size_t{4} * facts.tcpi_snd_mss});
+  const int half = static_cast<int>(std::min<size_t>(window, INT32_MAX) / 2);  // Linux doubles it
+  setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &half, sizeof half);
+}
+
+Result<std::string_view> Link::receive() {
+  waited_ = {};
+  while (true) {
+    const Result<std::optional<Frame>> taken = reader_.take(unread_, digester_);
+    if (!taken) return tl::unexpected(taken.error());
+    if (const std::optional<Frame>& frame = *taken) return frame->body;
+    if (const Result<> more = read_more(); !more) return tl::unexpected(more.error());
+  }
+}
+
+Result<> Link::write(std::string_view bytes, int flags) {
+  while (!bytes.empty()) {
+    if (Result<> ready = await(POLLOUT); !ready) return ready;
+    const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), flags | MSG_NOSIGNAL);
+    if (count < 0 && errno != EAGAIN) return fail_errno("send", PSET_UNREACHABLE);
+    bytes.remove_prefix(std::max<ssize_t>(count, 0));
+  }
+  return {};
+}
+
+Result<> Link::read_more() {
+  if (Result<> ready = await(POLLIN); !ready) return ready;
+  const size_t held = unread_.size();
+  if (held > 0) std::memmove(buffer_.data(), unread_.data(), held);
+  if (held == buffer_.size()) buffer_.resize(2 * held);
+  const ssize_t count = ::read(socket_.get(), &buffer_[held], buffer_.size() - held);
+  unread_ = {buffer_.data(), held + std::max<ssize_t>(count, 0)};
+  if (count == 0) return fail(PSET_UNREACHABLE, "it has hung up");
+  return count > 0 || errno == EAGAIN ? Result<>() : fail_errno("receive", PSET_UNREACHABLE);
+}
+
+Result<> Link::await(int16_t events) {
+  while (waited_ < kPatience) {
+    std::array watched{pollfd{stop_, POLLIN}, pollfd{socket_.get(), events}};
+    const Time before = now();
+    poll(watched.data(), watched.size(), kWaitStep.count());
+    // Time in which the job was suspended counts against nobody.
+    waited_ += std::min<Duration>(now() - before, kWaitStep);
+    if (watched[0].revents != 0) return fail(PSET_SUPERSEDED, "the world is over");
+    if (watched[1].revents != 0) return {};
+  }
+  return fail(PSET_TIMED_OUT, "it has not answered for {}", format_duration(kPatience));
+}
+
+}  // namespace pset::keep

@@ -1,0 +1,59 @@
+// A connection between two launchers, with the daemons' handshake and frames. Its calls block, so
+// each link needs a thread. They fail once `stop` is readable, or after 10 s in which we have run.
+#pragma once
+
+#include <memory>
+
+#include "base/codec.hpp"
+#include "base/descriptor.hpp"
+#include "wire/frames.hpp"
+#include "wire/handshake.hpp"
+
+namespace pset::keep {
+
+struct Listener {
+  Descriptor socket;
+  Address address;
+};
+
+// On a port that the kernel picks.
+[[nodiscard]] Result<Listener> listen_on(uint32_t ip);
+
+class Link {
+ public:
+  [[nodiscard]] static Result<Link> dial(const Identity& self, Address peer, int stop);
+  // `socket` must not block.
+  [[nodiscard]] static Result<Link> accept(const Identity& self, Descriptor socket, int stop);
+
+  [[nodiscard]] Address peer() const { return peer_; }
+  [[nodiscard]] Result<> send(std::string_view body);
+  // It is valid until the next call.
+  [[nodiscard]] Result<std::string_view> receive();
+  template <class T>
+  [[nodiscard]] Result<T> receive_as() {
+    return receive().and_then(decode<T>);
+  }
+
+ private:
+  Link(const Identity& self, Descriptor socket, int stop);
+
+  [[nodiscard]] Result<> shake_hands(Handshake handshake, std::string output);
+  [[nodiscard]] Result<> write(std::string_view bytes, int flags = 0);
+  [[nodiscard]] Result<> read_more();
+  [[nodiscard]] Result<> await(int16_t events);
+  void pace(size_t sent_bytes);
+
+  Descriptor socket_;
+  int stop_;
+  Address peer_;
+  Digester digester_;
+  FrameWriter writer_{Key()};
+  FrameReader reader_{Key()};
+  std::vector<char> buffer_;
+  std::string_view unread_;  // of buffer_
+  Duration waited_{};        // in this call
+  Time paced_;
+  size_t unpaced_bytes_ = 0;
+};
+
+}  // namespace pset::keep

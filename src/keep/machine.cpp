@@ -1,0 +1,327 @@
+#include "keep/machine.hpp"
+
+#include <algorithm>
+
+#include "base/duration.hpp"
+
+namespace pset::keep {
+
+using Fate = MemoryCheckpoint::Fate;
+
+std::string describe(const MemoryCheckpoint& checkpoint) {
+  const char* deed = checkpoint.fate == Fate::kCommitted ? "committed"
+                     : checkpoint.fate == Fate::kDropped ? "could not keep"
+                                                         : "starts without";
+  return fmt::format("{} {} checkpoint {} in memory{}{}", to_string(checkpoint.world), deed,
+                     checkpoint.id.number, checkpoint.why.empty() ? "" : ": ", checkpoint.why);
+}
+
+Machine::Machine(World world, Holdings holdings)
+    : world_(std::move(world)), holdings_(std::move(holdings)) {
+  for (const uint32_t rank : world_.ranks) ranks_[rank];
+}
+
+std::vector<Effect> Machine::flush() {
+  if (phase_ == Phase::kVerifying && unverified_ == 0) give_inventory();
+  if (phase_ == Phase::kFetching) end_fetching();
+  // A root may settle a round by itself, which lets calls go on.
+  for (std::optional<uint64_t> served; phase_ == Phase::kRunning && served != round_;) {
+    served = round_;
+    for (auto& [rank, state] : ranks_) serve_call(rank, state);
+    report();
+  }
+  start_transfers();
+  return std::exchange(effects_, {});
+}
+
+std::optional<Checksum> Machine::checksum_of(const Part& part) const {
+  const auto held = holdings_.find(part);
+  return held == holdings_.end() ? std::nullopt : held->second;
+}
+
+template <class Doomed>
+void Machine::drop_if(Doomed is_doomed) {
+  std::erase_if(holdings_, [&](const auto& held) {
+    if (!is_doomed(held.first)) return false;
+    effects_.emplace_back(Drop{held.first});
+    return true;
+  });
+}
+
+// ---- Restoring ----
+
+void Machine::recalled(std::optional<MemoryCheckpoint> last) {
+  phase_ = Phase::kVerifying;
+  // No earlier world can commit any more.
+  drop_if(
+      [&](const Part& part) { return !last || last->fate == Fate::kLost || part.id != last->id; });
+  if (last) recalled_ = {.id = last->id, .ranks = last->ranks, .fate = last->fate};
+  unverified_ = holdings_.size();
+  for (const auto& [part, checksum] : holdings_) effects_.emplace_back(Verify{part});
+}
+
+void Machine::verified(const Part& part, const Result<Checksum>& checksum) {
+  --unverified_;
+  if (checksum && *checksum == checksum_of(part)) return;
+  drop_if([&](const Part& held) { return held == part; });
+}
+
+void Machine::give_inventory() {
+  phase_ = Phase::kListing;
+  Inventory inventory{world_.address, world_.rack, to_runs(world_.ranks), recalled_};
+  for (const auto& [part, checksum] : holdings_) append(inventory.held, part.rank);
+  effects_.emplace_back(Give{encode(inventory)});
+}
+
+void Machine::gathered(const std::vector<std::string_view>& parts) {
+  if (phase_ == Phase::kListing) return begin_fetching(parts);
+  PSET_ASSERT(phase_ == Phase::kAgreeing && committed_);
+  const auto failure = std::ranges::find_if_not(parts, &std::string_view::empty);
+  failure == parts.end() ? restore(*committed_) : give_up(std::string(*failure));
+}
+
+void Machine::begin_fetching(const std::vector<std::string_view>& parts) {
+  std::vector<Inventory> nodes;
+  for (const std::string_view part : parts) {
+    if (Result<Inventory> node = decode<Inventory>(part)) nodes.push_back(std::move(*node));
+  }
+  placement_ = place(std::move(nodes), world_.ranks, world_.size);
+  if (!placement_.last) return start_ranks();
+  if (!placement_.loss.empty()) return give_up(placement_.loss);
+  phase_ = Phase::kFetching;
+  const CheckpointId id = committed_.emplace(placement_.last->id);
+  for (auto& [rank, state] : ranks_) {
+    if (!holdings_.contains({id, rank})) state.open = {id};
+  }
+}
+
+void Machine::end_fetching() {
+  std::string failure;
+  for (const auto& [rank, state] : ranks_) {
+    if (!state.open) continue;
+    if (state.open->state != Transfer::State::kOver) return;
+    if (failure.empty()) failure = state.open->failure;
+  }
+  phase_ = Phase::kAgreeing;
+  for (auto& [rank, state] : ranks_) state.open.reset();
+  effects_.emplace_back(Give{std::move(failure)});
+}
+
+// The world's first round gives every part two copies again.
+void Machine::restore(CheckpointId id) {
+  for (auto& [rank, state] : ranks_) {
+    const bool copied =
+        !placement_.buddy || std::ranges::count(placement_.holders[rank], *placement_.buddy) > 0;
+    state.open = {id, copied ? Transfer::State::kOver : Transfer::State::kWaiting};
+  }
+  if (!placement_.parent) {
+    effects_.emplace_back(Say{
+        fmt::format("{} goes on from checkpoint {} in memory", to_string(world_.set), id.number)});
+  }
+  effects_.emplace_back(Committed{id});
+  start_ranks();
+}
+
+// Rank 0 waits until the log has the loss. Otherwise this world could get far, and a later one go
+// back to copies on a node that has woken.
+void Machine::give_up(const std::string& why) {
+  committed_.reset();
+  drop_if([&](const Part& part) { return part.id.version < world_.set.version; });
+  if (placement_.parent || !placement_.last) return start_ranks();
+  phase_ = Phase::kRecordingLoss;
+  const MemoryCheckpoint loss{world_.set, placement_.last->id, placement_.last->ranks, Fate::kLost,
+                              why};
+  effects_.emplace_back(Say{describe(loss)});
+  effects_.emplace_back(Record{loss});
+}
+
+void Machine::start_ranks() {
+  phase_ = Phase::kRunning;
+  effects_.emplace_back(StartRanks{committed_});
+}
+
+// ---- Sealing and copying ----
+
+Result<> Machine::seal(uint32_t rank, int64_t number) {
+  const auto found = ranks_.find(rank);
+  if (phase_ != Phase::kRunning || found == ranks_.end()) {
+    return fail(PSET_NOT_FOUND, "rank {} does not run on this node", rank);
+  }
+  Rank& state = found->second;
+  if (state.call && !state.call->skipped) {
+    return fail(PSET_CONFLICT, "rank {} is still sealing checkpoint {}", rank, state.call->number);
+  }
+  if (state.latest && number <= *state.latest) {
+    return fail(PSET_CONFLICT, "rank {} has already sealed checkpoint {}, so {} is too low", rank,
+                *state.latest, number);
+  }
+  state.latest = number;
+  state.call = {number, state.call ? now_ : now_ + kPatience};
+  return {};
+}
+
+void Machine::serve_call(uint32_t rank, Rank& state) {
+  if (!state.call) return;
+  Call& call = *state.call;
+  const Part part{{world_.set.version, call.number}, rank};
+  if (state.open) {
+    if (now_ < call.skip_at || std::exchange(call.skipped, true)) return;
+    effects_.emplace_back(Skip{rank});
+    if (std::exchange(complained_, true)) return;
+    effects_.emplace_back(Say{
+        fmt::format("rank {} has waited {} for checkpoint {}, and skips later ones meanwhile: {}",
+                    rank, format_duration(kPatience), state.open->id.number, explain_wait())});
+    return;
+  }
+  if (!call.skipped) {
+    state.open = {part.id};
+    holdings_[part];
+    effects_.emplace_back(Seal{part});
+  }
+  state.call.reset();
+}
+
+std::string Machine::explain_wait() const {
+  for (const auto& [rank, state] : ranks_) {
+    if (!state.open) return fmt::format("rank {} has not sealed it", rank);
+    if (state.open->state != Transfer::State::kOver)
+      return fmt::format("rank {}'s files are still being copied", rank);
+  }
+  return "a rank on another node has not sealed or copied it";
+}
+
+void Machine::start_transfers() {
+  size_t running = std::ranges::count_if(ranks_, [](const auto& one) {
+    return one.second.open && one.second.open->state == Transfer::State::kRunning;
+  });
+  for (auto& [rank, state] : ranks_) {
+    if (!state.open || state.open->state != Transfer::State::kWaiting || now_ < state.open->due)
+      continue;
+    if (running++ >= kStreams) return;
+    Transfer& transfer = *state.open;
+    transfer.state = Transfer::State::kRunning;
+    const Part part{transfer.id, rank};
+    if (phase_ == Phase::kFetching) {
+      const std::vector<Address>& holders = placement_.holders.at(rank);
+      effects_.emplace_back(Fetch{part, holders[(rank + transfer.attempts) % holders.size()]});
+    } else {
+      effects_.emplace_back(Copy{part, placement_.buddy, verdict_});
+    }
+  }
+}
+
+bool Machine::wants(Version world, const Part& part) const {
+  if (world != world_.set.version || phase_ < Phase::kListing) return false;
+  return part.id == committed_ ||
+         (part.id.version == world && (!verdict_ || part.id > verdict_->id));
+}
+
+void Machine::transferred(const Part& part, const Result<Checksum>& checksum) {
+  std::optional<Transfer>& open = ranks_.at(part.rank).open;
+  PSET_ASSERT(open && open->id == part.id);
+  open->state = Transfer::State::kOver;
+  if (checksum) {
+    holdings_[part] = *checksum;
+  } else if (++open->attempts < kAttempts) {
+    open->state = Transfer::State::kWaiting;
+    open->due = now_ + kRetryPause;
+  } else {
+    const std::string failure =
+        fmt::format("rank {}'s files could not be {}: {}", part.rank,
+                    phase_ == Phase::kFetching ? "fetched" : "copied", checksum.error().message);
+    open->failure = failure;
+    // The checkpoint has failed, so the node's other ranks need not wait out their own attempts.
+    for (auto& [rank, state] : ranks_) {
+      if (state.open && state.open->id == part.id && state.open->state == Transfer::State::kWaiting)
+        state.open = {part.id, Transfer::State::kOver, failure};
+    }
+  }
+}
+
+// ---- Rounds ----
+
+std::optional<Message> Machine::subtree_report() const {
+  std::optional<Message> oldest;
+  const auto add = [&](CheckpointId id, const std::string& failure) {
+    const bool differs = oldest && oldest->id != id;
+    if (!oldest || id < oldest->id || (id == oldest->id && oldest->failure.empty()))
+      oldest = {world_.set.version, round_, id, failure};
+    if (differs && oldest->failure.empty()) oldest->failure = "not every rank has sealed it";
+  };
+  for (const auto& [rank, state] : ranks_) {
+    if (!state.open || state.open->state != Transfer::State::kOver) return std::nullopt;
+    add(state.open->id, state.open->failure);
+  }
+  for (const Address child : placement_.children) {
+    const auto report = reports_.find(child);
+    if (report == reports_.end()) return std::nullopt;
+    add(report->second.id, report->second.failure);
+  }
+  return oldest;
+}
+
+void Machine::report() {
+  if (report_ && (!placement_.parent || now_ < resend_at_)) return;
+  if (!report_) report_ = subtree_report();
+  if (!report_) return;
+  const Message report = *report_;
+  resend_at_ = now_ + kResendInterval;
+  if (placement_.parent) {
+    effects_.emplace_back(Send{*placement_.parent, report});
+  } else if (report.id == committed_) {
+    if (!report.failure.empty()) {
+      effects_.emplace_back(Say{fmt::format("checkpoint {} in memory lacks a second copy: {}",
+                                            report.id.number, report.failure)});
+    }
+    settle(report);
+  } else {
+    const Fate fate = report.failure.empty() ? Fate::kCommitted : Fate::kDropped;
+    const MemoryCheckpoint checkpoint{world_.set, report.id, world_.size, fate, report.failure};
+    if (fate == Fate::kDropped) effects_.emplace_back(Say{describe(checkpoint)});
+    effects_.emplace_back(Record{checkpoint});
+  }
+}
+
+void Machine::recorded() {
+  if (phase_ == Phase::kRecordingLoss) return start_ranks();
+  PSET_ASSERT(report_.has_value());
+  settle(Message(*report_));
+}
+
+void Machine::learn(const Message& verdict) {
+  if (verdict.world == world_.set.version && verdict.round == round_) settle(verdict);
+}
+
+void Machine::hear(Address from, const Message& message) {
+  if (from == placement_.parent) return learn(message);
+  if (message.world != world_.set.version) return;
+  if (message.round == round_) {
+    reports_[from] = message;
+  } else if (verdict_ && message.round == verdict_->round) {
+    effects_.emplace_back(Send{from, *verdict_});
+  }
+}
+
+void Machine::settle(const Message& verdict) {
+  if (verdict.failure.empty()) {
+    if (std::exchange(committed_, verdict.id) != verdict.id)
+      effects_.emplace_back(Committed{verdict.id});
+    drop_if([&](const Part& part) {
+      const bool ours = ranks_.contains(part.rank) || placement_.guests.contains(part.rank);
+      return part.id < verdict.id || !ours;
+    });
+  } else if (verdict.id != committed_) {
+    drop_if([&](const Part& part) { return part.id == verdict.id; });
+  }
+  for (const Address child : placement_.children) effects_.emplace_back(Send{child, verdict});
+  for (auto& [rank, state] : ranks_) {
+    if (state.open && state.open->id == verdict.id) state.open.reset();
+  }
+  ++round_;
+  reports_.clear();
+  report_.reset();
+  complained_ = false;
+  verdict_ = verdict;
+}
+
+}  // namespace pset::keep

@@ -1,0 +1,202 @@
+// One node's share of one world's checkpoints in memory: events in, effects out. It reads no clock
+// and makes no system call. Messages may be lost, repeated and reordered, and any copy may fail.
+//
+// - A checkpoint is committed in the log only once every rank's part is on two nodes, and no part
+//   is dropped until a newer checkpoint is committed or the world has given it up.
+// - A world restores the log's last checkpoint for all of its ranks or for none. Two fences settle
+//   that: one for what each node holds, and one for whether each has fetched what it lacked.
+// - Checkpoints are settled one at a time, in rounds. Each node reports its subtree's oldest
+//   unsettled checkpoint, and the root's verdict comes back down.
+#pragma once
+
+#include <map>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "keep/placement.hpp"
+
+namespace pset::keep {
+
+using Checksum = uint64_t;
+
+// One rank's files of one checkpoint.
+struct Part {
+  CheckpointId id;
+  uint32_t rank = 0;
+  auto operator<=>(const Part&) const = default;
+  PSET_FIELDS(id, rank)
+};
+
+// What a node has in memory. A part has no checksum until it has been read once.
+using Holdings = std::map<Part, std::optional<Checksum>>;
+
+struct World {
+  SetName set;
+  uint32_t size = 0;
+  std::vector<uint32_t> ranks;  // of this node, rising
+  Address address;
+  std::string rack;
+};
+
+// From a child it is a report, and from the parent a verdict.
+struct Message {
+  Version world;
+  uint64_t round = 0;
+  CheckpointId id;
+  std::string failure;  // empty if every rank has both copies
+  PSET_FIELDS(world, round, id, failure)
+};
+
+// ---- Effects. Some name the event that answers them. ----
+
+struct Give {  // to the world's next fence: gathered()
+  std::string bytes;
+};
+struct Verify {  // verified()
+  Part part;
+};
+struct Fetch {  // received() if it works, and then transferred()
+  Part part;
+  Address from;
+};
+struct Copy {  // transferred()
+  Part part;
+  std::optional<Address> to;  // without one, only read it
+  // Our last, for the receiver to learn() first: it may still hold what that frees.
+  std::optional<Message> verdict;
+};
+struct Record {  // in the log: recorded()
+  MemoryCheckpoint checkpoint;
+};
+struct Send {
+  Address to;
+  Message message;
+};
+struct Drop {
+  Part part;
+};
+struct StartRanks {
+  std::optional<CheckpointId> last;
+};
+struct Seal {  // the rank's files become this part, and its call returns
+  Part part;
+};
+struct Skip {  // they are thrown away, and its call returns
+  uint32_t rank = 0;
+};
+struct Committed {
+  CheckpointId id;
+};
+struct Say {
+  std::string text;
+};
+
+using Effect = std::variant<Give, Verify, Fetch, Copy, Record, Send, Drop, StartRanks, Seal, Skip,
+                            Committed, Say>;
+
+class Machine {
+ public:
+  // How long a rank waits for its last checkpoint. Until that is settled it then skips new ones.
+  static constexpr Duration kPatience = std::chrono::seconds(10);
+  static constexpr Duration kResendInterval = std::chrono::seconds(1);
+  static constexpr Duration kRetryPause = std::chrono::milliseconds(200);
+  static constexpr uint32_t kAttempts = 4;  // for each copy or fetch
+  static constexpr size_t kStreams = 4;     // of those at one time
+
+  // `holdings` are those of the node's last world.
+  Machine(World world, Holdings holdings);
+
+  // The first event: what the log says, as of this world's start or later.
+  void recalled(std::optional<MemoryCheckpoint> last);
+  void verified(const Part& part, const Result<Checksum>& checksum);
+  void gathered(const std::vector<std::string_view>& parts);
+  // Whether to take a copy from a node of that world.
+  [[nodiscard]] bool wants(Version world, const Part& part) const;
+  void received(const Part& part, Checksum checksum) { holdings_[part] = checksum; }
+  void transferred(const Part& part, const Result<Checksum>& checksum);
+  // Unless it fails, a Seal or a Skip follows.
+  [[nodiscard]] Result<> seal(uint32_t rank, int64_t number);
+  void hear(Address from, const Message& message);
+  void learn(const Message& verdict);
+  void recorded();
+  // Only time in which the node has run should be counted.
+  void tick(Duration elapsed) { now_ += elapsed; }
+
+  // Call it after any events.
+  [[nodiscard]] std::vector<Effect> flush();
+
+  [[nodiscard]] const World& world() const { return world_; }
+  [[nodiscard]] const Holdings& holdings() const { return holdings_; }
+  [[nodiscard]] std::optional<Checksum> checksum_of(const Part& part) const;
+
+ private:
+  enum class Phase : uint8_t {
+    kRecalling,
+    kVerifying,
+    kListing,  // in the first fence
+    kFetching,
+    kAgreeing,       // in the second
+    kRecordingLoss,  // only the root
+    kRunning
+  };
+  // A part that is to be fetched, or copied and then settled.
+  struct Transfer {
+    enum class State : uint8_t { kWaiting, kRunning, kOver };
+    CheckpointId id;
+    State state = State::kWaiting;
+    std::string failure;
+    uint32_t attempts = 0;
+    Duration due{};
+  };
+  // A rank's call that came while its last checkpoint was unsettled.
+  struct Call {
+    int64_t number = 0;
+    Duration skip_at{};
+    bool skipped = false;
+  };
+  struct Rank {
+    std::optional<int64_t> latest;  // that it has asked to seal
+    std::optional<Transfer> open;
+    std::optional<Call> call;
+  };
+
+  template <class Doomed>
+  void drop_if(Doomed is_doomed);
+  void give_inventory();
+  void begin_fetching(const std::vector<std::string_view>& parts);
+  void end_fetching();
+  void restore(CheckpointId id);
+  void give_up(const std::string& why);
+  void start_ranks();
+  void serve_call(uint32_t rank, Rank& state);
+  void start_transfers();
+  [[nodiscard]] std::optional<Message> subtree_report() const;
+  void report();
+  void settle(const Message& verdict);
+  [[nodiscard]] std::string explain_wait() const;
+
+  World world_;
+  Holdings holdings_;
+  Phase phase_ = Phase::kRecalling;
+  std::optional<MemoryCheckpoint> recalled_;
+  size_t unverified_ = 0;
+  Placement placement_;
+  std::map<uint32_t, Rank> ranks_;
+  std::optional<CheckpointId> committed_;
+  Duration now_{};
+
+  uint64_t round_ = 0;
+  std::map<Address, Message> reports_;  // our children's, for this round
+  std::optional<Message> report_;       // our own
+  Duration resend_at_{};
+  bool complained_ = false;         // that this round takes too long
+  std::optional<Message> verdict_;  // of the round before
+
+  std::vector<Effect> effects_;
+};
+
+// A line for the log and for standard error.
+[[nodiscard]] std::string describe(const MemoryCheckpoint& checkpoint);
+
+}  // namespace pset::keep

@@ -1,0 +1,73 @@
+"""kept.c under `pset launch --keep`, on pretend nodes whose links have a limited rate."""
+
+import contextlib
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
+from launched_job import SETTINGS, LaunchedJob, eventually
+from transcript import BIN, PATIENCE_S, ROOT, Failed
+
+BEGAN = r"kept: version (?P<version>\d+) with salt (?P<salt>\w+) " \
+        r"begins from step (?P<step>\d+) of (?P<origin>\w+)"
+
+
+def build_model(compiler, folder):
+    program, libraries = folder / "kept", BIN.parent / "lib"
+    subprocess.run([compiler, "-O2", ROOT / "tests/mpi/kept.c", "-o", program,
+                    f"-I{ROOT}/include", f"-L{libraries}", "-lpset", f"-Wl,-rpath,{libraries}"],
+                   check=True, env=os.environ | {"OMPI_CC": "gcc", "MPICH_CC": "gcc"})
+    return program
+
+
+def moment_when(condition, what):
+    """As eventually(), but it looks often, and returns the time."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise Failed(f"this never came about: {what}")
+        time.sleep(0.003)
+    return time.monotonic()
+
+
+def held(node, pattern):
+    """What the node's launcher keeps under such names."""
+    with contextlib.suppress(OSError):  # a folder went while it was being read
+        return list(node.shared_memory.glob(f"pset-launch-*/1/{pattern}")) if node.alive else []
+    return []
+
+
+class KeptJob(LaunchedJob):
+    def __init__(self, link_mbit):
+        super().__init__()
+        self._link_mbit = link_mbit
+
+    def start_model(self, program, rank_bytes, step_ms, nodes):
+        self.start([program, rank_bytes, step_ms], nodes, flags=["--keep", str(rank_bytes + 16)])
+
+    def add_node(self):
+        node = super().add_node()
+        first = node.processes()[0]
+        node.entry = ["nsenter", "--target", str(first), "--net", "--mount"]
+        node.shared_memory = Path(f"/proc/{first}/root/dev/shm")
+        subprocess.run([*node.entry, "tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate",
+                        f"{self._link_mbit}mbit", "burst", "128kb", "latency", "100ms"],
+                       check=True, env=SETTINGS)
+        return node
+
+    def worlds(self, count=0):
+        return self.await_lines(BEGAN, count, unless="WRONG|the job has ended")
+
+    def commits(self):
+        """The version and step of each, as the log has them."""
+        return re.findall(r"@(\d+) committed checkpoint (\d+) in memory",
+                          self.pset("log", "--all").stdout)
+
+    def await_commit(self):
+        """Returns the last step that the newest world has committed."""
+        def steps():
+            newest = self.worlds(1)[-1]["version"]
+            return [int(step) for version, step in self.commits() if version == newest]
+        return eventually(steps, "the world commits a checkpoint")[-1]

@@ -1,0 +1,230 @@
+"""pset launch --keep: checkpoints in memory."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import BIN, PATIENCE_S, eventually, run_pset
+
+WITH_PSET = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}"}
+
+# Tells what it has found, and then runs each order once.
+RANK = r"""
+printf '{"rank": %s, "pid": %s, "restarts": %s, "home": "%s", "kept": "%s", "found": "%s"}\n' \
+  $PSET_WORLD_RANK $$ $PSET_RESTARTS $PSET_KEEP "${PSET_KEPT-none}/${PSET_CHECKPOINT-none}" \
+  "$(cat $PSET_KEEP/last/deep/state 2>/dev/null)"
+save() {
+  mkdir -p $PSET_KEEP/next/deep
+  echo $PSET_WORLD_RANK of world $PSET_RESTARTS at $1 >$PSET_KEEP/next/deep/state
+  pset keep $1
+}
+count=0
+until [ -e stop ]; do
+  if [ -e order$PSET_RESTARTS.$count ]; then . ./order$PSET_RESTARTS.$count; count=$((count+1)); fi
+  sleep 0.05
+done
+"""
+
+
+class Job:
+    """Six ranks on three nodes. Node 1 keeps node 0's copies, node 2 node 1's, and so round."""
+
+    def __init__(self, world):
+        self.world = world
+        self.cluster = world.cluster
+        self.ranks = world.ranks()
+        self._orders = 0
+
+    def order(self, script):
+        (draft := self.cluster.folder / "draft").write_text(script)
+        draft.rename(draft.with_name(f"order{self.ranks[0]['restarts']}.{self._orders}"))
+        self._orders += 1
+
+    def await_log(self, text, count=1):
+        eventually(lambda: self.cluster.pset("log", "--all").stdout.count(text) >= count)
+
+    def commit(self, number):
+        text = f"committed checkpoint {number} in memory"
+        before = self.cluster.pset("log", "--all").stdout.count(text)
+        self.order(f"save {number}")
+        self.await_log(text, before + 1)
+
+    def next_world(self, size=6):
+        self.ranks = self.world.ranks(self.ranks[0]["restarts"] + 1, size)
+        self._orders = 0
+        return [(rank["kept"], rank["found"]) for rank in self.ranks]
+
+    def crash(self):
+        os.kill(self.ranks[3]["pid"], signal.SIGKILL)
+        return self.next_world()
+
+    def parts_on(self, node):
+        return sorted(Path(self.ranks[2 * node]["home"]).parents[1].glob("part.*"))
+
+
+def restored(number, world=0):
+    return [(f"{number}/none", f"{rank} of world {world} at {number}") for rank in range(6)]
+
+
+@pytest.fixture
+def start_job(start_world):
+    def start(*flags):
+        return Job(start_world("--keep", "64K", *flags, script=RANK,
+                               env=WITH_PSET | {"PSET_KEPT": "an outer job's"}))
+    return start
+
+
+def test_a_ranks_files_follow_it_to_a_spare_and_get_a_second_copy_again(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 2)
+    assert {(rank["kept"], rank["found"]) for rank in job.ranks} == {("none/none", "")}
+    job.commit(10)
+    job.commit(20)
+    eventually(lambda: [part.name for part in job.parts_on(1)] ==
+               [f"part.1.20.{rank}" for rank in range(4)])
+    job.world.lose_node(0)
+    assert job.next_world() == restored(20)
+    eventually(lambda: len(job.parts_on(0)) == 4)
+    job.world.lose_node(2)
+    assert job.next_world() == restored(20)
+    job.world.finish()
+    assert not Path(job.ranks[0]["home"]).parents[1].exists()
+
+
+def test_a_step_that_an_earlier_world_sealed_in_part_is_not_mixed_in(start_job):
+    job = start_job()
+    job.commit(10)
+    job.order("[ $PSET_WORLD_RANK = 5 ] || save 20")
+    eventually(lambda: sum(len(job.parts_on(node)) for node in range(3)) == 22)
+    assert job.crash() == restored(10)
+    job.order("[ $PSET_WORLD_RANK != 5 ] || save 20")
+    eventually(lambda: len(job.parts_on(0)) == 5)
+    assert job.crash() == restored(10)
+    job.commit(20)
+    assert job.crash() == restored(20, world=2)
+
+
+def test_when_both_copies_go_all_ranks_fall_back_to_disk_and_the_log_says_why(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 2)
+    job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 7")
+    job.commit(10)
+    job.world.lose_node(0)
+    job.world.lose_node(1)
+    assert job.next_world() == 6 * [("none/7", "")]
+    why = "without checkpoint 10 in memory: no node of the world has a sound copy for ranks 0-1"
+    eventually(lambda: why in job.cluster.pset("log").stdout)
+    job.cluster.pset("report", "--output", page := job.cluster.folder / "report.html")
+    assert why + "; further work lost" in page.read_text()
+
+
+def test_a_world_of_another_size_gets_nothing_and_nor_does_a_later_one_of_the_old_size(start_job):
+    job = start_job()
+    job.commit(10)
+    job.cluster.json("publish", "remove", "atmosphere", "atmosphere/1")
+    assert job.next_world(size=5) == 5 * [("none/none", "")]
+    job.await_log("the world's size has changed from 6 to 5")
+    job.cluster.json("publish", "add", "atmosphere", "spare")
+    assert job.next_world() == 6 * [("none/none", "")]
+
+
+def test_a_damaged_copy_is_replaced_by_the_other_and_two_are_given_to_nobody(start_job):
+    job = start_job()
+    job.commit(10)
+    (job.parts_on(0)[0] / "deep/state").write_text("0 of world 0 at 11\n")
+    assert job.crash() == restored(10)
+    for node in 0, 1:
+        (job.parts_on(node)[0] / "deep/state").write_text("0 of world 0 at 11\n")
+    assert job.crash() == 6 * [("none/none", "")]
+
+
+@pytest.mark.parametrize("spoil, complaint", [
+    ("head -c 65536 /dev/zero >$PSET_KEEP/next/more; save 20", "and --keep allows 65536"),
+    ("save 20 5>$PSET_KEEP/next/more", "next/more is still open for writing"),
+    ("save 10", "already sealed checkpoint 10")])
+def test_a_refused_seal_says_why_and_leaves_the_last_checkpoint_whole(start_job, spoil, complaint):
+    job = start_job()
+    job.commit(10)
+    job.order(f"if [ $PSET_WORLD_RANK = 2 ]; then {spoil}; else save 20; fi")
+    eventually(lambda: complaint in job.world.errors.read_text())
+    assert job.crash() == restored(10)
+
+
+def test_a_checkpoint_that_one_rank_leaves_out_is_dropped_and_the_next_is_kept(start_job):
+    job = start_job()
+    job.order("[ $PSET_WORLD_RANK = 2 ] || save 10")
+    job.commit(20)
+    assert ("could not keep checkpoint 10 in memory: not every rank has sealed it"
+            in job.cluster.pset("log").stdout)
+
+
+def test_checkpoints_in_memory_count_as_progress_between_crashes(start_job):
+    job = start_job("--nodes", 1, "--max-crashes", 2)
+    for world in range(3):
+        job.commit(10)
+        job.commit(20)  # so the launcher has heard of the first
+        assert job.crash() == restored(20, world)
+
+
+def test_the_nodes_folder_outlives_a_world(start_job):
+    job = start_job()
+    job.order("echo $PSET_WORLD_RANK >>$PSET_KEEP_NODE/cache")
+    job.commit(10)
+    job.crash()
+    job.order("[ $PSET_WORLD_RANK != 2 ] || echo cached $(sort $PSET_KEEP_NODE/cache)")
+    eventually(lambda: "cached 2 3\n" in job.world.output.read_text())
+
+
+def test_python_seals_and_restores(start_world):
+    program = """if True:
+        import os, pathlib, pset
+        home = pathlib.Path(os.environ["PSET_KEEP"])
+        if (home / "last").exists():
+            assert (home / "last/step").read_text() == os.environ["PSET_KEPT"]
+            raise SystemExit
+        os.chdir(home / "next")
+        for step in 2**40, 2**41:
+            pathlib.Path("step").write_text(str(step))
+            pset.keep(step)
+        os.kill(os.getpid(), 9)"""
+    world = start_world("--keep", "1M", program=[sys.executable, "-c", program])
+    assert world.status() == 0, world.errors.read_text()
+
+
+def test_a_full_memory_drops_the_checkpoint_and_leaves_the_last_one_whole(make_cluster):
+    private = ["unshare", "--map-root-user", "--mount", "sh", "-c",
+               'mount -t tmpfs -o size=64m shm /dev/shm && exec "$@"', "sh"]
+    if subprocess.run([*private, "true"]).returncode:
+        pytest.skip("it takes a namespace in which /dev/shm can be mounted")
+    script = """cd $PSET_KEEP; [ -e last ] && exec cat last/state
+        echo whole >next/state; pset keep 1
+        head -c $((PSET_WORLD_RANK * 35))M /dev/zero >next/state; pset keep 2
+        until pset log | grep -q 'could not keep'; do sleep 0.05; done; kill -9 $$"""
+    cluster = make_cluster()
+    job = cluster.start(
+        [*private, BIN / "pset", "run", "--mpi", "--nodes", 2, "--keep", "1G", "--dir", cluster.dir,
+         "--layout", cluster.layout('[[set]]\nname = "all"\nranks = "0-1"\n'), "sh", "-c", script],
+        env=WITH_PSET, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    output, errors = job.communicate(timeout=PATIENCE_S)
+    assert (job.returncode, output) == (0, "whole\nwhole\n"), errors
+    assert "could not keep checkpoint 2" in errors and "its memory is full" in errors
+
+
+@pytest.mark.parametrize("size", ["0", "-1M", "16X", "16MM", "M", "nan", "9999999T"])
+def test_a_bad_size_is_refused_before_anything_starts(size, tmp_path):
+    done = run_pset("launch", "--dir", tmp_path, f"--keep={size}", "--", "true")
+    assert done.returncode == 2 and "is no size" in done.stderr
+
+
+def test_a_seal_outside_a_rank_says_what_is_missing():
+    done = run_pset("keep", 1, "--json")
+    assert done.returncode != 0 and "launch --keep" in json.dumps(json.loads(done.stdout))
+
+
+def test_a_program_of_the_mpi_library_is_refused(tmp_path):
+    if not (BIN / "one-loop-mpi").exists():
+        pytest.skip("the MPI library is not built")
+    done = run_pset("launch", "--dir", tmp_path, "--keep", "1M", "--", BIN / "one-loop-mpi")
+    assert done.returncode == 2 and "--keep serves only programs that are restarted" in done.stderr
