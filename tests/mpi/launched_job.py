@@ -27,7 +27,7 @@ hostname $name; mount -t tmpfs none /dev/shm; mount -t sysfs none /sys
 ip link set lo up; ip address add $address/24 dev eth0; ip link set eth0 up
 export PSET_JOB=trial
 psetd --dir $folder/$name --listen $address --hosts-file $folder/hosts --key $folder/key \
-  2>$folder/$name.log &
+  ${VIA:+--via $VIA} 2>$folder/$name.log &
 status=0; pset launch --dir $folder/$name "$@" || status=$?
 echo $name: the launcher exited with $status, and left [$(ls /dev/shm)]
 wait
@@ -74,11 +74,14 @@ class Node:
         self.retired = False
         self._bridge = job.bridge
         self._cable = f"cable{next(_numbers)}"
+        # In a long run, every host of the list is lost.
+        listed = len((job.folder / "hosts").read_text().splitlines())
+        via = ",".join(node.address for node in job.nodes[listed:] if node.alive)
         self._machine = subprocess.Popen(
             ["unshare", "--net", "--uts", "--ipc", "--pid", "--mount-proc", "--kill-child",
              "sh", "-ec", BOOT, self.name, self.address, job.folder,
              "--slots", str(job.slots), *job.words],
-            env=os.environ | SETTINGS, cwd=job.folder, text=True, errors="replace",
+            env=os.environ | SETTINGS | {"VIA": via}, cwd=job.folder, text=True, errors="replace",
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         self._machine.stdout.readline()
         self._network = os.readlink(f"/proc/{self._machine.pid}/ns/net")
