@@ -3,6 +3,8 @@
  *
  * At every step it checks each word of its state and of each message, and at every checkpoint the
  * buffers of calls that have failed, to which nothing may write. SIGWINCH breaks a connection. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <netinet/in.h>
 #include <pset_mpi.h>
 #include <signal.h>
@@ -33,6 +35,22 @@ static struct Copy state, own[2], buddys[2];
 static struct Inbox inboxes[kInboxes], *inbox;
 static unsigned outbox[kHalo];
 static int rank, size, buddy, version;
+static double met_at;
+
+static double now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return (double)time.tv_sec + (double)time.tv_nsec / 1e9;
+}
+
+/* The library calls this before it makes the communicators. */
+pset_status pset_rebuild(pset_process* process, const char* name, int64_t value,
+                         uint64_t newer_than, int64_t timeout_ms, pset_result* result) {
+  __typeof__(pset_rebuild)* const rebuild = dlsym(RTLD_NEXT, __func__);
+  const pset_status status = rebuild(process, name, value, newer_than, timeout_ms, result);
+  met_at = now();
+  return status;
+}
 
 static void expect(int holds, const char* otherwise) {
   if (holds) return;
@@ -152,8 +170,7 @@ static int run(const MPI_Comm* comms, uint32_t id) {
   const long mine[4] = {own[0].step, own[1].step, buddys[0].step, buddys[1].step};
   long held[kMostRanks][4];
   TRY(MPI_Allgather(mine, 4, MPI_LONG, held, 4, MPI_LONG, comms[kAll]));
-  struct timespec first;
-  clock_gettime(CLOCK_MONOTONIC, &first);
+  const double first = now();
   TRY(restore(comms[kAll], held));
   const long from = state.step;
 
@@ -171,9 +188,8 @@ static int run(const MPI_Comm* comms, uint32_t id) {
     for (int i = 0; i < 2; ++i) TRY(exchange(turns[state.step % kInterval][i]));
     TRY(advance(comms[kAll]));
     if (state.step != from + 2L * kInterval) continue;
-    printf("version %d: place %d is process %u, rank %s, one of %d, from step %ld at %ld.%09ld\n",
-           version, rank, id, getenv("PSET_WORLD_RANK"), neighbours, from, first.tv_sec,
-           first.tv_nsec);
+    printf("version %d: place %d is process %u, rank %s, one of %d, from step %ld at %f %f\n",
+           version, rank, id, getenv("PSET_WORLD_RANK"), neighbours, from, met_at, first);
   }
 }
 

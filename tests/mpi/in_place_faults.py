@@ -10,6 +10,7 @@ from launched_job import eventually, state_of
 
 def signal_a_rank(job, dice, number):
     victim = dice.choice(job.holders)
+    job.struck = time.monotonic()
     os.kill(victim.pid, number)
     return [victim.node], 1
 
@@ -37,7 +38,9 @@ def alone(job, dice):
 
 def silent(job, dice):
     """A node loses its power."""
-    (node := dice.choice(job.holders).node).power_off()
+    (node := dice.choice(job.holders).node).cut()
+    job.struck = time.monotonic()
+    node.power_off()
     return [node], 1
 
 

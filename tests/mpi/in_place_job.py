@@ -7,7 +7,7 @@ from launched_job import LaunchedJob, Node, eventually
 from transcript import BIN, Failed
 
 REPORT = (r"^version (\d+): place (\d+) is process (\d+), rank (\d+), one of (\d+), "
-          r"from step (\d+) at (\S+)")
+          r"from step (\d+) at (\S+) (\S+)")
 
 
 class Holder(NamedTuple):
@@ -15,7 +15,8 @@ class Holder(NamedTuple):
     rank: int  # in MPI_COMM_WORLD
     neighbours: int
     step: int
-    first_collective: float  # its end, on the monotonic clock
+    met: float  # when pset's own rebuild ended, on the monotonic clock
+    first_collective: float  # and when that did
     node: Node
     pid: int
 
@@ -39,10 +40,12 @@ class InPlaceJob(LaunchedJob):
         self.await_spares()
 
     def survive(self, fault, dice):
-        """`fault` returns the nodes whose ranks may be replaced, and how many of them at most."""
+        """`fault` returns the nodes whose ranks may be replaced, and how many of them at most.
+        It sets `struck`, if one moment is the fault's."""
         before = self.holders
         self.lines.append(f"== {fault.__name__}, in version {self.version}")
         time.sleep(dice.uniform(0, 0.2))
+        self.struck = None
         suspects, most = fault(self, dice)
         self.holders = self._await_version()
         replaced = {old.node for old, new in zip(before, self.holders)
@@ -54,6 +57,11 @@ class InPlaceJob(LaunchedJob):
                 raise Failed(f"it went on from step {new.step}, after starting at {old.step}")
             if new.neighbours != sum(other.node is new.node for other in self.holders):
                 raise Failed(f"rank {new.rank} shares memory with {new.neighbours}")
+
+    def recovery_ms(self):
+        """From the last fault to the last rank's pset_rebuild, and to its first collective."""
+        return [1000 * (max(times) - self.struck)
+                for times in zip(*((one.met, one.first_collective) for one in self.holders))]
 
     def await_spares(self):
         """Also retires the nodes that are off, and adds new ones in their place."""
@@ -77,7 +85,7 @@ class InPlaceJob(LaunchedJob):
         def look():
             if wrong := self.find("WRONG|Signal:|the launcher exited"):
                 raise Failed(wrong[0].string)
-            reports = [[*map(int, match.groups()[:-1]), float(match[7])]
+            reports = [[*map(int, match.groups()[:6]), *map(float, match.groups()[6:])]
                        for match in self.find(REPORT)]
             version = max(reports, default=[0])[0]
             reports = sorted(report[1:] for report in reports if report[0] == version)

@@ -296,6 +296,20 @@ def test_mpi_outlives_an_idle_node_and_a_busy_one_and_then_goes_on_with_an_added
     assert more.exit_status() == 0
 
 
+@pytest.mark.skipif(not shutil.which("tidewater-mpi"), reason="the MPI library is not built")
+def test_the_mpi_librarys_survivors_go_on_with_an_added_node(submit):
+    layout = ROOT / "examples/tidewater-mpi/layout.toml"
+    program = ["tidewater-mpi", ".", "40", "50"]
+    options = {"tasks": 4, "OMPI_MCA_mpi_yield_when_idle": "1"}
+    job = submit("-w nid00[1-4]", "job.sbatch", "--mpi", layout, *program, **options)
+    job.await_output("saved step 10")
+    reboot("nid003")
+    more = submit("-w nid005", "add-nodes.sbatch", "--mpi", job.state(), *program, **options)
+    assert job.exit_status() == more.exit_status() == 0
+    finishers = re.findall(r"rank (\d+): \S+ has the result", job.output())
+    assert {*range(8), *range(12, 16)} <= set(map(int, finishers))
+
+
 def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
     job = submit("-N 3 -w nid001", "job.sbatch", "--mpi", "three.toml", model, tasks=1,
                  PSET_STALL="2s")
