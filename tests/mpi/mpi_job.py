@@ -1,4 +1,4 @@
-"""A program of the MPI library under launchers on one machine, and a verdict from its own output."""
+"""A program of the MPI library under launchers on one machine, and a verdict from its output."""
 
 import contextlib
 import json
@@ -131,7 +131,7 @@ class Tidewater(MpiJob):
         return victim, struck
 
     def verdict(self, victims=()):
-        """The one result that every role printed. Only the victims' nodes may have lost ranks."""
+        """The one result that every role printed. Only the victims' nodes may lose ranks."""
         if status := self.await_exit():
             raise Failed(f"the launchers exited with {status}")
         stayed = {int(match[1]) for match in self.find(r"^rank (\d+): the job has ended")}

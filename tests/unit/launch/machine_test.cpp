@@ -99,6 +99,14 @@ class MachineTest : public testing::Test {
   std::optional<int64_t> checkpoint_;
 };
 
+TEST_F(MachineTest, RanksThatHaveEndedTheJobAreWaitedForUntilOneFails) {
+  begin();
+  EXPECT_EQ(step(JobEnded{.in_our_world = true, .by_program = true}), "linger CONT CONT");
+  EXPECT_EQ(run_for(1h), "");
+  EXPECT_EQ(step(RankExited{2, 3}), "say linger TERM CONT");
+  EXPECT_EQ(step(RanksGone{}), "quit:3");
+}
+
 TEST_F(MachineTest, ArrivesOnlyWhenItsRanksAreGone) {
   begin();
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
