@@ -115,7 +115,8 @@ class Tidewater(MpiJob):
     def launch(self, steps, step_ms=50, spares=4, program=BIN / "tidewater-mpi", checkpoints=None,
                **options):
         folder = checkpoints or self.folder
-        return self.start([program, folder, steps, step_ms], len(ROLES) + spares, slots=4, **options)
+        return self.start([program, folder, steps, step_ms], len(ROLES) + spares, slots=4,
+                          **options)
 
     def strike(self, number, dice):
         """Signals a random member soon after the next checkpoint, and waits until all have rebuilt.

@@ -268,15 +268,18 @@ def test_a_rank_with_a_freed_send_outlasts_a_time_without_a_quorum(job, stopped)
 
 
 def test_a_death_amid_a_write_to_shared_memory_leaves_the_job_able_to_rebuild(job):
-    start_behind(job, 'echo $PSET_WORLD_RANK is in $PMIX_SERVER_TMPDIR; exec "$@"', ranks=7)
+    # Short messages between old neighbours would pass the queue by.
+    start_one_loop(job, "-c", 'echo $PSET_WORLD_RANK is in $PMIX_SERVER_TMPDIR; exec "$@"', "sh",
+                   BIN / "mpi-long-messages", 0, program="sh", ranks=9, slots=3)
     job.await_lines("in coupled@1", 6)
+    job.await_spares()
     # A kill seldom falls between the two steps of a write, so this takes the first for rank 5: it
-    # puts a place in that rank's segment at the tail of rank 4's queue.
+    # puts a place in that rank's segment at the tail of rank 4's queue, once that is empty.
     job.send(5, signal.SIGSTOP)
     folder = Path(job.find("^4 is in (.*)")[0][1])
-    with next(folder.glob("sm_segment.*.0")).open("r+b") as segment:
-        segment.seek(8)
-        segment.write(struct.pack("q", 1 << 32 | 1 << 20))
+    with next(folder.glob("sm_segment.*.1")).open("r+b") as segment:
+        eventually(lambda: struct.unpack("qq", os.pread(segment.fileno(), 16, 0)) == (-2, -2))
+        os.pwrite(segment.fileno(), struct.pack("q", 2 << 32 | 1 << 20), 8)
     job.send(5, signal.SIGKILL)
     eventually(lambda: len(job.find("in coupled@[2-9]")) >= 6, 10)
 
