@@ -35,8 +35,9 @@ std::string what_is_missing(const admin::Status& status) {
   if (status.answering == 0 && !status.disk_error.empty()) return kDisksFail;
   if (status.answering == 0) return "not known yet: no count of the daemons has ended";
   if (status.answering < majority) {
-    return fmt::format("{} more must answer: restart them, or mend the network; for emptied ones see pset recover",
-                       counted(majority - status.answering, "daemon"));
+    return fmt::format(
+        "{} more must answer: restart them, or mend the network; for emptied ones see pset recover",
+        counted(majority - status.answering, "daemon"));
   }
   if (const std::optional<std::string> join = unfinished_join(status)) return *join;
   if (status.standing < majority && status.readable < majority && status.awaited.empty() &&

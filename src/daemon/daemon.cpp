@@ -66,7 +66,8 @@ Result<> Daemon::start(DirectoryLock lock) {
 Handle Daemon::stop_on_signal(int signal) {
   Handle watcher = make_handle(loop_, this, uv_signal_init);
   const auto on_signal = [](uv_signal_t* handle, int number) {
-    static_cast<Daemon*>(handle->data)->ask_to_stop(number == SIGINT ? "got SIGINT" : "got SIGTERM");
+    static_cast<Daemon*>(handle->data)
+        ->ask_to_stop(number == SIGINT ? "got SIGINT" : "got SIGTERM");
   };
   uv_signal_start(&watcher->signal, on_signal, signal);
   return watcher;

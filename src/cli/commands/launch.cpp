@@ -36,7 +36,8 @@ struct LaunchOptions {
 // The daemon's status once it has a seat in a job, or the job has ended.
 admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
-  if (const std::optional<End> end = await_successor(dir, "launch", patience)) return {.ended = end};
+  if (const std::optional<End> end = await_successor(dir, "launch", patience))
+    return {.ended = end};
   // Every node has a launcher, and at a job's start all of them are here.
   EmptyWatch empty(dir, patience, std::max<Duration>(patience / 16, kPollInterval));
   for (Time heard = current_time();; std::this_thread::sleep_for(kPollInterval)) {

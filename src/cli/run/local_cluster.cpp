@@ -118,8 +118,8 @@ void require_only_a_job_in(const fs::path& previous) {
   const std::set<fs::path> known(ours.begin(), ours.end());
   for (const fs::path& path : fs::directory_iterator(previous)) {
     if (known.contains(path)) continue;
-    throw Failure(PSET_BAD_ARGUMENT, "{} is not pset's, and a new job would delete it; move it away",
-                  path.string());
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "{} is not pset's, and a new job would delete it; move it away", path.string());
   }
 }
 
