@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Runs Tidewater, an unmodified MPI program, and Tidewater in Fortran with the MPI library, each
-without faults and with them, and compares the results."""
+"""Runs Tidewater, an unmodified MPI program, one with checkpoints in memory, and Tidewater in
+Fortran with the MPI library, each without faults and with them, and compares the results."""
 
 import argparse
 import contextlib
@@ -83,12 +83,17 @@ def show_tidewater(programs: Path, folder: Path) -> bool:
         return compare(expected, result(job))
 
 
+def launch(programs: Path, state: Path, command: list[str | Path], *flags: str) -> LocalJob:
+    return LocalJob(programs / "pset", state, [
+        "--mpi", "--nodes", "4", "--spare-nodes", "1", "--layout", COUPLED / "layout.toml", *flags,
+        "--", "env", "OMPI_MCA_mpi_yield_when_idle=1",  # there may be fewer cores than ranks
+        *command], show)
+
+
 def start_coupled(programs: Path, folder: Path, name: str, step_ms: int) -> LocalJob:
     (restarts := folder / f"{name}-restarts").mkdir()
-    return LocalJob(programs / "pset", folder / f"{name}-state", [
-        "--mpi", "--nodes", "4", "--spare-nodes", "1", "--layout", COUPLED / "layout.toml", "--",
-        "env", "OMPI_MCA_mpi_yield_when_idle=1",  # there may be fewer cores than ranks
-        folder / "coupled", restarts, "80", str(step_ms)], show)
+    return launch(programs, folder / f"{name}-state",
+                  [folder / "coupled", restarts, "80", str(step_ms)])
 
 
 def show_mpi(programs: Path, folder: Path) -> bool:
@@ -103,6 +108,23 @@ def show_mpi(programs: Path, folder: Path) -> bool:
         say("Killing node 0, with its daemon, its launcher and ranks 0 and 1")
         job.kill_launched_node(0)
         job.await_line("starting from step")
+        return compare(expected, result(job))
+
+
+def show_in_memory(programs: Path, folder: Path) -> bool:
+    say("A Fortran model with checkpoints only in memory: 8 MPI ranks on 4 nodes, and a spare node")
+    model, build = folder / "in-memory", programs.parent
+    subprocess.run(["mpif90.openmpi", "-O2", COUPLED.with_name("in_memory.f90"), "-o", model,
+                    f"-I{build}/bindings/fortran/modules", f"-L{build}/lib", "-lpset_fortran",
+                    "-lpset", f"-Wl,-rpath,{build}/lib"], cwd=folder, check=True)
+    with launch(programs, folder / "in-memory-calm", [model, "0"], "--keep", "1M") as job:
+        expected = result(job)
+    say("The same again, slowed down")
+    with launch(programs, folder / "in-memory-stormy", [model, "60"], "--keep", "1M") as job:
+        job.await_line("sealed step 20")
+        say("Killing node 0; its ranks' files are also in the memory of node 2")
+        job.kill_launched_node(0)
+        job.await_line("starting from step [1-9]")
         return compare(expected, result(job))
 
 
@@ -175,7 +197,7 @@ def main() -> int:
     try:
         with tempfile.TemporaryDirectory(prefix="pset-demo-") as folder:
             equal = [act(programs, Path(folder))
-                     for act in (show_tidewater, show_mpi, show_in_place)]
+                     for act in (show_tidewater, show_mpi, show_in_memory, show_in_place)]
             return 0 if all(equal) else 1
     except (JobError, OSError, subprocess.CalledProcessError) as error:
         print(f"demo: {error}", file=sys.stderr)

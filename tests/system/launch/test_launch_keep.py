@@ -212,6 +212,15 @@ def test_a_full_memory_drops_the_checkpoint_and_leaves_the_last_one_whole(make_c
     assert "could not keep checkpoint 2" in errors and "its memory is full" in errors
 
 
+def test_a_launcher_says_so_if_another_lacks_the_flag(make_cluster):
+    cluster = make_cluster().up(2)
+    launchers = [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots", 3,
+                                *flags, "--", "true"],
+                               stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
+                 for node, flags in enumerate([["--keep", "1M"], []])]
+    assert "only some launchers have --keep" in launchers[0].communicate(timeout=PATIENCE_S)[1]
+
+
 @pytest.mark.parametrize("size", ["0", "-1M", "16X", "16MM", "M", "nan", "9999999T"])
 def test_a_bad_size_is_refused_before_anything_starts(size, tmp_path):
     done = run_pset("launch", "--dir", tmp_path, f"--keep={size}", "--", "true")
