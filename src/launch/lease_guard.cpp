@@ -94,11 +94,10 @@ Result<GroupTie> GroupTie::open() {
   return tie;
 }
 
-bool GroupTie::bind() const {
-  const f_owner_ex group{F_OWNER_PGRP, getpid()};
+bool GroupTie::aim(f_owner_ex victim) const {
   return std::ranges::all_of(ends_, [&](const Descriptor& end) {
-    return fcntl(end.get(), F_SETOWN_EX, &group) == 0 && fcntl(end.get(), F_SETSIG, SIGKILL) == 0 &&
-           fcntl(end.get(), F_SETFL, O_ASYNC) == 0;
+    return fcntl(end.get(), F_SETOWN_EX, &victim) == 0 &&
+           fcntl(end.get(), F_SETSIG, SIGKILL) == 0 && fcntl(end.get(), F_SETFL, O_ASYNC) == 0;
   });
 }
 

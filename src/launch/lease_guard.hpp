@@ -1,6 +1,9 @@
 // Lets a world's processes run only under the node's lease, whatever becomes of the launcher.
 #pragma once
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <sys/types.h>
 
 #include <array>
@@ -66,9 +69,13 @@ class GroupTie {
   // A child calls bind() before it runs the program.
   [[nodiscard]] static Result<GroupTie> open();
   // The caller must lead its group. False on failure, with errno set.
-  [[nodiscard]] bool bind() const;
+  [[nodiscard]] bool bind() const { return aim({F_OWNER_PGRP, getpid()}); }
+  // Ties one process instead, which may have left its rank's group. False if it has gone.
+  [[nodiscard]] bool bind_process(pid_t pid) const { return aim({F_OWNER_PID, pid}); }
 
  private:
+  [[nodiscard]] bool aim(f_owner_ex victim) const;
+
   std::array<Descriptor, 2> ends_;  // of a pipe; whichever closes first signals through the other
 };
 

@@ -20,6 +20,7 @@ void RankProgram::hear(pid_t sender, const Report& report, Time now) {
     if (called_ && (runs() || has_failed(death_))) return;
     called_ = true;
     living_ = {{sender, {}}};
+    if (auto tie = GroupTie::open(); tie && tie->bind_process(sender)) tie_ = *std::move(tie);
   } else if (report.kind == Report::Kind::kExits && living_.contains(sender)) {
     living_[sender].foretold = {Exit::from_wait(sender, report.value), now};
   } else if (report.kind == Report::Kind::kExecs && !called_) {

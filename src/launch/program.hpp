@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "launch/lease_guard.hpp"
 #include "launch/process.hpp"
 
 namespace pset::launch {
@@ -49,6 +50,7 @@ class RankProgram {
   std::optional<Death> death_;  // the last of theirs
   std::set<int> fatal_;         // the statuses of all the rank's processes that signals have killed
   bool called_ = false;
+  std::optional<GroupTie> tie_;  // a wrapper such as timeout takes it out of the rank's group
 };
 
 }  // namespace pset::launch

@@ -152,3 +152,19 @@ def test_slots_do_without_terminals_if_there_are_too_few(make_cluster):
                          cluster.layout(), "echo", "result"],
                         stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
     assert job.communicate(timeout=PATIENCE_S)[0] == 6 * "result\n" and job.returncode == 0
+
+
+def test_a_program_in_its_own_group_goes_when_all_of_pset_is_killed_at_once(make_cluster, model):
+    cluster = make_cluster().up(1, ONE_RANK)
+    script = f"""echo $PPID >warden
+                 setsid {model} init say=ready sleep=60 >said & echo $! >program; wait"""
+    launcher = cluster.start([BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1",
+                              "sh", "-c", script], cwd=cluster.folder, stdin=subprocess.DEVNULL)
+    said = cluster.folder / "said"
+    eventually(lambda: said.exists() and said.read_text())
+    warden, program = (int((cluster.folder / name).read_text()) for name in ("warden", "program"))
+    ours = [launcher.pid, os.getpgid(warden), warden]
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for pid in ours:
+            os.kill(pid, number)
+    eventually(lambda: not is_running(program), 10)
