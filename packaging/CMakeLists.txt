@@ -14,7 +14,7 @@ function(install_pkgconfig name)
 endfunction()
 
 install(TARGETS psetd pset_command)
-install(TARGETS pset-preload LIBRARY DESTINATION ${CMAKE_INSTALL_BINDIR})
+install(TARGETS pset-preload pset-exits LIBRARY DESTINATION ${CMAKE_INSTALL_BINDIR})
 if(PSET_PMIX)
   install(TARGETS pset-pmix)
 endif()

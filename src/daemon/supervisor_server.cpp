@@ -26,6 +26,7 @@ void SupervisorServer::listen(Descriptor listener) {
 }
 
 void SupervisorServer::note_attach(ProcessId process, pid_t pid) {
+  missing_.note_attach(process);
   const auto has_ranks = [](const Connection& one) {
     return one.report && !one.report->ranks.empty();
   };
@@ -53,6 +54,7 @@ bool SupervisorServer::step(Time now, const Effects& effects) {
   const std::optional<NodeId> self = node_.is_replaying() ? std::nullopt : node_.self();
   if (began_ == kNever && node_.in_touch(now)) began_ = now;
   Supervision summary = self ? sum_up(now, *self) : Supervision();
+  if (self) add_missing(now, *self, summary);
   const bool logged = self && is_logged(summary, *self);
   if (!connections_.empty()) notify(now, logged, news);
   return self && !logged && !node_.directory().concluded() && submit(now, std::move(summary));
@@ -61,8 +63,9 @@ bool SupervisorServer::step(Time now, const Effects& effects) {
 void SupervisorServer::accept(Time now) {
   while (Descriptor socket{
       ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
-    if (!same_user_peer(socket.get())) continue;
-    Connection& added = connections_.emplace_back(std::move(socket));
+    const auto peer = same_user_peer(socket.get());
+    if (!peer) continue;
+    Connection& added = connections_.emplace_back(std::move(socket), *peer);
     added.watch.emplace(loop_, added.channel.descriptor(), [&added] { added.readable = true; });
   }
   if (errno != EAGAIN) {  // the listener stays readable, and watching it would spin
@@ -79,13 +82,17 @@ bool SupervisorServer::receive(Connection& connection) {
     // An earlier run's supervisor must not fail this one. Ours calls again once the log is back.
     if (!report || (report->job != JobId() && report->job != node_.job())) return false;
     has_heard_ = true;
+    if (!connection.report) missing_.note_arrival(connection.charge.supervisor, report->memo);
+    connection.charge.stake = report->stake;
     if (!loss_) loss_ = report->loss;
     for (const supervision::Rank& rank : report->ranks) programs_.recall(rank);
     connection.report = *std::move(report);
   }
   if (!connection.channel.has_hung_up()) return true;
-  const Stake stake = connection.report ? connection.report->stake : Stake::kNone;
-  has_death_ = has_death_ || stake != Stake::kNone;
+  const Stake stake = connection.charge.stake;
+  if (stake == Stake::kNone) return false;
+  has_death_ = true;
+  missing_.note_death(connection.charge);
   if (stake == Stake::kResults && !loss_) loss_ = loss_of_supervisor();
   return false;
 }
@@ -120,13 +127,31 @@ Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
   }
   const Stake logged = directory.job_status().stake_of(self);
   if (owns_stake_ || logged <= summary.stake) return summary;
-  // The last daemon's supervisors get as long to come back as its processes do.
-  if (began_ == kNever || now - began_ < node_.settings().process_timeout) {
+  if (awaits_returns(now)) {
     summary.stake = logged;
   } else if (!has_heard_) {
     summary.died = true;
   }
   return summary;
+}
+
+// The last daemon's supervisors get as long to come back as its processes do.
+bool SupervisorServer::awaits_returns(Time now) const {
+  return began_ == kNever || now - began_ < node_.settings().process_timeout;
+}
+
+void SupervisorServer::add_missing(Time now, NodeId self, Supervision& summary) {
+  using Harm = MissingSupervisors::Harm;
+  const JobStatus& status = node_.directory().job_status();
+  if (!has_submitted_) missing_.inherit(status.stake_of(self));
+  const Harm harm = missing_.harm(node_.directory(), self);
+  if (harm == Harm::kNone || status.loss() || loss_) return;
+  if (harm == Harm::kLoss && !awaits_returns(now)) {
+    summary.loss = loss_ = loss_of_supervisor();
+  } else {
+    const Stake least = harm == Harm::kLoss ? status.stake_of(self) : Stake::kNone;
+    summary.stake = std::max({summary.stake, least, Stake::kRanks});
+  }
 }
 
 bool SupervisorServer::is_logged(const Supervision& summary, NodeId self) const {
@@ -142,6 +167,7 @@ bool SupervisorServer::submit(Time now, Supervision summary) {
   if (!node_.can_submit(request)) return false;
   request.id = RequestId(random_id());
   submission_ = {request.id, spell, died};
+  has_submitted_ = true;
   node_.submit(now, std::move(request));
   return true;
 }
@@ -159,11 +185,18 @@ void SupervisorServer::notify(Time now, bool logged, bool news) {
   const std::string shared = encode(notice);
   if (std::exchange(announced_, shared) == shared && !news) return;
   programs_.update(directory);
+  std::vector<Charge> charges;
+  for (Connection& connection : connections_) {
+    if (!connection.report) continue;
+    for (supervision::Rank& rank : connection.report->ranks) programs_.describe(rank, directory);
+    connection.charge.processes = processes_of(connection.report->ranks);
+    charges.push_back(connection.charge);
+  }
+  if (logged) notice.memo = missing_.write_memo(now, std::move(charges));
   for (Connection& connection : connections_) {
     if (!connection.report) continue;
     notice.number = connection.report->number;
     notice.ranks = connection.report->ranks;
-    for (supervision::Rank& rank : notice.ranks) programs_.describe(rank, directory);
     if (!connection.channel.send(notice)) retry_at_ = now + kRetryInterval;
   }
 }

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "daemon/local_connection.hpp"
+#include "daemon/missing_supervisors.hpp"
 #include "daemon/programs.hpp"
 #include "node/node.hpp"
 
@@ -27,9 +28,10 @@ class SupervisorServer {
 
  private:
   struct Connection {
-    explicit Connection(Descriptor socket) : channel(std::move(socket)) {}
+    Connection(Descriptor socket, pid_t peer) : channel(std::move(socket)), charge{peer} {}
 
     supervision::Channel channel;
+    Charge charge;
     std::optional<ReadWatch> watch;
     bool readable = true;
     std::optional<supervision::Report> report;
@@ -46,6 +48,8 @@ class SupervisorServer {
   [[nodiscard]] bool receive(Connection& connection);
   void absorb(const Change& change);
   [[nodiscard]] Supervision sum_up(Time now, NodeId self) const;
+  [[nodiscard]] bool awaits_returns(Time now) const;
+  void add_missing(Time now, NodeId self, Supervision& summary);
   [[nodiscard]] bool is_logged(const Supervision& summary, NodeId self) const;
   [[nodiscard]] bool submit(Time now, Supervision summary);
   void notify(Time now, bool logged, bool news);
@@ -53,6 +57,7 @@ class SupervisorServer {
   uv_loop_t* loop_;
   Node& node_;
   Programs programs_;
+  MissingSupervisors missing_;
   Descriptor listener_;
   std::optional<ReadWatch> listening_;
   bool has_callers_ = false;
@@ -62,6 +67,7 @@ class SupervisorServer {
   std::string announced_;                 // the part of the last notices that they all shared
   bool has_death_ = false;                // of a supervisor, which the log has yet to hear of
   bool has_heard_ = false;                // from any supervisor
+  bool has_submitted_ = false;            // anything, so the logged stake may be our own
   bool owns_stake_ = false;               // the log's is not from an earlier daemon of this node
   Time began_ = kNever;                   // to be in touch
   Time retry_at_ = kNever;

@@ -79,6 +79,7 @@ void SupervisorLink::receive(supervision::Channel& channel) {
   notice_ = *std::move(notice);
   // A daemon that hears no majority may have copied an earlier run's log.
   if (notice_.in_touch) report_.job = notice_.job;
+  if (!notice_.memo.empty()) report_.memo = std::move(notice_.memo);
   // An older notice lacks the ranks and sessions that have been added since.
   if (notice_.number == report_.number) report_.ranks = std::move(notice_.ranks);
 }

@@ -52,7 +52,8 @@ struct Report {
   std::optional<End> loss;
   std::optional<RankExit> exit;  // to be logged
   std::vector<Rank> ranks;
-  PSET_FIELDS(number, job, stake, loss, exit, ranks)
+  std::string memo;  // the last that a Notice had
+  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo)
 };
 
 // From the daemon.
@@ -65,7 +66,8 @@ struct Notice {
   std::optional<End> concluded;
   std::vector<Rank> ranks;
   Duration clock_offset{};  // see Node::clock_offset()
-  PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset)
+  std::string memo;         // to keep for the next daemon; see daemon/missing_supervisors.hpp
+  PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset, memo)
 };
 
 // One end of the socket. It never blocks, and a slow reader misses only outdated messages.

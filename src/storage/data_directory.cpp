@@ -11,6 +11,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/files.hpp"
 #include "base/own_folder.hpp"
 
 namespace pset {
@@ -67,6 +68,11 @@ Result<Descriptor> open_directory(const std::filesystem::path& dir,
         if (error.status == PSET_NOT_FOUND) error.status = PSET_BAD_ARGUMENT;  // a dangling link
         return error;
       });
+}
+
+// Of one length, so that it overwrites a copy's. The device's number can change with a boot.
+std::string inode_of(const std::filesystem::path& path) {
+  return fmt::format("{:020}\n", std::get<1>(id_of(path).value_or(FileId())));
 }
 
 Result<> lock(const Descriptor& file, const std::filesystem::path& dir) {
@@ -134,7 +140,16 @@ Result<> DirectoryLock::take() {
   if (leads_to(path, file_)) return {};
   Descriptor file = open_in(directory_, kLockName, O_RDWR | O_CREAT);
   if (!file) return fail_errno("open " + path.string(), PSET_BAD_ARGUMENT);
-  return lock(file, dir_).map([&] { file_ = std::move(file); });
+  return lock(file, dir_).map([&] {
+    file_ = std::move(file);
+    // A full disk must not stop the daemon. Its folder then passes for a copy.
+    const std::string text = inode_of(path);
+    std::ignore = ::write(file_.get(), text.data(), text.size());
+  });
+}
+
+bool is_a_copy(const std::filesystem::path& dir) {
+  return read_text_file(dir / kLockName).value_or("") != inode_of(dir / kLockName);
 }
 
 Result<DirectoryLock> lock_directory(const std::filesystem::path& dir) {

@@ -15,6 +15,9 @@ namespace pset {
 // Users may keep files of their own in the directory. So whatever pset makes there has a name that
 // begins with "_pset.", unless the file itself shows whose it is, as the log and the sockets do.
 constexpr std::string_view kLockName = "_pset.lock";
+
+// No daemon has run in this very folder: a daemon's lock file holds its own inode's number.
+[[nodiscard]] bool is_a_copy(const std::filesystem::path& dir);
 // Marks the directory of a whole local cluster.
 constexpr std::string_view kClusterLockName = "cluster.lock";
 

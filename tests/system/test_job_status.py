@@ -1,15 +1,18 @@
 """A job that uses libpset without the launcher has one status, which is 0 only if it has finished
 and nothing was lost."""
 
+import ctypes
+import errno
 import os
-import platform
 import shutil
 import signal
+import struct
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import BIN, PATIENCE_S, eventually, is_running, run_pset
+from harness import BIN, PATIENCE_S, eventually, is_running, run_pset, stat_fields
 
 LAYOUT = '[[set]]\nname = "ocean"\nranks = "0-1"\n'
 # Ranks 0 and 1 meet, and do the first argument. Rank 1 then waits for `go`, and does the second.
@@ -39,15 +42,25 @@ if rank == 1:
     pathlib.Path("results").touch()
 """
 PIPED = ["sh", "-c", '"$@" | cat', "sh"]
-needs_exit_info = pytest.mark.skipif(
-    tuple(map(int, platform.release().split(".")[:2])) < (6, 15),
-    reason="only Linux 6.15 tells how another's child has exited")
+DETACHING = ["sh", "-c", '"$@" & until [ -e writing ]; do sleep 0.05; done', "sh"]
+
+
+def forbid_pidfds():
+    """As on Linux 4.18, for this thread and all that it starts."""
+    load_number, jump_if_equal, give, pidfd_open = 0x20, 0x15, 0x06, 434
+    fail, allow, no_new_privileges, set_seccomp, as_filter = 0x50000, 0x7fff0000, 38, 22, 2
+    steps = [(load_number, 0, 0, 0), (jump_if_equal, 0, 1, pidfd_open),
+             (give, 0, 0, fail | errno.ENOSYS), (give, 0, 0, allow)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    prctl = ctypes.CDLL(None).prctl
+    assert prctl(no_new_privileges, 1, 0, 0, 0) == 0
+    assert prctl(set_seccomp, as_filter, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
 
 
 class Job:
     """Two ranks and a spare on three nodes, under `pset run`, or as the Slurm script runs them."""
 
-    def __init__(self, cluster, supervisor, first, last, wrapper, flags):
+    def __init__(self, cluster, supervisor, first, last, wrapper, flags, nodes):
         self.cluster = cluster
         command = [*flags, "--", *wrapper, sys.executable, "-c", MODEL, first, last]
         self.errors = cluster.folder / "errors"
@@ -60,8 +73,8 @@ class Job:
                 self.waiter = self.tasks[0]
             else:
                 cluster.up(3, LAYOUT)
-                self.tasks = [cluster.start_rank(rank, rank, [BIN / "pset", "task", *command],
-                                                 **options) for rank in range(3)]
+                self.tasks = [cluster.start_rank(rank, node, [BIN / "pset", "task", *command],
+                                                 **options) for rank, node in enumerate(nodes)]
                 self.waiter = cluster.start(
                     [BIN / "pset", "wait", "--dir", cluster.node(0), "--stall", "3s"], **options)
         eventually(lambda: self.has("writing"))
@@ -75,6 +88,9 @@ class Job:
 
     def go(self):
         (self.cluster.folder / "go").touch()
+
+    def await_reports_but_from(self, node):
+        eventually(lambda: self.cluster.status(node)["unreported"] == str(node))
 
     def stays_open(self, seconds):
         with pytest.raises(subprocess.TimeoutExpired):
@@ -97,8 +113,8 @@ class Job:
 
 @pytest.fixture(params=["run", "task"])
 def start(make_cluster, request):
-    def begin(first="end()", last="", wrapper=(), flags=()):
-        return Job(make_cluster(), request.param, first, last, wrapper, flags)
+    def begin(first="end()", last="", wrapper=(), flags=(), nodes=(0, 1, 2)):
+        return Job(make_cluster(), request.param, first, last, wrapper, flags, nodes)
     return begin
 
 
@@ -114,8 +130,7 @@ def test_results_are_waited_for_beyond_the_grace_and_the_patience(start, first):
 
 
 def test_a_program_that_outlives_its_wrapper_is_waited_for_beyond_the_linger(start):
-    wrapper = ["sh", "-c", '"$@" & until [ -e writing ]; do sleep 0.05; done', "sh"]
-    job = start(wrapper=wrapper, flags=["--linger", "0.1s"])
+    job = start(wrapper=DETACHING, flags=["--linger", "0.1s"])
     job.stays_open(2)
     job.go()
     assert job.status() == 0 and job.has("results")
@@ -149,11 +164,41 @@ def test_one_ranks_failure_does_not_cut_anothers_writing_short(start):
     assert job.status() == 3 and job.has("results")
 
 
-@needs_exit_info
 def test_a_pipe_does_not_hide_that_the_program_was_killed(start):
     job = start(wrapper=PIPED)
     os.kill(job.writer, signal.SIGKILL)
     assert job.status() == 128 + signal.SIGKILL and "rank 1 was killed by SIGKILL" in job.reason
+
+
+@pytest.mark.parametrize("wrapper", [PIPED, DETACHING], ids=["piped", "detaching"])
+def test_no_wrapper_hides_a_failure_on_a_kernel_without_pidfds(start, wrapper):
+    with ThreadPoolExecutor(1, initializer=forbid_pidfds) as old_kernel:
+        job = old_kernel.submit(start, last="sys.exit(3)", wrapper=wrapper).result()
+    if wrapper is DETACHING:  # until its parent is no longer the leader of its session
+        eventually(lambda: stat_fields(job.writer)[1] != stat_fields(job.writer)[3])
+    job.go()
+    assert job.status() == 3
+
+
+@pytest.mark.parametrize("wrapper", [pytest.param(PIPED, id="dynamic"), pytest.param(
+    ["env", "-u", "LD_PRELOAD", *PIPED], id="static",
+    marks=pytest.mark.xfail(strict=True, reason="only the wrapper learns the status"))])
+def test_a_pipe_hides_no_death_while_the_daemon_is_down(start, wrapper):
+    job = start(wrapper=wrapper)
+    job.await_reports_but_from(1)
+    job.cluster.kill_daemon(1)
+    os.kill(job.writer, signal.SIGKILL)
+    eventually(lambda: not stat_fields(job.writer))
+    job.cluster.spawn_daemon(1)
+    assert job.status() == 128 + signal.SIGKILL
+
+
+@pytest.mark.parametrize("last, status", [("", 0), ("sys.exit(3)", 3)])
+def test_only_the_program_counts_among_a_wrappers_many_children(start, last, status):
+    others = "if [ $PSET_RANK = 1 ]; then for _ in $(seq 1100); do (exit 9); done; fi"
+    job = start(last=last, wrapper=["sh", "-c", f'{others}; "$@"; {others}; true', "sh"])
+    job.go()
+    assert job.status() == status
 
 
 def test_a_warning_reaches_the_program_and_spares_its_wrapper(start):
@@ -211,6 +256,47 @@ def test_a_supervisor_that_dies_after_the_end_fails_the_job(start):
     job = start()
     job.tasks[1].kill()
     assert job.status() == 74 and "node 1" in job.reason
+
+
+@only_tasks
+@pytest.mark.parametrize("first", ["end()", "me.leave()"])
+@pytest.mark.parametrize("victim, status", [(1, 74), (2, 0)], ids=["writer", "spare"])
+def test_a_task_that_dies_while_its_daemon_is_down_is_noticed_beside_one_that_returns(
+        start, first, victim, status):
+    """The spare's wrapper keeps its task there."""
+    wrapper = ["sh", "-c", '"$@" && if [ $PSET_RANK = 2 ]; then exec sleep 60; fi', "sh"]
+    job = start(first, wrapper=wrapper, nodes=(1, 1, 1))
+    job.tasks[0].wait(PATIENCE_S)
+    job.cluster.kill_daemon(1)
+    job.tasks[victim].kill()
+    job.cluster.restart_daemon(1)
+    job.go()
+    assert job.status() == status
+
+
+@only_tasks
+def test_a_new_task_does_not_vouch_for_results_that_were_lost_with_its_node(start):
+    job = start()
+    job.await_reports_but_from(1)
+    job.cluster.kill_daemon(1)
+    job.tasks[1].kill()
+    job.cluster.restart_daemon(1)
+    job.cluster.start_rank(1, 1, [BIN / "pset", "task", "true"])
+    assert job.status() == 74
+
+
+@only_tasks
+def test_a_program_that_outlives_its_task_cannot_give_the_job_0(start):
+    job = start("""
+pathlib.Path("writing").touch()
+while not os.path.exists("finish"):
+    time.sleep(0.02)
+end()""", "sys.exit(3)", wrapper=PIPED)
+    job.tasks[1].kill()
+    job.stays_open(0.5)
+    job.go()
+    (job.cluster.folder / "finish").touch()
+    assert job.status() == 74
 
 
 @only_tasks
@@ -277,17 +363,24 @@ def test_pset_down_gives_0_only_to_a_job_whose_members_have_left(make_cluster):
         assert cluster.pset("wait", "--patience", "0").returncode == status
 
 
-def test_no_cut_of_a_copied_log_passes_for_a_whole_job(job):
+@pytest.mark.parametrize("copied", ["log", "node", "cluster"])
+def test_no_cut_of_a_copied_log_passes_for_a_whole_job(job, copied):
     for rank in 0, 1, 2:
         job.ranks[rank].kill()
     eventually(lambda: job.status()["processes"] == 5)
     job.pset("down")
     copy = job.folder / "copy"
-    copy.mkdir(0o700)
+    if copied == "log":
+        copy.mkdir(0o700)
+        (copy / "log").touch()
+    else:
+        shutil.copytree(job.dir if copied == "cluster" else job.node(0), copy, symlinks=True,
+                        ignore=shutil.ignore_patterns("*.sock"))
     records = len((job.node(0) / "log").read_bytes().rstrip(b"\xa5"))
     for size in range(records // 30, records, records // 30):
-        shutil.copy(job.node(0) / "log", copy)
-        os.truncate(copy / "log", size)
+        for cut in copy.glob("**/log"):
+            shutil.copy(job.node(0) / "log", cut)
+            os.truncate(cut, size)
         log = run_pset("log", "--dir", copy)
         if "ended with status" not in log.stdout:
             report = run_pset("report", "--json", "--dir", copy, "-o", job.folder / "page")

@@ -88,9 +88,7 @@ JobLog::JobLog(const fs::path& dir) {
     } else if (log_->state().last > last_ && !end()) {
       gap_ = "its daemons were stopped before they had noted whether the last entries count";
     }
-    // A cut passes for a torn write. Only room at its tail shows that a copy has every record.
-    may_be_cut_short_ = !end() && log_->intact_size() == log_->end().offset &&
-                        !fs::exists(daemon_directories(dir)[0] / kLockName, missing);
+    may_be_cut_short_ = has_roomless_copy_ && !end();
     if (may_be_cut_short_) gap_ = "this copy of the log has no end, and may be cut short";
   }
   last_ = std::min(last_, log_->state().last);
@@ -106,6 +104,10 @@ std::optional<Error> JobLog::take_longest_log(const fs::path& dir) {
   for (const fs::path& candidate : likeliest_logs(dir)) {
     auto log = StoredLog::open_read_only(candidate);
     if (!log && !first_error) first_error = log.error();
+    // A cut passes for a torn write. Only room at its tail shows that a copy has every record, and
+    // any of a cluster's logs may have been the longest.
+    if (log && (*log)->intact_size() < (*log)->end().offset + log_format::kRecordHeaderBytes)
+      has_roomless_copy_ = has_roomless_copy_ || is_a_copy(candidate);
     if (!log || (log_ && (*log)->state().commit <= last_)) continue;
     log_ = *std::move(log);
     last_ = log_->state().commit;

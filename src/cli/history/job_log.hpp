@@ -44,6 +44,7 @@ class JobLog {
   Index last_;
   std::string gap_;
   bool is_behind_ = false;
+  bool has_roomless_copy_ = false;  // among the logs that were opened
   bool may_be_cut_short_ = false;
 };
 

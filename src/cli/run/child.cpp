@@ -77,6 +77,8 @@ std::vector<Exit> Children::reap() {
       // Until it is reaped, its id can't name anybody else's process group.
       if (keep_leftovers_.erase(pid) == 0) kill(-pid, SIGKILL);
       exits.push_back(exit);
+    } else {
+      orphans_.push_back(exit);
     }
     waitpid(pid, nullptr, 0);
   }

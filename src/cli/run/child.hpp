@@ -46,6 +46,8 @@ class Children {
   pid_t start(const Launch& launch, const std::filesystem::path& pid_file);
   // Those that have exited since the last call.
   [[nodiscard]] std::vector<Exit> reap();
+  // Those that reap() has found since the last call, and that we had only adopted.
+  [[nodiscard]] std::vector<Exit> take_orphans() { return std::exchange(orphans_, {}); }
   [[nodiscard]] bool empty() const { return running_.empty(); }
   // Its process group, unless it has been reaped.
   void signal(pid_t child, int signal) const;
@@ -65,6 +67,7 @@ class Children {
   Descriptor signals_;
   std::set<pid_t> running_;
   std::set<pid_t> keep_leftovers_;
+  std::vector<Exit> orphans_;
 };
 
 struct Interrupted {

@@ -24,11 +24,6 @@ constexpr Duration kQuietWait = std::chrono::seconds(5);
 
 std::string name_of(const Rank& rank) { return fmt::format("rank {}", rank.label.rank); }
 
-// Its wrapper, which may go on to copy the results, has seen the program exit with 0.
-bool has_program_succeeded(const Rank& rank) {
-  return !rank.programs.empty() && rank.programs.back().wait_status == 0;
-}
-
 // A process id that is still in the rank's session can't be a stranger's.
 std::vector<pid_t> living_programs(const Rank& rank) {
   std::set<pid_t> pids;
@@ -52,6 +47,7 @@ void Tasks::add(const std::filesystem::path& dir, Label label) {
 pid_t Tasks::start(size_t number, Launch launch, const std::filesystem::path& pid_file) {
   Task& task = tasks_[number];
   launch.keeps_leftovers = true;
+  exits_.prepare(launch.variables);
   const pid_t pid = children_.start(launch, pid_file);
   task.link.set_session(task.place, pid);
   return pid;
@@ -71,11 +67,14 @@ std::vector<RankExit> Tasks::serve() {
   const Duration elapsed = std::min(now - std::exchange(served_, now), 2 * kLookInterval);
   for (auto& [dir, link] : links_) link.serve(now);
   std::map<pid_t, std::vector<pid_t>> leftovers = find_leftovers();
+  collect_exits();  // after that, so that a wrapper which has gone has been heard
   std::map<const launch::SupervisorLink*, Stake> stakes;
   std::vector<RankExit> over;
   for (Task& task : tasks_) {
     const std::vector<pid_t>& left = leftovers[task.rank().session];
-    learn_exit(task, left);
+    await_programs(task, left);
+    // The program's parent may be among the leftovers, and reap it late.
+    if (task.phase == Phase::kLingering && task.exit.status == 0) adopt_failure(task);
     if (task.phase >= Phase::kLingering && !task.is_judged) judge(task);
     if (task.phase == Phase::kLingering) linger(task, left, elapsed);
     if (task.phase == Phase::kLingering && left.empty()) {
@@ -108,7 +107,18 @@ std::map<pid_t, std::vector<pid_t>> Tasks::find_leftovers() const {
   return leftovers;
 }
 
-void Tasks::learn_exit(Task& task, const std::vector<pid_t>& left) {
+void Tasks::collect_exits() {
+  const bool news = exits_.collect(children_.take_orphans());
+  for (const Task& task : tasks_) exits_.match(task.rank());
+  if (!exits_.is_crowded()) return;
+  if (news) {
+    for (auto& [dir, link] : links_) link.ask();
+  }
+  if (std::ranges::all_of(links_, [](const auto& item) { return item.second.is_current(); }))
+    exits_.drop_unmatched();
+}
+
+void Tasks::await_programs(Task& task, const std::vector<pid_t>& left) const {
   if (task.phase != Phase::kOrphaned && task.phase != Phase::kAsking) return;
   const Rank& rank = task.rank();
   const auto runs = [&](const Program& one) { return std::ranges::count(left, one.pid) != 0; };
@@ -117,18 +127,32 @@ void Tasks::learn_exit(Task& task, const std::vector<pid_t>& left) {
     return;
   }
   launch::SupervisorLink& link = task.link;
-  if (std::exchange(task.phase, Phase::kAsking) == Phase::kOrphaned) link.ask();
+  // An orphan that has just died is reaped before the next call.
+  if (std::exchange(task.phase, Phase::kAsking) == Phase::kOrphaned) return link.ask();
   if (!link.is_current() && link.descriptor() >= 0 && link.out_of_touch_for() < kTimeToAnswer)
     return;
-  for (const Program& program : rank.programs) {
-    const bool counts = program.standing >= Standing::kMember || &program == &rank.programs.back();
-    if (counts && program.wait_status.value_or(0) != 0)
-      task.exit = Exit::from_wait(program.pid, program.wait_status.value_or(0));
-  }
+  adopt_failure(task);
   task.phase = Phase::kLingering;
 }
 
-void Tasks::linger(Task& task, const std::vector<pid_t>& left, Duration elapsed) {
+void Tasks::adopt_failure(Task& task) const {
+  const std::vector<Program>& programs = task.rank().programs;
+  for (const Program& program : programs) {
+    const bool counts = program.standing >= Standing::kMember || &program == &programs.back();
+    const Exit exit = exits_.of(program).value_or(Exit());
+    if (!counts || exit.status == 0) continue;
+    if (task.exit.status == 0) task.is_judged = false;
+    task.exit = exit;
+  }
+}
+
+std::optional<int> Tasks::program_status(const Task& task) const {
+  const std::vector<Program>& programs = task.rank().programs;
+  const std::optional<Exit> exit = programs.empty() ? std::nullopt : exits_.of(programs.back());
+  return exit ? std::optional(exit->status) : std::nullopt;
+}
+
+void Tasks::linger(Task& task, const std::vector<pid_t>& left, Duration elapsed) const {
   // A spare may be about to write the same files.
   if (task.exit.status != 0 || task.rank().standing == Standing::kEvicted) {
     for (const pid_t pid : left) kill(pid, SIGKILL);
@@ -141,12 +165,12 @@ void Tasks::linger(Task& task, const std::vector<pid_t>& left, Duration elapsed)
 }
 
 // The log's order decides: a member's failure counts unless the job learned of it before its end.
-void Tasks::judge(Task& task) {
+void Tasks::judge(Task& task) const {
   const Rank& rank = task.rank();
   const std::optional<End>& end = task.link.notice().ended;
   task.is_judged = task.exit.status == 0 || end || rank.standing != Standing::kMember;
   const bool counts = rank.standing == Standing::kLeft ||
-                      (rank.standing == Standing::kDetached && has_program_succeeded(rank)) ||
+                      (rank.standing == Standing::kDetached && program_status(task) == 0) ||
                       (rank.standing >= Standing::kExpected && end && !is_by_exits(*end));
   if (task.exit.status == 0 || !counts) return;
   task.link.note_loss(
@@ -154,7 +178,7 @@ void Tasks::judge(Task& task) {
                                      end ? "the job's end" : "it had left the job")});
 }
 
-Stake Tasks::stake_of(const Task& task) {
+Stake Tasks::stake_of(const Task& task) const {
   if (task.phase == Phase::kOver && task.is_judged) return Stake::kNone;
   const Rank& rank = task.rank();
   const std::optional<End>& end = task.link.notice().ended;
@@ -162,8 +186,8 @@ Stake Tasks::stake_of(const Task& task) {
     case Standing::kLeft:
       return Stake::kResults;
     case Standing::kDetached:
-      if (has_program_succeeded(rank)) return Stake::kResults;
-      if (!rank.programs.empty() && rank.programs.back().wait_status) return Stake::kNone;
+      if (const auto status = program_status(task))
+        return *status == 0 ? Stake::kResults : Stake::kNone;
       return end && task.exit.status == 0 ? Stake::kResults : Stake::kRanks;
     case Standing::kExpected:
     case Standing::kMember:
@@ -206,7 +230,7 @@ void Tasks::tell_of_waiting(Duration elapsed) {
 }
 
 int Tasks::pause(Duration limit) {
-  std::vector<int> descriptors;
+  std::vector<int> descriptors{exits_.descriptor()};
   bool must_look = std::ranges::any_of(
       tasks_, [](const Task& task) { return task.is_exiting() || !task.warnings.empty(); });
   for (const auto& [dir, link] : links_) {
@@ -234,7 +258,7 @@ void Tasks::signal(int number) const {
 }
 
 bool Tasks::is_writing() const {
-  return std::ranges::any_of(tasks_, [](const Task& task) {
+  return std::ranges::any_of(tasks_, [this](const Task& task) {
     const Rank& rank = task.rank();
     return task.phase != Phase::kOver && stake_of(task) != Stake::kNone &&
            (rank.standing == Standing::kLeft || rank.standing == Standing::kDetached ||

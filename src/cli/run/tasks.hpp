@@ -9,6 +9,7 @@
 #include <map>
 
 #include "cli/run/child.hpp"
+#include "cli/run/program_exits.hpp"
 #include "launch/leftovers.hpp"
 #include "launch/supervisor_link.hpp"
 
@@ -79,10 +80,14 @@ class Tasks {
   };
 
   [[nodiscard]] std::map<pid_t, std::vector<pid_t>> find_leftovers() const;
-  static void learn_exit(Task& task, const std::vector<pid_t>& left);
-  static void linger(Task& task, const std::vector<pid_t>& left, Duration elapsed);
-  static void judge(Task& task);
-  [[nodiscard]] static Stake stake_of(const Task& task);
+  void collect_exits();
+  void await_programs(Task& task, const std::vector<pid_t>& left) const;
+  void adopt_failure(Task& task) const;
+  void linger(Task& task, const std::vector<pid_t>& left, Duration elapsed) const;
+  void judge(Task& task) const;
+  // Of its last program, once that is reaped. A wrapper may go on to copy the results.
+  [[nodiscard]] std::optional<int> program_status(const Task& task) const;
+  [[nodiscard]] Stake stake_of(const Task& task) const;
   void deliver_warnings(Task& task) const;
   void tell_of_waiting(Duration elapsed);
 
@@ -90,6 +95,7 @@ class Tasks {
   Options options_;
   std::map<std::filesystem::path, launch::SupervisorLink> links_;
   std::deque<Task> tasks_;
+  ProgramExits exits_;
   Time served_;
   Duration waited_{};  // since a provisional end
 };

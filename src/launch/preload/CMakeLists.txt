@@ -1,11 +1,17 @@
 add_library(pset-preload MODULE children.cpp connections.cpp finalize.cpp launcher.cpp program.cpp
             signals.cpp)
-set_target_properties(pset-preload PROPERTIES PREFIX ""
-                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-# It goes into other people's programs, so it brings no runtime along.
-target_compile_options(pset-preload PRIVATE -fno-sanitize=all -fno-threadsafe-statics -fno-exceptions)
-target_link_options(pset-preload PRIVATE -fno-sanitize=all -Wl,--as-needed)
-target_link_libraries(pset-preload PRIVATE ${CMAKE_DL_LIBS})
+# For tasks, whose MPI may belong to another process manager, and so must be left alone.
+add_library(pset-exits MODULE children.cpp launcher.cpp)
+target_compile_definitions(pset-preload PRIVATE PSET_TELLS_SUCCESS=false)
+target_compile_definitions(pset-exits PRIVATE PSET_TELLS_SUCCESS=true)
+foreach(library pset-preload pset-exits)
+  set_target_properties(${library} PROPERTIES PREFIX ""
+                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  # It goes into other people's programs, so it brings no runtime along.
+  target_compile_options(${library} PRIVATE -fno-sanitize=all -fno-threadsafe-statics -fno-exceptions)
+  target_link_options(${library} PRIVATE -fno-sanitize=all -Wl,--as-needed)
+  target_link_libraries(${library} PRIVATE ${CMAKE_DL_LIBS})
+endforeach()
 
 # MPI Sessions. They load libpset once a program asks for a set.
 target_sources(pset-preload PRIVATE context_ids.cpp sessions.cpp world_sets.cpp)

@@ -22,6 +22,9 @@ PSET_NEXT(posix_spawnp);
 
 const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_wait4));
 
+// A task's supervisor has no other way to tell a success from an exit that it has missed.
+bool is_told(int status) { return PSET_TELLS_SUCCESS || status != 0; }
+
 bool sets(const char* setting, std::string_view name) {
   return std::strncmp(setting, name.data(), name.size()) == 0 && setting[name.size()] == '=';
 }
@@ -60,7 +63,7 @@ PSET_EXPORTED pid_t wait4(pid_t which, int* status, int options, rusage* usage) 
   int found = 0;
   const pid_t child = next_wait4()(which, &found, options, usage);
   if (child <= 0) return child;
-  if (found != 0 && (WIFEXITED(found) || WIFSIGNALED(found))) {
+  if (is_told(found) && (WIFEXITED(found) || WIFSIGNALED(found))) {
     tell(Report::Kind::kReaped, found, child);
   }
   if (status != nullptr) *status = found;
@@ -79,7 +82,8 @@ PSET_EXPORTED pid_t wait(int* status) { return wait4(-1, status, 0, nullptr); }
 
 PSET_EXPORTED int waitid(idtype_t type, id_t which, siginfo_t* info, int options) {
   const int result = next_waitid()(type, which, info, options);
-  if (result == 0 && info != nullptr && info->si_status != 0 && info->si_code <= CLD_DUMPED) {
+  if (result == 0 && info != nullptr && info->si_pid != 0 && is_told(info->si_status) &&
+      info->si_code <= CLD_DUMPED) {
     const bool exited = info->si_code == CLD_EXITED;
     tell(Report::Kind::kReaped, exited ? W_EXITCODE(info->si_status, 0) : info->si_status,
          info->si_pid);
