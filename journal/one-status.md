@@ -27,5 +27,4 @@ The options were weighed by reasoning, and none but the chosen one was built.
 | `./model \| tee log` | The daemon opens a pidfd before the attach returns, and reads the exit from it. A supervisor that opened it could be too late |
 | A warning | It goes to the attached process, once that has a handler |
 
-**Limits.** A pidfd gives the exit only since Linux 6.15; before that, the wrapper's status is all there is.
-If one of a node's tasks dies while its daemon is down, and another comes back, that death is not seen.
+A pidfd and two bits for each node turned out to be [too little](bugs/deaths-that-no-supervisor-reported.md).

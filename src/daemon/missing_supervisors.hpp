@@ -1,8 +1,8 @@
 // The supervisors of this node that have gone without a report, even while no daemon was there to
 // see it. A process of theirs that leaves, or is a member at the end, may have lost its results.
 //
-// The log has only one stake for each node. So each supervisor keeps a memo that lists them all, and
-// hands it to the next daemon.
+// The log has only one stake for each node. So each supervisor keeps a memo that lists them all,
+// and hands it to the next daemon.
 #pragma once
 
 #include <set>

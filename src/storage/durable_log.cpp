@@ -214,8 +214,13 @@ Result<> DurableLog::sync() {
     Result<> undone = undo().and_then([&] { return file_.write(synced_bytes(), {}); });
     if (!undone) return undone;
   }
-  Result<> written =
-      make_room().and_then([&] { return file_.write(synced_bytes(), prepared_.bytes); });
+  Result<> written = make_room().and_then([&] {
+    if (options_.makes_room.has_value() || makes_room_)
+      return file_.write(synced_bytes(), prepared_.bytes);
+    // In memory room saves no time, but only room shows that a copy is not cut short.
+    const std::string room(log_format::kRecordHeaderBytes, log_format::kRoomByte);
+    return file_.write(synced_bytes(), prepared_.bytes + room);
+  });
   // In case this process ends before its next append. The first error is the one to report.
   if (!written) std::ignore = undo();
   return written;

@@ -217,7 +217,7 @@ def test_a_signal_to_run_leaves_no_process_even_a_stopped_one(make_cluster, numb
 
 def test_run_ends_what_its_processes_started(make_cluster):
     cluster = make_cluster()
-    done = run(cluster, "--", "sh", "-c", "sleep 1000 & echo $!")
+    done = run(cluster, "--linger", "0.5s", "--", "sh", "-c", "sleep 1000 & echo $!")
     orphans = [int(line) for line in done.stdout.splitlines() if line.isdigit()]
     assert len(orphans) == 6
     eventually(lambda: not any(map(is_running, orphans)))

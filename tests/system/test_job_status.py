@@ -9,10 +9,12 @@ import signal
 import struct
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import BIN, PATIENCE_S, eventually, is_running, run_pset, stat_fields
+from harness import BIN, PATIENCE_S, Cluster, eventually, is_running, run_pset, stat_fields
 
 LAYOUT = '[[set]]\nname = "ocean"\nranks = "0-1"\n'
 # Ranks 0 and 1 meet, and do the first argument. Rank 1 then waits for `go`, and does the second.
@@ -352,6 +354,18 @@ def test_pset_end_judges_tasks_by_their_exits_as_pset_run_does(make_cluster, las
     assert other.pset("run", "--layout", other.layout(LAYOUT), *program).returncode == status
 
 
+@only_tasks
+def test_all_ranks_may_run_pset_end_at_once(start):
+    job = start("rank == 0 and time.sleep(60)")
+    daemon = job.cluster.daemon_pid(0)
+    os.kill(daemon, signal.SIGSTOP)  # so that all find the job running
+    enders = [job.cluster.start([BIN / "pset", "end", "--dir", job.cluster.node(0)])
+              for _ in range(6)]
+    eventually(lambda: all(stat_fields(ender.pid)[0] != "R" for ender in enders))
+    os.kill(daemon, signal.SIGCONT)
+    assert [ender.wait(PATIENCE_S) for ender in enders] == 6 * [0]
+
+
 def test_pset_down_gives_0_only_to_a_job_whose_members_have_left(make_cluster):
     for last, status in ("me.leave()", 0), ("os.abort()", 143):
         cluster = make_cluster().up(3, LAYOUT)
@@ -385,3 +399,15 @@ def test_no_cut_of_a_copied_log_passes_for_a_whole_job(job, copied):
         if "ended with status" not in log.stdout:
             report = run_pset("report", "--json", "--dir", copy, "-o", job.folder / "page")
             assert log.returncode and report.returncode and '"whole":true' not in report.stdout
+
+
+def test_a_whole_copy_of_an_unfinished_log_from_memory_is_sound(tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        cluster = Cluster(Path(folder))
+        try:
+            cluster.up(1, LAYOUT).kill_daemon(0)
+            shutil.copy(cluster.node(0) / "log", tmp_path)
+        finally:
+            cluster.close()
+    log = run_pset("log", "--dir", tmp_path)
+    assert (log.returncode, log.stderr) == (0, "")

@@ -30,3 +30,8 @@ def check(program, name):
                                   for name, reason in FAULTS.items()])
 def test_open_fault(name):
     check(SCRIPTS, name)
+
+
+@pytest.mark.xfail(reason="a beat's age is the sum of the clock's lead and its time on the way")
+def test_a_clocks_lead_is_told_from_late_beats():
+    check(SCRIPTS.with_name("test_node"), "AClocksLead")

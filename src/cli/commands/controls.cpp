@@ -135,8 +135,13 @@ int end(const Context& context, const EndOptions& options) {
   End request = options.end;
   if (options.by_exits && !status.ending && !status.ended)
     request = {judge_logged_exits(context.dir).value_or(LoggedExits()).status, kAllHaveExited};
-  if (!status.ending || request.status != 0)
-    status = must(call_patiently(daemon.dir, admin::Submit{request}));
+  if (!status.ending || request.status != 0) {
+    Result<admin::Status> after = call_patiently(daemon.dir, admin::Submit{request});
+    // Every rank may run this command, and a failure of one that comes second would be the job's.
+    if (!after && after.error().status == PSET_ENDED && !status.ended && request.status == 0)
+      after = admin::call(daemon.dir, admin::GetStatus{}).value_or(status);
+    status = must(std::move(after));
+  }
   // Somebody else's end may have come first.
   const End ended = status.ended.value_or(status.ending.value_or(request));
   context.out.say(

@@ -25,5 +25,10 @@ TEST(ClockLead, IsNotTakenFromBeatsThatWereOnlyLate) {
   EXPECT_EQ(lead_after({400ms, 300ms, 200ms, 100ms, 2ms, 9ms, 9ms, 9ms}), 0s);
 }
 
+TEST(OpenFaults, DISABLED_AClocksLeadIsToldFromLateBeats) {
+  EXPECT_GT(lead_after({5s}), 0s);
+  EXPECT_GT(lead_after(std::vector<Duration>(8, 2ms)), 0s);
+}
+
 }  // namespace
 }  // namespace pset

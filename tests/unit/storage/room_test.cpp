@@ -28,7 +28,8 @@ TEST_F(Room, IsMadeByDefaultUnlessInMemory) {
     const Scratch dir(parent);
     const auto log = must(DurableLog::open({.dir = dir.path()}));
     must(log->append(write_of(1, {"a"})));
-    EXPECT_EQ(dir.read("log").size() == log->synced_bytes(), is_in_memory(parent));
+    EXPECT_EQ(dir.read("log").size() == log->synced_bytes() + log_format::kRecordHeaderBytes,
+              is_in_memory(parent));
   }
 }
 
