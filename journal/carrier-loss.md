@@ -13,7 +13,8 @@ Lengthening the ride-through by that second would slow every real loss. Instead:
 - A daemon watches its interfaces, and sends nothing without a carrier (`wire/carrier`). TCP's own retries would still spoil a
   neighbour, so links by a gateway get `SO_DONTROUTE`, and every second direct link that can be opened again is given up.
 - When the carrier returns it asks one acquaintance after another for beats (`node/keepalive`). Each lost request spoils a neighbour, so not all at once.
-- Before a verdict, *bystanders* probe the node: acquaintances to which it is least likely to have written. An answer stops the verdict.
+- Before a verdict, *bystanders* probe the node: all of its 24 acquaintances. An answer stops the verdict.
+  With only the last eight, as in the runs below, a simulated node of 40 was evicted before its requests had come round to its one fresh neighbour.
 
 Two mistakes in the first version: a node that had reached one peer let go of it after 400 ms, before ARP's retry; and giving up links
 defeated both the sysctl and the longer timeout behind a firewall that had just begun.

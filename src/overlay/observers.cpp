@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kSteady = 2;
 constexpr size_t kShifting = 2;
-constexpr ptrdiff_t kBystanders = 8;
 constexpr uint32_t kCandidates = 24;
 
 // The seats a whole number of strides from `node`. The stride is unrelated to the ring's, so the
@@ -61,15 +60,9 @@ std::vector<NodeId> acquaintances_of(const Roster& roster, NodeId node) {
 
 std::vector<NodeId> accused_before(const Roster& roster, const Bulletin& bulletin,
                                    NodeId bystander) {
-  if (bulletin.accused.empty()) return {};
+  if (bulletin.accused.empty() || bulletin.late.test(bystander)) return {};
   std::vector<NodeId> accused = at_strides(roster, bystander, false);
-  std::erase_if(accused, [&](NodeId node) {
-    if (!bulletin.accused.test(node)) return true;
-    std::vector<NodeId> able = acquaintances_of(roster, node);
-    std::erase_if(able, [&](NodeId other) { return bulletin.late.test(other); });
-    const auto place = std::ranges::find(able, bystander);
-    return place == able.end() || able.end() - place > kBystanders;
-  });
+  std::erase_if(accused, [&](NodeId node) { return !bulletin.accused.test(node); });
   return accused;
 }
 

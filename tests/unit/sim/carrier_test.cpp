@@ -32,7 +32,7 @@ class CarrierLoss : public testing::TestWithParam<bool> {
 INSTANTIATE_TEST_SUITE_P(OfTheCoordinator, CarrierLoss, testing::Bool());
 
 TEST_P(CarrierLoss, OneBystanderThatTheKernelAnswersStopsTheVerdict) {
-  for (size_t place = 16; place < 24; ++place) {
+  for (size_t place = 0; place < 24; ++place) {
     flap(place);
     stage->run_for(kArpRetry);
     EXPECT_EQ(stage->version("ocean"), 1) << place;
@@ -48,6 +48,59 @@ TEST_P(CarrierLoss, ANodeStaysInTouchThroughItsOneFreshAcquaintance) {
     daemon.post([&] { daemon.node().carrier_returned(daemon.now()); });
     const auto any_stops = [&] { return std::ranges::any_of(ranks, is_stopped); };
     EXPECT_FALSE(stage->eventually(any_stops, kArpRetry)) << place;
+  }
+}
+
+class CarrierLossInASmallJob : public testing::Test {
+ protected:
+  // The node has written to everybody but `fresh`.
+  void flap(Machine node, Machine fresh) {
+    const auto cable = stage->cluster.isolate({node});
+    unresolved = stage->cluster.cut({node}, stage->cluster.all_but({node, fresh}), false);
+    stage->run_for(450ms);
+    stage->cluster.mend(cable);
+  }
+
+  // Plays the coordinator's flap and a leaf's, with each other node as the only fresh one.
+  void for_each_pair(uint32_t nodes, const std::function<void(Machine)>& then) {
+    for (const bool chief : {false, true}) {
+      for (Machine fresh = 0; fresh < nodes; ++fresh) {
+        ranks = stage.emplace(Shape{.nodes = nodes}, ocean_of(nodes)).attach_ranks(nodes);
+        stage->run_for(1s + fresh * 13ms);
+        const Machine node = chief ? stage->coordinator() : stage->leaves().at(0);
+        if (node == fresh) continue;
+        SCOPED_TRACE(fmt::format("n{} of {} reaches only n{}", node, nodes, fresh));
+        flap(node, fresh);
+        then(node);
+        stage->cluster.mend(unresolved);
+        stage->settle();
+        EXPECT_EQ(stage->version("ocean"), 1);
+      }
+    }
+  }
+
+  std::optional<Stage> stage;
+  std::vector<Process*> ranks;
+  Network::CutId unresolved = 0;
+};
+
+TEST_F(CarrierLossInASmallJob, OneBystanderThatTheKernelAnswersStopsTheVerdict) {
+  for_each_pair(9, [&](Machine /*node*/) { stage->run_for(kArpRetry); });
+}
+
+TEST_F(CarrierLossInASmallJob, ANodeStaysInTouchThroughItsOneFreshNeighbour) {
+  for (const uint32_t nodes : {3, 4, 9}) {
+    for_each_pair(nodes, [&](Machine node) {
+      Daemon& daemon = stage->daemon(node);
+      daemon.post([&] { daemon.node().carrier_returned(daemon.now()); });
+      EXPECT_FALSE(stage->eventually(
+          [&] {
+            return std::ranges::any_of(ranks, [](Process* rank) {
+              return rank->check({"ocean", Version(1)}) != PSET_STATE_UNCHANGED;
+            });
+          },
+          kArpRetry));
+    });
   }
 }
 

@@ -21,6 +21,17 @@ class Touch : public testing::TestWithParam<int> {
     stage.run_for(length);
     for (const Machine machine : machines) stage.daemon(machine).resume();
   }
+
+  void stall_all_and_fill_the_coordinators_disk() {
+    stall(all, 490ms);
+    stage.run_for(1s);
+    const Machine full = stage.coordinator();
+    stage.daemon(full).set_disk_full(true);
+    stage.start(*ranks[leaf], create("ice"));
+    expect_for(2s, all, PSET_STATE_UNCHANGED);
+    EXPECT_NE(stage.coordinator(), full);
+  }
+
   void expect_for(Duration span, const Machines& machines, pset_state state) {
     for (Duration passed{}; passed < span; passed += 5ms) {
       stage.run_for(5ms);
@@ -53,14 +64,12 @@ TEST_P(Touch, EndsAfterTheNodeTimeoutThoughDelaysHaveLengthenedTheElectionTimeou
 }
 
 TEST_P(Touch, OutlastsAStallOfAllAndThenTheCoordinatorsFullDisk) {
+  stall_all_and_fill_the_coordinators_disk();
+}
+
+TEST_P(Touch, OutlastsAStallOfAllAndThenTheCoordinatorsFullDiskAmongSlowOnes) {
   for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(20ms);
-  stall(all, 490ms);
-  stage.run_for(1s);
-  const Machine full = stage.coordinator();
-  stage.daemon(full).set_disk_full(true);
-  stage.start(*ranks[leaf], create("ice"));
-  expect_for(2s, all, PSET_STATE_UNCHANGED);
-  EXPECT_NE(stage.coordinator(), full);
+  stall_all_and_fill_the_coordinators_disk();
 }
 
 TEST_P(Touch, IsNotProlongedByADaemonThatFreezesDuringACut) {
