@@ -327,8 +327,7 @@ def test_the_history_survives_the_first_node_and_the_job_resumes(submit, model):
     reboot(job.await_output(r"model: runs from step 0 .*? on (nid\d+)"))
     job.await_output("model: runs from step [1-9]")
     finish(job)
-    # That run has no end, so its copy may fail as one that was cut short.
-    assert "coupled@1" in run("pset", "log", "--dir", job.state(), check=False)
+    assert "coupled@1" in job.history()
 
 
 @pytest.mark.parametrize("mode", [[], ["--mpi"]], ids=["tasks", "mpi"])
