@@ -24,7 +24,7 @@ std::optional<End> end_shown_in(const fs::path& dir) {
   const auto status = admin::call(dir, admin::GetStatus{}, kQuickAnswer);
   if (status) return status->ended;
   const std::optional<int32_t> noted = read_end_note(dir);
-  if (!noted && !id_of(dir / kLockName)) return std::nullopt;
+  if (!noted && !has_had_daemon(dir)) return std::nullopt;
   const auto log = StoredLog::open_read_only(dir);
   std::optional<End> end =
       log ? (*log)->find_end((*log)->state().commit).value_or(std::nullopt) : std::nullopt;
@@ -42,7 +42,7 @@ bool was_given(const fs::path& dir, std::string_view command, JobId run) {
 
 // No run starts in a copy of a log, and a local cluster's start claims the directory at once.
 bool may_get_a_late_daemon(const fs::path& dir) {
-  return id_of(dir / kLockName) && !id_of(dir.parent_path() / kClusterLockName);
+  return has_had_daemon(dir) && !id_of(dir.parent_path() / kClusterLockName);
 }
 
 // Null if they can't be called from here.
@@ -54,6 +54,11 @@ std::unique_ptr<RemoteLog> call_hosts(const JobNote& note) try {
 }
 
 }  // namespace
+
+// Releases up to 0.4.0 gave the lock a name that a user's file may have too.
+bool has_had_daemon(const fs::path& dir) {
+  return id_of(dir / kLockName) || (id_of(dir / "lock") && read_job_note(dir));
+}
 
 JobId run_id_in(const fs::path& dir) {
   for (const fs::path& node : daemon_directories(dir)) {

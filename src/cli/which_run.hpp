@@ -11,6 +11,9 @@
 
 namespace pset::cli {
 
+// False for a copy of a log alone, and for a whole cluster's folder.
+[[nodiscard]] bool has_had_daemon(const std::filesystem::path& dir);
+
 // Of the run in a daemon's or a local cluster's directory; 0 if none shows.
 [[nodiscard]] JobId run_id_in(const std::filesystem::path& dir);
 

@@ -95,7 +95,7 @@ def test_mistakes_name_their_cause_and_change_nothing(job):
     ("up --layout missing.toml", "missing.toml"),
     ("run -- true", "--layout"),
     ("recover", "--accept-losing-commits"),
-    ("wait", "not a directory"),
+    ("wait --patience 1s", "not a directory"),
     ("down", "not a directory of pset up"),
 ])
 def test_bad_arguments_are_refused_before_anything_starts(make_cluster, words, cause):

@@ -46,6 +46,28 @@ def test_wait_outlasts_a_late_daemon_once_the_last_runs_status_has_been_given(ma
     assert wait.wait(PATIENCE_S) == 7
 
 
+def take_released_names(folder):
+    for name in "job", "ended", "lock":
+        for path in folder.glob(f"_pset.{name}"):
+            path.rename(folder / name)
+
+
+def test_the_status_in_a_released_folder_is_given_once(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job)
+    take_released_names(job.dir(1))
+    assert [job.pset(1, "wait", "--patience=100ms").returncode for _ in range(2)] == [0, 1]
+
+
+def test_a_released_folder_whose_daemon_has_died_gets_no_verdict(make_cluster):
+    job = begin(make_cluster(), 1)
+    job.daemons[1].terminate()
+    job.daemons[1].wait(PATIENCE_S)
+    take_released_names(job.dir(1))
+    report = job.pset(1, "report", "-o", job.cluster.folder / "page")
+    assert report.returncode == 1 and "no verdict" in report.stdout
+
+
 @pytest.mark.parametrize("begun", [False, True])
 def test_wait_outlasts_a_late_daemon_if_other_hosts_show_the_next_run(make_cluster, begun):
     job = begin(make_cluster(), 1, 2, 3)

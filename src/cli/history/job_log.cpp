@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/daemons.hpp"
+#include "cli/which_run.hpp"
 #include "local/end_note.hpp"
 #include "storage/data_directory.hpp"
 
@@ -80,10 +81,8 @@ JobLog::JobLog(const fs::path& dir) {
   } else {
     const std::optional<Error> first_error = take_longest_log(dir);
     if (!log_) throw Failure(first_error.value());
-    // A copy has no lock, and nor has a whole cluster's folder.
-    std::error_code missing;
-    if (!end() && (fs::exists(dir / kLockName, missing) ||
-                   std::ranges::any_of(daemon_directories(dir), has_daemon))) {
+    if (!end() &&
+        (has_had_daemon(dir) || std::ranges::any_of(daemon_directories(dir), has_daemon))) {
       gap_ = "this node's daemon does not answer, so its log can't tell what has become of the job";
     } else if (log_->state().last > last_ && !end()) {
       gap_ = "its daemons were stopped before they had noted whether the last entries count";
