@@ -113,6 +113,12 @@ bool is_in_memory(const std::filesystem::path& path) {
 
 Result<> DirectoryLock::renew() {
   if (Result<> taken = take(); !taken) return taken;
+  // Not in take(), since a hanging disk must not hold up a start. On a full one it fails, and the
+  // folder passes for a copy.
+  if (is_a_copy(dir_)) {
+    const std::string text = inode_of(dir_ / kLockName);
+    std::ignore = ::pwrite(file_.get(), text.data(), text.size(), 0);
+  }
   for (; !unsynced_.empty(); unsynced_.erase(unsynced_.begin())) {
     if (Result<> synced = sync_new_name(*unsynced_.begin()); !synced) return synced;
   }
@@ -140,12 +146,7 @@ Result<> DirectoryLock::take() {
   if (leads_to(path, file_)) return {};
   Descriptor file = open_in(directory_, kLockName, O_RDWR | O_CREAT);
   if (!file) return fail_errno("open " + path.string(), PSET_BAD_ARGUMENT);
-  return lock(file, dir_).map([&] {
-    file_ = std::move(file);
-    // A full disk must not stop the daemon. Its folder then passes for a copy.
-    const std::string text = inode_of(path);
-    std::ignore = ::write(file_.get(), text.data(), text.size());
-  });
+  return lock(file, dir_).map([&] { file_ = std::move(file); });
 }
 
 bool is_a_copy(const std::filesystem::path& dir) {
