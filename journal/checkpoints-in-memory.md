@@ -19,5 +19,9 @@ the chosen ones were built.
 **What the simulation found.**
 
 - A number that a rank had skipped was at first reported as its next, failed, checkpoint. Ranks that had drifted over 10 s apart then never
-  committed again (seed 101). Now a skip leaves no trace, and the rank's next seal counts.
+  committed again (seed 101). Now a skip leaves no trace, and the rank's next seal counts. One of seeds 0 to 2,999, number 340, still never commits:
+  its ranks keep skipping past each other. Waiting without a limit would cure that, but hang a program in which one rank never seals.
 - A node held 5 checkpoints, not 4: a copy of the next one could arrive before the verdict that frees the oldest. A copy now brings that verdict along.
+
+**The trials.** The first series had many runs time out: new nodes knew only hosts that had been lost, or joined as the job ended.
+Both were the rig's faults, and no word was wrong. With new nodes told of living ones, the same seeds passed.
