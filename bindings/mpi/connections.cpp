@@ -96,6 +96,19 @@ int mca_btl_tcp_proc_insert(void* tcp_peer, void* endpoint) {
   return error;
 }
 
+// Open MPI frees the connection to a peer with which it shares memory. Left in our list, it would
+// make that peer's death shut the socket of whichever connection has its address by then.
+int mca_btl_tcp_proc_remove(void* tcp_peer, void* endpoint) {
+  static const auto remove = original(mca_btl_tcp_proc_remove, __func__);
+  if (tcp_peer != nullptr) {
+    Connection* const connection = &after_list_item<Connection>(endpoint);
+    const std::scoped_lock lock(mutex);
+    std::erase(by_rank[peer_of(tcp_peer).rank()], connection);
+    std::erase(disconnected, connection);
+  }
+  return remove(tcp_peer, endpoint);
+}
+
 void mca_btl_tcp_proc_accept(void* tcp_peer, sockaddr* address, int socket) {
   static const auto accept = original(mca_btl_tcp_proc_accept, __func__);
   if (peer_of(tcp_peer).is_alive()) {
