@@ -146,7 +146,12 @@ std::vector<InPlaceMachine::Effect> InPlaceMachine::take_effects() {
 // Killed before the log has put them out, the other ranks would be taken for further crashes.
 void InPlaceMachine::note_death(uint32_t number, Event death) {
   Rank& rank = ranks_.at(number);
-  if (rank.id == ProcessId()) return void(effects_.emplace_back(std::move(death)));
+  rank.has_died = true;
+  if (rank.id == ProcessId()) {
+    // After the job's end pset_attach fails, which must not stop neighbours that write results.
+    if (job_over_ && std::holds_alternative<RankExited>(death)) return;
+    return void(effects_.emplace_back(std::move(death)));
+  }
   if (!rank.death) rank.death = std::move(death);
   judge_death(number);
 }
@@ -170,6 +175,11 @@ void InPlaceMachine::judge_death(uint32_t number) {
 }
 
 void InPlaceMachine::arrive(Time now, const Ending& ending) {
+  // Our own kill is never reported, and no spare finishes the results of a rank that has left.
+  for (const auto& [number, rank] : ranks_) {
+    if (rank.departure == Cause::kLeft && !rank.has_died)
+      note_death(number, RankFailed{Kind::kSignalled, number, status_for(SIGKILL)});
+  }
   if (ending.is_crash() || ending.is_failure()) {
     const Rank& rank = ranks_.at(ending.rank);
     const Ending in_set{ending.kind, rank.seat ? rank.seat->rank : ending.rank, ending.status};

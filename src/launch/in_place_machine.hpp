@@ -70,6 +70,7 @@ class InPlaceMachine {
     std::optional<Seat> seat;  // its last
     std::optional<Cause> departure;
     std::optional<Event> death;  // held until the log says why the rank is out
+    bool has_died = false;
   };
 
   void begin(Time now, const Block& block);

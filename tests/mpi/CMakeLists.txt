@@ -14,7 +14,7 @@ target_link_libraries(death-after-death PRIVATE pset::mpi m)
 
 add_library(strict_pmix MODULE strict_pmix.c)
 
-foreach(program aborts corners derived diskless edges long-messages partitions peers waits)
+foreach(program aborts corners derived diskless edges leavers long-messages partitions peers waits)
   string(REPLACE "-" "_" source ${program})
   add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)

@@ -1,0 +1,61 @@
+/* For test_mpi_leavers.py. The members sum arrays until the job ends, and then write their results
+ * once there is a file "write". The argument says who goes while its neighbours live:
+ *
+ * by_turns  the second member leaves in each version, until two are left
+ * writes    rank 2 leaves, and never finishes its results
+ * fails     ranks 2 and 3 leave, and rank 2 exits with 5
+ * late      rank 7 attaches once there is a file "attach" */
+#include <pset_mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+enum { CELLS = 1 << 16, SUMS_BEFORE_LEAVING = 3 };
+static int cells[2][CELLS];
+static const char* play;
+static int world_rank;
+
+static int plays(const char* name) { return strcmp(play, name) == 0; }
+
+static void await_file(const char* name) {
+  while (access(name, F_OK) != 0) usleep(10000);
+}
+
+static int is_to_leave(int rank, int size) {
+  return (plays("by_turns") && rank == 1 && size > 2) || (plays("writes") && world_rank == 2) ||
+         (plays("fails") && world_rank / 2 == 1);
+}
+
+static int leave(pset_process* me) {
+  if (pset_leave(me, PSET_FOREVER) != PSET_OK) return 1;
+  while (plays("writes")) pause();
+  return plays("fails") && world_rank == 2 ? 5 : 0;
+}
+
+int main(int argc, char** argv) {
+  if (argc != 2 || pset_mpi_init() != PSET_OK) return 2;
+  play = argv[1];
+  MPI_Comm_rank(MPI_COMM_WORLD, &world_rank);
+  if (plays("late") && world_rank == 7) await_file("attach");
+  pset_process* me = NULL;
+  pset_mpi* mpi = NULL;
+  if (pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
+      pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
+    return 1;
+  }
+  MPI_Comm all = MPI_COMM_NULL;
+  int size = 0;
+  while (pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &all, NULL) == PSET_OK) {
+    int rank = 0;
+    MPI_Comm_rank(all, &rank);
+    MPI_Comm_size(all, &size);
+    dprintf(1, "rank %d is one of %d\n", world_rank, size);
+    for (int sums = 1; !MPI_Allreduce(cells[0], cells[1], CELLS, MPI_INT, MPI_SUM, all); ++sums) {
+      if (sums == SUMS_BEFORE_LEAVING && is_to_leave(rank, size)) return leave(me);
+    }
+  }
+  if (size == 0) return 0;
+  await_file("write");
+  puts("results written");
+  return 0;
+}

@@ -1,0 +1,64 @@
+"""Ranks of the MPI library that go while their neighbours live. The plays are in leavers.c."""
+
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from harness import BIN, ROOT, eventually
+
+sys.path.append(str(ROOT / "tests/mpi"))
+import mpi_job  # noqa: E402
+
+pytestmark = pytest.mark.skipif(not (BIN / "mpi-leavers").exists(), reason="Open MPI 5 is missing")
+
+SHRINKING = 'set = [{ name = "coupled", ranks = "0-5", on_failure = "shrink" }]'
+
+
+@pytest.fixture
+def play():
+    def start(name, slots=2):
+        (layout := job.folder / "layout.toml").write_text(SHRINKING)
+        return job.start([BIN / "mpi-leavers", name], 6, layout, slots=slots)
+
+    with mpi_job.MpiJob() as job:
+        yield start
+        print(job.story())
+
+
+def finish(job):
+    (job.folder / "write").touch()
+    job.pset("end")
+    return job.pset("wait", "--timeout", "60s").returncode
+
+
+def test_a_rank_that_leaves_breaks_none_of_its_neighbours_connections(play):
+    job = play("by_turns")
+    last = job.await_lines(r"rank (\d+) is one of 2", 2, unless="has broken|Signal:")
+    assert {match[1] for match in last} == {"0", "5"}
+    assert finish(job) == job.await_exit() == 0
+
+
+def test_a_rank_that_has_left_and_is_killed_with_its_node_fails_the_job(play):
+    job = play("writes")
+    job.await_lines("is one of 5", 5)
+    job.send(3, signal.SIGKILL)
+    job.await_lines("replacing this node's ranks")
+    assert finish(job) == job.await_exit() == 128 + signal.SIGKILL
+
+
+def test_a_failure_after_leaving_counts_though_its_launcher_has_exited(play):
+    job = play("fails")
+    job.launchers[1].wait(60)
+    assert finish(job) == 5
+
+
+def test_a_spare_that_is_too_late_to_attach_costs_its_neighbours_no_results(play):
+    job = play("late", slots=4)
+    job.await_lines("is one of 6", 6)
+    job.pset("end").check_returncode()
+    (job.folder / "attach").touch()
+    spare = Path("/proc", job.await_lines(r"^rank 7: pid (\d+)")[0][1])
+    eventually(lambda: not spare.exists())
+    assert finish(job) == job.await_exit() == 0
+    assert len(job.find("results written")) == 6
