@@ -139,8 +139,19 @@ static void run_model(int steps, int step_ms) {
   MPI_Group_free(&coupled);
 }
 
+/* Only the ocean has a session, which begins before MPI_Init or else ends after MPI_Finalize. */
+static int overlap_world(int begins_first) {
+  const int is_ocean = atoi(getenv("PSET_WORLD_RANK")) < 4;
+  if (!begins_first) MPI_Init(NULL, NULL);
+  if (is_ocean) MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &session);
+  if (begins_first ? MPI_Init(NULL, NULL) : MPI_Finalize()) return 1;
+  return (is_ocean && MPI_Session_finalize(&session)) || (begins_first && MPI_Finalize());
+}
+
 int main(int argc, char** argv) {
   const char* play = argc == 2 ? argv[1] : "";
+  if (strcmp(play, "before_world") == 0) return overlap_world(1);
+  if (strcmp(play, "after_world") == 0) return overlap_world(0);
   const int has_world = strcmp(play, "beside_world") == 0;
   int rank = 0;
   if (has_world) MPI_Init(NULL, NULL);

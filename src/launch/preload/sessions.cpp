@@ -36,14 +36,16 @@ Handle read_handle(const void* place) {
   return handle;
 }
 
-// Between MPI_Init and MPI_Finalize, when a session is nobody's business but this process's.
-bool has_world() {
-  int began = 0;
-  int ended = 0;
-  call("PMPI_Initialized", &began);
-  call("PMPI_Finalized", &ended);
-  return began != 0 && ended == 0;
+bool read_flag(const char* function) {
+  int flag = 0;
+  call(function, &flag);
+  return flag != 0;
 }
+
+// If so, the other ranks may have no session, and would never come to its barrier.
+bool has_had_world() { return read_flag("PMPI_Initialized"); }
+
+bool has_world() { return has_had_world() && !read_flag("PMPI_Finalized"); }
 
 // A barrier of all the world's ranks, on a new communicator.
 int meet(Handle session, Handle info, Handle error_handler) {
@@ -77,7 +79,7 @@ int PMPI_Session_init(Handle info, Handle error_handler, void* session) {
 // Open MPI's waits for nobody, so a rank could answer a peer that has exited, and die of SIGPIPE.
 // The barrier serves the peers that are still at work, and the fence outlasts its own messages.
 int PMPI_Session_finalize(void* session) {
-  if (session != nullptr && --open_sessions == 0 && is_open_mpi() && !has_world()) {
+  if (session != nullptr && --open_sessions == 0 && is_open_mpi() && !has_had_world()) {
     const int error = meet(read_handle(session), open_mpi_constant("ompi_mpi_info_null"),
                            open_mpi_constant("ompi_mpi_errors_return"));
     if (error == 0) call("PMIx_Fence", nullptr, size_t{0}, nullptr, size_t{0});

@@ -62,6 +62,16 @@ def test_a_set_makes_its_communicator_without_the_other_ranks(start, sessions, p
     assert output_of(start(sessions, play)) == ["the ocean has 4"] * 4
 
 
+def test_some_ranks_may_close_a_session_after_mpi_finalize(start, sessions):
+    assert output_of(start(sessions, "after_world")) == []
+
+
+def test_some_ranks_may_open_a_session_before_mpi_init(start, sessions, request):
+    if "mpich" in request.node.name:
+        request.applymarker(pytest.mark.xfail(reason="they wait for the other ranks' sessions"))
+    assert output_of(start("timeout", 15, sessions, "before_world")) == []
+
+
 def test_communicators_with_one_tag_keep_their_messages_apart(start, sessions):
     assert output_of(start(sessions, "reuse")) == []
 
