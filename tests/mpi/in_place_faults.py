@@ -123,5 +123,19 @@ def link(job, dice):
     return job.nodes, 1
 
 
+def mute(job, dice):
+    """Two live nodes lose all packets between them. A known issue, so it runs only if named."""
+    hub = job.ask("status")["coordinator"]
+    ends = next(pair for pair in ([job.holders[at].node, job.holders[at + job.size // 2].node]
+                                  for at in range(job.size // 2))
+                if all(node.index != hub for node in pair))
+    reports = len(job.find("^version "))
+    for node in ends:
+        node.isolate()
+    eventually(lambda: len(job.find("^version ")) > reports, "one end makes way", patience_s=15)
+    return ends, 1
+
+
+KNOWN_ISSUES = {"mute": mute}
 FAULTS = {fault.__name__: fault for fault in
           [kill, freeze, alone, silent, late, reboot, coordinator, cut, sleep, twice, link]}

@@ -44,8 +44,8 @@ def ip(*arguments):
     subprocess.run(["ip", *map(str, arguments)], check=True, env=SETTINGS)
 
 
-def eventually(condition, what):
-    deadline = time.monotonic() + PATIENCE_S
+def eventually(condition, what, patience_s=PATIENCE_S):
+    deadline = time.monotonic() + patience_s
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise Failed(f"this never came about: {what}")
@@ -126,6 +126,10 @@ class Node:
 
     def heal(self):
         ip("link", "set", self._cable, "master", self._bridge)
+
+    def isolate(self):
+        """From the other nodes that are isolated."""
+        ip("link", "set", self._cable, "type", "bridge_slave", "isolated", "on")
 
     def lose_carrier(self, seconds):
         ip("link", "set", self._cable, "down")
