@@ -26,7 +26,7 @@ To spare them, drop `depart_block` from `Round::run`, and let `InPlaceMachine::j
 | The neighbours | Replaced at once | Replaced too: each reported a broken link, and made way |
 
 Three more jobs of `mpi-long-messages` with neighbours spared survived 17 kills, of which 3 took three versions. Why links to the neighbours
-break was not found. The node is the unit. That also needs no spare for a crash, and leaves no live rank with a dead one's shared memory.
+break was not found then; [a freed endpoint](bugs/freed-tcp-endpoint.md) had the same signs, and this was not run again after its fix. The node is the unit. That also needs no spare for a crash, and leaves no live rank with a dead one's shared memory.
 
 A wrong guess: that the test which damages a queue in shared memory would hang with neighbours spared. It passes both ways.
 
