@@ -122,10 +122,9 @@ def test_an_exit_before_mpi_has_started_ends_the_job(job, status, ending):
     assert job.await_exit() == job.pset("wait").returncode == ending
 
 
-@pytest.mark.parametrize("which, status, ending", [("-ge", 127, 127), ("=", 1, 1), ("=", 0, 1)])
-def test_a_spare_node_on_which_the_program_cannot_start_leaves_the_job(job, which, status, ending):
-    start_behind(job, f'[ $PSET_WORLD_RANK {which} 6 ] && exit {status}; exec "$@"', ranks=8)
-    assert job.launchers.pop().wait(60) == ending
+def test_a_spare_node_on_which_the_program_cannot_start_leaves_the_job(job):
+    start_behind(job, '[ $PSET_WORLD_RANK -ge 6 ] && exit 127; exec "$@"', ranks=8)
+    assert job.launchers.pop().wait(60) == 127
     job.await_lines("in coupled@1", 6)
     job.pset("end")
     assert job.await_exit() == 0
@@ -289,12 +288,6 @@ def test_a_death_amid_a_write_to_shared_memory_leaves_the_job_able_to_rebuild(jo
 def test_a_death_interrupts_a_fence_on_a_window(job):
     start_one_loop(job, "window", program=BIN / "mpi-corners")
     eventually(lambda: job.find("^rebuilds"), 10)
-
-
-def test_ranks_that_stay_stuck_in_mpi_make_way_for_spares(job):
-    start_one_loop(job, "window", program=BIN / "mpi-corners")
-    job.await_lines("makes way for a spare")
-    job.await_lines("replacing this node's ranks", 2)
 
 
 def test_a_collective_on_a_file_succeeds_only_with_its_data(job):

@@ -1,4 +1,4 @@
-"""Ranks of the MPI library that go while their neighbours live. The plays are in leavers.c."""
+"""Ranks of the MPI library that go while their neighbours live. Most plays are in leavers.c."""
 
 import signal
 import sys
@@ -16,14 +16,18 @@ SHRINKING = 'set = [{ name = "coupled", ranks = "0-5", on_failure = "shrink" }]'
 
 
 @pytest.fixture
-def play():
+def job():
+    with mpi_job.MpiJob() as job:
+        yield job
+        print(job.story())
+
+
+@pytest.fixture
+def play(job):
     def start(name, slots=2):
         (layout := job.folder / "layout.toml").write_text(SHRINKING)
         return job.start([BIN / "mpi-leavers", name], 6, layout, slots=slots)
-
-    with mpi_job.MpiJob() as job:
-        yield start
-        print(job.story())
+    return start
 
 
 def finish(job):
@@ -62,3 +66,18 @@ def test_a_spare_that_is_too_late_to_attach_costs_its_neighbours_no_results(play
     eventually(lambda: not spare.exists())
     assert finish(job) == job.await_exit() == 0
     assert len(job.find("results written")) == 6
+
+
+@pytest.mark.parametrize("status", [0, 1])
+def test_a_spare_that_exits_before_mpi_has_started_takes_only_its_node_away(job, status):
+    script = f'[ $PSET_WORLD_RANK = 6 ] && exit {status}; exec "$@"'
+    job.start(["sh", "-c", script, "sh", BIN / "mpi-aborts", "never"], 8, mpi_job.SMALL_LAYOUT)
+    assert job.launchers.pop().wait(60) == 1
+    job.await_lines("in coupled@1", 6)
+    assert finish(job) == job.await_exit() == 0
+
+
+def test_ranks_that_stay_stuck_in_mpi_make_way_for_spares(job):
+    job.start([BIN / "mpi-corners", "window"], 6, mpi_job.SMALL_LAYOUT)
+    job.await_lines("makes way for a spare")
+    job.await_lines("replacing this node's ranks", 2)
