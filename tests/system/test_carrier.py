@@ -33,7 +33,7 @@ def assert_nobody_was_evicted(job):
     time.sleep(AFTERMATH_S)
     for node in job.nodes:
         log = job.pset(node, "log", "--all")
-        assert log.returncode == 0 and "node silent" not in log.stdout
+        assert log.returncode == 0 and "went silent" not in log.stdout
 
 
 @pytest.mark.parametrize("gateway", [False, True], ids=["neighbours", "gateway"])

@@ -53,7 +53,7 @@ int task(const Context& context, const TaskOptions& options) {
   try {
     tasks.await_log(options.patience);
     tasks.start(0, {.arguments = context.program,
-                    .variables = {{"PSET_DIR", context.dir}},
+                    .variables = {{"PSET_DIR", context.dir}, {"PSET_SUPERVISED", "1"}},
                     .reads_input = true});
     const std::optional<int> status = await_exit(children, tasks, options.grace);
     if (!status) progress(fmt::format("stopping rank {}, which outlived the job", label.rank));

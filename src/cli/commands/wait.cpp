@@ -56,6 +56,15 @@ struct Sight {
   Stall stall;
 };
 
+bool is_part_of_a_rank() {
+  return std::getenv("PSET_SUPERVISED") != nullptr || std::getenv("PSET_WORLD_RANK") != nullptr;
+}
+
+// The final status waits for every rank, so a rank's own script must not wait for that.
+std::optional<End> end_in(const admin::Status& status) {
+  return status.ending && is_part_of_a_rank() ? status.ending : status.ended;
+}
+
 Stall stall_in(const admin::Status& status) {
   if (status.job == JobId()) return {"has not begun"};
   // A joiner whose disk takes no writes gets no seat, and so no beats. It still follows the log.
@@ -152,7 +161,8 @@ class ClusterWatch {
         if (end && *end) return {*end};
         if (end && !followed_) followed_ = run;
         if (const Result<Daemon> daemon = end ? find_daemon(state) : tl::unexpected(end.error())) {
-          return {.stall = stall_in(daemon->status)};
+          return {.end = is_part_of_a_rank() ? end_in(daemon->status) : std::nullopt,
+                  .stall = stall_in(daemon->status)};
         }
         if (end || std::ranges::any_of(daemon_directories(state), has_daemon)) return {};
         return {.lost = end.error()};
@@ -181,7 +191,7 @@ class NodeWatch {
       return look_elsewhere(
           Error{PSET_CONFLICT, fmt::format("another run has taken {}", dir_.string())});
     }
-    if (status && status->ended) return {status->ended};
+    if (status && end_in(*status)) return {end_in(*status)};
     if (status) learn_from(*status);
     if (status && status->end_nearby && status->end_nearby->job == run()) {
       return {End{status->end_nearby->status}};
@@ -421,6 +431,7 @@ int wait(const Context& context, const WaitOptions& options) {
       must(check_uncontested(context.dir, JobClaim::from_environment()));
     }
     const Sight sight = cluster ? nodes.look() : node.look();
+    if (sight.end && is_part_of_a_rank()) return conclude(context.out, *sight.end);
     if (sight.end && !cluster) await_end_on_disk(context.dir);
     if (sight.end) return tell(*sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);
