@@ -160,6 +160,10 @@ pset_status pset_keep(int64_t number);
 pset_status pset_world(pset_result* result);
 /* For a process manager: writes a meeting's result to a file, for pset_world to read. */
 pset_status pset_world_save(const pset_result* met, int descriptor);
+/* Tells `pset launch --progress-limit` that this rank has got further. Any thread may call it, with
+ * no attachment. Without that flag it does nothing. It fails only if the first call can't reach the
+ * launcher's memory; later calls make no system call. */
+pset_status pset_progress(void);
 
 /* ---- Changing ---- */
 

@@ -162,6 +162,7 @@ inline void world_save(const Result& met, int descriptor) {
   const pset_result raw{met.view.get(), met.set.get(), met.value, met.meeting, met.skipped};
   detail::check(pset_world_save(&raw, descriptor));
 }
+inline void progress() { detail::check(pset_progress()); }
 
 // A call that has been started. It becomes empty with its outcome; destroying it earlier cancels.
 class Request : public detail::Handle<pset_request, pset_cancel> {

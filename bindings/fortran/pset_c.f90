@@ -180,6 +180,9 @@ module pset_c
       type(c_result), intent(in) :: met
       integer(c_int), value :: descriptor
     end function
+    integer(c_int) function c_progress() bind(c, name='pset_progress')
+      import
+    end function
     integer(c_int) function c_end(process, status, reason, timeout_ms) bind(c, name='pset_end')
       import
       type(c_ptr), value :: process

@@ -8,7 +8,7 @@ module pset_calls
   public :: pset_id, pset_job, pset_heartbeat, pset_describe
   public :: pset_latest, pset_lookup, pset_history, pset_wait, pset_check
   public :: pset_meet, pset_rebuild, pset_offer, pset_commit, pset_keep
-  public :: pset_world, pset_world_save, pset_publish
+  public :: pset_world, pset_world_save, pset_progress, pset_publish
 
 contains
 
@@ -229,6 +229,11 @@ contains
     integer, intent(in) :: descriptor
     integer, intent(out), optional :: ierr
     call report(c_world_save(c_result(view%handle, set%handle, least, meeting), descriptor), ierr)
+  end subroutine
+
+  subroutine pset_progress(ierr)
+    integer, intent(out), optional :: ierr
+    call report(c_progress(), ierr)
   end subroutine
 
   subroutine pset_publish(process, change, view, timeout_ms, ierr)

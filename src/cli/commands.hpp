@@ -82,6 +82,7 @@ void add_publish(Commands& commands);
 void add_status(Commands& commands);
 void add_top(Commands& commands);
 void add_controls(Commands& commands);
+void add_world(Commands& commands);
 void add_recover(Commands& commands);
 void add_log(Commands& commands);
 void add_diff(Commands& commands);

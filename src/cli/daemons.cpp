@@ -125,6 +125,13 @@ Result<Daemon> find_daemon(const fs::path& dir, admin::GetStatus request) {
   });
 }
 
+Result<admin::Status> call_patiently(const std::filesystem::path& dir, admin::Request request) {
+  auto* submit = std::get_if<admin::Submit>(&request);
+  if (submit == nullptr) return admin::call(dir, request);
+  submit->patience = kTimeForDisks;
+  return admin::call(dir, request, kTimeForDisks + std::chrono::seconds(5));
+}
+
 Result<> submit_end(const fs::path& dir, const End& end, Duration patience,
                     const std::function<void()>& pause) {
   std::optional<JobId> job;  // the next may take its place between two tries

@@ -33,6 +33,9 @@ void require_own_folder(const std::filesystem::path& dir);
 
 // Disks that take longer to commit a request are taken to hang.
 constexpr Duration kTimeForDisks = std::chrono::seconds(20);
+// admin::call, which gives a Submit that long.
+[[nodiscard]] Result<admin::Status> call_patiently(const std::filesystem::path& dir,
+                                                   admin::Request request);
 
 struct Daemon {
   std::filesystem::path dir;

@@ -22,6 +22,7 @@ int main(int argc, char** argv) {
   add_status(commands);
   add_top(commands);
   add_controls(commands);
+  add_world(commands);
   add_recover(commands);
   commands.begin_group("History, also after the job");
   add_log(commands);

@@ -65,6 +65,22 @@ void add_directory(Page& page, const admin::Status& status) {
   page.gauge("stuck_meetings", status.stuck.size(), "Meetings that have been open for a while.");
 }
 
+void add_world(Page& page, const admin::Status& status) {
+  constexpr std::chrono::seconds kSecond{1};
+  const WorldState& world = status.world;
+  if (world.set.name.empty()) return;
+  page.gauge("world_running", world.current, "1 while the launchers' MPI world is current.");
+  page.counter("world_restarts", world.restarts, "Worlds before the last.");
+  page.gauge("world_start_time_seconds", world.began_at / kSecond, "When the last world met.");
+  if (world.reports != 0) {
+    page.gauge("progress_time_seconds", (world.reported_at - world.quiet) / kSecond,
+               "When that world last made progress, as far as the log knows.");
+  }
+  if (!status.checkpoint) return;
+  page.gauge("checkpoint_time_seconds", status.checkpoint->time / kSecond,
+             "When the last checkpoint was committed.");
+}
+
 std::string response(std::string_view status, std::string_view body) {
   return fmt::format(
       "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
@@ -83,6 +99,7 @@ std::string metrics_response(std::string_view request, const admin::Status& stat
   if (status.disk_error.empty() || status.job != JobId()) {
     add_agreement(page, status);
     add_directory(page, status);
+    add_world(page, status);
   }
   return response("200 OK", page.text());
 }

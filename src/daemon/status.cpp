@@ -34,6 +34,8 @@ void add_directory(admin::Status& status, const Directory& directory) {
   status.spares = directory.spare_count();
   status.held = directory.held();
   status.input = directory.input();
+  status.world = directory.world();
+  status.checkpoint = directory.checkpoint();
   if (!directory.layout().sets.empty()) {
     admin::SlotsBefore& before = status.slots_before.emplace();
     for (const auto& [node, count] : directory.slot_counts()) {

@@ -179,7 +179,9 @@ void SupervisorServer::notify(Time now, bool logged, bool news) {
                 .in_touch = node_.in_touch(now),
                 .ended = directory.ended(),
                 .concluded = directory.concluded(),
-                .clock_offset = node_.clock_offset()};
+                .clock_offset = node_.clock_offset(),
+                .held = directory.held(),
+                .world = directory.world()};
   // The midst of a replay would show members that have since been replaced.
   if (node_.is_replaying()) return;
   const std::string shared = encode(notice);

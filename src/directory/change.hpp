@@ -165,9 +165,10 @@ struct Change {
   std::optional<StatusChange> status;
   std::vector<NodeSlots> slots;
   std::optional<MemoryCheckpoint> in_memory;
+  std::optional<WorldNote> note;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
-              released, ousted, surrendered, status, slots, in_memory)
+              released, ousted, surrendered, status, slots, in_memory, note)
 };
 
 // The job's final status, if this change gives it.

@@ -39,6 +39,7 @@ Result<> Directory::apply(Index index, Duration time, const Change& change) {
       .and_then([&] { return apply_processes(change, time); })
       .and_then([&] { return apply_sets(change, index); })
       .map([&] { apply_values(change); })
+      .map([&] { apply_world(index, time, change); })
       .and_then([&] { return apply_controls(change); });
 }
 
@@ -156,6 +157,19 @@ void Directory::apply_values(const Change& change) {
     values_[kept->set.name] = {kept->value, kept->value, kept->set.version};
 }
 
+void Directory::apply_world(Index index, Duration time, const Change& change) {
+  static const Family launchers = family_named(kLaunchersFamily);
+  world_.apply(time, change);
+  if (const auto kept = checkpoint_in(change); kept && kept->set.name == world_.set.name)
+    checkpoint_ = {kept->value, time, index};
+  for (const Met& met : change.met) {
+    if (met.meeting != 1 || !family_sizes_.contains(launchers)) continue;
+    const SetPointer set = view_.find(met.set.name);
+    if (set && set->members.size() != 0 && family_of(set->members.at(0)) == launchers)
+      world_ = {met.set, view_.all_meetings(met.set.name) - 1, time, true};
+  }
+}
+
 Result<> Directory::apply_controls(const Change& change) {
   if (change.end && !ended_) ended_ = change.end;
   if (change.status) job_status_.apply(*change.status);
@@ -170,7 +184,9 @@ Result<> Directory::apply_controls(const Change& change) {
   if (drain.node.value >= kMaxNodes) {
     return fail(PSET_BAD_ARGUMENT, "there is no node {}", drain.node.value);
   }
+  suspects_ = suspects_ - drain.nodes();
   if (drain.drained) {
+    if (!drain.reason.empty()) suspects_.merge(drain.nodes());
     drained_.merge(drain.nodes());
   } else {
     drained_ = drained_ - drain.nodes();

@@ -10,6 +10,7 @@
 #include "directory/history.hpp"
 #include "directory/process_table.hpp"
 #include "directory/view.hpp"
+#include "directory/world_state.hpp"
 
 namespace pset {
 
@@ -51,6 +52,10 @@ class Directory {
   [[nodiscard]] const std::optional<Disbanded>& disbanded() const { return disbanded_; }
   [[nodiscard]] bool held() const { return held_; }
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
+  // Those of them that a Swap has drained.
+  [[nodiscard]] const Bitmap& suspects() const { return suspects_; }
+  [[nodiscard]] const WorldState& world() const { return world_; }
+  [[nodiscard]] const std::optional<WorldCheckpoint>& checkpoint() const { return checkpoint_; }
   // As processes are told. From then on no set changes, but the status may be provisional.
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
   // The job's one status, after which its daemons go.
@@ -109,6 +114,7 @@ class Directory {
   [[nodiscard]] Result<> apply_sets(const Change& change, Index index);
   void note_last_members(const Change& change);
   void apply_values(const Change& change);
+  void apply_world(Index index, Duration time, const Change& change);
   [[nodiscard]] Result<> apply_controls(const Change& change);
 
   View view_;
@@ -141,6 +147,9 @@ class Directory {
   std::map<NodeId, uint32_t> slot_counts_;
   Blocks blocks_;
   std::optional<MemoryCheckpoint> in_memory_;
+  Bitmap suspects_;
+  WorldState world_;
+  std::optional<WorldCheckpoint> checkpoint_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
@@ -148,7 +157,7 @@ class Directory {
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
                   disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_,
-                  blocks_, in_memory_)
+                  blocks_, in_memory_, suspects_, world_, checkpoint_)
 };
 
 }  // namespace pset

@@ -123,10 +123,11 @@ struct Drain {
   NodeId node;
   bool drained = true;
   bool forced = false;
-  Bitmap others;  // more nodes; it may hold `node` too
+  Bitmap others;       // more nodes; it may hold `node` too
+  std::string reason;  // only if pset itself drains or frees a suspect: see Swap
   // `node` must be below kMaxNodes.
   [[nodiscard]] Bitmap nodes() const;
-  PSET_FIELDS(node, drained, forced, others)
+  PSET_FIELDS(node, drained, forced, others, reason)
 };
 
 // Keeps a value, such as the number of a complete checkpoint, for the meetings on this name at
@@ -211,6 +212,53 @@ struct Reserve {
   PSET_FIELDS(ranks, report)
 };
 
+// Some rank made progress so long ago, not counting the time in which it could not run.
+struct ProgressSeen {
+  Duration quiet{};
+  bool first = false;  // of the world on rank 0's node, which ends a fault's outage in the report
+  [[nodiscard]] bool valid() const { return quiet >= Duration() && quiet <= std::chrono::years(2); }
+  PSET_FIELDS(quiet, first)
+};
+
+// It fails with PSET_CONFLICT if progress has been logged since the sender looked.
+struct HangSeen {
+  uint64_t reports = 0;  // as in WorldState
+  Duration limit{};
+  PSET_FIELDS(reports, limit)
+};
+
+// The node's --on-hang commands have ended.
+struct HangInspected {};
+
+struct RestartAsked {
+  std::string reason;
+  PSET_FIELDS(reason)
+};
+
+struct SignalAsked {
+  int32_t signal = 0;
+  std::string set;  // whose ranks get it
+  PSET_FIELDS(signal, set)
+};
+
+// A word to all launchers of a world: see world_state.hpp. It fails with PSET_SUPERSEDED unless
+// that world is running.
+struct WorldNote {
+  SetName world;
+  std::variant<ProgressSeen, HangSeen, HangInspected, RestartAsked, SignalAsked> what;
+  NodeId node;  // the coordinator fills this in
+  [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
+  PSET_FIELDS(world, what, node)
+};
+
+// A launcher suspects its own node, and asks for its drain. A suspect is freed when the world has
+// no other spare. It fails like a WorldNote, or with PSET_CONFLICT if the node must stay.
+struct Swap {
+  SetName world;
+  std::string reason;
+  PSET_FIELDS(world, reason)
+};
+
 // Applied at most once. The sender may repeat it until it sees an Outcome with its id in the log,
 // each time with `base` set to an index through which it has seen none. The coordinator ignores a
 // request whose base is before an earlier term's outcome, or before its last kRememberedOutcomes.
@@ -220,7 +268,7 @@ struct Request {
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
-               Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint>
+               Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap>
       action;
   PSET_FIELDS(id, base, node, author, action)
 };

@@ -9,7 +9,8 @@ namespace pset::launch {
 namespace {
 
 bool is_own_making(const Ending& crash) {
-  if (crash.is_failure()) return true;  // only in place does that count as a crash
+  // A failure counts as a crash only in place, or by --restart-on.
+  if (crash.is_failure() || crash.is_hang()) return true;
   return crash.kind == Ending::Kind::kSignalled && crash.status != status_for(SIGKILL) &&
          crash.status != status_for(SIGTERM);
 }

@@ -118,6 +118,18 @@ void Crew::signal(int signal, uint64_t latest) {
   }
 }
 
+void Crew::warn(int warning, const std::string& set) {
+  if (!present_ || !is_warning(warning)) return;
+  const std::vector<LocalRank>& local = present_->world.local;
+  for (size_t position = 0; position < local.size(); ++position) {
+    if (std::ranges::count(local[position].sets, set) > 0) present_->ranks.warn(position, warning);
+  }
+}
+
+pid_t Crew::program_of(size_t position) const {
+  return present_ ? present_->ranks.program_of(position) : 0;
+}
+
 void Crew::kill(Time now) {
   if (!present_) return;
   if (keep_) keep_->end();
@@ -157,7 +169,7 @@ void Crew::serve(Time now) {
   for (const Ranks::Ended& ended : ranks.collect(now)) report(ended, now);
   if (const auto why = present_->input ? present_->input->take_failure() : std::nullopt) {
     output_.say(*why);
-    events_.emplace_back(RankFailed{Ending::Kind::kExited, 0});
+    events_.emplace_back(RankFailed{Ending::Kind::kNoInput, 0});
   }
   wire_up.release_aborts(now, present_->kill_all_at != kNever);
   if (now >= present_->kill_all_at) ranks.signal(SIGKILL);

@@ -26,6 +26,10 @@ class Crew {
   void run_until(Time until);
   // `latest` is the number of the world that is running or is to come, wherever that is.
   void signal(int signal, uint64_t latest);
+  // For those of the present ranks that the set holds. Call it just after serve().
+  void warn(int warning, const std::string& set);
+  // As Ranks::program_of().
+  [[nodiscard]] pid_t program_of(size_t position) const;
   void kill(Time now);
   // If our last world has been replaced, what has detached from its ranks is killed.
   void note_latest_world(uint64_t latest);

@@ -41,8 +41,11 @@ int64_t precedence(const Ending& ending) {
     case Kind::kSignalled:
       return ending.status == status_for(SIGABRT) || ending.status == status_for(SIGPIPE) ? 3 : 1;
     case Kind::kFrozen:
+    case Kind::kStoppedFirst:
     case Kind::kServerLost:
       return 1;
+    case Kind::kHung:
+    case Kind::kRestarted:
     case Kind::kOvertaken:
       return 2;
     case Kind::kExited:
@@ -64,10 +67,12 @@ int64_t precedence(const Ending& ending) {
 
 bool Ending::is_crash() const {
   return (kind >= Kind::kSignalled && kind <= Kind::kServerLost) || kind == Kind::kVanished ||
-         kind == Kind::kDisconnected;
+         kind == Kind::kDisconnected || is_hang();
 }
 
-bool Ending::is_failure() const { return kind >= Kind::kAborted && kind <= Kind::kTooMuchData; }
+bool Ending::is_failure() const {
+  return (kind >= Kind::kAborted && kind <= Kind::kTooMuchData) || kind == Kind::kNoInput;
+}
 
 std::string Ending::describe() const {
   switch (kind) {
@@ -98,10 +103,20 @@ std::string Ending::describe() const {
       return "gave more to MPI's start-up exchange than a fence can carry";
     case Kind::kOutOfTouch:
       return "was out of touch";
+    case Kind::kStoppedFirst:
+      return "stopped first in a hang";
+    case Kind::kNoInput:
+      return "could not be given its input";
     default:
       return "did not fail";
   }
 }
+
+std::string Ending::explain(std::string_view culprit) const {
+  return kind == Kind::kHung ? "the world hung" : fmt::format("{} {}", culprit, describe());
+}
+
+int Ending::exit_status() const { return std::max(status & 0xff, status != 0 ? 1 : 0); }
 
 int64_t Ending::order() const {
   const int64_t time = std::clamp<int64_t>(wall_time.count(), 0, (int64_t{1} << kTimeBits) - 1);

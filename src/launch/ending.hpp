@@ -14,23 +14,27 @@ namespace pset::launch {
 struct Ending {
   // Logs hold these numbers.
   enum class Kind : uint8_t {
-    kOutOfTouch,   // the node had stopped its ranks
-    kSignalled,    // a signal killed the rank
-    kFrozen,       // the rank stayed stopped
-    kServerLost,   // the node's PMIx server died
-    kAborted,      // the rank called MPI_Abort, or MPI did so for it
-    kExited,       // with a status other than 0
-    kUnfinalized,  // with 0, between MPI_Init and MPI_Finalize
-    kNoInit,       // with 0 and before MPI_Init, in which other ranks wait for it
-    kSingleton,    // the rank has an MPI library that never called the launcher
-    kOtherMpi,     // the ranks' MPI libraries speak different protocols
-    kTooMuchData,  // for a fence
-    kSuperseded,   // nothing was wrong here, but another launcher asked for a version
-    kFinished,     // all of the node's ranks exited with 0
-    kAbsent,       // the node had no part in the world
-    kVanished,     // the MPI program died, and its wrapper did not tell how
-    kOvertaken,    // by a version that no launcher had asked for
-    kDisconnected  // MPI aborted the rank, since a connection of its had broken
+    kOutOfTouch,    // the node had stopped its ranks
+    kSignalled,     // a signal killed the rank
+    kFrozen,        // the rank stayed stopped
+    kServerLost,    // the node's PMIx server died
+    kAborted,       // the rank called MPI_Abort, or MPI did so for it
+    kExited,        // with a status other than 0
+    kUnfinalized,   // with 0, between MPI_Init and MPI_Finalize
+    kNoInit,        // with 0 and before MPI_Init, in which other ranks wait for it
+    kSingleton,     // the rank has an MPI library that never called the launcher
+    kOtherMpi,      // the ranks' MPI libraries speak different protocols
+    kTooMuchData,   // for a fence
+    kSuperseded,    // nothing was wrong here, but another launcher asked for a version
+    kFinished,      // all of the node's ranks exited with 0
+    kAbsent,        // the node had no part in the world
+    kVanished,      // the MPI program died, and its wrapper did not tell how
+    kOvertaken,     // by a version that no launcher had asked for
+    kDisconnected,  // MPI aborted the rank, since a connection of its had broken
+    kStoppedFirst,  // the world hung, and this rank's last pset_progress() is the oldest
+    kHung,          // the world hung, and no rank had called that
+    kRestarted,     // by `pset restart`
+    kNoInput        // rank 0 can't be given what earlier worlds have read
   };
 
   Kind kind = Kind::kAbsent;
@@ -42,10 +46,15 @@ struct Ending {
 
   // It might not happen again, so the world is restarted.
   [[nodiscard]] bool is_crash() const;
+  [[nodiscard]] bool is_hang() const { return kind == Kind::kStoppedFirst || kind == Kind::kHung; }
   // The program's own, unless a process was lost beside it.
   [[nodiscard]] bool is_failure() const;
   // Follows a rank's name: "was killed by SIGSEGV".
   [[nodiscard]] std::string describe() const;
+  // The same with that name, if a rank is to blame.
+  [[nodiscard]] std::string explain(std::string_view culprit) const;
+  // Of an abort's code mpiexec gives the low byte. But 256 is no success.
+  [[nodiscard]] int exit_status() const;
 
   // Lower for one that explains the other, or else that came first.
   [[nodiscard]] int64_t order() const;

@@ -8,10 +8,12 @@
 #include "directory/job_status.hpp"
 #include "launch/crew.hpp"
 #include "launch/exit_status.hpp"
+#include "launch/gate.hpp"
 #include "launch/in_place.hpp"
 #include "launch/interfaces.hpp"
 #include "launch/peer_watch.hpp"
 #include "launch/slots.hpp"
+#include "launch/watchdog.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::launch {
@@ -28,13 +30,15 @@ void report_loss(const Output& output, SupervisorLink& supervision) {
 class Launcher {
  public:
   Launcher(const Plan& plan, const Descriptor& signals, Scratch& scratch, Output& output,
-           const InputSource& input, SupervisorLink& supervision)
+           const InputSource& input, SupervisorLink& supervision, ProgressSigns& signs)
       : plan_(plan),
         signals_(signals),
         output_(output),
         supervision_(supervision),
+        signs_(signs),
         machine_(plan.policy),
         crew_(plan, scratch, output, input, events_),
+        gate_(plan, output),
         peers_(plan) {}
 
   // As processes were told, if the job has ended.
@@ -52,6 +56,8 @@ class Launcher {
       supervision_.serve(current_time());
       membership_->serve(current_time());
       crew_.serve(current_time());
+      gate_.serve(current_time());
+      serve_watchdog();
       if (peers_.is_stranded()) events_.emplace_back(Unfit{fmt::format(kStranded)});
       // Before the failures that it may explain.
       if (interfaces_.take_change()) events_.emplace_front(Flapped{});
@@ -67,11 +73,21 @@ class Launcher {
   }
 
  private:
+  void serve_watchdog() {
+    if (!watchdog_) return;
+    // Its age is counted from now, and the log had it before any version that it led to.
+    if (const auto end = watchdog_->serve(current_time(), supervision_, machine_.holds_up_ranks()))
+      events_.emplace_front(*end);
+  }
+
   // True if anything was done, which may have made more to do.
   bool decide() {
     bool acted = false;
     for (; !events_.empty() && !quit_; events_.pop_front()) {
       if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
+      // Here, since a Met that is ahead of it in the queue shuts the gate.
+      if (auto* tick = std::get_if<Tick>(&events_.front()); tick && !gate_.is_open())
+        tick->lease.clear_at = kNever;
       const Time now = current_time();
       const Clocks clocks{now, now.time_since_epoch() + supervision_.notice().clock_offset};
       for (Event& event : membership_->interpret(std::move(events_.front()))) {
@@ -87,13 +103,18 @@ class Launcher {
   void carry_out(const Effect& effect) {
     std::visit(
         Overloaded{
-            [&](StartRanks start) {
+            [&](const StartRanks& start) {
+              watchdog_.emplace(plan_, machine_.world(), signs_, crew_, output_, current_time());
+              gate_.begin(machine_.world(), start, current_time());
               crew_.start(machine_.world(), membership_->world_file(), start.last_status);
             },
             [&](ReleaseRanks) { crew_.release(); },
             [&](SignalRanks ranks) { crew_.signal(ranks.signal, membership_->latest_world()); },
             [&](KillRanks) { crew_.kill(current_time()); },
-            [&](const Arrive& arrive) { membership_->arrive(arrive.ending); },
+            [&](const Arrive& arrive) {
+              gate_.cancel();
+              membership_->arrive(arrive.ending);
+            },
             [&](Confirm) { membership_->confirm(); },
             [&](Linger) { membership_->linger(); },
             [&](const EndJob& job) { membership_->end_job(job.end); },
@@ -132,9 +153,12 @@ class Launcher {
   const Descriptor& signals_;
   Output& output_;
   SupervisorLink& supervision_;
+  ProgressSigns& signs_;
   std::deque<Event> events_;
   Machine machine_;
   Crew crew_;
+  Gate gate_;
+  std::optional<Watchdog> watchdog_;
   PeerWatch peers_;
   Interfaces interfaces_;
   std::unique_ptr<Membership> membership_;
@@ -162,14 +186,15 @@ Result<Descriptor> open_shared_file(const Plan& plan) {
   return file;
 }
 
-Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descriptor& shared) {
+Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descriptor& shared,
+                     ProgressSigns& signs) {
   return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
     const int lock = plan.shared_file.empty() ? -1 : shared.get();
     return Output::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Output> output) {
       auto input = std::make_unique<InputSource>(shared);
       SupervisorLink supervision(plan.dir, Stake::kMembers);
       auto launcher =
-          std::make_unique<Launcher>(plan, signals, *scratch, *output, *input, supervision);
+          std::make_unique<Launcher>(plan, signals, *scratch, *output, *input, supervision, signs);
       const Result<Quit> quit = launcher->run();
       const std::optional<int> ended_with = launcher->ended_with();
       launcher.reset();
@@ -185,13 +210,15 @@ Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descript
 
 }  // namespace
 
-Result<int> run_launcher(const Plan& plan) {
+Result<int> run_launcher(Plan plan) {
   const sigset_t blocked = block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
   Descriptor signals(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
   raise_file_limit();  // each slot takes six
+  Result<ProgressSigns> signs = ProgressSigns::open(plan);
+  if (!signs) return tl::unexpected(signs.error());
   return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
     return open_shared_file(plan).and_then(
-        [&](const Descriptor& shared) { return run_with(plan, signals, shared); });
+        [&](const Descriptor& shared) { return run_with(plan, signals, shared, *signs); });
   });
 }
 

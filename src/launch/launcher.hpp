@@ -7,6 +7,6 @@ namespace pset::launch {
 
 // Runs until the job ends or the node leaves it, and returns the status to exit with. The daemon
 // must have its job. Call it before any thread is started.
-[[nodiscard]] Result<int> run_launcher(const Plan& plan);
+[[nodiscard]] Result<int> run_launcher(Plan plan);
 
 }  // namespace pset::launch

@@ -10,11 +10,6 @@ namespace {
 
 using Kind = Ending::Kind;
 
-// Of an abort's code mpiexec gives the low byte. But 256 is no success.
-int status_of(const Ending& ending) {
-  return std::max(ending.status & 0xff, ending.status != 0 ? 1 : 0);
-}
-
 bool never_ran(const RankExited& exited) {
   return exited.stage < Stage::kInitialized &&
          (exited.status == kCannotExecute || exited.status == kNotFound ||
@@ -24,7 +19,8 @@ bool never_ran(const RankExited& exited) {
 std::string cause_of(const Met& met, bool same_shape) {
   if (!same_shape) return "its members have changed";
   if (met.least.kind == Kind::kOutOfTouch) return "a node was out of touch";
-  if (met.least.is_crash()) return fmt::format("{} {}", met.culprit, met.least.describe());
+  if (met.least.kind == Kind::kRestarted) return "pset restart asked for it";
+  if (met.least.is_crash() || met.least.is_failure()) return met.least.explain(met.culprit);
   return "it has a new version";
 }
 
@@ -75,29 +71,36 @@ void Machine::on(Met& met) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(StartRanks{met.least.status});
+  effects_.emplace_back(StartRanks{met.least.status, retries_.pause(), suspicion_.reason()});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
-  if (std::exchange(kept_, false) || met.world.checkpoint != world_.checkpoint)
-    crashes_.note_progress();
-  if (!has_same_members(met.world)) return std::nullopt;
   const Ending& least = met.least;
-  const std::string what = fmt::format("{} {}", met.culprit, least.describe());
+  const bool progressed = std::exchange(kept_, false) || met.world.checkpoint != world_.checkpoint;
+  if (progressed) crashes_.note_progress();
+  if (progressed) retries_.note_progress();
+  if (progressed || met.world.restarts != world_.restarts + 1) suspicion_.clear();
+  const bool same_members = has_same_members(met.world);
+  if (met.world.restarts > 0 && !(same_members && least.is_failure())) retries_.note_fault();
+  if (!same_members) return std::nullopt;
+  const std::string what = least.explain(met.culprit);
+  const Duration lifetime = clocks_.now - started_;
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
-  if (least.is_failure()) return End{status_of(least), what};
+  const bool retried = least.is_failure() && retries_.excuses(least, lifetime, clocks_.now);
+  const bool crashed = retries_.counts_as_crash(least);
+  if (least.is_failure() && !retried && !crashed) return End{least.exit_status(), what};
   // Another node's outage may be what excuses ours.
   if (least.kind == Kind::kOutOfTouch && (ending_.is_failure() || ending_.is_crash()))
     excused_ = ending_;
-  if (excused_ && crashes_.note_doubt(clocks_.now - started_)) {
-    return End{std::max(status_of(*excused_), 1),
+  if (excused_ && crashes_.note_doubt(lifetime)) {
+    return End{std::max(excused_->exit_status(), 1),
                fmt::format("rank {} {}, after {} restarts with no progress between", excused_->rank,
                            excused_->describe(), crashes_.count() - 1)};
   }
-  if (least.is_crash() && crashes_.note(least, clocks_.now - started_)) {
-    return End{least.status, crashes_.explain(what)};
-  }
-  return std::nullopt;
+  if (!crashed) return std::nullopt;
+  suspicion_.note(least.kind != Kind::kHung && world_.is_local(least.rank), lifetime);
+  if (!crashes_.note(least, lifetime) || retried) return std::nullopt;
+  return End{least.exit_status(), crashes_.explain(what)};
 }
 
 void Machine::on(const RankExited& exited) {

@@ -17,6 +17,8 @@
 #include "base/lease.hpp"
 #include "launch/crashes.hpp"
 #include "launch/ending.hpp"
+#include "launch/retries.hpp"
+#include "launch/suspicion.hpp"
 #include "launch/world.hpp"
 
 namespace pset::launch {
@@ -111,7 +113,9 @@ using Event =
 
 // Those of Machine::world(). They are held until ReleaseRanks.
 struct StartRanks {
-  int last_status = 0;  // of the rank that all nodes blame for the last world's end
+  int last_status = 0;    // of the rank that all nodes blame for the last world's end
+  Duration pause{};       // before they may be released
+  std::string suspicion;  // why this node should give way to a spare, if it should
 };
 
 struct ReleaseRanks {};
@@ -157,6 +161,7 @@ struct Policy {
   Duration ride_through = std::chrono::milliseconds(500);  // half the node timeout
   bool tells_end = true;
   Duration stall = std::chrono::minutes(10);  // with ranks and no lease; 0 is for ever
+  RetryPolicy retries;
 
   // A launcher that has not run for this long may have been replaced.
   [[nodiscard]] Duration longest_nap() const { return kTickInterval + ride_through; }
@@ -175,13 +180,21 @@ class Machine {
   // Ranks that go on after an outage may take so long to find that it has broken their connections.
   static constexpr Duration kAftermath = std::chrono::seconds(5);
 
-  explicit Machine(const Policy& policy) : policy_(policy), crashes_(policy.max_crashes) {}
+  explicit Machine(const Policy& policy)
+      : policy_(policy),
+        crashes_(policy.max_crashes),
+        retries_(policy.retries),
+        suspicion_(policy.max_crashes) {}
 
   [[nodiscard]] std::vector<Effect> step(const Clocks& clocks, Event event);
 
   // The last that was started.
   [[nodiscard]] const World& world() const { return world_; }
   [[nodiscard]] Time deadline() const;
+  // The ranks are held, stopped or asked to exit, so no progress can be expected of them.
+  [[nodiscard]] bool holds_up_ranks() const {
+    return held_until_ || phase_ == Phase::kStopped || exit_status_;
+  }
 
  private:
   enum class Phase : uint8_t {
@@ -236,6 +249,8 @@ class Machine {
 
   Policy policy_;
   Crashes crashes_;
+  Retries retries_;
+  Suspicion suspicion_;
   Phase phase_ = Phase::kWaiting;
   World world_;
   uint64_t worlds_ = 0;             // that this launcher has started

@@ -36,6 +36,7 @@ Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock)
   return made.and_then([&] { return output->add_pipe(O_NONBLOCK, ""); })
       .map([&](Descriptor errors) {
         output->own_errors_ = std::move(errors);
+        output->added_.back().is_own = true;
         output->thread_ = std::thread(&Output::run, output.get());
         return std::move(output);
       });
@@ -157,6 +158,7 @@ bool Output::take_in(Channel& channel) {
     channel.waited = {};
   }
   channel.buffered += bytes;
+  if (!channel.is_own) bytes_read_ += count;
   return true;
 }
 

@@ -36,6 +36,8 @@ class Output {
 
   // Where the slot's process prints, now that it is this rank.
   [[nodiscard]] Result<Outlets> assign(size_t slot, uint32_t rank);
+  // For the user's commands. Unlike own_errors(), it drops nothing.
+  [[nodiscard]] int errors_of(size_t slot) const { return slots_[slot].errors.get(); }
   // For the launcher's helpers.
   [[nodiscard]] int own_errors() const { return own_errors_.get(); }
   // A line of the launcher's, which is dropped if the reader is 64 KiB behind.
@@ -44,6 +46,8 @@ class Output {
   void note_loss(std::string_view why);
   // It is writing, and so those who print may have to wait for its reader.
   [[nodiscard]] bool is_busy() const { return busy_; }
+  // Of all that has been printed so far, but for the launcher's own lines.
+  [[nodiscard]] uint64_t bytes_read() const { return bytes_read_; }
 
  private:
   struct Channel {
@@ -54,6 +58,7 @@ class Output {
     Duration waited{};     // for more of it
     bool in_line = false;  // some of that line has been written
     int last_reads = 0;    // since finish()
+    bool is_own = false;   // the launcher's
   };
   // The ends that its process writes to.
   struct Slot {
@@ -71,7 +76,7 @@ class Output {
                                        const std::string& label);
   [[nodiscard]] bool update(std::vector<Channel>& channels);
   void run();
-  static bool take_in(Channel& channel);
+  bool take_in(Channel& channel);
   void pass_on(Channel& channel, size_t count);
   [[nodiscard]] bool take_turn(int target);
   void deliver(int target, std::string_view bytes);
@@ -82,6 +87,7 @@ class Output {
   std::atomic<bool> complained_ = false;
   std::string loss_;  // before it came here
   std::atomic<bool> busy_ = false;
+  std::atomic<uint64_t> bytes_read_ = 0;
   std::vector<Slot> slots_;
   std::atomic<bool> finishing_ = false;
   Descriptor own_errors_;

@@ -22,6 +22,16 @@ struct Program {
   std::string file;  // the first word of the user's command, or the program that it wraps
 };
 
+// How hangs and bad nodes are found.
+struct Watch {
+  Duration progress_limit{};  // 0 for none
+  std::string progress_file;
+  bool progress_output = false;
+  std::string on_hang;  // a shell command, like the next
+  std::string health_check;
+  Duration command_limit = std::chrono::seconds(60);
+};
+
 struct Plan {
   std::filesystem::path dir;  // the daemon's
   std::string set;            // whose versions are the worlds
@@ -42,6 +52,7 @@ struct Plan {
   std::optional<keep::Settings> keep;  // for checkpoints in memory
   bool label = false;
   Policy policy;
+  Watch watch;
   Duration frozen_limit = std::chrono::seconds(5);
   // For a rank that has loaded an MPI library to call us; 0 for no limit.
   Duration init_limit = std::chrono::minutes(5);

@@ -149,6 +149,9 @@ Result<std::string> find_program(const std::string& program) {
   return cannot_run(program, error);
 }
 
+// Debian's /bin/sh drops exported functions, such as `module`, and variables with a dot or dash.
+std::string users_shell() { return find_program("/bin/bash").value_or("/bin/sh"); }
+
 sigset_t block_signals(std::initializer_list<int> signals) {
   std::signal(SIGCHLD, SIG_DFL);
   sigset_t blocked;

@@ -67,6 +67,9 @@ void raise_file_limit();
 // The file that spawn() would run, or its error.
 [[nodiscard]] Result<std::string> find_program(const std::string& program);
 
+// For commands that users give as text.
+[[nodiscard]] std::string users_shell();
+
 // Blocks SIGCHLD, kWarnings and `signals`, and returns their set. Under nohup, SIGHUP stays
 // ignored. Call it before any thread is started.
 sigset_t block_signals(std::initializer_list<int> signals);

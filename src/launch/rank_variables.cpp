@@ -9,7 +9,7 @@ namespace {
 
 // Each is the start of a NAME=VALUE.
 constexpr std::array kOuterSettings{
-    "PSET_CHECKPOINT=", "PSET_RANK=", "SLURM_TASK_PID=",
+    "PSET_CHECKPOINT=", "PSET_RANK=", "PSET_PROGRESS_MARKS=", "SLURM_TASK_PID=",
     // An outer --keep
     "PSET_KEEP=", "PSET_KEEP_NODE=", "PSET_KEPT=",
     // PMI, as Hydra, Slurm and Cray serve it

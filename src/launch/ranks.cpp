@@ -53,10 +53,7 @@ Result<> Ranks::start(Command command, uint32_t world_size) {
 void Ranks::signal(int signal) {
   hear_warden();  // the id of a process that has been reaped may be another's
   if (is_warning(signal)) {
-    for (Rank& rank : ranks_) {
-      rank.warnings.owe(signal);
-      give_warnings(rank);
-    }
+    for (size_t position = 0; position < ranks_.size(); ++position) warn(position, signal);
     return;
   }
   const bool pauses = signal == SIGSTOP || signal == SIGCONT;
@@ -82,6 +79,16 @@ void Ranks::signal(int signal) {
   }
   if (asks) return;
   for (const pid_t pid : all_below()) kill(pid, signal);
+}
+
+void Ranks::warn(size_t position, int warning) {
+  ranks_[position].warnings.owe(warning);
+  give_warnings(ranks_[position]);
+}
+
+pid_t Ranks::program_of(size_t position) const {
+  const Rank& rank = ranks_[position];
+  return rank.program.runs() ? rank.program.processes()[0] : rank.pid;
 }
 
 void Ranks::run_until(Time until) {

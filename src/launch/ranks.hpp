@@ -40,6 +40,10 @@ class Ranks {
   // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and
   // SIGKILL go to all that ranks have started, and any other to all that has not detached.
   void signal(int signal);
+  // For one rank.
+  void warn(size_t position, int warning);
+  // The rank's program, or else its first process; 0 if neither runs.
+  [[nodiscard]] pid_t program_of(size_t position) const;
   // The end of their lease. Without one they are stopped, also after SIGCONT.
   void run_until(Time until);
   // Whether any rank has had that warning since it was last owed.

@@ -14,6 +14,7 @@
 #include "directory/request.hpp"
 #include "directory/reserves.hpp"
 #include "directory/wholeness.hpp"
+#include "directory/world_state.hpp"
 #include "wire/counters.hpp"
 
 namespace pset::admin {
@@ -49,7 +50,8 @@ struct ForceRecovery {};
 
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
-  std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput, DeclareSlots, MemoryCheckpoint>
+  std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput, DeclareSlots, MemoryCheckpoint,
+               WorldNote, Swap>
       action;
   Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
   PSET_FIELDS(action, patience)
@@ -151,6 +153,8 @@ struct Status {
   Bitmap supervised;          // as JobStatus::awaited()
   std::optional<InputMark> input;
   std::optional<MemoryCheckpoint> in_memory;
+  WorldState world;
+  std::optional<WorldCheckpoint> checkpoint;
   std::optional<SlotsBefore> slots_before;  // until the layout's sets all exist
 
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
@@ -162,7 +166,8 @@ struct Status {
               elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
               since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
-              input, stays_for_ranks, ending, supervised, slots_before, in_memory)
+              input, stays_for_ranks, ending, supervised, slots_before, in_memory, world,
+              checkpoint)
 };
 
 struct Failure {

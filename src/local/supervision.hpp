@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
-#include "directory/request.hpp"
+#include "directory/world_state.hpp"
 #include "local/ring.hpp"
 
 namespace pset::supervision {
@@ -66,8 +66,11 @@ struct Notice {
   std::optional<End> concluded;
   std::vector<Rank> ranks;
   Duration clock_offset{};  // see Node::clock_offset()
-  std::string memo;         // to keep for the next daemon; see daemon/missing_supervisors.hpp
-  PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset, memo)
+  bool held = false;
+  WorldState world;
+  std::string memo;  // to keep for the next daemon; see daemon/missing_supervisors.hpp
+  PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset, held, world,
+              memo)
 };
 
 // One end of the socket. It never blocks, and a slow reader misses only outdated messages.

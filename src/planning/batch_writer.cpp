@@ -53,6 +53,7 @@ void merge(Change& change, Change& part) {
   if (part.drain) change.drain = part.drain;
   if (part.kept) change.kept = std::move(part.kept);
   if (part.in_memory) change.in_memory = std::move(part.in_memory);
+  if (part.note) change.note = std::move(part.note);
   if (part.input) change.input = part.input;
   move_onto(change.released, part.released);
   move_onto(change.slots, part.slots);

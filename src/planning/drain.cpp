@@ -40,6 +40,14 @@ std::vector<ProcessId> members_on(const Bitmap& nodes, const Directory& director
   return members;
 }
 
+bool would_shrink(NodeId node, const Directory& directory) {
+  const std::vector<ProcessId> members = directory.live_processes_on(node);
+  return std::ranges::any_of(directory.view().sets(), [&](const SetPointer& set) {
+    const auto is_member = [&](ProcessId id) { return set->members.rank_of(id).has_value(); };
+    return set->repair == PSET_REPAIR_SHRINK && std::ranges::any_of(members, is_member);
+  });
+}
+
 Result<> check_drain(const Bitmap& nodes, const Directory& directory, const Startup& startup,
                      const SparePicker& spares, Duration wall_time, Effort& spent) {
   const Harm after = rehearse(nodes, directory, startup, spares, wall_time, spent);

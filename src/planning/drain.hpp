@@ -9,6 +9,9 @@ namespace pset {
 // Those who must make way.
 [[nodiscard]] std::vector<ProcessId> members_on(const Bitmap& nodes, const Directory& directory);
 
+// Whether a set would drop the node's members, rather than replace them.
+[[nodiscard]] bool would_shrink(NodeId node, const Directory& directory);
+
 // Rehearses the repair, without the spares of late nodes. Fails if more ranks would be vacant for
 // it, or a set empty, among the sets that exist and those that wait for their ranks.
 [[nodiscard]] Result<> check_drain(const Bitmap& nodes, const Directory& directory,

@@ -62,6 +62,18 @@ void OpenBatch::settle() {
   }
   if (directory_.ended()) state_.review_at = kNever;
   writer_.close();
+  if (directory_.suspects().empty() || directory_.ended()) return;
+  const SetPointer world = directory_.view().find(directory_.world().set.name);
+  if (world && world->members.vacancies() != 0 && free_suspects()) settle();
+}
+
+bool OpenBatch::free_suspects() {
+  Drain undo{.drained = false, .others = directory_.suspects(), .reason = "no other spare is left"};
+  if (undo.others.empty()) return false;
+  undo.others.for_each([&](NodeId node) { undo.node = node; });
+  writer_.add({.drain = std::move(undo)});
+  unsettle();
+  return true;
 }
 
 void OpenBatch::settle_or_put_off() {

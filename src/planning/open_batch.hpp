@@ -32,6 +32,8 @@ class OpenBatch {
   void settle();
   // The same, but an epoch that would only fill some of the vacancies may be left for later.
   void settle_or_put_off();
+  // Lets the spares of Directory::suspects() be used again. False if there are none.
+  bool free_suspects();
   void add_epoch(Change change);
 
  private:

@@ -38,7 +38,8 @@ struct PlannerState {
   std::optional<size_t> lacking;  // processes, for the job to be whole; worked out when needed
   bool owes_epoch = false;        // to processes that have come
   Time partial_fill_at{};         // the next, at the earliest
-  Time review_at;                 // when the passing of time alone may change a set
+  Time no_swap_until;
+  Time review_at;  // when the passing of time alone may change a set
 };
 
 }  // namespace pset

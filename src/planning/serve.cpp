@@ -16,6 +16,15 @@ std::vector<Shared<Value>> shared_by(ProcessId process, Value value) {
   return {{value, {{process.value, 1, 1}}}};
 }
 
+// Once suspicion has used up the spares, the program or the health check is the likelier culprit.
+constexpr Duration kSwapRest = std::chrono::hours(1);
+
+Result<> check_reason(const std::string& reason) {
+  if (reason.size() <= kMaxReasonBytes) return {};
+  return fail(PSET_BAD_ARGUMENT, "a reason has {} bytes at most, not {}", kMaxReasonBytes,
+              reason.size());
+}
+
 class Server {
  public:
   Server(PlannerState& state, const Planner::Moment& moment, OpenBatch& batch)
@@ -115,10 +124,7 @@ class Server {
   }
 
   Result<> carry_out(const Request& request, const End& end) {
-    if (end.reason.size() > kMaxReasonBytes) {
-      return fail(PSET_BAD_ARGUMENT, "a reason has {} bytes at most, not {}", kMaxReasonBytes,
-                  end.reason.size());
-    }
+    if (Result<> checked = check_reason(end.reason); !checked) return checked;
     const JobStatus& status = directory_.job_status();
     Change change{.end = end, .author = request.author};
     if (directory_.ended()) {
@@ -175,6 +181,42 @@ class Server {
       batch_.depart(member, Cause::kDrained);
     }
     return {};
+  }
+
+  [[nodiscard]] Result<> check_world(const Request& request, const SetName& world) const {
+    if (request.node.value >= kMaxNodes)
+      return fail(PSET_BAD_ARGUMENT, "there is no node {}", request.node.value);
+    if (directory_.world().current && directory_.world().set == world) return {};
+    return fail(PSET_SUPERSEDED, "the world of {} is not running", to_string(world));
+  }
+
+  [[nodiscard]] Result<> check_note(const WorldNote& note) const {
+    if (const auto* asked = std::get_if<RestartAsked>(&note.what))
+      return check_reason(asked->reason);
+    if (const auto* asked = std::get_if<SignalAsked>(&note.what)) return check_name(asked->set);
+    const auto* hang = std::get_if<HangSeen>(&note.what);
+    if (hang == nullptr || (hang->reports == directory_.world().reports && !directory_.held()))
+      return {};
+    return fail(PSET_CONFLICT, "the world has made progress since, or is held");
+  }
+
+  Result<> carry_out(const Request& request, const WorldNote& note) {
+    return check_world(request, note.world).and_then([&] { return check_note(note); }).map([&] {
+      batch_.writer().add({.note = WorldNote{note.world, note.what, request.node}});
+    });
+  }
+
+  Result<> carry_out(const Request& request, const Swap& swap) {
+    if (Result<> checked = check_world(request, swap.world); !checked) return checked;
+    if (Result<> checked = check_reason(swap.reason); !checked) return checked;
+    if (would_shrink(request.node, directory_)) return fail(PSET_CONFLICT, "a set would shrink");
+    if (moment_.now < state_.no_swap_until)
+      return fail(PSET_CONFLICT, "swapping other nodes has not helped");
+    // An operator's drain must not become one that pset may lift.
+    const std::string reason = directory_.drained().test(request.node) ? "" : swap.reason;
+    Result<> drained = carry_out(request, Drain{.node = request.node, .reason = reason});
+    if (!drained && batch_.free_suspects()) state_.no_swap_until = moment_.now + kSwapRest;
+    return drained;
   }
 
   Result<> carry_out(const Request& request, const Keep& keep) {

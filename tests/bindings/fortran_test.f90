@@ -117,6 +117,8 @@ contains
     call expect(ierr == PSET_NOT_FOUND, 'no --keep')
     call pset_world(ierr=ierr)
     call expect(ierr == PSET_NOT_FOUND, 'no launcher')
+    call pset_progress(ierr)
+    call expect(ierr == PSET_OK, 'progress without a launcher')
     call pset_set_free(mine)
     call pset_set_free(theirs)
   end subroutine

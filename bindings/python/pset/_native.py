@@ -70,6 +70,7 @@ keep: Int = _function("keep", c_int, c_int64)
 describe: Int = _function("describe", c_int, _handle, c_uint32, POINTER(MemberInfo))
 world: Int = _function("world", c_int, _result)
 world_save: Int = _function("world_save", c_int, _result, c_int)
+progress: Int = _function("progress", c_int)
 
 leave_start = _start("leave")
 rejoin_start = _start("rejoin")

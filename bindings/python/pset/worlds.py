@@ -1,4 +1,4 @@
-"""A meeting's result in a file, by which a process manager hands it to the programs it starts."""
+"""What a process manager and the programs that it starts tell each other."""
 
 from . import _native
 from .errors import require
@@ -16,6 +16,11 @@ def world() -> Meeting:
     outcome = Outcome()
     require(_native.world(outcome.raw))
     return take_meeting(outcome)
+
+
+def progress() -> None:
+    """Tells `pset launch --progress-limit` that this rank has got further."""
+    require(_native.progress())
 
 
 def world_save(met: Meeting, descriptor: int) -> None:

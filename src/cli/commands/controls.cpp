@@ -1,5 +1,6 @@
 // What an operator can do to a running job: pset drain, dead, hold, release, retire and end.
 #include "cli/commands.hpp"
+#include "cli/commands/world.hpp"
 #include "cli/daemons.hpp"
 #include "cli/node_names.hpp"
 #include "cli/run/run_status.hpp"
@@ -15,14 +16,8 @@ struct NodesOptions {
   std::vector<std::string> nodes;
   bool force = false;
   bool undo = false;
+  PlannedMove move;
 };
-
-Result<admin::Status> call_patiently(const std::filesystem::path& dir, admin::Request request) {
-  auto* submit = std::get_if<admin::Submit>(&request);
-  if (submit == nullptr) return admin::call(dir, request);
-  submit->patience = kTimeForDisks;
-  return admin::call(dir, request, kTimeForDisks + std::chrono::seconds(5));
-}
 
 // The nodes that a command is about, and a daemon to ask.
 class Target {
@@ -90,6 +85,7 @@ class Target {
 
 int drain(const Context& context, const NodesOptions& options) {
   Target target(context, options);
+  options.move.await_checkpoint(context.dir);
   const Drain request{target.list()[0], !options.undo, options.force, target.nodes()};
   const admin::Status& status = target.ask(admin::Submit{request});
   target.report({{"drained", ranges_of(status.drained)}}, options.undo ? "undrained" : "drained");
@@ -162,6 +158,7 @@ void add_controls(Commands& commands) {
   auto draining = add_for_nodes("drain", "Replace nodes' members, and bar their spares", drain);
   draining.app.add_flag("--force", draining.options.force, kForceHelp);
   draining.app.add_flag("--undo", draining.options.undo, "Let their spares be used again");
+  draining.options.move.add_flags(draining.app);
   add_for_nodes("dead", "Say that nodes are dead, so that repairs need not wait", dead);
 
   commands.add("hold", "Stop evicting nodes and processes for silence", hold);

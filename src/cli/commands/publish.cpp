@@ -6,6 +6,7 @@
 #include <span>
 
 #include "cli/commands.hpp"
+#include "cli/commands/world.hpp"
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
@@ -29,6 +30,7 @@ Example: pset publish create io ocean/0-3,spare remove ocean@6 ocean/0-3)";
 struct PublishOptions {
   std::vector<std::string> words;
   std::string on_failure = "replace";
+  PlannedMove move;
 };
 
 struct Verb {
@@ -229,6 +231,13 @@ int publish(const Context& context, const PublishOptions& options) {
   const Daemon daemon = find_job(context.dir);
   must(check_job(daemon.dir, JobClaim::from_environment(), Intent::kTakePart));
   Observer observer(daemon);
+  if (options.move.is_asked()) {
+    // A bad edit must fail before the wait. A restart during it makes these versions old.
+    const ViewHandle early = observer.latest();
+    ChangeBuilder trial(*early, kRepairs.at(options.on_failure));
+    for (const Clause& clause : clauses) trial.add(clause);
+    options.move.await_checkpoint(context.dir);
+  }
   const ViewHandle before = observer.latest();
   ChangeBuilder builder(*before, kRepairs.at(options.on_failure));
   for (const Clause& clause : clauses) builder.add(clause);
@@ -259,6 +268,7 @@ void add_publish(Commands& commands) {
   app.add_option("--on-failure", options.on_failure, "How the sets that are created get repaired")
       ->check(CLI::IsMember(kRepairs))
       ->capture_default_str();
+  options.move.add_flags(app);
   app.footer(kGrammar);
 }
 

@@ -18,6 +18,8 @@ std::string describe_cost(const Chronicle& story) {
     text += "; worst recovery " + rough_duration(times.back());
   }
   if (const auto lost = story.lost_work()) text += "; work lost " + rough_duration(*lost);
+  if (const auto share = story.share_of_faults())
+    text += fmt::format("; faults took {:.1f}% of the run", 100 * *share);
   return text;
 }
 
@@ -40,6 +42,7 @@ Json summarize(const Chronicle& story, const std::string& file) {
                       {"effects", fault.effects},
                       {"recovery", to_text(fault.recovery.state)},
                       {"recovery_ms", recovered ? milliseconds(fault.recovery.taken) : Json()},
+                      {"outage_ms", fault.outage ? milliseconds(*fault.outage) : Json()},
                       {"checkpoint", fault.lost ? Json(fault.lost->checkpoint) : Json()},
                       {"lost_ms", fault.lost ? milliseconds(fault.lost->time) : Json()}});
   }

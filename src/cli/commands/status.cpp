@@ -114,6 +114,25 @@ Json describe_settings(const Settings& settings) {
           {"fanout", settings.fanout}};
 }
 
+Json describe_world(const admin::Status& status) {
+  const WorldState& world = status.world;
+  if (world.set.name.empty()) return nullptr;
+  const auto age = [now = std::chrono::system_clock::now().time_since_epoch()](Duration time) {
+    return Json(
+        std::max<int64_t>((std::chrono::floor<Duration>(now) - time) / std::chrono::seconds(1), 0));
+  };
+  const auto& checkpoint = status.checkpoint;
+  return {{"set", to_text(world.set)},
+          {"state", !world.current ? "over"
+                    : world.hung   ? "hung"
+                                   : "running"},
+          {"restarts", world.restarts},
+          {"age_s", age(world.began_at)},
+          {"checkpoint", checkpoint ? Json(checkpoint->value) : Json()},
+          {"checkpoint_age_s", checkpoint ? age(checkpoint->time) : Json()},
+          {"progress_age_s", world.reports != 0 ? age(world.reported_at - world.quiet) : Json()}};
+}
+
 std::string line(std::string_view label, std::string_view text) {
   return fmt::format("{:13}{}\n", label, text);
 }
@@ -149,6 +168,22 @@ std::string render_nodes(const Json& job) {
     if (nodes.empty() && key == "stragglers") text += line(key, "none");
   }
   if (job["held"]) text += line("held", "nobody is evicted for silence until pset release");
+  return text;
+}
+
+std::string render_world(const Json& world) {
+  if (world.is_null()) return "";
+  const auto ago = [&](const char* key) {
+    const int64_t seconds = world[key];
+    return fmt::format("{}:{:02}:{:02} ago", seconds / 3600, seconds / 60 % 60, seconds % 60);
+  };
+  std::string text = line("world", fmt::format("{}: {}; began {}, after {}", text_of(world["set"]),
+                                               text_of(world["state"]), ago("age_s"),
+                                               counted(world["restarts"], "restart")));
+  if (!world["checkpoint"].is_null())
+    text += line("checkpoint", text_of(world["checkpoint"]) + ", " + ago("checkpoint_age_s"));
+  if (!world["progress_age_s"].is_null())
+    text += line("progress", ago("progress_age_s") + ", or later");
   return text;
 }
 
@@ -240,6 +275,7 @@ Json describe_job(const Daemon& daemon) {
             {"drained", hosts_of(status.roster, status.drained)},
             {"retired", hosts_of(status.roster, retired)}}},
           {"held", status.held},
+          {"world", describe_world(status)},
           {"processes", status.live},
           {"spares", status.reserves.usable},
           {"unusable_spares", describe_unusable(status)},
@@ -274,6 +310,7 @@ std::string render_job(const Json& job) {
   if (!disk.empty()) text += disk + line("", "this node has no vote until its log can be written");
   text += line("coordinator", render_node(job["coordinator"], job["coordinator_host"]));
   text += render_quorum(job["quorum"]) + render_nodes(job);
+  text += render_world(job["world"]);
   text += line("processes", fmt::format("{}, in {}", text_of(job["processes"]),
                                         counted(job["sets"].size(), "set")));
   return text + render_spares(job) + render_vacancies(job) + render_meetings(job);

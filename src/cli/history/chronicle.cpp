@@ -50,6 +50,9 @@ class Chronicler {
     story_.last = std::max(story_.last, event.time);
     story_.nodes.resize(replay_.roster().seats());
     switch (event.kind) {
+      case EventKind::kProgress:
+        work_.advance(event.time, *event.change, view());
+        return end_outage(event.time);
       case EventKind::kVersion:
         note_versions(event);
         note_faults(event);
@@ -65,6 +68,7 @@ class Chronicler {
         work_.advance(event.time, *event.change, view());
         return recoveries_.advance(event.time, *event.change, replay_.directory().view());
       case EventKind::kValue:
+        outage_of_.reset();  // it ended at some unknown time before this checkpoint
         return work_.advance(event.time, *event.change, view());
       case EventKind::kExit:
         return;
@@ -73,7 +77,8 @@ class Chronicler {
             event.change->in_memory->fate == MemoryCheckpoint::Fate::kLost) {
           return note_lost_memory(event, event.change->in_memory->world.name);
         }
-        if (event.world && event.world->node) return note_rank(event, *event.world);
+        if (event.world && (event.world->node || event.world->cause.is_hang()))
+          return note_rank(event, *event.world);
         break;
       case EventKind::kEnd:
         if (event.by == kLauncher && blamed_ &&
@@ -88,6 +93,14 @@ class Chronicler {
     story_.milestones.push_back({event.time, replay_.headline(event) + name_asker(event.by, host)});
   }
 
+  // It is charged to the fault that began it, so that no time counts twice.
+  void end_outage(Duration time) {
+    if (!outage_of_) return;
+    Fault& fault = story_.faults[*outage_of_];
+    fault.outage = std::max(time - fault.time, Duration());
+    outage_of_.reset();
+  }
+
   // The meeting that tells of it comes next, and begins the new world.
   void note_rank(const Event& event, const WorldEnd& end) {
     event.nodes.for_each([&](NodeId node) { blame(node, NodeState::kProcessFault); });
@@ -99,6 +112,7 @@ class Chronicler {
                              .versions = {to_text(next->id)},
                              .hosts = replay_.hosts_of(event.nodes),
                              .lost = work_.interrupt(end.time, end.world.name)});
+    if (!outage_of_) outage_of_ = story_.faults.size() - 1;
     blamed_ = {story_.faults.size() - 1, end.world.name, view().all_meetings(end.world.name)};
   }
 
@@ -133,6 +147,9 @@ class Chronicler {
     fault.hosts = replay_.hosts_of(event.nodes);
     fault.effects = replay_.effects(event);
     recoveries_.add_fault(event.time, losses, before);
+    const auto ends_world = [&](const SetChange& set) { return replay_.is_world(set.set.name); };
+    if (!outage_of_ && std::ranges::any_of(event.change->sets, ends_world))
+      outage_of_ = story_.faults.size();
     story_.faults.push_back(std::move(fault));
   }
 
@@ -146,12 +163,14 @@ class Chronicler {
     return most;
   }
 
-  // A drain, a retirement or a launched world's resizing is no fault, but undoes as much work.
+  // A drain, a retirement or a launched world's resizing or restart is no fault, but undoes work.
   void note_planned_restart(const Event& event) {
     const auto is_moved = [](const Departed& departed) { return departed.cause != Cause::kLeft; };
     const auto changes_world = [&](const SetChange& change) {
       const SetPointer old = replay_.before().find(change.set.name);
-      return old && replay_.is_world(change.set.name) && old->digest != change.digest;
+      const WorldState& world = replay_.directory().world();
+      return old && replay_.is_world(change.set.name) &&
+             (old->digest != change.digest || (world.restart_asked && !world.hung));
     };
     if (std::ranges::none_of(event.change->departed, is_moved) &&
         std::ranges::none_of(event.change->sets, changes_world)) {
@@ -265,7 +284,8 @@ class Chronicler {
   std::optional<Layout> layout_;  // the directory drops its sets once all are formed
   Recoveries recoveries_{[this](const Set& set) { return is_damaged(set, replay_.directory()); }};
   WorkLedger work_;
-  std::optional<Blame> blamed_;  // the last of a rank
+  std::optional<size_t> outage_of_;  // the fault since which no world has made progress
+  std::optional<Blame> blamed_;      // the last of a rank
 };
 
 // A daemon that hears a quorum may still be far behind it. Returns why that can't be ruled out.
@@ -303,6 +323,14 @@ std::optional<Duration> Chronicle::lost_work() const {
     if (fault.lost) total = total.value_or(Duration()) + fault.lost->time;
   }
   return total;
+}
+
+std::optional<double> Chronicle::share_of_faults() const {
+  Duration total{};
+  for (const Fault& fault : faults) total += fault.outage.value_or(Duration());
+  if (total == Duration() || last <= begin) return std::nullopt;
+  total += lost_work().value_or(Duration()) - planned_loss.value_or(Duration());
+  return std::chrono::duration<double>(total) / (last - begin);
 }
 
 Chronicle read_chronicle(const std::filesystem::path& dir) {

@@ -23,6 +23,7 @@ struct Fault {
   std::vector<std::string> effects;  // on ranks
   Recovery recovery;
   std::optional<LostWork> lost;
+  std::optional<Duration> outage;  // until a later MPI world's first progress
 };
 
 // An election, a change of the roster, an operator's action, the beginning or the end.
@@ -72,6 +73,8 @@ struct Chronicle {
   [[nodiscard]] size_t unrecovered() const;
   // Of the faults and planned restarts for which it is known, if there are any.
   [[nodiscard]] std::optional<Duration> lost_work() const;
+  // The part of the run that went on outages, and on the work that their faults undid.
+  [[nodiscard]] std::optional<double> share_of_faults() const;
 };
 
 [[nodiscard]] Chronicle read_chronicle(const std::filesystem::path& dir);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/history/recoveries.hpp"
+#include "cli/history/worlds.hpp"
 
 namespace pset::cli {
 
@@ -16,6 +17,10 @@ void WorkLedger::advance(Duration time, const Change& change, const View& view) 
     const std::string& name = change.in_memory->world.name;
     const Progress before = std::exchange(sets_[name], {change.in_memory->id.number, time});
     in_memory_[name] += std::max(time - before.working_since.value_or(meeting_[name]), Duration());
+  }
+  if (change.note && is_first_progress(*change.note)) {
+    const auto set = sets_.find(change.note->world.name);
+    if (set != sets_.end()) set->second.working_since = time;
   }
   for (const Met& met : change.met) {
     if (met.meeting != 1) continue;

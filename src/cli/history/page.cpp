@@ -111,6 +111,8 @@ std::string render_figures(const Chronicle& story) {
     figure(rough_duration(times.back()), "worst recovery");
   }
   if (const auto lost = story.lost_work()) figure(rough_duration(*lost), "work lost");
+  if (const auto share = story.share_of_faults())
+    figure(fmt::format("{:.1f}%", 100 * *share), "taken by faults");
   figure(story.versions, "versions");
   figure(story.meetings, "meetings");
   figure(story.spares_left, "spares left");
@@ -173,6 +175,10 @@ std::string render_rack_map(const Chronicle& story) {
   return html + "</div>\n";
 }
 
+std::string describe_outage(const std::optional<Duration>& outage) {
+  return outage ? fmt::format("; then {} until the first progress", rough_duration(*outage)) : "";
+}
+
 std::string describe_loss(const std::optional<LostWork>& lost) {
   if (!lost) return "not known";
   return fmt::format("{}, after checkpoint {}", rough_duration(lost->time), lost->checkpoint);
@@ -186,7 +192,7 @@ std::string render_tables(const Chronicle& story) {
                       fault.recovery.state == Recovery::State::kRecovered
                           ? rough_duration(fault.recovery.taken)
                           : to_text(fault.recovery.state),
-                      describe_loss(fault.lost)});
+                      describe_loss(fault.lost) + describe_outage(fault.outage)});
   }
   std::vector<Row> milestones;
   for (const auto& [time, what] : story.milestones) milestones.push_back({format_time(time), what});

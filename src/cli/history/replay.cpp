@@ -111,9 +111,9 @@ std::string explain_exits(const std::vector<RankExit>& exits) {
 }  // namespace
 
 const char* to_text(EventKind kind) {
-  constexpr std::array kWords{"begin",    "version", "departure", "attach", "meeting",
-                              "election", "roster",  "control",   "value",  "end",
-                              "world",    "exit",    "loss"};
+  constexpr std::array kWords{"begin",    "version", "departure", "attach",  "meeting",
+                              "election", "roster",  "control",   "value",   "end",
+                              "world",    "exit",    "loss",      "progress"};
   return kWords.at(static_cast<size_t>(kind));
 }
 
@@ -312,10 +312,23 @@ std::vector<Event> Replay::explain(const Change& change) const {
          kOperator);
   }
   if (const std::optional<Drain>& drain = change.drain) {
-    note(EventKind::kControl,
-         name_nodes(drain->nodes()) + (drain->drained ? " drained" : " undrained"), kOperator,
-         drain->nodes());
+    const std::string what =
+        name_nodes(drain->nodes()) + (drain->drained ? " drained" : " undrained");
+    if (drain->reason.empty()) {
+      note(EventKind::kControl, what, kOperator, drain->nodes());
+    } else {
+      note(EventKind::kControl, what + ", since " + drain->reason,
+           drain->drained ? kLauncher : kCoordinator, drain->nodes());
+    }
   }
+  if (std::string why = change.note ? explain_note(*change.note) : "";
+      change.note && !why.empty()) {
+    const bool is_hang = std::holds_alternative<HangSeen>(change.note->what);
+    note(EventKind::kControl, std::move(why), is_hang ? kLauncher : kOperator);
+  }
+  if (change.note && is_first_progress(*change.note))
+    note(EventKind::kProgress, to_text(change.note->world) + " made its first progress",
+         "launchers");
   if (!change.sets.empty()) {
     events.push_back(explain_versions(change));
   } else if (!change.departed.empty()) {

@@ -23,9 +23,10 @@ enum class EventKind {
   kControl,  // hold, release, drain
   kValue,    // kept for later meetings
   kEnd,
-  kWorld,  // why one of MPI has ended
-  kExit,   // of tasks
-  kLoss    // of results or output
+  kWorld,    // why one of MPI has ended
+  kExit,     // of tasks
+  kLoss,     // of results or output
+  kProgress  // the first of an MPI world
 };
 [[nodiscard]] const char* to_text(EventKind kind);
 

@@ -1,5 +1,7 @@
 #include "cli/history/worlds.hpp"
 
+#include "base/duration.hpp"
+#include "base/overloaded.hpp"
 #include "client/options.hpp"
 #include "launch/plan.hpp"
 
@@ -12,6 +14,8 @@ std::optional<WorldEnd> explain(const Set& world, const Ending& cause, const Dir
   if (cause.kind == Ending::Kind::kOutOfTouch) {
     return WorldEnd{world.id, cause, std::nullopt, "a node was out of touch"};
   }
+  if (cause.kind == Ending::Kind::kHung)
+    return WorldEnd{world.id, cause, std::nullopt, cause.explain("")};
   if (!cause.is_crash() && !cause.is_failure()) return std::nullopt;
   if (cause.rank >= world.members.size()) return std::nullopt;
   const ProcessId slot = world.members.at(cause.rank);
@@ -21,12 +25,35 @@ std::optional<WorldEnd> explain(const Set& world, const Ending& cause, const Dir
     const std::optional<uint32_t> rank = set->members.rank_of(slot);
     if (rank && set->id.name != world.id.name) places.push_back({set->id.name, *rank});
   }
-  return WorldEnd{
-      world.id, cause, node,
-      fmt::format("{} {}", launch::name_rank(cause.rank, places, node.value), cause.describe())};
+  return WorldEnd{world.id, cause, node,
+                  cause.explain(launch::name_rank(cause.rank, places, node.value))};
 }
 
 }  // namespace
+
+std::string explain_note(const WorldNote& note) {
+  const std::string world = to_string(note.world);
+  return std::visit(Overloaded{[&](const HangSeen& hang) {
+                                 return fmt::format("{} made no progress for {}", world,
+                                                    format_duration(hang.limit));
+                               },
+                               [&](const RestartAsked& asked) {
+                                 return fmt::format("{} was asked to restart{}{}", world,
+                                                    asked.reason.empty() ? "" : ": ", asked.reason);
+                               },
+                               [&](const SignalAsked& asked) {
+                                 const char* name = launch::name_of_signal(asked.signal);
+                                 return fmt::format("SIG{} was sent to the ranks of {}",
+                                                    name ? name : "?", asked.set);
+                               },
+                               [](const auto&) { return std::string(); }},
+                    note.what);
+}
+
+bool is_first_progress(const WorldNote& note) {
+  const auto* seen = std::get_if<ProgressSeen>(&note.what);
+  return seen != nullptr && seen->first;
+}
 
 bool is_launcher(const Directory& directory, ProcessId process) {
   return process != ProcessId() && directory.family_of(process) == family_named(kLaunchersFamily);

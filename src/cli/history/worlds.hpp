@@ -19,6 +19,9 @@ struct WorldEnd {
   Duration time{};  // of the first version after the world's
 };
 
+// Empty for one that only launchers need.
+[[nodiscard]] std::string explain_note(const WorldNote& note);
+[[nodiscard]] bool is_first_progress(const WorldNote& note);
 [[nodiscard]] bool is_launcher(const Directory& directory, ProcessId process);
 
 class Worlds {

@@ -84,9 +84,9 @@ launch::Program parse_program(const std::string& text) {
   }
   must(check_name(text.substr(0, mark)));
   const std::string command = text.substr(mark + 1);
-  // Debian's /bin/sh drops exported functions, such as `module`, and variables with a dot or dash.
-  const std::string shell = launch::find_program("/bin/bash").value_or("/bin/sh");
-  return {text.substr(0, mark), {shell, "-c", command}, command.substr(0, command.find(' '))};
+  return {text.substr(0, mark),
+          {launch::users_shell(), "-c", command},
+          command.substr(0, command.find(' '))};
 }
 
 }  // namespace
@@ -99,7 +99,7 @@ void LaunchFlags::add_wrapper_flags(CLI::App& app) {
 
 std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::string& default_slots) {
   add_wrapper_flags(app);
-  return {
+  std::vector<CLI::Option*> options{
       app.add_option("--slots", slots, fmt::format("Ranks that a node can run [{}]", default_slots))
           ->check(CLI::Range(1U, launch::kMaxSlots)),
       app.add_option("--set", set, "MPI_COMM_WORLD [the layout's last set that holds every rank]")
@@ -119,6 +119,8 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
           ->capture_default_str(),
       add_duration(app, "--init-limit", init_limit,
                    "How long an MPI program may take to reach MPI_Init; 0 for ever")};
+  std::ranges::copy(unattended.add_to(app), std::back_inserter(options));
+  return options;
 }
 
 std::vector<std::string> LaunchFlags::words() const {
@@ -135,6 +137,7 @@ std::vector<std::string> LaunchFlags::words() const {
   if (warn_wrapper) words.emplace_back("--warn-wrapper");
   if (!wrapped.empty()) words.push_back("--wrapped=" + wrapped);
   if (label) words.emplace_back("--label");
+  std::ranges::copy(unattended.words(), std::back_inserter(words));
   return words;
 }
 
@@ -167,6 +170,7 @@ std::vector<launch::Program> LaunchFlags::all_programs(
                   "to the MPI library",
                   all[0].file);
   }
+  unattended.check(is_linked_to_library(all[0]));
   return all;
 }
 
@@ -183,6 +187,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .linger = linger,
                     .warn_wrapper = warn_wrapper};
   plan.in_place = is_linked_to_library(plan.programs[0]);
+  unattended.fill(plan);
   must(check_name(plan.set));
   for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);
   check_programs(plan, sets);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/run/unattended_flags.hpp"
 #include "directory/layout.hpp"
 #include "launch/plan.hpp"
 
@@ -21,6 +22,7 @@ struct LaunchFlags {
   Duration init_limit = launch::Plan().init_limit;
   Duration linger = launch::kDefaultLinger;
   bool warn_wrapper = false;
+  UnattendedFlags unattended;
 
   // Those that apply without the launcher too.
   void add_wrapper_flags(CLI::App& app);

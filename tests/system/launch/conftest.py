@@ -52,6 +52,9 @@ class World:
         self.cluster.kill_daemon(node)
         os.kill(self.launcher_pid(node), signal.SIGKILL)
 
+    def log(self):
+        return self.cluster.pset("log").stdout
+
     def status(self):
         return self.run.wait(2 * PATIENCE_S)
 

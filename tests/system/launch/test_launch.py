@@ -103,7 +103,8 @@ def test_the_programs_own_failure_ends_the_job(start_world, deed, status, words)
         "bash", "-c",
         f'if [ $PSET_WORLD_RANK = 4 ]; then {deed}; else {PMI_INIT}; {PMI_BARRIER}; sleep 600; fi'])
     assert world.status() == status
-    assert f"{status}: rank 4 (atmosphere/0, on node 4) {words}" in world.errors.read_text()
+    node = 6 if "crash" in words else 4  # a rank that keeps crashing is tried on the spare node
+    assert f"{status}: rank 4 (atmosphere/0, on node {node}) {words}" in world.errors.read_text()
 
 
 def test_a_failure_beside_a_lost_node_is_not_the_programs(start_world, shell_rank):

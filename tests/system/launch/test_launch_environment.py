@@ -122,11 +122,11 @@ def run_with_own_shm(make_cluster):
     if subprocess.run([*private, "true"]).returncode:
         pytest.skip("it takes a namespace in which /dev/shm can be mounted")
 
-    def run(script):
+    def run(script, *flags):
         cluster = make_cluster()
         job = cluster.start(
             [*private, BIN / "pset", "run", "--mpi", "--nodes", 1, "--dir", cluster.dir,
-             "--layout", cluster.layout(TWO_RANKS), "--", "sh", "-c", script],
+             "--layout", cluster.layout(TWO_RANKS), *flags, "--", "sh", "-c", script],
             cwd=cluster.folder, env=os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}"},
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         output = job.communicate(timeout=PATIENCE_S)[0]
@@ -154,7 +154,7 @@ def test_a_world_commits_and_restarts_after_shm_is_emptied(run_with_own_shm, pro
 
 
 def test_an_emptied_shm_excuses_the_failure_of_that_world_only(run_with_own_shm):
-    status, output = run_with_own_shm(f"{LOG_OUT} exit 3; fi; exit 4")
+    status, output = run_with_own_shm(f"{LOG_OUT} exit 3; fi; exit 4", "--retry-for", 0)
     assert status == 4 and output.count("restarting") == 1 and "/dev/shm" in output, output
 
 

@@ -237,3 +237,13 @@ def test_a_program_of_the_mpi_library_is_refused(tmp_path):
         pytest.skip("the MPI library is not built")
     done = run_pset("launch", "--dir", tmp_path, "--keep", "1M", "--", BIN / "one-loop-mpi")
     assert done.returncode == 2 and "--keep serves only programs that are restarted" in done.stderr
+
+
+def test_a_checkpoint_in_memory_lets_a_planned_drain_go_ahead(start_world):
+    world = start_world("--keep", "1M", "--spare-nodes", 1, env=WITH_PSET,
+                        script="trap 'save 7' USR1" + RANK)
+    world.ranks()
+    eventually(lambda: world.cluster.status()["spares"] == 2)
+    world.cluster.json("drain", 1, "--after-checkpoint", "--signal", "USR1")
+    assert {rank["kept"] for rank in world.ranks(restarts=1)} == {"7/none"}
+    world.finish()

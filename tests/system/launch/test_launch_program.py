@@ -98,7 +98,7 @@ def test_a_program_that_is_killed_as_it_writes_its_results_runs_again(start, mod
 @only("mpich")
 def test_a_kill_is_found_though_the_wrapper_never_waits(start, model):
     world = start(f"""{model} init !raise=9 await=never &
-                      [ $PSET_RESTARTS = 0 ] || exit 5; exec sleep 600""")
+                      [ $PSET_RESTARTS = 0 ] || exit 5; exec sleep 600""", "--retry-for", 0)
     assert world.status() == 5 and "killed by SIGKILL" in world.errors.read_text()
 
 

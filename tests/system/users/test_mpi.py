@@ -471,3 +471,8 @@ def test_programs_build_against_the_installed_library(job, compiler, package, so
         assert job.await_lines("hears 4", 4)
     else:
         assert job.launch(STEPS, 0, program=program, faults={3: "1 1000 9"}).verdict([3])
+
+
+def test_a_flag_for_worlds_that_restart_is_refused(job):
+    ran = run_one_loop(job, "--mpi", "--progress-limit", "1m", "--")
+    assert ran.returncode == 2 and "--progress-limit is for worlds that restart" in ran.stderr

@@ -1,0 +1,112 @@
+// What an operator can do to a running MPI world: pset restart, pset signal, and planned moves.
+#include "cli/commands/world.hpp"
+
+#include <thread>
+
+#include "base/duration.hpp"
+#include "cli/daemons.hpp"
+#include "cli/observer.hpp"
+#include "cli/words.hpp"
+#include "launch/process.hpp"
+
+namespace pset::cli {
+namespace {
+
+// Ranks work on from their commit until the move, and that work is lost.
+constexpr Duration kCheckpointPoll = std::chrono::milliseconds(5);
+
+// Any other signal would end or stop ranks, which their launchers would take for a crash.
+int parse_warning(const std::string& text) {
+  for (const int warning : launch::kWarnings) {
+    const std::string name = launch::name_of_signal(warning);
+    if (text == name || text == "SIG" + name || text == std::to_string(warning)) return warning;
+  }
+  throw Failure(PSET_BAD_ARGUMENT, "the signal must be USR1, USR2, XCPU, ALRM or URG, not {:?}",
+                text);
+}
+
+const SetName& last_world(const admin::Status& status) {
+  if (status.ended || status.ending) throw Failure(PSET_ENDED, "the job has ended");
+  if (!status.world.set.name.empty()) return status.world.set;
+  throw Failure(PSET_CONFLICT,
+                "this job has no world of pset launch yet; one that is repaired in place, by "
+                "libpset or the MPI library, never has");
+}
+
+Result<admin::Status> send(const Daemon& daemon, const WorldNote& note) {
+  return call_patiently(daemon.dir, admin::Submit{note});
+}
+
+int restart(const Context& context, const RestartAsked& asked) {
+  const Daemon daemon = find_job(context.dir);
+  const SetName& world = last_world(daemon.status);
+  must(send(daemon, {world, asked}));
+  context.out.say({{"world", to_text(world)}}, fmt::format("restarting {}", to_text(world)));
+  return kExitOk;
+}
+
+struct SignalOptions {
+  std::string signal;
+  std::optional<std::string> set;
+};
+
+int signal_ranks(const Context& context, const SignalOptions& options) {
+  const int warning = parse_warning(options.signal);
+  const Daemon daemon = find_job(context.dir);
+  const SetName& world = last_world(daemon.status);
+  const std::string set = options.set.value_or(world.name);
+  std::ignore = set_in(*Observer(daemon).latest(), set);  // fails for a misspelling
+  must(send(daemon, {world, SignalAsked{warning, set}}));
+  const char* name = launch::name_of_signal(warning);
+  context.out.say({{"world", to_text(world)}, {"set", set}, {"signal", name}},
+                  fmt::format("sent SIG{} to the ranks of {}", name, set));
+  return kExitOk;
+}
+
+Index last_commit(const admin::Status& status) {
+  return status.checkpoint.value_or(WorldCheckpoint()).index;
+}
+
+}  // namespace
+
+void PlannedMove::add_flags(CLI::App& app) {
+  CLI::Option* after = app.add_flag("--after-checkpoint", asked_,
+                                    "Wait until the MPI world commits its next checkpoint");
+  app.add_option("--signal", signal_, "Ask its ranks for one with this signal, such as USR1")
+      ->needs(after);
+  add_duration(app, "--timeout", timeout_, "Change nothing if none comes in this long")
+      ->needs(after);
+}
+
+void PlannedMove::await_checkpoint(const std::filesystem::path& dir) const {
+  if (!asked_) return;
+  const int warning = signal_ ? parse_warning(*signal_) : 0;
+  const Daemon daemon = find_job(dir);
+  std::ignore = Observer(daemon).latest();  // or an old commit could pass for the next
+  const Index before = must(admin::call(daemon.dir, admin::GetStatus{})).applied;
+  const Time deadline = current_time() + timeout_;
+  for (SetName warned; current_time() < deadline; std::this_thread::sleep_for(kCheckpointPoll)) {
+    const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{}));
+    if (last_commit(status) > before) return;
+    const SetName& world = last_world(status);
+    // A fault may take the world that was warned, and then its successor is.
+    if (warning == 0 || !status.world.current || world == warned) continue;
+    const Result<admin::Status> sent = send(daemon, {world, SignalAsked{warning, world.name}});
+    if (!sent && sent.error().status != PSET_SUPERSEDED) throw Failure(sent.error());
+    warned = world;
+  }
+  throw Failure(PSET_TIMED_OUT, "no checkpoint was committed within {}; nothing changed",
+                format_duration(timeout_));
+}
+
+void add_world(Commands& commands) {
+  auto restarting = commands.add("restart", "Restart the MPI world from its checkpoint", restart);
+  restarting.app.add_option("--reason", restarting.options.reason, "For the log");
+
+  auto signalling = commands.add("signal", "Send a signal to the MPI world's ranks", signal_ranks);
+  signalling.app.add_option("signal", signalling.options.signal, "USR1, USR2, XCPU, ALRM or URG")
+      ->required();
+  signalling.app.add_option("set", signalling.options.set, "Only to this set's ranks");
+}
+
+}  // namespace pset::cli

@@ -1,0 +1,21 @@
+// The flags with which a command that restarts a world first waits for its next checkpoint.
+#pragma once
+
+#include "cli/commands.hpp"
+
+namespace pset::cli {
+
+class PlannedMove {
+ public:
+  void add_flags(CLI::App& app);
+  [[nodiscard]] bool is_asked() const { return asked_; }
+  // Returns when the move may be made: at once, without the flags.
+  void await_checkpoint(const std::filesystem::path& dir) const;
+
+ private:
+  bool asked_ = false;
+  std::optional<std::string> signal_;
+  Duration timeout_ = std::chrono::hours(1);
+};
+
+}  // namespace pset::cli

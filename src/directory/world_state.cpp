@@ -1,0 +1,36 @@
+#include "directory/world_state.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+
+namespace pset {
+
+std::optional<Keep> checkpoint_in(const Change& change) {
+  const std::optional<MemoryCheckpoint>& memory = change.in_memory;
+  if (!memory || memory->fate != MemoryCheckpoint::Fate::kCommitted) return change.kept;
+  return Keep{memory->world, memory->id.number};
+}
+
+void WorldState::apply(Duration time, const Change& change) {
+  const auto note_progress = [&](const ProgressSeen& seen) {
+    // The two times may be of different coordinators' clocks.
+    const Duration known = quiet + std::max(time - std::exchange(reported_at, time), Duration());
+    quiet = reports++ == 0 ? seen.quiet : std::min(seen.quiet, known);
+  };
+  if (const auto kept = checkpoint_in(change); kept && kept->set == set) note_progress({});
+  if (change.note) {
+    std::visit(Overloaded{note_progress, [&](const HangSeen&) { hung = true; },
+                          [&](const HangInspected&) { inspected.set(change.note->node); },
+                          [&](const RestartAsked&) { restart_asked = true; },
+                          [&](const SignalAsked& asked) {
+                            if (signals.size() == kKeptSignals) signals.erase(signals.begin());
+                            signals.push_back(asked);
+                            ++signal_count;
+                          }},
+               change.note->what);
+  }
+  for (const SetChange& changed : change.sets) current = current && changed.set.name != set.name;
+}
+
+}  // namespace pset

@@ -1,0 +1,42 @@
+// What the log says of the MPI world that launchers run. Daemons show it to their launchers, which
+// so agree on its progress, its hang and what operators ask of it.
+#pragma once
+
+#include "directory/change.hpp"
+
+namespace pset {
+
+// Times are those of entries.
+struct WorldState {
+  static constexpr size_t kKeptSignals = 32;
+
+  SetName set;  // the last version that launchers have met on; no name before the first
+  uint64_t restarts = 0;
+  Duration began_at{};
+  bool current = false;
+  uint64_t reports = 0;  // of progress, commits included
+  Duration reported_at{};
+  Duration quiet{};  // the age of the newest progress at that time
+  bool hung = false;
+  Bitmap inspected;
+  bool restart_asked = false;
+  uint64_t signal_count = 0;
+  std::vector<SignalAsked> signals;  // the last few of those
+
+  void apply(Duration time, const Change& change);
+  PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
+              restart_asked, signal_count, signals)
+};
+
+// The checkpoint that the change commits, on disk or in memory.
+[[nodiscard]] std::optional<Keep> checkpoint_in(const Change& change);
+
+// The last that any world has committed.
+struct WorldCheckpoint {
+  int64_t value = 0;
+  Duration time{};
+  Index index;
+  PSET_FIELDS(value, time, index)
+};
+
+}  // namespace pset

@@ -1,0 +1,56 @@
+#include "launch/gate.hpp"
+
+#include "launch/submit.hpp"
+
+namespace pset::launch {
+
+void Gate::begin(const World& world, const StartRanks& start, Time now) {
+  cancel();
+  step_ = Step::kPause;
+  paused_until_ = now + start.pause;
+  spares_due_ = std::min(spares_due_, now + plan_.frozen_limit);
+  swap_ = {world.set, start.suspicion};
+  serve(now);
+}
+
+void Gate::cancel() {
+  step_ = Step::kShut;
+  check_.reset();
+  request_ = {};
+}
+
+void Gate::serve(Time now) {
+  if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kCheck;
+  if (step_ == Step::kCheck) check_health(now);
+  if (step_ == Step::kSwap && now >= paused_until_) swap(now);
+}
+
+void Gate::check_health(Time now) {
+  if (const std::string& command = plan_.watch.health_check; !command.empty()) {
+    if (!check_) {
+      check_.emplace(command, Variables{{"PSET_DIR", plan_.dir}}, output_.errors_of(0),
+                     plan_.watch.command_limit);
+    }
+    const std::optional<Result<>> outcome = check_->outcome(now);
+    if (!outcome) return;
+    if (!*outcome) swap_.reason = "its health check " + outcome->error().message;
+  }
+  step_ = swap_.reason.empty() ? Step::kOpen : Step::kSwap;
+  if (step_ == Step::kSwap) output_.say("this node asks to be swapped, since " + swap_.reason);
+}
+
+void Gate::swap(Time now) {
+  if (!request_.is_out()) return submit(request_, plan_.dir, {swap_});
+  const std::optional<Result<>> answer = request_.take();
+  if (!answer) return;
+  if (*answer) {
+    step_ = Step::kShut;
+  } else if (answer->error().status != PSET_CONFLICT || now < spares_due_) {
+    paused_until_ = now + std::chrono::seconds(1);
+  } else {
+    output_.say("this node stays: " + answer->error().message);
+    step_ = Step::kOpen;
+  }
+}
+
+}  // namespace pset::launch

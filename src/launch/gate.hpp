@@ -1,0 +1,38 @@
+// What comes before a world's ranks start on this node: the pause of a retry, the health check,
+// and the swap of a suspect node. A node that can't be swapped runs its ranks all the same.
+#pragma once
+
+#include "launch/errand.hpp"
+#include "launch/hook.hpp"
+#include "launch/output.hpp"
+#include "launch/plan.hpp"
+
+namespace pset::launch {
+
+class Gate {
+ public:
+  Gate(const Plan& plan, Output& output) : plan_(plan), output_(output) {}
+
+  void begin(const World& world, const StartRanks& start, Time now);
+  // The world is over here.
+  void cancel();
+  void serve(Time now);
+  [[nodiscard]] bool is_open() const { return step_ == Step::kOpen; }
+
+ private:
+  enum class Step : uint8_t { kShut, kPause, kCheck, kSwap, kOpen };
+
+  void check_health(Time now);
+  void swap(Time now);
+
+  const Plan& plan_;
+  Output& output_;
+  Step step_ = Step::kShut;
+  Time paused_until_;
+  Time spares_due_ = kNever;  // those that were started with this launcher have attached by then
+  Swap swap_;                 // with no reason if the node is not suspect
+  std::optional<Hook> check_;
+  Errand<Result<>> request_;
+};
+
+}  // namespace pset::launch

@@ -1,0 +1,58 @@
+#include "launch/progress_signs.hpp"
+
+#include "launch/environment.hpp"
+#include "local/progress_marks.hpp"
+
+namespace pset::launch {
+
+static_assert(kMaxSlots <= std::tuple_size_v<ProgressMarks>);
+
+Result<ProgressSigns> ProgressSigns::open(Plan& plan) {
+  return create_memory("pset-progress", sizeof(ProgressMarks)).and_then([&](Descriptor file) {
+    if (plan.watch.progress_limit != Duration()) plan.exported[kProgressVariable] = path_of(file);
+    return Mapping::map(file.get(), sizeof(ProgressMarks), Mapping::Access::kWrite)
+        .map([&](Mapping&& marks) {
+          return ProgressSigns(plan.watch, std::move(file), std::move(marks));
+        });
+  });
+}
+
+void ProgressSigns::begin(const World& world) {
+  seen_marks_.assign(world.local.size(), 0);
+  for (size_t position = 0; position < seen_marks_.size(); ++position)
+    marks_.as<ProgressMarks>()[position].nanoseconds = 0;
+  // Thousands of nodes would swamp a shared file system.
+  watches_file_ = !watch_.progress_file.empty() && world.is_local(0);
+}
+
+bool ProgressSigns::take(Time now, const Output& output) {
+  const auto changes = [](auto& seen, auto value) { return std::exchange(seen, value) != value; };
+  bool any = watches_file_ && take_file_change(now);
+  any |= watch_.progress_output && changes(seen_bytes_, output.bytes_read());
+  for (size_t position = 0; position < seen_marks_.size(); ++position)
+    any |= changes(seen_marks_[position], marks_.as<ProgressMarks>()[position].nanoseconds.load());
+  return any;
+}
+
+bool ProgressSigns::take_file_change(Time now) {
+  const std::optional<FileTime> time = look_.take();
+  if (!look_.is_out() && now >= next_look_) {
+    next_look_ = now + kTickInterval;
+    look_.start([file = watch_.progress_file] {
+      std::error_code missing;
+      return std::filesystem::last_write_time(file, missing);
+    });
+  }
+  return time && std::exchange(seen_file_time_, time).value_or(*time) != *time;
+}
+
+std::optional<ProgressSigns::LastCall> ProgressSigns::first_to_stop() const {
+  std::optional<LastCall> first;
+  for (size_t position = 0; position < seen_marks_.size(); ++position) {
+    const Time time(std::chrono::floor<Duration>(std::chrono::nanoseconds(seen_marks_[position])));
+    if (time != Time() && (!first || time < first->time)) first = {position, time};
+  }
+  return first;
+}
+
+}  // namespace pset::launch

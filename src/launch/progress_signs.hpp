@@ -1,0 +1,46 @@
+// The signs of progress that one node can see: pset_progress(), output, and a file's changes.
+#pragma once
+
+#include "launch/errand.hpp"
+#include "launch/output.hpp"
+#include "launch/plan.hpp"
+#include "local/mapping.hpp"
+
+namespace pset::launch {
+
+class ProgressSigns {
+ public:
+  struct LastCall {
+    size_t position = 0;  // of the rank, among the node's
+    Time time;
+  };
+
+  // Adds what ranks need to `plan.exported`.
+  [[nodiscard]] static Result<ProgressSigns> open(Plan& plan);
+
+  // Before the world's ranks start.
+  void begin(const World& world);
+  // Whether there was any since the last call.
+  [[nodiscard]] bool take(Time now, const Output& output);
+  // The oldest, of the ranks that have called pset_progress().
+  [[nodiscard]] std::optional<LastCall> first_to_stop() const;
+
+ private:
+  using FileTime = std::filesystem::file_time_type;
+
+  ProgressSigns(Watch watch, Descriptor file, Mapping marks)
+      : watch_(std::move(watch)), memory_(std::move(file)), marks_(std::move(marks)) {}
+  [[nodiscard]] bool take_file_change(Time now);
+
+  Watch watch_;
+  Descriptor memory_;
+  Mapping marks_;
+  std::vector<int64_t> seen_marks_;
+  uint64_t seen_bytes_ = 0;
+  bool watches_file_ = false;
+  Errand<FileTime> look_;
+  Time next_look_;
+  std::optional<FileTime> seen_file_time_;
+};
+
+}  // namespace pset::launch

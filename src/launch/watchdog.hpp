@@ -1,0 +1,57 @@
+// A launcher's part in finding a hang, and in what the log asks of a running world.
+//
+// Rank 0's launcher alone declares a hang, in the log. Each launcher then runs --on-hang, and ends
+// the world only when all have: a rank whose peer is killed may abort before its stack is taken.
+#pragma once
+
+#include "launch/crew.hpp"
+#include "launch/hang_clock.hpp"
+#include "launch/hook.hpp"
+#include "launch/progress_signs.hpp"
+#include "launch/supervisor_link.hpp"
+
+namespace pset::launch {
+
+// For one world.
+class Watchdog {
+ public:
+  // The status of a job that keeps hanging, as timeout(1) gives it.
+  static constexpr int kHungStatus = 124;
+
+  Watchdog(const Plan& plan, const World& world, ProgressSigns& signs, Crew& crew, Output& output,
+           Time now);
+
+  // Returns the world's end, once. `held_up` is Machine::holds_up_ranks().
+  [[nodiscard]] std::optional<RankFailed> serve(Time now, const SupervisorLink& daemon,
+                                                bool held_up);
+
+ private:
+  void pass_on_signals(const WorldState& state);
+  void count_time(Time now, const supervision::Notice& notice, bool held_up);
+  void report(const WorldState& state);
+  // True once every node has, or has had the time to.
+  [[nodiscard]] bool inspect(Time now, const WorldState& state);
+  void start_hooks();
+  [[nodiscard]] RankFailed blame(Time now) const;
+
+  const Plan& plan_;
+  const World& world_;
+  ProgressSigns& signs_;
+  Crew& crew_;
+  Output& output_;
+  uint32_t nodes_;
+  HangClock clock_;
+  Time counted_;
+  uint64_t output_bytes_ = 0;  // then
+  uint64_t reports_ = 0;
+  uint64_t signals_ = 0;
+  Errand<Result<>> request_;
+  std::optional<Time> inspected_by_;
+  std::vector<Hook> hooks_;
+  bool has_progressed_ = false;
+  bool told_first_ = false;
+  bool told_inspected_ = false;
+  bool over_ = false;
+};
+
+}  // namespace pset::launch
