@@ -10,6 +10,6 @@ def test_a_ranks_script_may_wait_for_the_end_and_then_write_results(make_cluster
     script = f"""{sys.executable} -c 'import pset, time; time.sleep(1); pset.attach().end()' &
                  {BIN}/pset wait && touch results"""
     layout = cluster.layout('[[set]]\nname = "all"\nranks = "0"\n')
-    run = cluster.start([BIN / "pset", "run", "--dir", cluster.state, "--nodes", 1,
+    run = cluster.start([BIN / "pset", "run", "--dir", cluster.dir, "--nodes", 1,
                          "--layout", layout, "--", "sh", "-c", script], cwd=cluster.folder)
     assert run.wait(PATIENCE_S) == 0 and (cluster.folder / "results").exists()
