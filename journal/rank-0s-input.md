@@ -11,4 +11,4 @@ Rank 0 read nothing, and the job ended with 0, if it had moved to a launcher wit
 | When to fail | When rank 0 reads. It is offered one blank and no end | At the restart: most programs never read, and launchers started by a loop over `ssh` have different leftovers as input |
 
 A launcher that is lost before its rank 0 has started leaves no mark, so the job then has the next launcher's input. Inputs that
-differ only after 64 KiB pass as equal, and so does one that only goes on beyond a stream's mark.
+differ only after 64 MiB pass as equal, and so does one that only goes on beyond a stream's mark.

@@ -98,7 +98,7 @@ bool Input::agree_with_log() {
   if (!logged_) return true;
   const InputMark earlier = *logged_;
   for (Duration waited{};
-       waited < kCatchUpLimit && source_.may_grow() && source_.mark().size < earlier.size;
+       waited < kCatchUpLimit && source_.may_grow() && source_.size() < earlier.size;
        waited += 10 * kShortestPause) {
     if (!pause(10 * kShortestPause)) return false;
   }
@@ -114,10 +114,11 @@ bool Input::agree_with_log() {
 // comparison, so they are tried once, whenever it has doubled and at its end.
 bool Input::log_mark() {
   const bool complete = !source_.may_grow();
-  const InputMark mark = source_.mark();
   const uint64_t known = logged_ ? logged_->size : 0;
-  const bool due = mark.terminal ? !logged_ : mark.size > (complete ? known : 2 * known);
+  const bool due =
+      source_.is_terminal() ? !logged_ : source_.size() > (complete ? known : 2 * known);
   if (!due || world_.version == Version()) return true;  // in place, no later rank gets the input
+  const InputMark mark = source_.mark();
   const admin::Submit request{GiveInput{world_, mark}};
   for (Result<admin::Status> done = admin::call(dir_, request, kCallLimit);
        !done && !logged_ && done.error().status != PSET_ENDED;) {

@@ -70,8 +70,12 @@ InputSource::InputSource(const Descriptor& recording) : kind_(kind_of_input()) {
   fixed_mark_ = mark_of_first(std::max<off_t>(status_of(file_).st_size - start_, 0));
 }
 
+uint64_t InputSource::size() const {
+  return kind_ == Kind::kStream ? status_of(file_).st_size : fixed_mark_.size;
+}
+
 InputMark InputSource::mark() const {
-  return kind_ == Kind::kStream ? mark_of_first(status_of(file_).st_size) : fixed_mark_;
+  return kind_ == Kind::kStream ? mark_of_first(size()) : fixed_mark_;
 }
 
 bool InputSource::matches(const InputMark& other) const {
@@ -82,9 +86,11 @@ bool InputSource::matches(const InputMark& other) const {
 }
 
 InputMark InputSource::mark_of_first(uint64_t size) const {
-  return {.size = size,
-          .digest = hash_bytes(read(0).value_or("").substr(0, size)),
-          .partial = kind_ == Kind::kStream};
+  uint64_t digest = 0;
+  for (uint64_t offset = 0; offset < std::min(size, kMaxRecordedBytes); offset += kPieceBytes) {
+    digest = hash_bytes(read(offset).value_or("").substr(0, size - offset), digest);
+  }
+  return {.size = size, .digest = digest, .partial = kind_ == Kind::kStream};
 }
 
 Descriptor InputSource::reopen() const {

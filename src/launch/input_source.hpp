@@ -21,7 +21,10 @@ class InputSource {
 
   [[nodiscard]] Kind kind() const { return kind_; }
   // Of a stream, what has been recorded so far; of a file, what it held at the launcher's start.
+  [[nodiscard]] uint64_t size() const;
+  // Of those bytes. It reads a stream's anew each time.
   [[nodiscard]] InputMark mark() const;
+  [[nodiscard]] bool is_terminal() const { return fixed_mark_.terminal; }
   // Whether it holds what another launcher's mark stands for.
   [[nodiscard]] bool matches(const InputMark& other) const;
 

@@ -16,6 +16,7 @@
 
 #include "base/api_handles.hpp"
 #include "base/descriptor.hpp"
+#include "launch/preload/static_mpi.hpp"
 
 namespace pset::launch {
 namespace {
@@ -53,16 +54,6 @@ ProcessState state_in(const std::string& file) {
           .caught = static_cast<uint32_t>(field(34)),
           .blocked = static_cast<uint32_t>(field(32)),
           .wait_status = static_cast<int>(field(52))};
-}
-
-// Each library's start-up has one of these texts, even in a program without symbols. They are in
-// two halves, or this program would have them too.
-bool holds_mpi(std::string_view bytes) {
-  static const std::array kTexts{std::string("Attempting to use an ") + "MPI routine",
-                                 std::string("ompi_mpi_") + "init:"};
-  return std::ranges::any_of(kTexts, [&](const std::string& text) {
-    return memmem(bytes.data(), bytes.size(), text.data(), text.size()) != nullptr;
-  });
 }
 
 }  // namespace

@@ -7,10 +7,12 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <span>
 #include <utility>
 
 #include "launcher.hpp"
 #include "mpi_symbols.hpp"
+#include "static_mpi.hpp"
 
 namespace pset::mend {
 namespace {
@@ -35,6 +37,21 @@ bool has_mpi_calls() {
     if (::strncasecmp(name, "mpi_", 4) == 0) return true;
   }
   return false;
+}
+
+// We never see a static MPI's MPI_Init, but without a manager's variables it can only run alone.
+bool is_static_mpi_without_manager() {
+  if (launcher().world_size < 2 || std::getenv("PMI_FD") || std::getenv("PMIX_RANK")) return false;
+  const auto search = [](dl_phdr_info* program, size_t /*size*/, void* /*argument*/) {
+    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) continue;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      const auto* bytes = reinterpret_cast<const char*>(program->dlpi_addr + segment.p_vaddr);
+      if (launch::holds_mpi({bytes, segment.p_filesz})) return 1;
+    }
+    return -1;  // the executable comes first, and anything but 0 ends the walk
+  };
+  return ::dl_iterate_phdr(search, nullptr) > 0;
 }
 
 void announce() {
@@ -64,6 +81,10 @@ void note_exit(int status) {
     note_exit(status);
   };
   ::on_exit(at_exit, nullptr);
+  if (is_static_mpi_without_manager()) {
+    greet();
+    if (tell(Report::Kind::kWrongSize)) ::_exit(1);
+  }
   if (!has_mpi_calls() || ::dlsym(RTLD_DEFAULT, "PMPI_Comm_size") == nullptr) return;
   announce();
   ::pthread_atfork(nullptr, nullptr, announce);  // it may detach, and leave MPI_Init to its child

@@ -127,6 +127,19 @@ def test_rank_0_reads_the_same_input_after_a_move_or_the_job_fails(make_cluster,
     assert ("give every launcher the same input" in errors) == bool(status)
 
 
+def test_long_inputs_that_differ_only_at_their_ends_fail_the_job(make_cluster):
+    cluster = make_cluster().up(2, ONE_RANK)
+    old, new = (
+        cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1", "--", "sh",
+                       "-c", "tail -1; [ $PSET_RESTARTS = 1 ] || exec sleep 600"],
+                      stdin=open_input("file", 200000 * b"deck\n" + b"%d\n" % node,
+                                       cluster.folder / f"input{node}"), stdout=subprocess.PIPE)
+        for node in range(2))
+    assert old.stdout.readline() == "0\n"
+    old.kill()
+    assert (new.communicate(timeout=PATIENCE_S)[0], new.returncode) == ("", 1)
+
+
 def test_a_launcher_without_rank_0_does_not_hold_up_the_writer_of_its_input(make_cluster):
     """srun writes to all launchers in step, so rank 0 would wait with it."""
     cluster = make_cluster().up(2, ONE_RANK)

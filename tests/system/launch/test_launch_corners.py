@@ -1,0 +1,44 @@
+"""The launcher's rules where the preloaded library sees least."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from harness import BIN, PATIENCE_S
+from test_launch_program import WHOLE, only, start, static_model  # noqa: F401
+
+ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
+
+
+@pytest.mark.xfail(reason="nothing outside the program sees its MPI_Init")
+def test_a_static_program_that_ignores_the_launcher_writes_nothing(
+        start, static_model):  # noqa: F811
+    world = start(f"unset ${{!PMI_@}}; {static_model} init say=result sleep=1 finalize")
+    assert world.status() == 1 and "result" not in world.output.read_text()
+
+
+def test_a_static_tool_may_run_alone_without_the_library(start, static_model):  # noqa: F811
+    world = start(f"env -u LD_PRELOAD env -i {static_model} {WHOLE} && {static_model} {WHOLE}")
+    assert world.status() == 0
+
+
+@pytest.mark.xfail(reason="system() reaps the program without a call that the library sees")
+@only("mpich")
+def test_a_kill_after_mpi_finalize_is_a_crash_behind_system(start, model):  # noqa: F811
+    world = start(f"""exec {sys.executable} -c 'import os
+os.system("exec {model} {WHOLE} !raise=9 say=result$PSET_WORLD_RANK")'""")
+    assert world.status() == 0 and "result1" in world.output.read_text()
+
+
+def test_a_leftover_that_hides_from_an_unprivileged_launcher_may_finish(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK)
+    hidden = ("import ctypes, sys, time; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # as mode 711\n"
+              "text = sys.stdin.read(); time.sleep(0.5); open('log', 'w').write(text)")
+    like_a_user = ["setpriv", "--bounding-set=-sys_ptrace"] if os.geteuid() == 0 else []
+    launcher = cluster.start(
+        [*like_a_user, BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1", "bash", "-c",
+         'echo result > >("$0" -c "$1")', sys.executable, hidden],
+        cwd=cluster.folder, stdin=subprocess.DEVNULL)
+    assert launcher.wait(PATIENCE_S) == 0
+    assert (cluster.folder / "log").read_text() == "result\n"
