@@ -155,7 +155,6 @@ def test_a_fortran_program_with_the_wrong_world_exits_too(start, tmp_path, compi
     assert "world of size 1" in world.errors.read_text()
 
 
-@pytest.mark.xfail(reason="nothing outside the program sees its MPI_Init")
 def test_a_static_program_with_the_wrong_world_exits_too(start, static_model):
     world = start(f"env -i {static_model} init say=result sleep=1 finalize")
     assert world.status() == 1 and "result" not in world.output.read_text()
