@@ -42,7 +42,8 @@ So there a warning goes to the handler, and is given once more if the program re
 
 ## What can't be told from outside
 
-Each line has two runs that look the same to the launcher, and need different answers. Nobody else has checked these yet.
+Each line has two runs that look the same to the launcher, and need different answers. A second reader agreed, but for three parts. A kill behind `system()` and a static MPI
+under `env -i` could be told, and now are. A model that can't be loaded might be, so that part is open.
 
 | Case | Its twin | The answer |
 | --- | --- | --- |

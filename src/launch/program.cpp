@@ -29,6 +29,13 @@ void RankProgram::hear(pid_t sender, const Report& report, Time now) {
     const Exit exit = Exit::from_wait(report.child, report.value);
     if (exit.killed) fatal_.insert(exit.status);
     note_reaped(exit, now);
+  } else if (report.kind == Report::Kind::kReapedUnnamed) {
+    // It can be the program only if that has gone without a word.
+    for (auto& [pid, process] : living_) {
+      if (!process.foretold && state_of(pid).dead) {
+        process.foretold = {Exit::from_wait(pid, report.value), now};
+      }
+    }
   }
 }
 

@@ -5,6 +5,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cstdio>
+#include <cstdlib>
 #include <string_view>
 
 #include "callers.hpp"
@@ -15,6 +17,8 @@ namespace {
 
 PSET_NEXT(wait4);
 PSET_NEXT(waitid);
+PSET_NEXT(system);
+PSET_NEXT(pclose);
 PSET_NEXT(execve);
 PSET_NEXT(execvpe);
 PSET_NEXT(posix_spawn);
@@ -24,6 +28,12 @@ const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_wait
 
 // A task's supervisor has no other way to tell a success from an exit that it has missed.
 bool is_told(int status) { return PSET_TELLS_SUCCESS || status != 0; }
+
+// The C library reaps these children itself, and does not give their ids.
+int tell_if_killed(int status) {
+  if (status != -1 && WIFSIGNALED(status)) tell(Report::Kind::kReapedUnnamed, status);
+  return status;
+}
 
 bool sets(const char* setting, std::string_view name) {
   return std::strncmp(setting, name.data(), name.size()) == 0 && setting[name.size()] == '=';
@@ -90,6 +100,10 @@ PSET_EXPORTED int waitid(idtype_t type, id_t which, siginfo_t* info, int options
   }
   return result;
 }
+
+PSET_EXPORTED int system(const char* command) { return tell_if_killed(next_system()(command)); }
+
+PSET_EXPORTED int pclose(FILE* stream) { return tell_if_killed(next_pclose()(stream)); }
 
 PSET_EXPORTED int execve(const char* file, char* const* words, char* const* settings) noexcept {
   retract_reports();

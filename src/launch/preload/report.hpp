@@ -31,7 +31,8 @@ struct Report {
     kOwnHandler,      // `value` is a warning
     kLibraryHandler,  // likewise
     kAwaitsSignal,    // likewise; it takes that without a handler, as by sigwait()
-    kExecs            // so what it has said of itself no longer holds
+    kExecs,           // so what it has said of itself no longer holds
+    kReapedUnnamed    // `value` is the status of a killed child whose id it does not know
   };
 
   Kind kind = Kind::kLinkedToMpi;

@@ -23,7 +23,6 @@ def test_a_static_tool_may_run_alone_without_the_library(start, static_model):  
     assert world.status() == 0
 
 
-@pytest.mark.xfail(reason="system() reaps the program without a call that the library sees")
 @only("mpich")
 def test_a_kill_after_mpi_finalize_is_a_crash_behind_system(start, model):  # noqa: F811
     world = start(f"""exec {sys.executable} -c 'import os

@@ -192,13 +192,13 @@ def test_worlds_do_not_overlap_if_a_node_is_shut_down_with_its_daemon(start_worl
 
 def filter_packets(world, others, rule):
     """Applies an nft rule to TCP between node 2 and the other nodes, but not to resets. Their
-    datagrams are dropped."""
+    datagrams are dropped, unless the rule is only for new connections."""
     hosts = [line.partition(":")[0]
              for line in (world.cluster.dir / "hosts").read_text().splitlines()]
     far = ", ".join(hosts[node] for node in others)
     rules = "; ".join(f"ip {one} {hosts[2]} ip {other} {{ {far} }} ip protocol {fate}"
                       for one, other in (("saddr", "daddr"), ("daddr", "saddr"))
-                      for fate in (f"tcp {rule}", "udp drop"))
+                      for fate in [f"tcp {rule}"] + ["udp drop"] * ("syn" not in rule))
     subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip t {{ chain c {{
         type filter hook input priority 0; tcp flags & rst != 0 accept; {rules}; }}; }}""")
 

@@ -41,11 +41,11 @@ struct Launchers {
   size_t reports = 0;
 };
 
-TEST(HangClock, ADayOfUnevenStepsAndPausesHasNoHangUntilProgressStops) {
+void play_a_day_of_steps_and_pauses(unsigned most_ticks) {
   Launchers world(8);
   std::mt19937 draw(1);
   for (int step = 0; step < 1500; ++step) {
-    const Duration work = (draw() % 540 + 1) * kTick;
+    const Duration work = (draw() % most_ticks + 1) * kTick;
     const Duration before_pause = draw() % (work / kTick) * kTick;
     ASSERT_FALSE(world.run_for(before_pause));
     ASSERT_FALSE(world.run_for(draw() % 900 * kTick, draw() % 8));
@@ -55,6 +55,12 @@ TEST(HangClock, ADayOfUnevenStepsAndPausesHasNoHangUntilProgressStops) {
   EXPECT_FALSE(world.run_for(kLimit));
   EXPECT_TRUE(world.run_for(500ms));
 }
+
+TEST(HangClock, ADayOfUnevenStepsAndPausesHasNoHangUntilProgressStops) {
+  play_a_day_of_steps_and_pauses(540);
+}
+
+TEST(OpenFaults, DISABLED_StepsAsLongAsTheLimitAreNoHang) { play_a_day_of_steps_and_pauses(600); }
 
 TEST(HangClock, FrequentShortPausesDoNotHideAHang) {
   Launchers world(3);
