@@ -53,7 +53,7 @@ def test_the_demo():
     for text in ["ocean@2", "was evicted, and is back as spare", "restarting coupled@"]:
         assert text in demo.stdout
     has_library = (BIN / "tidewater-mpi").exists()
-    assert demo.stdout.count("The checksums are equal.") == 2 + has_library
+    assert demo.stdout.count("The checksums are equal.") == 3 + has_library
     assert ("survivors are the same processes" in demo.stdout) == has_library
 
 
