@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <algorithm>
+
 #include "local/unix_socket.hpp"
 
 namespace pset {

@@ -46,7 +46,7 @@ void Keepalive::carrier_returned(Time now) {
 std::optional<Address> Keepalive::take_greeting(Time now) {
   if (now < greet_at_) return std::nullopt;
   greet_at_ = now < greet_until_ ? now + patience_.settings().doubt_delay() : kNever;
-  std::ranges::rotate(greeted_, greeted_.begin() + 1);
+  std::rotate(greeted_.begin(), greeted_.begin() + 1, greeted_.end());
   return greeted_.back();
 }
 

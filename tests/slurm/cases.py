@@ -9,8 +9,8 @@ import time
 from pathlib import Path
 
 import pytest
-from slurm_site import (LAYOUT, SLOWLY, TIDEWATER, WORKER, eventually, left_on_nodes, power_off,
-                        reboot, run, set_down)
+from slurm_site import (LAYOUT, ROOT, SLOWLY, TIDEWATER, WORKER, eventually, left_on_nodes,
+                        power_off, reboot, run, set_down)
 
 # A member of the layout's set, which goes on with the statements in its argument.
 MEMBER = [sys.executable, "-c", "import os, pset, sys, time; me = pset.attach(); "

@@ -18,7 +18,7 @@ constexpr uint64_t kOtherShape = 2;
 
 std::string word_for(const Effect& effect) {
   return std::visit(
-      Overloaded{[](StartRanks) -> std::string { return "start"; },
+      Overloaded{[](const StartRanks&) -> std::string { return "start"; },
                  [](ReleaseRanks) -> std::string { return "release"; },
                  [](SignalRanks ranks) -> std::string { return sigabbrev_np(ranks.signal); },
                  [](KillRanks) -> std::string { return "kill"; },
