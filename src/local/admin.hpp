@@ -82,7 +82,8 @@ struct Counters : TransportCounters {
   uint64_t syncs = 0;
   uint64_t disk_failures = 0;
   PSET_FIELDS(messages_sent, messages_received, bytes_sent, bytes_received, peers, peak_peers,
-              links_lost, links_refused, syncs, disk_failures)
+              links_lost, links_refused, copies_sent, copies_used, copies_refused, syncs,
+              disk_failures)
 };
 
 // A peer's job, which has ended.
