@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace pset {
+namespace {
+
+std::vector<std::string> sets_with(const View& view, ProcessId process) {
+  std::vector<std::string> names;
+  for (const SetPointer& set : view.sets()) {
+    if (set->members.rank_of(process)) names.push_back(set->id.name);
+  }
+  return names;
+}
+
+}  // namespace
 
 Judge::Judge(const Membership& membership, const Directory& directory, Patience& patience,
              Term term, Time now)
@@ -11,7 +22,8 @@ Judge::Judge(const Membership& membership, const Directory& directory, Patience&
       directory_(directory),
       silence_(patience.settings(), patience, now),
       evidence_(membership.self().value_or(NodeId()), term, silence_, patience),
-      burst_(patience.settings()) {}
+      burst_(patience.settings(),
+             [&directory](ProcessId process) { return sets_with(directory.view(), process); }) {}
 
 bool Judge::is_spared(Cause cause) const {
   const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;
@@ -65,8 +77,9 @@ std::optional<Verdicts> Judge::take_verdicts(Time now) {
   }
   signs.judged = !verdicts.nodes.empty();
   burst_.drop([&](Cause cause) { return is_spared(cause); });
-  if (!burst_.due(now, signs)) return std::nullopt;
-  verdicts.deaths = burst_.take();
+  auto deaths = burst_.take(now, signs);
+  if (!deaths) return std::nullopt;
+  verdicts.deaths = *std::move(deaths);
   return verdicts;
 }
 
