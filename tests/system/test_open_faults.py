@@ -47,3 +47,9 @@ def test_a_step_as_long_as_the_progress_limit_is_no_hang():
 def test_ranks_that_drift_far_apart_still_commit_in_memory():
     subprocess.run([SCRIPTS.with_name("test_keep"), "--gtest_filter=*EveryWorldGetsTheLast*"],
                    env=os.environ | {"PSET_KEEP_SEEDS": "341"}, check=True)
+
+
+@pytest.mark.xfail(reason="the cause has yet to be found")
+@pytest.mark.parametrize("seed", ["42035480", "42045024"])
+def test_overlapping_hiccups_evict_nobody(seed):
+    subprocess.run([BIN / "pset-sim", "--seed", seed], check=True)
