@@ -32,7 +32,8 @@ struct Report {
     kLibraryHandler,  // likewise
     kAwaitsSignal,    // likewise; it takes that without a handler, as by sigwait()
     kExecs,           // so what it has said of itself no longer holds
-    kReapedUnnamed    // `value` is the status of a killed child whose id it does not know
+    kReapedUnnamed,   // `value` is the status of a killed child whose id it does not know
+    kStarted          // only to a task's supervisor; `value` is the sender's parent
   };
 
   Kind kind = Kind::kLinkedToMpi;
