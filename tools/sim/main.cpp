@@ -93,7 +93,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(int64_t{1}, INT64_MAX));
   growth->needs(
       app.add_option("--nodes", batch.run.nodes, "Daemons, instead of each seed's own number")
-          ->check(CLI::Range(1, 10000)));
+          ->check(CLI::Range(1U, pset::kMaxHosts)));
   app.add_option("--fanout", batch.run.fanout, "Fan-out, instead of each seed's own")
       ->check(CLI::Range(2, 64));
   app.add_option("--faults", batch.run.faults, "Kinds of fault, instead of each seed's own")
