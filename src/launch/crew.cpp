@@ -25,11 +25,12 @@ Duration time_to_dump_core(const Policy& policy) {
 }  // namespace
 
 Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
-           std::deque<Event>& events)
+           Leavers& leavers, std::deque<Event>& events)
     : plan_(plan),
       scratch_(scratch),
       output_(output),
       input_(input),
+      leavers_(leavers),
       events_(events),
       pmix_library_(modern_pmix_of(plan.programs)) {
   if (plan.keep) keep_ = std::make_unique<keep::Service>(*plan.keep, scratch.make_folder());
@@ -130,11 +131,13 @@ pid_t Crew::program_of(size_t position) const {
   return present_ ? present_->ranks.program_of(position) : 0;
 }
 
-void Crew::kill(Time now) {
+void Crew::kill(Time now, std::map<size_t, std::string> spared) {
   if (!present_) return;
   if (keep_) keep_->end();
   present_->starting = false;
   present_->kill_all_at = now + time_to_dump_core(plan_.policy);
+  for (const auto& [position, name] : spared) present_->ranks.spare(position);
+  present_->spared = std::move(spared);
   present_->ranks.kill_living(now);
 }
 
@@ -182,9 +185,14 @@ void Crew::serve(Time now) {
   } else if (ranks.clear()) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
-    litter_.push_back(present_->folder);
     events_.emplace_back(RanksGone{have_ranks_run()});
-    last_ranks_.emplace(std::move(ranks));
+    if (present_->spared.empty()) {
+      litter_.push_back(present_->folder);
+      last_ranks_.emplace(std::move(ranks));
+    } else {
+      leavers_.adopt({std::move(present_->spared), std::move(ranks), wire_up.take_helper(),
+                      std::move(present_->input), present_->folder});
+    }
     present_.reset();
     return;
   }

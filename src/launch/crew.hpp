@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "launch/input.hpp"
+#include "launch/leavers.hpp"
 #include "launch/output.hpp"
 #include "launch/plan.hpp"
 #include "launch/ranks.hpp"
@@ -16,7 +17,7 @@ namespace pset::launch {
 class Crew {
  public:
   Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
-       std::deque<Event>& events);
+       Leavers& leavers, std::deque<Event>& events);
 
   // `world` must stay as it is until RanksGone, which always follows. No rank starts before
   // release(). `last_status` is that of StartRanks.
@@ -30,7 +31,8 @@ class Crew {
   void warn(int warning, const std::string& set);
   // As Ranks::program_of().
   [[nodiscard]] pid_t program_of(size_t position) const;
-  void kill(Time now);
+  // Those that `spared` names, by position, go to the Leavers.
+  void kill(Time now, std::map<size_t, std::string> spared);
   // If our last world has been replaced, what has detached from its ranks is killed.
   void note_latest_world(uint64_t latest);
   // No world will follow, so what has detached from the last one's ranks may outlive us.
@@ -66,6 +68,7 @@ class Crew {
     Time started;
     Time looked;
     Time kill_all_at = kNever;
+    std::map<size_t, std::string> spared;
   };
 
   [[nodiscard]] Result<Kit> make_kit();
@@ -88,6 +91,7 @@ class Crew {
   Scratch& scratch_;
   Output& output_;
   const InputSource& input_;
+  Leavers& leavers_;
   std::deque<Event>& events_;
   std::unique_ptr<keep::Service> keep_;  // null without --keep
   std::optional<Kit> next_;

@@ -18,7 +18,7 @@ Result<int> await_exit_status(const Plan& plan, SupervisorLink& link, Quit quit,
   link.set_stake(Stake::kNone);
   link.serve(current_time());
   const int own = link.loss() ? link.loss()->status : quit.status;
-  if (!for_the_end) return quit.orderly ? own : quit.status;
+  if (!for_the_end) return quit.orderly || quit.status == 0 ? own : quit.status;
 
   for (; !link.notice().concluded; link.serve(current_time())) {
     if (link.out_of_touch_for() >= plan.patience) {

@@ -4,6 +4,7 @@
 #include "client/handles.hpp"
 #include "launch/meeting.hpp"
 #include "launch/world_lease.hpp"
+#include "local/admin.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::launch {
@@ -18,10 +19,11 @@ uint32_t declared_size(uint32_t layout_ranks) {
 }  // namespace
 
 InPlace::InPlace(const Plan& plan, std::deque<Event>& events, Output& output,
-                 SupervisorLink& supervision)
+                 SupervisorLink& supervision, const Leavers& leavers)
     : Membership(plan, events),
       output_(output),
       supervision_(supervision),
+      leavers_(leavers),
       machine_(plan.layout_ranks, plan.policy) {}
 
 Result<> InPlace::begin(const pset_view* /*first*/) {
@@ -33,8 +35,44 @@ void InPlace::serve(Time now) {
   pset_acknowledge(observer_.get());
   serve_observer(now);
   ask_for_block();
+  proxies_.remove_if([this](Proxy& proxy) { return serve(proxy); });
   read_log();
+  if (machine_.asks_if_all_have_left()) ask_if_all_have_left();
 }
+
+void InPlace::ask_if_all_have_left() {
+  const Result<admin::Status> status = admin::call(plan_.dir, admin::GetStatus{}, kTickInterval);
+  // With neither a member nor a hindrance, a set of the layout has yet to form.
+  if (status && (status->live > status->spares || status->hindrance != Hindrance::kNone))
+    machine_.note_all_have_left(status->hindrance == Hindrance::kFinished);
+}
+
+void InPlace::leave_for(uint32_t number) {
+  const pset_options options{
+      .directory = plan_.dir.c_str(), .rank = number, .role = PSET_ROLE_LAYOUT};
+  pset_process* process = nullptr;
+  pset_request* request = nullptr;
+  if (pset_attach_start(&options, PSET_FOREVER, &process, &request) == PSET_OK) {
+    proxies_.push_back({ProcessHandle(process), RequestHandle(request)});
+  } else {
+    events_.emplace_back(Unfit{pset_error_message()});
+  }
+}
+
+bool InPlace::serve(Proxy& proxy) {
+  pset_status status = PSET_OK;
+  do {
+    OwnedResult result;
+    status = advance(proxy.request, result, [&](pset_request** out) {
+      return pset_leave_start(proxy.process.get(), PSET_FOREVER, out);
+    });
+  } while (status == PSET_OK && !std::exchange(proxy.attached, true));
+  if (is_passing(status)) return false;
+  if (status != PSET_OK && status != PSET_ENDED) events_.emplace_back(Unfit{pset_error_message()});
+  return true;
+}
+
+std::map<size_t, std::string> InPlace::spare_leavers() { return machine_.spare_leavers(); }
 
 Lease InPlace::lease() {
   leased_until_ = extend_lease(leased_until_, observer_->link->read_lease());
@@ -92,10 +130,14 @@ std::vector<Event> InPlace::interpret(Event event) {
             [&](InPlaceMachine::StartBlock& block) { events.push_back(start(block.numbers)); },
             [&](EndJob& job) { end_job(job.end); },
             [&](InPlaceMachine::Loss& loss) { supervision_.note_loss(loss.end); },
+            [&](InPlaceMachine::LeaveFor rank) { leave_for(rank.number); },
             [&](Say& say) { output_.say(say.text); },
         },
         effect);
   }
+  // Or the job could be concluded with 0 while a rank that has left can still fail.
+  const bool writes_results = machine_.has_leavers() || !leavers_.empty();
+  supervision_.set_stake(writes_results ? Stake::kResults : Stake::kMembers);
   return events;
 }
 

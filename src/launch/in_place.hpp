@@ -4,6 +4,7 @@
 
 #include "client/submissions.hpp"
 #include "launch/in_place_machine.hpp"
+#include "launch/leavers.hpp"
 #include "launch/membership.hpp"
 #include "launch/output.hpp"
 #include "launch/supervisor_link.hpp"
@@ -12,25 +13,40 @@ namespace pset::launch {
 
 class InPlace : public Membership {
  public:
-  InPlace(const Plan& plan, std::deque<Event>& events, Output& output, SupervisorLink& supervision);
+  InPlace(const Plan& plan, std::deque<Event>& events, Output& output, SupervisorLink& supervision,
+          const Leavers& leavers);
 
   void serve(Time now) override;
   [[nodiscard]] std::vector<Event> interpret(Event event) override;
   [[nodiscard]] Lease lease() override;
   void arrive(const Ending& ending) override;
+  [[nodiscard]] std::map<size_t, std::string> spare_leavers() override;
 
  private:
+  // Carries out a LeaveFor.
+  struct Proxy {
+    ProcessHandle process;
+    RequestHandle request;
+    bool attached = false;
+  };
+
   [[nodiscard]] Result<> begin(const pset_view* first) override;
   void follow(const pset_view& view) override;
   [[nodiscard]] bool is_current(const pset_view& latest) override;
 
   void read_log();
   void ask_for_block();
+  void ask_if_all_have_left();
+  void leave_for(uint32_t number);
+  // True once it is done.
+  [[nodiscard]] bool serve(Proxy& proxy);
   [[nodiscard]] Event start(const std::vector<uint32_t>& numbers) const;
 
   Output& output_;
   SupervisorLink& supervision_;
+  const Leavers& leavers_;
   InPlaceMachine machine_;
+  std::list<Proxy> proxies_;
   SubmissionPointer reserve_;  // the last
   RequestHandle reserving_;
   bool wants_block_ = false;

@@ -25,6 +25,11 @@ End end_for(const Ending& ending, std::string why) {
 
 }  // namespace
 
+End loss_of_rank(std::string_view name, const Ending& ending, bool had_left) {
+  return end_for(ending, fmt::format("{} {} after {}", name, ending.describe(),
+                                     had_left ? "it had left" : "the job's end"));
+}
+
 std::optional<BlockFailure> BlockFailure::before(const Block& block) {
   const Result<BlockFailure> failure = decode<BlockFailure>(block.report);
   return failure && !block.report.empty() ? std::optional(*failure) : std::nullopt;
@@ -51,6 +56,13 @@ void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
     for (const auto& [number, rank] : ranks_) {
       if (!departed.among({rank.id}).empty()) depart(number, departed.cause);
     }
+    // Its pset_leave was under way when we killed it.
+    for (const auto& [id, name] : killed_) {
+      if (departed.cause != Cause::kLeft || departed.among({id}).empty()) continue;
+      effects_.emplace_back(
+          Loss{loss_of_rank(name, {Kind::kSignalled, 0, status_for(SIGKILL)}, true)});
+      may_be_last_ = true;
+    }
   }
   const auto note_value = [&](const std::string& set, int64_t value) {
     if (value == PSET_NO_VALUE || (values_.contains(set) && value <= values_[set])) return;
@@ -75,6 +87,7 @@ void InPlaceMachine::begin(Time now, const Block& block) {
   started_ = now;
   finished_ = ousted_ = false;
   evicted_after_.reset();
+  killed_.clear();
   speaks_ = block.numbers[0].first == 0;
   for_each_number(block.numbers, [&](uint32_t number) { ranks_[number] = {}; });
   effects_.emplace_back(StartBlock{expand(block.numbers)});
@@ -90,6 +103,7 @@ void InPlaceMachine::find_seats(const std::function<std::optional<Seat>(ProcessI
 // After a crash the others are killed only once its status is known, which names the culprit.
 void InPlaceMachine::depart(uint32_t number, Cause cause) {
   ranks_.at(number).departure = cause;
+  if (cause == Cause::kLeft) may_be_last_ = true;
   if (cause != Cause::kLeft && !evicted_after_) evicted_after_ = met_on_;
   if (cause == Cause::kFrozen || cause == Cause::kMissedMeeting) {
     effects_.emplace_back(RankFailed{Kind::kFrozen, number, status_for(SIGKILL)});
@@ -137,7 +151,8 @@ void InPlaceMachine::take(Event event) {
 
 std::vector<InPlaceMachine::Effect> InPlaceMachine::take_effects() {
   const auto is_unjudged = [](const auto& rank) { return rank.second.death.has_value(); };
-  if (gone_ && (leaving_ || std::ranges::none_of(ranks_, is_unjudged))) {
+  const bool may_owe_end = (may_be_last_ || ends_job_) && !job_over_;
+  if (gone_ && (leaving_ || (!may_owe_end && std::ranges::none_of(ranks_, is_unjudged)))) {
     effects_.emplace_back(*std::exchange(gone_, std::nullopt));
   }
   return std::exchange(effects_, {});
@@ -150,7 +165,12 @@ void InPlaceMachine::note_death(uint32_t number, Event death) {
   if (rank.id == ProcessId()) {
     // After the job's end pset_attach fails, which must not stop neighbours that write results.
     if (job_over_ && std::holds_alternative<RankExited>(death)) return;
-    return void(effects_.emplace_back(std::move(death)));
+    const auto* exited = std::get_if<RankExited>(&death);
+    if (exited == nullptr || exited->status != 0 || exited->stage < Stage::kInitialized)
+      return void(effects_.emplace_back(std::move(death)));
+    finished_ = true;
+    if (number >= layout_ranks_) return;  // nobody waits for a spare
+    effects_.emplace_back(LeaveFor{number});
   }
   if (!rank.death) rank.death = std::move(death);
   judge_death(number);
@@ -167,17 +187,40 @@ void InPlaceMachine::judge_death(uint32_t number) {
     finished_ = true;
   } else if (cause == Cause::kCrashed) {
     effects_.emplace_back(std::move(death));
-  } else if (rank.seat) {
-    effects_.emplace_back(
-        Loss{end_for(ending, fmt::format("{} {} after {}", name_of(number), ending.describe(),
-                                         rank.departure ? "it had left" : "the job's end"))});
+  } else if (rank.seat || rank.departure) {
+    finished_ = finished_ || rank.departure;
+    effects_.emplace_back(Loss{loss_of_rank(name_of(number), ending, rank.departure.has_value())});
   }
 }
 
+std::map<size_t, std::string> InPlaceMachine::spare_leavers() {
+  std::map<size_t, std::string> names;
+  for (size_t position = 0; auto& [number, rank] : ranks_) {
+    rank.is_spared = rank.departure == Cause::kLeft;
+    if (rank.is_spared) names[position] = name_of(number);
+    ++position;
+  }
+  return names;
+}
+
+// The end is provisional, so a rank that then fails still gives the job its status.
+void InPlaceMachine::note_all_have_left(bool all) {
+  may_be_last_ = false;
+  if (all && !std::exchange(ends_job_, true))
+    effects_.emplace_back(EndJob{{0, "every rank has left"}});
+}
+
+bool InPlaceMachine::has_leavers() const {
+  return std::ranges::any_of(ranks_, [](const auto& rank) {
+    return rank.second.departure == Cause::kLeft && !rank.second.has_died;
+  });
+}
+
 void InPlaceMachine::arrive(Time now, const Ending& ending) {
-  // Our own kill is never reported, and no spare finishes the results of a rank that has left.
+  // Our own kill is never reported, and it may have struck a rank that was just leaving.
   for (const auto& [number, rank] : ranks_) {
-    if (rank.departure == Cause::kLeft && !rank.has_died)
+    if (rank.id != ProcessId() && !rank.departure) killed_[rank.id] = name_of(number);
+    if (rank.departure == Cause::kLeft && !rank.has_died && !rank.is_spared)
       note_death(number, RankFailed{Kind::kSignalled, number, status_for(SIGKILL)});
   }
   if (ending.is_crash() || ending.is_failure()) {

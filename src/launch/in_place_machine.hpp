@@ -28,6 +28,9 @@ struct BlockFailure {
   [[nodiscard]] std::string describe() const;
 };
 
+// The job's status for a rank that has failed after it had left, or else after the job's end.
+[[nodiscard]] End loss_of_rank(std::string_view name, const Ending& ending, bool had_left);
+
 class InPlaceMachine {
  public:
   // Where a process is, in the newest view.
@@ -46,8 +49,12 @@ class InPlaceMachine {
   struct Loss {
     End end;
   };
+  // Attach in the place of a layout's rank that has exited with 0 before it could, and leave.
+  struct LeaveFor {
+    uint32_t number = 0;
+  };
   // An Event is for the Machine.
-  using Effect = std::variant<Event, AskForBlock, StartBlock, EndJob, Loss, Say>;
+  using Effect = std::variant<Event, AskForBlock, StartBlock, EndJob, Loss, LeaveFor, Say>;
 
   InPlaceMachine(uint32_t layout_ranks, const Policy& policy);
 
@@ -59,7 +66,16 @@ class InPlaceMachine {
   void take(Event event);
   // The Machine's Arrive: the ranks are gone.
   void arrive(Time now, const Ending& ending);
+  // The Machine's KillRanks. Returns the names of the ranks that have left, by position. Any that
+  // outlives the others is then the business of Leavers.
+  [[nodiscard]] std::map<size_t, std::string> spare_leavers();
 
+  // A rank of ours has left, and may have been the job's last member. Answer with the next call.
+  [[nodiscard]] bool asks_if_all_have_left() const { return may_be_last_ && !job_over_; }
+  void note_all_have_left(bool all);
+
+  // A rank that has left has yet to exit.
+  [[nodiscard]] bool has_leavers() const;
   // The job has gone on without this node's ranks, though none of them had gone by itself.
   [[nodiscard]] bool is_ousted() const { return ousted_; }
   [[nodiscard]] std::vector<Effect> take_effects();
@@ -71,6 +87,7 @@ class InPlaceMachine {
     std::optional<Cause> departure;
     std::optional<Event> death;  // held until the log says why the rank is out
     bool has_died = false;
+    bool is_spared = false;
   };
 
   void begin(Time now, const Block& block);
@@ -85,9 +102,12 @@ class InPlaceMachine {
   bool tells_end_;
   bool speaks_ = false;  // of all launchers, this one would tell it
   NodeId node_;
-  std::map<uint32_t, Rank> ranks_;  // by number; empty between two blocks
+  std::map<uint32_t, Rank> ranks_;           // by number; empty between two blocks
+  std::map<ProcessId, std::string> killed_;  // names of the last block's, which may yet leave
   Time started_;
-  bool finished_ = false;  // a rank has exited with 0 of its own accord
+  bool finished_ = false;  // a rank has exited with 0 of its own accord, or after it had left
+  bool may_be_last_ = false;
+  bool ends_job_ = false;  // since all have left
   bool job_over_ = false;
   bool leaving_ = false;
   bool ousted_ = false;

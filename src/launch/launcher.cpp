@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/signalfd.h>
+#include <sys/wait.h>
 
 #include "base/overloaded.hpp"
 #include "directory/job_status.hpp"
@@ -37,7 +38,8 @@ class Launcher {
         supervision_(supervision),
         signs_(signs),
         machine_(plan.policy),
-        crew_(plan, scratch, output, input, events_),
+        leavers_(plan, scratch, supervision),
+        crew_(plan, scratch, output, input, leavers_, events_),
         gate_(plan, output),
         peers_(plan) {}
 
@@ -46,7 +48,7 @@ class Launcher {
 
   Result<Quit> run() {
     if (plan_.in_place) {
-      membership_ = std::make_unique<InPlace>(plan_, events_, output_, supervision_);
+      membership_ = std::make_unique<InPlace>(plan_, events_, output_, supervision_, leavers_);
     } else {
       membership_ = std::make_unique<Slots>(plan_, events_);
     }
@@ -56,6 +58,7 @@ class Launcher {
       supervision_.serve(current_time());
       membership_->serve(current_time());
       crew_.serve(current_time());
+      leavers_.serve(current_time());
       gate_.serve(current_time());
       serve_watchdog();
       if (peers_.is_stranded()) events_.emplace_back(Unfit{fmt::format(kStranded)});
@@ -66,13 +69,32 @@ class Launcher {
       events_.emplace_back(Tick{lease});
       const bool acted = decide();
       crew_.run_until(lease.until);
-      if (quit_) return *quit_;
-      if (std::exchange(suspending_, false)) suspend_self();
+      if (quit_) break;
+      if (std::exchange(suspending_, false)) suspend();
       if (!acted) wait();
     }
+    await_leavers();
+    return *quit_;
   }
 
  private:
+  void await_leavers() {
+    for (; !leavers_.empty(); leavers_.serve(current_time())) {
+      supervision_.serve(current_time());
+      Poller poller;
+      watch(poller);
+      poller.run(kTickInterval);
+      if (std::exchange(suspending_, false)) suspend();
+      while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    }
+  }
+
+  void suspend() {
+    leavers_.signal(SIGSTOP);
+    suspend_self();
+    leavers_.signal(SIGCONT);
+  }
+
   void serve_watchdog() {
     if (!watchdog_) return;
     // Its age is counted from now, and the log had it before any version that it led to.
@@ -110,7 +132,7 @@ class Launcher {
             },
             [&](ReleaseRanks) { crew_.release(); },
             [&](SignalRanks ranks) { crew_.signal(ranks.signal, membership_->latest_world()); },
-            [&](KillRanks) { crew_.kill(current_time()); },
+            [&](KillRanks) { crew_.kill(current_time(), membership_->spare_leavers()); },
             [&](const Arrive& arrive) {
               gate_.cancel();
               membership_->arrive(arrive.ending);
@@ -134,11 +156,17 @@ class Launcher {
     Poller poller;
     poller.add(interfaces_.descriptor(), [] {});
     crew_.watch(poller);
-    poller.add(signals_.get(), [this] { take_signals(); });
     poller.add(membership_->descriptor(), [] {});
-    poller.add(supervision_.descriptor(), [] {});
+    watch(poller);
     const Time now = current_time();
     poller.run(std::min(machine_.deadline() - now, crew_.longest_wait(now)));
+  }
+
+  // What outlasts the Machine.
+  void watch(Poller& poller) {
+    leavers_.watch(poller);
+    poller.add(signals_.get(), [this] { take_signals(); });
+    poller.add(supervision_.descriptor(), [] {});
   }
 
   void take_signals() {
@@ -146,6 +174,7 @@ class Launcher {
       const auto signal = static_cast<int>(info.ssi_signo);
       suspending_ = suspending_ || signal == SIGTSTP;
       if (signal != SIGCHLD) events_.emplace_back(Signalled{signal});
+      if (signal != SIGCHLD && signal != SIGTSTP) leavers_.signal(signal);
     }
   }
 
@@ -156,6 +185,7 @@ class Launcher {
   ProgressSigns& signs_;
   std::deque<Event> events_;
   Machine machine_;
+  Leavers leavers_;
   Crew crew_;
   Gate gate_;
   std::optional<Watchdog> watchdog_;

@@ -27,6 +27,8 @@ class Membership {
   [[nodiscard]] virtual std::vector<Event> interpret(Event event) { return {std::move(event)}; }
 
   virtual void arrive(const Ending& ending) = 0;
+  // Before ranks are killed: the names of those that have left the job, by position.
+  [[nodiscard]] virtual std::map<size_t, std::string> spare_leavers() { return {}; }
   void confirm() { confirming_ = true; }
   virtual void linger() {}
   // For good, once the ranks are gone. It waits a moment for the job to hear of it.

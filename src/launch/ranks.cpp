@@ -70,6 +70,7 @@ void Ranks::signal(int signal) {
   std::set<pid_t> groups;
   std::vector<pid_t> asked = asks ? attached(all_below()) : std::vector<pid_t>();
   for (Rank& rank : ranks_) {
+    if (rank.is_spared) continue;
     groups.insert(rank.pid);
     if (asks) std::ranges::copy(rank.program.processes(), std::back_inserter(asked));
   }
@@ -120,6 +121,7 @@ void Ranks::kill_living(Time now) {
   const auto is_dying = [](pid_t pid) { return state_of(pid).dying; };
   // What has died already may tell why the world ends. What we kill must tell nothing.
   for (Rank& rank : ranks_) {
+    if (rank.is_spared) continue;
     const bool first_lives = !rank.first_end && (rank.pid == 0 || !is_dying(rank.pid));
     if (!std::ranges::all_of(rank.program.processes(), is_dying)) rank.program = {};
     if (first_lives) rank.first_end = {Exit(), now};
@@ -128,6 +130,13 @@ void Ranks::kill_living(Time now) {
   for (const pid_t pid : all_below()) {
     if (!is_dying(pid)) kill(pid, SIGKILL);
   }
+}
+
+void Ranks::resume_spared() {
+  for (Rank& rank : ranks_) rank.is_spared = false;
+  killing_ = false;
+  stages_ = [](size_t /*position*/) { return Stage::kInitialized; };
+  signal(SIGCONT);
 }
 
 void Ranks::note_pmi(size_t position, pid_t sender, bool begun) {
@@ -293,7 +302,18 @@ pid_t Ranks::warden_pid() const {
 
 std::vector<pid_t> Ranks::all_below() const {
   const std::vector<pid_t> family = family_of(warden_pid());
-  return {family.begin() + 1, family.end()};
+  std::vector<pid_t> below(family.begin() + 1, family.end());
+  for (const Rank& rank : ranks_) {
+    if (!rank.is_spared) continue;
+    // By group, since a process that is orphaned meanwhile leaves its family.
+    std::set<pid_t> groups{rank.group};
+    std::vector<pid_t> roots = rank.program.processes();
+    if (rank.pid != 0) roots.push_back(rank.pid);
+    for (const pid_t root : roots)
+      std::ranges::transform(family_of(root), std::inserter(groups, groups.end()), getpgid);
+    std::erase_if(below, [&](pid_t pid) { return groups.contains(getpgid(pid)); });
+  }
+  return below;
 }
 
 std::vector<pid_t> Ranks::attached(std::vector<pid_t> processes) const {
@@ -303,7 +323,7 @@ std::vector<pid_t> Ranks::attached(std::vector<pid_t> processes) const {
 bool Ranks::clear() {
   const std::span started(ranks_.data(), started_);
   const auto runs = [&](const Rank& rank) {
-    return rank.pid != 0 || (rank.program.runs() && !killing_);
+    return !rank.is_spared && (rank.pid != 0 || (rank.program.runs() && !killing_));
   };
   if (starting_ || std::ranges::any_of(started, runs)) return false;
   if (!killing_) {
@@ -313,7 +333,13 @@ bool Ranks::clear() {
     if (!asked_) linger(left, true);
     if (!left.empty()) return false;
   }
-  if (!std::ranges::all_of(started, &Rank::is_over)) return false;
+  const auto is_awaited = [](const Rank& rank) { return !rank.is_over && !rank.is_spared; };
+  if (std::ranges::any_of(started, is_awaited)) return false;
+  if (std::ranges::any_of(started, &Rank::is_spared)) {
+    if (all_below().empty()) return true;
+    signal(SIGKILL);
+    return false;
+  }
   if (!warden_->connection().is_open()) {
     if (strays_.empty()) return true;
     const std::vector<pid_t> left = living_in(all_processes(), strays_);

@@ -50,6 +50,11 @@ class Ranks {
   [[nodiscard]] bool has_given(int warning) const;
   // Spares only a program that is dying already, and may be dumping its core.
   void kill_living(Time now);
+  // Before that. The rank and all that it has started are then left alone, and clear() does not
+  // wait for them.
+  void spare(size_t position) { ranks_[position].is_spared = true; }
+  // After clear(). The spared ranks go on as if there had been no others.
+  void resume_spared();
   // A process has begun or finished MPI_Init, as its rank's PMI socket shows.
   void note_pmi(size_t position, pid_t sender, bool begun);
 
@@ -76,6 +81,7 @@ class Ranks {
     Warnings warnings;
     std::set<pid_t> sessions;  // of its processes at the last look
     bool is_over = false;      // its end has been returned, or is our doing
+    bool is_spared = false;
     bool wrong_size = false;
     bool has_static_mpi = false;
     bool in_unseen_init = false;  // the preloaded library does not know that it is in MPI_Init
@@ -91,6 +97,7 @@ class Ranks {
   void give_warnings(Rank& rank);
   // 0 if it has died. `warden_` has the backstop's.
   [[nodiscard]] pid_t warden_pid() const;
+  // But for the spared ranks' processes.
   [[nodiscard]] std::vector<pid_t> all_below() const;
   [[nodiscard]] std::vector<pid_t> attached(std::vector<pid_t> processes) const;
   [[nodiscard]] Duration time_for_a_program_to_show() const;

@@ -43,6 +43,7 @@ class WireUp {
   [[nodiscard]] Time next_release() const;
   // Once the ranks are gone.
   [[nodiscard]] std::optional<fence::Client> take_fence() { return std::move(fence_); }
+  [[nodiscard]] std::unique_ptr<Helper> take_helper() { return std::move(helper_); }
   [[nodiscard]] Stage stage(size_t position) const { return stages_[position]; }
   [[nodiscard]] bool speaks_pmi() const { return speaker_ == Speaker::kPmi; }
   // Null if there is none.

@@ -2,17 +2,22 @@
  * once there is a file "write". The argument says who goes while its neighbours live:
  *
  * by_turns  the second member leaves in each version, until two are left
- * writes    rank 2 leaves, and never finishes its results
+ * writes    rank 2 leaves, writes its results like the others, and exits with the second argument
+ * pair      the same for ranks 2 and 3, which exit once there is a file "exit"
+ * all       as "writes", for all members at once
  * fails     ranks 2 and 3 leave, and rank 2 exits with 5
+ * early     the ranks from the second argument on exit with 0 before they attach
  * late      rank 7 attaches once there is a file "attach" */
 #include <pset_mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-enum { CELLS = 1 << 16, SUMS_BEFORE_LEAVING = 3 };
+enum { MEMBERS = 6, CELLS = 1 << 16, SUMS_BEFORE_LEAVING = 3 };
 static int cells[2][CELLS];
 static const char* play;
+static int number;
 static int world_rank;
 
 static int plays(const char* name) { return strcmp(play, name) == 0; }
@@ -23,19 +28,28 @@ static void await_file(const char* name) {
 
 static int is_to_leave(int rank, int size) {
   return (plays("by_turns") && rank == 1 && size > 2) || (plays("writes") && world_rank == 2) ||
-         (plays("fails") && world_rank / 2 == 1);
+         ((plays("fails") || plays("pair")) && world_rank / 2 == 1);
+}
+
+static void write_results(void) {
+  await_file("write");
+  puts("results written");
 }
 
 static int leave(pset_process* me) {
   if (pset_leave(me, PSET_FOREVER) != PSET_OK) return 1;
-  while (plays("writes")) pause();
-  return plays("fails") && world_rank == 2 ? 5 : 0;
+  if (plays("fails")) return world_rank == 2 ? 5 : 0;
+  if (!plays("by_turns")) write_results();
+  if (plays("pair")) await_file("exit");
+  return world_rank == 2 ? number : 0;
 }
 
 int main(int argc, char** argv) {
-  if (argc != 2 || pset_mpi_init() != PSET_OK) return 2;
+  if (argc < 2 || pset_mpi_init() != PSET_OK) return 2;
   play = argv[1];
+  if (argc > 2) number = (int)strtol(argv[2], NULL, 10);
   MPI_Comm_rank(MPI_COMM_WORLD, &world_rank);
+  if (plays("early") && world_rank >= number) return MPI_Finalize();
   if (plays("late") && world_rank == 7) await_file("attach");
   pset_process* me = NULL;
   pset_mpi* mpi = NULL;
@@ -43,6 +57,7 @@ int main(int argc, char** argv) {
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
     return 1;
   }
+  if (plays("all") && world_rank < MEMBERS) return leave(me);
   MPI_Comm all = MPI_COMM_NULL;
   int size = 0;
   while (pset_mpi_rebuild(mpi, 0, PSET_FOREVER, &all, NULL) == PSET_OK) {
@@ -55,7 +70,6 @@ int main(int argc, char** argv) {
     }
   }
   if (size == 0) return 0;
-  await_file("write");
-  puts("results written");
+  write_results();
   return 0;
 }

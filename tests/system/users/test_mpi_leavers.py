@@ -1,6 +1,8 @@
 """Ranks of the MPI library that go while their neighbours live. Most plays are in leavers.c."""
 
+import os
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -24,9 +26,9 @@ def job():
 
 @pytest.fixture
 def play(job):
-    def start(name, slots=2):
+    def start(*words, slots=2, ranks=6):
         (layout := job.folder / "layout.toml").write_text(SHRINKING)
-        return job.start([BIN / "mpi-leavers", name], 6, layout, slots=slots)
+        return job.start([BIN / "mpi-leavers", *words], ranks, layout, slots=slots)
     return start
 
 
@@ -43,12 +45,69 @@ def test_a_rank_that_leaves_breaks_none_of_its_neighbours_connections(play):
     assert finish(job) == job.await_exit() == 0
 
 
-def test_a_rank_that_has_left_and_is_killed_with_its_node_fails_the_job(play):
-    job = play("writes")
+def crash_beside_the_leaver(job):
     job.await_lines("is one of 5", 5)
     job.send(3, signal.SIGKILL)
-    job.await_lines("replacing this node's ranks")
+    job.await_lines(r"^rank \d+: pid", 8)  # the node's new ranks don't wait for the leaver
+    job.await_spares()
+
+
+@pytest.mark.parametrize("status", [0, 5])
+def test_a_rank_that_has_left_outlives_a_neighbours_crash(play, status):
+    crash_beside_the_leaver(job := play("writes", status))
+    job.pset("end").check_returncode()
+    assert finish(job) == job.await_exit() == status
+    assert len(job.find("results written")) == 5
+
+
+def test_a_rank_that_has_left_and_is_killed_fails_the_job(play):
+    crash_beside_the_leaver(job := play("writes"))
+    job.send(2, signal.SIGKILL)
     assert finish(job) == job.await_exit() == 128 + signal.SIGKILL
+
+
+def test_a_launchers_signal_reaches_a_rank_that_has_outlived_its_neighbours(play):
+    crash_beside_the_leaver(job := play("writes"))
+    job.launchers[1].terminate()
+    assert job.launchers[1].wait(60) == finish(job) == 128 + signal.SIGTERM
+
+
+def test_the_status_waits_for_a_node_whose_ranks_have_all_left(play):
+    job = play("pair", 5)
+    job.await_lines("is one of 4", 4)
+    (job.folder / "write").touch()
+    job.pset("end").check_returncode()
+    job.await_lines("results written", 6)
+    assert "has not ended" in job.pset("wait", "--timeout", "1s").stderr
+    (job.folder / "exit").touch()
+    assert finish(job) == job.await_exit() == 5
+
+
+@pytest.mark.parametrize("status", [0, 5])
+def test_a_job_whose_ranks_all_leave_ends_with_their_status(play, status):
+    job = play("all", status, ranks=8)
+    (job.folder / "write").touch()
+    assert job.pset("wait", "--timeout", "20s").returncode == job.launchers[1].wait(60) == status
+    job.await_lines("results written", 6)
+
+
+@pytest.mark.parametrize("repair", ["shrink", "replace"])
+@pytest.mark.parametrize("words, status", [("all 0", 0), ("all 5", 5), ("early 0", 0)])
+def test_pset_run_gives_the_ranks_status_without_pset_end(tmp_path, repair, words, status):
+    (tmp_path / "layout.toml").write_text(SHRINKING.replace("shrink", repair))
+    (tmp_path / "write").touch()
+    run = subprocess.run(
+        [BIN / "pset", "run", "--dir", "state", "--mpi", "--nodes", "3", "--layout", "layout.toml",
+         "--", BIN / "mpi-leavers", *words.split()],
+        cwd=tmp_path, env=mpi_job.SETTINGS | os.environ, timeout=60, start_new_session=True)
+    assert run.returncode == status
+
+
+def test_an_exit_with_0_before_attaching_is_a_leave(play):
+    job = play("early", 5)
+    job.await_lines("is one of 5", 5, unless="MPI_Finalize")
+    assert finish(job) == job.await_exit() == 0
+    assert len(job.find("results written")) == 5
 
 
 def test_a_failure_after_leaving_counts_though_its_launcher_has_exited(play):

@@ -53,6 +53,9 @@ class InPlaceMachineTest : public testing::Test {
                             [&](const EndJob& job) {
                               words.push_back(fmt::format("end:{}", job.end.status));
                             },
+                            [&](InPlaceMachine::LeaveFor rank) {
+                              words.push_back(fmt::format("leave-for:{}", rank.number));
+                            },
                             [](const Say&) {}},
                  effect);
     }
@@ -98,6 +101,28 @@ TEST_F(InPlaceMachineTest, RanksThatWereReplacedInASilenceAreKilledAndNeverFinis
 TEST_F(InPlaceMachineTest, AnExitBeforeAttachingEndsTheJob) {
   EXPECT_EQ(take(RankExited{2, 2}), "exited:2");
   EXPECT_EQ(arrive({Kind::kExited, 2, 2}), "end:2");
+}
+
+TEST_F(InPlaceMachineTest, AnExitWith0InMpiBeforeAttachingIsALeave) {
+  EXPECT_EQ(take(RankExited{2, 0, Stage::kInitialized}), "leave-for:2");
+}
+
+TEST_F(InPlaceMachineTest, TheLauncherOfTheLastToLeaveStaysUntilItHasEndedTheJob) {
+  attach();
+  EXPECT_EQ(depart(Cause::kLeft, Cause::kLeft), "");
+  EXPECT_EQ(take(RankExited{2, 5}), "loss:5");
+  EXPECT_EQ(take(RanksGone{}), "");
+  ASSERT_TRUE(machine_.asks_if_all_have_left());
+  machine_.note_all_have_left(true);
+  EXPECT_EQ(effects(), "end:0");
+  EXPECT_EQ(take(JobEnded{.in_our_world = true}), "let-finish other");
+}
+
+TEST_F(InPlaceMachineTest, ALeaveThatOurKillOvertakesIsALoss) {
+  attach();
+  EXPECT_TRUE(machine_.spare_leavers().empty());
+  EXPECT_EQ(arrive({Kind::kServerLost, 2, 1}), "ask");
+  EXPECT_EQ(depart(Cause::kCrashed, Cause::kLeft), "loss:137");
 }
 
 TEST_F(InPlaceMachineTest, AKillBeforeAttachingOnlyRestartsTheNode) {

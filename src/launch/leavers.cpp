@@ -1,0 +1,56 @@
+#include "launch/leavers.hpp"
+
+#include "launch/in_place_machine.hpp"
+
+namespace pset::launch {
+
+void Leavers::adopt(Remnant remnant) {
+  Ranks& ranks = remnants_.emplace_back(std::move(remnant)).ranks;
+  ranks.resume_spared();
+  if (asked_by_ != 0) ranks.signal(asked_by_);
+}
+
+void Leavers::signal(int signal) {
+  if (!is_warning(signal) && signal != SIGSTOP && signal != SIGCONT) {
+    if (asked_by_ != 0 && signal == SIGINT) asked_for_ = plan_.policy.grace;
+    if (asked_by_ != 0) return;
+    asked_by_ = signal;
+  }
+  for (Remnant& remnant : remnants_) remnant.ranks.signal(signal);
+}
+
+void Leavers::watch(Poller& poller) {
+  for (Remnant& remnant : remnants_) {
+    remnant.ranks.watch(poller);
+    if (remnant.input) remnant.input->watch(poller);
+  }
+}
+
+void Leavers::serve(Time now) {
+  // Time in which we did not run counts against nobody.
+  const Duration elapsed = std::min(now - std::exchange(served_, now), plan_.policy.longest_nap());
+  if (asked_by_ != 0) asked_for_ += elapsed;
+  if (supervision_.notice().ended.value_or(End()).status != 0) signal(SIGTERM);
+  remnants_.remove_if([&](Remnant& remnant) { return serve(remnant, now, elapsed); });
+}
+
+bool Leavers::serve(Remnant& remnant, Time now, Duration elapsed) {
+  Ranks& ranks = remnant.ranks;
+  ranks.run_until(kNever);
+  if (asked_by_ != 0 && asked_for_ >= plan_.policy.grace) ranks.signal(SIGKILL);
+  for (const Ranks::Ended& ended : ranks.collect(now)) {
+    const auto name = remnant.names.find(ended.position);
+    const Exit exit =
+        ended.death.exit.value_or(Exit{.status = status_for(SIGKILL), .killed = true});
+    if (exit.status == 0 || name == remnant.names.end()) continue;
+    const auto kind = exit.killed ? Ending::Kind::kSignalled : Ending::Kind::kExited;
+    supervision_.note_loss(loss_of_rank(name->second, {kind, 0, exit.status}, true));
+  }
+  std::ignore = ranks.look(now, elapsed);
+  if (!ranks.clear()) return false;
+  ranks.spare_detached();
+  scratch_.remove(remnant.folder);
+  return true;
+}
+
+}  // namespace pset::launch
