@@ -43,15 +43,15 @@ So there a warning goes to the handler, and is given once more if the program re
 ## What can't be told from outside
 
 Each line has two runs that look the same to the launcher, and need different answers. A second reader agreed, but for three parts. A kill behind `system()` and a static MPI
-under `env -i` could be told, and now are. A model that can't be loaded might be, so that part is open.
+under `env -i` could be told, and now are. So is [a model that can't be loaded](bugs/unloadable-model-gives-0.md). [The rest are argued here](bugs/limits-of-the-launcher.md).
 
 | Case | Its twin | The answer |
 | --- | --- | --- |
-| `./model; echo done`, where the model is missing, can't be loaded, or is Python and dies before it imports MPI, on every rank | A script without MPI that tolerates a failed tool | The wrapper's status, as under `mpiexec`. If any rank does reach MPI, the job ends with 1 |
+| `./model; echo done`, where the model is missing, or is Python and dies before it imports MPI, on every rank | A script without MPI that tolerates a failed tool | The wrapper's status, as under `mpiexec`. If any rank does reach MPI, the job ends with 1 |
 | `./model --check \|\| true` in a job that never calls `MPI_Init` | `./model; echo done` | The model's failure |
 | `setsid sh -c 'sleep 5; ./model' &` | A detached monitor | Left alone, once 1 s has shown no MPI executable. The model then finds no launcher |
 | A kill after `MPI_Finalize`, behind a wrapper that neither reports nor passes it on | An exit by a bare system call, as in Go | The wrapper's status |
-| A static MPI that ignores the launcher | One that has not reached `MPI_Init` | The call is inside the executable, and does nothing outside it. The job ends with 1 only later, and only if a look saw the process |
+| A static MPI that ignores the launcher | One that has not reached `MPI_Init` | The call is inside the executable, and does nothing outside it. The job ends with 1 only later |
 | A wholly static program's handler | Its MPI's | No library can be loaded, so any handler gets the warning |
 | A tool with a handler, as `rsync`, that runs before the program | A program without MPI behind a shell | It gets the warning, and so does the program later |
 

@@ -37,7 +37,12 @@ struct Outlook {
     return Answer{};
   }
   MaybeAnswer operator()(const LeaveCall& /*call*/) const { return by_submission(); }
-  MaybeAnswer operator()(const EndCall& /*call*/) const { return by_submission(); }
+  // Every rank may end the job, and a failure of one that comes second would be the job's.
+  MaybeAnswer operator()(const EndCall& call) const {
+    const MaybeAnswer& closed = session.closed;
+    const bool is_so = closed && closed->status == PSET_ENDED && closed->value == call.end.status;
+    return is_so ? Answer{} : by_submission();
+  }
   MaybeAnswer operator()(const OfferCall& /*call*/) const { return open.immediate; }
   MaybeAnswer operator()(const CommitCall& /*call*/) const { return by_submission(); }
   MaybeAnswer operator()(const SurrenderCall& /*call*/) const { return by_submission(); }

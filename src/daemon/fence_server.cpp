@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "directory/family.hpp"
 #include "fence/labelled_file.hpp"
 #include "local/admin.hpp"
 #include "local/unix_socket.hpp"
@@ -152,7 +153,24 @@ void FenceServer::hang_up(fence::ClientId client, const Error& error) {
 bool FenceServer::is_superseded(const SetName& set) const {
   const View& view = node_.directory().view();
   const Version last = view.last_version(set.name);
-  return last > set.version || (last == set.version && !view.find(set.name));
+  if (!view.find(set.name)) return last >= set.version;
+  return last > set.version && !is_parting(set);
+}
+
+// Signalled launchers leave as soon as their ranks are through the last barrier, which makes a new
+// version. A node that was cut off just then would never get the result, and its ranks would lose
+// what they write after MPI_Finalize. So those fences last until the next world has met.
+bool FenceServer::is_parting(const SetName& set) const {
+  const Directory& directory = node_.directory();
+  if (!placed_ || placed_->id != set || directory.view().meetings(set.name) > 0) return false;
+  if (is_parting_) return true;
+  const Family launchers = family_named(kLaunchersFamily);
+  for_each_number(placed_->members.runs(), [&](uint32_t number) {
+    const ProcessId id(number);
+    if (directory.processes().departure(id) == Cause::kRejoined)
+      is_parting_ = directory.family_of(id) == launchers;
+  });
+  return is_parting_;
 }
 
 Result<std::optional<fence::Place>> FenceServer::place_in(const SetName& set) const {
@@ -163,6 +181,8 @@ Result<std::optional<fence::Place>> FenceServer::place_in(const SetName& set) co
   if (!std::ranges::binary_search(nodes, *self)) {
     return fail(PSET_BAD_ARGUMENT, "this node has no member of {}@{}", set.name, set.version.value);
   }
+  placed_ = current;
+  is_parting_ = false;
   return fence::place_among(nodes, *self, node_.roster());
 }
 

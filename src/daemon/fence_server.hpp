@@ -40,6 +40,7 @@ class FenceServer final : private fence::Surroundings {
   [[nodiscard]] Digest digest_of(std::string_view packet) const override;
   [[nodiscard]] bool repair_looms(Time now) const override;
 
+  [[nodiscard]] bool is_parting(const SetName& set) const;
   void send(Time now, std::vector<fence::Send> sends);
 
   void watch_listener(Time now);
@@ -54,6 +55,8 @@ class FenceServer final : private fence::Surroundings {
   // Results that the machine has let go of. Freeing one takes a while, so it waits its turn.
   std::vector<Descriptor> spent_;
   Time free_at_;
+  mutable SetPointer placed_;        // the last world that has entered a fence
+  mutable bool is_parting_ = false;  // one of its launchers has left in order
   fence::Machine machine_{*this};
   Descriptor listener_;
   std::optional<ReadWatch> listening_;

@@ -128,7 +128,8 @@ void NodeRunner::flush_node(Time now) {
   if (supervisors_->step(now, effects)) news_ = true;
   heap_.after_flush(now, effects);
   for (const std::string& note : effects.notes) around_.logger.say(note);
-  departure_.step(now, *node_, {fences_->is_in_use(), fences_->owes_result()});
+  const bool has_launcher = fences_->is_in_use() || supervisors_->has_ranks_after_the_end();
+  departure_.step(now, *node_, {has_launcher, fences_->owes_result()});
   if (effects.stop && !(effects.stop->status == PSET_ENDED && stays_for_ranks())) {
     verdict_ = effects.stop;
     halt();

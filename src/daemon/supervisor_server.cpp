@@ -60,6 +60,13 @@ bool SupervisorServer::step(Time now, const Effects& effects) {
   return self && !logged && !node_.directory().concluded() && submit(now, std::move(summary));
 }
 
+bool SupervisorServer::has_ranks_after_the_end() const {
+  const auto launches = [](const Connection& one) { return one.charge.stake == Stake::kMembers; };
+  const std::optional<NodeId> self = node_.self();
+  return node_.directory().ended() && self && std::ranges::any_of(connections_, launches) &&
+         has_members_on(node_.directory(), *self);
+}
+
 void SupervisorServer::accept(Time now) {
   while (Descriptor socket{
       ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {

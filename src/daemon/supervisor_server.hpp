@@ -25,6 +25,8 @@ class SupervisorServer {
   // node a request.
   [[nodiscard]] bool step(Time now, const Effects& effects);
   [[nodiscard]] Time deadline() const { return retry_at_; }
+  // The job has ended, and a launcher here still has ranks, which may yet call MPI_Init.
+  [[nodiscard]] bool has_ranks_after_the_end() const;
 
  private:
   struct Connection {

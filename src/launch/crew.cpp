@@ -339,7 +339,7 @@ void Crew::look(Time now) {
   }
 }
 
-// Often at first, to see the static MPI of a program that runs only for a moment.
+// Often at first, to see a static MPI that runs only for a moment behind a static wrapper.
 Time Crew::next_look() const {
   return present_->looked +
          std::clamp((present_->looked - present_->started) / 2, kFirstLook, kLookInterval);

@@ -3,11 +3,20 @@
 #include <sys/signalfd.h>
 
 #include "base/duration.hpp"
+#include "launch/connection.hpp"
 #include "launch/poller.hpp"
 #include "launch/process.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::launch {
+namespace {
+
+// A wrapper may pass on the signal that a scheduler has sent to us both.
+constexpr Duration kEchoTime = std::chrono::milliseconds(500);
+constexpr std::string_view kStays =
+    "pset: the job has ended, and this launcher waits for its status; signal it again to stop it\n";
+
+}  // namespace
 
 Result<int> await_exit_status(const Plan& plan, SupervisorLink& link, Quit quit,
                               std::optional<int> ended_with, const Descriptor& signals) {
@@ -20,6 +29,8 @@ Result<int> await_exit_status(const Plan& plan, SupervisorLink& link, Quit quit,
   const int own = link.loss() ? link.loss()->status : quit.status;
   if (!for_the_end) return quit.orderly || quit.status == 0 ? own : quit.status;
 
+  // The job is over, so a request to leave changes nothing, and must not hide its status.
+  Time heeds_from = kNever;
   for (; !link.notice().concluded; link.serve(current_time())) {
     if (link.out_of_touch_for() >= plan.patience) {
       return fail(
@@ -30,7 +41,11 @@ Result<int> await_exit_status(const Plan& plan, SupervisorLink& link, Quit quit,
     }
     for (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) > 0;) {
       const auto signal = static_cast<int>(info.ssi_signo);
-      if (signal == SIGINT || signal == SIGTERM || signal == SIGHUP) return status_for(signal);
+      if (signal != SIGINT && signal != SIGTERM && signal != SIGHUP) continue;
+      if (current_time() >= heeds_from) return status_for(signal);
+      if (heeds_from != kNever) continue;
+      heeds_from = current_time() + kEchoTime;
+      write_all(STDERR_FILENO, kStays);
     }
     Poller poller;
     poller.add(signals.get(), [] {});

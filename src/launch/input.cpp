@@ -8,6 +8,7 @@
 
 #include "launch/quiet_thread.hpp"
 #include "local/admin.hpp"
+#include "wire/stream.hpp"
 
 namespace pset::launch {
 namespace {
@@ -21,6 +22,10 @@ constexpr Duration kCallLimit = 1s;
 // For a stream to bring what an earlier world was given. One that stays open and silent, as under
 // ssh, would otherwise leave rank 0 waiting for ever.
 constexpr Duration kCatchUpLimit = 60s;
+// Between the marks of a stream that trickles, each of which takes a round of the log.
+constexpr Duration kMarkInterval = 1s;
+// Says that a rank 0 has read on beyond the recording, so that no later one can be given the same.
+constexpr InputMark kUnkept{.size = UINT64_MAX, .partial = true};
 
 int unread_in(int stream) {
   int count = 0;
@@ -30,6 +35,13 @@ int unread_in(int stream) {
 
 std::string describe(const InputMark& mark) {
   return mark.terminal ? "a terminal" : fmt::format("{} bytes", mark.size);
+}
+
+std::string differs(const InputSource& source, const InputMark& earlier) {
+  return fmt::format(
+      "rank 0 reads its input, but this launcher's ({}) is not the one that an earlier world had "
+      "({}); give every launcher the same input",
+      describe({.size = source.size(), .terminal = source.is_terminal()}), describe(earlier));
 }
 
 std::string too_long() {
@@ -83,10 +95,15 @@ std::optional<std::string> Input::take_failure() {
 void Input::run() {
   direct_ = source_.reopen();
   if (!direct_) hand_over(outlet_);
-  if (!agree_with_log() || !log_mark()) return;
-  if (direct_) return hand_over(direct_);
-  // Only a whole input is followed by its end.
-  if (feed_recorded() && feed_rest()) inlet_ = {};
+  if (!agree_with_log()) return;
+  if (!direct_) {
+    // Only a whole input is followed by its end.
+    if (feed_recorded() && feed_rest()) inlet_ = {};
+    return;
+  }
+  // Most jobs have /dev/null, and their start need not wait for the log.
+  if (source_.size() == 0 && !source_.is_terminal()) hand_over(direct_);
+  if (log_all()) hand_over(direct_);
 }
 
 bool Input::agree_with_log() {
@@ -97,65 +114,86 @@ bool Input::agree_with_log() {
   logged_ = status->input;
   if (!logged_) return true;
   const InputMark earlier = *logged_;
+  if (earlier.size == kUnkept.size) return refuse(too_long());
   for (Duration waited{};
        waited < kCatchUpLimit && source_.may_grow() && source_.size() < earlier.size;
        waited += 10 * kShortestPause) {
     if (!pause(10 * kShortestPause)) return false;
   }
-  if (source_.matches(earlier)) return true;
-  refuse(fmt::format(
-      "rank 0 reads its input, but this launcher's ({}) is not the one that an earlier world had "
-      "({}); give every launcher the same input",
-      describe(source_.mark()), describe(earlier)));
-  return false;
+  const uint64_t size = source_.size();
+  if (source_.is_terminal() != earlier.terminal || size < earlier.size ||
+      (size > earlier.size && !earlier.partial)) {
+    return refuse(differs(source_, earlier));
+  }
+  const std::optional<InputMark> own = mark(earlier.size);
+  return own && (own->digest == earlier.digest || refuse(differs(source_, earlier)));
 }
 
-// The first mark must be in the log before the rank reads. A stream's later marks only sharpen the
-// comparison, so they are tried once, whenever it has doubled and at its end.
-bool Input::log_mark() {
-  const bool complete = !source_.may_grow();
-  const uint64_t known = logged_ ? logged_->size : 0;
-  const bool due =
-      source_.is_terminal() ? !logged_ : source_.size() > (complete ? known : 2 * known);
-  if (!due || world_.version == Version()) return true;  // in place, no later rank gets the input
-  const InputMark mark = source_.mark();
+std::optional<InputMark> Input::mark(uint64_t size) const {
+  if (world_.version == Version()) return InputMark{.size = size, .partial = true};  // never logged
+  return source_.mark(size, [this] { return pause({}); });
+}
+
+bool Input::log_mark(const InputMark& mark) {
+  const auto is_it = [&](const std::optional<InputMark>& other) {
+    return other && other->fields() == mark.fields();
+  };
+  // In place, no later rank gets the input.
+  if (is_it(logged_) || world_.version == Version()) return true;
+  // An earlier rank 0 has had the end, and ours goes on.
+  if (logged_ && !logged_->partial) return refuse(differs(source_, *logged_));
   const admin::Submit request{GiveInput{world_, mark}};
   for (Result<admin::Status> done = admin::call(dir_, request, kCallLimit);
-       !done && !logged_ && done.error().status != PSET_ENDED;) {
+       !done && done.error().status != PSET_ENDED;) {
     if (!pause(kLongestPause)) return false;
     // On slow disks a request that timed out may have been committed since.
     done = admin::call(dir_, admin::GetStatus{}, kCallLimit);
-    if (!done || !done->input) done = admin::call(dir_, request, kCallLimit);
+    if (!done || !is_it(done->input)) done = admin::call(dir_, request, kCallLimit);
   }
   logged_ = mark;
+  logged_at_ = current_time();
   return true;
 }
 
-bool Input::feed_recorded() {
-  if (source_.is_rest_claimed()) {
-    refuse(too_long());
-    return false;
+bool Input::log_all() {
+  const std::optional<InputMark> all = mark(source_.size());
+  return all && log_mark(*all);
+}
+
+// Has the log cover so many bytes.
+bool Input::cover(uint64_t size) {
+  const uint64_t known = logged_ ? logged_->size : 0;
+  if (size <= known) return true;
+  while (source_.may_grow() && source_.size() < 2 * known &&
+         current_time() < logged_at_ + kMarkInterval) {
+    if (!pause(10 * kShortestPause)) return false;
   }
+  return log_all();
+}
+
+bool Input::feed_recorded() {
   Duration idle = kShortestPause;
   for (uint64_t offset = 0;;) {
     const bool complete = !source_.may_grow();  // asked before the read, which then misses nothing
     const Result<std::string> piece = source_.read(offset);
-    if (!piece) refuse(piece.error().message);
-    if (!piece || !log_mark() || !give(*piece)) return false;
+    if (!piece) return refuse(piece.error().message);
     offset += piece->size();
+    if (!cover(offset) || !give(*piece)) return false;
     idle = piece->empty() ? std::min(2 * idle, kLongestPause) : kShortestPause;
     if (piece->empty() && (complete || !pause(idle))) return complete;
   }
 }
 
 bool Input::feed_rest() {
-  if (source_.kind() != InputSource::Kind::kStream) return true;
-  for (bool claimed = false; await(STDIN_FILENO, POLLIN); claimed = true) {
+  if (source_.kind() != InputSource::Kind::kStream) return log_all();
+  if (!await(STDIN_FILENO, POLLIN)) return false;
+  if (unread_in(STDIN_FILENO) == 0) {
+    const std::optional<InputMark> all = mark(source_.size());
+    return all && log_mark({.size = all->size, .digest = all->digest, .partial = false});
+  }
+  if (!log_mark(kUnkept)) return false;
+  while (await(STDIN_FILENO, POLLIN)) {
     std::string piece(unread_in(STDIN_FILENO), '\0');
-    if (!claimed && (piece.empty() ? source_.is_rest_claimed() : !source_.claim_rest())) {
-      refuse(too_long());
-      return false;
-    }
     const ssize_t count = read(STDIN_FILENO, piece.data(), piece.size());
     if (count <= 0) return true;
     if (!give(std::string_view(piece).substr(0, count))) return false;
@@ -172,11 +210,12 @@ bool Input::give(std::string_view bytes) const {
 
 // Most programs never read their input, and those must run on. So the rank is offered one blank
 // and no end, and the job fails only if it takes that.
-void Input::refuse(std::string why) {
-  if (!await(inlet_.get(), POLLOUT)) return;
+bool Input::refuse(std::string why) {
+  if (!await(inlet_.get(), POLLOUT)) return false;
   const std::lock_guard lock(mutex_);
   if (give(" ")) refusal_ = std::move(why);
   hand_over(outlet_);
+  return false;
 }
 
 void Input::hand_over(const Descriptor& file) {

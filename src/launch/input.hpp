@@ -1,6 +1,6 @@
 // The standard input of one world's rank 0. Every world reads the same bytes, or else the job
-// fails: before a rank 0 is given any, the log takes their mark, and later worlds' launchers hold
-// their own input against it.
+// fails: a rank 0 is given no byte, and no end, until the log has a mark that covers it, and later
+// worlds' launchers hold their own input against that.
 #pragma once
 
 #include <atomic>
@@ -39,11 +39,14 @@ class Input {
   // These run on the thread. Those that return bool give false once there is no more to do.
   void run();
   [[nodiscard]] bool agree_with_log();
-  [[nodiscard]] bool log_mark();
+  [[nodiscard]] bool log_mark(const InputMark& mark);
+  [[nodiscard]] bool log_all();
+  [[nodiscard]] bool cover(uint64_t size);
+  [[nodiscard]] std::optional<InputMark> mark(uint64_t size) const;
   [[nodiscard]] bool feed_recorded();
   [[nodiscard]] bool feed_rest();
   [[nodiscard]] bool give(std::string_view bytes) const;
-  void refuse(std::string why);
+  [[nodiscard]] bool refuse(std::string why);
   void hand_over(const Descriptor& file);
   [[nodiscard]] bool pause(Duration length) const;
   [[nodiscard]] bool await(int descriptor, int16_t events) const;
@@ -57,6 +60,7 @@ class Input {
   Descriptor stop_;
   Descriptor bell_;
   std::optional<InputMark> logged_;
+  Time logged_at_;
   std::atomic<int> descriptor_ = -1;
   std::mutex mutex_;  // for refusal_
   std::optional<std::string> refusal_;

@@ -14,9 +14,12 @@ namespace {
 
 constexpr uint64_t kPieceBytes = 64 << 10;
 
-// The recording's seals hold its state, since every process sees them and they need no memory.
+// A file of up to this size counts as it was at the launcher's start, since a program may rewrite
+// its deck for its own restart. A longer one is read only where rank 0 runs.
+constexpr uint64_t kMaxDeckBytes = 1 << 20;
+
+// A seal says that the recording is complete, since every process sees it and it needs no memory.
 constexpr int kComplete = F_SEAL_GROW;
-constexpr int kRestClaimed = F_SEAL_SEAL;  // the kernel grants it only once
 
 bool has_seal(int file, int seal) { return (fcntl(file, F_GET_SEALS) & seal) != 0; }
 
@@ -64,33 +67,32 @@ Result<Descriptor> record_input() {
 
 InputSource::InputSource(const Descriptor& recording) : kind_(kind_of_input()) {
   if (kind_ == Kind::kStream) file_ = recording.get();
-  if (kind_ == Kind::kDevice) fixed_mark_.terminal = isatty(file_) != 0;
+  if (kind_ == Kind::kDevice) terminal_ = isatty(file_) != 0;
   if (kind_ != Kind::kFile) return;
   start_ = lseek(file_, 0, SEEK_CUR);
-  fixed_mark_ = mark_of_first(std::max<off_t>(status_of(file_).st_size - start_, 0));
+  file_size_ = std::max<off_t>(status_of(file_).st_size - start_, 0);
+  if (file_size_ <= kMaxDeckBytes) std::ignore = mark(file_size_, [] { return true; });
 }
 
 uint64_t InputSource::size() const {
-  return kind_ == Kind::kStream ? status_of(file_).st_size : fixed_mark_.size;
+  return kind_ == Kind::kStream ? status_of(file_).st_size : file_size_;
 }
 
-InputMark InputSource::mark() const {
-  return kind_ == Kind::kStream ? mark_of_first(size()) : fixed_mark_;
-}
-
-bool InputSource::matches(const InputMark& other) const {
-  const InputMark own = mark();
-  if (own.terminal || other.terminal) return own.terminal == other.terminal;
-  if (own.size == other.size) return own.digest == other.digest;
-  return own.size > other.size && other.partial && mark_of_first(other.size).digest == other.digest;
-}
-
-InputMark InputSource::mark_of_first(uint64_t size) const {
-  uint64_t digest = 0;
-  for (uint64_t offset = 0; offset < std::min(size, kMaxRecordedBytes); offset += kPieceBytes) {
+std::optional<InputMark> InputSource::mark(uint64_t size,
+                                           const std::function<bool()>& goes_on) const {
+  // Each piece's digest is the next one's seed, so one that ends inside a piece leads nowhere.
+  auto known = std::prev(digests_.upper_bound(size));
+  while (known->first != size && known->first % kPieceBytes != 0)
+    known = std::prev(digests_.erase(known));
+  uint64_t digest = known->second;
+  for (uint64_t offset = known->first; offset < size; offset += kPieceBytes) {
+    const bool gives_up = !goes_on();
+    if (gives_up || size - offset < kPieceBytes) digests_[offset] = digest;
+    if (gives_up) return std::nullopt;
     digest = hash_bytes(read(offset).value_or("").substr(0, size - offset), digest);
   }
-  return {.size = size, .digest = digest, .partial = kind_ == Kind::kStream};
+  digests_[size] = digest;
+  return InputMark{size, digest, kind_ == Kind::kStream, terminal_};
 }
 
 Descriptor InputSource::reopen() const {
@@ -112,11 +114,5 @@ Result<std::string> InputSource::read(uint64_t offset) const {
 }
 
 bool InputSource::may_grow() const { return kind_ == Kind::kStream && !has_seal(file_, kComplete); }
-
-bool InputSource::claim_rest() const { return fcntl(file_, F_ADD_SEALS, kRestClaimed) == 0; }
-
-bool InputSource::is_rest_claimed() const {
-  return kind_ == Kind::kStream && has_seal(file_, kRestClaimed);
-}
 
 }  // namespace pset::launch

@@ -2,6 +2,9 @@
 // A pipe or a socket is read eagerly, as mpiexec does, into a file in memory: the recording.
 #pragma once
 
+#include <functional>
+#include <map>
+
 #include "base/descriptor.hpp"
 #include "directory/request.hpp"
 
@@ -22,29 +25,25 @@ class InputSource {
   [[nodiscard]] Kind kind() const { return kind_; }
   // Of a stream, what has been recorded so far; of a file, what it held at the launcher's start.
   [[nodiscard]] uint64_t size() const;
-  // Of those bytes. It reads a stream's anew each time.
-  [[nodiscard]] InputMark mark() const;
-  [[nodiscard]] bool is_terminal() const { return fixed_mark_.terminal; }
-  // Whether it holds what another launcher's mark stands for.
-  [[nodiscard]] bool matches(const InputMark& other) const;
+  [[nodiscard]] bool is_terminal() const { return terminal_; }
+  // Of its first `size` bytes. Nothing if `goes_on`, which is asked between reads, says no.
+  [[nodiscard]] std::optional<InputMark> mark(uint64_t size,
+                                              const std::function<bool()>& goes_on) const;
 
   // A descriptor that a rank can read by itself. None for a stream, or a file that we can't open.
   [[nodiscard]] Descriptor reopen() const;
   // Some bytes of a file or the recording; none at its present end.
   [[nodiscard]] Result<std::string> read(uint64_t offset) const;
   [[nodiscard]] bool may_grow() const;
-  // What follows a full recording can be read only once, from the stream itself. True for the first
-  // caller among all launchers that share it.
-  [[nodiscard]] bool claim_rest() const;
-  [[nodiscard]] bool is_rest_claimed() const;
 
  private:
-  [[nodiscard]] InputMark mark_of_first(uint64_t size) const;
-
   Kind kind_ = Kind::kDevice;
   int file_ = STDIN_FILENO;
   off_t start_ = 0;
-  InputMark fixed_mark_;  // unless it is a stream
+  uint64_t file_size_ = 0;
+  bool terminal_ = false;
+  // By the number of bytes, so that none is read twice. Only one world's thread uses it at a time.
+  mutable std::map<uint64_t, uint64_t> digests_{{0, 0}};
 };
 
 }  // namespace pset::launch

@@ -1,6 +1,6 @@
 #include "launch/lease_guard.hpp"
 
-#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -84,21 +84,6 @@ void LeaseGuard::tend(pid_t warden) {
 void LeaseGuard::wake_at(Time time) {
   const itimerspec setting{to_timespec(kSweepInterval), to_timespec(time.time_since_epoch())};
   timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr);
-}
-
-Result<GroupTie> GroupTie::open() {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
-  GroupTie tie;
-  tie.ends_ = {Descriptor(ends[0]), Descriptor(ends[1])};
-  return tie;
-}
-
-bool GroupTie::aim(f_owner_ex victim) const {
-  return std::ranges::all_of(ends_, [&](const Descriptor& end) {
-    return fcntl(end.get(), F_SETOWN_EX, &victim) == 0 &&
-           fcntl(end.get(), F_SETSIG, SIGKILL) == 0 && fcntl(end.get(), F_SETFL, O_ASYNC) == 0;
-  });
 }
 
 }  // namespace pset::launch

@@ -1,12 +1,8 @@
 // Lets a world's processes run only under the node's lease, whatever becomes of the launcher.
 #pragma once
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <sys/types.h>
 
-#include <array>
 #include <ctime>
 #include <memory>
 
@@ -60,23 +56,6 @@ class LeaseGuard {
   pid_t launcher_;
   timer_t timer_{};
   bool stopped_ = false;
-};
-
-// While it lives, so does a process group. The kernel kills the group when this is destroyed or its
-// process dies, so a program behind a wrapper goes even if all of pset is killed at once.
-class GroupTie {
- public:
-  // A child calls bind() before it runs the program.
-  [[nodiscard]] static Result<GroupTie> open();
-  // The caller must lead its group. False on failure, with errno set.
-  [[nodiscard]] bool bind() const { return aim({F_OWNER_PGRP, getpid()}); }
-  // Ties one process instead, which may have left its rank's group. False if it has gone.
-  [[nodiscard]] bool bind_process(pid_t pid) const { return aim({F_OWNER_PID, pid}); }
-
- private:
-  [[nodiscard]] bool aim(f_owner_ex victim) const;
-
-  std::array<Descriptor, 2> ends_;  // of a pipe; whichever closes first signals through the other
 };
 
 }  // namespace pset::launch

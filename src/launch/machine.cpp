@@ -212,7 +212,7 @@ void Machine::on(Signalled signalled) {
   } else if (signalled.signal == SIGTSTP) {
     if (phase_ == Phase::kRunning) stop_ranks();
   } else if (!exit_status_ || std::exchange(finishing_, false)) {
-    asked_ = true;
+    asked_ = !job_over_;  // after the end, ranks that are cut short fail the job
     leave(status_for(signalled.signal), signalled.signal);
   } else if (signalled.signal == SIGINT && has_ranks()) {
     kill_ranks();

@@ -50,6 +50,7 @@ ProcessState state_in(const std::string& file) {
           .dying = (flags & kExiting) != 0 || (pending >> (SIGKILL - 1) & 1) != 0,
           .dead = state == 'Z',
           .forked = (flags & kForkedOnly) != 0,
+          .parent = static_cast<pid_t>(field(4)),
           .session = static_cast<pid_t>(field(6)),
           .caught = static_cast<uint32_t>(field(34)),
           .blocked = static_cast<uint32_t>(field(32)),

@@ -14,6 +14,7 @@ struct ProcessState {
   bool dying = false;    // or dead
   bool dead = false;     // reaped or not
   bool forked = false;   // it has run no program of its own yet
+  pid_t parent = 0;
   pid_t session = 0;
   uint32_t caught = 0;   // of signals 1 to 31; the lowest bit is 1's
   uint32_t blocked = 0;  // likewise, by its first thread

@@ -14,17 +14,21 @@ bool has_failed(const std::optional<RankProgram::Death>& death) {
 void RankProgram::hear(pid_t sender, const Report& report, Time now) {
   if (report.kind == Report::Kind::kLinkedToMpi && !called_) {
     living_[sender] = {};
+    loading_.erase(sender);
+  } else if (report.kind == Report::Kind::kLoadsMpi && !called_) {
+    loading_.insert(report.child != 0 ? report.child : sender);
   } else if (report.kind == Report::Kind::kCallsInit) {
     // A wrapper may run one MPI program after another, but the second hides no failure.
     if (called_) look(now);
     if (called_ && (runs() || has_failed(death_))) return;
     called_ = true;
     living_ = {{sender, {}}};
-    if (auto tie = GroupTie::open(); tie && tie->bind_process(sender)) tie_ = *std::move(tie);
+    loading_.clear();
   } else if (report.kind == Report::Kind::kExits && living_.contains(sender)) {
     living_[sender].foretold = {Exit::from_wait(sender, report.value), now};
   } else if (report.kind == Report::Kind::kExecs && !called_) {
     living_.erase(sender);
+    loading_.erase(sender);
   } else if (report.kind == Report::Kind::kReaped) {
     const Exit exit = Exit::from_wait(report.child, report.value);
     if (exit.killed) fatal_.insert(exit.status);
@@ -36,10 +40,13 @@ void RankProgram::hear(pid_t sender, const Report& report, Time now) {
         process.foretold = {Exit::from_wait(pid, report.value), now};
       }
     }
+    const auto gone = std::ranges::find_if(loading_, [](pid_t pid) { return state_of(pid).dead; });
+    if (gone != loading_.end()) note_reaped(Exit::from_wait(*gone, report.value), now);
   }
 }
 
 void RankProgram::note_reaped(const Exit& exit, Time now) {
+  if (loading_.erase(exit.pid) > 0) death_ = {exit, now};
   if (living_.contains(exit.pid)) note_death(exit.pid, exit, now);
 }
 

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "launch/lease_guard.hpp"
 #include "launch/process.hpp"
 
 namespace pset::launch {
@@ -47,10 +46,10 @@ class RankProgram {
   void note_death(pid_t pid, const std::optional<Exit>& exit, Time now);
 
   std::map<pid_t, Process> living_;
+  std::set<pid_t> loading_;     // an MPI executable, which may never get as far as to report
   std::optional<Death> death_;  // the last of theirs
   std::set<int> fatal_;         // the statuses of all the rank's processes that signals have killed
   bool called_ = false;
-  std::optional<GroupTie> tie_;  // a wrapper such as timeout takes it out of the rank's group
 };
 
 }  // namespace pset::launch

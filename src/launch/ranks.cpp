@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/overloaded.hpp"
+#include "launch/preload/executable.hpp"
 #include "launch/proc_files.hpp"
 #include "wire/stream.hpp"
 
@@ -261,6 +262,8 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report) {
   }
   if (introduces && !rank.program.has_called_init()) rank.is_over = false;
   if (report.kind == Report::Kind::kWrongSize) rank.wrong_size = true;
+  if (report.kind == Report::Kind::kLoadsMpi && report.value == static_cast<int>(Linkage::kStatic))
+    rank.has_static_mpi = true;
   rank.program.hear(sender, report, current_time());
   rank.warnings.hear(sender, report);
 }
@@ -269,6 +272,7 @@ void Ranks::note_start(const RankStarted& started) {
   starting_ = false;
   Rank& rank = ranks_[started_ - 1];
   rank.pid = rank.group = started.pid;
+  if (started.has_static_mpi) rank.has_static_mpi = true;
   for (const int missed : std::exchange(missed_, {})) {
     if (rank.pid != 0) kill(-rank.pid, missed);
   }

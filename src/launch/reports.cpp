@@ -8,11 +8,21 @@ namespace pset::launch {
 
 Result<Reports> Reports::open() {
   std::random_device random;
+  std::string name = fmt::format("pset-{:08x}{:08x}", random(), random());
+  return open_at(report_address(name.c_str())).map([&](Reports reports) {
+    reports.name_ = std::move(name);
+    return reports;
+  });
+}
+
+Result<Reports> Reports::open_for_warden(const std::string& setting) {
+  return open_at(wardens_address(report_address(&setting[setting.rfind(':') + 1])));
+}
+
+Result<Reports> Reports::open_at(const sockaddr_un& address) {
   Reports reports;
-  reports.name_ = fmt::format("pset-{:08x}{:08x}", random(), random());
   reports.socket_ = Descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   name_senders(reports.descriptor());
-  const sockaddr_un address = report_address(reports.name_.c_str());
   if (bind(reports.descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address) !=
       0) {
     return fail_errno("make a socket for the ranks' reports");

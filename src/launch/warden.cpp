@@ -6,7 +6,10 @@
 #include <sys/wait.h>
 
 #include "fence/labelled_file.hpp"
+#include "launch/group_ties.hpp"
+#include "launch/preload/executable.hpp"
 #include "launch/proc_files.hpp"
+#include "launch/reports.hpp"
 #include "launch/scratch.hpp"
 #include "wire/stream.hpp"
 
@@ -16,8 +19,10 @@ namespace {
 constexpr std::string_view kFlag = "--warden";
 constexpr int kPermitFile = 3;
 constexpr Duration kKillInterval = std::chrono::milliseconds(20);
+// For the groups of processes that lack the preloaded library.
+constexpr Duration kTieInterval = std::chrono::seconds(1);
 
-// An order is a labelled for each descriptor, labelled with its number, and then one with this.
+// An order is a file for each descriptor, labelled with its number, and then one with this.
 constexpr uint32_t kOrderLabel = UINT32_MAX;
 struct Order {
   std::vector<std::string> arguments;
@@ -107,20 +112,31 @@ class Warden {
       Poller poller;
       poller.add(signals_.get(), [] {});
       poller.add(STDIN_FILENO, [this] { take_parcel(); });
-      poller.run(std::chrono::hours(1));
+      if (reports_) poller.add(reports_->descriptor(), [] {});
+      poller.run(kTieInterval);
       take_signals(signals_);
+      tie_groups();
       reap(note);
     }
     kill_all_below(signals_, note);
   }
 
  private:
+  void tie_groups() {
+    if (!reports_) return;
+    for (const auto& [leader, report] : reports_->take()) ties_.tie_group_of(leader);
+    if (current_time() < sweep_at_) return;
+    ties_.sweep();
+    sweep_at_ = current_time() + kTieInterval;
+  }
+
   void take_parcel() {
     Result<std::optional<fence::LabelledFile>> labelled =
         fence::receive_labelled_file(STDIN_FILENO);
     dismissed_ = !labelled;
     if (!labelled || !*labelled) return;
     if ((*labelled)->label == kReleaseLabel) {
+      ties_.untie_all();
       signal_descendants(getpid(), SIGCONT);
       std::_Exit(0);
     }
@@ -128,27 +144,37 @@ class Warden {
       files_[static_cast<int>((*labelled)->label)] = std::move((*labelled)->file);
       return;
     }
-    const Result<pid_t> pid =
+    const Result<RankStarted> started =
         fence::unwrap(**labelled).and_then(decode<Order>).and_then([&](const Order& order) {
           return start(order);
         });
     files_.clear();
-    tell(pid ? RankStarted{*pid} : RankStarted{.error = pid.error().message});
+    tell(started ? *started : RankStarted{.error = started.error().message});
   }
 
-  [[nodiscard]] Result<pid_t> start(const Order& order) {
+  [[nodiscard]] Result<RankStarted> start(const Order& order) {
     Command command{.arguments = order.arguments,
                     .descriptors = {{0, -1}, {1, -1}, {2, -1}},
                     .shares_session = true};
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
-    return GroupTie::open().and_then([&](GroupTie&& made) {
+    if (!reports_) {
+      Result<Reports> opened = Reports::open_for_warden(command.variables[kLauncherVariable]);
+      if (!opened) return tl::unexpected(opened.error());
+      reports_ = *std::move(opened);
+    }
+    return GroupTie::open().and_then([&](GroupTie&& tie) {
       // The child looks at the permit itself. If it holds then, the guard will find the child.
-      command.before_exec = [this, &tie = ties_.emplace_back(std::move(made))] {
+      command.before_exec = [&] {
         permit_.await();
-        return tie.bind();
+        return tie.bind(getpid());
       };
-      return spawn(command);
+      return spawn(command).map([&](pid_t pid) {
+        ties_.keep(pid, std::move(tie));
+        const auto [known, is_new] = linkages_.try_emplace(order.arguments[0]);
+        if (is_new) known->second = mpi_in_command(known->first.c_str());
+        return RankStarted{pid, known->second == Linkage::kStatic};
+      });
     });
   }
 
@@ -156,7 +182,10 @@ class Warden {
   const Permit& permit_;
   Descriptor signals_ = open_signals();
   std::map<int, Descriptor> files_;  // of the next order
-  std::vector<GroupTie> ties_;
+  std::optional<Reports> reports_;   // from the first order on
+  std::map<std::string, Linkage> linkages_;
+  GroupTies ties_;
+  Time sweep_at_;
   bool dismissed_ = false;
 };
 

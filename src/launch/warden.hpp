@@ -22,8 +22,9 @@ namespace pset::launch {
 // The answer to each order to start a rank.
 struct RankStarted {
   int32_t pid = 0;  // 0 if it could not be
+  bool has_static_mpi = false;
   std::string error;
-  PSET_FIELDS(pid, error)
+  PSET_FIELDS(pid, has_static_mpi, error)
 };
 
 // Of a rank's first process or of an orphan, before it is reaped.

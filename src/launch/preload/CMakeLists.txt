@@ -1,5 +1,5 @@
-add_library(pset-preload MODULE children.cpp connections.cpp finalize.cpp launcher.cpp program.cpp
-            signals.cpp)
+add_library(pset-preload MODULE children.cpp connections.cpp finalize.cpp groups.cpp launcher.cpp
+            program.cpp signals.cpp)
 # For tasks, whose MPI may belong to another process manager, and so must be left alone.
 add_library(pset-exits MODULE children.cpp launcher.cpp)
 target_compile_definitions(pset-preload PRIVATE PSET_TELLS_SUCCESS=false)

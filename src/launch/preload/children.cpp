@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "callers.hpp"
+#include "executable.hpp"
 #include "launcher.hpp"
 
 namespace pset::mend {
@@ -30,8 +31,8 @@ const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_wait
 bool is_told(int status) { return PSET_TELLS_SUCCESS || status != 0; }
 
 // The C library reaps these children itself, and does not give their ids.
-int tell_if_killed(int status) {
-  if (status != -1 && WIFSIGNALED(status)) tell(Report::Kind::kReapedUnnamed, status);
+int tell_of_unnamed(int status) {
+  if (status != -1 && is_told(status)) tell(Report::Kind::kReapedUnnamed, status);
   return status;
 }
 
@@ -51,10 +52,10 @@ int with_this_library(char* const* settings, Start start) {
     has_launcher = has_launcher || sets(settings[count], launch::kLauncherVariable);
   }
   // To unset LD_PRELOAD alone is how a user does without us.
-  if (kOurFile == nullptr || launcher().setting[0] == '\0' ||
-      (has_launcher && (*others == '\0' || std::strstr(others, kOurFile) != nullptr))) {
-    return start(settings);
-  }
+  if (kOurFile == nullptr || launcher().setting[0] == '\0' || (has_launcher && *others == '\0'))
+    return start(settings, false);
+  const bool in_world = launcher().world_size != 0;
+  if (has_launcher && std::strstr(others, kOurFile) != nullptr) return start(settings, in_world);
   auto* preload = static_cast<char*>(
       alloca(kPreload.size() + std::strlen(others) + std::strlen(kOurFile) + sizeof "=:"));
   ::stpcpy(::stpcpy(::stpcpy(::stpcpy(preload, "LD_PRELOAD="), others), ":"), kOurFile);
@@ -64,7 +65,34 @@ int with_this_library(char* const* settings, Start start) {
   *end++ = preload;
   if (!has_launcher) *end++ = const_cast<char*>(launcher().setting.data());
   *end = nullptr;
-  return start(mended);
+  return start(mended, in_world);
+}
+
+// A program that the loader gives up on says nothing, and its wrapper may drop the status.
+void tell_of_load(launch::Linkage linkage, pid_t child = 0) {
+  if (linkage != launch::Linkage::kNone)
+    tell(Report::Kind::kLoadsMpi, static_cast<int>(linkage), child);
+}
+
+using Examine = launch::Linkage (*)(const char*);
+
+int exec(decltype(&::execve) next, Examine examine, const char* file, char* const* words,
+         char* const* settings) {
+  retract_reports();
+  return with_this_library(settings, [&](auto* all, bool in_world) {
+    if (in_world) tell_of_load(examine(file));
+    return next(file, words, all);
+  });
+}
+
+template <typename... Rest>
+int spawn(decltype(&::posix_spawn) next, Examine examine, char* const* settings, pid_t* child,
+          const char* file, Rest... rest) {
+  return with_this_library(settings, [&](auto* all, bool in_world) {
+    const int error = next(child, file, rest..., all);
+    if (in_world && error == 0 && child != nullptr) tell_of_load(examine(file), *child);
+    return error;
+  });
 }
 
 }  // namespace
@@ -101,18 +129,16 @@ PSET_EXPORTED int waitid(idtype_t type, id_t which, siginfo_t* info, int options
   return result;
 }
 
-PSET_EXPORTED int system(const char* command) { return tell_if_killed(next_system()(command)); }
+PSET_EXPORTED int system(const char* command) { return tell_of_unnamed(next_system()(command)); }
 
-PSET_EXPORTED int pclose(FILE* stream) { return tell_if_killed(next_pclose()(stream)); }
+PSET_EXPORTED int pclose(FILE* stream) { return tell_of_unnamed(next_pclose()(stream)); }
 
 PSET_EXPORTED int execve(const char* file, char* const* words, char* const* settings) noexcept {
-  retract_reports();
-  return with_this_library(settings, [&](auto* all) { return next_execve()(file, words, all); });
+  return exec(next_execve(), launch::mpi_in_file, file, words, settings);
 }
 
 PSET_EXPORTED int execvpe(const char* file, char* const* words, char* const* settings) noexcept {
-  retract_reports();
-  return with_this_library(settings, [&](auto* all) { return next_execvpe()(file, words, all); });
+  return exec(next_execvpe(), launch::mpi_in_command, file, words, settings);
 }
 
 PSET_EXPORTED int execv(const char* file, char* const* words) noexcept {
@@ -127,18 +153,16 @@ PSET_EXPORTED int posix_spawn(pid_t* child, const char* file,
                               const posix_spawn_file_actions_t* acts,
                               const posix_spawnattr_t* options, char* const* words,
                               char* const* settings) {
-  return with_this_library(settings, [&](auto* all) {
-    return next_posix_spawn()(child, file, acts, options, words, all);
-  });
+  return spawn(next_posix_spawn(), launch::mpi_in_file, settings, child, file, acts, options,
+               words);
 }
 
 PSET_EXPORTED int posix_spawnp(pid_t* child, const char* file,
                                const posix_spawn_file_actions_t* acts,
                                const posix_spawnattr_t* options, char* const* words,
                                char* const* settings) {
-  return with_this_library(settings, [&](auto* all) {
-    return next_posix_spawnp()(child, file, acts, options, words, all);
-  });
+  return spawn(next_posix_spawnp(), launch::mpi_in_command, settings, child, file, acts, options,
+               words);
 }
 
 }  // namespace pset::mend

@@ -2,7 +2,6 @@
 // has made a world of the wrong size before it can write that world's results.
 #include <link.h>
 #include <pthread.h>
-#include <strings.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,6 +9,7 @@
 #include <span>
 #include <utility>
 
+#include "executable.hpp"
 #include "launcher.hpp"
 #include "mpi_symbols.hpp"
 #include "static_mpi.hpp"
@@ -33,10 +33,7 @@ bool has_mpi_calls() {
   }
   if (table < program.l_addr) table += program.l_addr;       // some architectures don't relocate it
   const auto* names = reinterpret_cast<const char*>(table);  // NOLINT(performance-no-int-to-ptr)
-  for (const char* name = names; name < names + size; name += std::strlen(name) + 1) {
-    if (::strncasecmp(name, "mpi_", 4) == 0) return true;
-  }
-  return false;
+  return launch::names_mpi_call({names, size});
 }
 
 // We never see a static MPI's MPI_Init, but without a manager's variables it can only run alone.
@@ -85,7 +82,11 @@ void note_exit(int status) {
     greet();
     if (tell(Report::Kind::kWrongSize)) ::_exit(1);
   }
-  if (!has_mpi_calls() || ::dlsym(RTLD_DEFAULT, "PMPI_Comm_size") == nullptr) return;
+  if (!has_mpi_calls()) return;
+  if (::dlsym(RTLD_DEFAULT, "PMPI_Comm_size") == nullptr) {
+    tell(Report::Kind::kExecs);  // its parent has taken a serial stand-in for MPI
+    return;
+  }
   announce();
   ::pthread_atfork(nullptr, nullptr, announce);  // it may detach, and leave MPI_Init to its child
 }

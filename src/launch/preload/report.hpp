@@ -28,11 +28,13 @@ struct Report {
     kWrongSize,       // MPI_Init gave it another world than ours, so it exits
     kExits,           // `value` is a status as wait() gives it
     kReaped,          // likewise, of `child`; not sent for 0
+    kLoadsMpi,        // `child`, or else the sender, runs a file with MPI; `value` is a Linkage
+    kLeadsGroup,      // it has made a process group; this one goes to the warden
     kOwnHandler,      // `value` is a warning
     kLibraryHandler,  // likewise
     kAwaitsSignal,    // likewise; it takes that without a handler, as by sigwait()
     kExecs,           // so what it has said of itself no longer holds
-    kReapedUnnamed,   // `value` is the status of a killed child whose id it does not know
+    kReapedUnnamed,   // `value` is the status of a child whose id it does not know
     kStarted          // only to a task's supervisor; `value` is the sender's parent
   };
 
@@ -46,6 +48,12 @@ struct Report {
 [[nodiscard]] inline sockaddr_un report_address(const char* socket) {
   sockaddr_un address{.sun_family = AF_UNIX};
   std::memcpy(&address.sun_path[1], socket, strnlen(socket, sizeof address.sun_path - 1));
+  return address;
+}
+
+// The warden's socket, beside the launcher's.
+[[nodiscard]] inline sockaddr_un wardens_address(sockaddr_un address) {
+  address.sun_path[sizeof address.sun_path - 1] = 'w';
   return address;
 }
 

@@ -109,3 +109,11 @@ def test_pset_down_waits_until_ranks_are_through_mpi_finalize(make_cluster, prob
     site.finish_saving(after_s=9)  # without ranks it kills the daemons after 7 s
     assert statuses(down, *site.daemons) == {0}
     assert "waiting for the launchers' ranks" in down.stderr.read()
+
+
+@pytest.mark.parametrize("model", ["mpich"], indirect=True)
+def test_ranks_may_begin_mpi_in_their_grace_after_a_failed_end(make_cluster, model):
+    site = Site(make_cluster(), 2, 2, f"{model} say=rank await=stop init finalize say=saved")
+    site.cluster.json("end", "--status", 3)
+    site.finish_saving()
+    assert statuses(*site.launchers) == {3} and statuses(*site.daemons) == {0}

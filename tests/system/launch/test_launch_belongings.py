@@ -102,6 +102,26 @@ def test_a_killed_warden_leaves_no_orphan_of_another_session(make_cluster, victi
     assert not is_running(pid_in(cluster.folder / "orphan"))
 
 
+@pytest.mark.parametrize("wrapper, wait_s", [
+    ("timeout 30", 0), ("setsid", 0), ("""setsid sh -c '"$@" &' sh""", 0),
+    ("env -u LD_PRELOAD setsid", 2)], ids=["timeout", "setsid", "daemon", "without-the-library"])
+def test_a_kill_of_all_of_pset_takes_a_helper_with_a_group_of_its_own(make_cluster, wrapper,
+                                                                      wait_s):
+    cluster = make_cluster().up(1, ONE_RANK)
+    launcher = launch(cluster, f"""echo $PPID >warden
+        {wrapper} sh -c 'trap "" HUP; sleep {wait_s}; echo $$ >helper; exec sleep 30' &
+        exec sleep 600""")
+    helper, warden = pid_in(cluster.folder / "helper"), pid_in(cluster.folder / "warden")
+    eventually(lambda: stat_fields(warden)[0] == "S")
+    ours = [launcher.pid, int(stat_fields(warden)[1]), warden]
+    for pid in ours:  # so that none can clear up after another
+        os.kill(pid, signal.SIGSTOP)
+        eventually(lambda pid=pid: is_stopped(pid))
+    for pid in reversed(ours):
+        os.kill(pid, signal.SIGKILL)
+    eventually(lambda: not is_running(helper), 10)
+
+
 def test_a_frozen_launchers_ranks_are_stopped(make_cluster):
     cluster = make_cluster().up(1, ONE_RANK)
     launcher = launch(cluster, "echo $$ >rank; exec sleep 600")

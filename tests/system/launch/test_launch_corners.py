@@ -6,7 +6,7 @@ import sys
 
 import pytest
 from harness import BIN, PATIENCE_S
-from test_launch_program import WHOLE, only, start, static_model  # noqa: F401
+from test_launch_program import SOURCE, WHOLE, each_wrapper, only, start, static_model  # noqa: F401
 
 ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
 
@@ -16,6 +16,44 @@ def test_a_static_program_that_ignores_the_launcher_writes_nothing(
         start, static_model):  # noqa: F811
     world = start(f"unset ${{!PMI_@}}; {static_model} init say=result sleep=1 finalize")
     assert world.status() == 1 and "result" not in world.output.read_text()
+
+
+@pytest.mark.parametrize("direct", [False, True], ids=["wrapped", "direct"])
+def test_a_static_mpi_that_never_calls_fails_the_job_however_briefly_it_runs(start_world, tmp_path,
+                                                                             direct):
+    program = tmp_path / "model"
+    subprocess.run(["cc", "-static", "-xc", "-", "-o", program], text=True, check=True, input=(
+        'const char as_in_mpich[] = "Attempting to use an MPI routine"; int main() {}'))
+    world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0-1"\n',
+                        program=[program] if direct else None, script=f"sleep 0.3; {program}; :")
+    assert world.status() == 1 and "world of size 1" in world.errors.read_text()
+
+
+@pytest.fixture(scope="module")
+def unloadable_model(compile_mpi):
+    program = compile_mpi("mpich", SOURCE.read_text())
+    program.write_bytes(program.read_bytes().replace(b"libmpich.so", b"libmpiXX.so"))
+    return program
+
+
+@each_wrapper
+def test_a_model_that_cannot_be_loaded_fails_the_job_whatever_its_wrapper_returns(
+        start, unloadable_model, wrapper):  # noqa: F811
+    assert start(wrapper.format(unloadable_model)).status() == 127
+
+
+def test_a_model_that_cannot_be_loaded_is_found_on_the_path(start, unloadable_model):  # noqa: F811
+    world = start(f"PATH=$PATH:{unloadable_model.parent} env {unloadable_model.name}; echo done")
+    assert world.status() == 127
+
+
+@pytest.mark.xfail(reason="nothing tells it from the next test's script")
+def test_a_missing_model_fails_the_job_whatever_its_wrapper_returns(start):  # noqa: F811
+    assert start("./model; echo done").status() == 127
+
+
+def test_a_script_without_mpi_may_try_a_tool_that_is_missing(start):  # noqa: F811
+    assert start("no-such-tool; ./nor-this; echo done").status() == 0
 
 
 def test_a_static_tool_may_run_alone_without_the_library(start, static_model):  # noqa: F811

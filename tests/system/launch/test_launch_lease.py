@@ -1,5 +1,6 @@
 """No rank of an old world runs beside a later one, whatever becomes of pset's own processes."""
 
+import contextlib
 import fcntl
 import os
 import signal
@@ -94,11 +95,19 @@ def write_anew(program):
 
 
 def children(pid):
-    with open(f"/proc/{pid}/task/{pid}/children") as file:
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/task/{pid}/children") as file:
         return file.read().split()
+    return []
 
 
-@pytest.mark.xfail(reason="now and then ranks of that world run; perhaps other nodes' late ones")
+def waits_for_a_file(launcher):
+    """Whether a rank of that launcher is inside exec, waiting for somebody's lease on its file."""
+    with open("/proc/locks") as locks:
+        waiting = [line.split()[5] for line in locks if "BREAKER" in line]
+    return any(rank in waiting for backstop in children(launcher) for warden in children(backstop)
+               for rank in children(warden))
+
+
 def test_a_rank_whose_start_outlasts_the_lease_never_runs(start_world, tmp_path):
     program = tmp_path / "slow"
     write_anew(program)
@@ -110,9 +119,9 @@ def test_a_rank_whose_start_outlasts_the_lease_never_runs(start_world, tmp_path)
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGWINCH)
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         os.kill(victim, signal.SIGKILL)
-        eventually(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
-        eventually(lambda: any(children(warden) for backstop in children(pids["launcher"])
-                               for warden in children(backstop)))
+        # A sound node that came to the new file instead would be right to run its ranks.
+        for node in range(3):
+            eventually(lambda node=node: waits_for_a_file(world.launcher_pid(node)))
         os.kill(pids["launcher"], signal.SIGSTOP)
         write_anew(program)
         declare_dead(world)

@@ -303,16 +303,41 @@ def test_worlds_do_not_overlap_if_a_node_stalls_as_it_is_cut_off(start_world, re
     check_next_world_finds_it_stopped(world, old)
 
 
-@pytest.mark.parametrize("cut_s", [0.3, 5])
-def test_the_last_barrier_after_the_end_outlasts_a_cut(start_world, request, cut_s):
-    if ran_in_own_network(request, "nft list tables"):
-        return
-    world = start_world("--grace", "10m", program=["bash", "-c", """trap "" TERM
+def start_until_the_last_barrier(start_world, *flags):
+    """Rank 0 enters it once there is a file named go."""
+    world = start_world("--grace", "10m", *flags, program=["bash", "-c", """trap "" TERM
         ask() { echo "cmd=$*" >&$PMI_FD; read -r _ <&$PMI_FD; }
         ask init pmi_version=1 pmi_subversion=1; ask barrier_in; echo began
         [ $PSET_WORLD_RANK != 0 ] || until [ -e go ]; do sleep 0.01; done
         ask barrier_in; echo passed"""])
     eventually(lambda: world.output.read_text().count("began") == 6)
+    return world
+
+
+def test_the_last_barrier_outlasts_a_cut_during_which_the_other_launchers_leave(start_world,
+                                                                                request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    world = start_until_the_last_barrier(start_world, "--node-timeout", "30s", "--process-timeout",
+                                         "60s")
+    send(map(world.launcher_pid, range(3)), signal.SIGTERM)
+    time.sleep(1)  # nothing shows that node 2's part of the barrier has arrived
+    filter_packets(world, (0, 1), "drop")
+    (world.cluster.folder / "go").touch()
+    eventually(lambda: world.output.read_text().count("passed") == 4)
+    eventually(lambda: world.cluster.version("coupled") > 1)
+    subprocess.run(["nft", "flush", "ruleset"], check=True)
+    filter_packets(world, (0, 1), "reject with tcp reset")  # so TCP does not bring the result
+    time.sleep(1)
+    subprocess.run(["nft", "flush", "ruleset"], check=True)
+    eventually(lambda: world.output.read_text().count("passed") == 6, 15)
+
+
+@pytest.mark.parametrize("cut_s", [0.3, 5])
+def test_the_last_barrier_after_the_end_outlasts_a_cut(start_world, request, cut_s):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    world = start_until_the_last_barrier(start_world)
     world.cluster.json("end")
     time.sleep(3)
     filter_packets(world, (0, 1), "reject with tcp reset")

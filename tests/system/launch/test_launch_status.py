@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import sys
 
 import by_hand
 from harness import BIN, PATIENCE_S, eventually, stat_fields
@@ -29,6 +30,49 @@ def test_output_that_one_node_loses_fails_the_job_for_all(make_cluster):
     waited = cluster.pset("wait", "--patience", "0")
     assert waited.returncode == 74 and "on node 1, output was lost" in waited.stdout
     assert cluster.json("report", "-o", cluster.folder / "page")["status"] == 74
+
+
+# Each rank ends the job, and rank 1 then takes its time over the results.
+ENDING_RANK = """
+import os, time, pset
+me = pset.attach(role=pset.Role.OBSERVER)
+def await_file(name):
+    while not os.path.exists(name):
+        time.sleep(0.01)
+rank = os.environ["PSET_WORLD_RANK"]
+open("attached" + rank, "w")
+await_file("attached1" if rank == "0" else "ended0")
+me.end(0)
+open("ended" + rank, "w")
+if rank == "1":
+    await_file("go")
+"""
+
+
+def launch_until_only_rank_1_writes(cluster):
+    launchers = [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots", 1,
+                                sys.executable, "-c", ENDING_RANK], stdin=subprocess.DEVNULL,
+                               stderr=subprocess.PIPE, cwd=cluster.folder) for node in range(2)]
+    eventually((cluster.folder / "ended1").exists, 20)
+    eventually(lambda: not list(cluster.node(0).glob("launch-*")))
+    return launchers
+
+
+def test_a_launcher_that_is_signalled_after_the_end_still_gives_the_jobs_status(make_cluster):
+    cluster = make_cluster().up(2, TWO_RANKS)
+    launchers = launch_until_only_rank_1_writes(cluster)
+    launchers[0].terminate()
+    assert "waits for its status" in launchers[0].stderr.readline()
+    (cluster.folder / "go").touch()
+    assert [launcher.wait(PATIENCE_S) for launcher in launchers] == [0, 0]
+
+
+def test_a_signal_that_cuts_results_short_after_the_end_fails_the_job_for_all(make_cluster):
+    cluster = make_cluster().up(2, TWO_RANKS)
+    launchers = launch_until_only_rank_1_writes(cluster)
+    launchers[1].terminate()
+    assert [launcher.wait(PATIENCE_S) for launcher in launchers] == [143, 143]
+    assert cluster.pset("wait", "--patience", "0").returncode == 143
 
 
 def test_pset_down_ends_a_running_world_with_143(start_world):

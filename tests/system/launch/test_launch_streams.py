@@ -109,6 +109,7 @@ def open_input(kind, text, path):
     ("file", "null", b"", "cat", 1), ("pipe", "null", b"", "cat", 1),
     ("pipe", "pipe", b"", "cat", 1), ("terminal", "null", b"", "cat", 1),
     ("file", "file", b"dock\n", "cat", 1), ("file", "file", b"deck\nmore\n", "cat", 1),
+    ("pipe", "pipe", b"deck\nmore\n", "cat", 1), ("pipe", "file", b"deck\nmore\n", "cat", 1),
     ("file", "pipe", b"deck\n", "cat", 0), ("pipe", "file", b"deck\n", "cat", 0),
     ("pipe", "null", b"", "echo deck", 0)])
 def test_rank_0_reads_the_same_input_after_a_move_or_the_job_fails(make_cluster, first, second,
@@ -121,20 +122,58 @@ def test_rank_0_reads_the_same_input_after_a_move_or_the_job_fails(make_cluster,
                       stdin=open_input(*given, cluster.folder / f"input{node}"))
         for node, given in enumerate([(first, b"deck\n"), (second, text)]))
     assert old.stdout.readline() == "deck\n"
+    if b"more" in text and first == "pipe":  # which only differs if the first has been read out
+        assert old.stdout.readline() == "end\n"
     old.kill()
     output, errors = new.communicate(timeout=PATIENCE_S)
     assert (new.returncode, output.split()) == (status, [] if status else ["deck", "end"])
     assert ("give every launcher the same input" in errors) == bool(status)
 
 
-def test_long_inputs_that_differ_only_at_their_ends_fail_the_job(make_cluster):
+def launch_two(cluster, reader, *inputs):
+    return [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1", "--",
+                           "sh", "-c", f"{reader}; [ $PSET_RESTARTS = 1 ] || exec sleep 600"],
+                          stdin=given, stdout=subprocess.PIPE)
+            for node, given in enumerate(inputs)]
+
+
+@pytest.mark.parametrize("size", [1000000, 65 << 20])
+@pytest.mark.parametrize("second, outcome", [(b"1\n", ("", 1)), (b"0\n", ("0\n", 0))])
+def test_long_inputs_are_compared_to_their_ends(make_cluster, size, second, outcome):
     cluster = make_cluster().up(2, ONE_RANK)
-    old, new = (
-        cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1", "--", "sh",
-                       "-c", "tail -1; [ $PSET_RESTARTS = 1 ] || exec sleep 600"],
-                      stdin=open_input("file", 200000 * b"deck\n" + b"%d\n" % node,
-                                       cluster.folder / f"input{node}"), stdout=subprocess.PIPE)
-        for node in range(2))
+    files = [os.open(cluster.folder / name, os.O_RDWR | os.O_CREAT) for name in ("old", "new")]
+    for file, end in zip(files, [b"0\n", second], strict=True):
+        os.pwrite(file, end, size)
+    old, new = launch_two(cluster, "tail -c2", *files)
+    assert old.stdout.readline() == "0\n"
+    old.kill()
+    assert (new.communicate(timeout=PATIENCE_S)[0], new.returncode) == outcome
+
+
+def test_all_that_was_read_of_an_unfinished_pipe_is_compared(make_cluster):
+    outlet, inlet = os.pipe()
+    old, new = launch_two(make_cluster().up(2, ONE_RANK), "cat", outlet,
+                          open_input("pipe", b"first\n1\n", None))
+    for line in "first\n", "0\n":
+        os.write(inlet, line.encode())
+        assert old.stdout.readline() == line
+    old.kill()
+    assert (new.communicate(timeout=PATIENCE_S)[0].strip(), new.returncode) == ("", 1)
+
+
+def test_an_input_differs_from_an_empty_pipe(make_cluster):
+    old, new = launch_two(make_cluster().up(2, ONE_RANK), "wc -c", open_input("pipe", b"", None),
+                          open_input("pipe", b"deck\n", None))
+    assert old.stdout.readline() == "0\n"
+    old.kill()
+    assert (new.communicate(timeout=PATIENCE_S)[0], new.returncode) == ("", 1)
+
+
+def test_a_pipe_too_long_to_compare_fails_the_job_on_another_node(make_cluster):
+    cluster = make_cluster().up(2, ONE_RANK)
+    writers = [cluster.start(["sh", "-c", f"head -c 65M /dev/zero; echo {node}"],
+                             stdout=subprocess.PIPE) for node in range(2)]
+    old, new = launch_two(cluster, "tail -c2", *(writer.stdout for writer in writers))
     assert old.stdout.readline() == "0\n"
     old.kill()
     assert (new.communicate(timeout=PATIENCE_S)[0], new.returncode) == ("", 1)

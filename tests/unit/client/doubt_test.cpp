@@ -84,6 +84,14 @@ TEST_F(ClientInDoubt, AnEndWithAnotherStatusIsAnotherRequest) {
   EXPECT_EQ(status(start(EndCall{{3}})), PSET_ENDED);
 }
 
+TEST_F(ClientInDoubt, AnEndThatComesSecondSucceedsIfItHasTheSameStatus) {
+  const CallId second = start(EndCall{{0}});
+  const RequestId request = sent<Submit>().at(0).request.id;
+  client.learn(entry({.outcomes = {{request, PSET_ENDED}}, .end = End{0}}));
+  EXPECT_EQ(status(second), PSET_OK);
+  EXPECT_EQ(status(start(EndCall{{0}})), PSET_OK);
+}
+
 TEST_F(ClientInDoubt, AChangeBelongsToTheIdThatFirstPublishedIt) {
   const PublishCall exposed{std::make_shared<Submission>(Publish{})};
   const PublishCall unsent{std::make_shared<Submission>(Publish{})};

@@ -1,0 +1,42 @@
+// Has the kernel kill every process group below this process when it dies, so that nothing of a
+// world runs on even if all of pset is killed at once.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <map>
+
+#include "base/descriptor.hpp"
+#include "base/result.hpp"
+
+namespace pset::launch {
+
+// The kernel kills its group when this is destroyed or its process dies.
+class GroupTie {
+ public:
+  [[nodiscard]] static Result<GroupTie> open();
+  // It is safe between fork and exec. False on failure, with errno set. Group 0 unties it.
+  [[nodiscard]] bool bind(pid_t group) const;
+
+ private:
+  std::array<Descriptor, 2> ends_;  // of a pipe; whichever closes first signals through the other
+};
+
+class GroupTies {
+ public:
+  // `tie` is bound to `group`.
+  void keep(pid_t group, GroupTie tie) { ties_.insert_or_assign(group, std::move(tie)); }
+  // Ties the group that this process has made, if that is below us.
+  void tie_group_of(pid_t leader);
+  // Ties the groups that nobody has told of, and forgets the empty ones.
+  void sweep();
+  void untie_all();
+
+ private:
+  void tie(pid_t group);
+
+  std::map<pid_t, GroupTie> ties_;
+};
+
+}  // namespace pset::launch

@@ -1,0 +1,88 @@
+// Whether an executable has MPI, as its file shows. A program that can't be loaded, or that is
+// wholly static, never says so itself. Nothing here allocates, so it is safe after vfork.
+#pragma once
+
+#include <fcntl.h>
+#include <link.h>
+#include <strings.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+
+#include "static_mpi.hpp"
+
+namespace pset::launch {
+
+enum class Linkage : uint8_t { kNone, kDynamic, kStatic };
+
+// `names` is a table of dynamic symbols' names, each after a null.
+[[nodiscard]] inline bool names_mpi_call(std::string_view names) {
+  constexpr size_t kLength = sizeof "mpi_" - 1;
+  for (size_t at = 0; at + kLength < names.size(); ++at) {
+    if (names[at] == '\0' && ::strncasecmp(&names[at + 1], "mpi_", kLength) == 0) return true;
+  }
+  return false;
+}
+
+// Safe on any bytes.
+[[nodiscard]] inline Linkage mpi_in_image(std::string_view image) {
+  const auto part = [&](size_t offset, size_t size) {
+    offset = std::min(offset, image.size());
+    return std::string_view(image.data() + offset, std::min(size, image.size() - offset));
+  };
+  const auto load = [&]<class Header>(Header header, size_t offset) {
+    std::ranges::copy(part(offset, sizeof header), reinterpret_cast<char*>(&header));
+    return header;
+  };
+  if (part(0, SELFMAG) != ELFMAG) return Linkage::kNone;
+  const auto file = load(ElfW(Ehdr){}, 0);
+  const auto section = [&](size_t number) {
+    return load(ElfW(Shdr){}, file.e_shoff + number * sizeof(ElfW(Shdr)));
+  };
+  // The symbols come first, so the constants of a dynamically linked model are not read.
+  for (size_t number = 0; number < file.e_shnum; ++number) {
+    const auto one = section(number);
+    if (one.sh_type == SHT_DYNSYM) {
+      const auto names = section(one.sh_link);
+      if (names_mpi_call(part(names.sh_offset, names.sh_size))) return Linkage::kDynamic;
+    } else if (one.sh_type == SHT_PROGBITS &&
+               (one.sh_flags & (SHF_ALLOC | SHF_WRITE | SHF_EXECINSTR)) == SHF_ALLOC &&
+               holds_mpi(part(one.sh_offset, one.sh_size))) {
+      return Linkage::kStatic;
+    }
+  }
+  return Linkage::kNone;
+}
+
+[[nodiscard]] inline Linkage mpi_in_file(const char* path) {
+  const int file = ::open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (file < 0) return Linkage::kNone;
+  const auto size = static_cast<size_t>(::lseek(file, 0, SEEK_END));
+  void* const bytes = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file, 0);
+  ::close(file);
+  if (bytes == MAP_FAILED) return Linkage::kNone;
+  const Linkage found = mpi_in_image({static_cast<const char*>(bytes), size});
+  ::munmap(bytes, size);
+  return found;
+}
+
+// Of the file that execvp() would run.
+[[nodiscard]] inline Linkage mpi_in_command(const char* name) {
+  if (std::strchr(name, '/') != nullptr) return mpi_in_file(name);
+  std::array<char, PATH_MAX> path{};
+  for (const char* folder = std::getenv("PATH"); folder != nullptr;) {
+    const auto length = static_cast<int>(std::strcspn(folder, ":"));
+    std::snprintf(path.data(), path.size(), "%.*s%s%s", length, folder, length ? "/" : "", name);
+    if (::access(path.data(), X_OK) == 0) return mpi_in_file(path.data());
+    folder = folder[length] == ':' ? folder + length + 1 : nullptr;
+  }
+  return Linkage::kNone;
+}
+
+}  // namespace pset::launch
