@@ -1,0 +1,6 @@
+add_executable(bench-stand-in stand_in.c)
+add_executable(bench-fork fork.c)
+
+add_executable(bench-phantom phantom.cpp)
+target_link_libraries(bench-phantom PRIVATE pset::static pset_fence)
+pset_link_lean(bench-phantom)

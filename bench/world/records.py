@@ -1,0 +1,53 @@
+"""What ranks tell of their start. record.h writes it."""
+
+import struct
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Callable, NamedTuple
+
+FORMAT = struct.Struct("8q")
+PATIENCE_S = 300
+
+
+class Wrong(Exception):
+    """The job did not do what it must."""
+
+
+class Record(NamedTuple):
+    world: int
+    rank: int
+    size: int
+    node: int
+    pid: int
+    main_ns: int
+    fenced_ns: int
+    ready_ns: int
+
+
+class Records:
+    def __init__(self, path: Path) -> None:
+        path.write_bytes(b"")
+        self.path = path
+        self._read = 0
+        self._worlds: dict[int, list[Record]] = defaultdict(list)
+
+    def await_world(self, ranks: int, check: Callable[[], None]) -> list[Record]:
+        """Those of the next world in which so many ranks have started, by rank. `check` raises if
+        there will be none."""
+        deadline = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:
+            time.sleep(0.1)
+            check()
+            with self.path.open("rb") as file:
+                file.seek(self._read)
+                news = file.read()
+            news = news[:len(news) - len(news) % FORMAT.size]
+            self._read += len(news)
+            for record in map(Record._make, FORMAT.iter_unpack(news)):
+                self._worlds[record.world].append(record)
+            for world, records in self._worlds.items():
+                if len(records) >= ranks:
+                    return sorted(self._worlds.pop(world))
+        counts = {world: len(records) for world, records in self._worlds.items()}
+        raise Wrong(f"no world was whole after {PATIENCE_S} s; ranks by world: {counts}")
