@@ -1,5 +1,4 @@
-// Finding the libpmix that the ranks will load. A server with the very same one, if it is of
-// version 5 or later, shares its memory with them and needs no map of the whole world.
+// What the programs' libraries can do, as ldd shows them. A script shows none.
 #pragma once
 
 #include <string>
@@ -10,11 +9,14 @@
 
 namespace pset::launch {
 
-// From the output of ldd: that libpmix and its hwloc, as for $LD_PRELOAD. Empty if it has none
-// such.
+// From the output of ldd: a libpmix of version 5 or later and its hwloc, as for $LD_PRELOAD; or
+// else "". A server with that very one shares its memory with the ranks, and needs no maps.
 [[nodiscard]] std::string modern_pmix_in(std::string_view listing);
 
-// The same, if all of the programs agree. A script shows no libraries.
+// The same, if all of the programs agree.
 [[nodiscard]] std::string modern_pmix_of(const std::vector<Program>& programs);
+
+// True for MPICH 4.2 and later. Its older relatives abort on a line of over 1 KiB.
+[[nodiscard]] bool read_long_pmi_lines(const std::vector<Program>& programs);
 
 }  // namespace pset::launch

@@ -68,7 +68,8 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
               .stamp = pset_set_stamp(meeting.set),
               .restarts = pset_set_meetings(meeting.set) - 1,
               .shape = hash_bytes(encode(Shape{to_runs(members_of(*meeting.set))})),
-              .nodes = renumber_nodes(std::move(nodes))};
+              .nodes = renumber_nodes(std::move(nodes)),
+              .long_pmi_lines = plan.long_pmi_lines};
   if (const int64_t value = pset_set_committed(meeting.set); value != PSET_NO_VALUE) {
     world.checkpoint = value;
   }

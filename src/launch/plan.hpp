@@ -42,6 +42,7 @@ struct Plan {
   uint32_t first_rank = 0;  // in the layout, of slot 0
   std::vector<Program> programs;
   bool in_place = false;              // the one program is linked to the MPI library
+  bool long_pmi_lines = false;        // all programs can read them
   std::filesystem::path pmix_helper;  // empty to serve only PMI-1
   std::filesystem::path preload;      // a library for every rank, or empty
   Variables exported;                 // by the user, and no longer in our own environment

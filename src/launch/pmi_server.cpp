@@ -41,7 +41,8 @@ std::string refusal(std::string_view command) {
 }  // namespace
 
 PmiServer::PmiServer(const World& world) : world_(world) {
-  if (const std::optional<std::string> mapping = process_mapping(world.nodes)) {
+  const size_t limit = world.long_pmi_lines ? kMaxValueBytes : kMaxShortMappingBytes;
+  if (const std::optional<std::string> mapping = process_mapping(world.nodes, limit)) {
     learn(own_.emplace_back("PMI_process_mapping " + *mapping));
   }
 }

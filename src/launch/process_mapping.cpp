@@ -43,11 +43,11 @@ std::vector<uint32_t> renumber_nodes(std::vector<uint32_t> nodes) {
   return nodes;
 }
 
-std::optional<std::string> process_mapping(std::span<const uint32_t> nodes) {
+std::optional<std::string> process_mapping(std::span<const uint32_t> nodes, size_t limit_bytes) {
   std::string text = "(vector";
   for (const Block& block : blocks_of(one_turn(nodes))) {
     text += fmt::format(",({},{},{})", block.first, block.nodes, block.ranks_each);
-    if (text.size() >= kMaxMappingBytes) return std::nullopt;
+    if (text.size() + 1 >= limit_bytes) return std::nullopt;
   }
   return text + ')';
 }

@@ -38,7 +38,8 @@ struct World {
   std::vector<uint32_t> nodes;   // by rank; numbered from 0 in the order of their first ranks
   std::vector<LocalRank> local;  // in rank order
   std::optional<DeclaredWorld> in_place;
-  PSET_FIELDS(set, stamp, restarts, checkpoint, shape, nodes, local, in_place)
+  bool long_pmi_lines = false;  // its ranks can read them
+  PSET_FIELDS(set, stamp, restarts, checkpoint, shape, nodes, local, in_place, long_pmi_lines)
 
   [[nodiscard]] uint32_t size() const { return in_place ? in_place->size : nodes.size(); }
   [[nodiscard]] bool is_local(uint32_t rank) const {

@@ -1,6 +1,7 @@
 #include "wire/port_survey.hpp"
 
 #include <algorithm>
+#include <random>
 
 namespace pset {
 namespace {
@@ -40,7 +41,7 @@ class PortSurvey::Greeting final : private Stream {
 };
 
 PortSurvey::PortSurvey(Address self, std::vector<Address> voters) : voters_(std::move(voters)) {
-  std::ranges::shuffle(voters_, random_);
+  std::ranges::shuffle(voters_, std::minstd_rand(std::random_device()()));
   voters_.resize(std::min(voters_.size(), kLargestSample));
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
   prober_.emplace(&loop_, self, [this, self](const Prober::Answer& answer) {
@@ -67,7 +68,6 @@ bool PortSurvey::finds_no_majority() {
   take_answers();
   const Time now = current_time();
   if (!round_ && now >= next_round_ && !voters_.empty()) {
-    std::shuffle(voters_.begin(), voters_.end(), random_);
     round_ = Round{now};
     next_round_ = now + kRoundInterval;
   }

@@ -2,13 +2,13 @@
 // node has missed. Silence shows nothing. In a large job it goes by a fixed sample, which fits the
 // kernel's table of neighbours.
 //
-// It asks in rounds. A round begins with a few ports, and each refusal adds a few more, so it is
-// cheap while the daemons are there, and quick once they have gone.
+// It asks in rounds. Each begins with the same few ports, since a new host costs an ARP broadcast,
+// and every launcher of a job may be asking. Each refusal adds a few more, so it is cheap while the
+// daemons are there, and quick once they have gone.
 #pragma once
 
 #include <list>
 #include <optional>
-#include <random>
 #include <vector>
 
 #include "wire/handshake.hpp"
@@ -49,7 +49,6 @@ class PortSurvey {
   std::optional<Identity> identity_;
   std::list<Greeting> greetings_;  // of this round
   std::vector<Address> voters_;
-  std::minstd_rand random_{std::random_device()()};
   std::optional<Round> round_;
   Time next_round_;
   bool half_refused_ = false;

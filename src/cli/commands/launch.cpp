@@ -16,6 +16,7 @@
 #include "cli/which_run.hpp"
 #include "launch/environment.hpp"
 #include "launch/launcher.hpp"
+#include "launch/libraries.hpp"
 #include "launch/peer_watch.hpp"
 #include "launch/process.hpp"
 #include "local/job_note.hpp"
@@ -102,6 +103,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.dir = context.dir;
   plan.job = status.job;
   plan.exported = std::move(exported);
+  plan.long_pmi_lines = launch::read_long_pmi_lines(plan.programs);
   if (options.supervised) plan.shared_cores = core_count();
   const std::filesystem::path helper = program_beside_us("pset-pmix");
   if (exists(helper)) plan.pmix_helper = helper;

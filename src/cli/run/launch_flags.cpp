@@ -6,7 +6,6 @@
 #include <charconv>
 #include <cmath>
 #include <map>
-#include <set>
 
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
@@ -19,26 +18,37 @@
 namespace pset::cli {
 namespace {
 
-using RanksBySet = std::map<std::string, std::set<uint32_t>>;
+// Each set's are in rising order.
+using RanksBySet = std::map<std::string, Runs>;
 
 RanksBySet ranks_by_set(const Layout& layout) {
   RanksBySet sets;
   for (const LayoutSet& set : layout.sets) {
-    std::set<uint32_t>& ranks = sets[set.name];
-    for_each_number(set.ranks, [&](uint32_t rank) { ranks.insert(ranks.end(), rank); });
+    std::vector<uint32_t> ranks = expand(set.ranks);
     for (const std::string& parent : set.parents) {
-      ranks.insert(sets[parent].begin(), sets[parent].end());
+      for_each_number(sets[parent], [&](uint32_t rank) { ranks.push_back(rank); });
     }
+    if (!std::ranges::is_sorted(ranks)) std::ranges::sort(ranks);
+    ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
+    sets[set.name] = to_runs(ranks);
   }
   return sets;
 }
 
+Runs without(const Runs& ranks, const Runs& others) {
+  std::vector<uint32_t> left;
+  std::ranges::set_difference(expand(ranks), expand(others), std::back_inserter(left));
+  return to_runs(left);
+}
+
 std::string widest_set(const Layout& layout, const RanksBySet& sets) {
+  std::vector<bool> named(named_ranks(layout));
+  for (const LayoutSet& set : layout.sets) {
+    for_each_number(set.ranks, [&](uint32_t rank) { named[rank] = true; });
+  }
+  const uint64_t count = std::count(named.begin(), named.end(), true);
   for (auto set = layout.sets.rbegin(); set != layout.sets.rend(); ++set) {
-    const auto is_inside = [&](const auto& other) {
-      return std::ranges::includes(sets.at(set->name), other.second);
-    };
-    if (std::ranges::all_of(sets, is_inside)) return set->name;
+    if (length(sets.at(set->name)) == count) return set->name;
   }
   throw Failure(PSET_BAD_ARGUMENT,
                 "no set of the layout holds every rank, to be MPI_COMM_WORLD; add a union, or "
@@ -48,15 +58,15 @@ std::string widest_set(const Layout& layout, const RanksBySet& sets) {
 // A set that the layout does not name may be published later, but then the world's set is too.
 void check_programs(const launch::Plan& plan, const RanksBySet& sets) {
   if (!sets.contains(plan.set)) return;
-  std::set<uint32_t> left = sets.at(plan.set);
+  Runs left = sets.at(plan.set);
   for (const launch::Program& program : plan.programs) {
     if (program.set.empty()) return;
     if (!sets.contains(program.set)) throw unknown_name("set", program.set, plan.layout_sets);
-    for (const uint32_t rank : sets.at(program.set)) left.erase(rank);
+    left = without(left, sets.at(program.set));
   }
   if (left.empty()) return;
   throw Failure(PSET_BAD_ARGUMENT, "there is no program for the layout's ranks {}",
-                format_ranges(to_runs(std::vector(left.begin(), left.end()))));
+                format_ranges(left));
 }
 
 bool is_linked_to_library(const launch::Program& program) {

@@ -1,10 +1,10 @@
-// libpmix listens on a TCP port of the loopback, and trusts a caller before it asks who that is:
-// one that says nothing blocks its thread, and one that says nonsense can crash it. So this stands
-// in for the accept() that it calls, and turns other users away.
+#include "launch/pmix/doorman.hpp"
+
 #include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <fstream>
+#include <mutex>
 #include <optional>
 #include <sstream>
 
@@ -12,6 +12,14 @@
 
 namespace pset::launch {
 namespace {
+
+std::mutex preparation_mutex;
+std::function<void()> preparation;
+
+void prepare() {
+  const std::lock_guard lock(preparation_mutex);
+  if (preparation) std::exchange(preparation, {})();
+}
 
 // As /proc/net/tcp writes it.
 std::string text_of(const sockaddr_storage& address) {
@@ -56,13 +64,23 @@ bool admits(int socket) {
 }
 
 }  // namespace
+
+void before_first_caller(std::function<void()> task) {
+  const std::lock_guard lock(preparation_mutex);
+  preparation = std::move(task);
+}
+
 }  // namespace pset::launch
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" [[gnu::visibility("default")]] int accept(int listener, sockaddr* address,
                                                      socklen_t* size) {
   pset::Descriptor socket(accept4(listener, address, size, 0));
-  if (!socket || pset::launch::admits(socket.get())) return socket.release();
+  if (!socket) return -1;
+  if (pset::launch::admits(socket.get())) {
+    pset::launch::prepare();
+    return socket.release();
+  }
   socket = {};
   errno = EAGAIN;
   return -1;

@@ -159,15 +159,24 @@ void start_server(const std::string& folder) {
                   "PMIx_server_init");
 }
 
+// Call it before the server starts. Only libpmix 5's store in shared memory does without maps.
+Maps choose_store(bool same_library) {
+  if (std::getenv("PMIX_MCA_gds") != nullptr) return Maps::kAtOnce;
+  if (same_library) return Maps::kNone;
+  // A rank opens its job's files in libpmix 4's ds21 before it calls. ds12 shares memory too.
+  setenv("PMIX_MCA_gds", "^ds21", 1);
+  return Maps::kAtFirstCall;
+}
+
 void serve(const std::string& folder, bool same_library) {
   raise_file_limit();  // a socket for each rank
   use_saved_topology(topology_file(folder));
+  const Maps maps = choose_store(same_library);
   start_server(folder);
-  // Only libpmix 5's store in shared memory does without the maps.
-  const bool with_maps = !same_library || std::getenv("PMIX_MCA_gds") != nullptr;
   const auto begin = [&](const World& world) {
     shared().world_size = world.size();  // no rank has started yet
-    const Registered registered = register_world(world, folder, with_maps);
+    const Registered registered =
+        register_world(world, folder, world.in_place ? Maps::kNone : maps);
     if (world.in_place) shared().in_place.emplace(world, shared().tasks);
     tell(registered);
   };

@@ -7,6 +7,7 @@
 #include <array>
 #include <climits>
 
+#include "launch/pmix/doorman.hpp"
 #include "launch/pmix/info_list.hpp"
 
 namespace pset::launch {
@@ -54,7 +55,7 @@ InfoList describe(const World& world, const std::string& folder, bool with_maps)
       .add(PMIX_NSDIR, folder)
       .add_flag(PMIX_TDIR_RMCLEAN);
   if (!world.in_place) job.add(PMIX_NUM_NODES, std::ranges::max(world.nodes) + 1);
-  if (with_maps && !world.in_place) add_maps(job, world);
+  if (with_maps) add_maps(job, world);
   uint16_t position = 0;
   for (const LocalRank& rank : world.local) {
     job.add(PMIX_PROC_DATA, InfoList()
@@ -69,27 +70,42 @@ InfoList describe(const World& world, const std::string& folder, bool with_maps)
   return job;
 }
 
-RankSettings register_rank(const World& world, uint32_t rank) {
+pmix_proc_t process_in(const std::string& job, uint32_t rank) {
+  pmix_proc_t process{.rank = rank};
+  job.copy(process.nspace, PMIX_MAX_NSLEN);
+  return process;
+}
+
+// With `done`, it returns at once, and libpmix takes the description before anything later.
+void register_job(const std::string& name, const World& world, const InfoList& description,
+                  pmix_op_cbfunc_t done = nullptr) {
+  const pmix_data_array_t job = description.to_array();
+  require_success(
+      PMIx_server_register_nspace(process_in(name, 0).nspace, static_cast<int>(world.local.size()),
+                                  static_cast<pmix_info_t*>(job.array), job.size, done, nullptr),
+      "PMIx_server_register_nspace");
+}
+
+// libpmix gives settings only for a job that it knows. They hold for any other, but for its name.
+RankSettings register_rank(const World& world, uint32_t rank, const std::string& known_job) {
   const pmix_proc_t process = process_of(world, rank);
   require_success(
       PMIx_server_register_client(&process, geteuid(), getegid(), nullptr, nullptr, nullptr),
       "PMIx_server_register_client");
+  const pmix_proc_t known = process_in(known_job, rank);
   char** settings = nullptr;
-  require_success(PMIx_server_setup_fork(&process, &settings), "PMIx_server_setup_fork");
+  require_success(PMIx_server_setup_fork(&known, &settings), "PMIx_server_setup_fork");
   RankSettings found;
   for (; settings != nullptr && *settings != nullptr; ++settings) {
     found.settings.emplace_back(*settings);
   }
+  found.settings.push_back("PMIX_NAMESPACE=" + world.name());
   return found;
 }
 
 }  // namespace
 
-pmix_proc_t process_of(const World& world, uint32_t rank) {
-  pmix_proc_t process{.rank = rank};
-  world.name().copy(process.nspace, PMIX_MAX_NSLEN);
-  return process;
-}
+pmix_proc_t process_of(const World& world, uint32_t rank) { return process_in(world.name(), rank); }
 
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -97,17 +113,23 @@ std::string host_name() {
   return name.data();
 }
 
-Registered register_world(const World& world, const std::string& folder, bool with_maps) {
-  const pmix_data_array_t job = describe(world, folder, with_maps).to_array();
-  pmix_nspace_t name{};
-  world.name().copy(name, PMIX_MAX_NSLEN);
-  require_success(
-      PMIx_server_register_nspace(name, static_cast<int>(world.local.size()),
-                                  static_cast<pmix_info_t*>(job.array), job.size, nullptr, nullptr),
-      "PMIx_server_register_nspace");
+Registered register_world(const World& world, const std::string& folder, Maps maps) {
+  const bool defers = maps == Maps::kAtFirstCall;
+  const std::string known_job = defers ? "pset-empty" : world.name();
+  register_job(known_job, world,
+               defers ? InfoList().add(PMIX_JOBID, known_job)
+                      : describe(world, folder, maps == Maps::kAtOnce));
+  if (defers) {
+    before_first_caller([world, folder] {
+      const auto check = [](pmix_status_t status, void* /*context*/) {
+        require_success(status, "PMIx_server_register_nspace");
+      };
+      register_job(world.name(), world, describe(world, folder, true), check);
+    });
+  }
   Registered registered;
   for (const LocalRank& rank : world.local) {
-    registered.ranks.push_back(register_rank(world, rank.rank));
+    registered.ranks.push_back(register_rank(world, rank.rank, known_job));
   }
   return registered;
 }

@@ -10,7 +10,7 @@ namespace pset::launch {
 namespace {
 
 std::optional<std::string> mapping_of(std::vector<uint32_t> nodes) {
-  return process_mapping(renumber_nodes(std::move(nodes)));
+  return process_mapping(renumber_nodes(std::move(nodes)), kMaxShortMappingBytes);
 }
 
 std::vector<uint32_t> full_nodes(uint32_t count, uint32_t ranks_each) {
