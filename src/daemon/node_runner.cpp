@@ -4,6 +4,7 @@
 #include "fence/labelled_file.hpp"
 #include "local/greeting.hpp"
 #include "local/job_note.hpp"
+#include "overlay/tree_link.hpp"
 
 namespace pset {
 namespace {
@@ -168,6 +169,7 @@ void NodeRunner::watch_work(Time began) {
 
 void NodeRunner::send(Time now, const std::vector<Send>& sends) {
   for (const auto& [to, message] : sends) {
+    if (is_parents_beat(message)) transport_->keep_standby(to);
     encode_to(body_, message);
     const std::optional<Topic> topic = topic_of(message);
     if (body_.size() > (topic ? kMaxFreightBytes : kMaxFrameBytes)) {
@@ -225,6 +227,7 @@ void NodeRunner::on_message(Time now, Address from, std::string_view body) {
     verdict_ = admitted.error();
     halt();
   } else if (*admitted) {
+    if (is_parents_beat(*message)) transport_->keep_standby(from);
     node_->receive(now, from, *message);
     if (message->job == node_->job()) withdraw_entries(from, commit_of(*message));
   }

@@ -37,12 +37,14 @@ Bitmap Evidence::unwatched() const {
   return nodes;
 }
 
-Bitmap Evidence::accused(Time by) const {
+Bitmap Evidence::accused(Time by) {
   Bitmap nodes;
-  for (const auto& [node, file] : files_) {
+  for (auto& [node, file] : files_) {
     Time since = kNever;
     for (const auto& [witness, word] : file.words) since = std::min(since, word.since());
     if (!walled_until_.contains(node) && due(node, file, since) <= by) nodes.set(node);
+    file.accused_since =
+        nodes.test(node) ? std::min(file.accused_since, silence_.beat_at()) : kNever;
   }
   return nodes;
 }
@@ -70,7 +72,7 @@ bool Evidence::shows_death(NodeId node, const File& file, uint32_t witnesses) co
   Time end = kNever;
   for (const auto& [witness, word] : file.words) {
     if (word.awaits_retry) return false;
-    const Time needed = due(node, file, word.since());
+    const Time needed = std::max(due(node, file, word.since()), file.accused_since);
     if (witness != self_ && word.until >= needed) end = std::min(end, needed);
   }
   const auto backs = [&](const auto& word) { return word.second.until >= end; };
@@ -81,11 +83,15 @@ Time Evidence::beat_wanted(NodeId node, const File& file) const {
   // The next beat may reach a witness sooner than the last one did.
   const Duration jitter = patience_.settings().beat_interval() / 20;
   Time earliest = kNever;
+  Time told_at = Time::min();
   for (const auto& [witness, word] : file.words) {
     if (witness == self_ || word.until <= word.since()) continue;
     earliest = std::min(earliest, std::min(word.first_at, word.since() + jitter));
+    told_at = std::max(told_at, word.at);
   }
-  return due(node, file, earliest);
+  // A silence from an earlier term may be long enough before any beat has accused the node.
+  const Time wanted = due(node, file, earliest);
+  return file.accused_since == kNever ? std::max(wanted, told_at) : wanted;
 }
 
 Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {

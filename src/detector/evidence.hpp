@@ -31,8 +31,9 @@ class Evidence {
   void start_afresh(Time now) { counts_from_ = now; }
   // Silent to this daemon, which can't vouch for itself. A beat should call others to watch them.
   [[nodiscard]] Bitmap unwatched() const;
-  // Those whose silence will be long enough for a verdict `by` that time.
-  [[nodiscard]] Bitmap accused(Time by) const;
+  // Those whose silence will be long enough for a verdict `by` that time. The routine beat that is
+  // going out must name them to their bystanders, and only such a beat can end a silence.
+  [[nodiscard]] Bitmap accused(Time by);
 
   struct Findings {
     Bitmap dead;
@@ -63,6 +64,7 @@ class Evidence {
   struct File {
     std::map<NodeId, Word> words;  // by witness
     Time alive_at = Time::min();
+    Time accused_since = kNever;  // by every routine beat
   };
 
   void forget_old(Time now);

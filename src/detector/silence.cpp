@@ -81,6 +81,8 @@ void Silence::backed(Time now, Time started) {
   const Time reached = std::max(started, now - settings_.doubt_delay());
   first_backed_at_ = std::min(first_backed_at_, reached);
   if (started <= backed_at_) return;
+  // This daemon's own outage may have hidden a node's whole rest between two outages.
+  if (started >= backed_at_ + settings_.ride_through()) start_afresh();
   for (Watch& watch : watches_) {
     if (watch.asked_at > reached_at_) watch.asked_at = std::max(watch.asked_at, reached);
   }

@@ -31,6 +31,7 @@ class Silence {
   void heard(const Tally& tally);
   // A routine beat goes out.
   void beat(Time now, const Bitmap& roster, bool has_quorum);
+  [[nodiscard]] Time beat_at() const { return beat_at_; }
   // The routine beat that went out at `started` has found its quorum.
   void backed(Time now, Time started);
   // When the last such beat went out. Since then the coordinator may have been cut off itself.

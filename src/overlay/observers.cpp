@@ -60,7 +60,7 @@ std::vector<NodeId> acquaintances_of(const Roster& roster, NodeId node) {
 
 std::vector<NodeId> accused_before(const Roster& roster, const Bulletin& bulletin,
                                    NodeId bystander) {
-  if (bulletin.accused.empty() || bulletin.late.test(bystander)) return {};
+  if (bulletin.accused.empty()) return {};
   std::vector<NodeId> accused = at_strides(roster, bystander, false);
   std::erase_if(accused, [&](NodeId node) { return !bulletin.accused.test(node); });
   return accused;

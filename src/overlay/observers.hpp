@@ -22,7 +22,7 @@ namespace pset {
 // The two dozen daemons from which a node's observers are drawn, the likeliest first.
 [[nodiscard]] std::vector<NodeId> acquaintances_of(const Roster& roster, NodeId node);
 
-// The `accused` nodes for which this daemon is a bystander: any acquaintance that is not late.
+// The `accused` nodes for which this daemon is a bystander: any acquaintance, even a late one.
 // After a loss of carrier, the node's kernel may be able to answer only one of them.
 [[nodiscard]] std::vector<NodeId> accused_before(const Roster& roster, const Bulletin& bulletin,
                                                  NodeId bystander);

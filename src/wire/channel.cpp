@@ -2,11 +2,13 @@
 
 namespace pset {
 
-Channel::Channel(const Identity& self, std::optional<Address> peer, const Nonce& nonce)
+Channel::Channel(const Identity& self, std::optional<Address> peer, const Nonce& nonce,
+                 bool standby)
     : peer_(peer.value_or(Address())),
+      standby_(standby),
       digester_(self.key),
-      phase_(peer ? Handshake::dial(self, *peer, nonce, output_) : Handshake::accept(self, nonce)) {
-}
+      phase_(peer ? Handshake::dial(self, *peer, nonce, output_, standby)
+                  : Handshake::accept(self, nonce)) {}
 
 // Whole frames are read where they lie. Only what is left over is copied, and its memory is given
 // back when the frame is complete.
@@ -24,6 +26,7 @@ Result<> Channel::consume(std::string_view& input, Listener& listener) {
     const auto outcome = handshake->receive(input, output_);
     if (!outcome) return tl::unexpected(outcome.error());
     peer_ = handshake->peer();
+    standby_ = handshake->standby();
     const std::optional<LinkKeys>& keys = *outcome;
     if (!keys) return {};
     phase_ = Frames{FrameWriter(keys->sending), FrameReader(keys->receiving)};

@@ -12,7 +12,8 @@ namespace pset {
 class Channel {
  public:
   // Dials `peer`, or without one accepts a call.
-  Channel(const Identity& self, std::optional<Address> peer, const Nonce& nonce);
+  Channel(const Identity& self, std::optional<Address> peer, const Nonce& nonce,
+          bool standby = false);
 
   class Listener {
    public:
@@ -32,6 +33,8 @@ class Channel {
   [[nodiscard]] bool established() const { return std::holds_alternative<Frames>(phase_); }
   // As Handshake::peer().
   [[nodiscard]] Address peer() const { return peer_; }
+  // As Handshake::standby().
+  [[nodiscard]] bool standby() const { return standby_; }
   // Bytes for the peer. The caller takes them out.
   [[nodiscard]] std::string& output() { return output_; }
   [[nodiscard]] const std::string& output() const { return output_; }
@@ -47,6 +50,7 @@ class Channel {
   std::string output_;
   std::string partial_;  // the beginning of a message or frame
   Address peer_;
+  bool standby_;
   Digester digester_;
   std::variant<Handshake, Frames> phase_;
 };

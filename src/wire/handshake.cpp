@@ -22,6 +22,7 @@ constexpr size_t kHelloCodeAt = 40 + sizeof(Nonce);
 constexpr char kNudge = '\0';
 constexpr char kWelcome = 'W';
 constexpr char kProof = 'P';
+constexpr char kStandbysProof = 'S';
 constexpr char kWrongKey = 'K';
 constexpr char kWrongVersion = 'V';
 constexpr char kWrongJobName = 'J';
@@ -57,9 +58,10 @@ tl::unexpected<Error> refuse(char cause, std::string& output) {
 }  // namespace
 
 Handshake Handshake::dial(const Identity& self, Address peer, const Nonce& nonce,
-                          std::string& output) {
+                          std::string& output, bool standby) {
   Handshake handshake(self, nonce, Awaiting::kWelcome);
   handshake.peer_ = peer;
+  handshake.standby_ = standby;
   std::string& hello = handshake.transcript_;
   hello = kMagic;
   append_fixed(hello, kWireVersion);
@@ -116,7 +118,8 @@ Handshake::Outcome Handshake::receive_welcome(std::string_view& input, std::stri
   transcript_ += input.substr(0, kCodeAt);
   input.remove_prefix(kCodeAt);
   if (!take_code(Purpose::kWelcome, input)) return refusal(kWrongKey);
-  output += kProof;
+  transcript_ += standby_ ? kStandbysProof : kProof;
+  output += transcript_.back();
   append_code(Purpose::kProof, output);
   return LinkKeys{.sending = derive(Purpose::kDialerKey),
                   .receiving = derive(Purpose::kAcceptorKey)};
@@ -125,9 +128,11 @@ Handshake::Outcome Handshake::receive_welcome(std::string_view& input, std::stri
 Handshake::Outcome Handshake::receive_proof(std::string_view& input) {
   input.remove_prefix(std::min(input.find_first_not_of(kNudge), input.size()));
   if (input.empty()) return std::nullopt;
-  if (input.front() != kProof) return refusal({});
+  standby_ = input.front() == kStandbysProof;
+  if (!standby_ && input.front() != kProof) return refusal({});
   if (input.size() < 1 + kCodeBytes) return std::nullopt;
 
+  transcript_ += input.front();
   input.remove_prefix(1);
   if (!take_code(Purpose::kProof, input)) return refusal(kWrongKey);
   return LinkKeys{.sending = derive(Purpose::kAcceptorKey),

@@ -33,7 +33,7 @@ class Handshake {
   static constexpr std::string_view kMagic = "pset";  // how a Hello begins
 
   [[nodiscard]] static Handshake dial(const Identity& self, Address peer, const Nonce& nonce,
-                                      std::string& output);
+                                      std::string& output, bool standby = false);
   [[nodiscard]] static Handshake accept(const Identity& self, const Nonce& nonce);
 
   // Takes whole messages off `input`, and leaves under 100 bytes unless it finishes. Returns the
@@ -48,6 +48,8 @@ class Handshake {
   // An acceptor learns it from the Hello, and has 0 until then. Only a finished handshake shows
   // that the Hello was no replay.
   [[nodiscard]] Address peer() const { return peer_; }
+  // The dialer means the link as a Standby. An acceptor learns it from the Proof.
+  [[nodiscard]] bool standby() const { return standby_; }
 
  private:
   enum class Awaiting : uint8_t { kHello, kWelcome, kProof };
@@ -70,7 +72,8 @@ class Handshake {
   Nonce nonce_;
   Awaiting awaiting_;
   Address peer_;
-  std::string transcript_;  // the Hello and the Welcome, less their codes
+  bool standby_ = false;
+  std::string transcript_;  // the messages, less their codes
 };
 
 }  // namespace pset

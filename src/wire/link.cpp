@@ -13,7 +13,7 @@
 namespace pset {
 namespace {
 
-// An empty frame says that its sender will send no more on this link.
+// An empty frame says that its sender will send no more on this link. An empty piece is a nudge.
 constexpr std::string_view kGoodbye;
 // Two of TCP's retries take longer.
 constexpr Duration kLeastStuck = std::chrono::milliseconds(400);
@@ -45,10 +45,10 @@ Nonce fresh_nonce() {
 }  // namespace
 
 Link::Link(Owner& owner, const Identity& self, std::optional<Address> peer, const LinkTimes& times,
-           Time now)
+           Time now, bool standby)
     : owner_(owner),
       times_(times),
-      channel_(self, peer, fresh_nonce()),
+      channel_(self, peer, fresh_nonce(), standby),
       dialed_(peer.has_value()),
       started_(now),
       active_(now) {}
@@ -102,6 +102,7 @@ void Link::on_established() {
 void Link::on_frame(const Frame& frame) {
   if (ended()) return;
   if (frame.body != kGoodbye) return owner_.on_message(*this, frame, active_);
+  if (frame.is_piece) return;
   // The peer reads until this end closes, so what the socket has taken will still arrive.
   flush();
   end(unwritten_bytes() == 0 ? Ending::kIdle : Ending::kBroken);
@@ -137,6 +138,17 @@ void Link::send(const Piece& piece, Time now) {
   flush();
 }
 
+void Link::nudge(Time now) {
+  channel_.send({}, true);
+  active_ = now;
+  owner_.on_changed(*this);
+}
+
+void Link::promote() {
+  promoted_ = true;
+  owner_.on_changed(*this);
+}
+
 void Link::flush() {
   if (phase_ == Phase::kConnecting || ended() || muted() || channel_.output().empty()) return;
   wrote_long_ |= channel_.output().size() > kNarrowSegmentBytes;
@@ -145,6 +157,13 @@ void Link::flush() {
 
 bool Link::stalled() const {
   return phase_ == Phase::kConnecting || facts_of(descriptor()).tcpi_retransmits > 0;
+}
+
+bool Link::is_quiet() const {
+  if (!open() || unacknowledged_on(descriptor()) > 0) return false;
+  const tcp_info facts = facts_of(descriptor());
+  const std::chrono::microseconds delay_of_acknowledgement(facts.tcpi_ato);
+  return std::chrono::milliseconds(facts.tcpi_last_data_recv) > 2 * delay_of_acknowledgement;
 }
 
 // On a path that loses only long packets, the peer is still heard.
@@ -195,7 +214,8 @@ Time Link::deadline() const {
     case Phase::kHandshaking:
       return std::min(started_ + times_.handshake, dialed_ ? active_ + times_.nudge : kNever);
     case Phase::kOpen:
-      return active_ + times_.idle;
+      // A standby gets no nudges while the peer is paused, and must outlast that.
+      return active_ + (is_standby() ? times_.unacknowledged : times_.idle);
     case Phase::kLeaving:
       return active_ + times_.handshake;
     case Phase::kEnded:

@@ -19,6 +19,9 @@ struct LinkTimes {
   Duration unacknowledged = std::chrono::seconds(10);
   Duration idle = std::chrono::seconds(3);
   Duration hold_down = std::chrono::milliseconds(50);  // between dials of a peer that refuses
+  // A standby is dialled once the peer has been heard for so long, and so not in mid-election.
+  Duration standby_dial = std::chrono::milliseconds(150);
+  Duration standby_nudge = std::chrono::milliseconds(1500);
 };
 
 // A message that ends in a file's bytes. The digest is of both parts together.
@@ -74,7 +77,7 @@ class Link final : private Stream, private Channel::Listener {
 
   // To be followed by dial() if there is a `peer`, and otherwise by answer().
   Link(Owner& owner, const Identity& self, std::optional<Address> peer, const LinkTimes& times,
-       Time now);
+       Time now, bool standby = false);
   // A `narrow` link has only packets that every path must carry.
   void dial(uv_loop_t* loop, Address self, bool narrow);
   void answer(uv_stream_t* listener);
@@ -84,6 +87,10 @@ class Link final : private Stream, private Channel::Listener {
   // These two flush too.
   void send(const FileMessage& message, Time now);
   void send(const Piece& piece, Time now);
+  // Sends a frame that the peer ignores, and its kernel acknowledges.
+  void nudge(Time now);
+  // A standby becomes a link like any other.
+  void promote();
   void flush();
   // Call it no later than deadline().
   void tick(Time now);
@@ -99,6 +106,7 @@ class Link final : private Stream, private Channel::Listener {
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] Address peer() const { return channel_.peer(); }
   [[nodiscard]] bool dialed() const { return dialed_; }
+  [[nodiscard]] bool is_standby() const { return channel_.standby() && !promoted_; }
   [[nodiscard]] bool opening() const { return phase_ <= Phase::kHandshaking; }
   [[nodiscard]] bool open() const { return phase_ == Phase::kOpen; }
   [[nodiscard]] bool muted() const { return muted_until_ != kNever; }
@@ -107,6 +115,8 @@ class Link final : private Stream, private Channel::Listener {
   // It waits for the peer's kernel: for a connection, or for TCP's next retry after one that
   // failed.
   [[nodiscard]] bool stalled() const;
+  // TCP has nothing to repeat or to acknowledge.
+  [[nodiscard]] bool is_quiet() const;
   // TCP has tried twice in vain, and would wait ever longer.
   [[nodiscard]] bool stuck(Time now);
   // It is stalled, and a path that loses long packets would explain that.
@@ -117,6 +127,7 @@ class Link final : private Stream, private Channel::Listener {
   [[nodiscard]] Outflow outflow() const;
   [[nodiscard]] Time started() const { return started_; }
   [[nodiscard]] Time established() const { return established_; }
+  [[nodiscard]] Time active() const { return active_; }
   [[nodiscard]] size_t backlog_bytes() const {
     return channel_.output().size() + unwritten_bytes();
   }
@@ -138,6 +149,7 @@ class Link final : private Stream, private Channel::Listener {
   Channel channel_;
   Phase phase_ = Phase::kConnecting;
   bool dialed_;
+  bool promoted_ = false;
   bool overdue_ = false;
   bool wrote_long_ = false;  // since it was last seen to hold little
   int excused_retries_ = 0;  // of this stall, by when the peer was last found silent

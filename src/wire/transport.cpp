@@ -103,7 +103,34 @@ bool Transport::needs_link(Address address, const Peer& peer) const {
 void Transport::set_current(Address address, Peer& peer, Link* link) {
   peer.current = link;
   pacer_.move(address, link);
-  if (needs_link(address, peer)) tick_by(Time());
+  if (needs_link(address, peer) || (link == nullptr && peer.standby.link())) tick_by(Time());
+}
+
+void Transport::promote_standby(Time now, Address address, Peer& peer) {
+  Link& link = *peer.standby.link();
+  peer.standby.forget(link);
+  link.promote();
+  set_current(address, peer, &link);
+  send_waiting(now, peer);
+}
+
+void Transport::send_waiting(Time now, Peer& peer) {
+  for (const std::string& body : std::exchange(peer.waiting, {})) peer.current->send(body, now);
+  peer.waiting_bytes = 0;
+}
+
+void Transport::tend_standby(Time now, const Link& heard) {
+  const Address address = heard.peer();
+  Peer& peer = peers_.at(address);
+  if (&heard == peer.standby.link()) {
+    // The peer has given up the other link, and its reset may have been lost.
+    if (peer.reachable() && peer.current->stalled()) peer.current->abort();
+  } else if (&heard == peer.current && peer.dialing_standby == nullptr &&
+             peer.standby.heard(now, heard, limits_.times) && !heard.muted()) {
+    peer.dialing_standby =
+        &links_.emplace_back(static_cast<Owner&>(*this), self_, address, limits_.times, now, true);
+    peer.dialing_standby->dial(loop_, self_.address, false);
+  }
 }
 
 void Transport::dial_if_stuck(Time now, Address address, Peer& peer) {
@@ -112,6 +139,7 @@ void Transport::dial_if_stuck(Time now, Address address, Peer& peer) {
 }
 
 void Transport::dial_if_due(Time now, Address address, Peer& peer) {
+  if (peer.current == nullptr && peer.standby.link()) promote_standby(now, address, peer);
   if (peer.dialing != nullptr || !needs_link(address, peer)) return;
   if (now < peer.hold_until) return tick_by(peer.hold_until);
   dial(now, address, peer);
@@ -144,6 +172,7 @@ void Transport::invite_if_too_wide(Link& link) {
   set_tcp_option(descriptor_of(listener_), TCP_MAXSEG, Link::kNarrowSegmentBytes);
   narrow_until_ = now + limits_.times.overdue;
   tick_by(narrow_until_);
+  if (Link* standby = peers_.at(link.peer()).standby.link()) standby->abort();  // it is wide too
   link.abort();
 }
 
@@ -205,8 +234,8 @@ void Transport::tick(Time now) {
   }
   std::erase_if(peers_, [&](const auto& known) {
     const Peer& peer = known.second;
-    return peer.links == 0 && !peer.dialing && !peer.overdue && !needs_link(known.first, peer) &&
-           now >= std::max(peer.hold_until, peer.assembly_until);
+    return peer.links == 0 && !peer.dialing && !peer.overdue && !peer.dialing_standby &&
+           !needs_link(known.first, peer) && now >= std::max(peer.hold_until, peer.assembly_until);
   });
 }
 
@@ -219,27 +248,31 @@ bool Transport::drained() const {
 
 void Transport::note_loss(Address peer) { add_once(lost_, peer); }
 
-// On a muted link to a neighbour TCP may still repeat or acknowledge something, and that neighbour
-// is then out of reach for a second. A small job's coordinator has a link to everybody, and could
-// answer nobody. So every second link that can be opened again is given up. A firewall may have
-// only just begun, so the rest stay, and all do if the job's or the node's settings allow it.
+// A neighbour in the tree that has long been without a standby is behind a firewall.
+bool Transport::is_replaceable(Time now, const Link& link) const {
+  if (!link.open()) return true;
+  const Peer& peer = peers_.at(link.peer());
+  if (&link != peer.current) return &link != peer.standby.link();
+  return !peer.standby.is_missing() || now < peer.takes_calls_until;
+}
+
+// Whatever TCP repeats or acknowledges on a muted link puts that neighbour out of reach for a
+// second. So links that are not quiet are given up, unless the settings make that second harmless.
 void Transport::follow_carrier(Time now) {
-  reroute_at_ = kNever;
-  bool returned = false;
-  size_t replaceable = 0;
   for (Link& link : links_) {
     if (link.ended() || link.peer() == Address()) continue;
     const bool lost = lacks_carrier(link.peer());
-    if (lost) reroute_at_ = now + limits_.times.hold_down;
+    if (lost) add_once(without_carrier_, link.peer());
     if (lost == link.muted()) continue;
     link.set_muted(now, lost);
-    returned |= !lost;
-    if (lost && link.open() && now < peers_.at(link.peer()).takes_calls_until &&
-        ++replaceable % 2 == 0 && receiver_.ride_through() < 2 * kArpRetry &&
-        Carrier::loss_drops_neighbours()) {
+    if (lost && !link.is_quiet() && is_replaceable(now, link) &&
+        receiver_.ride_through() < 2 * kArpRetry && Carrier::loss_drops_neighbours()) {
       link.abort_silently();
     }
   }
+  const bool returned =
+      std::erase_if(without_carrier_, [&](Address peer) { return !lacks_carrier(peer); }) != 0;
+  reroute_at_ = without_carrier_.empty() ? kNever : now + limits_.times.hold_down;
   tick_by(reroute_at_);
   if (returned) receiver_.on_carrier_returned(now);
 }
@@ -268,7 +301,7 @@ void Transport::evict_stranger() {
 // apart yet, so one dial waits on beside the new ones.
 void Transport::on_overdue(Link& link) {
   Peer& peer = peers_.at(link.peer());
-  if (peer.overdue != nullptr || overdue_dials_ >= limits_.overdue_dials) {
+  if (link.is_standby() || peer.overdue != nullptr || overdue_dials_ >= limits_.overdue_dials) {
     return link.end(Link::Ending::kUnanswered);
   }
   peer.overdue = &link;
@@ -282,19 +315,21 @@ void Transport::on_established(Link& link) {
     release_overdue(peer);
     if (peer.dialing != nullptr) peer.dialing->end(Link::Ending::kIdle);
   } else if (link.dialed()) {
-    peer.dialing = nullptr;
+    (link.is_standby() ? peer.dialing_standby : peer.dialing) = nullptr;
   } else {
     --strangers_;
   }
-  if (peer.overdue != nullptr) peer.overdue->end(Link::Ending::kIdle);
   if (peer.links++ == 0) counters_.peak_peers = std::max(counters_.peak_peers, ++counters_.peers);
+  peer.takes_calls_until = link.established() + kProbeRemembered;
+  if (link.is_standby()) {
+    if (!peer.standby.link() || supersedes(link, *peer.standby.link())) peer.standby.keep(link);
+    return;
+  }
+  if (peer.overdue != nullptr) peer.overdue->end(Link::Ending::kIdle);
   // It would bring stale messages at TCP's next retry.
   if (peer.reachable() && peer.current->stuck(link.established())) peer.current->abort();
   if (!peer.reachable() || supersedes(link, *peer.current)) set_current(link.peer(), peer, &link);
-  for (const std::string& body : std::exchange(peer.waiting, {})) {
-    peer.current->send(body, link.established());
-  }
-  peer.waiting_bytes = 0;
+  send_waiting(link.established(), peer);
 }
 
 // A peer that calls again has lost the old link, or has restarted. But if the two handshakes
@@ -306,6 +341,7 @@ bool Transport::supersedes(const Link& fresh, const Link& current) const {
 }
 
 void Transport::on_message(Link& link, const Frame& frame, Time now) {
+  tend_standby(now, link);
   if (frame.is_piece) return assemble(now, link, frame.body);
   deliver(now, link.peer(), frame.body, frame.digest);
 }
@@ -332,6 +368,7 @@ void Transport::deliver(Time now, Address from, std::string_view body, const Dig
 
 void Transport::on_leaving(Link& link) {
   Peer& peer = peers_.at(link.peer());
+  peer.standby.forget(link);
   if (peer.current == &link) set_current(link.peer(), peer, nullptr);
 }
 
@@ -349,8 +386,12 @@ void Transport::on_ended(Link& link, Link::Ending ending) {
   Peer& peer = peers_.at(link.peer());
   if (link.authenticated()) {
     if (--peer.links == 0) --counters_.peers;
-    if (peer.current == &link) set_current(link.peer(), peer, nullptr);
-    if (ending == Link::Ending::kBroken) note_loss(link.peer());
+    on_leaving(link);
+    if (ending == Link::Ending::kBroken && !link.is_standby()) note_loss(link.peer());
+    return;
+  }
+  if (link.is_standby()) {
+    peer.dialing_standby = nullptr;
     return;
   }
   if (&link == peer.overdue) return release_overdue(peer);

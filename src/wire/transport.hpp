@@ -9,6 +9,7 @@
 #include "wire/carrier.hpp"
 #include "wire/counters.hpp"
 #include "wire/pacer.hpp"
+#include "wire/standby.hpp"
 
 namespace pset {
 
@@ -21,7 +22,7 @@ struct TransportLimits {
 
 class Transport final : private Link::Owner {
  public:
-  // It may call send(), withdraw() and digest(), but no other method of the transport.
+  // It may call send(), withdraw(), keep_standby() and digest(), but no other method.
   class Receiver {
    public:
     virtual ~Receiver() = default;
@@ -63,6 +64,8 @@ class Transport final : private Link::Owner {
   // The peer's kernel has answered a probe that was sent at `asked`. So a cut is over, and a link
   // or a dial that it has stalled is not worth waiting for.
   void path_works(Time now, Address peer, Time asked);
+  // For as long as there is a link to that peer, there is to be a Standby too.
+  void keep_standby(Address peer) { peers_[peer].standby.want(); }
   // Nothing at all must be sent to such a peer: see Carrier.
   [[nodiscard]] bool lacks_carrier(Address peer) const { return carrier_.is_lost_towards(peer); }
   // Nothing without an open link.
@@ -78,12 +81,14 @@ class Transport final : private Link::Owner {
   struct Peer {
     Link* current = nullptr;  // for sending; a simultaneous open leaves a second link
     Link* dialing = nullptr;
-    Link* overdue = nullptr;           // an earlier dial
+    Link* overdue = nullptr;  // an earlier dial
+    Link* dialing_standby = nullptr;
+    Standby standby;
     uint32_t links = 0;                // established ones
     std::vector<std::string> waiting;  // for a link, or for one in place of a stuck one
     size_t waiting_bytes = 0;
     Time hold_until;
-    Time takes_calls_until;  // it has lately accepted a probe, so no firewall bars a new link
+    Time takes_calls_until;  // a probe or a link has lately got through, so no firewall bars one
     Assembly assembly;
     Time assembly_until;  // it outlives a link, for the next one's sake
 
@@ -105,6 +110,9 @@ class Transport final : private Link::Owner {
   [[nodiscard]] bool admit(Address to, size_t backlog, size_t size);
   [[nodiscard]] bool needs_link(Address address, const Peer& peer) const;
   void set_current(Address address, Peer& peer, Link* link);
+  void promote_standby(Time now, Address address, Peer& peer);
+  static void send_waiting(Time now, Peer& peer);
+  void tend_standby(Time now, const Link& heard);
   void assemble(Time now, Link& link, std::string_view body);
   void deliver(Time now, Address from, std::string_view body, const Digest& digest);
   void answer();
@@ -116,6 +124,7 @@ class Transport final : private Link::Owner {
   void invite_if_too_wide(Link& link);
   void release_overdue(Peer& peer);
   [[nodiscard]] bool supersedes(const Link& fresh, const Link& current) const;
+  [[nodiscard]] bool is_replaceable(Time now, const Link& link) const;
   void follow_carrier(Time now);
   void note_loss(Address peer);
   void tick(Time now);
@@ -135,6 +144,7 @@ class Transport final : private Link::Owner {
   Pacer pacer_;
   std::vector<Link*> unflushed_;
   std::vector<Address> lost_;
+  std::vector<Address> without_carrier_;  // peers, whose links may have been given up
   size_t strangers_ = 0;
   size_t overdue_dials_ = 0;
   bool any_ended_ = false;

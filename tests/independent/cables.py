@@ -36,10 +36,10 @@ class Cable:
             for device in ("all", self.name, self._port):
                 (SETTINGS / device / name).write_text(value)
         hop = f"via {GATEWAY} onlink" if gateway else ""
-        ip(f"route add 127.0.0.0/8 dev {self.name} table {table} {hop}",
-           f"rule add priority 1 from {address} iif lo lookup {table}")
+        ip(f"route add 127.0.0.0/8 dev {self.name} table {table} {hop}")
         if gateway:  # only now, since Linux takes no local address as a new route's gateway
             ip(f"address add {GATEWAY} dev {self._port}")
+        ip(f"rule add priority 1 from {address} iif lo lookup {table}")  # once the gateway answers
 
     def set_carrier(self, on: bool) -> None:
         """Packets to the node still arrive, so cut those too."""

@@ -36,26 +36,43 @@ def assert_nobody_was_evicted(job):
         assert log.returncode == 0 and "went silent" not in log.stdout
 
 
-@pytest.mark.parametrize("gateway", [
-    pytest.param(False, id="neighbours",
-                 marks=pytest.mark.xfail(reason="it often evicts, for an unknown reason")),
-    pytest.param(True, id="gateway")])
+def drop_new_links():
+    subprocess.run(["nft", "table ip wall { chain c { type filter hook input priority 0; "
+                    "tcp flags & (syn | ack) == syn drop; }; }"], check=True)
+
+
+def flap(job, node, cable):
+    drop_packets([([host(other) for other in job.nodes if other != node], [host(node)])])
+    time.sleep(0.11)  # so that TCP has a beat to repeat on every link
+    cable.set_carrier(False)
+    time.sleep(0.25)
+    cable.set_carrier(True)
+    drop_packets([])
+
+
+@pytest.mark.parametrize("gateway", [False, True], ids=["neighbours", "gateway"])
 def test_flaps_of_a_small_jobs_coordinator_evict_nobody(make_cluster, request, gateway):
     if ran_in_own_network(request, "nft list tables && ip link add type veth"):
         return
     job, node = job_with_a_rank_on_each_node(make_cluster())
     cable = Cable(node, host(node), gateway)
-    others = [host(other) for other in job.nodes if other != node]
     time.sleep(FIREWALL_CHECK_S)
     for _ in range(3):
-        drop_packets([(others, [host(node)])])
-        time.sleep(0.11)  # so that TCP has a beat to repeat on every link
-        cable.set_carrier(False)
-        time.sleep(0.25)
-        cable.set_carrier(True)
-        drop_packets([])
+        flap(job, node, cable)
         time.sleep(0.6)
     assert_nobody_was_evicted(job)
+
+
+def test_a_flap_just_as_a_firewall_begins_evicts_nobody(make_cluster, request):
+    if ran_in_own_network(request, "nft list tables && ip link add type veth"):
+        return
+    job, node = job_with_a_rank_on_each_node(make_cluster())
+    cable = Cable(node, host(node))
+    time.sleep(FIREWALL_CHECK_S)
+    drop_new_links()
+    flap(job, node, cable)
+    assert_nobody_was_evicted(job)
+    assert job.status(node)["state"] == "running"
 
 
 def test_with_the_sysctl_a_flap_behind_a_new_firewall_costs_no_link(make_cluster, request):
@@ -65,8 +82,7 @@ def test_with_the_sysctl_a_flap_behind_a_new_firewall_costs_no_link(make_cluster
     job, node = job_with_a_rank_on_each_node(make_cluster())
     cable = Cable(node, host(node))
     time.sleep(FIREWALL_CHECK_S)
-    subprocess.run(["nft", "table ip wall { chain c { type filter hook input priority 0; "
-                    "tcp flags & (syn | ack) == syn drop; }; }"], check=True)
+    drop_new_links()
     cable.set_carrier(False)
     time.sleep(0.2)
     cable.set_carrier(True)

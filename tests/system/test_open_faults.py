@@ -49,7 +49,6 @@ def test_ranks_that_drift_far_apart_still_commit_in_memory():
                    env=os.environ | {"PSET_KEEP_SEEDS": "341"}, check=True)
 
 
-@pytest.mark.xfail(reason="the cause has yet to be found")
 @pytest.mark.parametrize("seed", ["42035480", "42045024"])
 def test_overlapping_hiccups_evict_nobody(seed):
     subprocess.run([BIN / "pset-sim", "--seed", seed], check=True)

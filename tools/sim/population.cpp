@@ -77,7 +77,17 @@ std::optional<std::string> Population::disagreement() const {
   return std::nullopt;
 }
 
+void Population::excuse_cut_off() {
+  const auto is_retired = [&](Machine peer) { return cluster_.was_retired(peer); };
+  for (const auto& [machine, confinement] : confinements_) {
+    if (std::ranges::all_of(confinement.peers, is_retired)) excuse(machine);
+  }
+  const Time now = cluster_.timeline().now();
+  std::erase_if(confinements_, [&](const auto& item) { return now >= item.second.until; });
+}
+
 void Population::check(const Change& change) {
+  excuse_cut_off();
   if (change.layout) meeting_limit_ = change.layout->meeting_limit;
   for (const Attached& attached : change.attached.rows()) {
     owners_[attached.process] = &programs_.at(std::stoul(attached.contact));

@@ -87,6 +87,15 @@ TEST_F(SilenceTest, CountsThatMayHaveMissedARestLeaveRoomForAnotherLongStall) {
   EXPECT_TRUE(silence_.broken().empty());
 }
 
+TEST_F(SilenceTest, TwoStallsDoNotAddUpAcrossAnOutageOfTheCoordinators) {
+  pass(3s, {.alive = most_, .standing = most_});
+  pass(settings_.ride_through(), {.alive = seats({0})}, false);
+  pass(4800ms, {.alive = most_, .standing = most_});
+  EXPECT_TRUE(silence_.broken().empty());
+  pass(300ms, {.alive = most_, .standing = most_});
+  EXPECT_EQ(silence_.broken(), seats({2}));
+}
+
 TEST_F(SilenceTest, SlowBeatsPutOffTheBeginningOfASilenceOnlyOnce) {
   pass(100ms, {.alive = all_, .standing = all_});
   const Time first = now_;

@@ -88,6 +88,25 @@ TEST_F(CarrierLossInASmallJob, OneBystanderThatTheKernelAnswersStopsTheVerdict) 
   for_each_pair(9, [&](Machine /*node*/) { stage->run_for(kArpRetry); });
 }
 
+TEST_F(CarrierLossInASmallJob, ASuccessorAsksTheBystandersBeforeItsVerdict) {
+  constexpr uint32_t kFew = 9;
+  for (Machine fresh = 0; fresh < kFew; ++fresh) {
+    for (Duration cut_at = 460ms; cut_at < 600ms; cut_at += 40ms) {
+      ranks = stage.emplace(Shape{.nodes = kFew}, ocean_of(kFew)).attach_ranks(kFew);
+      stage->run_for(1s + fresh * 13ms);
+      const Machine chief = stage->coordinator();
+      const Machine node = stage->leaves().at(0);
+      if (fresh == node || fresh == chief) continue;
+      flap(node, fresh);
+      stage->run_for(cut_at - 450ms);
+      const auto cut = stage->cluster.isolate({chief});
+      stage->run_for(450ms);
+      stage->cluster.mend(cut);
+      EXPECT_EQ(stage->version("ocean"), 1) << fresh;
+    }
+  }
+}
+
 TEST_F(CarrierLossInASmallJob, ANodeStaysInTouchThroughItsOneFreshNeighbour) {
   for (const uint32_t nodes : {3, 4, 9}) {
     for_each_pair(nodes, [&](Machine node) {

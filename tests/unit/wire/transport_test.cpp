@@ -104,6 +104,25 @@ TEST_F(Transports, OneLinkCarriesBothDirectionsInOrder) {
   EXPECT_TRUE(a_.transport->drained());
 }
 
+TEST_F(Transports, AStandbyLosesAndReordersNothing) {
+  TransportLimits eager = patient();
+  eager.times.standby_dial = eager.times.standby_nudge = 0s;
+  start(a_, eager);
+  start(b_, eager);
+  deliver(a_, b_, "open");
+  a_.transport->keep_standby(b_.address);
+  b_.transport->keep_standby(a_.address);
+  for (int count = 0; count < 20; ++count) {
+    b_.send(a_, std::to_string(count));
+    deliver(a_, b_, std::to_string(count));
+  }
+  run_until([&] { return a_.got.size() == 20; });
+  b_.got.erase(b_.got.begin());
+  EXPECT_EQ(a_.got, b_.got);
+  EXPECT_EQ(a_.counters.links_lost + b_.counters.links_lost + b_.counters.links_refused, 0);
+  EXPECT_EQ(a_.counters.peak_peers, 1);
+}
+
 TEST_F(Transports, TheLargestMessageGetsThrough) {
   deliver(a_, b_, std::string(kMaxFrameBytes, 'x'));
   deliver(a_, b_, "and the next");

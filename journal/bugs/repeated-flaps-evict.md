@@ -1,0 +1,8 @@
+# The second flap evicted a node of a small job
+
+- **Found by** `test_flaps_of_a_small_jobs_coordinator_evict_nobody`, and explained by `ip monitor neigh`.
+- **Cause.** Without a carrier a daemon gave up every second link to a peer that it had lately probed. A deposed coordinator probes nobody, so it kept both of its links.
+  TCP's retries then began an ARP request for each peer, and the node could answer neither for 1 s.
+- **Fix.** Every link on which TCP has something to repeat or to acknowledge is given up. [A standby link](../standby-link.md) makes that safe behind a firewall,
+  and cures the flap just as a firewall begins.
+- **Also.** The test's cable had its route before its gateway had an address, which cut a node off for 1 s before any flap. And a daemon that had given up all its links missed the carrier's return.

@@ -1,0 +1,16 @@
+// Which daemons are each other's neighbours in the tree, as their messages show.
+#pragma once
+
+#include "overlay/message.hpp"
+
+namespace pset {
+
+// Whether it is a parent's routine beat, and not an observer's copy. Such pairs keep a standby
+// link.
+[[nodiscard]] inline bool is_parents_beat(const Message& message) {
+  const auto* down = std::get_if<Down>(&message.body);
+  const auto* beat = down ? std::get_if<Beat>(&down->wave->question) : nullptr;
+  return beat && beat->routine && down->arc != Arc();
+}
+
+}  // namespace pset
