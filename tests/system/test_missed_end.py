@@ -116,6 +116,17 @@ def test_a_launcher_gives_up_when_nobody_is_left_to_tell(make_cluster):
     assert "may have ended" in launcher.communicate(timeout=60)[1] and launcher.returncode == 1
 
 
+def test_a_launcher_that_has_yet_to_learn_its_first_rank_gives_up_too(make_cluster):
+    cluster = make_cluster().up(3, 'startup_limit = "1h"\n[[set]]\nname = "world"\nranks = "0"\n')
+    eventually(lambda: cluster.status(2).get("good_standing"))
+    eventually(lambda: "began" in cluster.pset("log", node=2).stdout)
+    for node in (0, 1):
+        cluster.kill_daemon(node)
+    launcher = cluster.start([BIN / "pset", "launch", "--dir", cluster.node(2), "--patience=2s",
+                              "--", "true"], stderr=subprocess.PIPE)
+    assert "may have ended" in launcher.communicate(timeout=30)[1] and launcher.returncode == 1
+
+
 def test_a_launcher_and_wait_give_up_when_the_next_job_has_the_other_ports(make_cluster):
     site = make_cluster()
     first = Job(site, [1, 2, 3], PSET_JOB="first").begin()

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cli/commands/empty_watch.hpp"
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 #include "cli/output.hpp"
@@ -16,6 +17,7 @@ uint32_t agree_on_first_rank(const std::filesystem::path& dir, admin::Status sta
   const uint32_t node = status.self.value_or(NodeId()).value;
   const uint32_t ranks = named_ranks(layout);
   const Time deadline = current_time() + layout.startup_limit / 2;
+  EmptyWatch others(dir, patience, std::max<Duration>(patience / 16, kPollInterval));
   for (Time heard = current_time(); current_time() < deadline;) {
     if (!status.slots_before || status.ended) break;
     const SlotsBefore known = *status.slots_before;
@@ -23,12 +25,13 @@ uint32_t agree_on_first_rank(const std::filesystem::path& dir, admin::Status sta
     const bool has_just_told =
         !known.own_are_known && admin::call(dir, admin::Submit{DeclareSlots{slots}});
     if (!has_just_told) std::this_thread::sleep_for(kPollInterval);
-    if (Result<admin::Status> next = admin::call(dir, admin::GetStatus{})) {
-      status = std::move(*next);
-      heard = current_time();
-    } else if (current_time() - heard >= patience) {
-      throw Failure(next.error());
-    }
+    Result<admin::Status> next = admin::call(dir, admin::GetStatus{});
+    if (next) status = std::move(*next);
+    std::optional<Error> trouble;
+    if (!next) trouble = next.error();
+    if (next && !status.in_touch) trouble = others.look(status).lost;
+    if (!trouble) heard = current_time();
+    if (trouble && current_time() - heard >= patience) throw Failure(*trouble);
   }
   // Once the layout's sets exist, every slot that comes is a spare.
   const SlotsBefore before = status.slots_before.value_or(SlotsBefore());
