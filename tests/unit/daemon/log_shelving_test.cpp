@@ -12,6 +12,7 @@
 #include "storage/durable_log.hpp"
 #include "support/results.hpp"
 #include "support/scratch.hpp"
+#include "support/unit_folder.hpp"
 #include "wire/hosts.hpp"
 
 namespace {
@@ -102,9 +103,8 @@ TEST_F(UnmarkedLog, ShowsItsEndWithoutANoteInFormat4) {
 
 void copy_format_4_to(const Scratch& dir) {
   for (const char* file : {"log", "archive"}) {
-    std::filesystem::copy(
-        std::filesystem::path(__FILE__).replace_filename(fmt::format("format_4_{}.bin", file)),
-        dir.path() / file);
+    std::filesystem::copy(unit_folder() / "daemon" / fmt::format("format_4_{}.bin", file),
+                          dir.path() / file);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "storage/durable_log.hpp"
 #include "support/results.hpp"
 #include "support/scratch.hpp"
+#include "support/unit_folder.hpp"
 
 namespace pset {
 namespace {
@@ -13,8 +14,7 @@ class Upgrade : public testing::Test {
  protected:
   // `file` is relative to this one.
   void replay(const char* file, Address owner) {
-    std::filesystem::copy(std::filesystem::path(__FILE__).replace_filename(file),
-                          dir_.path() / "log");
+    std::filesystem::copy(unit_folder() / "daemon" / file, dir_.path() / "log");
     start(owner);
     EXPECT_EQ(log_->stored().header().value_or(log_format::FileHeader{.version = 0}).version,
               log_format::kVersion);
@@ -93,8 +93,7 @@ TEST_F(Upgrade, FromFormat3) {
 // By psetd at commit 2d1fe0e, in a job of one node that had compacted once. It must never be
 // remade.
 TEST_F(Upgrade, FromFormat4) {
-  std::filesystem::copy(std::filesystem::path(__FILE__).replace_filename("format_4_archive.bin"),
-                        dir_.path() / "archive");
+  std::filesystem::copy(unit_folder() / "daemon" / "format_4_archive.bin", dir_.path() / "archive");
   replay("format_4_log.bin", make_address(0x7f4d1701, 17738));
   const Directory& directory = node_->directory();
   EXPECT_EQ(directory.view().last_version("ice0"), Version(1));

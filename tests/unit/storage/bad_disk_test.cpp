@@ -7,6 +7,7 @@
 #include "fixtures.hpp"
 #include "storage/data_directory.hpp"
 #include "storage/log_keeper.hpp"
+#include "support/unit_folder.hpp"
 
 namespace {
 
@@ -334,7 +335,7 @@ std::string history_of(StoredLog& log) {
 
 // A kill leaves the files as they are, and each step ends in a sync or a rename.
 TEST(Upgrading, AKillAtAnyStepLeavesAWholeLog) {
-  const fs::path here = fs::path(__FILE__).parent_path();
+  const fs::path here = unit_folder() / "storage";
   const JobIdentity job{"tide", 1};
   const auto history_in = [&](const fs::path& dir) {
     const auto log = must(

@@ -5,6 +5,7 @@
 
 #include "fixtures.hpp"
 #include "storage/data_directory.hpp"
+#include "support/unit_folder.hpp"
 
 // Takes the C library's place in this program.
 extern "C" int fdatasync(int file) {
@@ -63,8 +64,7 @@ TEST_P(AnyLog, TheLastRecordsStateComesBack) {
 
 // The file is from a job of three nodes, run by psetd at commit 1eec5c7. It must never be remade.
 TEST_P(AnyLog, AReleasedDaemonsLogOpensWholeAndGoesOn) {
-  std::filesystem::copy(std::filesystem::path(__FILE__).replace_filename("released_log.bin"),
-                        dir_.path() / "log");
+  std::filesystem::copy(unit_folder() / "storage" / "released_log.bin", dir_.path() / "log");
   const std::string released = dir_.read("log");
   const Address owner = make_address(0x7fd58002, 15966);
   syncs_fail = true;
