@@ -15,6 +15,8 @@ endfunction()
 
 install(TARGETS psetd pset_command)
 install(TARGETS pset-preload pset-exits LIBRARY DESTINATION ${CMAKE_INSTALL_BINDIR})
+cmake_path(SET pmi_dir NORMALIZE ${CMAKE_INSTALL_BINDIR}/../lib/pset/pmi)  # where pset looks
+install(DIRECTORY $<TARGET_FILE_DIR:pset-pmi>/ DESTINATION ${pmi_dir})
 if(PSET_PMIX)
   install(TARGETS pset-pmix)
 endif()

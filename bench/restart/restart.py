@@ -67,7 +67,7 @@ def restart(folder: Path, program: Path, ranks: int) -> Sample:
     output.touch()
     job = run(folder, "sbatch", "--parsable", "--output", output, "--nodelist",
               f"nid00[1-{BUSY_NODES + 1}]", "--ntasks-per-node", ranks // BUSY_NODES,
-              ROOT / "examples/slurm/job.sbatch", "--mpi", "layout.toml", program)
+              ROOT / "examples/slurm/job.sbatch", "--mpi", "layout.toml", "--bind=none", program)
     await_condition(lambda: "model: checkpoint" in output.read_text())
     strike(folder, VICTIM)
     await_condition(lambda: ANNOUNCEMENT.findall(output.read_text())[1:])

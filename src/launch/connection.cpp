@@ -52,12 +52,10 @@ void Connection::flush() {
   }
 }
 
-std::optional<std::string> Connection::take_line() {
-  const size_t end = input_.find('\n');
-  if (end == std::string::npos) return std::nullopt;
-  std::string line = input_.substr(0, end);
-  input_.erase(0, end + 1);
-  return line;
+std::string Connection::take_bytes(size_t count) {
+  std::string bytes = input_.substr(0, count);
+  input_.erase(0, count);
+  return bytes;
 }
 
 std::optional<std::string> Connection::take_frame() {

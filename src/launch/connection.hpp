@@ -1,4 +1,4 @@
-// One end of a stream socket to a child, with buffers. It carries lines or encoded messages.
+// One end of a stream socket to a child, with buffers. It carries PMI or encoded messages.
 #pragma once
 
 #include <sys/socket.h>
@@ -32,8 +32,9 @@ class Connection {
   void exchange();
 
   void write(std::string_view bytes);
-  [[nodiscard]] std::optional<std::string> take_line();
-  [[nodiscard]] size_t unread_bytes() const { return input_.size(); }
+  [[nodiscard]] std::string_view unread() const { return input_; }
+  // The first of those.
+  [[nodiscard]] std::string take_bytes(size_t count);
 
   template <class Message>
   [[nodiscard]] static std::string frame(const Message& message) {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/address.hpp"
 #include "base/exec_arrays.hpp"
+#include "base/job_identity.hpp"
 #include "launch/pmix_messages.hpp"
 #include "launch/rank_variables.hpp"
 
@@ -113,6 +115,27 @@ std::filesystem::path plain_name_for(const std::filesystem::path& library,
   return link;
 }
 
+// Each world has another port, so that a replaced rank can't join the new ones, and no closed
+// connection holds it. Outgoing connections get none from that range.
+Variables root_variables(const World& world) {
+  if (!world.root) return {};
+  uint16_t port = default_port_for(world.name());
+  if (port == port_of(*world.root)) port ^= 1;
+  return {{"PSET_ROOT_ADDRESS", ip_to_string(ip_of(*world.root))},
+          {"PSET_ROOT_PORT", std::to_string(port)}};
+}
+
+// Slurm's or Cray's libpmi would look for its own process manager.
+Variables libpmi_variables(const std::filesystem::path& library) {
+  std::string path = library.parent_path();
+  // ld.so would split such a name, and look for libraries in folders that are not ours.
+  if (path.empty() || path.find_first_of(":;$") != std::string::npos) return {};
+  if (const std::string others = value_of("LD_LIBRARY_PATH"); !others.empty()) path += ':' + others;
+  Variables variables{{"LD_LIBRARY_PATH", path}};
+  if (is_set("I_MPI_PMI_LIBRARY")) variables["I_MPI_PMI_LIBRARY"] = library;
+  return variables;
+}
+
 }  // namespace
 
 Variables clear_environment() {
@@ -151,6 +174,11 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
                       {"PSET_WORLD_FILE", world_file_in(folder)}});
   }
   variables.merge(rank_variables(world, rank));
+  variables.merge(root_variables(world));
+  variables.merge(libpmi_variables(plan.libpmi));
+  variables.merge(plan.binder.variables_for(&rank - world.local.data(), world.local.size()));
+  // MVAPICH2 would bind the rank again, to one core of its own choice.
+  if (variables.contains(kCpusVariable)) add_defaults(variables, {{"MV2_ENABLE_AFFINITY", "0"}});
   variables.insert(plan.exported.begin(), plan.exported.end());
   // Whatever the user has set: an address reaches other nodes only through a fence.
   variables["OMPI_MCA_pmix_base_async_modex"] = "0";

@@ -1,4 +1,4 @@
-// What a rank finds in its environment, beside what the PMI-1 and PMIx servers put there.
+// What a rank finds in its environment, beside what the PMI and PMIx servers put there.
 #pragma once
 
 #include <filesystem>

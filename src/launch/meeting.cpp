@@ -73,6 +73,7 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
   if (const int64_t value = pset_set_committed(meeting.set); value != PSET_NO_VALUE) {
     world.checkpoint = value;
   }
+  world.root = plan.address_of(NodeId(node_of(reader, pset_set_member(meeting.set, 0))));
   for (uint32_t slot = 0; slot < slot_ids.size(); ++slot) {
     const int64_t rank = pset_set_rank(meeting.set, slot_ids[slot]);
     if (rank < 0) continue;

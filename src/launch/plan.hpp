@@ -8,6 +8,7 @@
 
 #include "base/ids.hpp"
 #include "keep/service.hpp"
+#include "launch/binder.hpp"
 #include "launch/leftovers.hpp"
 #include "launch/machine.hpp"
 #include "launch/process.hpp"
@@ -43,9 +44,11 @@ struct Plan {
   std::vector<Program> programs;
   bool in_place = false;              // the one program is linked to the MPI library
   bool long_pmi_lines = false;        // all programs can read them
-  std::filesystem::path pmix_helper;  // empty to serve only PMI-1
+  std::filesystem::path pmix_helper;  // empty to serve no PMIx
   std::filesystem::path preload;      // a library for every rank, or empty
+  std::filesystem::path libpmi;       // for ranks that load one, or empty
   Variables exported;                 // by the user, and no longer in our own environment
+  Binder binder;
   // For a pretend node of `pset run`: how many cores all nodes have together.
   std::optional<uint32_t> shared_cores;
   // The same for all launchers that share their input and output. Empty if this one has its own.
@@ -63,6 +66,8 @@ struct Plan {
   Duration patience = std::chrono::seconds(60);
   // Those of the first processes to attach to the job. It may take a while.
   std::function<std::vector<std::string>()> contacts_in_order;
+  // Of a node's daemon, if that can be found out.
+  std::function<std::optional<Address>(NodeId)> address_of;
 };
 
 }  // namespace pset::launch

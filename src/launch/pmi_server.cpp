@@ -47,21 +47,44 @@ PmiServer::PmiServer(const World& world) : world_(world) {
   }
 }
 
-PmiServer::Answer PmiServer::serve(const LocalRank& rank, std::string_view line) {
+// Each request shows its own protocol, since pset-preload.so writes lines between a rank's PMI-2.
+std::optional<size_t> PmiServer::whole_request_in(std::string_view bytes) {
+  if (const std::optional<size_t> size = Pmi2Message::size_of(bytes)) {
+    return *size <= bytes.size() ? size : std::nullopt;
+  }
+  const size_t end = bytes.find('\n');
+  return end == std::string_view::npos ? std::nullopt : std::optional(end + 1);
+}
+
+PmiServer::Answer PmiServer::serve(const LocalRank& rank, std::string_view request) {
+  return Pmi2Message::size_of(request) ? serve_v2(rank, Pmi2Message::parse(request))
+                                       : serve_v1(rank, cut(request, '\n'));
+}
+
+PmiServer::Answer PmiServer::serve_v1(const LocalRank& rank, std::string_view line) {
   const std::string_view command = field(line, "cmd");
-  if (command == "get") return {get(field(line, "key"))};
-  if (command == "put") return {put(line)};
-  if (command == "barrier_in") return {"", enter_barrier(rank.rank)};
+  if (command == "get") {
+    const std::optional<std::string_view> value = get(field(line, "key"));
+    return {value ? fmt::format("cmd=get_result rc=0 value={}\n", *value)
+                  : "cmd=get_result rc=-1 msg=not_found\n"};
+  }
+  if (command == "put") {
+    return {put(field(line, "key"), field(line, "value")) ? "cmd=put_result rc=0\n"
+                                                          : "cmd=put_result rc=-1 msg=no_key\n"};
+  }
+  if (command == "barrier_in") return enter_barrier(rank.rank, "cmd=barrier_out rc=0\n");
   if (command == "init") {
-    const auto reply = [](int code) {
-      return fmt::format("cmd=response_to_init rc={} pmi_version=1 pmi_subversion=1\n", code);
+    const std::string_view version = field(line, "pmi_version");
+    const auto reply = [&](int code) {
+      return fmt::format("cmd=response_to_init rc={} pmi_version={}\n", code,
+                         version == "2" ? "2 pmi_subversion=0" : "1 pmi_subversion=1");
     };
-    if (field(line, "pmi_version") != "1") return {reply(-1)};
+    if (version != "1" && version != "2") return {reply(-1)};
     return {reply(0), RankInitialized{rank.rank}};
   }
   if (command == "get_maxes") {
     return {fmt::format("cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max={}\n",
-                        kMaxValueBytes)};
+                        world_.long_pmi_lines ? kMaxValueBytes : kShortValueBytes)};
   }
   if (command == "get_appnum") return {fmt::format("cmd=appnum rc=0 appnum={}\n", rank.program)};
   if (command == "get_universe_size") {
@@ -87,26 +110,36 @@ void PmiServer::learn(std::string_view part) {
   }
 }
 
-std::string PmiServer::put(std::string_view line) {
-  const std::string_view key = field(line, "key");
-  if (key.empty()) return "cmd=put_result rc=-1 msg=no_key\n";
-  const std::string& entry = own_.emplace_back(fmt::format("{} {}\n", key, field(line, "value")));
+bool PmiServer::put(std::string_view key, std::string_view value) {
+  if (key.empty() || key.find_first_of(" \n") != std::string_view::npos ||
+      value.find('\n') != std::string_view::npos) {
+    return false;
+  }
+  const std::string& entry = own_.emplace_back(fmt::format("{} {}\n", key, value));
   learn(entry);
   unshared_ += entry;
-  return "cmd=put_result rc=0\n";
+  return true;
 }
 
-std::string PmiServer::get(std::string_view key) const {
+std::optional<std::string_view> PmiServer::get(std::string_view key) const {
   const auto found = values_.find(key);
-  if (found == values_.end()) return "cmd=get_result rc=-1 msg=not_found\n";
-  return fmt::format("cmd=get_result rc=0 value={}\n", found->second);
+  return found == values_.end() ? std::nullopt : std::optional(found->second);
 }
 
-std::optional<ProtocolEvent> PmiServer::enter_barrier(uint32_t rank) {
-  in_barrier_.insert(rank);
-  if (in_barrier_.size() < world_.local.size()) return std::nullopt;
-  in_barrier_.clear();
-  return FenceEntered{std::exchange(unshared_, {})};
+PmiServer::Answer PmiServer::enter_barrier(uint32_t rank, std::string reply) {
+  Answer answer{.is_in_barrier = true};
+  in_barrier_[rank] = std::move(reply);
+  if (in_barrier_.size() == world_.local.size()) {
+    in_fences_.push_back(std::exchange(in_barrier_, {}));
+    answer.event = FenceEntered{std::exchange(unshared_, {})};
+  }
+  return answer;
+}
+
+PmiServer::Replies PmiServer::leave_barrier() {
+  Replies replies = std::move(in_fences_.front());
+  in_fences_.pop_front();
+  return replies;
 }
 
 }  // namespace pset::launch

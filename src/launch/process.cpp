@@ -11,6 +11,8 @@
 #include <sstream>
 
 #include "base/exec_arrays.hpp"
+#include "base/runs.hpp"
+#include "launch/cpu_mask.hpp"
 
 namespace pset::launch {
 namespace {
@@ -44,6 +46,12 @@ void become(const Command& command, pid_t parent, std::map<int, int>& descriptor
   if (!renumber(descriptors)) return;
   if (users_file_limit) setrlimit(RLIMIT_NOFILE, &*users_file_limit);
   execvpe(arguments[0], arguments, environment);
+}
+
+std::optional<CpuMask> cpus_of(const Command& command) {
+  const auto list = command.variables.find(kCpusVariable);
+  if (list == command.variables.end()) return std::nullopt;
+  return CpuMask(expand(parse_ranges(list->second).value()));
 }
 
 tl::unexpected<Error> cannot_run(const std::string& program, int error) {
@@ -102,6 +110,7 @@ Result<pid_t> spawn(const Command& command) {
   std::vector<char*> arguments = pointers_to(command.arguments);
   std::vector<char*> environment = pointers_to(variables);
   std::map<int, int> descriptors = command.descriptors;
+  const std::optional<CpuMask> cpus = cpus_of(command);
   const pid_t parent = getpid();
   std::array<int, 2> ends{};  // closed by a successful exec; otherwise it carries errno
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
@@ -111,6 +120,7 @@ Result<pid_t> spawn(const Command& command) {
   int error = errno;
   if (pid == 0) {
     const int to_parent = copy_above(descriptors, ends[1]);
+    if (cpus) cpus->bind_this_thread();
     become(command, parent, descriptors, arguments.data(), environment.data());
     error = errno;
     _exit(write(to_parent, &error, sizeof error) > 0 ? kNotFound : kCannotExecute);

@@ -46,6 +46,9 @@ using Variables = std::map<std::string, std::string>;
 [[nodiscard]] std::vector<std::string> settings_of(const Variables& variables);
 void add_setting(Variables& variables, const std::string& setting);
 
+// A command that sets it, to a list such as "4,5,68,69", runs only on those CPUs.
+constexpr const char* kCpusVariable = "PSET_CPUS";
+
 struct Command {
   std::vector<std::string> arguments;  // the first is looked up in PATH
   Variables variables;                 // on top of our own environment

@@ -1,4 +1,4 @@
-// What a node's PMI-1 or PMIx server tells its launcher.
+// What a node's PMI or PMIx server tells its launcher.
 #pragma once
 
 #include <string>

@@ -9,7 +9,8 @@ namespace {
 
 // Each is the start of a NAME=VALUE.
 constexpr std::array kOuterSettings{
-    "PSET_CHECKPOINT=", "PSET_RANK=", "PSET_PROGRESS_MARKS=", "SLURM_TASK_PID=",
+    "PSET_CHECKPOINT=", "PSET_RANK=", "PSET_PROGRESS_MARKS=", "SLURM_TASK_PID=", "PSET_CPUS=",
+    "PSET_ROOT_ADDRESS=", "PSET_ROOT_PORT=",
     // An outer --keep
     "PSET_KEEP=", "PSET_KEEP_NODE=", "PSET_KEPT=",
     // PMI, as Hydra, Slurm and Cray serve it

@@ -87,15 +87,17 @@ Time WireUp::next_release() const {
 
 void WireUp::serve_rank(size_t position) {
   Connection& connection = connections_[position];
-  while (const std::optional<std::string> line = connection.take_line()) {
-    const bool begun = line->starts_with("cmd=init ");
-    if (begun || line->starts_with("cmd=barrier_in"))
-      on_pmi_init(position, connection.writer(), begun);
-    const PmiServer::Answer answer = pmi_.serve(world_.local[position], *line);
+  while (const std::optional<size_t> size = PmiServer::whole_request_in(connection.unread())) {
+    const std::string request = connection.take_bytes(*size);
+    const PmiServer::Answer answer = pmi_.serve(world_.local[position], request);
+    const bool begun = request.starts_with("cmd=init ");
+    if (begun || answer.is_in_barrier) on_pmi_init(position, connection.writer(), begun);
     connection.write(answer.reply);
+    for (const auto& [rank, reply] : answer.late_replies)
+      connections_[position_of(rank)].write(reply);
     if (answer.event) handle(Speaker::kPmi, *answer.event);
   }
-  if (connection.unread_bytes() > PmiServer::kMaxLineBytes) {
+  if (connection.unread().size() > PmiServer::kMaxRequestBytes) {
     connection.close();
     report(Kind::kTooMuchData, world_.local[position].rank);
   }
@@ -193,7 +195,8 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
   if (speaker == Speaker::kPmix) {
     helper_->connection().write(Connection::frame(ToPmix(std::move(over))));
   } else {
-    for (Connection& connection : connections_) connection.write(PmiServer::kBarrierOut);
+    for (const auto& [rank, reply] : pmi_.leave_barrier())
+      connections_[position_of(rank)].write(reply);
   }
   give_next();
 }

@@ -369,6 +369,21 @@ def test_ranks_see_all_of_their_nodes_gpus(submit):
     assert job.await_output(r"devices (.*)\.") == "0,1"
 
 
+def test_a_hung_world_goes_on_from_memory_with_a_gpu_for_each_rank(submit):
+    job = submit("-w nid00[1-3] -N 3 --gpus-per-task 1", "job.sbatch", "--mpi", "four.toml",
+                 "--progress-limit=5s", "--keep=1M", "--gpus-per-rank=1", "--", "sh", "-c", """
+        if [ "$PSET_KEPT" ]; then
+            exec echo rank $PSET_WORLD_RANK has $(cat $PSET_KEEP/last/state) $CUDA_VISIBLE_DEVICES.
+        fi
+        echo state$PSET_WORLD_RANK >$PSET_KEEP/next/state
+        pset keep 7 && exec sleep 600""", tasks=2)
+    assert job.exit_status() == 0
+    assert sorted(re.findall(r"rank (\d) has (\w+) (.*)\.", job.output())) == [
+        (str(rank), f"state{rank}", str(rank % 2)) for rank in range(4)]
+    assert "progress" in job.history()
+    assert job.restarts() == 0
+
+
 def start_counting_warnings(submit):
     job = submit("-w nid00[1-3]", "job.sbatch", "--mpi", "three.toml", sys.executable, "-uc", """
 import os, signal, time

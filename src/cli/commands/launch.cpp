@@ -8,6 +8,7 @@
 #include "cli/commands.hpp"
 #include "cli/commands/empty_watch.hpp"
 #include "cli/commands/first_rank.hpp"
+#include "cli/commands/job_hosts.hpp"
 #include "cli/daemons.hpp"
 #include "cli/history/job_log.hpp"
 #include "cli/observer.hpp"
@@ -60,8 +61,8 @@ admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
 }
 
 // From the log, since a daemon forgets the layout once its sets exist.
-Layout layout_of(const std::filesystem::path& dir) {
-  for (const Change& change : JobLog::batch_of(*JobLog(dir).entry(Index(1))).changes) {
+Layout layout_in(const Entry& first) {
+  for (const Change& change : JobLog::batch_of(first).changes) {
     if (change.layout) return *change.layout;
   }
   return {};
@@ -90,16 +91,20 @@ int launch(const Context& context, const LaunchOptions& options) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is a whole cluster's; give one daemon's, such as {}",
                   context.dir.string(), node_directory(context.dir, 0).string());
   }
-  LaunchFlags flags = options.flags;
-  if (flags.slots == 0) flags.slots = std::min(core_count(), launch::kMaxSlots);
+  const LaunchFlags& flags = options.flags;
   std::ignore = flags.all_programs(context.program);  // to fail before any waiting
   launch::block_signals({});
   launch::Variables exported = launch::clear_environment();  // before any thread reads it
   const admin::Status status = await_job(context.dir, options.patience);
   if (status.ended) return conclude(context.out, *status.ended);
 
-  const Layout layout = layout_of(context.dir);
+  EntryPointer first = JobLog(context.dir).entry(Index(1));
+  const Layout layout = layout_in(*first);
+  JobHosts hosts(context.dir, *std::exchange(first, nullptr));
   launch::Plan plan = flags.plan(layout, context.program);
+  plan.binder = flags.binding.binder(hosts.part_of(status), flags.slots);
+  if (plan.slots == 0) plan.slots = std::min(plan.binder.usual_slots(), launch::kMaxSlots);
+  plan.address_of = [&](NodeId node) { return hosts.address_of(node); };
   plan.dir = context.dir;
   plan.job = status.job;
   plan.exported = std::move(exported);
@@ -113,6 +118,8 @@ int launch(const Context& context, const LaunchOptions& options) {
   }
   const std::filesystem::path mend = program_beside_us("pset-preload.so");
   if (exists(mend)) plan.preload = mend;
+  const std::filesystem::path libpmi = program_beside_us("../lib/pset/pmi/libpmi.so.0");
+  if (exists(libpmi)) plan.libpmi = libpmi.lexically_normal();
   plan.policy.grace = options.grace;
   plan.policy.stall = options.stall;
   plan.policy.ride_through = status.settings.node_timeout / 2;

@@ -130,6 +130,7 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
       add_duration(app, "--init-limit", init_limit,
                    "How long an MPI program may take to reach MPI_Init; 0 for ever")};
   std::ranges::copy(unattended.add_to(app), std::back_inserter(options));
+  std::ranges::copy(binding.add_to(app), std::back_inserter(options));
   return options;
 }
 
@@ -148,6 +149,7 @@ std::vector<std::string> LaunchFlags::words() const {
   if (!wrapped.empty()) words.push_back("--wrapped=" + wrapped);
   if (label) words.emplace_back("--label");
   std::ranges::copy(unattended.words(), std::back_inserter(words));
+  std::ranges::copy(binding.words(), std::back_inserter(words));
   return words;
 }
 
@@ -181,6 +183,7 @@ std::vector<launch::Program> LaunchFlags::all_programs(
                   all[0].file);
   }
   unattended.check(is_linked_to_library(all[0]));
+  binding.check();
   return all;
 }
 

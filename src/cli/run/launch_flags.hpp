@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/run/bind_flags.hpp"
 #include "cli/run/unattended_flags.hpp"
 #include "directory/layout.hpp"
 #include "launch/plan.hpp"
@@ -23,6 +24,7 @@ struct LaunchFlags {
   Duration linger = launch::kDefaultLinger;
   bool warn_wrapper = false;
   UnattendedFlags unattended;
+  BindFlags binding;
 
   // Those that apply without the launcher too.
   void add_wrapper_flags(CLI::App& app);

@@ -49,6 +49,8 @@ Workload launchers_for(const Venue& venue, const Layout& layout, LaunchFlags fla
     throw Failure(PSET_BAD_ARGUMENT, "the layout has {} ranks, which don't fit on {} of {}", ranks,
                   counted(venue.nodes, "node"), counted(flags.slots, "slot"));
   }
+  // To fail before anything starts.
+  std::ignore = flags.binding.binder({0, venue.nodes + venue.spare_nodes}, flags.slots);
 
   Workload workload;
   for (uint32_t node = 0; node < venue.nodes + venue.spare_nodes; ++node) {

@@ -73,11 +73,79 @@ TEST_F(PmiServerTest, DescribesTheWorld) {
 }
 
 TEST_F(PmiServerTest, RefusesWhatItLacksAtOnce) {
-  EXPECT_FALSE(ask("cmd=init pmi_version=2 pmi_subversion=0").event);
+  EXPECT_FALSE(ask("cmd=init pmi_version=3 pmi_subversion=0").event);
   EXPECT_TRUE(ask("cmd=lookup_name service=s").reply.starts_with("cmd=lookup_result rc=-1"));
   EXPECT_EQ(ask("mcmd=spawn").reply + ask("nprocs=2").reply + ask("").reply, "");
   EXPECT_TRUE(ask("endcmd").reply.starts_with("cmd=spawn_result rc=-1"));
   EXPECT_TRUE(ask("cmd=put value").reply.starts_with("cmd=put_result rc=-1"));
+}
+
+std::string v2(std::string_view fields) { return fmt::format("{:<6}{}", fields.size(), fields); }
+
+TEST_F(PmiServerTest, OffersLongValuesOnlyToLibrariesThatCanSendThem) {
+  EXPECT_TRUE(ask("cmd=get_maxes\n").reply.ends_with(" vallen_max=1024\n"));
+  world_.long_pmi_lines = true;
+  EXPECT_TRUE(ask("cmd=get_maxes\n").reply.ends_with(" vallen_max=65536\n"));
+
+  const std::string mapping = "PMI_process_mapping " + std::string(1024, '(');
+  server_.learn(mapping);
+  EXPECT_EQ(ask(v2("cmd=info-getjobattr;key=PMI_process_mapping;")).reply,
+            v2("cmd=info-getjobattr-response;rc=0;found=FALSE;"));
+}
+
+TEST(PmiRequests, AreWholeOnlyWithTheirLastByte) {
+  for (const std::string& request :
+       {v2("cmd=abort;msg=two\nlines;"), std::string("    12cmd=kvs-get;"),
+        std::string("cmd=pset_disconnected\n")}) {
+    for (size_t size = 0; size < request.size(); ++size) {
+      EXPECT_EQ(PmiServer::whole_request_in(request.substr(0, size)), std::nullopt) << size;
+    }
+    EXPECT_EQ(PmiServer::whole_request_in(request + "cmd=finalize\n"), request.size());
+  }
+}
+
+TEST_F(PmiServerTest, BothProtocolsShareValuesAndEachRankLeavesTheBarrierInItsOwn) {
+  EXPECT_EQ(ask(v2("cmd=kvs-put;key=a;value=;;x=y;;;")).reply, v2("cmd=kvs-put-response;rc=0;"));
+  EXPECT_FALSE(ask(v2("cmd=kvs-fence;thrid=0x7;")).event);
+  EXPECT_EQ(std::get<FenceEntered>(ask("cmd=barrier_in", 1).event.value_or(ProtocolEvent())).bytes,
+            "a ;x=y;\n");
+  EXPECT_EQ(server_.leave_barrier(),
+            (PmiServer::Replies{{0, v2("cmd=kvs-fence-response;thrid=0x7;rc=0;")},
+                                {1, "cmd=barrier_out rc=0\n"}}));
+  EXPECT_EQ(ask(v2("cmd=kvs-get;jobid=;key=a;")).reply,
+            v2("cmd=kvs-get-response;rc=0;found=TRUE;value=;;x=y;;;"));
+}
+
+TEST_F(PmiServerTest, ANodesValueWakesWhoWaitsForItAndStaysOnTheNode) {
+  EXPECT_EQ(ask(v2("cmd=info-getnodeattr;key=k;wait=FALSE;"), 1).reply,
+            v2("cmd=info-getnodeattr-response;rc=0;found=FALSE;"));
+  EXPECT_EQ(ask(v2("cmd=info-getnodeattr;key=k;wait=TRUE;"), 1).reply, "");
+  EXPECT_TRUE(ask(v2("cmd=info-putnodeattr;key=other;value=1;")).late_replies.empty());
+  EXPECT_EQ(
+      ask(v2("cmd=info-putnodeattr;key=k;value=2;")).late_replies,
+      (PmiServer::Replies{{1, v2("cmd=info-getnodeattr-response;rc=0;found=TRUE;value=2;")}}));
+  EXPECT_FALSE(ask("cmd=barrier_in").event);
+  EXPECT_EQ(std::get<FenceEntered>(ask("cmd=barrier_in", 1).event.value_or(ProtocolEvent())).bytes,
+            "");
+}
+
+TEST_F(PmiServerTest, AnAbortOverPmi2HasTheStatusThatItsTextGives) {
+  const auto status_of = [&](const std::string& fields) {
+    return std::get<RankAborted>(ask(v2("cmd=abort;" + fields)).event.value_or(ProtocolEvent()))
+        .status;
+  };
+  EXPECT_EQ(
+      status_of("exitcode=-1;msg=application called MPI_Abort(comm=0x84000002, 42) - process 0;"),
+      42);
+  EXPECT_EQ(status_of("pset-status=7;msg=MPI_Abort(MPI_COMM_WORLD, 42);"), 7);
+  EXPECT_EQ(status_of("msg=no memory, 0 bytes are left;"), 1);
+}
+
+TEST_F(PmiServerTest, Pmi2RefusesWhatItLacksOrAFenceWouldSpoil) {
+  for (const char* fields : {"cmd=spawn;", "cmd=kvs-put;key=a b;value=1;", "nonsense",
+                             "cmd=kvs-put;key=a;value=1\nb 2;", "cmd=kvs-put;value=1;"}) {
+    EXPECT_EQ(Pmi2Message::parse(ask(v2(fields)).reply)["rc"], "-1") << fields;
+  }
 }
 
 }  // namespace

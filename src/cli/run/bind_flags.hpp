@@ -1,0 +1,26 @@
+// The launcher's flags for its ranks' CPUs and GPUs.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "launch/binder.hpp"
+
+namespace pset::cli {
+
+class BindFlags {
+ public:
+  [[nodiscard]] std::vector<CLI::Option*> add_to(CLI::App& app);
+  // For `pset launch`.
+  [[nodiscard]] std::vector<std::string> words() const;
+  // Fails if they don't fit each other.
+  void check() const;
+  // Fails if they don't fit this machine. The arguments are Binder::open()'s.
+  [[nodiscard]] launch::Binder binder(launch::MachinePart part, uint32_t slots) const;
+
+ private:
+  std::string bind_ = "core";
+  uint32_t cpus_per_rank_ = 0;
+  uint32_t gpus_per_rank_ = 0;
+};
+
+}  // namespace pset::cli
