@@ -187,7 +187,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     ousted_.shorten(clock_.real(), bulletin_.upheaval, bulletin_.lease_left);
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
-      clock_lead_.note(wave.origin, bulletin_, wall_time());
+      clock_lead_.note(wave.id, bulletin_, wall_time(), log_.membership().self());
       lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
       keepalive_.beat(now, from, wave.origin);
     }
@@ -341,8 +341,10 @@ bool Node::Machine::step(Time now) {
   const bool starting = !questions_.empty();
   for (NewWave& started : std::exchange(questions_, {})) {
     started.stalled = clock_.stalled();
-    if (auto* beat = std::get_if<Beat>(&started.question))
+    if (auto* beat = std::get_if<Beat>(&started.question)) {
+      if (beat->routine) beat->bulletin.wall_time -= clock_lead_.get();
       beat->bulletin.lease_left = std::max(ousted_.clear_at() - clock_.real(), Duration());
+    }
     started.date = freshness_.date(clock_.real(), log_.membership().incarnation());
     const Wave& wave = relay_.start(now, std::move(started));
     lease_.note_arrival(clock_.real(), wave);

@@ -7,27 +7,44 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Beats of these ages come, in a job whose round trip is 1 ms.
-Duration lead_after(const std::vector<Duration>& ages) {
-  ClockLead lead;
-  for (const Duration age : ages)
-    lead.note(NodeId(0), {.wall_time = 1h, .round_trip = 1ms}, 1h + age);
-  return lead.get();
+constexpr NodeId kSelf(1);
+constexpr Duration kWayBack = 100us;
+
+// The estimate of a true `lead`, after beats that took so long. Each has the last one's grant.
+Duration estimate(Duration lead, const std::vector<Duration>& ways, NodeId granted = kSelf) {
+  ClockLead found;
+  Bulletin bulletin{.wall_time = 1h};
+  uint64_t number = 0;
+  for (const Duration way : ways) {
+    found.note({Incarnation(7), ++number}, bulletin, 1h + way + lead, kSelf);
+    bulletin.grants = {{number, granted == kSelf ? way + kWayBack : kWayBack}};
+    bulletin.grants[0].seats.set(granted);
+  }
+  return found.get();
 }
 
-TEST(ClockLead, IsTheLeastAgeOfRecentBeats) {
-  EXPECT_EQ(lead_after({9s, 5s, 6s, 5s, 7s, 5s, 5s, 8s}), 5s);
-  EXPECT_EQ(lead_after({-5s}), -5s);
+TEST(ClockLead, IsKnownWithTheFirstLease) {
+  EXPECT_EQ(estimate(5s, {4s, 1s}), 5s - kWayBack);
+  EXPECT_EQ(estimate(-5s, {0s}), -5s);
+}
+
+TEST(ClockLead, IsFoundThoughItIsLessThanARoundTrip) {
+  EXPECT_EQ(estimate(500us, {1ms, 1ms}), 500us - kWayBack);
+}
+
+TEST(ClockLead, ALagIsOffByTheFastestBeatAtMost) {
+  EXPECT_EQ(estimate(-5s, {400ms, 1ms, 300ms, 200ms}), -5s + 1ms);
 }
 
 TEST(ClockLead, IsNotTakenFromBeatsThatWereOnlyLate) {
-  EXPECT_EQ(lead_after({400ms, 300ms}), 0s);
-  EXPECT_EQ(lead_after({400ms, 300ms, 200ms, 100ms, 2ms, 9ms, 9ms, 9ms}), 0s);
+  for (const NodeId granted : {kSelf, NodeId(2)}) {
+    EXPECT_EQ(estimate(0s, {400ms, 300ms}, granted), 0s);
+    EXPECT_EQ(estimate(0s, {400ms, 300ms, 200ms, 100ms, 2ms, 9ms, 9ms, 9ms}, granted), 0s);
+  }
 }
 
 TEST(OpenFaults, DISABLED_AClocksLeadIsToldFromLateBeats) {
-  EXPECT_GT(lead_after({5s}), 0s);
-  EXPECT_GT(lead_after(std::vector<Duration>(8, 2ms)), 0s);
+  EXPECT_GT(estimate(kWayBack, std::vector<Duration>(8, 100us)), 0s);
 }
 
 }  // namespace
