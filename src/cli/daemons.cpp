@@ -44,6 +44,14 @@ fs::path node_directory(const fs::path& state, uint32_t node) {
   return state / fmt::format("node{}", node);
 }
 
+bool is_node_directory(const fs::path& path) {
+  if (id_of(path / kLockName) || id_of(path / kMessagesName)) return true;
+  std::error_code error;
+  return fs::is_directory(path, error) &&
+         (read_log_header(path) || read_job_note(path) ||
+          fs::directory_iterator(path, error) == fs::directory_iterator());
+}
+
 std::vector<fs::path> daemon_directories(const fs::path& dir) {
   constexpr std::string_view kPrefix = "node";
   std::vector<uint32_t> nodes;  // any may have been lost with its disk
@@ -54,7 +62,7 @@ std::vector<fs::path> daemon_directories(const fs::path& dir) {
     uint32_t node = 0;
     if (name.starts_with(kPrefix))
       std::from_chars(&name[kPrefix.size()], name.data() + name.size(), node);
-    if (entry->path() == node_directory(dir, node) && entry->is_directory(error))
+    if (entry->path() == node_directory(dir, node) && is_node_directory(entry->path()))
       nodes.push_back(node);
   }
   if (nodes.empty() || read_log_header(dir)) return {dir};

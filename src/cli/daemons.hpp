@@ -17,9 +17,14 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 // A frozen daemon must not hold up a command when its neighbour would do as well.
 constexpr Duration kQuickAnswer = std::chrono::milliseconds(250);
 
+// Where a local cluster's daemon writes its messages, in its directory.
+constexpr std::string_view kMessagesName = "psetd.log";
+
 // STATE/node<i>.
 [[nodiscard]] std::filesystem::path node_directory(const std::filesystem::path& state,
                                                    uint32_t node);
+// False for what a user has made under such a name. An empty folder may be an emptied disk.
+[[nodiscard]] bool is_node_directory(const std::filesystem::path& path);
 // A local cluster's daemon directories, in order; for any other directory, just itself.
 [[nodiscard]] std::vector<std::filesystem::path> daemon_directories(
     const std::filesystem::path& dir);

@@ -68,3 +68,18 @@ def test_a_local_cluster_deletes_no_users_file_with_the_job_before_last(make_clu
     results.write_text(TEXT)
     refused = cluster.pset("up", "--nodes=1")
     assert results.exists() and refused.returncode == 2 and str(results) in refused.stderr
+
+
+@pytest.mark.parametrize("name", ["node1/results", "node1"])
+def test_a_users_later_node_folder_is_no_part_of_a_local_cluster(make_cluster, name):
+    cluster = make_cluster().up(1)
+    results = cluster.dir / name
+    results.parent.mkdir(exist_ok=True)
+    results.write_text(TEXT)
+    for _ in range(2):
+        cluster.json("down")
+        cluster.up(1)
+    cluster.json("down")
+    refused = cluster.pset("up", "--nodes=2")
+    assert refused.returncode == 2 and "node1 is in the way" in refused.stderr
+    assert results.read_text() == TEXT and (cluster.node(0) / "log").exists()

@@ -90,12 +90,20 @@ void write_hosts(const fs::path& path, const std::vector<Address>& addresses, ui
 
 // The entries of a state directory that belong to one job. Users may keep their own beside them.
 std::vector<fs::path> job_files(const fs::path& state) {
-  static const std::regex kOurs(R"(hosts|key|node\d+|rank\d+\.pid)");
+  static const std::regex kOurs(R"(hosts|key|rank\d+\.pid)");
+  static const std::regex kNode(R"(node\d+)");
   std::vector<fs::path> found;
   for (const fs::path& path : fs::directory_iterator(state)) {
-    if (std::regex_match(path.filename().string(), kOurs)) found.push_back(path);
+    const std::string name = path.filename();
+    if (std::regex_match(name, kOurs) || (std::regex_match(name, kNode) && is_node_directory(path)))
+      found.push_back(path);
   }
   return found;
+}
+
+Failure in_the_way(const fs::path& path) {
+  return Failure(PSET_BAD_ARGUMENT, "{} is in the way of a local cluster; choose another --dir",
+                 path.string());
 }
 
 // So that we never move or overwrite what is not ours.
@@ -105,9 +113,13 @@ void require_no_foreign_files(const fs::path& state) {
     if (fs::exists(state / name)) foreign.push_back(state / name);
   }
   if (read_log_header(state)) foreign.push_back(state / log_format::kFileName);
-  if (!foreign.empty()) {
-    throw Failure(PSET_BAD_ARGUMENT, "{} is in the way of a local cluster; choose another --dir",
-                  foreign[0].string());
+  if (!foreign.empty()) throw in_the_way(foreign[0]);
+}
+
+void require_room_for_nodes(const fs::path& state, uint32_t nodes) {
+  for (uint32_t node = 0; node < nodes; ++node) {
+    const fs::path dir = node_directory(state, node);
+    if (fs::exists(dir) && !is_node_directory(dir)) throw in_the_way(dir);
   }
 }
 
@@ -199,6 +211,7 @@ JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Chil
                           bool outlive_us) {
   const fs::path psetd = program_beside_us("psetd");
   const std::vector<Address> addresses = free_addresses(plan.nodes);
+  require_room_for_nodes(state_, plan.nodes);
   set_last_job_aside();
   claim_ = {};
   write_hosts(state_ / "hosts", addresses, plan.nodes_per_rack);
@@ -212,7 +225,7 @@ JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Chil
     const Launch launch{
         .arguments = {psetd, "--dir", dir, "--listen", to_string(addresses[node]), "--hosts-file",
                       state_ / "hosts", "--key", state_ / "key", "--allow-unnamed"},
-        .output = dir / "psetd.log",
+        .output = dir / kMessagesName,
         .outlives_us = outlive_us};
     daemons_.push_back(children.start(launch, dir / "pid"));
     children.pause(Duration::zero());
@@ -280,7 +293,7 @@ void LocalCluster::await_daemons(Children& children, Duration patience, bool wit
     for (const Exit& exit : children.reap()) {
       const uint32_t node = node_of(exit.pid).value_or(0);
       throw Failure(PSET_SYSTEM_ERROR, "node {}'s daemon {}: {}", node, exit.describe(),
-                    last_line(node_directory(state_, node) / "psetd.log"));
+                    last_line(node_directory(state_, node) / kMessagesName));
     }
     if (current_time() > deadline) {
       throw Failure(PSET_TIMED_OUT, "node {}'s daemon is not ready; see {}/psetd.log", ready,
