@@ -63,7 +63,6 @@ def test_nothing_committed_is_lost_when_every_machine_loses_its_unsynced_writes(
 
 
 @needs_root
-@pytest.mark.xfail(reason="now and then the job stays down, so that no read shows the loss")
 def test_the_same_power_cut_breaks_a_promise_when_syncs_do_nothing(rehearsal):
     rehearsal.start(18, LOAD, "--power-cut", "7-8", under=["eatmydata"])
     report = rehearsal.finish(1)
@@ -71,6 +70,13 @@ def test_the_same_power_cut_breaks_a_promise_when_syncs_do_nothing(rehearsal):
     # The logs are left old or empty, by what the kernel happened to write back.
     emptied = "catch_up" in broken and audit["versions_read_back"] < audit["versions_seen"]
     assert "no_reuse" in broken or emptied
+
+
+@needs_root
+def test_a_job_that_stays_down_after_a_power_cut_does_not_pass(rehearsal):
+    rehearsal.start(8, LOAD, "--power-cut", "2-3:0,1", "--replace", "2-3:2,3,4")
+    report = rehearsal.finish(1)
+    assert "catch_up" in report["violation_counts"] and report["audit"]["versions_read_back"] == 0
 
 
 @needs_root

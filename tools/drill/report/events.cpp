@@ -20,6 +20,16 @@ Json figures(const Burst& burst) {
   return json;
 }
 
+// Only reads after a power cut can show what it has lost, so a run without any must not pass.
+bool stays_down_after_power_cut(const Evidence& evidence, const Burst& burst) {
+  const auto cuts_power = [&](const Strike& strike) {
+    return strike.action == Action::kPowerOff && burst.occurrences.contains(strike.occurrence);
+  };
+  const auto had_quorum = [](const Call& call) { return call.op == Op::kLatest && call.ok(); };
+  return !burst.viewed && std::ranges::any_of(evidence.history.strikes, cuts_power) &&
+         std::ranges::none_of(evidence.calls_ended_from(burst.last), had_quorum);
+}
+
 void check_burst(const Evidence& evidence, const Burst& burst, Findings& findings) {
   const Expectations& expect = evidence.job.expect;
   const std::string title = "the burst at " + evidence.when(burst.first);
@@ -44,6 +54,9 @@ void check_burst(const Evidence& evidence, const Burst& burst, Findings& finding
     if (taken < evidence.job.cluster.node_timeout * 2) return;
     findings.add("catch_up", "{} {} {:.3f} s after its last strike", title, verb,
                  to_seconds(taken));
+  } else if (stays_down_after_power_cut(evidence, burst)) {
+    findings.add("catch_up", "{} left the job down until the end, {:.3f} s after its last strike",
+                 title, to_seconds(taken));
   }
 }
 
