@@ -44,3 +44,18 @@ An emptied node in a total restart waits for one failed election more. The timer
 One case is left: nobody collected the status, and 5 s after the command's start the next run has begun on no majority of the hosts. If it has begun on none, every disk and
 process is as for a late look at the last run, so no rule can answer the two differently. If on a minority, those daemons are like rebooted nodes of the last run.
 A `pset wait` that follows a successful `pset init` is never in that case.
+
+A second model checked that argument, and it holds: the expected failure's steps are exactly those of a late look, which must get the status. It tried these, by reasoning:
+
+| Evidence | Why not |
+| --- | --- |
+| The end's age, or that its daemon has gone | A script may copy results for an hour before it waits |
+| Count `pset end` and `pset_end` as collecting the status | `srun ./model; pset wait` would be refused |
+| A starting `psetd` in `/proc` | One behind a slow `ssh` or `srun` is on no process list yet, and one that runs marks the folder |
+| Wait for longer than 5 s | It moves the limit, and every late look pays |
+
+## A process that starts before its daemon
+
+`pset_attach` took the last run's note of the end at once, so a rank could exit with 0 and no work done. It now goes by the same rule. A new daemon gets 5 s, or a third of
+the call's timeout. Then the attach gets `PSET_ENDED`, or `PSET_UNREACHABLE` if `pset wait` has given that status there. An observer gets the end at once.
+What is left is a process that is earlier than that beside an uncollected status, or that meets the last run's daemon in its last seconds. Each is just like a late spare of that run.

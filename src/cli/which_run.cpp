@@ -10,6 +10,7 @@
 #include "cli/output.hpp"
 #include "cli/words.hpp"
 #include "local/end_note.hpp"
+#include "local/given_mark.hpp"
 #include "storage/data_directory.hpp"
 #include "storage/stored_log.hpp"
 
@@ -30,14 +31,6 @@ std::optional<End> end_shown_in(const fs::path& dir) {
       log ? (*log)->find_end((*log)->state().commit).value_or(std::nullopt) : std::nullopt;
   if (!end && noted) end = End{*noted};
   return end;
-}
-
-// A link whose text is the run's id.
-std::string mark_of(std::string_view command) { return fmt::format("_pset.given.{}", command); }
-
-bool was_given(const fs::path& dir, std::string_view command, JobId run) {
-  std::error_code missing;
-  return fs::read_symlink(dir / mark_of(command), missing) == to_text(run);
 }
 
 // No run starts in a copy of a log, and a local cluster's start claims the directory at once.
@@ -100,7 +93,8 @@ std::optional<End> await_successor(const fs::path& dir, std::string_view command
   std::optional<End> end = end_shown_in(dir);
   if (!end) return std::nullopt;
   const JobId run = run_id_in(dir);
-  std::string_view doubt = was_given(dir, command, run) ? "its status has been given already" : "";
+  std::string_view doubt =
+      run_given(dir, command) == run ? "its status has been given already" : "";
   const auto limit = [&] { return doubt.empty() ? std::min(patience, kHandoverTime) : patience; };
   const auto hosts = first && may_get_a_late_daemon(dir) ? call_hosts(*first) : nullptr;
   announce_wait_for_successor(dir, limit());
@@ -130,7 +124,7 @@ std::optional<End> await_successor(const fs::path& dir, std::string_view command
 void note_status_given(const fs::path& dir, std::string_view command) {
   if (!may_get_a_late_daemon(dir) || !end_shown_in(dir)) return;
   if (const Result<Descriptor> folder = open_own_folder(dir))
-    std::ignore = replace_by_link(*folder, mark_of(command), to_text(run_id_in(dir)));
+    std::ignore = replace_by_link(*folder, given_mark(command), to_text(run_id_in(dir)));
 }
 
 }  // namespace pset::cli

@@ -92,7 +92,9 @@ ProcessId DaemonLink::id_of(const Member& member) {
 
 CallId DaemonLink::begin(Time now, const Member& member, Call call, int64_t timeout_ms) {
   take_in(now);
-  return client_.start(now, member.attachment, std::move(call), deadline_after(now, timeout_ms));
+  const Time deadline = deadline_after(now, timeout_ms);
+  successor_due_ = std::min(successor_due_, now + std::min(kHandoverTime, (deadline - now) / 3));
+  return client_.start(now, member.attachment, std::move(call), deadline);
 }
 
 CallId DaemonLink::start(const Member& member, Call call, int64_t timeout_ms) {

@@ -138,6 +138,7 @@ class DaemonLink {
   [[nodiscard]] bool is_in_transit() const;
   void follow_bells(Poller& poller);
   void leave_bells();
+  void take_noted_end(Time now, int32_t status);
   void watch_for_second_job(Time now);
   void show_life(Time now);
   void notice_sleep(Time now);
@@ -168,6 +169,7 @@ class DaemonLink {
   Time beaten_;
   Time woke_at_;  // from the last suspension of this OS process
   Time connect_at_;
+  Time successor_due_ = kNever;  // see take_noted_end()
   Time doubted_until_ = kNever;  // see watch_for_second_job()
   Duration connect_gap_{};
 };

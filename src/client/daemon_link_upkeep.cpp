@@ -5,6 +5,7 @@
 #include "client/last_entries.hpp"
 #include "local/boot.hpp"
 #include "local/end_note.hpp"
+#include "local/given_mark.hpp"
 #include "local/unix_socket.hpp"
 
 namespace pset {
@@ -73,7 +74,18 @@ void DaemonLink::connect(Time now, Poller& poller) {
   if (const Result<> ours = check_job(directory_, claim_, intent_); !ours) {
     return fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
   }
-  client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", *status});
+  take_noted_end(now, *status);
+}
+
+// A process that starts before its daemon finds the last run's note, and would exit with that run's
+// status. So it goes by the rule of cli/which_run.hpp.
+void DaemonLink::take_noted_end(Time now, int32_t status) {
+  if (intent_ == Intent::kJoin) {
+    if (now < successor_due_) return;
+    if (const auto run = run_given(directory_, "wait"); run && read_end_note(directory_, *run))
+      return fail_for_good({PSET_UNREACHABLE, "the last run is over, and no new daemon has come"});
+  }
+  client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", status});
   wakers_.nudge();
 }
 

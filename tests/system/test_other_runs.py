@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 
+import pset
 import pytest
 from by_hand import ONE_RANK, Job, host
 from harness import BIN, PATIENCE_S, eventually, run_pset
@@ -216,6 +217,53 @@ def test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_nam
     assert job.pset(1, "end").returncode == 0
     job.daemons[1].wait(PATIENCE_S)
     assert job.pset(1, "wait", "--patience=200ms").returncode != 0
+
+
+def test_a_process_that_starts_before_its_daemon_does_not_take_the_last_runs_end(site):
+    job = Job(site, [1]).begin()
+    assert job.pset(1, "end").returncode == 0
+    job.daemons[1].wait(PATIENCE_S)
+    rank = job.start_rank(1)
+    with pytest.raises(subprocess.TimeoutExpired):
+        rank.wait(0.5)
+    shutil.rmtree(job.dir(1))
+    job.begin()
+    eventually(lambda: job.status(1)["processes"] == 1)
+
+
+def test_no_process_takes_an_end_whose_status_was_collected(site):
+    job = Job(site, [1]).begin()
+    assert job.pset(1, "end").returncode == 0
+    job.daemons[1].wait(PATIENCE_S)
+    assert job.pset(1, "wait", "--patience=0").returncode == 0
+    with pytest.raises(pset.Unreachable, match="no new daemon has come"):
+        pset.attach(job.dir(1), rank=0, timeout=PATIENCE_S)
+
+
+FIRST_PORT_IS_TAKEN = r"""
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int listen(int socket, int backlog) {
+  static int calls;
+  if (calls++) return syscall(SYS_listen, socket, backlog);
+  write(2, "taken\n", 6);
+  errno = EADDRINUSE;
+  return -1;
+}"""
+
+
+def test_wait_asks_other_nodes_though_the_port_that_it_picked_is_taken(site):
+    shim = site.folder / "taken.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=FIRST_PORT_IS_TAKEN,
+                   text=True, check=True)
+    job = Job(site, [1, 2, 3]).begin()
+    job.kill(3)
+    job.env |= {"LD_PRELOAD": str(shim), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    wait = job.start_pset(3, "wait")
+    assert "taken\n" in wait.stderr
+    job.pset(1, "end", "--status=7")
+    assert wait.wait(PATIENCE_S) == 7
 
 
 def test_wait_follows_a_job_that_began_after_its_daemon_had_died(site):
