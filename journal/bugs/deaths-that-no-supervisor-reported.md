@@ -5,6 +5,10 @@ Found by a model that had not written [the rule](../one-status.md). Each test is
 | Showed as | Fix | Test |
 | --- | --- | --- |
 | `./model \| tee` hid a failure before Linux 6.15, and on any kernel while the daemon was down | Wrappers report their children, through `pset-exits.so`. The supervisor adopts orphans | `…_without_pidfds`, `test_a_pipe_hides_no_death…` |
+| A static wrapper hid a death while the daemon was down | The supervisor has a pidfd too | `test_a_pipe_hides_no_death…[task-static]` |
+| It hid every failure before Linux 6.15 | Each process tells of its own start and exit. A program that goes without a word gives 74 | `test_a_static_wrapper_hides_no_failure…` |
+| So did `system()` and `pclose()`, which give no child's id | The child has told of its start, and named its parent | `test_the_c_library_hides_no_programs_status` |
+| SIGTERM to everything took the daemons away before the tasks' end was logged | They stay while the log awaits a task's report, from a node that has answered within 15 s | `…_though_everything_is_signalled` |
 | A task died while its daemon was down, and another came back | Each supervisor keeps a memo of all on its node, for the next daemon | `…_beside_one_that_returns` |
 | A new task, as of a requeued script, passed for a dead one that had come back | One without a memo vouches for nobody | `test_a_new_task_does_not_vouch…` |
 | A wrapped program outlived its killed task, and failed after the end | The daemon keeps a dead supervisor's stake while its processes are members | `…_outlives_its_task…` |
@@ -17,8 +21,9 @@ rank. A file for each is lost with an emptied disk.
 
 ## What stands
 
-- **A static wrapper that drops the status,** with no pidfd to ask. Only the parent is told. The program could report its own exit, but one that exits by a raw
-  system call, as Go's do, would pass for killed. `ptrace` would keep debuggers out, and the kernel's process events need privilege.
-  On Linux 6.15 a pidfd in the supervisor would cover a daemon's absence; that was not built.
-- **The order of two failures within a clock's small lead.** No exchange of messages finds a lead to better than the round trip's asymmetry, so some such limit is unavoidable.
-  Ours is wider: two round trips and 1 ms, and any lead in a coordinator's first eight beats. A timed request from each node could narrow it, and was not built. The status is still a real failure's, and never 0.
+**Before Linux 6.15, neither the program nor its parent has the preloaded library, and the wrapper drops the status.** The kernel tells only the parent.
+A kill and a sound `_exit(0)` both run no code of libpset's, and close the same descriptors, so no rule can give one 0 and the other not.
+To fail both would fail every sound job behind such a wrapper. `/proc` shows a zombie's status only until the waiting parent reaps it.
+`ptrace` would keep debuggers out, and process events and accounting need privilege. An exit handler in libpset could tell of `exit(3)`, though never of a kill; that was not built.
+
+The price of the 74: behind a static wrapper on such a kernel, a dynamic program that exits by a raw system call, as Go's do, passes for killed. Unset `LD_PRELOAD` for it.

@@ -130,7 +130,7 @@ void Daemon::follow_stop_request(StopRequest& request) {
   }
   if (std::exchange(request.explained, true)) return;
   logger_.say(request.reason +
-              ", but stays while launched ranks need it; signal it again to stop it at once");
+              ", but stays while ranks need it; signal it again to stop it at once");
 }
 
 void Daemon::stop(std::string_view reason) {

@@ -15,9 +15,25 @@ Departure::Ranks Departure::find_ranks(const Node& node) {
   const auto is_launched = [&](ProcessId id) { return pset::is_launched(directory.family_of(id)); };
   const auto has_rank = [&](ProcessId id) { return is_launched(id) && !processes.is_spare(id); };
   const std::optional<NodeId> self = node.self();
+  Bitmap tasks;
+  directory.job_status().awaited().for_each([&](NodeId seat) {
+    if (launched == 0 || std::ranges::none_of(processes.live_on(seat), is_launched))
+      tasks.set(seat);
+  });
   return {.index = node.applied(),
           .here = self && std::ranges::any_of(processes.live_on(*self), has_rank),
-          .anywhere = launched > std::ranges::count_if(processes.spares(), is_launched)};
+          .anywhere = launched > std::ranges::count_if(processes.spares(), is_launched),
+          .tasks = std::move(tasks)};
+}
+
+// A node that was silent before the signal is not waited for. One that falls silent may come back.
+void Departure::find_tasks(Time now, const Node& node, Duties duties) {
+  Bitmap answering = ranks_.tasks - node.status(now).late;
+  // A launcher whose slots have gone has yet to report too, but needs no daemon.
+  if (const auto self = node.self(); self && duties.has_launcher) answering.clear(*self);
+  if (!answering.empty()) tasks_until_ = now + Parting::kLongest;
+  tasks_ = now < tasks_until_ ? tasks_ & ranks_.tasks : Bitmap();
+  tasks_.merge(answering);
 }
 
 bool Departure::is_needed(Time now, const Node& node, Duties duties) {
@@ -29,7 +45,11 @@ bool Departure::is_needed(Time now, const Node& node, Duties duties) {
   if (ranks_.index != node.applied()) ranks_ = find_ranks(node);
   if (ranks_.here && duties.has_launcher) return true;
   if (node.may_stop()) released_until_ = now + node.settings().election_timeout;
-  return now < hopes_until_ && (ranks_.here || (ranks_.anywhere && now >= released_until_));
+  find_tasks(now, node, duties);
+  const std::optional<NodeId> self = node.self();
+  const bool here = ranks_.here || (self && tasks_.test(*self));
+  const bool anywhere = ranks_.anywhere || !tasks_.empty();
+  return now < hopes_until_ && (here || (anywhere && now >= released_until_));
 }
 
 void Departure::step(Time now, const Node& node, Duties duties) {

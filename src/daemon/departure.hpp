@@ -2,6 +2,7 @@
 //
 // Launched ranks run only while a majority of the daemons does, and MPI_Finalize has a barrier that
 // goes through them. So a daemon stays, and votes, for as long as any launcher's ranks need it.
+// Tasks need a majority too: without one, neither their end nor their exits reach the log.
 #pragma once
 
 #include "node/node.hpp"
@@ -28,13 +29,17 @@ class Departure {
     Index index;
     bool here = false;
     bool anywhere = false;
+    Bitmap tasks;  // the nodes whose other supervisors have yet to report
   };
 
   [[nodiscard]] static Ranks find_ranks(const Node& node);
+  void find_tasks(Time now, const Node& node, Duties duties);
   [[nodiscard]] bool is_needed(Time now, const Node& node, Duties duties);
 
   bool asked_ = false;
   Ranks ranks_;
+  Bitmap tasks_;         // of Ranks::tasks, those that are waited for
+  Time tasks_until_;     // a dead node's tasks never report
   Time relays_until_;    // for nodes that lack a fence's result, and may be dead
   Time hopes_until_;     // for a quorum; without one the log never shows that the ranks have gone
   Time released_until_;  // the coordinator has a majority without this daemon

@@ -4,6 +4,7 @@ and nothing was lost."""
 import ctypes
 import errno
 import os
+import re
 import shutil
 import signal
 import struct
@@ -45,6 +46,22 @@ if rank == 1:
 """
 PIPED = ["sh", "-c", '"$@" | cat', "sh"]
 DETACHING = ["sh", "-c", '"$@" & until [ -e writing ]; do sleep 0.05; done', "sh"]
+# As with a static wrapper, the program has the preloaded library and its parent does not.
+STATIC = ["sh", "-c", 'exec env -u LD_PRELOAD sh -c "$0" "$LD_PRELOAD" "$@"',
+          'LD_PRELOAD=$0 "$@" | cat']
+WITHOUT_LIBRARY = ["env", "-u", "LD_PRELOAD", *PIPED]
+KERNEL = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]]
+KILL = "os.kill(os.getpid(), signal.SIGKILL)"
+
+
+def behind(call):
+    """The C library reaps the program, between other commands that are killed."""
+    return [sys.executable, "-c", f"""
+import ctypes, os, shlex, sys
+libc = ctypes.CDLL(None)
+libc.popen.restype, libc.pclose.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+for command in "kill $$", "exec " + shlex.join(sys.argv[1:]), "kill $$":
+    {call}"""]
 
 
 def forbid_pidfds():
@@ -57,6 +74,11 @@ def forbid_pidfds():
     prctl = ctypes.CDLL(None).prctl
     assert prctl(no_new_privileges, 1, 0, 0, 0) == 0
     assert prctl(set_seccomp, as_filter, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
+
+
+def without_pidfds(start, **options):
+    with ThreadPoolExecutor(1, initializer=forbid_pidfds) as old_kernel:
+        return old_kernel.submit(start, **options).result()
 
 
 class Job:
@@ -174,17 +196,44 @@ def test_a_pipe_does_not_hide_that_the_program_was_killed(start):
 
 @pytest.mark.parametrize("wrapper", [PIPED, DETACHING], ids=["piped", "detaching"])
 def test_no_wrapper_hides_a_failure_on_a_kernel_without_pidfds(start, wrapper):
-    with ThreadPoolExecutor(1, initializer=forbid_pidfds) as old_kernel:
-        job = old_kernel.submit(start, last="sys.exit(3)", wrapper=wrapper).result()
+    job = without_pidfds(start, last="sys.exit(3)", wrapper=wrapper)
     if wrapper is DETACHING:  # until its parent is no longer the leader of its session
         eventually(lambda: stat_fields(job.writer)[1] != stat_fields(job.writer)[3])
     job.go()
     assert job.status() == 3
 
 
+@pytest.mark.parametrize("call", ["os.system(command)",
+                                  "libc.pclose(libc.popen(command.encode(), b'w'))"],
+                         ids=["system", "pclose"])
+@pytest.mark.parametrize("last, status", [("", 0), ("sys.exit(3)", 3), (KILL, 137)])
+@only_tasks
+def test_the_c_library_hides_no_programs_status(start, call, last, status):
+    job = without_pidfds(start, last=last, wrapper=behind(call))
+    job.go()
+    assert job.status() == status
+
+
+@pytest.mark.parametrize("last, status", [("", 0), ("os._exit(0)", 0), ("sys.exit(3)", 3),
+                                          (KILL, 74)])
+@only_tasks
+def test_a_static_wrapper_hides_no_failure_on_a_kernel_without_pidfds(start, last, status):
+    job = without_pidfds(start, last=last, wrapper=STATIC)
+    job.go()
+    assert job.status() == status
+
+
+@pytest.mark.xfail(strict=True, reason="only the wrapper learns the status")
+@only_tasks
+def test_a_kill_is_seen_without_pidfds_and_without_the_preloaded_library(start):
+    job = without_pidfds(start, last=KILL, wrapper=WITHOUT_LIBRARY)
+    job.go()
+    assert job.status() != 0
+
+
 @pytest.mark.parametrize("wrapper", [pytest.param(PIPED, id="dynamic"), pytest.param(
-    ["env", "-u", "LD_PRELOAD", *PIPED], id="static",
-    marks=pytest.mark.xfail(strict=True, reason="only the wrapper learns the status"))])
+    WITHOUT_LIBRARY, id="static",
+    marks=pytest.mark.skipif(KERNEL < [6, 15], reason="this kernel's pidfds tell no status"))])
 def test_a_pipe_hides_no_death_while_the_daemon_is_down(start, wrapper):
     job = start(wrapper=wrapper)
     job.await_reports_but_from(1)
@@ -251,6 +300,40 @@ def test_a_daemons_restart_after_the_end_loses_nothing(start):
     job.stays_open(7)  # longer than the daemon waits for its supervisors to come back
     job.go()
     assert job.status() == 0 and job.has("results")
+
+
+SAVE_WHEN_SIGNALLED = """
+signal.signal(signal.SIGTERM, lambda *_: None)
+me.meet(ocean)
+pathlib.Path("writing").touch()
+while not os.path.exists("go"):
+    time.sleep(0.02)
+end()"""
+
+
+@only_tasks
+@pytest.mark.parametrize("nodes", [(0, 1, 2), (0, 0, 0)], ids=["spread", "on-one-node"])
+def test_a_job_gets_its_status_though_everything_is_signalled(start, nodes):
+    job = start(SAVE_WHEN_SIGNALLED, nodes=nodes)
+    daemons = [job.cluster.daemon_pid(node) for node in range(3)]
+    for pid in *daemons, *(task.pid for task in job.tasks):
+        os.kill(pid, signal.SIGTERM)
+    job.stays_open(2.5)  # longer than a daemon stays that nobody needs
+    job.go()
+    assert job.status() == 0 and job.has("results")
+    eventually(lambda: not any(map(is_running, daemons)))
+
+
+@only_tasks
+def test_signalled_daemons_go_with_the_last_task_though_a_dead_node_never_reports(start):
+    job = start("pathlib.Path('writing').touch(); time.sleep(600)")
+    job.cluster.kill_daemon(1)
+    job.tasks[1].kill()
+    eventually(lambda: job.cluster.version("ocean", 0) == 2)
+    daemons = [job.cluster.daemon_pid(node) for node in (0, 2)]
+    for pid in *daemons, job.tasks[0].pid, job.tasks[2].pid:
+        os.kill(pid, signal.SIGTERM)
+    eventually(lambda: not any(map(is_running, daemons)))
 
 
 @only_tasks

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 
+#include "base/pidfd.hpp"
 #include "cli/failure.hpp"
 #include "cli/run/child.hpp"
 #include "launch/environment.hpp"
@@ -15,6 +16,15 @@ std::string library_path() { return program_beside_us("pset-exits.so"); }
 std::string exported(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
+}
+
+// A zombie is still there.
+bool is_gone(pid_t pid) { return getsid(pid) < 0; }
+
+// Thousands of ranks must leave descriptors for the daemons' sockets.
+Descriptor pidfd_if_room(pid_t pid) {
+  Descriptor pidfd = open_pidfd(pid);
+  return pidfd.get() < sysconf(_SC_OPEN_MAX) / 2 ? std::move(pidfd) : Descriptor();
 }
 
 }  // namespace
@@ -37,30 +47,77 @@ void ProgramExits::prepare(launch::Variables& variables) const {
 
 bool ProgramExits::collect(const std::vector<launch::Exit>& orphans) {
   const auto reports = reports_.take();
-  for (const auto& [sender, report] : reports) {
-    if (report.kind == launch::Report::Kind::kReaped)
-      reaped_[report.child] = launch::Exit::from_wait(report.child, report.value);
-  }
-  for (const launch::Exit& exit : orphans) reaped_[exit.pid] = exit;
+  for (const auto& [sender, report] : reports) hear(sender, report);
+  for (const launch::Exit& exit : orphans) processes_[exit.pid].reaped = exit;
   return !reports.empty() || !orphans.empty();
+}
+
+void ProgramExits::hear(pid_t sender, const launch::Report& report) {
+  using enum launch::Report::Kind;
+  if (report.kind == kStarted) {
+    processes_[sender] = {report.value, ++starts_, true};
+  } else if (report.kind == kExecs) {
+    processes_[sender].tells_exit = false;
+  } else if (report.kind == kExits) {
+    processes_[sender].foretold = launch::Exit::from_wait(sender, report.value);
+  } else if (report.kind == kReaped) {
+    processes_[report.child].reaped = launch::Exit::from_wait(report.child, report.value);
+  } else if (report.kind == kReapedUnnamed) {
+    note_unnamed(sender, report.value);
+  }
+}
+
+// The child of system() or popen() is a shell, which has told of its start. A parent may have
+// several at once, but one that has foretold another status is not this one.
+void ProgramExits::note_unnamed(pid_t parent, int wait_status) {
+  const launch::Exit exit = launch::Exit::from_wait(0, wait_status);
+  std::pair<uint64_t, pid_t> youngest;
+  for (const auto& [pid, child] : processes_) {
+    if (child.parent == parent && !child.reaped && is_gone(pid) &&
+        child.foretold.value_or(exit).status == exit.status) {
+      youngest = std::max(youngest, {child.order, pid});
+    }
+  }
+  if (const pid_t pid = youngest.second; pid != 0)
+    processes_[pid].reaped = launch::Exit::from_wait(pid, wait_status);
 }
 
 void ProgramExits::match(const supervision::Rank& rank) {
   for (const supervision::Program& program : rank.programs) {
-    const auto found = reaped_.find(program.pid);
-    if (found == reaped_.end() || matched_.contains(program.process)) continue;
-    if (getsid(program.pid) == rank.session) {
-      reaped_.erase(found);  // an earlier process had the program's id
-    } else {
-      matched_[program.process] = found->second;
+    if (program.pid == rank.session) continue;  // our own child
+    auto& [pidfd, gone] = matches_[program.process];
+    if (gone.reaped) continue;
+    const auto told = processes_.find(program.pid);
+    if (pidfd ? !is_reaped(pidfd) : getsid(program.pid) == rank.session) {
+      if (!pidfd) pidfd = pidfd_if_room(program.pid);
+      if (told != processes_.end()) told->second.reaped.reset();  // an earlier process had its id
+      continue;
     }
+    if (told != processes_.end() && (gone.order == 0 || gone.order == told->second.order))
+      gone = told->second;
+    if (const auto status = pidfd ? wait_status_of(std::exchange(pidfd, {})) : std::nullopt)
+      gone.reaped = launch::Exit::from_wait(program.pid, *status);
   }
 }
 
 std::optional<launch::Exit> ProgramExits::of(const supervision::Program& program) const {
   if (program.wait_status) return launch::Exit::from_wait(program.pid, *program.wait_status);
-  const auto found = matched_.find(program.process);
-  return found == matched_.end() ? std::nullopt : std::optional(found->second);
+  const auto found = matches_.find(program.process);
+  if (found == matches_.end()) return std::nullopt;
+  const Process& gone = found->second.gone;
+  return gone.reaped ? gone.reaped : gone.foretold;
+}
+
+bool ProgramExits::has_vanished(const supervision::Program& program) const {
+  const auto found = matches_.find(program.process);
+  return found != matches_.end() && found->second.gone.tells_exit && !of(program) &&
+         is_gone(program.pid);
+}
+
+void ProgramExits::drop_unmatched() {
+  std::erase_if(processes_,
+                [](const auto& item) { return item.second.reaped || is_gone(item.first); });
+  kept_ = processes_.size();
 }
 
 }  // namespace pset::cli

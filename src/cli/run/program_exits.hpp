@@ -1,8 +1,9 @@
 // How tasks' programs have exited, whatever their wrappers return. Only a parent learns that, so
 // wrappers get a preloaded library that tells us, and orphans become our own children.
 //
-// The daemon's pidfds tell it too, even behind a static wrapper, but only since Linux 6.15, and not
-// if the program dies while the daemon is down.
+// Behind a static wrapper, pidfds tell it since Linux 6.15: ours while the daemon is down, and the
+// daemon's for a program that is gone before we hear of it. Failing those, the library in the
+// program itself tells of any exit but a kill.
 #pragma once
 
 #include <map>
@@ -27,19 +28,40 @@ class ProgramExits {
   // Finds the rank's programs among them.
   void match(const supervision::Rank& rank);
   [[nodiscard]] std::optional<launch::Exit> of(const supervision::Program& program) const;
+  // It would have told of its exit, and has gone without anybody's word. Ask only once its parent
+  // has gone too, since that may yet tell.
+  [[nodiscard]] bool has_vanished(const supervision::Program& program) const;
 
   // A wrapper's loop may reap a child each second for a month. Drop those only after a match() with
   // ranks that daemons have described since, or else a short-lived program's exit could be lost.
-  [[nodiscard]] bool is_crowded() const { return reaped_.size() >= kCrowd; }
-  void drop_unmatched() { reaped_.clear(); }
+  [[nodiscard]] bool is_crowded() const { return processes_.size() >= kept_ + kCrowd; }
+  void drop_unmatched();
 
  private:
   static constexpr size_t kCrowd = 1024;
 
+  // What has been told of any process of a task.
+  struct Process {
+    pid_t parent = 0;                      // 0 unless it has told of its start
+    uint64_t order = 0;                    // of that start
+    bool tells_exit = false;               // it has our library, which an exec may take away
+    std::optional<launch::Exit> foretold;  // by itself
+    std::optional<launch::Exit> reaped;
+  };
+  struct Match {
+    Descriptor pidfd;  // until it has gone
+    Process gone;
+  };
+
+  void hear(pid_t sender, const launch::Report& report);
+  void note_unnamed(pid_t parent, int wait_status);
+
   launch::Reports reports_;
   Descriptor library_;
-  std::map<pid_t, launch::Exit> reaped_;
-  std::map<ProcessId, launch::Exit> matched_;
+  std::map<pid_t, Process> processes_;
+  std::map<ProcessId, Match> matches_;
+  uint64_t starts_ = 0;
+  size_t kept_ = 0;  // by the last drop_unmatched()
 };
 
 }  // namespace pset::cli

@@ -24,6 +24,10 @@ constexpr Duration kQuietWait = std::chrono::seconds(5);
 
 std::string name_of(const Rank& rank) { return fmt::format("rank {}", rank.label.rank); }
 
+bool speaks_for(const Rank& rank, const Program& program) {
+  return program.standing >= Standing::kMember || &program == &rank.programs.back();
+}
+
 // A process id that is still in the rank's session can't be a stranger's.
 std::vector<pid_t> living_programs(const Rank& rank) {
   std::set<pid_t> pids;
@@ -50,6 +54,7 @@ pid_t Tasks::start(size_t number, Launch launch, const std::filesystem::path& pi
   exits_.prepare(launch.variables);
   const pid_t pid = children_.start(launch, pid_file);
   task.link.set_session(task.place, pid);
+  exits_.collect({});  // earlier tasks' processes can't start while the socket is full
   return pid;
 }
 
@@ -75,6 +80,7 @@ std::vector<RankExit> Tasks::serve() {
     await_programs(task, left);
     // The program's parent may be among the leftovers, and reap it late.
     if (task.phase == Phase::kLingering && task.exit.status == 0) adopt_failure(task);
+    if (task.phase == Phase::kLingering && left.empty()) adopt_vanishing(task);
     if (task.phase >= Phase::kLingering && !task.is_judged) judge(task);
     if (task.phase == Phase::kLingering) linger(task, left, elapsed);
     if (task.phase == Phase::kLingering && left.empty()) {
@@ -136,13 +142,21 @@ void Tasks::await_programs(Task& task, const std::vector<pid_t>& left) const {
 }
 
 void Tasks::adopt_failure(Task& task) const {
-  const std::vector<Program>& programs = task.rank().programs;
-  for (const Program& program : programs) {
-    const bool counts = program.standing >= Standing::kMember || &program == &programs.back();
+  for (const Program& program : task.rank().programs) {
     const Exit exit = exits_.of(program).value_or(Exit());
-    if (!counts || exit.status == 0) continue;
+    if (!speaks_for(task.rank(), program) || exit.status == 0) continue;
     if (task.exit.status == 0) task.is_judged = false;
     task.exit = exit;
+  }
+}
+
+void Tasks::adopt_vanishing(Task& task) const {
+  for (const Program& program : task.rank().programs) {
+    if (task.exit.status != 0 || !speaks_for(task.rank(), program) || !exits_.has_vanished(program))
+      continue;
+    task.exit.status = kResultsLost;
+    task.has_vanished = true;
+    task.is_judged = false;
   }
 }
 
@@ -173,8 +187,10 @@ void Tasks::judge(Task& task) const {
                       (rank.standing == Standing::kDetached && program_status(task) == 0) ||
                       (rank.standing >= Standing::kExpected && end && !is_by_exits(*end));
   if (task.exit.status == 0 || !counts) return;
+  const std::string fate =
+      task.has_vanished ? "died, and its wrapper did not tell how," : task.exit.describe();
   task.link.note_loss(
-      {task.exit.status, fmt::format("{} {} after {}", name_of(rank), task.exit.describe(),
+      {task.exit.status, fmt::format("{} {} after {}", name_of(rank), fate,
                                      end ? "the job's end" : "it had left the job")});
 }
 

@@ -70,8 +70,9 @@ class Tasks {
     launch::Leftovers leftovers;
     Phase phase = Phase::kRunning;
     Exit exit;
-    bool is_judged = false;  // it is settled whether the exit counts
-    std::set<int> warnings;  // for which it has had no handler yet
+    bool has_vanished = false;  // its program, so `exit` is not a real one
+    bool is_judged = false;     // it is settled whether the exit counts
+    std::set<int> warnings;     // for which it has had no handler yet
 
     [[nodiscard]] const supervision::Rank& rank() const { return link.ranks()[place]; }
     [[nodiscard]] bool is_exiting() const {
@@ -83,6 +84,7 @@ class Tasks {
   void collect_exits();
   void await_programs(Task& task, const std::vector<pid_t>& left) const;
   void adopt_failure(Task& task) const;
+  void adopt_vanishing(Task& task) const;
   void linger(Task& task, const std::vector<pid_t>& left, Duration elapsed) const;
   void judge(Task& task) const;
   // Of its last program, once that is reaped. A wrapper may go on to copy the results.
