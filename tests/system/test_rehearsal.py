@@ -73,10 +73,9 @@ def test_the_same_power_cut_breaks_a_promise_when_syncs_do_nothing(rehearsal):
 
 
 @needs_root
-def test_a_job_that_stays_down_after_a_power_cut_does_not_pass(rehearsal):
-    rehearsal.start(8, LOAD, "--power-cut", "2-3:0,1", "--replace", "2-3:2,3,4")
-    report = rehearsal.finish(1)
-    assert "catch_up" in report["violation_counts"] and report["audit"]["versions_read_back"] == 0
+def test_lost_logs_fail_a_run_that_ends_soon_after_the_power_is_back(rehearsal):
+    rehearsal.start(12, LOAD, "--power-cut", "7-8", under=["eatmydata"])
+    assert {"catch_up", "no_reuse"} & set(rehearsal.finish(1)["violation_counts"])
 
 
 @needs_root
