@@ -1,7 +1,7 @@
-// One process of ./run's job. It meets on the sets "s0", "s1" and so on, all at once: without a
-// pause while the job is busy, and otherwise only on new versions.
+// One node's processes in ./run's job. They meet on the sets "s0", "s1" and so on, all at once:
+// without a pause while the job is busy, and otherwise only on new versions.
 //
-// Usage: bench-month-rank SETS TALLY_FILE ROW
+// Usage: bench-month-rank SETS TALLY_FILE ROW PROCESSES
 #include <fcntl.h>
 #include <poll.h>
 #include <pset.h>
@@ -22,12 +22,14 @@ struct Tally {
     std::atomic<uint64_t> meetings;  // that the job has held
     std::atomic<uint64_t> version;   // the last on which all sets have met
     std::atomic<uint64_t> met_ns;    // when they had
+    std::atomic<uint64_t> attached;  // 1 once all have
   };
   std::atomic<uint64_t> busy;
-  Row rows[4096];
+  Row rows[65536];
 };
 
 struct Meeting {
+  pset_process* process;
   std::string name;
   pset_request* request = nullptr;
   pset_result last{};
@@ -51,46 +53,65 @@ bool collect(Meeting& meeting) {
   return true;
 }
 
-void report(const std::vector<Meeting>& meetings, Tally::Row& row) {
-  uint64_t held = 0;
+// The first `sets` meetings are those of one process.
+void report(const std::vector<Meeting>& meetings, size_t sets, Tally::Row& row) {
   uint64_t version = UINT64_MAX;
   for (const Meeting& meeting : meetings) {
     if (meeting.last.set == nullptr) return;
-    held += pset_set_meetings(meeting.last.set);
     version = std::min(version, pset_set_version(meeting.last.set));
   }
+  uint64_t held = 0;
+  for (size_t set = 0; set < sets; ++set) held += pset_set_meetings(meetings[set].last.set);
   row.meetings = held;
   if (row.version == version) return;
   row.met_ns = std::chrono::steady_clock::now().time_since_epoch().count();
   row.version = version;
 }
 
+std::vector<pset_process*> attach(int64_t first_rank, size_t count) {
+  std::vector<pset_process*> processes(count);
+  std::vector<pset_request*> requests;
+  pset_options options{.rank = first_rank};
+  for (pset_process*& process : processes) {
+    require(pset_attach_start(&options, PSET_FOREVER, &process, &requests.emplace_back()));
+    ++options.rank;
+  }
+  for (pset_request* request : requests) require(pset_finish(request, nullptr));
+  return processes;
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
-  if (count != 4) return EXIT_FAILURE;
+  if (count != 5) return EXIT_FAILURE;
   const int file = ::open(arguments[2], O_RDWR);
   void* memory = ::mmap(nullptr, sizeof(Tally), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   if (memory == MAP_FAILED) return EXIT_FAILURE;
   Tally& tally = *static_cast<Tally*>(memory);
-  Tally::Row& row = tally.rows[std::stoul(arguments[3])];
-  std::vector<Meeting> meetings(std::stoul(arguments[1]));
-  for (size_t set = 0; set < meetings.size(); ++set) meetings[set].name = "s" + std::to_string(set);
+  const size_t sets = std::stoul(arguments[1]);
+  const uint32_t row = std::stoul(arguments[3]);
+  const uint32_t size = std::stoul(arguments[4]);
+  const std::vector<pset_process*> processes = attach(int64_t{row} * size, size);
+  std::vector<Meeting> meetings;
+  for (pset_process* process : processes) {
+    for (size_t set = 0; set < sets; ++set)
+      meetings.push_back({process, "s" + std::to_string(set)});
+  }
+  tally.rows[row].attached = 1;
 
-  pset_process* process = nullptr;
-  require(pset_attach(nullptr, PSET_FOREVER, &process));
-  pollfd news{pset_descriptor(process), POLLIN};
+  pollfd news{pset_descriptor(processes[0]), POLLIN};
   for (;;) {
-    pset_acknowledge(process);
+    pset_acknowledge(processes[0]);
     bool held = false;
     for (Meeting& meeting : meetings) held = (meeting.request && collect(meeting)) || held;
-    if (held) report(meetings, row);
+    if (held) report(meetings, sets, tally.rows[row]);
     for (Meeting& meeting : meetings) {
       if (meeting.request != nullptr) continue;
       const pset_set* set = meeting.last.set;
-      if (tally.busy == 0 && set && pset_check(process, set) != PSET_STATE_CHANGED) continue;
-      require(pset_rebuild_start(process, meeting.name.c_str(), PSET_NO_VALUE, 0, PSET_FOREVER,
-                                 &meeting.request));
+      if (tally.busy == 0 && set && pset_check(meeting.process, set) != PSET_STATE_CHANGED)
+        continue;
+      require(pset_rebuild_start(meeting.process, meeting.name.c_str(), PSET_NO_VALUE, 0,
+                                 PSET_FOREVER, &meeting.request));
     }
     ::poll(&news, 1, 100);
   }
