@@ -1,5 +1,6 @@
 #include "sim/cluster.hpp"
 
+#include "base/hash.hpp"
 #include "sim/violation.hpp"
 
 namespace pset::sim {
@@ -172,13 +173,24 @@ void Cluster::configure(NodeConfig& config) {
     }
   }
   if (!shape_.giant || rosters_.empty()) config.hosts = first_hosts_;
-  if (!shape_.giant) return;
-  config.directory = directory_;
-  config.roster_maker = [this](const Roster& before, Index index, const RosterChange& change) {
-    const auto [made, fresh] = rosters_.try_emplace({index, index == Index() ? nullptr : &change});
-    if (fresh) made->second = before.changed(change);
-    return made->second;
-  };
+  if (shape_.giant) config.directory = directory_;
+  if (shape_.giant || shape_.shares_rosters)
+    config.roster_maker = std::bind_front(&Cluster::shared_roster, this);
+}
+
+// A giant never copies an entry, so there a change is known by its address.
+Roster Cluster::shared_roster(const Roster& before, Index index, const RosterChange& change) {
+  uint64_t key = 0;  // the host list's
+  if (index != Index() && shape_.giant) {
+    key = reinterpret_cast<uintptr_t>(&change);
+  } else if (index != Index()) {
+    key = hash_bytes(encode(change), before.digest().value);
+    for (const Bitmap* seats : {&before.voters(), &before.absent(), &before.expired()})
+      key = hash_bytes(encode(*seats), key);
+  }
+  const auto [made, fresh] = rosters_.try_emplace({index, key});
+  if (fresh) made->second = before.changed(change);
+  return made->second;
 }
 
 void Cluster::applied(Machine machine, const Applied& applied) {

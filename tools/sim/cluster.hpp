@@ -24,6 +24,7 @@ struct Shape {
   bool reinstate = false;  // a retired node whose disk is emptied joins again
   size_t unwritten_bytes = kUnwrittenBytes;
   CompactionPolicy compaction;
+  bool shares_rosters = false;  // or else memory grows with the square of the nodes
   // Daemons share what they can, and nothing is checked that would cost each of them the whole job.
   bool giant = false;
 };
@@ -93,6 +94,7 @@ class Cluster {
 
  private:
   [[nodiscard]] Host make_host(Machine machine) const;
+  [[nodiscard]] Roster shared_roster(const Roster& before, Index index, const RosterChange& change);
 
   Shape shape_;
   Random random_;
@@ -104,9 +106,8 @@ class Cluster {
   bool held_ = false;
   size_t retired_ = 0;  // seats, by operators
   std::vector<Host> first_hosts_;
-  // Of a giant. An entry is never copied there, so its roster change is known by its address.
-  std::shared_ptr<AppliedDirectory> directory_ = std::make_shared<AppliedDirectory>();
-  std::map<std::pair<Index, const RosterChange*>, Roster> rosters_;
+  std::shared_ptr<AppliedDirectory> directory_ = std::make_shared<AppliedDirectory>();  // a giant's
+  std::map<std::pair<Index, uint64_t>, Roster> rosters_;
   std::deque<Daemon> daemons_;
   Time reach_changed_{};  // the last cut, mend, start, crash, pause, skew or roster change
 };

@@ -17,6 +17,11 @@ std::map<uint32_t, Machine> members_of(const std::string& name, const Ledger& le
   return members;
 }
 
+std::pair<Machine, Time> last_of(const std::map<Machine, Time>& times) {
+  if (times.empty()) return {};
+  return *std::ranges::max_element(times, {}, [](const auto& item) { return item.second; });
+}
+
 }  // namespace
 
 void LeaseCheck::committed(const Applied& applied, const Ledger& ledger, const SetModel& sets) {
@@ -33,15 +38,18 @@ void LeaseCheck::committed(const Applied& applied, const Ledger& ledger, const S
     for (const Met& meeting : change.met) met.insert(meeting.set.name);
     if (const auto& surrendered = change.surrendered) {
       const Machine machine = machine_at(ledger.roster().host(surrendered->node).address);
-      std::erase_if(oustings_, [&](const Ousting& one) {
-        return one.machine == machine && one.entry > surrendered->after &&
-               one.entry <= surrendered->through;
-      });
+      for (auto& [entry, ousting] : oustings_) {
+        if (entry <= surrendered->after || entry > surrendered->through) continue;
+        ousting.held_until.erase(machine);
+        ousting.latest = last_of(ousting.held_until).second;
+      }
     }
   }
   met_.merge(met);
-  for (const Machine machine : ousted)
-    oustings_.push_back({applied.index, machine, held_until_[machine]});
+  if (ousted.empty()) return;
+  Ousting& ousting = oustings_[applied.index];
+  for (const Machine machine : ousted) ousting.held_until[machine] = held_until_[machine];
+  ousting.latest = last_of(ousting.held_until).second;
 }
 
 void LeaseCheck::shown(Time now, Machine machine, const Clock& clock, const Lease& lease) {
@@ -49,15 +57,17 @@ void LeaseCheck::shown(Time now, Machine machine, const Clock& clock, const Leas
   const Time until = lease.until > clock.read(now) ? clock.when(lease.until) : Time();
   const Time clear_at = std::max(now, clock.when(lease.clear_at));
   held_until_[machine] = std::max(held_until_[machine], until);
-  for (Ousting& ousting : oustings_) {
-    if (ousting.entry <= lease.index) {
+  for (auto& [entry, ousting] : oustings_) {
+    if (entry <= lease.index) {
       ousting.clear_at = std::min(ousting.clear_at, clear_at);
-    } else if (ousting.machine == machine) {
-      ousting.held_until = std::max(ousting.held_until, until);
+    } else if (const auto own = ousting.held_until.find(machine); own != ousting.held_until.end()) {
+      own->second = std::max(own->second, until);
+      ousting.latest = std::max(ousting.latest, until);
     }
-    require(ousting.held_until == Time() || ousting.clear_at - ousting.held_until >= kGap,
-            "two worlds: entry {} ousts n{}, and new ranks may start {} ms after its lease ends",
-            ousting.entry.value, ousting.machine, (ousting.clear_at - ousting.held_until) / 1ms);
+    if (ousting.latest == Time() || ousting.clear_at - ousting.latest >= kGap) continue;
+    throw Violation(fmt::format(
+        "two worlds: entry {} ousts n{}, and new ranks may start {} ms after its lease ends",
+        entry.value, last_of(ousting.held_until).first, (ousting.clear_at - ousting.latest) / 1ms));
   }
 }
 

@@ -27,10 +27,9 @@ class LeaseCheck {
 
  private:
   struct Ousting {
-    Index entry;
-    Machine machine = 0;
-    Time held_until;         // by a lease that its daemon showed without that entry
-    Time clear_at = kNever;  // the earliest that a daemon has shown with it
+    std::map<Machine, Time> held_until;  // by leases from before the entry
+    Time latest{};                       // of those
+    Time clear_at = kNever;              // the earliest end of any daemon's wait
   };
 
   bool excused_ = false;
@@ -38,7 +37,7 @@ class LeaseCheck {
   std::set<std::string> met_;
   std::map<Machine, Time> held_until_;  // under any of its daemons
   std::map<Machine, Lease> last_shown_;
-  std::vector<Ousting> oustings_;
+  std::map<Index, Ousting> oustings_;
 };
 
 }  // namespace pset::sim

@@ -9,6 +9,7 @@ namespace pset::sim {
 namespace {
 
 constexpr Duration kHealingLimit = 10s;
+constexpr uint32_t kLargeJob = 1000;  // nodes
 
 uint32_t draw_nodes(Random& random) {
   const uint64_t per_mille = random.below(1000);
@@ -43,6 +44,10 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   }
   if (random.chance(0.5)) shape.settings.retire_after = 1s;
   shape.reinstate = random.chance(0.5);
+  if (shape.nodes >= kLargeJob) {
+    shape.compaction = {};  // a snapshot for each entry costs the square of the nodes
+    shape.shares_rosters = true;
+  }
   return shape;
 }
 
