@@ -1,106 +1,15 @@
 // How long the dearest legal changes hold an event loop: the CPU time of the longest step that
 // plans one batch, and of the longest that decodes and applies one.
 #include <algorithm>
-#include <ctime>
 #include <numeric>
 #include <random>
 
-#include "planning/planner.hpp"
+#include "job.hpp"
 
 namespace pset {
 namespace {
 
-using Ids = std::vector<uint32_t>;
-
-template <class Step>
-void time_step(double& longest_ms, Step step) {
-  const std::clock_t began = std::clock();
-  step();
-  longest_ms =
-      std::max(longest_ms, 1e3 * static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);
-}
-
 std::string name_of(char kind, size_t number) { return fmt::format("{}{:040}", kind, number); }
-
-// Sixteen processes on each node. Those that are in no set are spares.
-class Job {
- public:
-  explicit Job(uint32_t processes) {
-    for (uint32_t rank = 0; rank < processes; ++rank) {
-      send(Attach{.label = {0, rank}}, rank / 16);
-      if (rank % 4096 == 0) settle();
-    }
-    settle();
-  }
-
-  void send(decltype(Request::action) action, uint32_t node = 0) {
-    request_ = request_.next();
-    planner_.submit({request_, index_, NodeId(node), {}, std::move(action)});
-  }
-  // As many of the edits as the limits allow, in changes of `each`.
-  template <class Make>
-  void build(size_t count, size_t each, Make make) {
-    for (size_t first = 0; first < count; first += each) {
-      send(publish(std::min(each, count - first), [&](size_t step) { return make(first + step); }));
-      settle();
-    }
-  }
-  template <class Make>
-  static Publish publish(size_t count, Make make) {
-    Publish made;
-    for (size_t number = 0; number < count; ++number) made.edits.push_back(make(number));
-    return made;
-  }
-  void kill(const Ids& ids) {
-    for (const uint32_t id : ids) planner_.evict({ProcessId(id)});
-  }
-  [[nodiscard]] SetName current(const std::string& name) const {
-    return {name, directory_.view().last_version(name)};
-  }
-
-  // Carries out what has been sent.
-  void measure(std::string_view title) {
-    worst_ = {};
-    settle();
-    fmt::print("{:<58} {:>7.1f} {:>7.1f} {:>9}  {}\n", title, worst_.plan_ms, worst_.apply_ms,
-               worst_.bytes, worst_.refusal.substr(0, 60));
-  }
-
- private:
-  struct Worst {
-    double plan_ms = 0;
-    double apply_ms = 0;
-    size_t bytes = 0;
-    std::string refusal;
-  };
-
-  void settle() {
-    for (; planner_.has_bulk() || planner_.deadline() != kNever; now_ += std::chrono::seconds(1)) {
-      std::string entry;
-      time_step(worst_.plan_ms, [&] {
-        entry = encode(planner_.plan({index_.next(), now_, now_.time_since_epoch(), {}}));
-      });
-      if (entry.empty()) continue;
-      worst_.bytes = std::max(worst_.bytes, entry.size());
-      time_step(worst_.apply_ms, [&] { apply(decode<Batch>(entry).value()); });
-    }
-  }
-  void apply(const Batch& batch) {
-    index_ = index_.next();
-    for (const Change& change : batch.changes) {
-      const Result<> applied = directory_.apply(index_, now_.time_since_epoch(), change);
-      PSET_ASSERT(applied.has_value());
-      for (const Outcome& outcome : change.outcomes) worst_.refusal = outcome.message;
-    }
-  }
-
-  Time now_ = Time(std::chrono::hours(1));
-  Directory directory_;
-  Index index_;
-  Planner planner_{directory_, index_, now_};
-  RequestId request_;
-  Worst worst_;
-};
 
 Edit plain(size_t number, Runs members) {
   return {.set = {name_of('s', number)}, .members = std::move(members)};
