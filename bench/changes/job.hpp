@@ -27,8 +27,10 @@ class Job {
   Job(uint32_t processes, const Layout& layout, Family family, NodeOf node_of) : directory(founded(layout)) {
     for (uint32_t rank = 0; rank < processes; ++rank) {
       send(Attach{.label = {0, rank}, .family = family}, node_of(rank));
-      if (rank % 4096 == 0) settle();
+      // Not settle(), which would wait out the layout's start-up limit.
+      if (rank % 16384 == 0) apply(encode(plan()));
     }
+    while (planner.has_bulk()) apply(encode(plan()));
     settle();
   }
 

@@ -52,6 +52,18 @@ void many_sets() {
   job.measure("  8,000 deaths");
 }
 
+void small_publishes() {
+  Job job(40800);
+  job.build(16384, 1024, [](uint32_t set) { return plain(set, {{2 * set + 1, 2}}); });
+  double total_ms = 0;
+  time_step(total_ms, [&] {
+    job.build(1000, 1, [&](size_t set) {
+      return Edit{EditKind::kAdd, job.current(name_of('s', set)), {{32000, 1}}};
+    });
+  });
+  fmt::print("{:<58} {:>15.1f}\n", "16,384 sets: 1,000 small changes in turn, in all", total_ms);
+}
+
 void wide_unions() {
   Job job(40800);
   job.build(4096, 64, [](size_t set) { return plain(set, {{1, 2}}); });
@@ -101,6 +113,7 @@ void large_changes() {
 int main() {
   fmt::print("{:<58} {:>7} {:>7} {:>9}  {}\n", "Change", "plan ms", "apply ms", "bytes", "Refusal");
   pset::many_sets();
+  pset::small_publishes();
   pset::wide_unions();
   pset::overlapping_unions();
   pset::many_ranks();

@@ -26,6 +26,7 @@ class Directory {
   // As the process gave them when it attached.
   [[nodiscard]] BootId boot_of(ProcessId id) const { return boots_.get(id); }
   [[nodiscard]] Family family_of(ProcessId id) const { return families_.get(id); }
+  [[nodiscard]] const RunTable<Family>& families() const { return families_; }
   // Family 0 never does.
   [[nodiscard]] bool has_died_out(Family family) const {
     return family != Family() && !family_sizes_.contains(family);

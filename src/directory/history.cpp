@@ -92,7 +92,7 @@ bool is_due_whole(Version version, size_t run_count) {
 }
 
 std::optional<Excerpt> excerpt_for(const SetChange& change, const Members& before,
-                                   std::span<const Slot> after) {
+                                   const Members& after) {
   // They begin well before whole lists end, so that a list on the border has one or the other.
   const size_t run_count = before.tree().run_count();
   if (run_count <= kMostRunsLoggedWhole / 2) return std::nullopt;
@@ -103,8 +103,7 @@ std::optional<Excerpt> excerpt_for(const SetChange& change, const Members& befor
   const uint64_t swept = before.size() * part / parts;
   const uint64_t end = after.size() * (part + 1) / parts;
   const uint64_t begin = std::min(end, swept - std::min(swept, shrinkage(change)));
-  return Excerpt{static_cast<uint32_t>(begin), to_runs(after.subspan(begin, end - begin)),
-                 static_cast<uint32_t>(after.size())};
+  return Excerpt{static_cast<uint32_t>(begin), after.tree().slice(begin, end), after.size()};
 }
 
 void History::record(const SetName& set, Index index) {

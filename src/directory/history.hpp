@@ -18,7 +18,7 @@ namespace pset {
 [[nodiscard]] bool is_due_whole(Version version, size_t run_count);
 // What a version that is not logged whole should repeat of `after`, its list, if anything.
 [[nodiscard]] std::optional<Excerpt> excerpt_for(const SetChange& change, const Members& before,
-                                                 std::span<const Slot> after);
+                                                 const Members& after);
 
 class History {
  public:

@@ -186,4 +186,14 @@ uint64_t digest_of(Slots slots) {
   return hash_bytes({reinterpret_cast<const char*>(slots.data()), slots.size() * sizeof(Slot)});
 }
 
+uint64_t digest_after(uint64_t digest, std::span<const Splice> splices) {
+  static_assert(std::has_unique_object_representations_v<Run>);
+  for (const auto& [rank, removed, inserted] : splices) {
+    digest =
+        hash_bytes({reinterpret_cast<const char*>(inserted.data()), inserted.size() * sizeof(Run)},
+                   hash_number(uint64_t{rank} << 32 | removed, digest));
+  }
+  return digest;
+}
+
 }  // namespace pset

@@ -21,8 +21,7 @@ class Members {
   [[nodiscard]] uint32_t vacancies() const;
   // 0 if the rank is vacant or out of range.
   [[nodiscard]] ProcessId at(uint32_t rank) const;
-  // Scans the runs. A long, irregular list that is asked often builds an index, which outlives
-  // repairs.
+  // Scans the runs. A list of many that is asked often builds an index, which outlives repairs.
   [[nodiscard]] std::optional<uint32_t> rank_of(ProcessId process) const;
   // As users see the list: a vacant rank is 0.
   [[nodiscard]] Runs runs() const;
@@ -41,7 +40,10 @@ class Members {
   std::shared_ptr<const Storage> storage_;
 };
 
-// SetChange::digest: of the list as users see it, however it came about.
+// SetChange::digest of a new set, from its list as users see it.
 [[nodiscard]] uint64_t digest_of(Slots slots);
+// The same of a later version, from the digest before and the splices between the two lists. So it
+// changes just when the list does. Readers take a digest from the log, and never work it out.
+[[nodiscard]] uint64_t digest_after(uint64_t digest, std::span<const Splice> splices);
 
 }  // namespace pset

@@ -139,6 +139,18 @@ std::vector<ProcessId> ProcessTable::spares() const {
   return ids;
 }
 
+// Spares mostly have the highest ids, so the walk begins there.
+void ProcessTable::for_each_spare_run(const std::function<void(const Run&)>& visit) const {
+  uint32_t left = spare_count_;
+  for (WordNumber word = word_of(highest_); left > 0; --word.value) {
+    for_each_origin(word, records_.states.get(word).spare, [&](const Origin&, uint64_t bits) {
+      const auto count = static_cast<uint32_t>(std::popcount(bits));
+      visit({id_at(word, std::countr_zero(bits)).value, count});
+      left -= count;
+    });
+  }
+}
+
 void ProcessTable::for_each_cohort(const std::function<void(const Cohort&)>& visit) const {
   records_.states.for_each([&](WordNumber word, const States& states) {
     for_each_origin(word, states.attached, [&](const Origin& origin, uint64_t bits) {

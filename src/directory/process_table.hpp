@@ -45,6 +45,13 @@ class ProcessTable {
   [[nodiscard]] std::vector<ProcessId> spares() const;
   // All that have ever attached. A cohort's `spare` means nothing here.
   void for_each_cohort(const std::function<void(const Cohort&)>& visit) const;
+  // Calls `visit` with each stretch of one word's spares that share a node and a launch.
+  void for_each_spare_run(const std::function<void(const Run&)>& visit) const;
+  // live_on(), by words. Some of these may hold none of the node's processes any more.
+  [[nodiscard]] const std::vector<WordNumber>& words_on(NodeId node) const {
+    return tenants_.get(node).words;
+  }
+  [[nodiscard]] uint64_t live_bits_on(NodeId node, WordNumber word) const;
   [[nodiscard]] uint32_t live_count_on(NodeId node) const { return tenants_.get(node).live; }
   [[nodiscard]] uint32_t live_count() const { return live_count_; }
   [[nodiscard]] uint32_t spare_count() const { return spare_count_; }
@@ -103,7 +110,6 @@ class ProcessTable {
   // Calls `visit(const Origin&, uint64_t bits)` with each run of one origin among `bits`.
   template <class Visit>
   void for_each_origin(WordNumber word, uint64_t bits, Visit visit) const;
-  [[nodiscard]] uint64_t live_bits_on(NodeId node, WordNumber word) const;
   void count_in(NodeId node, WordNumber word, uint32_t count);
 
   Encoded records_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "directory/lengthen.hpp"
+#include "directory/run_math.hpp"
 #include "directory/unshare.hpp"
 
 namespace pset {
@@ -72,6 +72,30 @@ Slot RunTree::at(uint32_t rank) const {
   const Run* run = node->runs.data();
   for (; rank >= run->count; ++run) rank -= run->count;
   return run->at(rank);
+}
+
+Runs RunTree::slice(uint32_t begin, uint32_t end) const {
+  Runs runs;
+  if (size_ != 0) append_slice(runs, begin, end);
+  return runs;
+}
+
+void RunTree::append_slice(Runs& runs, uint32_t begin, uint32_t end) const {
+  // What is wanted of the next `count` ranks.
+  const auto take = [&](uint32_t count) {
+    const std::pair part(std::min(begin, count), std::min(end, count));
+    begin -= part.first;
+    end -= part.second;
+    return part;
+  };
+  for (const Run& run : node_->runs) {
+    const auto [from, to] = take(run.count);
+    if (from < to) append_run(runs, {run.at(from), to - from, run.stride});
+  }
+  for (const RunTree& child : node_->children) {
+    const auto [from, to] = take(child.size_);
+    if (from < to) child.append_slice(runs, from, to);
+  }
 }
 
 void RunTree::splice(uint32_t rank, uint32_t removed, std::span<const Run> inserted) {

@@ -20,6 +20,8 @@ class RunTree {
   [[nodiscard]] uint32_t run_count() const { return run_count_; }
   // `rank` must be below size().
   [[nodiscard]] Slot at(uint32_t rank) const;
+  // The ranks from `begin` up to `end`, in the runs that to_runs() would make of them.
+  [[nodiscard]] Runs slice(uint32_t begin, uint32_t end) const;
 
   // Calls `visit(std::span<const Run>, uint32_t first_rank)` for each leaf, in order.
   template <class Visit>
@@ -44,6 +46,7 @@ class RunTree {
 
   explicit RunTree(Node node);
   void splice_below(uint32_t rank, uint32_t removed, std::span<const Run> inserted);
+  void append_slice(Runs& runs, uint32_t begin, uint32_t end) const;
   void recount();
   [[nodiscard]] size_t width() const { return node_->runs.size() + node_->children.size(); }
   [[nodiscard]] size_t max_width() const;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "directory/lengthen.hpp"
+#include "directory/run_math.hpp"
 
 namespace pset {
 namespace {

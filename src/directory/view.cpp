@@ -1,8 +1,11 @@
 #include "directory/view.hpp"
 
 #include <algorithm>
+#include <forward_list>
+#include <mutex>
 
 #include "base/hash.hpp"
+#include "directory/lineage.hpp"
 #include "directory/unshare.hpp"
 
 namespace pset {
@@ -24,6 +27,31 @@ struct Snapshot {
 
 }  // namespace
 
+struct View::LazyLineage {
+  std::once_flag made;
+  std::forward_list<std::string> names;
+  Lineage lineage;
+};
+
+const Lineage& View::lineage() const {
+  static const Lineage kNone;
+  if (!lineage_) return kNone;
+  std::call_once(lineage_->made, [&] {
+    for_each([&](const SetPointer& set) {
+      if (set->parents.empty()) return;
+      lineage_->lineage.add_union(lineage_->names.emplace_front(set->id.name), set->parents);
+    });
+  });
+  return lineage_->lineage;
+}
+
+void View::count(const Name& name, int sign) {
+  if (name.deleted) return;
+  totals_.sets += sign;
+  totals_.ranks += sign * int64_t{name.last->members.size()};
+  totals_.vacancies += sign * int64_t{name.last->members.vacancies()};
+}
+
 const View::Name* View::look_up(std::string_view name) const {
   const uint64_t hash = hash_bytes(name);
   const Branch* branch = root_ ? (*root_)[hash % kFanout].get() : nullptr;
@@ -41,14 +69,20 @@ void View::store(Name name) {
   Branch& branch = unshare(unshare(root_)[name.hash % kFanout]);
   Bucket& bucket = unshare(branch[name.hash / kFanout % kFanout]);
   auto place = std::ranges::lower_bound(bucket, name.hash, {}, &Name::hash);
-  for (; place != bucket.end() && place->hash == name.hash; ++place) {
-    if (place->last->id.name == text) {
-      *place = std::move(name);
-      return;
-    }
+  while (place != bucket.end() && place->hash == name.hash && place->last->id.name != text) ++place;
+  const bool known = place != bucket.end() && place->hash == name.hash;
+  const std::vector<std::string>& parents = name.last->parents;
+  if (known ? place->last != name.last && place->last->parents != parents : !parents.empty()) {
+    lineage_ = std::make_shared<LazyLineage>();
   }
-  bucket.insert(place, std::move(name));
-  ++name_count_;
+  count(name, 1);
+  if (known) {
+    count(*place, -1);
+    *place = std::move(name);
+  } else {
+    bucket.insert(place, std::move(name));
+    ++name_count_;
+  }
 }
 
 SetPointer View::find(std::string_view name) const {

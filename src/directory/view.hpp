@@ -10,6 +10,8 @@
 
 namespace pset {
 
+struct Lineage;
+
 // A copy is cheap, and is not affected by changes to the original, even in another thread.
 class View {
  public:
@@ -35,6 +37,15 @@ class View {
   }
   // How many names have ever been used.
   [[nodiscard]] size_t name_count() const { return name_count_; }
+  // Over the sets that exist.
+  struct Totals {
+    size_t sets = 0;
+    size_t ranks = 0;
+    size_t vacancies = 0;
+  };
+  [[nodiscard]] const Totals& totals() const { return totals_; }
+  // Only the first call after a union was made or deleted walks the sets. It lasts until the next.
+  [[nodiscard]] const Lineage& lineage() const;
 
   // Takes the change's `sets` and `met`. After an error the view is as it was.
   [[nodiscard]] Result<> apply(Index index, const Change& change);
@@ -58,6 +69,7 @@ class View {
     bool deleted = false;
     uint64_t earlier_meetings = 0;  // on the versions before
   };
+  struct LazyLineage;
   // A hash table cut into shared pieces, so that changing a copied view copies just three of them.
   static constexpr size_t kFanout = 32;
   using Bucket = std::vector<Name>;  // in order of hash
@@ -67,6 +79,7 @@ class View {
   [[nodiscard]] const Name* look_up(std::string_view name) const;
   [[nodiscard]] Result<Name> changed(const SetChange& change, Index index) const;
   void store(Name name);
+  void count(const Name& name, int sign);
 
   template <class Visit>
   void for_each_name(Visit visit) const {
@@ -83,6 +96,8 @@ class View {
   Epoch epoch_;
   std::shared_ptr<Root> root_;
   size_t name_count_ = 0;
+  Totals totals_;
+  std::shared_ptr<LazyLineage> lineage_;  // null if there has been no union
 };
 
 }  // namespace pset

@@ -35,26 +35,22 @@ const std::vector<std::string>& Draft::parents(std::string_view name) const {
   return set ? set->parents : view_.find(name)->parents;
 }
 
-Draft::Lineage& Draft::lineage() {
+// The effort covers the view's making a new one, too.
+Lineage& Draft::own_lineage() {
   if (lineage_) return *lineage_;
-  Lineage& made = lineage_.emplace();
+  Lineage& copy = lineage_.emplace(view_.lineage());
   spend(view_.name_count() * kVisitEffort);
-  view_.for_each([&](const SetPointer& set) { link(made, set->id.name, set->parents); });
-  return made;
+  for (const auto& [parent, followers] : copy.followers) spend(followers.size() * kNameEffort);
+  return copy;
 }
 
-void Draft::link(Lineage& lineage, std::string_view name, const std::vector<std::string>& parents) {
-  if (!parents.empty()) lineage.unions.insert(name);
-  for (const std::string& parent : parents) lineage.followers[parent].push_back(name);
-  spend(parents.size() * kNameEffort);
+std::optional<std::string_view> Draft::follower(const std::string& parent) const {
+  const auto found = lineage().followers.find(parent);
+  if (found == lineage().followers.end() || found->second.empty()) return std::nullopt;
+  return found->second.front();
 }
 
-std::optional<std::string_view> Draft::follower(const std::string& parent) {
-  const std::vector<std::string_view>& followers = lineage().followers[parent];
-  return followers.empty() ? std::nullopt : std::optional(followers.front());
-}
-
-UnionLoad Draft::union_load() {
+UnionLoad Draft::union_load() const {
   UnionLoad load;
   for (const auto& [parent, followers] : lineage().followers) {
     if (followers.empty()) continue;
@@ -79,7 +75,8 @@ void Draft::create(const std::string& name, Slots slots, pset_repair repair,
       *working_.insert_or_assign(name, Working{std::move(slots), repair, std::move(parents), true})
            .first;
   changed_.insert(key);
-  if (!set.parents.empty()) link(lineage(), key, set.parents);
+  if (!set.parents.empty()) own_lineage().add_union(key, set.parents);
+  spend(set.parents.size() * kNameEffort);
 }
 
 Draft::Working& Draft::edit(std::string_view name) {
@@ -95,10 +92,9 @@ Draft::Working& Draft::edit(std::string_view name) {
 }
 
 void Draft::erase(std::string_view name) {
-  Lineage& known = lineage();
-  known.unions.erase(name);
+  if (!parents(name).empty()) own_lineage().unions.erase(name);
   for (const std::string& parent : parents(name)) {
-    std::vector<std::string_view>& followers = known.followers[parent];
+    std::vector<std::string_view>& followers = own_lineage().followers[parent];
     spend(followers.size() + kNameEffort);
     std::erase(followers, name);
   }
@@ -179,7 +175,9 @@ SetChange Draft::describe(const std::string& name, Working set) {
     change.whole = encode(SetChange{.splices = list}).size() < encode(change).size();
     if (change.whole) change.splices = std::move(list);
   }
-  if (!change.whole) change.excerpt = excerpt_for(change, before->members, set.slots);
+  if (!change.whole)
+    change.excerpt =
+        excerpt_for(change, before->members, before->members.spliced(change.splices).value());
   if (change.whole || (change.excerpt && change.excerpt->rank == 0)) {
     change.parents = std::move(set.parents);
   }

@@ -5,10 +5,10 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <unordered_map>
 #include <unordered_set>
 #include <vector>
 
+#include "directory/lineage.hpp"
 #include "directory/view.hpp"
 #include "planning/effort.hpp"
 
@@ -37,10 +37,10 @@ class Draft {
   // The parents of a set that exists; none unless it is a union.
   [[nodiscard]] const std::vector<std::string>& parents(std::string_view name) const;
   // The unions that exist.
-  [[nodiscard]] const std::set<std::string_view>& unions() { return lineage().unions; }
+  [[nodiscard]] const std::set<std::string_view>& unions() const { return lineage().unions; }
   // One of the unions that have this parent, if there is any.
-  [[nodiscard]] std::optional<std::string_view> follower(const std::string& parent);
-  [[nodiscard]] UnionLoad union_load();
+  [[nodiscard]] std::optional<std::string_view> follower(const std::string& parent) const;
+  [[nodiscard]] UnionLoad union_load() const;
   // A copy of the list of a set that exists.
   [[nodiscard]] Slots read(std::string_view name);
 
@@ -62,13 +62,9 @@ class Draft {
  private:
   // Names point into the view, or at the keys of working_.
   using Names = std::unordered_set<std::string_view>;
-  struct Lineage {
-    std::set<std::string_view> unions;
-    std::unordered_map<std::string, std::vector<std::string_view>> followers;  // by parent
-  };
 
-  [[nodiscard]] Lineage& lineage();
-  void link(Lineage& lineage, std::string_view name, const std::vector<std::string>& parents);
+  [[nodiscard]] const Lineage& lineage() const { return lineage_ ? *lineage_ : view_.lineage(); }
+  [[nodiscard]] Lineage& own_lineage();
   void mark_followers(std::string_view name, Names& stale);
   [[nodiscard]] const Working* find(std::string_view name) const;
   void follow(std::string_view name, Names& stale);
@@ -77,7 +73,7 @@ class Draft {
 
   const View& view_;
   WorkingSets working_;
-  std::optional<Lineage> lineage_;  // made when first needed, and kept up to date from then on
+  std::optional<Lineage> lineage_;  // once this draft has made or deleted a union
   Names changed_;                   // since unions last followed
   Effort& spent_;
   Effort most_spent_;

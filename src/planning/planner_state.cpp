@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kAmpleCrowd = 4096;
 
 uint32_t most_vacancies(const View& view) {
+  if (view.totals().vacancies == 0) return 0;
   uint32_t most = 0;
   view.for_each([&](const SetPointer& set) { most = std::max(most, set->members.vacancies()); });
   return most;
@@ -35,7 +36,7 @@ bool PlannerState::has_bulk() const {
   return inbox.size(Urgency::kComingOrGoing) + inbox.size(Urgency::kChange) != 0;
 }
 
-bool PlannerState::has_vacancy() const { return most_vacancies(ahead.view()) != 0; }
+bool PlannerState::has_vacancy() const { return ahead.view().totals().vacancies != 0; }
 
 size_t PlannerState::unfilled(size_t more_vacancies) const {
   const size_t vacancies = most_vacancies(ahead.view()) + more_vacancies;

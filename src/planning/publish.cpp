@@ -277,9 +277,7 @@ class Publisher {
   // The layout's sets are made whatever the totals, so a change that lowers one always passes.
   Result<> check_totals() {
     const View& view = directory_.view();
-    draft_.spend(view.name_count() * kVisitEffort);
-    Totals before{.names = view.name_count()};
-    view.for_each([&](const SetPointer& set) { before.add(1, set->members.size()); });
+    const Totals before{view.name_count(), view.totals().sets, view.totals().ranks};
     Totals after = before;
     for (const auto& [name, set] : draft_.working()) {
       if (const SetPointer old = view.find(name)) after.add(-1, -int64_t{old->members.size()});
@@ -299,12 +297,13 @@ class Publisher {
 
   // One death may have to merge every union again, and a repair can't be refused.
   Result<> check_unions() {
-    if (draft_.unions().empty()) return {};
+    const auto is_union = [](const auto& named) { return !named.second.parents.empty(); };
+    if (std::ranges::none_of(draft_.working(), is_union)) return {};
     const UnionLoad after = draft_.union_load();
+    draft_.spend(after.parents * kNameEffort);
     if (after.check()) return {};
     Effort spent = 0;
     const UnionLoad before = Draft(directory_.view(), spent).union_load();
-    draft_.spend(spent);
     return after.parents <= before.parents && after.ranks <= before.ranks ? Result<>()
                                                                           : after.check();
   }

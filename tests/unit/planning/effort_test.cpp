@@ -45,6 +45,18 @@ TEST_F(Work, DoesNotGrowWithTheSetsThatAChangeLeavesAlone) {
       IsOk());
 }
 
+TEST_F(Work, OfSmallChangesLeavesRoomForAFullBatchAmongManySets) {
+  for (size_t first = 0; first < 15000; first += 3000) create_plain(first, 3000, {1, 2});
+  ASSERT_THAT(publish(100, [](size_t set) { return of_plain(EditKind::kUnion, set, 16, set); }),
+              IsOk());
+  for (size_t set = 0; set < kMaxEpochsPerBatch; ++set) {
+    job.send(Publish{{edit(EditKind::kAdd, plain(1000 + set), {3})}});
+  }
+  const Epoch before = job.view().epoch();
+  job.step();
+  EXPECT_EQ(job.view().epoch().value - before.value, kMaxEpochsPerBatch);
+}
+
 TEST_F(Work, OfRefusedRequestsFillsABatchToo) {
   create_plain(0, 256, expand({{1, 8192}}));
   const size_t answered = job.outcomes.size();

@@ -73,7 +73,7 @@ class NaiveRepair {
       change.whole = encode(SetChange{.splices = list}).size() < encode(change).size();
       if (change.whole) change.splices = list;
     }
-    if (!change.whole) change.excerpt = excerpt_for(change, set.members, slots);
+    if (!change.whole) change.excerpt = excerpt_for(change, set.members, Members(to_runs(slots)));
     if (auto& excerpt = change.excerpt) {
       excerpt->slots = to_runs(std::span(slots).subspan(excerpt->rank, length(excerpt->slots)));
     }
@@ -94,8 +94,9 @@ class Tangle {
       const std::string name = fmt::format("s{}", set);
       const uint32_t first = below(set + 1);
       const Edit made =
-          set < 3 ? create(name, any_list(), below(3) == 0 ? PSET_REPAIR_SHRINK : PSET_REPAIR_REPLACE)
-                  : combine(EditKind::kUnion, name, {nth(first % set), nth((first + 1) % set)});
+          set < 3
+              ? create(name, any_list(), below(3) == 0 ? PSET_REPAIR_SHRINK : PSET_REPAIR_REPLACE)
+              : combine(EditKind::kUnion, name, {nth(first % set), nth((first + 1) % set)});
       RC_ASSERT(job.publish({made}).status == PSET_OK);
     }
   }
