@@ -1,7 +1,10 @@
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
+add_library(bench_grpc STATIC grpc.cpp socket.cpp)
+target_include_directories(bench_grpc PUBLIC ..)
+target_link_libraries(bench_grpc PUBLIC pset_base PkgConfig::nghttp2)
+
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/(grpc|socket)\\.cpp$")
 add_executable(pset-bench-agent ${sources})
-target_include_directories(pset-bench-agent PRIVATE ..)
-target_link_libraries(pset-bench-agent PRIVATE pset::static pset_base PkgConfig::nghttp2
-                      nlohmann_json::nlohmann_json)
+target_link_libraries(pset-bench-agent PRIVATE pset::static bench_grpc nlohmann_json::nlohmann_json)
 pset_link_lean(pset-bench-agent)

@@ -8,6 +8,7 @@ from .clock import Clock
 from .crew import NOBODY, Crew, Outcome, Part, Step
 from .errors import Failure
 from .options import CRASHES, LOSSES
+from .packet_loss import PacketLoss
 from .system import FEWEST_WARM_UPS, System
 
 ACTIONS = {"publish": "publish", "latest": "latest", "latest-all": "latest",
@@ -31,12 +32,13 @@ class Sample:
 
 
 class Player:
-    def __init__(self, system: System, crew: Crew, clock: Clock) -> None:
+    def __init__(self, system: System, crew: Crew, clock: Clock, loss: PacketLoss) -> None:
         self._system = system
         self._options = system.options
         self._team = system.team
         self._crew = crew
         self._clock = clock
+        self._loss = loss
         self._step = Step()
         self._recruits = system.parts()
         self._reads = (time.monotonic_ns(), 0)  # when last counted, and how many
@@ -51,7 +53,7 @@ class Player:
     def play(self, case: str) -> list[Sample]:
         rounds = range(self._options.rounds_of(case))
         readers = self._options.ranks if case == "latest-all" else 1
-        self._step = replace(self._step, readers=readers, leader=self._system.await_leader())
+        self._step = replace(self._step, readers=readers, leader=self._await_leader())
         self._run("prepare")
         if case in LOSSES:
             self._system.before_losses()
@@ -64,6 +66,13 @@ class Player:
         if ACTIONS[case] == "latest":
             return [self._read() for _ in rounds]
         return [self._round(case, timed=True) for _ in rounds]
+
+    def _await_leader(self) -> int:
+        """Packet loss pauses meanwhile, since under it a large job always has a straggler."""
+        self._loss.end()
+        leader = self._system.await_leader()
+        self._loss.begin()
+        return leader
 
     def _warm_up(self, case: str) -> None:
         rounds = self._system.warm_up_crashes if case in CRASHES else WARM_UP_ROUNDS
@@ -79,20 +88,20 @@ class Player:
         return self._round("latest", timed=True)
 
     def _silence(self) -> Sample:
-        leader = self._system.await_leader()
+        leader = self._await_leader()
         self._step = self._system.around_silence(replace(
             self._step, silence=True, leader=leader, server_pid=self._system.servers.pid(leader)))
         self._run("prepare")
         return self._depose("silence")
 
     def _lose(self, case: str) -> Sample:
-        self._step = replace(self._step, leader=self._system.await_leader())
+        self._step = replace(self._step, leader=self._await_leader())
         return self._depose(case) if case == "coordinator" else self._round(case, timed=True)
 
     def _depose(self, case: str) -> Sample:
         """A round that costs the leader its place."""
         sample = self._round(case, timed=True)
-        if self._system.await_leader() == self._step.leader:
+        if self._await_leader() == self._step.leader:
             raise Failure("the stopped leader was not replaced, so the round timed no election")
         return sample
 

@@ -10,6 +10,7 @@ import zlib
 from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
+from typing import Callable
 
 from .cases import Player
 from .children import output_of
@@ -18,6 +19,7 @@ from .crew import Crew
 from .errors import BadInput, Failure
 from .floor import Floor
 from .options import SERVERS, Options, parse_options
+from .packet_loss import PacketLoss
 from .peers import Etcd, ZooKeeper
 from .placement import Placement
 from .programs import find_programs
@@ -39,6 +41,7 @@ def say(text: str) -> None:
 class Run:
     def __init__(self, options: Options) -> None:
         self._options = options
+        self._loss = PacketLoss(options.loss)
         self._placement = Placement(options)
         machines = max(1, len(options.machines))
         self._clock = Clock(self._placement.hub(), options.index, machines)
@@ -46,7 +49,7 @@ class Run:
 
         setup = {key: getattr(options, key) for key in (
             "nodes", "ranks", "systems", "cases", "rounds", "passes", "os_process_each",
-            "reads_per_s", "election_timeout")}
+            "reads_per_s", "loss", "election_timeout")}
         self._team.require_same(zlib.crc32(repr((setup, options.machines)).encode()),
                                 "the machines were given different options")
         disk = output_of(["findmnt", "-no", "FSTYPE", "--target", options.dir]).split()[-1]
@@ -88,15 +91,20 @@ class Run:
                     nodes=options.nodes, ranks=options.ranks, reads_per_s=options.reads_per_s,
                     servers=[self._placement.server(n)._asdict() for n in range(SERVERS)])
         cleanup.callback(crew.stop)
-        return Player(system, crew, self._clock)
+        cleanup.callback(self._loss.end)
+        return Player(system, crew, self._clock, self._loss)
 
 
-def measure(options: Options) -> Share:
+def prepare_machine(options: Options) -> None:
     if not options.dir.is_dir():
         raise BadInput(f"--dir {options.dir} is not a directory")
     find_programs(options)
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def measure(options: Options) -> Share:
+    prepare_machine(options)
     time.sleep(max(0, options.start - time.time()))
     run = Run(options)
     try:
@@ -118,12 +126,16 @@ def obey(options: Options) -> int:
     return 1 if result.failures else 0
 
 
-def main() -> int:
+def exit_status_of(work: Callable[[], int]) -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        return obey(parse_options())
-    except (BadInput, OSError) as error:
+        return work()
+    except (BadInput, Failure, OSError) as error:
         say(str(error))
         return 2 if isinstance(error, BadInput) else 1
     except KeyboardInterrupt:
         return 130
+
+
+def main() -> int:
+    return exit_status_of(lambda: obey(parse_options()))

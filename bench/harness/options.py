@@ -27,6 +27,7 @@ class Options:
     passes: int
     os_process_each: bool
     reads_per_s: int
+    loss: float
     election_timeout: int | None
     dir: Path
     json: Path | None
@@ -51,6 +52,12 @@ def number(least: int, most: int) -> Callable[[str], int]:
         return int(text)
 
     return parse
+
+
+def percentage(text: str) -> float:
+    if not 0 <= float(text) <= 50:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a percentage from 0 to 50")
+    return float(text)
 
 
 def some_of(known: Iterable[str]) -> Callable[[str], list[str]]:
@@ -95,6 +102,8 @@ def make_parser() -> argparse.ArgumentParser:
     add("--os-process-each", action="store_true", help="give every rank an OS process")
     add("--reads-per-s", type=number(0, 1_000_000), default=0, metavar="N",
         help="linearizable reads meanwhile, in the whole job [%(default)s]")
+    add("--loss", type=percentage, default=0.0, metavar="PERCENT",
+        help="of all packets, once a system has started; needs root [0]")
     add("--election-timeout", type=number(100, 20000), metavar="MS",
         help="the same for all [each one's default; with losses 500 for the peers]")
     add("--dir", type=Path, default="/dev/shm", help="where the disks go [%(default)s]")
@@ -117,8 +126,8 @@ def make_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def parse_options() -> Options:
-    options = Options(**vars(make_parser().parse_args()))
+def parse_options(arguments: list[str] | None = None) -> Options:
+    options = Options(**vars(make_parser().parse_args(arguments)))
     machines = max(1, len(options.machines))
     options.systems = options.systems or [
         s for s in SYSTEMS if s != "offers" and (options.baseline or s != "baseline")]
@@ -133,6 +142,8 @@ def parse_options() -> Options:
         raise BadInput(f"--index {options.index} is not among {machines} --machines")
     if options.machines and not options.json:
         raise BadInput("--machines needs --json, for this machine's results")
+    if options.machines and options.loss:
+        raise BadInput("--loss works only on one machine")
     if options.nodes < machines:
         raise BadInput(f"--nodes {options.nodes} leaves some of {machines} machines without one")
     daemons = -(-options.nodes // machines) if options.machines else 1

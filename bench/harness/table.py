@@ -29,7 +29,9 @@ def render(report: Report) -> str:
     nodes, machines = setup["nodes"], setup["machines"]
     place = f"{machines} machines" if machines > 1 else "one machine"
     each = ", an OS process each," if setup["os_process_each"] else ""
-    lines = [f"{nodes} nodes of {setup['ranks']} ranks{each} on {place}; disks on {setup['disk']}",
+    loss = f"; {setup['loss']:g}% of packets lost" if setup.get("loss") else ""
+    lines = [f"{nodes} nodes of {setup['ranks']} ranks{each} on {place}; disks on {setup['disk']}"
+             + loss,
              "",
              ROW.format("case", "system", "rounds", "median ms", "p99 ms", "worst ms", "/ pset",
                         "reads/s" if setup["reads_per_s"] else "").rstrip()]

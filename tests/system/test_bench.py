@@ -61,6 +61,29 @@ def test_losses_under_reads_are_timed_beside_a_baseline_and_the_floor(tmp_path):
         for case in ("crash", "node", "coordinator") for system in ("pset", "baseline")}
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_packets_are_lost_in_the_runs_own_network_only(tmp_path):
+    run = start(*SMALL, "--dir", tmp_path, "--systems", "pset", "--cases", "crash", "--loss", "1")
+    rules = ""
+    while "< 10000 drop" not in rules and run.poll() is None:
+        rules = subprocess.run(["nsenter", "--net", "-t", str(run.pid), "nft", "list ruleset"],
+                               capture_output=True, text=True, check=False).stdout
+    ours = subprocess.check_output(["nft", "list ruleset"], text=True)
+    status, text = finish(run)
+    assert status == 0 and "1% of packets lost" in text, text
+    assert "< 10000 drop" in rules and "bench" not in ours
+
+
+def test_rates_are_measured_with_repairs_before_and_under_the_load():
+    table = subprocess.check_output(
+        [RUN.parent / "rates/run", "--bin", BIN, "--systems", "pset", "--nodes", "5",
+         "--writers", "10", "--crashes", "1", "--seconds", "1", "--passes", "1"],
+        text=True, timeout=240)
+    rows = [line.split() for line in table.splitlines()[1:]]
+    assert [row[:3] for row in rows] == [["latest", "5", "pset"], ["publish", "5", "pset"]]
+    assert all(len(row) == 10 and min(map(float, row[3:])) > 0 for row in rows), table
+
+
 def test_machines_results_merge_only_if_whole_and_alike(tmp_path):
     for machine in start_machines(tmp_path, *[["--cases", "latest,crash"]] * 3):
         status, text = finish(machine)
@@ -90,6 +113,7 @@ def test_machines_with_different_options_refuse_to_run(tmp_path):
     (["--systems", "consul"], "not one of pset"),
     (["--systems", "baseline"], "need each other"),
     (["--nodes", "10", "--cases", "node"], "no majority"),
+    (["--loss", "51"], "not a percentage"),
     (["--index", "1"], "not among 1"),
     (["--dir", "/nonexistent"], "not a directory"),
     (["--systems", "etcd", "--etcd", "/nonexistent"], "no program /nonexistent"),
