@@ -20,4 +20,4 @@ CPUs than slots. hwloc's x86 component is off, since it moves the thread to ever
 **GPUs** are found on the PCI bus, so no vendor's library is loaded. They are dealt out in the topology's order, as the cores are,
 which pairs each rank with a near one if the GPUs are spread evenly. HIP applies `CUDA_VISIBLE_DEVICES` on top of
 `ROCR_VISIBLE_DEVICES`, and Slurm can set both, so only the first list gets the rank's devices and later ones count from 0.
-Machines with several GPUs, and AMD's, were tried only as XML topologies, and Intel's not at all.
+No real GPU could be had. NVIDIA's and AMD's were tried only as XML topologies and as Slurm's lists, and Intel's not at all.
