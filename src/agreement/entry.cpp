@@ -28,7 +28,8 @@ Result<> Settings::check() const {
 size_t weight_of(const Entry& entry) {
   const size_t seats =
       entry.roster ? entry.roster->added.size() + entry.roster->admitted.size() : 0;
-  return sizeof entry + entry.batch.size() + seats * sizeof(NewSeat);
+  const size_t stages = entry.stages ? entry.stages->size() : 0;
+  return sizeof entry + entry.batch.size() + stages + seats * sizeof(NewSeat);
 }
 
 }  // namespace pset

@@ -95,8 +95,9 @@ struct Entry {
   Duration time{};                 // since the Unix epoch, by its coordinator's clock
   std::optional<Genesis> genesis;  // in entry 1 only
   std::shared_ptr<const RosterChange> roster;
-  std::string batch;  // an encoded directory Batch
-  PSET_FIELDS(term, committed, time, genesis, roster, batch)
+  std::string batch;                  // an encoded directory Batch
+  std::optional<std::string> stages;  // of recent repairs: see directory/repair_stages.hpp
+  PSET_FIELDS(term, committed, time, genesis, roster, batch, stages)
 };
 using EntryPointer = std::shared_ptr<const Entry>;
 

@@ -25,14 +25,14 @@ Replicator::Replicator(Log& log, Patience& patience, Time now, Duration wall_tim
       first_(log.last().next()),
       quorum_at_(now),
       whole_at_(now) {
-  propose(wall_time, nullptr, {});
+  propose({.time = wall_time});
 }
 
-void Replicator::propose(Duration wall_time, std::shared_ptr<const RosterChange> roster,
-                         std::string batch) {
+void Replicator::propose(Entry entry) {
   PSET_ASSERT(log_.term() == term_ && !unsent_);
-  unsent_ = std::make_shared<const Entry>(
-      Entry{term_, log_.commit(), wall_time, std::nullopt, std::move(roster), std::move(batch)});
+  entry.term = term_;
+  entry.committed = log_.commit();
+  unsent_ = std::make_shared<const Entry>(std::move(entry));
   log_.append(unsent_);
 }
 

@@ -34,8 +34,8 @@ class Replicator {
   [[nodiscard]] Time quorum_at() const { return quorum_at_; }
   [[nodiscard]] bool must_step_down(Time now) const;
 
-  // Only when idle.
-  void propose(Duration wall_time, std::shared_ptr<const RosterChange> roster, std::string batch);
+  // Only when idle. It fills in the entry's term and commit index.
+  void propose(Entry entry);
   // Only when idle. It goes to everyone with the next tick.
   void sound(Alarm alarm) { unsounded_ = std::make_shared<const Alarm>(std::move(alarm)); }
   // `last` says that no more asks are expected, so that the beat need not wait for any.

@@ -31,7 +31,8 @@ Daemon::Daemon(uv_loop_t* loop, std::shared_ptr<const DaemonOptions> options)
       metrics_(loop, {.max_request_bytes = kMaxHttpRequestBytes,
                       .terminator = "\r\n\r\n",
                       .on_request = [this](ExchangeId id, std::string_view request) {
-                        metrics_.reply(id, metrics_response(request, status({.roster = true})));
+                        metrics_.reply(id, metrics_response(request, status({.roster = true}),
+                                                            runner_->last_repair()));
                       }}) {}
 
 Result<> Daemon::run(DirectoryLock lock) {
@@ -223,6 +224,7 @@ admin::Status Daemon::status(const admin::GetStatus& asked) const {
                        runner_->next_run_shows()};
   add_node_status(status, runner_->node(), current_time(), asked.roster);
   if (status.self && !status.disk_error.empty()) status.voteless.set(*status.self);
+  status.counters.retransmissions = runner_->transport().count_retransmissions();
   status.last_read = runner_->last_read(asked.spare);
   status.stays_for_ranks = runner_->stays_for_ranks();
   if (runner_->is_superseded()) status.ended.reset();

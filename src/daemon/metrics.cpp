@@ -8,6 +8,13 @@ class Page {
   void gauge(std::string_view name, uint64_t value, std::string_view help) {
     add(name, "gauge", value, help);
   }
+  void stages(std::string_view name, const std::vector<Duration>& times, std::string_view help) {
+    declare(name, "gauge", help);
+    for (size_t stage = 0; stage < times.size(); ++stage) {
+      text_ += fmt::format("pset_{}{{stage=\"{}\"}} {}\n", name, RepairStages::kNames.at(stage),
+                           std::chrono::duration<double>(times[stage]).count());
+    }
+  }
   void counter(std::string_view name, uint64_t value, std::string_view help) {
     add(fmt::format("{}_total", name), "counter", value, help);
   }
@@ -15,8 +22,11 @@ class Page {
 
  private:
   void add(std::string_view name, std::string_view type, uint64_t value, std::string_view help) {
-    text_ += fmt::format("# HELP pset_{0} {1}\n# TYPE pset_{0} {2}\npset_{0} {3}\n", name, help,
-                         type, value);
+    declare(name, type, help);
+    text_ += fmt::format("pset_{} {}\n", name, value);
+  }
+  void declare(std::string_view name, std::string_view type, std::string_view help) {
+    text_ += fmt::format("# HELP pset_{0} {1}\n# TYPE pset_{0} {2}\n", name, help, type);
   }
 
   std::string text_;
@@ -31,6 +41,7 @@ void add_daemon(Page& page, const admin::Status& status) {
   page.counter("received_messages", counters.messages_received, "Messages from other daemons.");
   page.counter("sent_bytes", counters.bytes_sent, "Size of the messages sent.");
   page.counter("received_bytes", counters.bytes_received, "Size of the messages received.");
+  page.counter("retransmissions", counters.retransmissions, "Segments that TCP has sent again.");
   page.gauge("peers", counters.peers, "Daemons with a link to this one.");
   page.gauge("peak_peers", counters.peak_peers, "The most peers at one time.");
   page.counter("lost_links", counters.links_lost, "Links that broke or could not be made.");
@@ -65,6 +76,14 @@ void add_directory(Page& page, const admin::Status& status) {
   page.gauge("stuck_meetings", status.stuck.size(), "Meetings that have been open for a while.");
 }
 
+void add_repair(Page& page, const RepairStages& repair) {
+  if (repair.times.empty()) return;
+  page.gauge("repair_epoch", repair.epoch.value, "The epoch that the last repair made.");
+  page.stages("repair_seconds", repair.times, "Its stages, as far as the log has them.");
+  if (repair.slowest)
+    page.gauge("repair_slowest_node", repair.slowest->value, "The last to come to its meeting.");
+}
+
 void add_world(Page& page, const admin::Status& status) {
   constexpr std::chrono::seconds kSecond{1};
   const WorldState& world = status.world;
@@ -90,7 +109,8 @@ std::string response(std::string_view status, std::string_view body) {
 
 }  // namespace
 
-std::string metrics_response(std::string_view request, const admin::Status& status) {
+std::string metrics_response(std::string_view request, const admin::Status& status,
+                             const RepairStages& last_repair) {
   if (!request.starts_with("GET /metrics ") && !request.starts_with("GET /metrics?")) {
     return response("404 Not Found", "The only request served here is GET /metrics.\n");
   }
@@ -99,6 +119,7 @@ std::string metrics_response(std::string_view request, const admin::Status& stat
   if (status.disk_error.empty() || status.job != JobId()) {
     add_agreement(page, status);
     add_directory(page, status);
+    add_repair(page, last_repair);
     add_world(page, status);
   }
   return response("200 OK", page.text());

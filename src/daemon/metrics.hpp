@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "directory/repair_stages.hpp"
 #include "local/admin.hpp"
 
 namespace pset {
@@ -11,6 +12,7 @@ namespace pset {
 constexpr size_t kMaxHttpRequestBytes = 8 << 10;
 
 // The whole response to a request's head. The only page is /metrics.
-[[nodiscard]] std::string metrics_response(std::string_view request, const admin::Status& status);
+[[nodiscard]] std::string metrics_response(std::string_view request, const admin::Status& status,
+                                           const RepairStages& last_repair);
 
 }  // namespace pset

@@ -127,6 +127,7 @@ void NodeRunner::flush_node(Time now) {
 
   operations_->after_flush(now, effects);
   if (supervisors_->step(now, effects)) news_ = true;
+  for (const Applied& applied : effects.applied) note_repairs(*applied.entry);
   heap_.after_flush(now, effects);
   for (const std::string& note : effects.notes) around_.logger.say(note);
   const bool has_launcher = fences_->is_in_use() || supervisors_->has_ranks_after_the_end();
@@ -146,6 +147,12 @@ void NodeRunner::watch_run(Time now, const Effects& effects) {
       !node_->directory().concluded() && node_->status(now).good_standing) {
     contested_ = false;
     disk_->withdraw_contest();
+  }
+}
+
+void NodeRunner::note_repairs(const Entry& entry) {
+  for (RepairStages& repair : decode_stages(entry.stages)) {
+    if (repair.epoch >= last_repair_.epoch) last_repair_ = std::move(repair);
   }
 }
 

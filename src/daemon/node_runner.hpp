@@ -11,6 +11,7 @@
 #include "daemon/other_runs.hpp"
 #include "daemon/overrun_meter.hpp"
 #include "daemon/supervisor_server.hpp"
+#include "directory/repair_stages.hpp"
 #include "wire/prober.hpp"
 #include "wire/transport.hpp"
 
@@ -53,6 +54,9 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   [[nodiscard]] Node& node() { return *node_; }
   [[nodiscard]] Operations& operations() { return *operations_; }
   [[nodiscard]] Disk& disk() { return *disk_; }
+  [[nodiscard]] const Transport& transport() const { return *transport_; }
+  // As far as the log tells yet.
+  [[nodiscard]] const RepairStages& last_repair() const { return last_repair_; }
   // Empty, or why the node has no vote.
   [[nodiscard]] const std::string& disk_error() const { return disk_error_; }
   // As in admin::Status.
@@ -89,6 +93,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   void watch_work(Time began);
   void watch_vote(Time now);
   void watch_run(Time now, const Effects& effects);
+  void note_repairs(const Entry& entry);
   void note_disk_error(Time now, std::string cause);
 
   Surroundings around_;
@@ -107,6 +112,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   OverrunMeter meter_;
   std::string body_;  // of the message being sent
   std::string disk_error_;
+  RepairStages last_repair_;
   std::optional<Error> verdict_;
   std::optional<admin::EndNearby> end_nearby_;
   bool next_run_shows_ = false;

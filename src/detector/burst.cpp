@@ -11,15 +11,17 @@ void Burst::add(Time now, const Death& death) {
   // A crash outranks a freeze, which a hold would excuse.
   if (death.cause == Cause::kCrashed) known->second = death.cause;
   if (!fresh) return;
+  since_ = std::min(since_, now);
   if (delayed_.size() == 1) lone_ = now >= quiet_at_ && limit_at_ == kNever;
   quiet_at_ = now + quiet_;
 }
 
 bool Burst::due(Time now, Signs signs) {
   if (delayed_.empty() && !signs.judged) {
-    limit_at_ = kNever;
+    since_ = limit_at_ = kNever;
     return false;
   }
+  since_ = std::min(since_, now);
   if (limit_at_ == kNever) limit_at_ = now + limit_;
   // A verdict needs no quiet time: a node that failed with it would have been late for a while.
   const bool calm = !signs.suspects && (delayed_.empty() || now >= quiet_at_);
@@ -28,7 +30,7 @@ bool Burst::due(Time now, Signs signs) {
 
 std::vector<Death> Burst::take() {
   lone_ = false;
-  limit_at_ = kNever;
+  since_ = limit_at_ = kNever;
   std::vector<Death> deaths;
   taken_ = std::exchange(delayed_, {});
   for (const auto& [process, cause] : taken_) deaths.push_back({process, cause});

@@ -25,6 +25,7 @@ class Burst {
   };
   // Whether to publish now. If so, take() the processes that have died.
   [[nodiscard]] bool due(Time now, Signs signs);
+  [[nodiscard]] Time waiting_since() const { return since_; }
   [[nodiscard]] std::vector<Death> take();
   void drop(const std::function<bool(Cause)>& is_spared);
   // The directory now shows what came of those taken. One that was spared can be reported again.
@@ -38,6 +39,7 @@ class Burst {
   std::map<ProcessId, Cause> delayed_;
   std::map<ProcessId, Cause> taken_;
   bool lone_ = false;
+  Time since_ = kNever;
   Time quiet_at_{};
   Time limit_at_ = kNever;
 };

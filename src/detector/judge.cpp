@@ -9,6 +9,7 @@ Judge::Judge(const Membership& membership, const Directory& directory, Patience&
     : membership_(membership),
       settings_(patience.settings()),
       directory_(directory),
+      elected_at_(now),
       silence_(patience.settings(), patience, now),
       evidence_(membership.self().value_or(NodeId()), term, silence_, patience),
       burst_(patience.settings()) {}
@@ -66,7 +67,13 @@ std::optional<Verdicts> Judge::take_verdicts(Time now) {
   signs.judged = !verdicts.nodes.empty();
   burst_.drop([&](Cause cause) { return is_spared(cause); });
   if (!burst_.due(now, signs)) return std::nullopt;
+  verdicts.since = burst_.waiting_since();
   verdicts.deaths = burst_.take();
+  for (const NodeId node : verdicts.nodes) {
+    const Time unheard_since = std::min(silence_.unanswered_since(node), verdicts.since);
+    verdicts.silence =
+        std::max(verdicts.silence, verdicts.since - std::max(unheard_since, elected_at_));
+  }
   return verdicts;
 }
 

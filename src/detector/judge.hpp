@@ -17,6 +17,8 @@ namespace pset {
 struct Verdicts {
   std::vector<Death> deaths;
   std::vector<NodeId> nodes;  // all of whose processes go
+  Time since;                 // when the first of all these was reported, or found dead
+  Duration silence{};         // the longest for which one of the nodes had been unheard by then
 };
 
 class Judge {
@@ -59,6 +61,7 @@ class Judge {
   const Membership& membership_;
   const Settings& settings_;
   const Directory& directory_;
+  Time elected_at_;
   Silence silence_;
   Evidence evidence_;
   Burst burst_;

@@ -63,7 +63,7 @@ class Replay {
     }
 
     const bool thinned = drop_followed_meetings(*batch, last);
-    if (batch->changes.empty() && !entry->roster && !new_term) return nullptr;
+    if (batch->changes.empty() && !entry->roster && !entry->stages && !new_term) return nullptr;
     if (!thinned) return entry;
     auto kept = std::make_shared<Entry>(*entry);
     kept->batch = encode(*batch);

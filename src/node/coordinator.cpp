@@ -16,6 +16,7 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, L
       grantor_(std::move(grantor)),
       judge_(log.membership(), applier.directory(), patience, log.term(), now),
       next_entry_(applier.directory()),
+      repair_timer_(applier.directory()),
       expiry_(patience.settings(), now),
       scheduler_(patience.settings()) {}
 
@@ -152,6 +153,7 @@ void Coordinator::hand_over(Time now) {
   for (const Arrival& arrival : inbox.arrivals) {
     planner_->arrive(arrival, now);
     next_entry_.note(arrival);
+    repair_timer_.note(arrival);
   }
   for (const Death& death : inbox.deaths) judge_.add(now, death);
 }
@@ -161,6 +163,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
   const Silence& silence = judge_.silence();
   roster_queue_.drop_settled(now, membership.committed());
   scheduler_.end_round(now, has_bulk());
+  repair_timer_.end_round(now);
   if (next_entry_.empty()) release_deaths(now);
   evict_retired();
   give_up_on_supervisors(now);
@@ -172,10 +175,11 @@ void Coordinator::propose(Time now, Duration wall_time) {
   const bool bulk = turn && (roster || planner_->has_bulk());
   const size_t changes = planner_->waiting_changes();
   const Index index = log_.last().next();
+  Batch batch =
+      planner_->plan({index, now, time, silence.late(), turn ? scheduler_.epochs() : 0, unready()});
+  repair_timer_.note(now, batch);
   std::optional<Alarm> alarm =
-      next_entry_.add(now + longest_wait_for_arrivals(), index, wall_time,
-                      planner_->plan({index, now, time, silence.late(),
-                                      turn ? scheduler_.epochs() : 0, unready()}));
+      next_entry_.add(now + longest_wait_for_arrivals(), index, wall_time, std::move(batch));
   const size_t left = planner_->waiting_changes();
   if (bulk) scheduler_.begin_round(now, changes - left, left);
   // Until a later entry records that a retirement is committed, a restart needs the old roster.
@@ -183,7 +187,10 @@ void Coordinator::propose(Time now, Duration wall_time) {
       log_.recorded_commit(log_.last()) < membership.committed_index() &&
       membership.committed().voters().count() < membership.committed().seats();
   if (roster || after_retirement || now >= next_entry_.deadline()) {
-    replicator_.propose(time, std::move(roster), encode(take_entry(index)));
+    replicator_.propose({.time = time,
+                         .roster = std::move(roster),
+                         .batch = encode(take_entry(index)),
+                         .stages = repair_timer_.begin_round(now)});
     planner_->begin_round(now);
   } else if (alarm) {
     replicator_.sound(std::move(*alarm));
@@ -263,6 +270,7 @@ void Coordinator::release_deaths(Time now) {
   const std::optional<Verdicts> verdicts = judge_.take_verdicts(now);
   replicator_.beat_after(judge_.beat_after());
   if (!verdicts) return;
+  repair_timer_.note(now, *verdicts);
   replicator_.make_way(now);
   scheduler_.make_way(now);
   for (const Death& death : verdicts->deaths) planner_->evict(death);

@@ -10,6 +10,7 @@
 #include "node/lease_grantor.hpp"
 #include "node/lost_supervisors.hpp"
 #include "node/next_entry.hpp"
+#include "node/repair_timer.hpp"
 #include "node/scheduler.hpp"
 #include "overlay/message.hpp"
 #include "planning/planner.hpp"
@@ -79,6 +80,7 @@ class Coordinator {
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   NextEntry next_entry_;
+  RepairTimer repair_timer_;
   RosterQueue roster_queue_;
   Expiry expiry_;
   LostSupervisors lost_supervisors_;

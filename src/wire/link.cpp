@@ -195,6 +195,10 @@ Link::Ages Link::ages() const {
           std::chrono::milliseconds(facts.tcpi_last_data_sent)};
 }
 
+uint32_t Link::retransmissions() const {
+  return closed() ? final_retransmissions_ : facts_of(descriptor()).tcpi_total_retrans;
+}
+
 Link::Outflow Link::outflow() const {
   const int unacknowledged = unacknowledged_on(descriptor());
   int unsent = 0;
@@ -264,6 +268,7 @@ void Link::abort_silently() {
 void Link::end(Ending ending) {
   if (ended()) return;
   phase_ = Phase::kEnded;
+  final_retransmissions_ = retransmissions();
   close();
   owner_.on_ended(*this, ending);
 }

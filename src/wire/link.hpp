@@ -124,6 +124,8 @@ class Link final : private Stream, private Channel::Listener {
   // It has stayed so through several retries while the peer was heard, so no cut explains it.
   [[nodiscard]] bool is_too_wide();
   [[nodiscard]] Ages ages() const;
+  // The segments that TCP has sent again.
+  [[nodiscard]] uint32_t retransmissions() const;
   [[nodiscard]] Outflow outflow() const;
   [[nodiscard]] Time started() const { return started_; }
   [[nodiscard]] Time established() const { return established_; }
@@ -153,6 +155,7 @@ class Link final : private Stream, private Channel::Listener {
   bool overdue_ = false;
   bool wrote_long_ = false;  // since it was last seen to hold little
   int excused_retries_ = 0;  // of this stall, by when the peer was last found silent
+  uint32_t final_retransmissions_ = 0;
   Time started_;
   Time established_;
   Time heard_{};

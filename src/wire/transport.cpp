@@ -201,6 +201,12 @@ std::optional<Link::Ages> Transport::link_ages(Address peer) const {
   return known->second.current->ages();
 }
 
+uint64_t Transport::count_retransmissions() const {
+  uint64_t count = past_retransmissions_;
+  for (const Link& link : links_) count += link.ended() ? 0 : link.retransmissions();
+  return count;
+}
+
 void Transport::flush(Time now) {
   if (now >= next_tick_) tick(now);
   for (Link* link : unflushed_) link->flush();
@@ -379,6 +385,7 @@ void Transport::on_bad_input(Address from, const Error& error) {
 
 void Transport::on_ended(Link& link, Link::Ending ending) {
   any_ended_ = true;
+  past_retransmissions_ += link.retransmissions();
   if (!link.authenticated() && !link.dialed()) {
     --strangers_;
     return;

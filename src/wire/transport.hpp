@@ -70,6 +70,8 @@ class Transport final : private Link::Owner {
   [[nodiscard]] bool lacks_carrier(Address peer) const { return carrier_.is_lost_towards(peer); }
   // Nothing without an open link.
   [[nodiscard]] std::optional<Link::Ages> link_ages(Address peer) const;
+  // The segments that TCP has sent again, on all links so far. It asks the kernel about each link.
+  [[nodiscard]] uint64_t count_retransmissions() const;
   // Runs timers, writes once to each link that has output, and reports losses. Call it before each
   // poll, and no later than deadline().
   void flush(Time now);
@@ -147,6 +149,7 @@ class Transport final : private Link::Owner {
   std::vector<Address> without_carrier_;  // peers, whose links may have been given up
   size_t strangers_ = 0;
   size_t overdue_dials_ = 0;
+  uint64_t past_retransmissions_ = 0;  // on links that have ended
   bool any_ended_ = false;
   Time next_tick_ = kNever;
   Time reroute_at_ = kNever;    // muted links may have been given another route by then

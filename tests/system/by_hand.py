@@ -3,11 +3,13 @@
 import json
 import os
 import subprocess
+import urllib.request
 
-from harness import BIN, WORKER, eventually, run_pset
+from harness import BIN, PATIENCE_S, WORKER, eventually, run_pset
 
 # Loopback addresses that no other run of the tests has.
 NETWORK = "127.{}.{}".format(64 + (os.getpid() >> 8 & 63), os.getpid() & 255)
+METRICS_PORT = 7739
 ONE_RANK = '[[set]]\nname = "coupled"\nranks = "0"\n'
 
 
@@ -50,6 +52,17 @@ class Job:
         for node in self.nodes:
             self.start(node, *flags)
         return self.init()
+
+    def begin_with_metrics(self):
+        for node in self.nodes:
+            self.start(node, "--metrics", f"{host(node)}:{METRICS_PORT}")
+        return self.init()
+
+    def metrics(self, node):
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(f"http://{host(node)}:{METRICS_PORT}/metrics", timeout=PATIENCE_S) as page:
+            samples = [line.split() for line in page.read().decode().splitlines() if line[0] != "#"]
+        return {name: float(value) for name, value in samples}
 
     def init(self, *flags):
         done = self.pset(self.nodes[0], "init", "--layout", self.cluster.layout(ONE_RANK), *flags)

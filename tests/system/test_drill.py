@@ -132,6 +132,15 @@ def test_a_restart_does_not_overtake_a_window_that_opened_late(drill):
     assert events[0]["victims"] == events[2]["victims"] == 4
 
 
+def test_the_stages_of_a_repair_come_from_the_log_and_add_up(drill):
+    (loss,) = drill.play(1, event(0.5, "power_off", nodes=[3]))
+    stages = loss["stages_ms"]
+    assert stages["silence"] > 0 and loss["slowest_node"] != 3
+    assert sum(stages.values()) >= loss["repaired_ms"] - 0.1
+    assert drill.report["mean_stages_ms"] == {"power_off": stages}
+    assert drill.report["retransmissions"] > 0
+
+
 def test_a_crash_is_repaired_and_reported(drill):
     first, second = drill.play(2, event(0.5, "kill_process", count=1, set="ocean", repeat=2,
                                         every_s=1), "[expect]\nmax_versions = 2\n")

@@ -30,10 +30,18 @@ std::string describe_verdict(const Chronicle& story) {
   return text;
 }
 
+Json stages_of(const Fault& fault) {
+  Json stages = Json::object();
+  for (size_t stage = 0; stage < fault.stages.times.size(); ++stage)
+    stages[RepairStages::kNames.at(stage)] = milliseconds(fault.stages.times[stage]);
+  return stages;
+}
+
 Json summarize(const Chronicle& story, const std::string& file) {
   Json faults = Json::array();
   for (const Fault& fault : story.faults) {
     const bool recovered = fault.recovery.state == Recovery::State::kRecovered;
+    const std::string slowest = story.slowest_host(fault);
     faults.push_back({{"time", format_time(fault.time)},
                       {"what", fault.what},
                       {"processes", fault.processes},
@@ -42,6 +50,8 @@ Json summarize(const Chronicle& story, const std::string& file) {
                       {"effects", fault.effects},
                       {"recovery", to_text(fault.recovery.state)},
                       {"recovery_ms", recovered ? milliseconds(fault.recovery.taken) : Json()},
+                      {"stages_ms", stages_of(fault)},
+                      {"slowest_host", slowest.empty() ? Json() : Json(slowest)},
                       {"outage_ms", fault.outage ? milliseconds(*fault.outage) : Json()},
                       {"checkpoint", fault.lost ? Json(fault.lost->checkpoint) : Json()},
                       {"lost_ms", fault.lost ? milliseconds(fault.lost->time) : Json()}});

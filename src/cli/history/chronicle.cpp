@@ -29,6 +29,10 @@ class Chronicler {
     story_.coordinator = replay_.coordinator();
     // Compaction drops most meetings, but each that stays has its number.
     for (const auto& [name, set] : story_.sets) story_.meetings += view().all_meetings(name);
+    for (Fault& fault : story_.faults) {
+      const auto timed = replay_.repairs().find(fault.stages.epoch);
+      if (timed != replay_.repairs().end()) fault.stages = timed->second;
+    }
     close_nodes();
     judge();
     return std::move(story_);
@@ -143,6 +147,7 @@ class Chronicler {
     });
     if (fault.processes == 0) return;
     for (const SetChange& change : event.change->sets) fault.versions.push_back(to_text(change));
+    if (!fault.versions.empty()) fault.stages.epoch = view().epoch();
     fault.lost = interrupt_sets(event);
     fault.hosts = replay_.hosts_of(event.nodes);
     fault.effects = replay_.effects(event);
@@ -315,6 +320,11 @@ std::vector<Duration> Chronicle::recoveries() const {
 
 size_t Chronicle::unrecovered() const {
   return std::ranges::count_if(faults, &Recovery::pending, &Fault::recovery);
+}
+
+std::string Chronicle::slowest_host(const Fault& fault) const {
+  const std::optional<NodeId>& node = fault.stages.slowest;
+  return node && node->value < nodes.size() ? nodes[node->value].host.name : "";
 }
 
 std::optional<Duration> Chronicle::lost_work() const {

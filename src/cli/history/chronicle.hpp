@@ -11,6 +11,7 @@
 #include "agreement/entry.hpp"
 #include "cli/history/lost_work.hpp"
 #include "cli/history/recoveries.hpp"
+#include "directory/repair_stages.hpp"
 
 namespace pset::cli {
 
@@ -24,6 +25,7 @@ struct Fault {
   Recovery recovery;
   std::optional<LostWork> lost;
   std::optional<Duration> outage;  // until a later MPI world's first progress
+  RepairStages stages;
 };
 
 // An election, a change of the roster, an operator's action, the beginning or the end.
@@ -71,6 +73,8 @@ struct Chronicle {
   // Of the faults that were recovered from, in rising order.
   [[nodiscard]] std::vector<Duration> recoveries() const;
   [[nodiscard]] size_t unrecovered() const;
+  // The last to come to the repair's meeting; empty if that is not known.
+  [[nodiscard]] std::string slowest_host(const Fault& fault) const;
   // Of the faults and planned restarts for which it is known, if there are any.
   [[nodiscard]] std::optional<Duration> lost_work() const;
   // The part of the run that went on outages, and on the work that their faults undid.

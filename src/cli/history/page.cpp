@@ -184,6 +184,21 @@ std::string describe_loss(const std::optional<LostWork>& lost) {
   return fmt::format("{}, after checkpoint {}", rough_duration(lost->time), lost->checkpoint);
 }
 
+std::string render_stages(const Chronicle& story) {
+  Row head{"Logged at"};
+  head.insert(head.end(), RepairStages::kNames.begin(), RepairStages::kNames.end());
+  std::vector<Row> rows;
+  for (const Fault& fault : story.faults) {
+    if (fault.stages.times.empty()) continue;
+    Row& row = rows.emplace_back(Row{format_time(fault.time)});
+    for (const Duration time : fault.stages.times) row.push_back(rough_duration(time));
+    row.resize(head.size());
+    row.push_back(story.slowest_host(fault));
+  }
+  head.emplace_back("Last to arrive");
+  return rows.empty() ? "" : render_table("Stages of each repair", head, rows);
+}
+
 std::string render_tables(const Chronicle& story) {
   std::vector<Row> faults;
   for (const Fault& fault : story.faults) {
@@ -205,6 +220,7 @@ std::string render_tables(const Chronicle& story) {
              "Faults",
              {"Logged at", "Hosts", "What", "Ranks", "New versions", "Recovery", "Work lost"},
              faults) +
+         render_stages(story) +
          render_table("Elections and operators", {"Logged at", "What"}, milestones) +
          render_table("Sets", {"Name", "Versions", "Last size", "Vacant"}, sets);
 }

@@ -145,6 +145,7 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
         visit(event);
       }
     };
+    for (const RepairStages& repair : decode_stages(entry->stages)) repairs_[repair.epoch] = repair;
     tell(apply_to_roster(*entry), nullptr);
     for (Change& change : JobLog::batch_of(*entry).changes) {
       // A conclusion is told as the deed of whoever ended the job.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "cli/history/job_log.hpp"
 #include "cli/history/moves.hpp"
 #include "cli/history/worlds.hpp"
+#include "directory/repair_stages.hpp"
 
 namespace pset::cli {
 
@@ -64,6 +66,7 @@ class Replay {
   [[nodiscard]] bool is_damaged() const { return log_.is_damaged() || log_.may_be_cut_short(); }
   // Whether launchers have met on this name.
   [[nodiscard]] bool is_world(const std::string& name) const { return worlds_.has(name); }
+  [[nodiscard]] const std::map<Epoch, RepairStages>& repairs() const { return repairs_; }
   [[nodiscard]] JobId job() const { return job_; }
   [[nodiscard]] std::optional<NodeId> coordinator() const;
 
@@ -98,6 +101,7 @@ class Replay {
   View before_;
   Worlds worlds_;
   Roster roster_;
+  std::map<Epoch, RepairStages> repairs_;
   JobId job_;
   Term term_;
 };

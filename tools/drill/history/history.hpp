@@ -191,7 +191,16 @@ struct Usage {
   uint64_t memory_kib = 0;
   uint32_t peers = 0;
   uint64_t messages = 0;
-  PSET_FIELDS(node, occurrence, span, cpu, memory_kib, peers, messages)
+  uint64_t retransmissions = 0;
+  PSET_FIELDS(node, occurrence, span, cpu, memory_kib, peers, messages, retransmissions)
+};
+
+// One RepairStages of the job's log. Several machines may record the same repair.
+struct LoggedRepair {
+  uint64_t epoch = 0;
+  std::vector<Nanos> stages;
+  std::optional<uint32_t> slowest;  // a seat
+  PSET_FIELDS(epoch, stages, slowest)
 };
 
 // A daemon or a host ended although nobody had killed it.
@@ -213,11 +222,12 @@ struct History {
   std::vector<Sample> samples;
   std::vector<Usage> usages;
   std::vector<Crash> crashes;
+  std::vector<LoggedRepair> repairs;
 
   template <class Self>
   static auto lists(Self& self) {
     return std::tie(self.faults, self.strikes, self.samples, self.usages, self.crashes,
-                    self.proposals, self.sets, self.views, self.calls);
+                    self.repairs, self.proposals, self.sets, self.views, self.calls);
   }
   template <class Record>
   void add(Record record) {
@@ -234,7 +244,8 @@ struct History {
                lists(*this));
   }
 
-  PSET_FIELDS(job, sets, views, proposals, faults, strikes, samples, usages, crashes, calls)
+  PSET_FIELDS(job, sets, views, proposals, faults, strikes, samples, usages, crashes, calls,
+              repairs)
 
   // After the last add(): sorts calls by their end and strikes and samples by time, and keeps each
   // fault's last record. Fails if a record names a slot, node or set that the job lacks.

@@ -12,7 +12,8 @@ namespace pset::drill {
 class Journal {
  public:
   // Every record but a call, which is written as it lies in memory.
-  using Note = std::variant<Job, SetSeen, ViewSeen, Proposal, Fault, Strike, Sample, Usage, Crash>;
+  using Note = std::variant<Job, SetSeen, ViewSeen, Proposal, Fault, Strike, Sample, Usage, Crash,
+                            LoggedRepair>;
 
   explicit Journal(const std::filesystem::path& file);
 

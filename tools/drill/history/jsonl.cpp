@@ -55,7 +55,9 @@ PSET_NAMES(Fault, "fault", "id", "kind", "targets", "others", "direction", "amou
 PSET_NAMES(Strike, "strike", "occurrence", "do", "relief", "began", "time", "victims", "held",
            "wiped");
 PSET_NAMES(Sample, "sample", "time", "commit", "term");
-PSET_NAMES(Usage, "usage", "node", "occurrence", "span", "cpu", "memory_kib", "peers", "messages");
+PSET_NAMES(Usage, "usage", "node", "occurrence", "span", "cpu", "memory_kib", "peers", "messages",
+           "retransmissions");
+PSET_NAMES(LoggedRepair, "repair", "epoch", "stages", "slowest");
 PSET_NAMES(Crash, "crash", "node", "time", "what");
 
 // Calls visit(name, field) for each field.
@@ -157,8 +159,8 @@ Result<History> read_jsonl(std::istream& in, const std::string& file) {
   for (size_t number = 1; std::getline(in, line); ++number) {
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     try {
-      add_line<Call, SetSeen, ViewSeen, Proposal, Fault, Strike, Sample, Usage, Crash, Job>(
-          Json::parse(line), history);
+      add_line<Call, SetSeen, ViewSeen, Proposal, Fault, Strike, Sample, Usage, Crash, LoggedRepair,
+               Job>(Json::parse(line), history);
     } catch (const std::exception& error) {
       return fail(PSET_BAD_ARGUMENT, "{}:{}: {}", file, number, error.what());
     }

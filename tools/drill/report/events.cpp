@@ -1,5 +1,6 @@
 #include "report/events.hpp"
 
+#include "directory/repair_stages.hpp"
 #include "report/bursts.hpp"
 #include "report/repairs.hpp"
 
@@ -98,16 +99,33 @@ void add_publish(const Evidence& evidence, uint32_t occurrence, Json& entry) {
                                                 : "unknown";
 }
 
+// The log has the coordinator's stages, and the processes' calls give the two ends.
+void add_stages(const Strike& strike, const Repairs::End& end, Json& entry) {
+  Json stages;
+  Nanos other = end.first - strike.time;
+  for (size_t stage = 0; stage < RepairStages::kStages; ++stage) {
+    const Nanos time = stage < end.logged->stages.size() ? end.logged->stages[stage] : Nanos{};
+    stages[RepairStages::kNames.at(stage)] = to_milliseconds(time);
+    other = std::max(other - time, Nanos{});
+  }
+  stages["release"] = to_milliseconds(end.last - end.first);
+  stages["other"] = to_milliseconds(other);
+  entry["stages_ms"] = std::move(stages);
+  if (end.logged->slowest) entry["slowest_node"] = *end.logged->slowest;
+}
+
 // From each death itself, whatever else strikes meanwhile.
 void add_repairs(const Evidence& evidence, const Repairs& repairs,
                  const std::vector<const Strike*>& strikes, Json& entry, Findings& findings) {
   const std::optional<Nanos>& limit = evidence.job.expect.agreed_within;
   for (const Strike* strike : strikes) {
-    const std::optional<Nanos> end = repairs.end_of(*strike);
+    const std::optional<Repairs::End> end = repairs.end_of(*strike);
     if (!end) continue;
-    const Nanos taken = *end - strike->time;
+    const Nanos taken = end->last - strike->time;
+    if (end->logged != nullptr && to_milliseconds(taken) > entry.value("repaired_ms", 0.0))
+      add_stages(*strike, *end, entry);
     entry["repaired_ms"] = std::max(entry.value("repaired_ms", 0.0), to_milliseconds(taken));
-    if (limit && taken > *limit && evidence.timeline.has_majority(strike->time, *end)) {
+    if (limit && taken > *limit && evidence.timeline.has_majority(strike->time, end->last)) {
       findings.add("agreed_within_s", "the death at {} was repaired after {:.3f} s, over {:g} s",
                    evidence.when(strike->time), to_seconds(taken), to_seconds(*limit));
     }

@@ -8,9 +8,13 @@ Repairs::Repairs(const Evidence& evidence) : evidence_(evidence) {
   for (const Removal& removal : evidence.removals) {
     if (const Life* life = evidence.life(removal.id)) removals_.emplace(life->slot, &removal);
   }
+  for (const LoggedRepair& repair : evidence.history.repairs) {
+    const LoggedRepair*& known = logged_[repair.epoch];
+    if (known == nullptr || known->stages.size() < repair.stages.size()) known = &repair;
+  }
 }
 
-std::optional<Nanos> Repairs::end_of(const Strike& strike) const {
+std::optional<Repairs::End> Repairs::end_of(const Strike& strike) const {
   const bool of_nodes = strike.action == Action::kKillNode || strike.action == Action::kPowerOff;
   if (!of_nodes && strike.action != Action::kKillProcess) return std::nullopt;
   const uint32_t each = of_nodes ? evidence_.job.cluster.processes_per_node : 1;
@@ -20,9 +24,14 @@ std::optional<Nanos> Repairs::end_of(const Strike& strike) const {
       epoch = std::max(epoch, removing_epoch(slot, strike.began));
     }
   }
-  Nanos end = epoch == 0 ? kForever : evidence_.first_seen(epoch);
-  if (end == kForever) return std::nullopt;
-  for (const uint32_t set : evidence_.job.groups) end = std::max(end, rebuilt(set, epoch));
+  const Nanos seen = epoch == 0 ? kForever : evidence_.first_seen(epoch);
+  if (seen == kForever) return std::nullopt;
+  End end{seen, seen};
+  for (const uint32_t set : evidence_.job.groups) {
+    const End met = rebuilt(set, epoch);
+    if (met.last > end.last) end = met;
+  }
+  if (const auto logged = logged_.find(epoch); logged != logged_.end()) end.logged = logged->second;
   return end;
 }
 
@@ -37,7 +46,7 @@ uint64_t Repairs::removing_epoch(uint32_t slot, Nanos death) const {
   return epoch;
 }
 
-Nanos Repairs::rebuilt(uint32_t set, uint64_t epoch) const {
+Repairs::End Repairs::rebuilt(uint32_t set, uint64_t epoch) const {
   const uint64_t version = evidence_.version_at(set, epoch);
   const KnownVersion* known = evidence_.find(set, version);
   const auto meeting = evidence_.meetings.lower_bound({set, version, 0});
@@ -48,7 +57,7 @@ Nanos Repairs::rebuilt(uint32_t set, uint64_t epoch) const {
   for (const Call* call : meeting->second) {
     if (!was_long_out(call->slot, held, call->end)) last = call->end;
   }
-  return last;
+  return {held, last};
 }
 
 // A program waits for a member that stalls, so a stall counts. A longer outage is a fault of its

@@ -84,6 +84,29 @@ Json report_spread(const Json& events) {
   return spread;
 }
 
+// For each kind of event. They are means, so that they add up to the mean of `repaired_ms`.
+Json report_stages(const Json& events) {
+  std::map<std::string, std::vector<Json>> repairs;
+  for (const Json& event : events) {
+    if (event.contains("stages_ms")) repairs[event["do"]].push_back(event["stages_ms"]);
+  }
+  Json means = Json::object();
+  for (const auto& [action, list] : repairs) {
+    for (const auto& stage : list.front().items()) {
+      double sum = 0;
+      for (const Json& stages : list) sum += stages[stage.key()].get<double>();
+      means[action][stage.key()] = rounded(sum / static_cast<double>(list.size()));
+    }
+  }
+  return means;
+}
+
+uint64_t count_retransmissions(const History& history) {
+  uint64_t count = 0;
+  for (const Usage& usage : history.usages) count += usage.retransmissions;
+  return count;
+}
+
 uint32_t count_elections(const History& history) {
   std::set<uint64_t> terms;
   for (const Sample& sample : history.samples) {
@@ -157,11 +180,13 @@ Report judge(const History& history) {
   json["operations"] = count_operations(history);
   json["elections"] = elections;
   json["refusals"] = refusals;
+  json["retransmissions"] = count_retransmissions(history);
   json["violations"] = report_violations(findings);
   json["violation_counts"] = findings.counts();
   json["false_evictions"] =
       false_evictions == findings.counts().end() ? 0 : false_evictions->second;
   json["spread"] = report_spread(events);
+  json["mean_stages_ms"] = report_stages(events);
   json["events"] = std::move(events);
   json["daemons"] = report_daemons(history);
   return {std::move(json), exit_code};

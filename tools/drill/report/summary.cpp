@@ -53,6 +53,17 @@ std::string spread_lines(const Json& spread) {
   return text;
 }
 
+std::string stage_lines(const Json& means) {
+  std::string text;
+  for (const auto& [action, stages] : means.items()) {
+    std::vector<std::string> parts;
+    for (const auto& stage : stages.items())
+      parts.push_back(fmt::format("{} {}", stage.key(), cell(stages, stage.key().c_str())));
+    text += fmt::format("{} mean stages_ms: {}\n", action, fmt::join(parts, ", "));
+  }
+  return text;
+}
+
 std::string machine_lines(const Json& report) {
   if (!report.contains("machines")) return "";
   const Json& lost = report["unrecorded_machines"];
@@ -88,11 +99,13 @@ std::string summarize(const Json& report) {
                      cell(report, "processes"), cell(report, "os_processes"),
                      report["startup_s"].dump()) +
          machine_lines(report) + event_table(report["events"]) + spread_lines(report["spread"]) +
+         stage_lines(report["mean_stages_ms"]) +
          fmt::format(
-             "daemons: at most {} MiB, {} peers and {} messages; CPU median {}%, most {}%\n",
+             "daemons: at most {} MiB, {} peers and {} messages; CPU median {}%, most {}%; "
+             "{} TCP retransmissions\n",
              cell(daemons, "max_memory_mib"), cell(daemons, "max_peers"),
              cell(daemons, "max_messages"), daemons["median_cpu_percent"].dump(),
-             daemons["max_cpu_percent"].dump()) +
+             daemons["max_cpu_percent"].dump(), cell(report, "retransmissions")) +
          fmt::format("read back at the end: {} of {} versions\n",
                      cell(report["audit"], "versions_read_back"),
                      cell(report["audit"], "versions_seen")) +

@@ -17,6 +17,10 @@ uint64_t messages(const std::optional<admin::Status>& status) {
   return status ? status->counters.messages_sent + status->counters.messages_received : 0;
 }
 
+uint64_t retransmissions(const std::optional<admin::Status>& status) {
+  return status ? status->counters.retransmissions : 0;
+}
+
 uint64_t increase(uint64_t before, uint64_t after) { return after - std::min(before, after); }
 
 }  // namespace
@@ -26,7 +30,8 @@ void Meter::begin() {
   const auto statuses = survey_.statuses(nodes);
   for (size_t index = 0; index < nodes.size(); ++index) {
     const pid_t pid = cluster_.daemon(nodes[index]).pid;
-    baselines_[nodes[index]] = {now(), cpu_time(pid), messages(statuses[index])};
+    baselines_[nodes[index]] = {now(), cpu_time(pid), messages(statuses[index]),
+                                retransmissions(statuses[index])};
   }
 }
 
@@ -45,8 +50,14 @@ void Meter::end() {
     usage.memory_kib = memory_kib(daemon.pid);
     usage.peers = status ? status->counters.peak_peers : 0;
     usage.messages = increase(before.messages, messages(status));
+    usage.retransmissions = increase(before.retransmissions, retransmissions(status));
   });
   for (const Usage& usage : usages) journal_.add(usage);
+  for (const auto& [epoch, repair] : survey_.logged_repairs()) {
+    LoggedRepair record{epoch.value, {repair.times.begin(), repair.times.end()}};
+    if (repair.slowest) record.slowest = repair.slowest->value;
+    journal_.add(record);
+  }
 }
 
 void Meter::sample() {

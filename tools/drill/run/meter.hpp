@@ -38,6 +38,7 @@ class Meter {
     Nanos time{};
     Nanos cpu{};
     uint64_t messages = 0;
+    uint64_t retransmissions = 0;
   };
 
   void await_answers(uint32_t occurrence, Nanos deadline);

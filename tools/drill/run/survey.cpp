@@ -1,6 +1,7 @@
 #include "run/survey.hpp"
 
 #include "rig/system.hpp"
+#include "storage/stored_log.hpp"
 
 namespace pset::drill {
 namespace {
@@ -105,6 +106,18 @@ std::optional<uint32_t> Survey::ask_for_coordinator() {
     if (lead == node) return node;
   }
   return std::nullopt;
+}
+
+std::map<Epoch, RepairStages> Survey::logged_repairs() {
+  std::map<Epoch, RepairStages> repairs;
+  if (connected_nodes().empty()) return repairs;
+  const auto log = StoredLog::open_read_only(folders_.node(connected_nodes().front()));
+  if (!log) return repairs;
+  for (auto next = (*log)->recall(Index()); next; next = (*log)->recall(next->index)) {
+    for (const RepairStages& repair : decode_stages(next->entry->stages))
+      repairs[repair.epoch] = repair;
+  }
+  return repairs;
 }
 
 const std::vector<uint32_t>& Survey::connected_nodes() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "check/situation.hpp"
+#include "directory/repair_stages.hpp"
 #include "disk/controls.hpp"
 #include "local/admin.hpp"
 #include "plan/victims.hpp"
@@ -38,6 +39,9 @@ class Survey : public Knowledge {
   [[nodiscard]] std::optional<admin::Status> status(uint32_t node, bool with_roster = false) const;
   [[nodiscard]] std::vector<std::optional<admin::Status>> statuses(
       const std::vector<uint32_t>& nodes) const;
+
+  // From the log of one connected daemon. None if that can't be read.
+  [[nodiscard]] std::map<Epoch, RepairStages> logged_repairs();
 
   // The nodes that the faults in force leave with a majority; all running ones if there is none.
   [[nodiscard]] const std::vector<uint32_t>& connected_nodes();
