@@ -55,6 +55,11 @@ TEST(Firewall, CutsLossAndFirewallsStopDatagramsToo) {
   }
 }
 
+TEST(Firewall, ALossThatBeginsABurstTakesThePacketsAfterIt) {
+  if (geteuid() != 0) GTEST_SKIP() << "nft needs root";
+  EXPECT_LT(datagrams_past({.probability = 0.5, .burst = std::chrono::minutes(1)}, {}), 25);
+}
+
 TEST(Firewall, LeavesOtherProgramsDatagramsAloneOnASharedNetwork) {
   if (geteuid() != 0) GTEST_SKIP() << "nft needs root";
   EXPECT_EQ(datagrams_past({}, Scope{kReceiver, kPort + 1, kPort + 2}), kDatagrams);

@@ -158,7 +158,9 @@ struct Fault {
   Nanos sure_from{};
   Nanos sure_until = kForever;
   Nanos until = kForever;
-  PSET_FIELDS(id, kind, targets, others, direction, amount, from, sure_from, sure_until, until)
+  Nanos burst{};  // with kLoss: for so long each lost packet silences its path
+  PSET_FIELDS(id, kind, targets, others, direction, amount, from, sure_from, sure_until, until,
+              burst)
 };
 
 // An occurrence has hit some of its victims, or its `for_s` is over for some.

@@ -51,7 +51,7 @@ PSET_NAMES(SetSeen, "set", "slot", "set", "version", "epoch", "digest", "listed"
 PSET_NAMES(ViewSeen, "view", "slot", "epoch", "digest", "versions");
 PSET_NAMES(Proposal, "proposal", "id", "time", "epoch", "occurrence", "edits");
 PSET_NAMES(Fault, "fault", "id", "kind", "targets", "others", "direction", "amount", "from",
-           "sure_from", "sure_until", "until");
+           "sure_from", "sure_until", "until", "burst");
 PSET_NAMES(Strike, "strike", "occurrence", "do", "relief", "began", "time", "victims", "held",
            "wiped");
 PSET_NAMES(Sample, "sample", "time", "commit", "term");

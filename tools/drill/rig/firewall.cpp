@@ -33,6 +33,12 @@ std::string rule(const Drop& drop) {
     const int64_t dropped = std::min<int64_t>(std::llround(drop.probability * kDraws), kDraws - 1);
     chance = fmt::format("numgen random mod {} < {} ", kDraws, dropped);
   }
+  if (drop.burst.count() > 0) {
+    return fmt::format(
+        "    ip saddr . ip daddr @bursts drop\n"
+        "    {}{}add @bursts {{ ip saddr . ip daddr timeout {}ms }} drop\n",
+        addresses, chance, drop.burst.count());
+  }
   if (drop.port == 0) return fmt::format("    {}{}drop\n", addresses, chance);
   return fmt::format("    {0}tcp dport {1} {3}{2}drop\n    {0}udp dport {1} {2}drop\n", addresses,
                      drop.port, chance, drop.only_new ? "tcp flags & (syn | ack) == syn " : "");
@@ -67,7 +73,10 @@ std::string firewall_script(const std::vector<Drop>& drops, const std::optional<
   // Declaring the table first makes deleting it safe when it does not exist.
   std::string text = fmt::format("{0}\ndelete {0}\n", table);
   if (rules.empty()) return text;
-  return text + table + " {\n  chain input {\n    type filter hook input priority 0\n" +
+  text += table + " {\n";
+  if (std::ranges::any_of(drops, [](const Drop& drop) { return drop.burst.count() > 0; }))
+    text += "  set bursts { type ipv4_addr . ipv4_addr; flags dynamic, timeout; }\n";
+  return text + "  chain input {\n    type filter hook input priority 0\n" +
          (scope ? exemptions(*scope) : "") + rules + "  }\n}\n";
 }
 

@@ -2,6 +2,7 @@
 // their sender sees no error.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -24,6 +25,7 @@ struct Drop {
   double probability = 1;
   uint16_t port = 0;      // only TCP and UDP to this one, unless it is 0
   bool only_new = false;  // with a port: of TCP, only packets that would open a connection
+  std::chrono::milliseconds burst{};  // with no port: a drop takes that path's packets for so long
 };
 
 // On a shared network, drops touch only TCP and UDP to `address`, from or to these ports.

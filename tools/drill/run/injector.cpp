@@ -20,9 +20,12 @@ std::vector<uint32_t> addresses_of(const Site& site, const Nodes& nodes) {
 
 // Each packet to or from the nodes meets one of these.
 void add_all_traffic(const std::vector<uint32_t>& addresses, double probability,
-                     std::vector<Drop>& drops) {
-  drops.push_back({Addresses::only(addresses), {}, probability});
-  drops.push_back({Addresses::except(addresses), Addresses::only(addresses), probability});
+                     std::vector<Drop>& drops, std::chrono::milliseconds burst = {}) {
+  drops.push_back({.from = Addresses::only(addresses), .probability = probability, .burst = burst});
+  drops.push_back({.from = Addresses::except(addresses),
+                   .to = Addresses::only(addresses),
+                   .probability = probability,
+                   .burst = burst});
 }
 
 void add_cut(const Site& site, const Fault& cut, std::vector<Drop>& drops) {
@@ -175,6 +178,7 @@ Injector::Hit Injector::degrade(const Event& event, const Nodes& nodes) {
     if (amount > 0) faults.push_back({.kind = kind, .targets = nodes, .amount = amount});
   };
   add(FaultKind::kLoss, std::llround(limp.loss * kMillion));
+  if (!faults.empty()) faults.back().burst = limp.burst;
   add(FaultKind::kSlowDisk, limp.fsync.count());
   add(FaultKind::kFullDisk, limp.disk_full ? 1 : 0);
   add(FaultKind::kBusyCores, limp.cpu_busy ? 1 : 0);
@@ -247,7 +251,8 @@ Moment Injector::enforce() {
     if (fault.kind == FaultKind::kCut) add_cut(plan_.site, fault, drops);
     if (fault.kind == FaultKind::kLoss) {
       add_all_traffic(addresses_of(plan_.site, fault.targets),
-                      static_cast<double>(fault.amount) / kMillion, drops);
+                      static_cast<double>(fault.amount) / kMillion, drops,
+                      std::chrono::floor<std::chrono::milliseconds>(fault.burst));
     }
     busy |= fault.kind == FaultKind::kBusyCores;
     for (const uint32_t node : fault.targets) {

@@ -23,7 +23,8 @@ Section::Words own_keys(Action action) {
     case Action::kPartition:
       return {"one_way", "from_nodes", "carrier_lost", "for_s", "outside_s"};
     case Action::kDegrade:
-      return {"loss", "fsync_ms", "disk_full", "cpu_busy", "drop_probes", "for_s", "outside_s"};
+      return {"loss",     "burst_ms",    "fsync_ms", "disk_full",
+              "cpu_busy", "drop_probes", "for_s",    "outside_s"};
     case Action::kJoin:
       return {"count", "over_s"};
     case Action::kPublish:
@@ -124,7 +125,9 @@ Limp parse_limp(const Section& section) {
                   from_seconds(section.number("fsync_ms", 0, 3.6e6).value_or(0) / 1000),
                   section.flag("disk_full").value_or(false),
                   section.flag("cpu_busy").value_or(false),
-                  section.flag("drop_probes").value_or(false)};
+                  section.flag("drop_probes").value_or(false),
+                  std::chrono::milliseconds(section.integer("burst_ms", 1, 100).value_or(0))};
+  if (section.has("burst_ms")) section.require({"loss"});
   const Section::Words keys = {"loss", "fsync_ms", "disk_full", "cpu_busy", "drop_probes"};
   if (std::ranges::none_of(keys, [&](auto key) { return section.has(key); })) {
     section.refuse("do", fmt::format("degrade needs one of {}", fmt::join(keys, ", ")));

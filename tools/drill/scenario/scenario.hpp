@@ -112,6 +112,7 @@ struct Limp {
   bool disk_full = false;
   bool cpu_busy = false;
   bool drop_probes = false;
+  std::chrono::milliseconds burst{};  // for which each lost packet silences its path
 };
 
 struct Event {
