@@ -46,6 +46,9 @@ void add_daemon(Page& page, const admin::Status& status) {
   page.gauge("peak_peers", counters.peak_peers, "The most peers at one time.");
   page.counter("lost_links", counters.links_lost, "Links that broke or could not be made.");
   page.counter("refused_links", counters.links_refused, "Links closed for garbage or a wrong key.");
+  page.counter("sent_copies", counters.copies_sent, "Datagrams that repeated a link's bytes.");
+  page.counter("used_copies", counters.copies_used, "Datagrams that made up for a lost packet.");
+  page.counter("refused_copies", counters.copies_refused, "Datagrams of no open link.");
 }
 
 void add_agreement(Page& page, const admin::Status& status) {

@@ -44,7 +44,13 @@ Result<std::unique_ptr<NodeRunner>> NodeRunner::begin(const Surroundings& around
 
 Result<> NodeRunner::listen() {
   return Transport::open(around_.loop, around_.options->identity(), *this, around_.counters)
-      .map([&](std::unique_ptr<Transport> transport) { transport_ = std::move(transport); });
+      .map([&](std::unique_ptr<Transport> transport) {
+        transport_ = std::move(transport);
+        if (const int error = transport_->datagram_error(); error != 0) {
+          around_.logger.say(fmt::format(
+              "cannot open the UDP port: {}; lost packets will delay repairs", uv_strerror(error)));
+        }
+      });
 }
 
 Result<> NodeRunner::read_log(DirectoryLock lock) {
@@ -182,9 +188,9 @@ void NodeRunner::send(Time now, const std::vector<Send>& sends) {
     if (body_.size() > (topic ? kMaxFreightBytes : kMaxFrameBytes)) {
       around_.logger.complain(now, "dropped a message to " + to_string(to), "it is too long");
     } else if (topic) {
-      transport_->send_freight(now, to, topic->packed(), body_);
+      transport_->send_freight(now, to, topic->packed(), body_, triage_.haste_of(message));
     } else {
-      transport_->send(now, to, body_);
+      transport_->send(now, to, body_, triage_.haste_of(message));
     }
     recycle(body_);
   }
@@ -235,6 +241,7 @@ void NodeRunner::on_message(Time now, Address from, std::string_view body) {
     halt();
   } else if (*admitted) {
     if (is_parents_beat(*message)) transport_->keep_standby(from);
+    triage_.note_received(*message);
     node_->receive(now, from, *message);
     if (message->job == node_->job()) withdraw_entries(from, commit_of(*message));
   }

@@ -11,6 +11,7 @@
 #include "daemon/other_runs.hpp"
 #include "daemon/overrun_meter.hpp"
 #include "daemon/supervisor_server.hpp"
+#include "daemon/triage.hpp"
 #include "directory/repair_stages.hpp"
 #include "wire/prober.hpp"
 #include "wire/transport.hpp"
@@ -102,6 +103,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   std::optional<Node> node_;
   std::optional<Operations> operations_;
   std::unique_ptr<Transport> transport_;
+  Triage triage_;
   Prober prober_;
   std::unique_ptr<LocalServer> local_;
   std::optional<FenceServer> fences_;

@@ -83,7 +83,8 @@ struct Counters : TransportCounters {
   uint64_t disk_failures = 0;
   uint64_t retransmissions = 0;  // by TCP, on links to other daemons
   PSET_FIELDS(messages_sent, messages_received, bytes_sent, bytes_received, peers, peak_peers,
-              links_lost, links_refused, syncs, disk_failures, retransmissions)
+              links_lost, links_refused, syncs, disk_failures, retransmissions, copies_sent,
+              copies_used, copies_refused)
 };
 
 // A peer's job, which has ended.

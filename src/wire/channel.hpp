@@ -1,9 +1,11 @@
 // One end of a link as a pure machine: a handshake, then frames. Bytes in, messages and bytes out.
+// The peer's bytes may come by TCP and in datagrams too. Each counts once, and in its order.
 #pragma once
 
 #include <functional>
 #include <variant>
 
+#include "wire/datagram.hpp"
 #include "wire/frames.hpp"
 #include "wire/handshake.hpp"
 
@@ -23,10 +25,19 @@ class Channel {
     virtual void on_frame(const Frame& frame) = 0;
   };
 
-  // Takes any bytes, split anywhere. After a failure, send what output() holds and close.
+  enum class CopyFate : uint8_t {
+    kRefused,   // the peer did not seal it for this link
+    kNeedless,  // its bytes are known, or lie beyond a gap
+    kUsed
+  };
+
+  // Takes TCP's bytes, split anywhere. After a failure, send what output() holds and close.
   [[nodiscard]] Result<> receive(std::string_view bytes, Listener& listener);
-  // Once established.
-  void send(std::string_view body, bool is_piece = false);
+  // The same for any datagram. `unread` more of TCP's bytes have come, and wait in the kernel.
+  [[nodiscard]] Result<CopyFate> receive(const Datagram& copy, size_t unread, Listener& listener);
+  // These three are for once it is established.
+  [[nodiscard]] std::string seal(LinkSlice slice) const;
+  void send(std::string_view body, FrameKind kind = FrameKind::kPlain);
   // The same, but the caller must put the body behind output().
   void send_header(size_t size, const Digest& digest);
 
@@ -43,12 +54,17 @@ class Channel {
   struct Frames {
     FrameWriter writer;
     FrameReader reader;
+    LinkKeys keys;
   };
 
+  [[nodiscard]] Result<> take_new(LinkSlice slice, Listener& listener);
   [[nodiscard]] Result<> consume(std::string_view& input, Listener& listener);
 
   std::string output_;
-  std::string partial_;  // the beginning of a message or frame
+  std::string partial_;    // the beginning of a message or frame
+  uint64_t streamed_ = 0;  // bytes that TCP has brought
+  uint64_t taken_ = 0;     // with those that only datagrams have
+  Address self_;
   Address peer_;
   bool standby_;
   Digester digester_;

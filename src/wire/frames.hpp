@@ -13,17 +13,24 @@ namespace pset {
 constexpr size_t kFrameHeaderBytes = 20;
 constexpr size_t kMaxFrameBytes = size_t{64} << 20;  // of a body
 
+enum class FrameKind : uint8_t {
+  kPlain,
+  kPiece,            // of a longer message: see freight.hpp
+  kWatched,          // its sender will copy it, unless it is acknowledged at once
+  kWatchedAfterLoss  // likewise, and its sender's links have lately lost packets
+};
+
 struct Frame {
   std::string_view body;
   Digest digest;
-  bool is_piece = false;  // of a longer message: see freight.hpp
+  FrameKind kind = FrameKind::kPlain;
 };
 
 class FrameWriter {
  public:
   explicit FrameWriter(const Key& key) : key_(key) {}
   // The body must follow.
-  void append_header(std::string& output, size_t size, const Digest& digest, bool is_piece = false);
+  void append_header(std::string& output, size_t size, const Digest& digest, FrameKind kind);
 
  private:
   Key key_;

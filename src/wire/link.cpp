@@ -22,6 +22,7 @@ constexpr int kRetriesOnANarrowPath = 3;
 // TCP_RTO_MAX_MS, from Linux 6.15 on, and the least that it accepts.
 constexpr int kLongestRetryOption = 44;
 constexpr int kLongestRetryMs = 1000;
+constexpr Duration kSurveyInterval = std::chrono::seconds(1);
 
 tcp_info facts_of(int socket) {
   tcp_info facts{};
@@ -84,11 +85,31 @@ void Link::on_bytes(std::string_view bytes) {
   const bool handshaking = opening();
   const Result<> received = channel_.receive(bytes, *this);
   if (ended()) return;
-  if (received) {
-    if (handshaking) owner_.on_changed(*this);
-    return;
+  if (!received) return reject(received.error());
+  if (handshaking) owner_.on_changed(*this);
+  // A reply brings the acknowledgement, and ending the watch now saves a wake-up.
+  if (copy_deadline() != kNever) {
+    copier_.note_unacknowledged(unwritten_bytes() + unacknowledged_on(descriptor()));
   }
-  owner_.on_bad_input(peer() != Address() ? peer() : remote(), received.error());
+}
+
+// `heard_` stays, since it tells whether TCP gets through.
+Channel::CopyFate Link::receive_copy(const Datagram& copy) {
+  int unread = 0;
+  ::ioctl(descriptor(), SIOCINQ, &unread);
+  const Time active_before = std::exchange(active_, current_time());
+  const Result<Channel::CopyFate> fate = channel_.receive(copy, unread, *this);
+  if (!fate) {
+    if (!ended()) reject(fate.error());
+    return Channel::CopyFate::kRefused;
+  }
+  // A forged or replayed datagram must not keep an idle link open.
+  if (*fate != Channel::CopyFate::kUsed) active_ = active_before;
+  return *fate;
+}
+
+void Link::reject(const Error& error) {
+  owner_.on_bad_input(peer() != Address() ? peer() : remote(), error);
   flush();
   end(authenticated() ? Ending::kBroken : Ending::kRefused);
 }
@@ -101,8 +122,12 @@ void Link::on_established() {
 
 void Link::on_frame(const Frame& frame) {
   if (ended()) return;
+  if (frame.kind == FrameKind::kWatchedAfterLoss) owner_.losses().note_report(active_);
+  if (frame.kind >= FrameKind::kWatched && !std::exchange(owes_acknowledgement_, true)) {
+    owner_.on_changed(*this);
+  }
   if (frame.body != kGoodbye) return owner_.on_message(*this, frame, active_);
-  if (frame.is_piece) return;
+  if (frame.kind == FrameKind::kPiece) return;
   // The peer reads until this end closes, so what the socket has taken will still arrive.
   flush();
   end(unwritten_bytes() == 0 ? Ending::kIdle : Ending::kBroken);
@@ -114,9 +139,15 @@ void Link::on_error(int error) {
   end(error == UV_ETIMEDOUT ? Ending::kUnanswered : Ending::kRefused);
 }
 
-void Link::send(std::string_view body, Time now) {
+void Link::send(std::string_view body, Time now, Haste haste) {
   const bool had_output = !channel_.output().empty();
-  channel_.send(body);
+  if (now >= survey_at_) survey_path(now);
+  FrameKind kind = FrameKind::kPlain;
+  if (const LossMemory& losses = owner_.losses(); losses.wait_for(now, haste)) {
+    kind = losses.has_seen_loss(now) ? FrameKind::kWatchedAfterLoss : FrameKind::kWatched;
+    haste_ = std::max(haste_, haste);
+  }
+  channel_.send(body, kind);
   active_ = now;
   if (!had_output) owner_.on_changed(*this);
 }
@@ -125,6 +156,7 @@ void Link::send(const FileMessage& message, Time now) {
   PSET_ASSERT(!muted());
   channel_.send_header(message.size(), message.digest);
   channel_.output() += message.head;
+  copier_.wrote_unseen(channel_.output().size() + message.rest.size);
   wrote_long_ = true;
   active_ = now;
   if (const int error = write(channel_.output(), message.rest); error != 0) on_error(error);
@@ -133,13 +165,13 @@ void Link::send(const FileMessage& message, Time now) {
 void Link::send(const Piece& piece, Time now) {
   std::string body;
   piece.append_to(body);
-  channel_.send(body, true);
+  channel_.send(body, FrameKind::kPiece);
   active_ = now;
   flush();
 }
 
 void Link::nudge(Time now) {
-  channel_.send({}, true);
+  channel_.send({}, FrameKind::kPiece);
   active_ = now;
   owner_.on_changed(*this);
 }
@@ -150,9 +182,46 @@ void Link::promote() {
 }
 
 void Link::flush() {
-  if (phase_ == Phase::kConnecting || ended() || muted() || channel_.output().empty()) return;
+  if (phase_ == Phase::kConnecting || ended() || muted()) return;
+  const bool owed = std::exchange(owes_acknowledgement_, false);
+  if (channel_.output().empty()) {
+    // With no reply to carry the acknowledgement, TCP would put it off for 40 ms.
+    if (owed) set_tcp_option(descriptor(), TCP_QUICKACK, 1);
+    return;
+  }
   wrote_long_ |= channel_.output().size() > kNarrowSegmentBytes;
-  if (const int error = write(channel_.output()); error != 0) on_error(error);
+  copier_.wrote(channel_.output());
+  if (const int error = write(channel_.output()); error != 0) return on_error(error);
+  if (haste_ != Haste::kNone) watch_output(current_time());
+}
+
+void Link::watch_output(Time now) {
+  const Haste haste = std::exchange(haste_, Haste::kNone);
+  if (const std::optional<Duration> wait = owner_.losses().wait_for(now, haste)) {
+    copier_.watch(now, *wait + path_.round_trip * 5 / 4, haste);
+  }
+}
+
+void Link::survey_path(Time now) {
+  survey_at_ = now + kSurveyInterval;
+  const PathFacts before = std::exchange(path_, path_facts_of(descriptor()));
+  if (path_.lost_packets > before.lost_packets) owner_.losses().note_loss(now);
+}
+
+void Link::send_copy(Time now) {
+  if (now < copy_deadline()) return;
+  copier_.note_unacknowledged(unwritten_bytes() + unacknowledged_on(descriptor()));
+  if (now < copy_deadline()) return;
+  // Once TCP's retry has failed the path is cut, and the detector times the cut's end by TCP.
+  // Copies for a dead neighbour would also wait for its address, and fill the one UDP socket.
+  if (muted() || stalled()) return copier_.give_up();
+  const std::optional<LinkSlice> due = copier_.take(now);
+  // A packet in this node's own queue is not lost, and a copy would only lengthen that queue.
+  if (!due || outflow().queued > 0) return;
+  for (size_t at = 0; at < due->bytes.size(); at += Datagram::kMaxSliceBytes) {
+    const LinkSlice part{due->offset + at, due->bytes.substr(at, Datagram::kMaxSliceBytes)};
+    owner_.send_datagram(peer(), channel_.seal(part));
+  }
 }
 
 bool Link::stalled() const {

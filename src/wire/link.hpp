@@ -2,7 +2,9 @@
 #pragma once
 
 #include "wire/channel.hpp"
+#include "wire/copier.hpp"
 #include "wire/freight.hpp"
+#include "wire/path_facts.hpp"
 #include "wire/stream.hpp"
 
 namespace pset {
@@ -73,6 +75,9 @@ class Link final : private Stream, private Channel::Listener {
     virtual void on_ended(Link& link, Ending ending) = 0;
     // The link has output to flush, or an earlier deadline.
     virtual void on_changed(Link& link) = 0;
+    virtual void send_datagram(Address to, std::string_view packet) = 0;
+    // One for all of its links.
+    [[nodiscard]] virtual LossMemory& losses() = 0;
   };
 
   // To be followed by dial() if there is a `peer`, and otherwise by answer().
@@ -83,7 +88,7 @@ class Link final : private Stream, private Channel::Listener {
   void answer(uv_stream_t* listener);
 
   // While open(). An empty body is reserved.
-  void send(std::string_view body, Time now);
+  void send(std::string_view body, Time now, Haste haste = Haste::kNone);
   // These two flush too.
   void send(const FileMessage& message, Time now);
   void send(const Piece& piece, Time now);
@@ -94,6 +99,10 @@ class Link final : private Stream, private Channel::Listener {
   void flush();
   // Call it no later than deadline().
   void tick(Time now);
+  // Call it no later than copy_deadline(), which only flush() brings forward.
+  void send_copy(Time now);
+  // While open().
+  [[nodiscard]] Channel::CopyFate receive_copy(const Datagram& copy);
   void end(Ending ending);
   // What it holds is never delivered.
   void abort();
@@ -104,6 +113,7 @@ class Link final : private Stream, private Channel::Listener {
   void abort_silently();
 
   [[nodiscard]] Time deadline() const;
+  [[nodiscard]] Time copy_deadline() const { return open() ? copier_.deadline() : kNever; }
   [[nodiscard]] Address peer() const { return channel_.peer(); }
   [[nodiscard]] bool dialed() const { return dialed_; }
   [[nodiscard]] bool is_standby() const { return channel_.standby() && !promoted_; }
@@ -144,11 +154,19 @@ class Link final : private Stream, private Channel::Listener {
   void on_frame(const Frame& frame) override;
 
   void begin_handshake();
+  void reject(const Error& error);
+  void watch_output(Time now);
+  void survey_path(Time now);
   [[nodiscard]] bool holds_long_packets();
 
   Owner& owner_;
   const LinkTimes& times_;
   Channel channel_;
+  Copier copier_;
+  Haste haste_ = Haste::kNone;  // the greatest in the channel's output
+  bool owes_acknowledgement_ = false;
+  PathFacts path_;
+  Time survey_at_{};
   Phase phase_ = Phase::kConnecting;
   bool dialed_;
   bool promoted_ = false;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/address.hpp"
+#include "wire/socket_address.hpp"
 #include "wire/working_set.hpp"
 
 namespace pset {
@@ -33,16 +34,6 @@ void lend_buffer(uv_handle_t* handle, size_t /*suggested*/, uv_buf_t* buffer) {
   // Left uninitialized, so that only the pages that reads reach take memory.
   thread_local const auto storage = std::make_unique_for_overwrite<char[]>(kReadBufferBytes);
   *buffer = uv_buf_init(storage.get(), kReadBufferBytes);
-}
-
-sockaddr_in to_socket_address(Address address) {
-  return {.sin_family = AF_INET,
-          .sin_port = htons(port_of(address)),
-          .sin_addr = {htonl(ip_of(address))}};
-}
-
-const sockaddr* generic(const sockaddr_in& address) {
-  return reinterpret_cast<const sockaddr*>(&address);
 }
 
 }  // namespace

@@ -70,11 +70,11 @@ void Transport::send(Time now, Address to, const FileMessage& message) {
   if (admit(to, peer, message.size())) peer.current->send(message, now);
 }
 
-void Transport::send(Time now, Address to, std::string_view body) {
+void Transport::send(Time now, Address to, std::string_view body, Haste haste) {
   Peer& peer = peers_[to];
   if (!admit(to, peer, body.size())) return;
   if (peer.reachable()) {
-    peer.current->send(body, now);
+    peer.current->send(body, now, haste);
     // Either the link will move again, or a new one will open.
     if (!peer.current->stuck(now) || peer.waiting_bytes > limits_.backlog_bytes) return;
   }
@@ -83,11 +83,12 @@ void Transport::send(Time now, Address to, std::string_view body) {
   dial_if_due(now, to, peer);
 }
 
-void Transport::send_freight(Time now, Address to, uint64_t topic, std::string_view body) {
+void Transport::send_freight(Time now, Address to, uint64_t topic, std::string_view body,
+                             Haste haste) {
   const Freight* ahead = pacer_.find(to);
   const size_t backlog = ahead != nullptr ? ahead->unsent_bytes() : 0;
   const bool is_long = body.size() > Pacer::kLeastPieceBytes;
-  if (!is_long && backlog == 0) return send(now, to, body);
+  if (!is_long && backlog == 0) return send(now, to, body, haste);
   Peer& peer = peers_[to];
   dial_if_stuck(now, to, peer);
   if (is_long && ahead != nullptr && ahead->has(topic)) return;
@@ -209,14 +210,25 @@ uint64_t Transport::count_retransmissions() const {
 
 void Transport::flush(Time now) {
   if (now >= next_tick_) tick(now);
-  for (Link* link : unflushed_) link->flush();
+  for (Link* link : unflushed_) {
+    link->flush();
+    if (link->copy_deadline() != kNever) add_once(watched_, link);
+  }
   unflushed_.clear();
+  for (Link* link : watched_) link->send_copy(now);
   pacer_.flush(now);
+  std::erase_if(watched_, [](const Link* link) { return link->copy_deadline() == kNever; });
   if (std::exchange(any_ended_, false)) links_.remove_if(std::mem_fn(&Link::ended));
 
   const std::vector<Address> lost = std::exchange(lost_, {});
   counters_.links_lost += lost.size();
   for (const Address peer : lost) receiver_.on_link_lost(now, peer);
+}
+
+Time Transport::deadline() const {
+  Time earliest = std::min(next_tick_, pacer_.deadline());
+  for (const Link* link : watched_) earliest = std::min(earliest, link->copy_deadline());
+  return earliest;
 }
 
 void Transport::tick(Time now) {
@@ -281,6 +293,26 @@ void Transport::follow_carrier(Time now) {
   reroute_at_ = without_carrier_.empty() ? kNever : now + limits_.times.hold_down;
   tick_by(reroute_at_);
   if (returned) receiver_.on_carrier_returned(now);
+}
+
+// ---- Datagrams ----
+
+void Transport::send_datagram(Address to, std::string_view packet) {
+  if (datagrams_.send(to, packet)) ++counters_.copies_sent;
+}
+
+// A bad one is only counted: anybody can send it, and so can a link that has just been replaced.
+void Transport::receive_datagram(std::string_view packet) {
+  using enum Channel::CopyFate;
+  Channel::CopyFate fate = kRefused;
+  if (const std::optional<Datagram> copy = Datagram::read(packet)) {
+    const auto known = peers_.find(copy->claimed_sender());
+    if (known != peers_.end() && known->second.reachable()) {
+      fate = known->second.current->receive_copy(*copy);
+    }
+  }
+  if (fate == kUsed) ++counters_.copies_used;
+  if (fate == kRefused) ++counters_.copies_refused;
 }
 
 // ---- Accepting ----
@@ -348,7 +380,7 @@ bool Transport::supersedes(const Link& fresh, const Link& current) const {
 
 void Transport::on_message(Link& link, const Frame& frame, Time now) {
   tend_standby(now, link);
-  if (frame.is_piece) return assemble(now, link, frame.body);
+  if (frame.kind == FrameKind::kPiece) return assemble(now, link, frame.body);
   deliver(now, link.peer(), frame.body, frame.digest);
 }
 

@@ -8,6 +8,7 @@
 
 #include "wire/carrier.hpp"
 #include "wire/counters.hpp"
+#include "wire/datagram_port.hpp"
 #include "wire/pacer.hpp"
 #include "wire/standby.hpp"
 
@@ -49,12 +50,14 @@ class Transport final : private Link::Owner {
   ~Transport() override;
 
   // Only queues the message, which must have from 1 to kMaxFrameBytes bytes.
-  void send(Time now, Address to, std::string_view body);
+  void send(Time now, Address to, std::string_view body, Haste haste = Haste::kNone);
   // The same, but on an open link it goes out at once, and the file's bytes are not read.
   void send(Time now, Address to, const FileMessage& message);
   // For a message that may be long: up to kMaxFreightBytes. Those of send() can overtake it, but no
   // other freight. A long one is dropped if one with the same topic is still on its way there.
-  void send_freight(Time now, Address to, uint64_t topic, std::string_view body);
+  // `haste` counts only for a short one that need not wait.
+  void send_freight(Time now, Address to, uint64_t topic, std::string_view body,
+                    Haste haste = Haste::kNone);
   // Freight with topics from `first` through `last` is needless, and is dropped unless it has
   // begun.
   void withdraw(Address to, uint64_t first, uint64_t last) { pacer_.withdraw(to, first, last); }
@@ -75,7 +78,9 @@ class Transport final : private Link::Owner {
   // Runs timers, writes once to each link that has output, and reports losses. Call it before each
   // poll, and no later than deadline().
   void flush(Time now);
-  [[nodiscard]] Time deadline() const { return std::min(next_tick_, pacer_.deadline()); }
+  [[nodiscard]] Time deadline() const;
+  // libuv's error if there is no UDP port, and 0 otherwise. Links work without one.
+  [[nodiscard]] int datagram_error() const { return datagrams_.error(); }
   // Whether all that was sent has been handed to the kernel, or given up.
   [[nodiscard]] bool drained() const;
 
@@ -107,6 +112,8 @@ class Transport final : private Link::Owner {
   void on_leaving(Link& link) override;
   void on_ended(Link& link, Link::Ending ending) override;
   void on_changed(Link& link) override;
+  void send_datagram(Address to, std::string_view packet) override;
+  LossMemory& losses() override { return losses_; }
 
   [[nodiscard]] bool admit(Address to, const Peer& peer, size_t size);
   [[nodiscard]] bool admit(Address to, size_t backlog, size_t size);
@@ -117,6 +124,7 @@ class Transport final : private Link::Owner {
   void tend_standby(Time now, const Link& heard);
   void assemble(Time now, Link& link, std::string_view body);
   void deliver(Time now, Address from, std::string_view body, const Digest& digest);
+  void receive_datagram(std::string_view packet);
   void answer();
   void evict_stranger();
   void dial_if_stuck(Time now, Address address, Peer& peer);
@@ -145,6 +153,10 @@ class Transport final : private Link::Owner {
   std::unordered_map<Address, Peer> peers_;
   Pacer pacer_;
   std::vector<Link*> unflushed_;
+  std::vector<Link*> watched_;  // have a copy_deadline()
+  LossMemory losses_;
+  DatagramPort datagrams_{loop_, self_.address,
+                          std::bind_front(&Transport::receive_datagram, this)};
   std::vector<Address> lost_;
   std::vector<Address> without_carrier_;  // peers, whose links may have been given up
   size_t strangers_ = 0;

@@ -16,7 +16,14 @@ struct ChannelEnd : Channel::Listener {
   void on_frame(const Frame& frame) override { frames.emplace_back(frame.body); }
 
   Result<> receive(std::string_view bytes) { return channel.receive(bytes, *this); }
-  std::string take_output() { return std::exchange(channel.output(), {}); }
+  Channel::CopyFate receive_copy(std::string_view packet, size_t unread = 0) {
+    const std::optional<Datagram> copy = Datagram::read(packet);
+    return copy ? channel.receive(*copy, unread, *this).value() : Channel::CopyFate::kRefused;
+  }
+  std::string take_output() {
+    written += channel.output().size();
+    return std::exchange(channel.output(), {});
+  }
   Result<> hear(ChannelEnd& other) { return receive(other.take_output()); }
 
   Result<> shake_hands(ChannelEnd& acceptor) {
@@ -27,6 +34,7 @@ struct ChannelEnd : Channel::Listener {
 
   Channel channel;
   std::vector<std::string> frames;
+  uint64_t written = 0;
 };
 
 }  // namespace pset

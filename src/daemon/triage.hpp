@@ -1,0 +1,26 @@
+// Sorts a daemon's messages by whether the job waits for them, and so whether they are worth
+// copies.
+#pragma once
+
+#include <array>
+
+#include "overlay/message.hpp"
+#include "wire/copier.hpp"
+
+namespace pset {
+
+class Triage {
+ public:
+  // A reply names its wave only by id, so the waves that come in must be shown here.
+  void note_received(const Message& message);
+  [[nodiscard]] Haste haste_of(const Message& message) const;
+
+ private:
+  [[nodiscard]] Haste haste_of_reply(const Up& up) const;
+
+  WaveId beat_;                   // the last routine one
+  std::array<WaveId, 4> rounds_;  // the last Appends and calls for votes
+  size_t rounds_noted_ = 0;
+};
+
+}  // namespace pset

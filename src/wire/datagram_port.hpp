@@ -1,0 +1,29 @@
+// A daemon's UDP socket, which has the address and port of its TCP listener.
+#pragma once
+
+#include <functional>
+
+#include "wire/stream.hpp"
+
+namespace pset {
+
+class DatagramPort {
+ public:
+  // Called from the loop, with a packet that is valid during the call.
+  using OnPacket = std::function<void(std::string_view)>;
+
+  DatagramPort(uv_loop_t* loop, Address self, OnPacket on_packet);
+  DatagramPort(DatagramPort&&) = delete;
+
+  // libuv's error if the port could not be opened, and 0 otherwise.
+  [[nodiscard]] int error() const { return error_; }
+  // False if the packet was dropped here. It never waits, and is never fragmented.
+  bool send(Address to, std::string_view packet);
+
+ private:
+  OnPacket on_packet_;
+  Handle socket_;
+  int error_ = 0;
+};
+
+}  // namespace pset
