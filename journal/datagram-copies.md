@@ -17,9 +17,11 @@ Each entry is one run's median / worst `repaired_ms`. Versions ran in turn, and 
 
 | Scenario | Before | Copies after 2 ms | After 6 ms |
 | --- | --- | --- | --- |
-| Idle | IDLEB | IDLEA | |
-| 1% loss | LOSSB | LOSSA | 68 / 78 |
-| Peak, with stalls of 200 ms | PEAKB | PEAKA | 127 / 277 |
+| Idle | 49 / 55, 46 / 54 | 57 / 77, 47 / 54 | |
+| 1% loss | 198 / 420, 195 / 413 | 87 / 128, 69 / 88, 75 / 91, 69 / 84 | 68 / 78 |
+| Peak, with stalls of 200 ms | 180 / 314, 200 / 440 | 165 / 363, 101 / 266 | 127 / 277 |
+
+Under loss the median is now 1.5 to 1.6 times idle, and the worst 2.3 times at most. The drill lost datagrams too: 120 of 12,056.
 
 2 and 6 ms can't be told apart here. Under loss, 2 ms sent 12,000 datagrams and 6 ms 4,800, beside 250,000 segments and 1,500 of TCP's own repeats:
 a daemon that waits for a core acknowledges late. 2 ms stays, since a daemon on its own node seldom waits. Without loss the wait is 16 ms,
