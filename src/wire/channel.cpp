@@ -74,7 +74,7 @@ void Channel::send(std::string_view body, FrameKind kind) {
 }
 
 void Channel::send_header(size_t size, const Digest& digest) {
-  std::get<Frames>(phase_).writer.append_header(output_, size, digest, FrameKind::kPlain);
+  std::get<Frames>(phase_).writer.append_header(output_, size, digest);
 }
 
 }  // namespace pset

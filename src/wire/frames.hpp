@@ -30,7 +30,8 @@ class FrameWriter {
  public:
   explicit FrameWriter(const Key& key) : key_(key) {}
   // The body must follow.
-  void append_header(std::string& output, size_t size, const Digest& digest, FrameKind kind);
+  void append_header(std::string& output, size_t size, const Digest& digest,
+                     FrameKind kind = FrameKind::kPlain);
 
  private:
   Key key_;
