@@ -1,49 +1,107 @@
 #include "detector/burst.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace pset {
+namespace {
+
+// Deaths with one cause reach the coordinator within this part of the quiet time.
+constexpr int kLullsInAQuietTime = 30;
+// Each look-up walks all sets, and each step walks the deaths that were looked up.
+constexpr size_t kMostLookedUp = 256;
+
+}  // namespace
 
 void Burst::add(Time now, const Death& death) {
   if (taken_.contains(death.process)) return;
-  const auto [known, fresh] = delayed_.try_emplace(death.process, death.cause);
+  const auto [known, fresh] = held_.try_emplace(death.process, Held{death.cause, now});
+  Held& held = known->second;
   // A crash outranks a freeze, which a hold would excuse.
-  if (death.cause == Cause::kCrashed) known->second = death.cause;
+  if (death.cause == Cause::kCrashed) held.cause = death.cause;
   if (!fresh) return;
-  since_ = std::min(since_, now);
-  if (delayed_.size() == 1) lone_ = now >= quiet_at_ && limit_at_ == kNever;
-  quiet_at_ = now + quiet_;
+  oldest_ = std::min(oldest_, now);
+  extend(job_, now);
+  crowd_ |= held_.size() > kMostLookedUp;
+  if (!crowd_) held.sets = sets_of_(death.process);
+  for (const std::string& set : held.sets) extend(streaks_[set], now);
 }
 
-bool Burst::due(Time now, Signs signs) {
-  if (delayed_.empty() && !signs.judged) {
-    since_ = limit_at_ = kNever;
-    return false;
+void Burst::extend(Streak& streak, Time now) const {
+  if (now >= streak.last + quiet_) streak.publications = 0;
+  streak.last = now;
+}
+
+Time Burst::calm_at(const Streak& streak) const {
+  if (streak.publications == 0) return streak.last;
+  return streak.last + (streak.publications == 1 ? quiet_ / kLullsInAQuietTime : quiet_);
+}
+
+// Only a burst that has shown itself waits for silent nodes, which at peak are mostly just stalled.
+bool Burst::is_calm(const Streak& streak, Time now, Signs signs) const {
+  return now >= calm_at(streak) && !(signs.suspects && streak.publications > 1);
+}
+
+bool Burst::is_due(const Held& held, Time now, Signs signs) const {
+  if (held.sets.empty()) return is_calm(job_, now, signs);
+  return std::ranges::all_of(
+      held.sets, [&](const std::string& set) { return is_calm(streaks_.at(set), now, signs); });
+}
+
+Time Burst::limit_at() const {
+  const Time since = std::min(oldest_, judged_since_);
+  return since == kNever ? kNever : since + (quiet_ == Duration() ? Duration() : limit_);
+}
+
+std::optional<std::vector<Death>> Burst::take(Time now, Signs signs) {
+  judged_since_ = signs.judged ? std::min(judged_since_, now) : kNever;
+  if (held_.empty()) {
+    oldest_ = kNever;
+    crowd_ = false;
+    std::erase_if(streaks_, [&](const auto& named) { return now >= named.second.last + quiet_; });
   }
-  since_ = std::min(since_, now);
-  if (limit_at_ == kNever) limit_at_ = now + limit_;
   // A verdict needs no quiet time: a node that failed with it would have been late for a while.
-  const bool calm = !signs.suspects && (delayed_.empty() || now >= quiet_at_);
-  return lone_ || calm || now >= limit_at_ || quiet_ == Duration();
-}
+  const bool all = now >= limit_at() || (signs.judged && !signs.suspects) ||
+                   (crowd_ && is_calm(job_, now, signs));
+  const auto due = [&](const auto& death) { return is_due(death.second, now, signs); };
+  if (!all && (crowd_ || std::ranges::none_of(held_, due))) return std::nullopt;
 
-std::vector<Death> Burst::take() {
-  lone_ = false;
-  since_ = limit_at_ = kNever;
   std::vector<Death> deaths;
-  taken_ = std::exchange(delayed_, {});
-  for (const auto& [process, cause] : taken_) deaths.push_back({process, cause});
+  std::set<std::string> changed;
+  taken_since_ = std::min(now, judged_since_);
+  oldest_ = judged_since_ = kNever;
+  crowd_ = false;
+  for (const auto& [process, held] : held_) {
+    // A dead spare always goes along, or the repair might choose it.
+    if (all || held.sets.empty() || is_due(held, now, signs)) {
+      deaths.push_back({process, held.cause});
+      taken_since_ = std::min(taken_since_, held.since);
+      changed.insert(held.sets.begin(), held.sets.end());
+    } else {
+      oldest_ = std::min(oldest_, held.since);
+    }
+  }
+  for (const Death& death : deaths) {
+    held_.erase(death.process);
+    taken_.insert(death.process);
+  }
+  for (const std::string& set : changed) ++streaks_.at(set).publications;
+  ++job_.publications;
   return deaths;
 }
 
 void Burst::drop(const std::function<bool(Cause)>& is_spared) {
-  std::erase_if(delayed_, [&](const auto& death) { return is_spared(death.second); });
-  lone_ = lone_ && !delayed_.empty();
+  std::erase_if(held_, [&](const auto& death) { return is_spared(death.second.cause); });
 }
 
 Time Burst::deadline(Time now) const {
-  return std::min(limit_at_, !delayed_.empty() && now < quiet_at_ ? quiet_at_ : kNever);
+  Time deadline = limit_at();
+  if (held_.empty()) return deadline;
+  const auto consider = [&](const Streak& streak) {
+    if (now < calm_at(streak)) deadline = std::min(deadline, calm_at(streak));
+  };
+  consider(job_);
+  for (const auto& [set, streak] : streaks_) consider(streak);
+  return deadline;
 }
 
 }  // namespace pset

@@ -1,9 +1,13 @@
-// When to publish deaths. A lone one goes out at once. Further ones wait while more seem to be
-// coming, so that the loss of a rack is one epoch and one rebuild.
+// When to publish deaths. Each set has bursts of its own, so one set's crashes hold up no other's.
+// A set's first death goes out at once, and the next ones after a short lull. Any that follow wait
+// while more seem to be coming, so that the loss of a rack is three versions at most.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "agreement/entry.hpp"
@@ -13,8 +17,11 @@ namespace pset {
 
 class Burst {
  public:
-  explicit Burst(const Settings& settings)
-      : quiet_(settings.burst_quiet), limit_(settings.burst_limit) {}
+  // The names of the sets that a process is in.
+  using SetsOf = std::function<std::vector<std::string>(ProcessId)>;
+
+  Burst(const Settings& settings, SetsOf sets_of)
+      : quiet_(settings.burst_quiet), limit_(settings.burst_limit), sets_of_(std::move(sets_of)) {}
 
   // A repeat of one that is held, or in the round under way, is not a further death.
   void add(Time now, const Death& death);
@@ -23,25 +30,45 @@ class Burst {
     bool judged = false;    // some nodes' members are to be evicted
     bool suspects = false;  // more nodes with members seem to be dying
   };
-  // Whether to publish now. If so, take() the processes that have died.
-  [[nodiscard]] bool due(Time now, Signs signs);
-  [[nodiscard]] Time waiting_since() const { return since_; }
-  [[nodiscard]] std::vector<Death> take();
+  // The deaths to publish now, with the nodes that are judged; nothing if all must wait.
+  [[nodiscard]] std::optional<std::vector<Death>> take(Time now, Signs signs);
+  // Since when the oldest death or verdict of the last take had waited.
+  [[nodiscard]] Time taken_since() const { return taken_since_; }
   void drop(const std::function<bool(Cause)>& is_spared);
   // The directory now shows what came of those taken. One that was spared can be reported again.
   void end_round() { taken_.clear(); }
-  // Signs are not foreseen here: ask due() again whenever they change.
+  // Signs are not foreseen here: call take() again whenever they change.
   [[nodiscard]] Time deadline(Time now) const;
 
  private:
+  // Deaths that have come less than the quiet time apart.
+  struct Streak {
+    Time last = Time::min();
+    uint32_t publications = 0;
+  };
+  struct Held {
+    Cause cause = Cause::kCrashed;
+    Time since;
+    std::vector<std::string> sets;
+  };
+
+  void extend(Streak& streak, Time now) const;
+  [[nodiscard]] Time calm_at(const Streak& streak) const;
+  [[nodiscard]] bool is_calm(const Streak& streak, Time now, Signs signs) const;
+  [[nodiscard]] bool is_due(const Held& held, Time now, Signs signs) const;
+  [[nodiscard]] Time limit_at() const;
+
   Duration quiet_;
   Duration limit_;
-  std::map<ProcessId, Cause> delayed_;
-  std::map<ProcessId, Cause> taken_;
-  bool lone_ = false;
-  Time since_ = kNever;
-  Time quiet_at_{};
-  Time limit_at_ = kNever;
+  SetsOf sets_of_;
+  std::map<ProcessId, Held> held_;
+  std::set<ProcessId> taken_;
+  std::map<std::string, Streak> streaks_;
+  Streak job_;            // of all deaths; it rules those in no set, and a crowd
+  bool crowd_ = false;    // too many are held to look up their sets
+  Time oldest_ = kNever;  // when the oldest death that is held came
+  Time judged_since_ = kNever;
+  Time taken_since_ = kNever;
 };
 
 }  // namespace pset

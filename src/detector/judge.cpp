@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace pset {
+namespace {
+
+std::vector<std::string> sets_with(const View& view, ProcessId process) {
+  std::vector<std::string> names;
+  for (const SetPointer& set : view.sets()) {
+    if (set->members.rank_of(process)) names.push_back(set->id.name);
+  }
+  return names;
+}
+
+}  // namespace
 
 Judge::Judge(const Membership& membership, const Directory& directory, Patience& patience,
              Term term, Time now)
@@ -12,7 +23,8 @@ Judge::Judge(const Membership& membership, const Directory& directory, Patience&
       elected_at_(now),
       silence_(patience.settings(), patience, now),
       evidence_(membership.self().value_or(NodeId()), term, silence_, patience),
-      burst_(patience.settings()) {}
+      burst_(patience.settings(),
+             [&directory](ProcessId process) { return sets_with(directory.view(), process); }) {}
 
 bool Judge::is_spared(Cause cause) const {
   const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;
@@ -66,9 +78,10 @@ std::optional<Verdicts> Judge::take_verdicts(Time now) {
   }
   signs.judged = !verdicts.nodes.empty();
   burst_.drop([&](Cause cause) { return is_spared(cause); });
-  if (!burst_.due(now, signs)) return std::nullopt;
-  verdicts.since = burst_.waiting_since();
-  verdicts.deaths = burst_.take();
+  auto deaths = burst_.take(now, signs);
+  if (!deaths) return std::nullopt;
+  verdicts.deaths = *std::move(deaths);
+  verdicts.since = burst_.taken_since();
   for (const NodeId node : verdicts.nodes) {
     const Time unheard_since = std::min(silence_.unanswered_since(node), verdicts.since);
     verdicts.silence =

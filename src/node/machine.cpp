@@ -143,6 +143,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   if (wave.job == JobId() || (!log_.empty() && wave.job != log_.genesis().job)) return;
   if (!log_.empty() && wave.segment()) catch_up_.pushed(now, *wave.segment(), matched);
   lease_.note_arrival(clock_.real(), wave);
+  hear_alarm(wave);
   if (!fresh) return;
   if (log_.empty()) {
     catch_up_.want(now, from, Index(1), Index(1));
@@ -165,15 +166,19 @@ void Node::Machine::note_count(Time now, Shortfall count) {
   counted_at_ = now;
 }
 
+// Nothing repeats an alarm, so it counts even if a later wave has overtaken it.
+void Node::Machine::hear_alarm(const Wave& wave) {
+  const auto* decision = std::get_if<Decision>(&wave.question);
+  if (decision && decision->alarm && decision->log.term == log_.term())
+    upstream_.hear(decision->alarm);
+}
+
 void Node::Machine::note_vote(const Wave& wave) {
   const auto* vote = std::get_if<Vote>(&wave.question);
   if (vote && vote->term == log_.term()) freshness_.heard(clock_.real(), wave);
 }
 
 void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave) {
-  if (const auto* decision = std::get_if<Decision>(&wave.question); decision && decision->alarm) {
-    upstream_.hear(decision->alarm);
-  }
   if (wave.id.origin == newest_.origin && wave.id.number < newest_.number) return;
   newest_ = wave.id;
   if (!in_touch()) upstream_.begin_spell();
@@ -348,6 +353,7 @@ bool Node::Machine::step(Time now) {
     started.date = freshness_.date(clock_.real(), log_.membership().incarnation());
     const Wave& wave = relay_.start(now, std::move(started));
     lease_.note_arrival(clock_.real(), wave);
+    hear_alarm(wave);
     if (wave.segment()) follow_coordinator(now, self_.address, wave);
     note_vote(wave);
   }

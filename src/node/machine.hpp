@@ -50,6 +50,7 @@ class Node::Machine {
   void receive_wave(Time now, Address from, const Down& down);
   void follow_coordinator(Time now, Address from, const Wave& wave);
   void note_count(Time now, Shortfall count);
+  void hear_alarm(const Wave& wave);
   void note_vote(const Wave& wave);
   void pull_from_one_of(Time now, const Bitmap& seats);
   void look_out(Time now);

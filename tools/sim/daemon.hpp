@@ -91,6 +91,7 @@ class Daemon : private LogReader {
   [[nodiscard]] Disk& disk() { return disk_; }
   [[nodiscard]] const Clock& clock() const { return clock_; }
   [[nodiscard]] Time now() const;  // by this machine's clock
+  void deliver(Machine from, const Message& message);
   // Sent and received.
   [[nodiscard]] uint64_t messages() const { return messages_; }
 
@@ -114,7 +115,6 @@ class Daemon : private LogReader {
   // False if there is none, and none can be opened.
   [[nodiscard]] bool use_link(Machine peer);
   void retry_link(Machine peer);
-  void deliver(Machine from, const Message& message);
   void probe(Machine peer);
   [[nodiscard]] std::optional<Probed> answer_probe() const;
   void lose_link(Machine peer);

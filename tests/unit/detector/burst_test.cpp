@@ -7,35 +7,81 @@ namespace pset::test {
 namespace {
 
 using namespace std::chrono_literals;
+using Ids = std::vector<uint32_t>;
 
-TEST(Burst, PublishesALoneDeathAtOnceAndHoldsTheNextUntilQuiet) {
-  Burst burst((Settings()));
-  burst.add(kStart, {ProcessId(1)});
-  ASSERT_TRUE(burst.due(kStart, {}));
-  EXPECT_EQ(burst.take().size(), 1U);
-  burst.add(kStart + 10ms, {ProcessId(1)});
-  burst.add(kStart + 100ms, {ProcessId(2)});
-  burst.add(kStart + 200ms, {ProcessId(3)});
-  EXPECT_FALSE(burst.due(kStart + 499ms, {}));
-  ASSERT_TRUE(burst.due(kStart + 500ms, {}));
-  EXPECT_EQ(burst.take().size(), 2U);
+// Each thousand ids are a set, but the first thousand are spares.
+class Bursts : public testing::Test {
+ protected:
+  static std::vector<std::string> sets_of(ProcessId process) {
+    if (process.value < 1000) return {};
+    return {std::to_string(process.value / 1000)};
+  }
+
+  void die(Duration at, uint32_t id) { burst_.add(kStart + at, {ProcessId(id)}); }
+  std::optional<Ids> take(Duration at, Burst::Signs signs = {}) {
+    const auto deaths = burst_.take(kStart + at, signs);
+    if (!deaths) return std::nullopt;
+    Ids ids;
+    for (const Death& death : *deaths) ids.push_back(death.process.value);
+    return ids;
+  }
+  // Set 1 has had two publications, and holds 1003 from 100 ms on.
+  void begin_burst() {
+    die(0ms, 1001);
+    ASSERT_EQ(take(0ms), Ids{1001});
+    die(1ms, 1001);
+    die(1ms, 1002);
+    ASSERT_FALSE(take(10ms));
+    ASSERT_EQ(burst_.deadline(kStart + 10ms), kStart + 11ms);
+    ASSERT_EQ(take(11ms, {.suspects = true}), Ids{1002});
+    die(100ms, 1003);
+  }
+
+  Burst burst_{Settings(), sets_of};
+};
+
+TEST_F(Bursts, AfterTwoQuickPublicationsTheRestWaitForQuiet) {
+  begin_burst();
+  die(200ms, 1004);
+  EXPECT_FALSE(take(499ms));
+  EXPECT_EQ(take(500ms), (Ids{1003, 1004}));
+  die(501ms, 1005);
+  EXPECT_EQ(take(501ms), Ids{1005});
 }
 
-TEST(Burst, TakesADeathAgainAfterARoundThatSparedIt) {
-  Burst burst((Settings()));
-  burst.add(kStart, {ProcessId(1), Cause::kFrozen});
-  ASSERT_EQ(burst.take().size(), 1U);
-  burst.end_round();
-  burst.add(kStart + 1s, {ProcessId(1), Cause::kCrashed});
-  EXPECT_TRUE(burst.due(kStart + 1s, {}));
+TEST_F(Bursts, OneSetsBurstHoldsUpNoOtherSetAndNoDeadSpareStaysBehind) {
+  begin_burst();
+  die(105ms, 7);
+  EXPECT_FALSE(take(105ms));
+  die(110ms, 2001);
+  EXPECT_EQ(take(110ms, {.suspects = true}), (Ids{7, 2001}));
+  EXPECT_EQ(take(400ms), Ids{1003});
 }
 
-TEST(Burst, HoldsAVerdictWhileOtherNodesAreLateButNotPastTheLimit) {
-  Burst burst((Settings()));
-  EXPECT_FALSE(burst.due(kStart, {.judged = true, .suspects = true}));
-  EXPECT_FALSE(burst.due(kStart + 2999ms, {.judged = true, .suspects = true}));
-  EXPECT_TRUE(burst.due(kStart + 3s, {.judged = true, .suspects = true}));
-  EXPECT_TRUE(Burst(Settings()).due(kStart, {.judged = true}));
+TEST_F(Bursts, ABurstWaitsForSilentNodesButNotPastTheLimit) {
+  begin_burst();
+  EXPECT_FALSE(take(3099ms, {.suspects = true}));
+  EXPECT_EQ(take(3100ms, {.suspects = true}), Ids{1003});
+}
+
+TEST_F(Bursts, ACrowdThatDiesAtOnceGoesOutAtOnce) {
+  for (uint32_t id = 1000; id < 3000; ++id) die(0ms, id);
+  EXPECT_EQ(take(0ms).value_or(Ids()).size(), 2000U);
+}
+
+TEST_F(Bursts, ADeathIsTakenAgainAfterARoundThatSparedIt) {
+  burst_.add(kStart, {ProcessId(1001), Cause::kFrozen});
+  ASSERT_EQ(take(0ms), Ids{1001});
+  burst_.end_round();
+  die(1s, 1001);
+  EXPECT_EQ(take(1s), Ids{1001});
+}
+
+TEST_F(Bursts, AVerdictIsHeldWhileOtherNodesAreLateButNotPastTheLimit) {
+  EXPECT_FALSE(take(0ms, {.judged = true, .suspects = true}));
+  EXPECT_FALSE(take(2999ms, {.judged = true, .suspects = true}));
+  EXPECT_TRUE(take(3s, {.judged = true, .suspects = true}));
+  EXPECT_TRUE(take(3001ms, {.judged = true}));
 }
 
 }  // namespace

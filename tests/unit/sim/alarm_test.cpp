@@ -67,6 +67,31 @@ TEST_F(Alarms, ASlowMemberHoldsBackNeitherTheVersionNorTheOthersValues) {
   EXPECT_EQ(stage_.finish(rebuild(1, 9)).value, 3);
 }
 
+TEST_F(Alarms, AnAlarmThatALaterWaveHasOvertakenIsStillHeard) {
+  const Machine coordinator = stage_.coordinator();
+  const Machine late = stage_.cluster.all_but({coordinator})[0];
+  Process& reader = stage_.observer(coordinator);
+  stage_.run_for(1s);
+  Message alarm;
+  stage_.cluster.on_send = [&, note = stage_.cluster.on_send](const Message& message) {
+    if (alarms_.empty()) alarm = message;
+    note(message);
+  };
+  const auto cut = stage_.cluster.cut({coordinator}, {late});
+  ranks_[2]->program().kill();
+  ASSERT_TRUE(stage_.eventually([&] { return !alarms_.empty(); }));
+  stage_.run_for(1ms);
+  stage_.cluster.mend(cut);
+  stage_.call(reader, LatestCall{});
+  stage_.run_for(1ms);
+  ASSERT_EQ(ranks_[0]->check(kFirst), PSET_STATE_UNCHANGED);
+  std::get<Down>(alarm.body).arc = {};
+  stage_.daemon(late).deliver(coordinator, alarm);
+  stage_.run_for(1ms);
+  ASSERT_EQ(stage_.version("ocean"), 1);
+  EXPECT_EQ(ranks_[0]->check(kFirst), PSET_STATE_CHANGED);
+}
+
 TEST_F(Alarms, AMemberThatWaitsHasTheVersionAtOnce) {
   const Pending next = stage_.start(*ranks_[1], WaitCall{});
   ranks_[2]->program().kill();
