@@ -9,13 +9,15 @@ using ::testing::Not;
 
 // ---- Holds ----
 
-// The verdict on frozen process 2 waits behind another death when the hold commits.
+// The verdict on frozen process 2 waits behind two other deaths when the hold commits.
 Program& overtake_a_verdict(Stage& stage) {
   const std::vector<Process*> ranks = stage.attach_ranks(3);
   ranks[1]->program().pause();
   stage.run_for(stage.cluster.shape().settings.process_timeout - 100ms);
   ranks[0]->program().kill();
-  stage.run_for(300ms);
+  stage.run_for(20ms);
+  ranks[2]->program().kill();
+  stage.run_for(280ms);
   stage.staff.submit(0, Hold{true});
   stage.run_for(1s);
   EXPECT_TRUE(stage.cluster.held());
