@@ -2,36 +2,28 @@
 
 import socket
 import subprocess
-import urllib.request
 
 import pytest
 from by_hand import Job, host
-from harness import PATIENCE_S, eventually
+from harness import eventually
 from test_shortage import ran_in_own_network
 
 import pset
 
-PORT, METRICS_PORT = 7738, 7739
+PORT = 7738
 LOSS = "numgen random mod 100 < 5 drop"
 
 
 def begin_job(cluster):
-    job = Job(cluster, [1, 2, 3])
-    for node in job.nodes:
-        job.start(node, "--metrics", f"{host(node)}:{METRICS_PORT}")
-    job.init().start_rank(2)
+    job = Job(cluster, [1, 2, 3]).begin_with_metrics()
+    job.start_rank(2)
     eventually(lambda: job.status(1)["processes"] == 1)
     return job
 
 
 def copies(job, fate):
     """Over all of the job's daemons."""
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    total = 0
-    for node in job.nodes:
-        with direct.open(f"http://{host(node)}:{METRICS_PORT}/metrics", timeout=PATIENCE_S) as page:
-            total += int(page.read().decode().split(f"\npset_{fate}_copies_total ")[1].split()[0])
-    return total
+    return sum(job.metrics(node)[f"pset_{fate}_copies_total"] for node in job.nodes)
 
 
 def filter_daemons_packets(*rules):
