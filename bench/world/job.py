@@ -74,8 +74,9 @@ class Job:
                   "--nodes", shape.nodes + shape.spares + shape.phantoms,
                   "--nodes-per-rack", shape.nodes_per_rack)
 
-    def launch(self, program: Path) -> None:
-        shape, self._program = self.shape, program
+    def launch(self, program: Path) -> int:
+        """Returns when it began, like each fault."""
+        began, shape, self._program = time.time_ns(), self.shape, program
         for node in range(shape.nodes + shape.spares):
             # Phantoms don't tell the job of their slots, so then nobody can count them up.
             first_rank = node * shape.slots + (shape.size if node >= shape.nodes else 0)
@@ -89,6 +90,7 @@ class Job:
                 [BIN / "bench-phantom", self._dir(shape.nodes + shape.spares + number),
                  shape.nodes + number, shape.nodes * shape.slots + number * shape.phantom_slots,
                  shape.phantom_slots]))
+        return began
 
     def daemon(self, node: int) -> int:
         return int((self._dir(node) / "pid").read_text())
@@ -103,7 +105,6 @@ class Job:
                 for entry in entries}
 
     def kill_a_rank(self) -> int:
-        """Returns when it did, like lose()."""
         struck = time.time_ns()
         os.kill(self.world[len(self.world) // 2].pid, signal.SIGKILL)
         return struck

@@ -65,7 +65,7 @@ pset_status pset_describe(pset_process* process, uint32_t member, pset_member_in
   return guarded([&] {
     return check_process(process).and_then([&]() -> Result<> {
       if (!info) return null_argument("info");
-      const auto found = process->link->describe(ProcessId(member));
+      const auto found = process->link->describe_run(ProcessId(member)).first;
       if (!found) return fail(PSET_NOT_FOUND, "this node knows of no process {}", member);
       *info = *found;
       return {};

@@ -219,9 +219,9 @@ LeaseReading DaemonLink::read_lease() {
   return {lease, session.replica.view(), session.replica.index(), ended && !session.behind()};
 }
 
-std::optional<pset_member_info> DaemonLink::describe(ProcessId process) {
+MemberRun DaemonLink::describe_run(ProcessId process) {
   const Lock lock(mutex_);
-  return board_ ? board_->describe(process) : std::nullopt;
+  return board_ ? board_->describe_run(process) : MemberRun();
 }
 
 int DaemonLink::descriptor() {

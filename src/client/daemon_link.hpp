@@ -95,7 +95,7 @@ class DaemonLink {
     const Lock lock(mutex_);
     return client_.take_changes();
   }
-  [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process);
+  [[nodiscard]] MemberRun describe_run(ProcessId process);
   [[nodiscard]] int descriptor();
   void acknowledge();
 

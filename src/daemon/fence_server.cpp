@@ -177,7 +177,8 @@ Result<std::optional<fence::Place>> FenceServer::place_in(const SetName& set) co
   const SetPointer current = node_.directory().view().find(set.name);
   const std::optional<NodeId> self = node_.self();
   if (!current || current->id != set || !self) return std::nullopt;
-  const std::vector<NodeId> nodes = fence::nodes_of(*current, node_.directory());
+  const std::vector<NodeId> nodes =
+      fence::nodes_of(current->members, node_.directory().processes());
   if (!std::ranges::binary_search(nodes, *self)) {
     return fail(PSET_BAD_ARGUMENT, "this node has no member of {}@{}", set.name, set.version.value);
   }

@@ -33,12 +33,26 @@ Place place_among(std::span<const NodeId> nodes, NodeId self, const Roster& rost
   return place;
 }
 
-std::vector<NodeId> nodes_of(const Set& set, const Directory& directory) {
+std::vector<NodeId> nodes_of(const Members& members, const ProcessTable& processes) {
   std::vector<NodeId> nodes;
-  for_each_number(set.members.runs(), [&](uint32_t id) {
-    const std::optional<ProcessRecord> member = directory.process(ProcessId(id));
+  const auto add = [&](ProcessId id) {
+    const std::optional<ProcessRecord> member = processes.find(id);
     if (member && (nodes.empty() || nodes.back() != member->node)) nodes.push_back(member->node);
-  });
+  };
+  // Among ids in a row, the node changes only where the process table begins a run.
+  const auto add_runs = [&](WordNumber word, uint32_t from, uint32_t to) {
+    const uint64_t starts = processes.encoded().origins.starts(word);
+    add(id_at(word, from));
+    for (uint64_t bits = starts & bits_between(from + 1, to); bits != 0; bits &= bits - 1)
+      add(id_at(word, std::countr_zero(bits)));
+  };
+  for (const Run& run : members.runs()) {
+    if (run.stride == 1 && run.first != 0) {
+      for_each_word(ProcessId(run.first), run.count, add_runs);
+    } else {
+      for_each_number({&run, 1}, [&](uint32_t id) { add(ProcessId(id)); });
+    }
+  }
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   return nodes;

@@ -24,6 +24,6 @@ struct Place {
 [[nodiscard]] Place place_among(std::span<const NodeId> nodes, NodeId self, const Roster& roster,
                                 size_t fanout = kFanout);
 // The nodes of a set's members, sorted.
-[[nodiscard]] std::vector<NodeId> nodes_of(const Set& set, const Directory& directory);
+[[nodiscard]] std::vector<NodeId> nodes_of(const Members& members, const ProcessTable& processes);
 
 }  // namespace pset::fence

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "base/hash.hpp"
-#include "launch/process_mapping.hpp"
+#include "launch/member_runs.hpp"
 #include "launch/requests.hpp"
 
 namespace pset::launch {
@@ -24,10 +23,15 @@ uint32_t node_of(pset_process& reader, uint32_t member) {
   return info.node;
 }
 
-struct Shape {
-  Runs members;
-  PSET_FIELDS(members)
-};
+NodeMap nodes_of(pset_process& reader, const pset_set& set) {
+  std::vector<NodeMap::Run> runs;
+  for_each_member_run(reader, set, [&](const MemberRun& run) {
+    const uint32_t node = run.first ? run.first->node : 0;
+    if (runs.empty() || runs.back().node != node) runs.push_back({node});
+    runs.back().ranks += run.count;
+  });
+  return NodeMap(runs);
+}
 
 std::string name_of(pset_process& reader, const pset_result& meeting, uint32_t rank) {
   const uint32_t member = pset_set_member(meeting.set, rank);
@@ -58,17 +62,14 @@ std::vector<Place> places_of(const pset_view& view, uint32_t member, std::string
 
 Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_result& meeting,
                          std::span<const uint32_t> slot_ids) {
-  std::vector<uint32_t> nodes = members_of(*meeting.set);
-  if (nodes.size() > kMaxWorldSize) {
-    return fail(PSET_BAD_ARGUMENT, "a world has {} ranks at most, not {}", kMaxWorldSize,
-                nodes.size());
+  if (const size_t size = pset_set_size(meeting.set); size > kMaxWorldSize) {
+    return fail(PSET_BAD_ARGUMENT, "a world has {} ranks at most, not {}", kMaxWorldSize, size);
   }
-  for (uint32_t& member : nodes) member = node_of(reader, member);
   World world{.set = {plan.set, Version(pset_set_version(meeting.set))},
               .stamp = pset_set_stamp(meeting.set),
               .restarts = pset_set_meetings(meeting.set) - 1,
-              .shape = hash_bytes(encode(Shape{to_runs(members_of(*meeting.set))})),
-              .nodes = renumber_nodes(std::move(nodes)),
+              .shape = meeting.set->set->digest,
+              .nodes = nodes_of(reader, *meeting.set),
               .long_pmi_lines = plan.long_pmi_lines};
   if (const int64_t value = pset_set_committed(meeting.set); value != PSET_NO_VALUE) {
     world.checkpoint = value;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <unordered_map>
+#include <span>
 
 namespace pset::launch {
 namespace {
@@ -14,22 +14,28 @@ struct Block {
   size_t ranks_each = 0;
 };
 
+using NodeRuns = std::span<const NodeMap::Run>;
+
 // Ranks that were dealt out in turns repeat from where they come back to the first node.
-std::span<const uint32_t> one_turn(std::span<const uint32_t> nodes) {
-  const auto away = std::ranges::find_if(nodes, [&](uint32_t node) { return node != nodes[0]; });
-  const auto back = std::find(away, nodes.end(), nodes[0]);
-  return std::equal(back, nodes.end(), nodes.begin()) ? std::span(nodes.begin(), back) : nodes;
+NodeRuns one_turn(NodeRuns runs) {
+  if (runs.empty()) return runs;
+  const auto back = std::ranges::find(runs.subspan(1), 0, &NodeMap::Run::node);
+  if (back == runs.end()) return runs;
+  const auto last = runs.end() - 1;
+  const NodeMap::Run& model = runs[last - back];  // of the last, which may be cut short
+  const bool repeats = std::equal(back, last, runs.begin()) && last->node == model.node &&
+                       last->ranks <= model.ranks;
+  return repeats ? NodeRuns(runs.begin(), back) : runs;
 }
 
-std::vector<Block> blocks_of(std::span<const uint32_t> nodes) {
+std::vector<Block> blocks_of(NodeRuns runs) {
   std::vector<Block> blocks;
-  for (size_t rank = 0, end = 0; rank < nodes.size(); rank = end) {
-    while (end < nodes.size() && nodes[end] == nodes[rank]) ++end;
-    if (!blocks.empty() && blocks.back().ranks_each == end - rank &&
-        blocks.back().first + blocks.back().nodes == nodes[rank]) {
+  for (const NodeMap::Run& run : runs) {
+    if (!blocks.empty() && blocks.back().ranks_each == run.ranks &&
+        blocks.back().first + blocks.back().nodes == run.node) {
       ++blocks.back().nodes;
     } else {
-      blocks.push_back({nodes[rank], 1, end - rank});
+      blocks.push_back({run.node, 1, run.ranks});
     }
   }
   return blocks;
@@ -37,15 +43,9 @@ std::vector<Block> blocks_of(std::span<const uint32_t> nodes) {
 
 }  // namespace
 
-std::vector<uint32_t> renumber_nodes(std::vector<uint32_t> nodes) {
-  std::unordered_map<uint32_t, uint32_t> numbers;
-  for (uint32_t& node : nodes) node = numbers.try_emplace(node, numbers.size()).first->second;
-  return nodes;
-}
-
-std::optional<std::string> process_mapping(std::span<const uint32_t> nodes, size_t limit_bytes) {
+std::optional<std::string> process_mapping(const NodeMap& nodes, size_t limit_bytes) {
   std::string text = "(vector";
-  for (const Block& block : blocks_of(one_turn(nodes))) {
+  for (const Block& block : blocks_of(one_turn(nodes.runs()))) {
     text += fmt::format(",({},{},{})", block.first, block.nodes, block.ranks_each);
     if (text.size() + 1 >= limit_bytes) return std::nullopt;
   }

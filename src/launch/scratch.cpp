@@ -49,11 +49,12 @@ void remove_if_abandoned(const fs::path& path, const timespec& since) {
   if (abandoned) fs::remove_all(path, ignored);
 }
 
-void remove_with_litter(const fs::path& folder, const timespec& since) {
+void remove_with_litter(const fs::path& folder, const timespec& since, bool of_launchers_too) {
   std::error_code ignored;
   fs::remove_all(folder, ignored);
   for (const fs::path& path : fs::directory_iterator(kSharedMemory, ignored)) {
-    remove_if_abandoned(path, since);
+    if (of_launchers_too || !path.filename().native().starts_with(kOurPrefix))
+      remove_if_abandoned(path, since);
   }
 }
 
@@ -128,7 +129,8 @@ Result<bool> Scratch::restore() {
 
 void Scratch::remove(const fs::path& folder) {
   std::erase_if(files_, [&](const auto& file) { return file.first.parent_path() == folder; });
-  remove_with_litter(folder, made_);
+  // Pretend nodes share /dev/shm, and each would look at all others' folders after every world.
+  remove_with_litter(folder, made_, !std::exchange(has_swept_, true));
 }
 
 std::vector<std::string> Scratch::remains() const {
@@ -136,7 +138,7 @@ std::vector<std::string> Scratch::remains() const {
 }
 
 void Scratch::remove_remains(const std::vector<std::string>& words) {
-  remove_with_litter(words.at(0), {std::stol(words.at(2)), std::stol(words.at(3))});
+  remove_with_litter(words.at(0), {std::stol(words.at(2)), std::stol(words.at(3))}, true);
   unlink(words[1].c_str());
 }
 

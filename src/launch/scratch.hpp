@@ -44,6 +44,7 @@ class Scratch {
   std::map<std::filesystem::path, std::string> files_;
   timespec made_{};
   uint64_t folders_ = 0;
+  bool has_swept_ = false;  // away the folders of dead launchers
 };
 
 }  // namespace pset::launch

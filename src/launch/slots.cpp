@@ -53,12 +53,12 @@ void Slots::serve(Time now) {
 Result<> Slots::check_only_world(uint32_t own_id) const {
   if (settled_) return {};
   std::optional<std::string> first;
-  for (uint32_t id = 1; first.value_or(plan_.set) == plan_.set; ++id) {
-    pset_member_info info{};
+  for (uint32_t id = 1; !first || first == plan_.set;) {
+    const MemberRun run = observer_->link->describe_run(ProcessId(id));
+    id += run.count;
     // The layout's ranks have their ids whenever they come, and spares' follow.
-    const bool known = pset_describe(observer_.get(), id, &info) == PSET_OK;
-    if (!known && id > std::max(own_id, plan_.layout_ranks)) return {};
-    first = set_claimed_by(info.contact);
+    if (!run.first && id - 1 > std::max(own_id, plan_.layout_ranks)) return {};
+    if (run.first) first = set_claimed_by(run.first->contact);
   }
   // Ids don't tell who came first. If the disk can't either, the other one may have gone ahead.
   for (const std::string& contact : plan_.contacts_in_order()) {

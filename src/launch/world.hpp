@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "directory/request.hpp"
+#include "launch/node_map.hpp"
 
 namespace pset::launch {
 
@@ -35,7 +36,7 @@ struct World {
   std::optional<int64_t> checkpoint;
   // A digest of the members. Equal shapes mean that no slot was lost, added or moved.
   uint64_t shape = 0;
-  std::vector<uint32_t> nodes;   // by rank; numbered from 0 in the order of their first ranks
+  NodeMap nodes;
   std::vector<LocalRank> local;  // in rank order
   std::optional<DeclaredWorld> in_place;
   bool long_pmi_lines = false;  // its ranks can read them
@@ -47,12 +48,10 @@ struct World {
     return std::ranges::binary_search(local, rank, {}, &LocalRank::rank);
   }
   // In place, these know only our own node.
-  [[nodiscard]] uint32_t node_of(uint32_t rank) const { return in_place ? 0 : nodes[rank]; }
+  [[nodiscard]] uint32_t node_of(uint32_t rank) const { return in_place ? 0 : nodes.node_of(rank); }
   [[nodiscard]] std::vector<uint32_t> ranks_by_node() const {
     if (in_place) return {static_cast<uint32_t>(local.size())};
-    std::vector<uint32_t> counts(std::ranges::max(nodes) + 1);
-    for (const uint32_t node : nodes) ++counts[node];
-    return counts;
+    return nodes.ranks_by_node();
   }
   // What MPI libraries call it. They name their shared memory after it.
   [[nodiscard]] std::string name() const { return fmt::format("pset-{:016x}", stamp); }

@@ -123,4 +123,8 @@ std::optional<pset_member_info> BoardReader::describe(ProcessId process) const {
   return board().members.describe(process);
 }
 
+MemberRun BoardReader::describe_run(ProcessId process) const {
+  return board().members.describe_run(process);
+}
+
 }  // namespace pset

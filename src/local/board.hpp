@@ -110,6 +110,7 @@ class BoardReader {
   // The entries bequeathed since the last call.
   [[nodiscard]] std::vector<News> read_bequest();
   [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process) const;
+  [[nodiscard]] MemberRun describe_run(ProcessId process) const;
 
  private:
   explicit BoardReader(Mapping memory)

@@ -15,13 +15,24 @@
 
 namespace pset {
 
+// Ids in a row, of which all or none are known. Known ones have one node and launch, and ranks that
+// rise by one. Only the first may have a contact.
+struct MemberRun {
+  std::optional<pset_member_info> first;
+  uint32_t count = 1;
+};
+
 template <size_t Bytes>
 class MemberTable {
  public:
   // `contact_of(uint32_t member)` gives a string_view. Ids that the table has already are skipped.
   template <class ContactOf>
   void add(const Cohort& cohort, ContactOf contact_of, const ProcessTable& processes);
-  [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process) const;
+  [[nodiscard]] std::optional<pset_member_info> describe(ProcessId process) const {
+    return describe_run(process).first;
+  }
+  // One that begins there. It need not be the longest.
+  [[nodiscard]] MemberRun describe_run(ProcessId process) const;
 
  private:
   static constexpr uint32_t kGroupIds = 32;
@@ -54,6 +65,8 @@ class MemberTable {
   [[nodiscard]] Record read(uint64_t position) const;
   [[nodiscard]] std::string contact_in(uint64_t position, const Record& record,
                                        uint32_t place) const;
+  // Of the record's members, those with a contact.
+  [[nodiscard]] uint32_t with_contacts(uint64_t position, const Record& record) const;
   template <class ContactAt>
   [[nodiscard]] static std::string list_contacts(uint32_t members, ContactAt contact_at);
   void append(Record record, std::string_view contacts);
@@ -97,18 +110,23 @@ void MemberTable<Bytes>::add(const Cohort& cohort, ContactOf contact_of,
 }
 
 template <size_t Bytes>
-std::optional<pset_member_info> MemberTable<Bytes>::describe(ProcessId process) const {
+MemberRun MemberTable<Bytes>::describe_run(ProcessId process) const {
   const uint32_t place = process.value % kGroupIds;
   for (;;) {
     const uint64_t oldest = oldest_.load(std::memory_order_acquire);
     std::optional<pset_member_info> info;
+    uint32_t alike = UINT32_MAX;
     walk(process.value / kGroupIds, [&](uint64_t position, const Record& record) {
-      if (info || (record.members >> place & 1) == 0) return;
+      if (info) return;
+      alike &= ~record.members;
+      if ((record.members >> place & 1) == 0) return;
       info = {record.node, record.launch, record.rank_less_id + process.value};
       contact_in(position, record, place).copy(info->contact, PSET_MAX_CONTACT);
+      alike = record.members & ~with_contacts(position, record);
     });
     std::atomic_thread_fence(std::memory_order_acquire);
-    if (oldest_.load(std::memory_order_relaxed) == oldest) return info;
+    if (oldest_.load(std::memory_order_relaxed) == oldest)
+      return {info, static_cast<uint32_t>(std::countr_one(alike >> place | 1))};
   }
 }
 
@@ -143,6 +161,19 @@ std::string MemberTable<Bytes>::contact_in(uint64_t position, const Record& reco
   }
   records_.append_to(contact, position + 1, length());
   return contact;
+}
+
+template <size_t Bytes>
+uint32_t MemberTable<Bytes>::with_contacts(uint64_t position, const Record& record) const {
+  uint32_t found = 0;
+  position += sizeof record;
+  for (uint32_t rest = record.contact_bytes == 0 ? 0 : record.members; rest != 0;
+       rest &= rest - 1) {
+    const auto length = static_cast<uint8_t>(records_.bytes[position % Bytes]);
+    if (length != 0) found |= 1U << std::countr_zero(rest);
+    position += 1 + length;
+  }
+  return found;
 }
 
 // Empty if none of them has one.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "launch/member_runs.hpp"
 #include "launch/requests.hpp"
 
 namespace pset::launch {
@@ -70,10 +71,13 @@ void AddressBook::take_version(const pset_view& view) {
 }
 
 bool AddressBook::has_own_member(const pset_set& set) const {
-  return std::ranges::any_of(members_of(set), [&](uint32_t member) {
-    const std::optional<uint32_t> rank = mpi_rank_of(*observer_, member);
-    return rank && block_.is_local(*rank);
+  bool found = false;
+  for_each_member_run(*observer_, set, [&](const MemberRun& run) {
+    if (!run.first || run.first->launch != 0) return;
+    const auto own = std::ranges::lower_bound(block_.local, run.first->rank, {}, &LocalRank::rank);
+    found = found || (own != block_.local.end() && own->rank < run.first->rank + run.count);
   });
+  return found;
 }
 
 void AddressBook::exchange() {

@@ -23,16 +23,15 @@ std::vector<uint32_t> local_ranks(const World& world) {
 void add_maps(InfoList& job, const World& world) {
   std::vector<std::string> hosts;
   std::vector<std::string> ranks;
-  for (uint32_t rank = 0; rank < world.size(); ++rank) {
-    const uint32_t node = world.nodes[rank];
-    if (node == hosts.size()) {
-      hosts.push_back(fmt::format("pset-node{}", node));
-      ranks.push_back(std::to_string(rank));
-    } else {
-      ranks[node] += fmt::format(",{}", rank);
-    }
+  uint32_t rank = 0;
+  for (const NodeMap::Run& run : world.nodes.runs()) {
+    if (run.node == hosts.size()) hosts.push_back(fmt::format("pset-node{}", run.node));
+    ranks.resize(hosts.size());
+    std::string& list = ranks[run.node];
+    for (const uint32_t end = rank + run.ranks; rank < end; ++rank)
+      list += fmt::format("{}{}", list.empty() ? "" : ",", rank);
   }
-  hosts[world.nodes[world.local[0].rank]] = host_name();
+  hosts[world.node_of(world.local[0].rank)] = host_name();
   char* map = nullptr;
   require_success(PMIx_generate_regex(fmt::to_string(fmt::join(hosts, ",")).c_str(), &map),
                   "PMIx_generate_regex");
@@ -54,7 +53,7 @@ InfoList describe(const World& world, const std::string& folder, bool with_maps)
       .add(PMIX_TMPDIR, folder)
       .add(PMIX_NSDIR, folder)
       .add_flag(PMIX_TDIR_RMCLEAN);
-  if (!world.in_place) job.add(PMIX_NUM_NODES, std::ranges::max(world.nodes) + 1);
+  if (!world.in_place) job.add(PMIX_NUM_NODES, static_cast<uint32_t>(world.ranks_by_node().size()));
   if (with_maps) add_maps(job, world);
   uint16_t position = 0;
   for (const LocalRank& rank : world.local) {

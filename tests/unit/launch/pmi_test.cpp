@@ -2,6 +2,7 @@
 
 #include <numeric>
 #include <random>
+#include <sstream>
 
 #include "launch/pmi_server.hpp"
 #include "launch/process_mapping.hpp"
@@ -9,8 +10,30 @@
 namespace pset::launch {
 namespace {
 
-std::optional<std::string> mapping_of(std::vector<uint32_t> nodes) {
-  return process_mapping(renumber_nodes(std::move(nodes)), kMaxShortMappingBytes);
+NodeMap map_of(const std::vector<uint32_t>& nodes) {
+  std::vector<NodeMap::Run> runs(nodes.size());
+  std::ranges::transform(nodes, runs.begin(), [](uint32_t node) { return NodeMap::Run{node, 1}; });
+  return NodeMap(runs);
+}
+
+std::optional<std::string> mapping_of(const std::vector<uint32_t>& nodes) {
+  return process_mapping(map_of(nodes), kMaxShortMappingBytes);
+}
+
+// As MPICH does.
+std::vector<uint32_t> read_mapping(std::string text, size_t size) {
+  std::ranges::replace_if(
+      text, [](char letter) { return std::isdigit(letter) == 0; }, ' ');
+  std::vector<uint32_t> nodes;
+  while (nodes.size() < size) {
+    std::istringstream numbers(text);
+    for (uint32_t first = 0, count = 0, each = 0; numbers >> first >> count >> each;) {
+      for (uint32_t node = first; node < first + count; ++node)
+        nodes.insert(nodes.end(), each, node);
+    }
+  }
+  nodes.resize(size);
+  return nodes;
 }
 
 std::vector<uint32_t> full_nodes(uint32_t count, uint32_t ranks_each) {
@@ -24,6 +47,24 @@ TEST(ProcessMapping, NamesBlocksAndTurns) {
   EXPECT_EQ(mapping_of({7, 7, 3, 3, 5}), "(vector,(0,2,2),(2,1,1))");
   EXPECT_EQ(mapping_of({4, 5, 6, 4, 5, 6, 4}), "(vector,(0,3,1))");
   EXPECT_EQ(mapping_of({4, 5, 4, 4}), "(vector,(0,2,1),(0,1,2))");
+}
+
+TEST(ProcessMapping, AndTheNodeMapAreRightForEveryPlacementOfEightRanksOnThreeNodes) {
+  for (uint32_t digits = 0; digits < 6561; ++digits) {
+    std::vector<uint32_t> nodes;
+    std::vector<uint32_t> renumbered;
+    std::map<uint32_t, uint32_t> numbers;
+    for (uint32_t rest = digits; nodes.size() < 8; rest /= 3) {
+      nodes.push_back(rest % 3);
+      renumbered.push_back(numbers.try_emplace(rest % 3, numbers.size()).first->second);
+    }
+    ASSERT_EQ(read_mapping(mapping_of(nodes).value_or("9 1 1"), 8), renumbered);
+    const NodeMap map = decode<NodeMap>(encode(map_of(nodes))).value();
+    for (uint32_t rank = 0; rank < 8; ++rank) {
+      ASSERT_EQ(map.node_of(rank), renumbered[rank]);
+      ASSERT_EQ(map.ranks_by_node()[renumbered[rank]], std::ranges::count(nodes, nodes[rank]));
+    }
+  }
 }
 
 TEST(ProcessMapping, StaysShortAfter250ReplacementsAt2500NodesOf16) {

@@ -49,6 +49,19 @@ TEST_F(Described, OnceTheRingIsFullOnlyTheLongDeadAreForgotten) {
   EXPECT_FALSE(table_->describe(ProcessId(1000)));
 }
 
+TEST_F(Described, ARunEndsAtAContactAndAtAnUnknownId) {
+  attach(1, 6, false);
+  attach(10, 4);  // all but 12 have a contact
+  attach(20, 20, false);
+  std::string runs;
+  for (uint32_t id = 1; id < 64;) {
+    const MemberRun run = table_->describe_run(ProcessId(id));
+    runs += fmt::format("{}{} ", run.first ? "" : "?", id);
+    id += run.count;
+  }
+  EXPECT_EQ(runs, "1 ?7 10 11 13 ?14 20 32 ?40 ");
+}
+
 TEST_F(Described, AReaderNeverMissesALiveProcessWhileTheRingTurns) {
   attach(1, 100);
   std::jthread reader([&](const std::stop_token& stop) {
