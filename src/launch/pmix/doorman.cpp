@@ -1,5 +1,8 @@
 #include "launch/pmix/doorman.hpp"
 
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -48,6 +51,37 @@ std::optional<bool> is_ours(const char* table, const std::string& ends) {
   return std::nullopt;
 }
 
+// The same, by one look-up. Reading the table walks all of the kernel's buckets, which takes 20 ms
+// on a node of 128 GB; but it needs no module, as this does.
+std::optional<bool> is_ours(const sockaddr_in& from, const sockaddr_in& to) {
+  const struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } question{{.nlmsg_len = sizeof question,
+              .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+              .nlmsg_flags = NLM_F_REQUEST},
+             {.sdiag_family = AF_INET,
+              .sdiag_protocol = IPPROTO_TCP,
+              .id = {.idiag_sport = from.sin_port,
+                     .idiag_dport = to.sin_port,
+                     .idiag_src = {from.sin_addr.s_addr},
+                     .idiag_dst = {to.sin_addr.s_addr},
+                     .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } answer{};
+  const Descriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  // Without that connection, the kernel answers with any socket that listens on its port.
+  if (send(kernel.get(), &question, sizeof question, 0) < 0 ||
+      recv(kernel.get(), &answer, sizeof answer, MSG_DONTWAIT) != sizeof answer ||
+      answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY ||
+      answer.body.id.idiag_dport != to.sin_port) {
+    return std::nullopt;
+  }
+  return answer.body.idiag_inode != 0 && answer.body.idiag_uid == geteuid();
+}
+
 bool admits(int socket) {
   constexpr int kMaxReadings = 3;  // one can miss a line while other sockets come and go
   sockaddr_storage own{};
@@ -59,6 +93,8 @@ bool admits(int socket) {
   const char* table = own.ss_family == AF_INET ? "/proc/net/tcp" : "/proc/net/tcp6";
   const std::string ends = fmt::format(": {} {} ", text_of(peer), text_of(own));
   std::optional<bool> ours;
+  if (own.ss_family == AF_INET)
+    ours = is_ours(reinterpret_cast<sockaddr_in&>(peer), reinterpret_cast<sockaddr_in&>(own));
   for (int reading = 0; !ours && reading < kMaxReadings; ++reading) ours = is_ours(table, ends);
   return ours.value_or(false);
 }
