@@ -32,6 +32,7 @@ class Connection {
   void exchange();
 
   void write(std::string_view bytes);
+  [[nodiscard]] bool has_output() const { return !output_.empty(); }
   [[nodiscard]] std::string_view unread() const { return input_; }
   // The first of those.
   [[nodiscard]] std::string take_bytes(size_t count);

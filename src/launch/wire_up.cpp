@@ -38,15 +38,19 @@ Result<Descriptor> WireUp::connect(size_t position, Command& command) {
       add_setting(variables, setting);
     }
   }
-  Result<Descriptor> end = connections_[position].open();
-  if (end) command.descriptors[kSocketNumber] = end->get();
-  return end;
+  Connection& connection = connections_[position];
+  return connection.open().and_then([&](Descriptor&& end) {
+    command.descriptors[kSocketNumber] = end.get();
+    return requests_.add(connection.descriptor(), position).map([&] { return std::move(end); });
+  });
 }
 
 void WireUp::watch(Poller& poller) {
   for (size_t position = 0; position < connections_.size(); ++position) {
-    connections_[position].watch(poller, [this, position] { serve_rank(position); });
+    Connection& connection = connections_[position];
+    if (connection.has_output()) connection.watch(poller, [=, this] { serve_rank(position); });
   }
+  poller.add(requests_.descriptor(), [this] { serve_ranks(); });
   if (helper_) helper_->connection().watch(poller, [this] { serve_helper(); });
   if (fence_) poller.add(fence_->descriptor(), [this] { serve_fence(); });
 }
@@ -83,6 +87,18 @@ void WireUp::release_aborts_for(uint32_t rank) {
 
 Time WireUp::next_release() const {
   return aborts_.empty() ? kNever : aborts_.front().time + 2 * kAbortLag;
+}
+
+// A node's ranks ask for every node's address, and a turn of the launcher's loop costs more than an
+// answer does.
+void WireUp::serve_ranks() {
+  constexpr Duration kLongestTurn = std::chrono::milliseconds(1);
+  const auto serve = [this](size_t position) {
+    connections_[position].exchange();
+    serve_rank(position);
+  };
+  const Time until = current_time() + kLongestTurn;
+  while (requests_.visit_ready(serve) && events_.empty() && current_time() < until) continue;
 }
 
 void WireUp::serve_rank(size_t position) {

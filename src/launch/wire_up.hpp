@@ -12,6 +12,7 @@
 #include "launch/pmi_server.hpp"
 #include "launch/pmix_helper.hpp"
 #include "launch/process.hpp"
+#include "launch/ready_set.hpp"
 
 namespace pset::launch {
 
@@ -62,6 +63,7 @@ class WireUp {
 
   // All, if one is that rank's.
   void release_aborts_for(uint32_t rank);
+  void serve_ranks();
   void serve_rank(size_t position);
   void serve_helper();
   void serve_fence();
@@ -79,6 +81,7 @@ class WireUp {
   std::optional<Registered> registered_;
   PmiServer pmi_;
   std::vector<Connection> connections_;
+  ReadySet requests_;  // on those, by position
   std::vector<Stage> stages_;
   std::deque<Abort> aborts_;
   Speaker speaker_ = Speaker::kNone;

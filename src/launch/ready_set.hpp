@@ -1,0 +1,38 @@
+// Many descriptors behind one, so that a turn of the event loop costs nothing for the quiet ones.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+
+#include "base/descriptor.hpp"
+#include "base/result.hpp"
+
+namespace pset::launch {
+
+class ReadySet {
+ public:
+  // It is readable while any of them is.
+  [[nodiscard]] int descriptor() const { return epoll_.get(); }
+
+  // It stays in the set until it is closed.
+  [[nodiscard]] Result<> add(int descriptor, size_t tag) {
+    epoll_event event{EPOLLIN, {.u64 = tag}};
+    if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
+    return fail_errno("watch a socket");
+  }
+
+  // Calls `visit(size_t tag)` for some that are readable. False if none is.
+  template <class Visit>
+  bool visit_ready(Visit visit) const {
+    std::array<epoll_event, 64> events{};
+    const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    for (int position = 0; position < count; ++position) visit(size_t{events[position].data.u64});
+    return count > 0;
+  }
+
+ private:
+  Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+};
+
+}  // namespace pset::launch
