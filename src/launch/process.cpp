@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <cstring>
 #include <filesystem>
 #include <sstream>
@@ -33,7 +32,7 @@ bool renumber(std::map<int, int>& descriptors) {
                              [](const auto& pair) { return dup2(pair.second, pair.first) >= 0; });
 }
 
-// Runs between fork and exec, so it must not allocate. Returns only on failure, with errno set.
+// Runs between vfork and exec, so it must not allocate. Returns only on failure, with errno set.
 void become(const Command& command, pid_t parent, std::map<int, int>& descriptors, char** arguments,
             char** environment) {
   sigset_t blocked;
@@ -46,6 +45,17 @@ void become(const Command& command, pid_t parent, std::map<int, int>& descriptor
   if (!renumber(descriptors)) return;
   if (users_file_limit) setrlimit(RLIMIT_NOFILE, &*users_file_limit);
   execvpe(arguments[0], arguments, environment);
+}
+
+// The child borrows our memory until it execs, which spares both a copy of the page tables and the
+// faults that follow. `child` returns only on failure, and then its errno is put in `error`.
+[[gnu::noinline]] pid_t start_child(const std::function<void()>& child, volatile int& error) {
+  const pid_t pid = vfork();  // NOLINT(*-vfork): no process of pset's has a signal handler
+  if (pid < 0) error = errno;
+  if (pid != 0) return pid;
+  child();  // NOLINT(clang-analyzer-unix.Vfork)
+  error = errno;
+  _exit(kNotFound);
 }
 
 std::optional<CpuMask> cpus_of(const Command& command) {
@@ -112,21 +122,13 @@ Result<pid_t> spawn(const Command& command) {
   std::map<int, int> descriptors = command.descriptors;
   const std::optional<CpuMask> cpus = cpus_of(command);
   const pid_t parent = getpid();
-  std::array<int, 2> ends{};  // closed by a successful exec; otherwise it carries errno
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
-  const Descriptor report(ends[0]);
-
-  const pid_t pid = fork();
-  int error = errno;
-  if (pid == 0) {
-    const int to_parent = copy_above(descriptors, ends[1]);
+  int error = 0;
+  const auto child = [&] {
     if (cpus) cpus->bind_this_thread();
     become(command, parent, descriptors, arguments.data(), environment.data());
-    error = errno;
-    _exit(write(to_parent, &error, sizeof error) > 0 ? kNotFound : kCannotExecute);
-  }
-  close(ends[1]);
-  if (pid > 0 && read(report.get(), &error, sizeof error) <= 0) return pid;
+  };
+  const pid_t pid = start_child(child, error);
+  if (error == 0) return pid;
   if (pid > 0) waitpid(pid, nullptr, 0);
   if (error == ENOENT && find_program(command.arguments[0])) {
     return fail(PSET_BAD_ARGUMENT,

@@ -57,7 +57,8 @@ struct Command {
   bool outlives_us = false;     // if not, the kernel kills it when we die
   bool blocks_signals = false;  // all of them; or else none
   bool shares_session = false;  // and leads only a process group
-  // The child calls it first. It must not allocate, and fails by returning false with errno set.
+  // The child calls it first, in our memory. It must not allocate, and fails by returning false
+  // with errno set.
   std::function<bool()> before_exec;
 };
 

@@ -50,7 +50,8 @@ void RankProgram::note_reaped(const Exit& exit, Time now) {
   if (living_.contains(exit.pid)) note_death(exit.pid, exit, now);
 }
 
-void RankProgram::look(Time now) {
+std::map<pid_t, ProcessState> RankProgram::look(Time now) {
+  std::map<pid_t, ProcessState> states;
   for (const pid_t pid : processes()) {
     Process& process = living_[pid];
     const ProcessState state = state_of(pid);
@@ -60,8 +61,11 @@ void RankProgram::look(Time now) {
     // Its parent reports only after it has reaped, so the first look may come between the two.
     if (state.dead && (process.foretold || std::exchange(process.missed, true))) {
       note_death(pid, std::nullopt, now);
+    } else {
+      states[pid] = state;
     }
   }
+  return states;
 }
 
 void RankProgram::note_death(pid_t pid, const std::optional<Exit>& exit, Time now) {

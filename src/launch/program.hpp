@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "launch/proc_files.hpp"
 #include "launch/process.hpp"
 
 namespace pset::launch {
@@ -25,7 +26,8 @@ class RankProgram {
   // Of any process; it may be another rank's.
   void note_reaped(const Exit& exit, Time now);
   // Finds the deaths that nobody reports. Take in all reports between two calls.
-  void look(Time now);
+  // Returns the state of each of processes().
+  std::map<pid_t, ProcessState> look(Time now);
 
   [[nodiscard]] bool has_called_init() const { return called_; }
   [[nodiscard]] bool has_succeeded() const {

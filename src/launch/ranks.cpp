@@ -15,6 +15,10 @@ namespace {
 
 constexpr Duration kWakeInterval = std::chrono::milliseconds(20);
 constexpr Duration kUsualTimeToStart = std::chrono::milliseconds(20);
+// The warden never waits for its next order, and its socket never fills, which would block us.
+constexpr size_t kMaxOpenOrders = 16;
+// The first looks at a world come often, for the sake of ranks that have not called us.
+constexpr Duration kRestBetweenLooks = std::chrono::milliseconds(250);
 // For `setsid ./model &` to come as far as the program's first instruction.
 constexpr Duration kTimeToLoad = std::chrono::seconds(1);
 
@@ -44,11 +48,18 @@ Result<> Ranks::start(Command command, uint32_t world_size) {
     return ordered;
   }
   ++started_;
-  starting_ = true;
+  if (!is_starting()) return {};
   Poller answer;
   warden_->connection().watch(answer, [this] { hear_warden(); });
   answer.run(kUsualTimeToStart);
   return {};
+}
+
+bool Ranks::is_starting() const { return started_ - answered_ >= kMaxOpenOrders; }
+
+void Ranks::owe_to_starting(int signal) {
+  for (size_t position = answered_; position < started_; ++position)
+    ranks_[position].missed.push_back(signal);
 }
 
 void Ranks::signal(int signal) {
@@ -66,7 +77,7 @@ void Ranks::signal(int signal) {
     run_until({});
   }
   if (asks) asked_ = true;
-  if (starting_ && !pauses) missed_.push_back(signal);
+  if (!pauses) owe_to_starting(signal);
   // By group, so that no process that is being forked misses it, and none gets it twice.
   std::set<pid_t> groups;
   std::vector<pid_t> asked = asks ? attached(all_below()) : std::vector<pid_t>();
@@ -118,7 +129,7 @@ void Ranks::give_warnings(Rank& rank) {
 void Ranks::kill_living(Time now) {
   hear_warden();
   killing_ = true;
-  if (starting_) missed_.push_back(SIGKILL);
+  owe_to_starting(SIGKILL);
   const auto is_dying = [](pid_t pid) { return state_of(pid).dying; };
   // What has died already may tell why the world ends. What we kill must tell nothing.
   for (Rank& rank : ranks_) {
@@ -243,6 +254,7 @@ void Ranks::hear_warden() {
     std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); }, note_end},
                *message);
   }
+  if (!connection.is_open()) answered_ = started_;
   if (!connection.is_open() && !dismissed_ && strays_.empty()) note_lost_warden();
 }
 
@@ -269,22 +281,20 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report) {
 }
 
 void Ranks::note_start(const RankStarted& started) {
-  starting_ = false;
-  Rank& rank = ranks_[started_ - 1];
+  Rank& rank = ranks_[answered_++];
   rank.pid = rank.group = started.pid;
   if (started.has_static_mpi) rank.has_static_mpi = true;
-  for (const int missed : std::exchange(missed_, {})) {
+  for (const int missed : std::exchange(rank.missed, {})) {
     if (rank.pid != 0) kill(-rank.pid, missed);
   }
   if (rank.pid != 0 || rank.is_over) return;
-  output_.say(started.error);
+  if (std::exchange(last_error_, started.error) != started.error) output_.say(started.error);
   rank.first_end = {Exit{.status = kNotFound}, current_time()};
 }
 
 // The kernel has killed its ranks. What they started is left if the backstop was killed too.
 void Ranks::note_lost_warden() {
   strays_ = {warden_->pid()};
-  starting_ = false;
   for (Rank& rank : ranks_) {
     strays_.merge(rank.sessions);
     rank.pid = 0;
@@ -329,7 +339,7 @@ bool Ranks::clear() {
   const auto runs = [&](const Rank& rank) {
     return !rank.is_spared && (rank.pid != 0 || (rank.program.runs() && !killing_));
   };
-  if (starting_ || std::ranges::any_of(started, runs)) return false;
+  if (answered_ < started_ || std::ranges::any_of(started, runs)) return false;
   if (!killing_) {
     std::vector<pid_t> left = attached(all_below());
     // The last one may have forked and exited between the walk and the look at it.
@@ -368,26 +378,34 @@ void Ranks::spare_detached() {
 std::vector<Ranks::Look> Ranks::look(Time now, Duration elapsed) {
   std::vector<Look> looks;
   for (Rank& rank : std::span(ranks_).first(started_)) {
-    rank.program.look(now);
-    give_warnings(rank);
-    std::vector<pid_t> watched = rank.program.processes();
-    if (rank.pid != 0 && watched.empty()) watched = family_of(rank.pid, Threads::kFirst);
-    if (rank.pid != 0 && watched[0] != rank.pid) watched.push_back(rank.pid);
-    bool stopped = false;
-    rank.sessions.clear();
-    for (const pid_t pid : watched) {
-      const ProcessState state = state_of(pid);
-      stopped = stopped || state.stopped;
-      if (state.session > 0) rank.sessions.insert(state.session);
-    }
     const bool is_silent = stages_(looks.size()) == Stage::kUnknown;
-    const bool is_static = is_silent && std::ranges::any_of(watched, has_mpi_linked_in);
-    rank.has_static_mpi = rank.has_static_mpi || is_static;
-    looks.push_back(
-        {time_while(stopped, rank.stopped_for, elapsed),
-         time_while(is_static || (is_silent && rank.program.runs()), rank.silent_for, elapsed)});
+    looks.push_back(now < rank.look_at ? Look() : look_at(rank, is_silent, now, elapsed));
+    give_warnings(rank);
   }
   return looks;
+}
+
+Ranks::Look Ranks::look_at(Rank& rank, bool is_silent, Time now, Duration elapsed) {
+  std::map<pid_t, ProcessState> states = rank.program.look(now);
+  if (rank.pid != 0 && !states.contains(rank.pid)) {
+    for (const pid_t pid :
+         states.empty() ? family_of(rank.pid, Threads::kFirst) : std::vector{rank.pid})
+      states[pid] = state_of(pid);
+  }
+  bool stopped = false;
+  bool dying = false;
+  bool is_static = false;
+  rank.sessions.clear();
+  for (const auto& [pid, state] : states) {
+    stopped = stopped || state.stopped;
+    dying = dying || state.dying;
+    is_static = is_static || (is_silent && has_mpi_linked_in(pid));
+    if (state.session > 0) rank.sessions.insert(state.session);
+  }
+  rank.has_static_mpi = rank.has_static_mpi || is_static;
+  if (!is_silent && !stopped && !dying) rank.look_at = now + kRestBetweenLooks;
+  return {time_while(stopped, rank.stopped_for, elapsed),
+          time_while(is_static || (is_silent && rank.program.runs()), rank.silent_for, elapsed)};
 }
 
 }  // namespace pset::launch

@@ -33,9 +33,10 @@ class Ranks {
   Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden,
         std::unique_ptr<Permit> permit, Reports reports, size_t count, Stages stages);
 
-  // It waits only a moment for the program's file; one rank starts at a time.
+  // Orders the warden to start the next rank. It waits only a moment, for room for the next order.
   [[nodiscard]] Result<> start(Command command, uint32_t world_size);
-  [[nodiscard]] bool is_starting() const { return starting_; }
+  // So many are, that no more can be ordered yet.
+  [[nodiscard]] bool is_starting() const;
   [[nodiscard]] size_t size() const { return started_; }
   // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and
   // SIGKILL go to all that ranks have started, and any other to all that has not detached.
@@ -79,6 +80,7 @@ class Ranks {
     std::optional<RankProgram::Death> first_end;
     RankProgram program;
     Warnings warnings;
+    std::vector<int> missed;   // signals that came before we knew its process
     std::set<pid_t> sessions;  // of its processes at the last look
     bool is_over = false;      // its end has been returned, or is our doing
     bool is_spared = false;
@@ -87,14 +89,17 @@ class Ranks {
     bool in_unseen_init = false;  // the preloaded library does not know that it is in MPI_Init
     std::optional<Duration> stopped_for;
     std::optional<Duration> silent_for;
+    Time look_at;
   };
 
   void hear_warden();
   void hear_reports();
   void hear(Rank& rank, pid_t sender, const Report& report);
+  void owe_to_starting(int signal);
   void note_start(const RankStarted& started);
   void note_lost_warden();
   void give_warnings(Rank& rank);
+  [[nodiscard]] static Look look_at(Rank& rank, bool is_silent, Time now, Duration elapsed);
   // 0 if it has died. `warden_` has the backstop's.
   [[nodiscard]] pid_t warden_pid() const;
   // But for the spared ranks' processes.
@@ -113,12 +118,12 @@ class Ranks {
   std::vector<Rank> ranks_;
   Leftovers leftovers_;
   size_t started_ = 0;
-  bool starting_ = false;    // the last of them
-  std::vector<int> missed_;  // signals that it is owed
-  bool asked_ = false;       // to exit, so --grace is what limits them
+  size_t answered_ = 0;  // of those, by the warden
+  bool asked_ = false;   // to exit, so --grace is what limits them
   bool stopped_ = false;
   bool killing_ = false;
   bool dismissed_ = false;
+  std::string last_error_;  // with which a rank could not start
   std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something
   Time collected_;
   Duration turn_{};  // between the last two calls of collect()

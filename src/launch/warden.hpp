@@ -40,7 +40,7 @@ using FromWarden = std::variant<RankStarted, ProcessEnded>;
 // `remains` is from Scratch::remains().
 [[nodiscard]] Result<std::unique_ptr<Helper>> start_warden(const std::vector<std::string>& remains,
                                                            const Permit& permit);
-// Await the answer before the next order.
+// The answers come in the order of the orders. It blocks if many are unanswered.
 [[nodiscard]] Result<> order_start(Helper& warden, const Command& command);
 // The warden is to exit, and leave alone all that is below it.
 void order_release(Helper& warden);
