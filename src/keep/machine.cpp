@@ -164,21 +164,28 @@ void Machine::serve_call(uint32_t rank, Rank& state) {
   if (!state.call) return;
   Call& call = *state.call;
   const Part part{{world_.set.version, call.number}, rank};
-  if (state.open) {
+  if (state.open || is_roll_call_) {
     if (now_ < call.skip_at || std::exchange(call.skipped, true)) return;
-    effects_.emplace_back(Skip{rank});
-    if (std::exchange(complained_, true)) return;
+    skip(part);
+    if (!state.open || std::exchange(complained_, true)) return;
     effects_.emplace_back(Say{
         fmt::format("rank {} has waited {} for checkpoint {}, and skips later ones meanwhile: {}",
                     rank, format_duration(kPatience), state.open->id.number, explain_wait())});
     return;
   }
-  if (!call.skipped) {
+  if (!call.skipped && verdict_ && part.id <= verdict_->id) {
+    skip(part);
+  } else if (!call.skipped) {
     state.open = {part.id};
     holdings_[part];
     effects_.emplace_back(Seal{part});
   }
   state.call.reset();
+}
+
+void Machine::skip(const Part& part) {
+  passed_over_ = std::max(passed_over_, part.id);
+  effects_.emplace_back(Skip{part.rank});
 }
 
 std::string Machine::explain_wait() const {
@@ -260,15 +267,25 @@ std::optional<Message> Machine::subtree_report() const {
   return oldest;
 }
 
+std::optional<Message> Machine::subtree_roll_call() const {
+  Message highest{world_.set.version, round_, passed_over_};
+  for (const Address child : placement_.children) {
+    const auto report = reports_.find(child);
+    if (report == reports_.end()) return std::nullopt;
+    highest.id = std::max(highest.id, report->second.id);
+  }
+  return highest;
+}
+
 void Machine::report() {
   if (report_ && (!placement_.parent || now_ < resend_at_)) return;
-  if (!report_) report_ = subtree_report();
+  if (!report_) report_ = is_roll_call_ ? subtree_roll_call() : subtree_report();
   if (!report_) return;
   const Message report = *report_;
   resend_at_ = now_ + kResendInterval;
   if (placement_.parent) {
     effects_.emplace_back(Send{*placement_.parent, report});
-  } else if (report.id == committed_) {
+  } else if (is_roll_call_ || report.id == committed_) {
     if (!report.failure.empty()) {
       effects_.emplace_back(Say{fmt::format("checkpoint {} in memory lacks a second copy: {}",
                                             report.id.number, report.failure)});
@@ -303,25 +320,38 @@ void Machine::hear(Address from, const Message& message) {
 }
 
 void Machine::settle(const Message& verdict) {
-  if (verdict.failure.empty()) {
+  if (verdict.failure.empty() && !is_roll_call_) {
     if (std::exchange(committed_, verdict.id) != verdict.id)
       effects_.emplace_back(Committed{verdict.id});
     drop_if([&](const Part& part) {
       const bool ours = ranks_.contains(part.rank) || placement_.guests.contains(part.rank);
       return part.id < verdict.id || !ours;
     });
-  } else if (verdict.id != committed_) {
-    drop_if([&](const Part& part) { return part.id == verdict.id; });
+  } else {
+    drop_if([&](const Part& part) { return part.id <= verdict.id && part.id != committed_; });
   }
   for (const Address child : placement_.children) effects_.emplace_back(Send{child, verdict});
   for (auto& [rank, state] : ranks_) {
-    if (state.open && state.open->id == verdict.id) state.open.reset();
+    if (state.open && state.open->id <= verdict.id) state.open.reset();
   }
   ++round_;
   reports_.clear();
   report_.reset();
   complained_ = false;
   verdict_ = verdict;
+  is_roll_call_ = !verdict.failure.empty();
+  if (is_roll_call_) begin_roll_call();
+}
+
+// Ranks wait for it anew: one that skipped a number after our report would fail the next round too.
+void Machine::begin_roll_call() {
+  passed_over_ = std::max(passed_over_, verdict_->id);
+  for (auto& [rank, state] : ranks_) {
+    if (state.open)
+      passed_over_ = std::max(passed_over_, {state.open->id.version, state.open->id.number - 1});
+    if (state.call && state.call->skipped) state.call.reset();
+    if (state.call) state.call->skip_at = now_ + kPatience;
+  }
 }
 
 }  // namespace pset::keep

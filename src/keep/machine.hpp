@@ -7,6 +7,9 @@
 //   that: one for what each node holds, and one for whether each has fetched what it lacked.
 // - Checkpoints are settled one at a time, in rounds. Each node reports its subtree's oldest
 //   unsettled checkpoint, and the root's verdict comes back down.
+// - A round that fails is followed by a roll call, which waits for no seal. It finds the highest
+//   number that any rank has passed over. All skip up to that, so ranks that have drifted apart
+//   seal the same number next.
 #pragma once
 
 #include <map>
@@ -43,7 +46,7 @@ struct World {
 struct Message {
   Version world;
   uint64_t round = 0;
-  CheckpointId id;
+  CheckpointId id;      // in a roll call, the highest that can't be committed
   std::string failure;  // empty if every rank has both copies
   PSET_FIELDS(world, round, id, failure)
 };
@@ -170,10 +173,13 @@ class Machine {
   void give_up(const std::string& why);
   void start_ranks();
   void serve_call(uint32_t rank, Rank& state);
+  void skip(const Part& part);
   void start_transfers();
   [[nodiscard]] std::optional<Message> subtree_report() const;
+  [[nodiscard]] std::optional<Message> subtree_roll_call() const;
   void report();
   void settle(const Message& verdict);
+  void begin_roll_call();
   [[nodiscard]] std::string explain_wait() const;
 
   World world_;
@@ -186,7 +192,9 @@ class Machine {
   std::optional<CheckpointId> committed_;
   Duration now_{};
 
+  CheckpointId passed_over_;  // the highest that a rank of ours will never seal
   uint64_t round_ = 0;
+  bool is_roll_call_ = false;
   std::map<Address, Message> reports_;  // our children's, for this round
   std::optional<Message> report_;       // our own
   Duration resend_at_{};

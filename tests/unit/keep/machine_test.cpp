@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 // $PSET_KEEP_SEEDS asks for more.
 uint64_t seed_count() {
   const char* asked = std::getenv("PSET_KEEP_SEEDS");
-  return asked ? std::stoull(asked) : 300;
+  return asked ? std::stoull(asked) : 400;
 }
 
 TEST(KeepSimulation, EveryWorldGetsTheLastCheckpointWholeOrNotAtAll) {
@@ -29,8 +29,9 @@ TEST(KeepSimulation, EveryWorldGetsTheLastCheckpointWholeOrNotAtAll) {
       job.flakiness = 0;
       job.run_for(3 * Machine::kPatience);
       const uint64_t commits = job.tally().commits;
-      // These ranks wait for nothing else, so those that have skipped may be minutes ahead.
-      for (int wait = 0; wait < 600 && job.tally().commits == commits; ++wait) job.run_for(1s);
+      // These ranks wait for nothing else, so those that have skipped may be far ahead.
+      ASSERT_TRUE(job.run_until_caught_up()) << "seed " << seed << " holds up its slowest rank";
+      job.run_for(2s);
       ASSERT_GT(job.tally().commits, commits) << "seed " << seed << " does not heal";
       all.drops += job.tally().drops;
       all.losses += job.tally().losses;
@@ -129,6 +130,19 @@ TEST_F(OneNode, ARankWaitsOnlyOnceForOneThatNeverSeals) {
   EXPECT_THAT(take<Say>().at(0).text, testing::EndsWith("rank 1 has not sealed it"));
   must(machine_.seal(0, 30));
   EXPECT_EQ(take<Skip>().size(), 1);
+}
+
+TEST_F(OneNode, ARankThatIsBehindSkipsWhatAnotherHasPassedOver) {
+  seal_and_copy(0, 10);
+  seal_and_copy(1, 40);
+  ASSERT_EQ(take<Record>().size(), 1);
+  machine_.recorded();
+  for (const int64_t number : {20, 30}) {
+    must(machine_.seal(0, number));
+    EXPECT_EQ(take<Skip>().size(), 1);
+  }
+  seal_and_copy(0, 40);
+  EXPECT_EQ(describe(take<Record>().at(0).checkpoint), "all@1 committed checkpoint 40 in memory");
 }
 
 TEST_F(OneNode, CopiesFromAnotherWorldOrOfASettledCheckpointAreRefused) {

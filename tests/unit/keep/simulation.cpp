@@ -114,6 +114,13 @@ void Simulation::run_for(Duration time) {
   }
 }
 
+bool Simulation::run_until_caught_up() {
+  const auto [slowest, fastest] = std::ranges::minmax(steps_);
+  const Duration limit = now_ + (fastest + 1 - slowest) * kLongestStep + 2s;
+  while (std::ranges::min(steps_) <= fastest && now_ < limit) run_for(kTick);
+  return now_ < limit;
+}
+
 void Simulation::later(Duration most, const std::function<void()>& action) {
   if (flakes() && flakes()) most = 2 * Machine::kPatience;
   agenda_.emplace(now_ + Duration(draws_.below(most.count())), action);

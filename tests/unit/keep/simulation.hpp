@@ -36,6 +36,9 @@ class Simulation {
   double flakiness = 0;
 
   void run_for(Duration time);
+  // Until the slowest rank has got beyond where the fastest is now; false if that takes longer
+  // than its steps do.
+  [[nodiscard]] bool run_until_caught_up();
   // These end the world, and begin the next. A new node takes the ranks of each that is lost.
   void restart() { begin_world(); }
   void replace(const std::vector<uint32_t>& places);
