@@ -21,6 +21,10 @@ let a large job's hiccups hide a hang for ever. So pauses count as progress once
 The price is that only steps of up to nine tenths of the limit are safe beside a node's pauses, and the test's longest
 step went from the whole limit to that. Exact sums would need each pause's interval in the log.
 
+That price is gone. A report now gives the pause beside the age, and each node remembers when it paused. So a node that
+hears of later progress takes off just its pauses since then, and reports again. The rule is that every node's ranks have
+run for the limit. Adding up different nodes' pauses was rejected unbuilt: 10,000 nodes that each pause for 0.2 s would hide any hang.
+
 ## The rest
 
 - `pset_progress()` stores the steady clock in sealed memory. A file could be truncated, which gives SIGBUS, or go with

@@ -1,11 +1,12 @@
 # Static, since the code belongs to the MPI library that it was built against.
 add_library(pset_mpi STATIC abort.cpp api.cpp blueprint.cpp buffered.cpp chains.cpp collectives.cpp
                             connections.cpp creation.cpp derived.cpp failures.cpp
-                            files.cpp freed.cpp generation.cpp groups.cpp idup_tags.cpp links.cpp
-                            open_mpi.cpp partitioned.cpp probed.cpp start.cpp transfers.cpp waits.cpp
-                            watcher.cpp ${PROJECT_SOURCE_DIR}/src/launch/preload/context_ids.cpp)
+                            files.cpp freed.cpp generation.cpp groups.cpp idup_tags.cpp launcher.cpp
+                            links.cpp open_mpi.cpp partitioned.cpp probed.cpp start.cpp
+                            transfers.cpp waits.cpp watcher.cpp
+                            ${PROJECT_SOURCE_DIR}/src/launch/preload/context_ids.cpp)
 add_library(pset::mpi ALIAS pset_mpi)
-target_include_directories(pset_mpi PUBLIC include)
+target_include_directories(pset_mpi PUBLIC include PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # Two libraries that Open MPI is built on. They must be the very copies that it uses.
 list(GET MPI_C_LIBRARIES 0 libmpi)
 cmake_path(GET libmpi PARENT_PATH mpi_libraries)

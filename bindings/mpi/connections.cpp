@@ -1,22 +1,30 @@
 #include "connections.hpp"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <mutex>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
 #include <vector>
 
+#include "deadline.hpp"
 #include "internals.hpp"
 
 extern "C" int mca_btl_tcp_free(void* transport, void* fragment);
+extern "C" int ompi_errhandler_proc_failed_internal(void* process, int cause, bool tell_others);
 
 namespace pset::mpi {
 namespace {
 
 constexpr int kUnreachable = -12;  // OPAL_ERR_UNREACH
+// Fewer unanswered tries in a row may be mere packet loss.
+constexpr int kSilentTries = 4;
+constexpr Timeout kTimeToAnswer{1000};
 
 // Open MPI's mca_btl_tcp_endpoint_t, after its list item.
 struct Connection {
@@ -36,7 +44,13 @@ struct Connection {
   int state;
 };
 
+struct Doubt {
+  int tries = 0;  // that were unanswered at the meeting
+  Clock::time_point broken_at = Clock::time_point::max();
+};
+
 std::mutex mutex;
+auto& doubts = lasting<std::unordered_map<Connection*, Doubt>>();
 auto& by_rank = lasting<std::unordered_map<int, std::vector<Connection*>>>();
 auto& closing = lasting<std::unordered_multiset<Connection*>>();  // `socket` may be another's
 auto& disconnected = lasting<std::vector<Connection*>>();
@@ -51,7 +65,43 @@ bool is_broken(int socket) {
   return ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) != 0;
 }
 
+// Of TCP, to send data or to probe a closed window. Any answer sets it back to 0.
+int unanswered_tries(Connection* connection) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (connection->socket >= 0 && !closing.contains(connection))
+    ::getsockopt(connection->socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::max(info.tcpi_retransmits, info.tcpi_probes);
+}
+
 }  // namespace
+
+void doubt_silent_connections(const std::vector<int>& members) {
+  const std::scoped_lock lock(mutex);
+  for (const auto& [rank, connections] : by_rank) {
+    for (Connection* connection : connections) {
+      const int tries = unanswered_tries(connection);
+      if (tries >= kSilentTries && std::ranges::count(members, rank) > 0)
+        doubts.try_emplace(connection, Doubt{tries});
+    }
+  }
+}
+
+void fail_silent_connections() {
+  std::vector<void*> peers;
+  std::unique_lock lock(mutex);
+  const Clock::time_point now = Clock::now();
+  for (auto next = doubts.begin(); next != doubts.end();) {
+    auto& [connection, doubt] = *next;
+    const int tries = unanswered_tries(connection);
+    if (tries > doubt.tries) doubt.broken_at = std::min(doubt.broken_at, now + kTimeToAnswer);
+    const bool is_broken = tries > doubt.tries && now >= doubt.broken_at;
+    if (is_broken) peers.push_back(after_list_item<void*>(connection->tcp_peer));
+    next = is_broken || tries < doubt.tries ? doubts.erase(next) : std::next(next);
+  }
+  lock.unlock();
+  for (void* peer : peers) ompi_errhandler_proc_failed_internal(peer, kUnreachable, false);
+}
 
 // Open MPI closes the socket at its next poll.
 void disconnect(int rank) {
@@ -105,6 +155,7 @@ int mca_btl_tcp_proc_remove(void* tcp_peer, void* endpoint) {
     const std::scoped_lock lock(mutex);
     std::erase(by_rank[peer_of(tcp_peer).rank()], connection);
     std::erase(disconnected, connection);
+    doubts.erase(connection);
   }
   return remove(tcp_peer, endpoint);
 }

@@ -2,6 +2,8 @@
 // get buffers that the program has taken back; a silent one would keep its socket open for ever.
 #pragma once
 
+#include <vector>
+
 namespace pset::mpi {
 
 // For a rank of MPI_COMM_WORLD that has just been marked as failed.
@@ -9,5 +11,12 @@ void disconnect(int rank);
 
 // Frees the buffers that Open MPI leaves on the closed connections of those ranks.
 void free_closed_connections();
+
+// These ranks have just met with us, so they live, and their nodes and ours are on the network. A
+// connection to one of them that is silent now, and stays so at TCP's next try, is therefore
+// broken.
+void doubt_silent_connections(const std::vector<int>& members);
+// Makes the peers of such connections dead to this process. Call it a few times a second.
+void fail_silent_connections();
 
 }  // namespace pset::mpi

@@ -5,7 +5,7 @@ module pset_mpi_f08
   implicit none
   private
   public :: pset_mpi, pset_mpi_init, pset_mpi_open, pset_mpi_rebuild, pset_mpi_close
-  public :: pset_mpi_error_message
+  public :: pset_mpi_kept, pset_mpi_error_message
 
   type :: pset_mpi
     type(c_ptr) :: handle = c_null_ptr
@@ -32,6 +32,10 @@ module pset_mpi_f08
       integer(c_int), intent(inout) :: comms(*)
       integer(c_size_t), value :: count
       type(c_result), intent(out) :: result
+    end function
+    integer(c_int64_t) function c_mpi_kept(mpi) bind(c, name='pset_mpi_kept')
+      import
+      type(c_ptr), value :: mpi
     end function
     subroutine c_mpi_close(mpi) bind(c, name='pset_mpi_close')
       import
@@ -79,6 +83,11 @@ contains
     call deliver(status, result, ierr, view=view, set=set, least=least, meeting=meeting, &
                  job_status=job_status)
   end subroutine
+
+  integer(int64) function pset_mpi_kept(mpi)
+    type(pset_mpi), intent(in) :: mpi
+    pset_mpi_kept = c_mpi_kept(mpi%handle)
+  end function
 
   subroutine pset_mpi_close(mpi)
     type(pset_mpi), intent(inout) :: mpi

@@ -1,5 +1,6 @@
 ! Tidewater in Fortran and MPI. It ends with the same fields, bit for bit, whichever ranks or
-! nodes fail. docs/mpi-library.md says how to run it.
+! nodes fail. With --keep it also saves every step in memory.
+! docs/mpi-library.md says how to run it.
 program tidewater
   use, intrinsic :: iso_c_binding, only: c_int
   use, intrinsic :: iso_fortran_env, only: error_unit, int64, output_unit
@@ -18,7 +19,7 @@ program tidewater
   end interface
 
   integer, parameter :: checkpoint_interval = 10
-  character(4096) :: folder
+  character(4096) :: folder, keep_folder
   integer :: steps, step_ms
 
   type(pset_process) :: me
@@ -29,6 +30,7 @@ program tidewater
   integer :: ierr
 
   call read_arguments()
+  call get_environment_variable('PSET_KEEP', keep_folder)
   call pset_mpi_init()
   call pset_attach(me, ierr=ierr)
   if (ierr == PSET_ENDED) stop  ! a spare that came too late
@@ -64,22 +66,31 @@ contains
   subroutine run()
     type(part) :: self
     character(80) :: role
-    integer(int64) :: step, total
+    integer(int64) :: first, step, total
     call choose_first_step()
     if (ierr /= MPI_SUCCESS) return
     self = take_part(comms)
-    if (saved > 0) call load_checkpoint(self, trim(folder), saved)
+    first = pset_mpi_kept(mpi)
+    if (first == PSET_NO_VALUE .or. first < saved) first = saved
+    if (first > saved) then
+      call load_checkpoint(self, trim(keep_folder)//'/last', first)
+    else if (saved > 0) then
+      call load_checkpoint(self, trim(folder), saved)
+    end if
     write (role, '(2a,i0)') trim(comm_names(self%component)), '/', self%rank
     call say(trim(role)//' in coupled@'//text(pset_set_version(members))// &
-             ' from step '//text(saved))
+             ' from step '//text(first))
 
-    do step = saved + 1, steps
+    do step = first + 1, steps
       ierr = usleep(1000*step_ms)  ! stands for the work of a real model
       call advance(self, ierr)
       if (ierr == MPI_SUCCESS .and. mod(step, int(checkpoint_interval, int64)) == 0) then
         call checkpoint(self, step)
       end if
       if (ierr /= MPI_SUCCESS) return
+      if (keep_folder /= '') call keep_in_memory(self, step)
+      if (ierr /= PSET_OK) return
+      call pset_progress()
     end do
 
     call digest(self, total, ierr)
@@ -111,6 +122,14 @@ contains
     if (.not. is_speaker()) return
     call mark_complete(trim(folder), step, writer=pset_id(me))
     call say('saved step '//text(step))
+  end subroutine
+
+  subroutine keep_in_memory(self, step)
+    type(part), intent(in) :: self
+    integer(int64), intent(in) :: step
+    call save_checkpoint(self, trim(keep_folder)//'/next', step, writer=pset_id(me))
+    call pset_keep(step, ierr)
+    if (ierr /= PSET_OK .and. ierr /= PSET_SUPERSEDED) call give_up(pset_error_message())
   end subroutine
 
   logical function is_speaker()

@@ -13,10 +13,15 @@ pset_status pset_keep(int64_t number) {
     if (!variable || !*variable) {
       return fail(PSET_NOT_FOUND, "PSET_KEEP is not set: `pset launch --keep` did not start this");
     }
-    const std::filesystem::path folder = variable;
+    std::error_code missing;
+    const std::filesystem::path folder = std::filesystem::weakly_canonical(variable, missing);
     const auto rank = static_cast<uint32_t>(std::strtoul(folder.filename().c_str(), nullptr, 10));
     return connect_at(folder.parent_path(), seal::kSocketName)
         .map_error([&](const Error& error) {
+          if (exists(folder.parent_path() / seal::kSocketName, missing) &&
+              error.status == PSET_UNREACHABLE) {
+            return Error{seal::Reply().status, seal::Reply().message};
+          }
           return Error{error.status, fmt::format("no launcher serves {}; it may have been removed",
                                                  folder.string())};
         })

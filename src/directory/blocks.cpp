@@ -19,7 +19,7 @@ Runs Blocks::choose(const Run& asked, const ProcessTable& processes, uint32_t la
 }
 
 void Blocks::grant(const Block& block, uint32_t layout_ranks) {
-  current_[block.node] = {block.numbers, static_cast<uint32_t>(length(block.numbers))};
+  current_[block.node] = {block.numbers, static_cast<uint32_t>(length(block.numbers)), block.terms};
   for_each_number(block.numbers, [&](uint32_t number) {
     if (number < layout_ranks) {
       granted_.assign(id_of_rank(number), 1, 1);
@@ -45,6 +45,18 @@ bool Blocks::holds(NodeId node, Label label) const {
 bool Blocks::is_starting(NodeId node) const {
   const auto block = current_.find(node);
   return block != current_.end() && block->second.awaited > 0;
+}
+
+bool Blocks::runs(NodeId node, const std::string& set) const {
+  const auto block = current_.find(node);
+  return block != current_.end() && block->second.terms.set == set;
+}
+
+bool Blocks::agrees(NodeId node, const BlockTerms& terms) const {
+  const auto other = std::ranges::find_if(current_, [&](const auto& block) {
+    return block.first != node && block.second.terms.set == terms.set;
+  });
+  return other == current_.end() || other->second.terms.keeps == terms.keeps;
 }
 
 }  // namespace pset

@@ -23,12 +23,17 @@ class Blocks {
   [[nodiscard]] bool holds(NodeId node, Label label) const;
   // Some of that block's ranks have yet to attach.
   [[nodiscard]] bool is_starting(NodeId node) const;
+  // Whether that block's launcher runs the set.
+  [[nodiscard]] bool runs(NodeId node, const std::string& set) const;
+  // Whether the other nodes' launchers of the same set have the same terms.
+  [[nodiscard]] bool agrees(NodeId node, const BlockTerms& terms) const;
 
  private:
   struct Current {
     Runs numbers;
     uint32_t awaited = 0;
-    PSET_FIELDS(numbers, awaited)
+    BlockTerms terms;
+    PSET_FIELDS(numbers, awaited, terms)
   };
 
   std::map<NodeId, Current> current_;

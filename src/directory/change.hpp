@@ -80,7 +80,8 @@ struct Block {
   NodeId node;
   Runs numbers;  // rising
   std::string report;
-  PSET_FIELDS(node, numbers, report)
+  BlockTerms terms;
+  PSET_FIELDS(node, numbers, report, terms)
 };
 
 struct Outcome {

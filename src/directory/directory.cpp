@@ -163,10 +163,16 @@ void Directory::apply_world(Index index, Duration time, const Change& change) {
   if (const auto kept = checkpoint_in(change); kept && kept->set.name == world_.set.name)
     checkpoint_ = {kept->value, time, index};
   for (const Met& met : change.met) {
-    if (met.meeting != 1 || !family_sizes_.contains(launchers)) continue;
-    const SetPointer set = view_.find(met.set.name);
-    if (set && set->members.size() != 0 && family_of(set->members.at(0)) == launchers)
+    const SetPointer set = met.meeting == 1 ? view_.find(met.set.name) : nullptr;
+    if (!set || set->members.size() == 0) continue;
+    const ProcessId first = set->members.at(0);
+    if (family_of(first) == launchers) {
       world_ = {met.set, view_.all_meetings(met.set.name) - 1, time, true};
+    } else if (const auto record = process(first);
+               record && blocks_.runs(record->node, met.set.name)) {
+      world_ = {met.set, world_.in_place ? world_.restarts + 1 : 0, time, true};
+      world_.in_place = true;
+    }
   }
 }
 

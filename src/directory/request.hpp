@@ -205,19 +205,31 @@ struct DeclareSlots {
   PSET_FIELDS(count)
 };
 
+// How a launcher runs a program that is linked to the MPI library.
+struct BlockTerms {
+  std::string set;     // whose versions are the worlds
+  bool keeps = false;  // checkpoints in memory
+  PSET_FIELDS(set, keeps)
+};
+
 // A launcher is about to start its node's ranks, and its earlier ones are gone: see blocks.hpp.
 struct Reserve {
   Run ranks;           // of its slots, in the layout
   std::string report;  // on the end of the earlier ones, for the other launchers
-  PSET_FIELDS(ranks, report)
+  BlockTerms terms;
+  PSET_FIELDS(ranks, report, terms)
 };
 
-// Some rank made progress so long ago, not counting the time in which it could not run.
+// Some rank made progress so long ago, not counting the time in which the sender's could not run.
 struct ProgressSeen {
   Duration quiet{};
   bool first = false;  // of the world on rank 0's node, which ends a fault's outage in the report
-  [[nodiscard]] bool valid() const { return quiet >= Duration() && quiet <= std::chrono::years(2); }
-  PSET_FIELDS(quiet, first)
+  Duration paused{};   // that time
+  [[nodiscard]] bool valid() const {
+    return std::min(quiet, paused) >= Duration() &&
+           std::max(quiet, paused) <= std::chrono::years(2);
+  }
+  PSET_FIELDS(quiet, first, paused)
 };
 
 // It fails with PSET_CONFLICT if progress has been logged since the sender looked.

@@ -16,7 +16,10 @@ void WorldState::apply(Duration time, const Change& change) {
   const auto note_progress = [&](const ProgressSeen& seen) {
     // The two times may be of different coordinators' clocks.
     const Duration known = quiet + std::max(time - std::exchange(reported_at, time), Duration());
-    quiet = reports++ == 0 ? seen.quiet : std::min(seen.quiet, known);
+    const Duration age = seen.quiet + seen.paused;
+    const bool is_first = reports++ == 0;
+    quiet = is_first ? seen.quiet : std::min(seen.quiet, known);
+    paused = (is_first ? age : std::min(age, known + paused)) - quiet;
   };
   if (const auto kept = checkpoint_in(change); kept && kept->set == set) note_progress({});
   if (change.note) {

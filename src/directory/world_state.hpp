@@ -10,22 +10,24 @@ namespace pset {
 struct WorldState {
   static constexpr size_t kKeptSignals = 32;
 
-  SetName set;  // the last version that launchers have met on; no name before the first
+  SetName set;  // the last version of the launchers' set that has met; no name before the first
   uint64_t restarts = 0;
   Duration began_at{};
   bool current = false;
   uint64_t reports = 0;  // of progress, commits included
   Duration reported_at{};
-  Duration quiet{};  // the age of the newest progress at that time
+  Duration quiet{};  // the age of the newest progress at that time, as in ProgressSeen
   bool hung = false;
   Bitmap inspected;
   bool restart_asked = false;
   uint64_t signal_count = 0;
   std::vector<SignalAsked> signals;  // the last few of those
+  Duration paused{};                 // as in ProgressSeen
+  bool in_place = false;             // its ranks are linked to the MPI library
 
   void apply(Duration time, const Change& change);
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
-              restart_asked, signal_count, signals)
+              restart_asked, signal_count, signals, paused, in_place)
 };
 
 // The checkpoint that the change commits, on disk or in memory.

@@ -25,8 +25,9 @@ Machine::Series* Machine::series_for(ClientId client, const World& world) {
   const auto own = std::ranges::find(series_, client, &Series::client);
   if (own != series_.end()) return &*own;
 
-  const auto rival =
-      std::ranges::find(series_, world.set, [](const Series& series) { return series.world.set; });
+  const auto rival = std::ranges::find_if(series_, [&](const Series& series) {
+    return series.world.set == world.set && series.world.is_second == world.is_second;
+  });
   if (rival != series_.end()) {
     refuse(rival->client, {PSET_BAD_ARGUMENT,
                            fmt::format("another launcher on this node has entered a fence of {}@{}",

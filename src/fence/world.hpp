@@ -12,7 +12,9 @@ constexpr size_t kMaxWorlds = 8;                      // on one node, at one tim
 struct World {
   SetName set;         // its members' nodes take part
   uint64_t stamp = 0;  // of the meeting that began the world
-  PSET_FIELDS(set, stamp)
+  // A second series of fences, beside the ranks'. It needs another stamp.
+  bool is_second = false;
+  PSET_FIELDS(set, stamp, is_second)
 };
 
 // A launcher enters a fence.

@@ -3,13 +3,13 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <array>
 
 #include "base/address.hpp"
 #include "base/overloaded.hpp"
 #include "local/admin.hpp"
+#include "local/keep_folders.hpp"
 #include "local/seal.hpp"
 #include "local/unix_socket.hpp"
 
@@ -58,7 +58,7 @@ Runner::Runner(Settings settings, fs::path root, Listener listener, Machine mach
     : settings_(std::move(settings)),
       root_(std::move(root)),
       version_(machine.world().set.version),
-      homes_(root_ / fmt::format("world.{}", version_.value)),
+      homes_(keep_folders::homes_in(root_, version_.value)),
       peers_(std::move(listener.socket)),
       stop_(eventfd(0, EFD_CLOEXEC)),
       bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
@@ -75,8 +75,6 @@ Result<std::unique_ptr<Runner>> Runner::open(const Settings& settings, const fs:
   std::unique_ptr<Runner> self(
       new Runner(settings, root, std::move(*listener), std::move(machine)));
   if (!self->stop_ || !self->bell_) return fail_errno("make an event descriptor");
-  // They are there already, unless /dev/shm has been emptied.
-  for (const fs::path& folder : {root, root / "node"}) mkdir(folder.c_str(), 0700);
   return make_folder(self->homes_)
       .and_then([&] { return listen_at(self->homes_, seal::kSocketName); })
       .map([&](Descriptor ranks) {
@@ -96,6 +94,7 @@ void Runner::stop() {
   const std::lock_guard lock(mutex_);
   stopped_ = true;
   eventfd_write(stop_.get(), 1);
+  callers_.clear();  // in place they live on, and must come to the next world
 }
 
 bool Runner::reap() {
@@ -121,8 +120,7 @@ News Runner::take_news(Duration elapsed) {
 }
 
 std::map<std::string, std::string> Runner::variables_for(uint32_t rank) const {
-  std::map<std::string, std::string> variables{{"PSET_KEEP", home_of(rank)},
-                                               {"PSET_KEEP_NODE", root_ / "node"}};
+  std::map<std::string, std::string> variables{{"PSET_KEEP", home_of(rank)}};
   if (restored_) variables["PSET_KEPT"] = std::to_string(restored_->number);
   return variables;
 }
@@ -197,6 +195,9 @@ void Runner::start_ranks(std::optional<CheckpointId> last) {
     if (made && last && symlink(path_of({*last, rank}).c_str(), (home / "last").c_str()) != 0)
       made = fail_errno("write in " + home.string());
   }
+  const std::string number = std::to_string(last ? last->number : PSET_NO_VALUE);
+  if (made && symlink(number.c_str(), keep_folders::kept_link_in(homes_).c_str()) != 0)
+    made = fail_errno("write in " + homes_.string());
   if (!made) news_.failure = made.error().message;
   restored_ = last;
   ready_ = made.has_value();
@@ -249,10 +250,10 @@ void Runner::accept_calls() {
     std::array watched{pollfd{stop_.get(), POLLIN}, pollfd{ranks_.get(), POLLIN},
                        pollfd{peers_.get(), POLLIN}};
     poll(watched.data(), watched.size(), -1);
-    if (watched[0].revents != 0) return;
+    if (watched[0].revents != 0) break;
     const bool is_rank = watched[1].revents != 0;
     Descriptor socket = accept_from(is_rank ? ranks_ : peers_);
-    if (!socket && errno != EAGAIN && !pause()) return;  // out of descriptors
+    if (!socket && errno != EAGAIN && !pause()) break;  // out of descriptors
     if (!socket || (!is_rank && calling_peers_ >= kMostCallingPeers)) continue;
     if (!is_rank) ++calling_peers_;
     step([&] {
@@ -264,6 +265,7 @@ void Runner::accept_calls() {
       });
     });
   }
+  ranks_ = {};  // or a rank that outlives this world would wait in its next call
 }
 
 void Runner::serve_rank(Descriptor socket) {
@@ -338,7 +340,7 @@ fs::path Runner::path_of(const Part& part) const {
   return root_ / fmt::format("part.{}.{}.{}", part.id.version.value, part.id.number, part.rank);
 }
 
-fs::path Runner::home_of(uint32_t rank) const { return homes_ / std::to_string(rank); }
+fs::path Runner::home_of(uint32_t rank) const { return keep_folders::home_in(homes_, rank); }
 
 fs::path Runner::new_draft() {
   return root_ / fmt::format("draft.{}.{}", version_.value, ++drafts_);

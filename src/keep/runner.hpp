@@ -4,7 +4,6 @@
 //   ROOT/part.VERSION.NUMBER.RANK/   a part that the machine holds; it appears whole or not at all
 //   ROOT/world.VERSION/RANK/         $PSET_KEEP, with `next`, and `last` as a link to a part
 //   ROOT/draft.VERSION.COUNT/        a part that is coming or going
-//   ROOT/node/                       $PSET_KEEP_NODE
 #pragma once
 
 #include <atomic>

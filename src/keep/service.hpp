@@ -37,7 +37,8 @@ class Service {
   Service(Settings settings, std::filesystem::path root);
   ~Service();
 
-  // The last world's ranks must be gone from this node. `ranks` are its new ones, rising.
+  // The last world's ranks must be gone from this node, or have met on the new one. `ranks` are the
+  // node's in that, rising.
   [[nodiscard]] Result<> begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks);
   // Stops the world's copies at once.
   void end();

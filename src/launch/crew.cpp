@@ -33,7 +33,7 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource
       leavers_(leavers),
       events_(events),
       pmix_library_(modern_pmix_of(plan.programs)) {
-  if (plan.keep) keep_ = std::make_unique<keep::Service>(*plan.keep, scratch.make_folder());
+  if (plan.keep) keep_ = std::make_unique<Keeper>(plan, scratch.make_folder(), output, events);
   tidy();
 }
 
@@ -51,7 +51,7 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   }
   const Result<> started = take_kit().and_then([&](Kit kit) {
     return write_files(world, world_file, kit.folder)
-        .and_then([&] { return begin_keeping(world); })
+        .and_then([&] { return keep_ ? keep_->begin(world) : Result<>(); })
         .and_then([&]() -> Result<std::optional<fence::Client>> {
           if (world.in_place) return std::nullopt;  // pset-pmix has one for each version
           return fence::Client::open(plan_.dir, {world.set, world.stamp});
@@ -66,26 +66,11 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   });
   if (started) {
     present_->wire_up.on_pmi_init = std::bind_front(&Ranks::note_pmi, &present_->ranks);
-    present_->wire_up.on_gathered = std::bind_front(&keep::Service::gathered, keep_.get());
+    present_->wire_up.on_gathered = std::bind_front(&Keeper::gathered, keep_.get());
     return;
   }
   events_.emplace_back(Unfit{started.error().message});
   events_.emplace_back(RanksGone{});
-}
-
-Result<> Crew::begin_keeping(const World& world) {
-  if (!keep_) return {};
-  std::vector<uint32_t> ranks(world.local.size());
-  std::ranges::transform(world.local, ranks.begin(), &LocalRank::rank);
-  return keep_->begin(world.set, world.size(), std::move(ranks));
-}
-
-void Crew::serve_keep(Time now) {
-  const keep::News news = keep_->take_news(now);
-  if (news.give && present_) present_->wire_up.gather(*news.give);
-  for (const std::string& line : news.lines) output_.say(line);
-  if (news.committed) events_.emplace_back(CheckpointKept{});
-  if (!news.failure.empty()) events_.emplace_back(Unfit{news.failure});
 }
 
 Ranks Crew::make_ranks(Kit& kit, const World& world) {
@@ -119,12 +104,8 @@ void Crew::signal(int signal, uint64_t latest) {
   }
 }
 
-void Crew::warn(int warning, const std::string& set) {
-  if (!present_ || !is_warning(warning)) return;
-  const std::vector<LocalRank>& local = present_->world.local;
-  for (size_t position = 0; position < local.size(); ++position) {
-    if (std::ranges::count(local[position].sets, set) > 0) present_->ranks.warn(position, warning);
-  }
+void Crew::warn(size_t position, int warning) {
+  if (present_ && is_warning(warning)) present_->ranks.warn(position, warning);
 }
 
 pid_t Crew::program_of(size_t position) const {
@@ -150,7 +131,7 @@ void Crew::spare_detached() {
 }
 
 void Crew::watch(Poller& poller) {
-  if (keep_) poller.add(keep_->descriptor(), [] {});
+  if (keep_) keep_->watch(poller);
   if (last_fence_) {
     poller.add(last_fence_->descriptor(), [this] {
       if (!last_fence_->take()) last_fence_.reset();
@@ -165,8 +146,9 @@ void Crew::watch(Poller& poller) {
 void Crew::serve(Time now) {
   while (waitpid(-1, nullptr, WNOHANG) > 0) continue;  // helpers, and any that we have inherited
   if (last_ranks_) last_ranks_->tend_warden(now);
-  if (keep_) serve_keep(now);
+  const std::optional<std::string> to_gather = keep_ ? keep_->serve(now) : std::nullopt;
   if (!present_) return;
+  if (to_gather) present_->wire_up.gather(*to_gather);
   Ranks& ranks = present_->ranks;
   WireUp& wire_up = present_->wire_up;
   for (const Ranks::Ended& ended : ranks.collect(now)) report(ended, now);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "launch/input.hpp"
+#include "launch/keeper.hpp"
 #include "launch/leavers.hpp"
 #include "launch/output.hpp"
 #include "launch/plan.hpp"
@@ -27,8 +28,8 @@ class Crew {
   void run_until(Time until);
   // `latest` is the number of the world that is running or is to come, wherever that is.
   void signal(int signal, uint64_t latest);
-  // For those of the present ranks that the set holds. Call it just after serve().
-  void warn(int warning, const std::string& set);
+  // For one of the present ranks. Call it just after serve().
+  void warn(size_t position, int warning);
   // As Ranks::program_of().
   [[nodiscard]] pid_t program_of(size_t position) const;
   // Those that `spared` names, by position, go to the Leavers.
@@ -37,6 +38,8 @@ class Crew {
   void note_latest_world(uint64_t latest);
   // No world will follow, so what has detached from the last one's ranks may outlive us.
   void spare_detached();
+  // Null without --keep.
+  [[nodiscard]] Keeper* keeper() { return keep_.get(); }
 
   void watch(Poller& poller);
   // Moves on, and reports what has happened.
@@ -78,8 +81,6 @@ class Crew {
   [[nodiscard]] Result<std::unique_ptr<Input>> open_input(const World& world) const;
   [[nodiscard]] Ranks make_ranks(Kit& kit, const World& world);
   void report(const Ranks::Ended& ended, Time now);
-  [[nodiscard]] Result<> begin_keeping(const World& world);
-  void serve_keep(Time now);
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
   void look(Time now);
@@ -93,7 +94,7 @@ class Crew {
   const InputSource& input_;
   Leavers& leavers_;
   std::deque<Event>& events_;
-  std::unique_ptr<keep::Service> keep_;  // null without --keep
+  std::unique_ptr<Keeper> keep_;
   std::optional<Kit> next_;
   std::optional<Part> present_;
   std::optional<Ranks> last_ranks_;  // for what has detached from them

@@ -105,6 +105,8 @@ std::string Ending::describe() const {
       return "was out of touch";
     case Kind::kStoppedFirst:
       return "stopped first in a hang";
+    case Kind::kStuck:
+      return "hung, and did not come to pset_mpi_rebuild";
     case Kind::kNoInput:
       return "could not be given its input";
     default:

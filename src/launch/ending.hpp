@@ -34,8 +34,12 @@ struct Ending {
     kStoppedFirst,  // the world hung, and this rank's last pset_progress() is the oldest
     kHung,          // the world hung, and no rank had called that
     kRestarted,     // by `pset restart`
-    kNoInput        // rank 0 can't be given what earlier worlds have read
+    kNoInput,       // rank 0 can't be given what earlier worlds have read
+    kStuck          // in place, the rank did not come to rebuild
   };
+
+  // The status of a job that keeps hanging, as timeout(1) gives it.
+  static constexpr int kHungStatus = 124;
 
   Kind kind = Kind::kAbsent;
   uint32_t rank = 0;
@@ -46,7 +50,9 @@ struct Ending {
 
   // It might not happen again, so the world is restarted.
   [[nodiscard]] bool is_crash() const;
-  [[nodiscard]] bool is_hang() const { return kind == Kind::kStoppedFirst || kind == Kind::kHung; }
+  [[nodiscard]] bool is_hang() const {
+    return kind == Kind::kStoppedFirst || kind == Kind::kHung || kind == Kind::kStuck;
+  }
   // The program's own, unless a process was lost beside it.
   [[nodiscard]] bool is_failure() const;
   // Follows a rank's name: "was killed by SIGSEGV".
@@ -61,6 +67,9 @@ struct Ending {
   [[nodiscard]] int64_t pack() const;
   [[nodiscard]] static Ending unpack(int64_t value);
 };
+
+// The reason with which a launcher asks for a restart in place.
+constexpr const char* kRestartAfterHang = "pset launch found a hang";
 
 // Whether the job's end is to be told of. An MPI_Abort with 0 is no success either.
 [[nodiscard]] bool is_bad_end(int status, std::string_view reason);

@@ -22,7 +22,7 @@ void Gate::cancel() {
 void Gate::serve(Time now) {
   if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kCheck;
   if (step_ == Step::kCheck) check_health(now);
-  if (step_ == Step::kSwap && now >= paused_until_) swap(now);
+  if (step_ == Step::kSwap && now >= paused_until_ && swap_.world.version != Version()) swap(now);
 }
 
 void Gate::check_health(Time now) {

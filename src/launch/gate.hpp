@@ -1,5 +1,6 @@
 // What comes before a world's ranks start on this node: the pause of a retry, the health check,
 // and the swap of a suspect node. A node that can't be swapped runs its ranks all the same.
+// In place, ranks start before they have a world, so the swap waits until they are in one.
 #pragma once
 
 #include "launch/errand.hpp"
@@ -14,10 +15,14 @@ class Gate {
   Gate(const Plan& plan, Output& output) : plan_(plan), output_(output) {}
 
   void begin(const World& world, const StartRanks& start, Time now);
+  // In place: our ranks are in this world.
+  void note_world(const SetName& world) { swap_.world = world; }
   // The world is over here.
   void cancel();
   void serve(Time now);
-  [[nodiscard]] bool is_open() const { return step_ == Step::kOpen; }
+  [[nodiscard]] bool is_open() const {
+    return step_ == Step::kOpen || (step_ == Step::kSwap && plan_.in_place);
+  }
 
  private:
   enum class Step : uint8_t { kShut, kPause, kCheck, kSwap, kOpen };

@@ -111,6 +111,22 @@ void InPlace::follow(const pset_view& view) {
     if (rank < 0) return std::nullopt;
     return {{static_cast<uint32_t>(rank), places_of(view, id.value, plan_.set)}};
   });
+  if (!set || std::exchange(version_, pset_set_version(set.get())) == pset_set_version(set.get()))
+    return;
+  unmet_.reset();
+  if (pset_set_vacancies(set.get()) != 0 || !machine_.has_members()) return;
+  const pset_result version{.view = const_cast<pset_view*>(&view), .set = set.get()};
+  if (Result<Met> met = read_meeting(plan_, *observer_, version, machine_.ids());
+      met && !met->world.local.empty()) {
+    unmet_ = std::move(met->world);
+  }
+}
+
+std::optional<World> InPlace::take_rebuilt_world() {
+  const WorldState& logged = supervision_.notice().world;
+  if (!unmet_ || unmet_->set != logged.set || !machine_.has_members()) return std::nullopt;
+  unmet_->restarts = logged.restarts;
+  return std::exchange(unmet_, std::nullopt);
 }
 
 std::vector<Event> InPlace::interpret(Event event) {
@@ -121,8 +137,9 @@ std::vector<Event> InPlace::interpret(Event event) {
         Overloaded{
             [&](Event& passed) { events.push_back(std::move(passed)); },
             [&](InPlaceMachine::AskForBlock& ask) {
-              reserve_ = std::make_shared<Submission>(
-                  Reserve{{plan_.first_rank, plan_.slots}, std::move(ask.report)});
+              reserve_ = std::make_shared<Submission>(Reserve{{plan_.first_rank, plan_.slots},
+                                                              std::move(ask.report),
+                                                              {plan_.set, plan_.keep.has_value()}});
               reserving_.reset();
               wants_block_ = true;
               ask_for_block();

@@ -21,6 +21,7 @@ class InPlace : public Membership {
   [[nodiscard]] Lease lease() override;
   void arrive(const Ending& ending) override;
   [[nodiscard]] std::map<size_t, std::string> spare_leavers() override;
+  [[nodiscard]] std::optional<World> take_rebuilt_world() override;
 
  private:
   // Carries out a LeaveFor.
@@ -47,7 +48,9 @@ class InPlace : public Membership {
   const Leavers& leavers_;
   InPlaceMachine machine_;
   std::list<Proxy> proxies_;
-  SubmissionPointer reserve_;  // the last
+  uint64_t version_ = 0;        // the newest of our set
+  std::optional<World> unmet_;  // its world, if it is whole and has ranks of ours
+  SubmissionPointer reserve_;   // the last
   RequestHandle reserving_;
   bool wants_block_ = false;
   Time leased_until_;

@@ -35,9 +35,7 @@ std::optional<BlockFailure> BlockFailure::before(const Block& block) {
   return failure && !block.report.empty() ? std::optional(*failure) : std::nullopt;
 }
 
-std::string BlockFailure::describe() const {
-  return fmt::format("{} {}", culprit, Ending::unpack(ending).describe());
-}
+std::string BlockFailure::describe() const { return Ending::unpack(ending).explain(culprit); }
 
 InPlaceMachine::InPlaceMachine(uint32_t layout_ranks, const Policy& policy)
     : layout_ranks_(layout_ranks),
@@ -71,15 +69,35 @@ void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
   };
   for (const pset::Met& met : change.met) {
     met_on_ = met.set.version;
+    if (met.meeting == 1) met_at_ = now;
     note_value(met.set.name, met.value);
   }
   if (change.kept) note_value(change.kept->set.name, change.kept->value);
+  if (change.in_memory && change.in_memory->fate == MemoryCheckpoint::Fate::kCommitted)
+    crashes_.note_progress();
+  if (change.note) learn(now, *change.note);
   for (const Outcome& outcome : change.outcomes) {
     if (!outcome.block) continue;
     const Block& block = *outcome.block;
     if (const auto failure = BlockFailure::before(block)) count(block.node, *failure);
     if (outcome.request == request && !job_over_) begin(now, block);
   }
+}
+
+void InPlaceMachine::learn(Time now, const WorldNote& note) {
+  if (std::holds_alternative<RestartAsked>(note.what)) restarted_after_ = met_on_;
+  if (!std::holds_alternative<HangSeen>(note.what)) return;
+  const Ending hang{Kind::kHung, 0, Ending::kHungStatus};
+  count(note.node, {hang.pack(), "", now - met_at_, met_on_});
+  if (note.node == node_ && !job_over_)
+    effects_.emplace_back(Say{fmt::format("rebuilding {}, since the world hung", note.world.name)});
+}
+
+void InPlaceMachine::note_stuck(RankFailed stuck) {
+  if (stuck.rank >= ranks_.size() || job_over_) return;
+  const auto& [number, rank] = *std::next(ranks_.begin(), stuck.rank);
+  stuck.rank = number;
+  if (rank.seat && !rank.departure) effects_.emplace_back(stuck);
 }
 
 void InPlaceMachine::begin(Time now, const Block& block) {
@@ -119,6 +137,7 @@ void InPlaceMachine::take(Event event) {
   std::visit(Overloaded{
                  [&](const RankExited& exited) { note_death(exited.rank, exited); },
                  [&](const RankFailed& failed) {
+                   if (failed.kind == Kind::kStuck) return note_stuck(failed);
                    const bool attached = ranks_.at(failed.rank).id != ProcessId();
                    if (failed.kind == Kind::kServerLost) return pass_on(failed);
                    // The daemon judges the freeze of a member.
@@ -210,6 +229,18 @@ void InPlaceMachine::note_all_have_left(bool all) {
     effects_.emplace_back(EndJob{{0, "every rank has left"}});
 }
 
+std::vector<uint32_t> InPlaceMachine::ids() const {
+  std::vector<uint32_t> ids;
+  ids.reserve(ranks_.size());
+  for (const auto& [number, rank] : ranks_) ids.push_back(rank.id.value);
+  return ids;
+}
+
+bool InPlaceMachine::has_members() const {
+  return std::ranges::any_of(
+      ranks_, [](const auto& rank) { return rank.second.seat && !rank.second.departure; });
+}
+
 bool InPlaceMachine::has_leavers() const {
   return std::ranges::any_of(ranks_, [](const auto& rank) {
     return rank.second.departure == Cause::kLeft && !rank.second.has_died;
@@ -248,11 +279,13 @@ void InPlaceMachine::arrive(Time now, const Ending& ending) {
 }
 
 void InPlaceMachine::count(NodeId node, const BlockFailure& failure) {
+  const Ending ending = Ending::unpack(failure.ending);
+  // `pset restart` is no crash, and a hang has been counted already.
+  if (ending.kind == Kind::kStuck && failure.met_on == restarted_after_) return;
   const bool same_fault = failure.met_on == counted_after_ && !counted_nodes_.empty();
   if (job_over_ || (same_fault && counted_nodes_.insert(node).second)) return;
   counted_after_ = failure.met_on;
   counted_nodes_ = {node};
-  const Ending ending = Ending::unpack(failure.ending);
   if (!crashes_.note(ending, failure.lifetime)) return;
   job_over_ = true;
   speaks_ = node == node_;

@@ -74,6 +74,9 @@ class InPlaceMachine {
   [[nodiscard]] bool asks_if_all_have_left() const { return may_be_last_ && !job_over_; }
   void note_all_have_left(bool all);
 
+  // Of the block's ranks, by position; 0 for one that has not attached.
+  [[nodiscard]] std::vector<uint32_t> ids() const;
+  [[nodiscard]] bool has_members() const;
   // A rank that has left has yet to exit.
   [[nodiscard]] bool has_leavers() const;
   // The job has gone on without this node's ranks, though none of them had gone by itself.
@@ -91,6 +94,8 @@ class InPlaceMachine {
   };
 
   void begin(Time now, const Block& block);
+  void learn(Time now, const WorldNote& note);
+  void note_stuck(RankFailed stuck);
   void depart(uint32_t number, Cause cause);
   void note_death(uint32_t number, Event death);
   void judge_death(uint32_t number);
@@ -113,6 +118,8 @@ class InPlaceMachine {
   bool ousted_ = false;
   std::optional<RanksGone> gone_;  // held while a death is
   Version met_on_;
+  Time met_at_;  // on it, first
+  std::optional<Version> restarted_after_;
   std::optional<Version> evicted_after_;
   std::map<std::string, int64_t> values_;  // the greatest that each set has met on or committed
   Crashes crashes_;

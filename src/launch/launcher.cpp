@@ -59,6 +59,7 @@ class Launcher {
       membership_->serve(current_time());
       crew_.serve(current_time());
       leavers_.serve(current_time());
+      if (plan_.in_place) follow_rebuilds();
       gate_.serve(current_time());
       serve_watchdog();
       if (peers_.is_stranded()) events_.emplace_back(Unfit{fmt::format(kStranded)});
@@ -95,11 +96,32 @@ class Launcher {
     leavers_.signal(SIGCONT);
   }
 
+  void follow_rebuilds() {
+    Keeper* keeper = crew_.keeper();
+    if (std::optional<World> world = membership_->take_rebuilt_world()) {
+      rebuilt_ = *std::move(world);
+      watch_over(rebuilt_);
+      gate_.note_world(rebuilt_.set);
+      if (const Result<> begun = keeper ? keeper->begin(rebuilt_) : Result<>(); !begun)
+        events_.emplace_back(Unfit{begun.error().message});
+    }
+    const WorldState& logged = supervision_.notice().world;
+    const bool is_over =
+        logged.set == rebuilt_.set ? !logged.current : logged.set.version > rebuilt_.set.version;
+    if (keeper && is_over) keeper->end();
+  }
+
+  void watch_over(const World& world) {
+    watchdog_.reset();
+    if (!world.in_place) watchdog_.emplace(plan_, world, signs_, crew_, output_, current_time());
+  }
+
   void serve_watchdog() {
     if (!watchdog_) return;
     // Its age is counted from now, and the log had it before any version that it led to.
-    if (const auto end = watchdog_->serve(current_time(), supervision_, machine_.holds_up_ranks()))
-      events_.emplace_front(*end);
+    for (const RankFailed& end :
+         watchdog_->serve(current_time(), supervision_, machine_.holds_up_ranks()))
+      events_.emplace_front(end);
   }
 
   // True if anything was done, which may have made more to do.
@@ -126,7 +148,7 @@ class Launcher {
     std::visit(
         Overloaded{
             [&](const StartRanks& start) {
-              watchdog_.emplace(plan_, machine_.world(), signs_, crew_, output_, current_time());
+              watch_over(machine_.world());
               gate_.begin(machine_.world(), start, current_time());
               crew_.start(machine_.world(), membership_->world_file(), start.last_status);
             },
@@ -188,6 +210,7 @@ class Launcher {
   Leavers leavers_;
   Crew crew_;
   Gate gate_;
+  World rebuilt_;  // in place, the last that our ranks have met on
   std::optional<Watchdog> watchdog_;
   PeerWatch peers_;
   Interfaces interfaces_;

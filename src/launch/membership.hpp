@@ -29,6 +29,8 @@ class Membership {
   virtual void arrive(const Ending& ending) = 0;
   // Before ranks are killed: the names of those that have left the job, by position.
   [[nodiscard]] virtual std::map<size_t, std::string> spare_leavers() { return {}; }
+  // In place: each version of the set, once our ranks have met on it.
+  [[nodiscard]] virtual std::optional<World> take_rebuilt_world() { return std::nullopt; }
   void confirm() { confirming_ = true; }
   virtual void linger() {}
   // For good, once the ranks are gone. It waits a moment for the job to hear of it.

@@ -9,7 +9,8 @@ static_assert(kMaxSlots <= std::tuple_size_v<ProgressMarks>);
 
 Result<ProgressSigns> ProgressSigns::open(Plan& plan) {
   return create_memory("pset-progress", sizeof(ProgressMarks)).and_then([&](Descriptor file) {
-    if (plan.watch.progress_limit != Duration()) plan.exported[kProgressVariable] = path_of(file);
+    if (plan.watch.progress_limit != Duration() || plan.in_place)
+      plan.exported[kProgressVariable] = path_of(file);
     return Mapping::map(file.get(), sizeof(ProgressMarks), Mapping::Access::kWrite)
         .map([&](Mapping&& marks) {
           return ProgressSigns(plan.watch, std::move(file), std::move(marks));
@@ -18,7 +19,7 @@ Result<ProgressSigns> ProgressSigns::open(Plan& plan) {
 }
 
 void ProgressSigns::begin(const World& world) {
-  seen_marks_.assign(world.local.size(), 0);
+  seen_marks_.assign(std::ranges::max(world.local, {}, &LocalRank::slot).slot + 1, 0);
   for (size_t position = 0; position < seen_marks_.size(); ++position)
     marks_.as<ProgressMarks>()[position].nanoseconds = 0;
   // Thousands of nodes would swamp a shared file system.
@@ -53,6 +54,10 @@ std::optional<ProgressSigns::LastCall> ProgressSigns::first_to_stop() const {
     if (time != Time() && (!first || time < first->time)) first = {position, time};
   }
   return first;
+}
+
+bool ProgressSigns::is_at_work(size_t position) const {
+  return marks_.as<ProgressMarks>()[position].at_work;
 }
 
 }  // namespace pset::launch

@@ -18,12 +18,14 @@ class ProgressSigns {
   // Adds what ranks need to `plan.exported`.
   [[nodiscard]] static Result<ProgressSigns> open(Plan& plan);
 
-  // Before the world's ranks start.
+  // Before the world's ranks start, or in place once they have met.
   void begin(const World& world);
   // Whether there was any since the last call.
   [[nodiscard]] bool take(Time now, const Output& output);
   // The oldest, of the ranks that have called pset_progress().
   [[nodiscard]] std::optional<LastCall> first_to_stop() const;
+  // As in ProgressMark.
+  [[nodiscard]] bool is_at_work(size_t position) const;
 
  private:
   using FileTime = std::filesystem::file_time_type;

@@ -19,22 +19,28 @@ Watchdog::Watchdog(const Plan& plan, const World& world, ProgressSigns& signs, C
   signs_.begin(world);
 }
 
-std::optional<RankFailed> Watchdog::serve(Time now, const SupervisorLink& daemon, bool held_up) {
+std::vector<RankFailed> Watchdog::serve(Time now, const SupervisorLink& daemon, bool held_up) {
   const WorldState& state = daemon.notice().world;
-  if (over_ || state.set != world_.set) return std::nullopt;
+  if (state.set != world_.set || !state.current) hooks_.clear();
+  if (over_ || state.set != world_.set) return {};
   if (const auto answer = request_.take(); answer && !*answer) told_inspected_ = false;
   pass_on_signals(state);
+  count_time(now, daemon, held_up);
+  if (plan_.in_place && !state.current) return find_stuck(state);
+  if (!state.hung && !state.restart_asked) {
+    if (plan_.watch.progress_limit != Duration() && state.current) report(state);
+    return {};
+  }
   // A launcher that was slow to look finds the world ended by the others.
-  over_ = state.restart_asked || (state.hung && (!state.current || inspect(now, state)));
-  if (over_) {
-    hooks_.clear();
-    return state.hung ? blame(now) : RankFailed{Ending::Kind::kRestarted};
+  if (!state.restart_asked && state.current && !inspect(now, state)) return {};
+  hooks_.clear();
+  if (!plan_.in_place) {
+    over_ = true;
+    return {state.hung ? blame(now) : RankFailed{Ending::Kind::kRestarted}};
   }
-  if (plan_.watch.progress_limit != Duration() && state.current && !state.hung) {
-    count_time(now, daemon.notice(), held_up || daemon.out_of_touch_for() != Duration());
-    report(state);
-  }
-  return std::nullopt;
+  if (world_.is_local(0) && !request_.is_out())
+    submit(request_, plan_.dir, {WorldNote{state.set, RestartAsked{kRestartAfterHang}}});
+  return {};
 }
 
 void Watchdog::pass_on_signals(const WorldState& state) {
@@ -42,24 +48,34 @@ void Watchdog::pass_on_signals(const WorldState& state) {
   if (state.signal_count <= signals_) return;
   const uint64_t fresh = state.signal_count - std::exchange(signals_, state.signal_count);
   for (const SignalAsked& asked :
-       std::span(state.signals).last(std::min(fresh, state.signals.size())))
-    crew_.warn(asked.signal, asked.set);
+       std::span(state.signals).last(std::min(fresh, state.signals.size()))) {
+    for (const LocalRank& rank : world_.local) {
+      if (std::ranges::count(rank.sets, asked.set) > 0) crew_.warn(position_of(rank), asked.signal);
+    }
+  }
 }
 
-void Watchdog::count_time(Time now, const supervision::Notice& notice, bool held_up) {
+void Watchdog::count_time(Time now, const SupervisorLink& daemon, bool held_up) {
+  const supervision::Notice& notice = daemon.notice();
+  held_up = held_up || daemon.out_of_touch_for() != Duration();
   const Duration elapsed = now - std::exchange(counted_, now);
   const uint64_t bytes = output_.bytes_read();
   const bool awaits_reader = std::exchange(output_bytes_, bytes) == bytes && output_.is_busy();
   const bool slept = elapsed > plan_.policy.longest_nap();
   // Had the other nodes run through a longer sleep of ours, they would have replaced us.
   const Duration counted = slept ? std::min(elapsed, plan_.frozen_limit) : elapsed;
-  if (!notice.held && !notice.ended) clock_.pass(counted, !held_up && !awaits_reader && !slept);
+  const bool could_run = !held_up && !awaits_reader && !slept;
+  if (!notice.held && !notice.ended) {
+    clock_.pass(counted, could_run);
+    if (could_run && !notice.world.current) awaited_for_ += counted;
+  }
   if (signs_.take(now, output_)) {
     clock_.note_own_progress();
+    if (!notice.world.restart_asked) awaited_for_ = {};
     has_progressed_ = has_progressed_ || !held_up;
   }
   if (std::exchange(reports_, notice.world.reports) < notice.world.reports)
-    clock_.note_report(notice.world.quiet);
+    clock_.note_report({.quiet = notice.world.quiet, .paused = notice.world.paused});
 }
 
 void Watchdog::report(const WorldState& state) {
@@ -67,11 +83,11 @@ void Watchdog::report(const WorldState& state) {
   if (clock_.is_past_limit() && world_.is_local(0)) {
     submit(request_, plan_.dir,
            {WorldNote{state.set, HangSeen{reports_, plan_.watch.progress_limit}}});
-  } else if (has_progressed_ && world_.is_local(0) && !std::exchange(told_first_, true)) {
-    submit(request_, plan_.dir, {WorldNote{state.set, ProgressSeen{clock_.quiet(), true}}});
-  } else if (clock_.owes_report()) {
-    submit(request_, plan_.dir, {WorldNote{state.set, ProgressSeen{clock_.quiet()}}});
+    return;
   }
+  ProgressSeen seen = clock_.report();
+  seen.first = has_progressed_ && world_.is_local(0) && !std::exchange(told_first_, true);
+  if (seen.first || clock_.owes_report()) submit(request_, plan_.dir, {WorldNote{state.set, seen}});
 }
 
 bool Watchdog::inspect(Time now, const WorldState& state) {
@@ -91,10 +107,9 @@ bool Watchdog::inspect(Time now, const WorldState& state) {
 }
 
 void Watchdog::start_hooks() {
-  for (size_t position = 0; position < world_.local.size(); ++position) {
-    const pid_t program = crew_.program_of(position);
+  for (const LocalRank& rank : world_.local) {
+    const pid_t program = crew_.program_of(position_of(rank));
     if (program == 0) continue;
-    const LocalRank& rank = world_.local[position];
     hooks_.emplace_back(plan_.watch.on_hang,
                         Variables{{"PSET_DIR", plan_.dir},
                                   {"PSET_PID", std::to_string(program)},
@@ -106,9 +121,25 @@ void Watchdog::start_hooks() {
 
 RankFailed Watchdog::blame(Time now) const {
   const std::optional<ProgressSigns::LastCall> first = signs_.first_to_stop();
-  if (!first) return {Ending::Kind::kHung, 0, kHungStatus};
-  return {Ending::Kind::kStoppedFirst, world_.local[first->position].rank, kHungStatus,
+  if (!first) return {Ending::Kind::kHung, 0, Ending::kHungStatus};
+  return {Ending::Kind::kStoppedFirst, world_.local[first->position].rank, Ending::kHungStatus,
           now - first->time};
+}
+
+// After a fault, a rank may still have a whole step to compute before it calls MPI.
+std::vector<RankFailed> Watchdog::find_stuck(const WorldState& state) {
+  const Duration limit = state.restart_asked ? plan_.frozen_limit : plan_.watch.progress_limit;
+  over_ = limit != Duration() && awaited_for_ >= limit + HangClock::kMargin;
+  std::vector<RankFailed> stuck;
+  for (const LocalRank& rank : world_.local) {
+    if (over_ && signs_.is_at_work(position_of(rank)))
+      stuck.push_back({Ending::Kind::kStuck, rank.slot, Ending::kHungStatus});
+  }
+  return stuck;
+}
+
+size_t Watchdog::position_of(const LocalRank& rank) const {
+  return plan_.in_place ? rank.slot : &rank - world_.local.data();
 }
 
 }  // namespace pset::launch

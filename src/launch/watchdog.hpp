@@ -2,6 +2,9 @@
 //
 // Rank 0's launcher alone declares a hang, in the log. Each launcher then runs --on-hang, and ends
 // the world only when all have: a rank whose peer is killed may abort before its stack is taken.
+//
+// In place, a world ends by a new version. That frees the ranks which wait in MPI, so only those
+// that then stay away from the rebuild are killed.
 #pragma once
 
 #include "launch/crew.hpp"
@@ -15,24 +18,24 @@ namespace pset::launch {
 // For one world.
 class Watchdog {
  public:
-  // The status of a job that keeps hanging, as timeout(1) gives it.
-  static constexpr int kHungStatus = 124;
-
   Watchdog(const Plan& plan, const World& world, ProgressSigns& signs, Crew& crew, Output& output,
            Time now);
 
-  // Returns the world's end, once. `held_up` is Machine::holds_up_ranks().
-  [[nodiscard]] std::optional<RankFailed> serve(Time now, const SupervisorLink& daemon,
-                                                bool held_up);
+  // Returns why the node's ranks must go, once. `held_up` is Machine::holds_up_ranks().
+  [[nodiscard]] std::vector<RankFailed> serve(Time now, const SupervisorLink& daemon, bool held_up);
 
  private:
   void pass_on_signals(const WorldState& state);
-  void count_time(Time now, const supervision::Notice& notice, bool held_up);
+  void count_time(Time now, const SupervisorLink& daemon, bool held_up);
   void report(const WorldState& state);
   // True once every node has, or has had the time to.
   [[nodiscard]] bool inspect(Time now, const WorldState& state);
   void start_hooks();
   [[nodiscard]] RankFailed blame(Time now) const;
+  // Each has its slot for a rank.
+  [[nodiscard]] std::vector<RankFailed> find_stuck(const WorldState& state);
+  // Among the ranks that the Crew has started.
+  [[nodiscard]] size_t position_of(const LocalRank& rank) const;
 
   const Plan& plan_;
   const World& world_;
@@ -41,6 +44,7 @@ class Watchdog {
   Output& output_;
   uint32_t nodes_;
   HangClock clock_;
+  Duration awaited_for_{};  // in place: of running time, since the world's end
   Time counted_;
   uint64_t output_bytes_ = 0;  // then
   uint64_t reports_ = 0;

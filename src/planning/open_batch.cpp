@@ -120,6 +120,13 @@ void OpenBatch::add_epoch(Change change) {
   writer_.add(std::move(change));
 }
 
+void OpenBatch::renew(const std::string& name, ProcessId author) {
+  Draft draft(directory_.view(), spent_);
+  draft.edit(name);
+  draft.follow_unions();
+  add_epoch({.sets = draft.finish(), .author = author});
+}
+
 SparePicker OpenBatch::spare_picker() {
   return {state_.spares, directory_, moment_.late, moment_.wall_time};
 }

@@ -35,6 +35,8 @@ class OpenBatch {
   // Lets the spares of Directory::suspects() be used again. False if there are none.
   bool free_suspects();
   void add_epoch(Change change);
+  // Gives the set a new version with the same members.
+  void renew(const std::string& name, ProcessId author);
 
  private:
   // Returns when it would, if that is still to come.

@@ -113,10 +113,7 @@ class Round {
   void renew_one() {
     const auto renewal = state_.renewals.extract(state_.renewals.begin());
     if (directory_.ended() || !state_.is_current(renewal.key())) return;
-    Draft draft(directory_.view(), batch_.spent());
-    draft.edit(renewal.key().name);
-    draft.follow_unions();
-    batch_.add_epoch({.sets = draft.finish(), .author = renewal.mapped()});
+    batch_.renew(renewal.key().name, renewal.mapped());
     batch_.writer().close();
   }
 

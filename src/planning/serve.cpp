@@ -203,6 +203,10 @@ class Server {
   Result<> carry_out(const Request& request, const WorldNote& note) {
     return check_world(request, note.world).and_then([&] { return check_note(note); }).map([&] {
       batch_.writer().add({.note = WorldNote{note.world, note.what, request.node}});
+      // Those launchers are no members, and so can't ask for a version themselves.
+      if (!directory_.world().in_place || !std::holds_alternative<RestartAsked>(note.what)) return;
+      batch_.renew(note.world.name, {});
+      batch_.writer().close();  // with the outcome, the log would show it as a publish
     });
   }
 
@@ -275,6 +279,8 @@ class Server {
       return fail(PSET_BAD_ARGUMENT, "a block needs a node, and a report of {} bytes at most",
                   kMaxReasonBytes);
     }
+    if (!directory_.blocks().agrees(request.node, reserve.terms))
+      return fail(PSET_BAD_ARGUMENT, "only some launchers have --keep; give it to all, or to none");
     batch_.depart_block(request.node, Cause::kCrashed);
     // Or else spares would wait for the layout's startup_limit.
     Runs missing;
@@ -290,7 +296,7 @@ class Server {
     const Block block{request.node,
                       directory_.blocks().choose(reserve.ranks, directory_.processes(),
                                                  directory_.layout_ranks()),
-                      reserve.report};
+                      reserve.report, reserve.terms};
     batch_.writer().add({.outcomes = {{.request = request.id, .block = block}}});
     return {};
   }

@@ -14,12 +14,23 @@ target_link_libraries(death-after-death PRIVATE pset::mpi m)
 
 add_library(strict_pmix MODULE strict_pmix.c)
 
-foreach(program aborts corners derived diskless edges leavers long-messages partitions peers waits)
+foreach(program aborts corners derived diskless edges hangs kept leavers long-messages partitions
+                peers waits)
   string(REPLACE "-" "_" source ${program})
   add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)
 endforeach()
+target_compile_definitions(mpi-kept PRIVATE IN_PLACE)
 
 add_executable(mpi-wide-messages long_messages.c)
 target_compile_definitions(mpi-wide-messages PRIVATE MEMBERS=10)
 target_link_libraries(mpi-wide-messages PRIVATE pset::mpi)
+
+# For ./recovery-times and ./fault-share.
+foreach(way RESTART IN_PLACE ULFM)
+  string(TOLOWER stepper-${way} program)
+  add_executable(${program} stepper.c)
+  target_compile_definitions(${program} PRIVATE ${way})
+  target_link_libraries(${program} PRIVATE $<$<STREQUAL:${way},IN_PLACE>:pset::mpi> pset::pset
+                                           MPI::MPI_C)
+endforeach()

@@ -153,6 +153,7 @@ static int advance(MPI_Comm all) {
   for (int i = 0; i < kCells; ++i) state.cells[i] += 2 * i + 1 + salts[0];
   state.salt += salts[0];
   ++state.step;
+  pset_progress();
   check_copy(&state, rank);
   if (state.step % kInterval != 0) return MPI_SUCCESS;
   own[shelf_of(state.step)] = state;

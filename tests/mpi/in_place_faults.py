@@ -124,7 +124,7 @@ def link(job, dice):
 
 
 def mute(job, dice):
-    """Two live nodes lose all packets between them. A known issue, so it runs only if named."""
+    """Two live nodes lose all packets between them. It runs only if named."""
     hub = job.ask("status")["coordinator"]
     ends = next(pair for pair in ([job.holders[at].node, job.holders[at + job.size // 2].node]
                                   for at in range(job.size // 2))
@@ -136,6 +136,6 @@ def mute(job, dice):
     return ends, 1
 
 
-KNOWN_ISSUES = {"mute": mute}
+HANGS = {"mute": mute}  # only --progress-limit finds these
 FAULTS = {fault.__name__: fault for fault in
           [kill, freeze, alone, silent, late, reboot, coordinator, cut, sleep, twice, link]}

@@ -24,7 +24,7 @@ class Holder(NamedTuple):
 class InPlaceJob(LaunchedJob):
     """Between faults it has one spare node, and `holders` says who has each place."""
 
-    def begin(self, nodes=4, slots=2):
+    def begin(self, nodes=4, slots=2, flags=()):
         self.slots, self.size, self.version = slots, nodes * slots, 0
         self.layout = self.folder / "layout.toml"
         half, last = self.size // 2, self.size - 1
@@ -34,7 +34,7 @@ class InPlaceJob(LaunchedJob):
             {{name = "coupler", ranks = "{last}"}},
             {{name = "coupled", union = ["ocean", "atmosphere", "coupler"]}}]""")
         program = BIN / "mpi-diskless"
-        self.start([program], nodes + 1, flags=["--wrapped", program],
+        self.start([program], nodes + 1, flags=["--wrapped", program, *flags],
                    init=["--process-timeout", "2s"])
         self.holders = self._await_version()
         self.await_spares()

@@ -1,17 +1,25 @@
 /* A model for --keep that checks every word that it is given. Each world has a random salt, so a
  * word tells which world, step and rank wrote it. It runs until there is a file named `stop`.
  *
- *   kept BYTES STEP_MS */
+ *   kept BYTES STEP_MS
+ *
+ * With -DIN_PLACE it uses the MPI library, and each rebuild begins a world. */
 #include <inttypes.h>
 #include <mpi.h>
 #include <pset.h>
+#include <setjmp.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/random.h>
 #include <unistd.h>
+#ifdef IN_PLACE
+#include <pset_mpi.h>
+#endif
 
 enum { STEP, SALT, HEAD_WORDS };
 
+static jmp_buf rebuild;
+static MPI_Comm world;
 static int rank;
 static size_t count;
 static uint64_t* words;
@@ -48,37 +56,36 @@ static void load(const char* name, uint64_t* to, size_t length) {
 /* It sleeps, since there may be far fewer cores than ranks. */
 static uint64_t greatest(uint64_t own) {
   MPI_Request request;
-  MPI_Iallreduce(MPI_IN_PLACE, &own, 1, MPI_INT64_T, MPI_MAX, MPI_COMM_WORLD, &request);
-  for (int done = 0; !done; usleep(2000)) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+  int error = MPI_Iallreduce(MPI_IN_PLACE, &own, 1, MPI_INT64_T, MPI_MAX, world, &request);
+  for (int done = 0; !done && !error; usleep(2000))
+    error = MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+  if (error) longjmp(rebuild, 1);
   return own;
 }
 
-static void resume(uint64_t* head) {
-  const char* kept = getenv("PSET_KEPT");
+static void resume(uint64_t* head, uint64_t kept) {
   if (kept) {
     load("last/head", head, HEAD_WORDS);
     load("last/words", words, count);
-    require(head[STEP] == strtoull(kept, NULL, 10), "another step's files");
+    require(head[STEP] == kept, "another step's files");
     for (size_t at = 0; at < count; ++at) require(words[at] == word_at(head, at), "a wrong word");
   }
   require(kept || !open_kept("last", "r"), "files without a number");
   for (int at = 0; at < HEAD_WORDS; ++at) require(greatest(head[at]) == head[at], "a mixed world");
 }
 
-int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
-  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  setlinebuf(stdout);
-  count = strtoull(argv[1], NULL, 10) / sizeof *words;
-  words = calloc(count, sizeof *words);
+/* `kept` is 0 for none. */
+static void run_world(uint64_t version, uint64_t kept, unsigned step_ms) {
+  MPI_Comm_rank(world, &rank);
   uint64_t head[HEAD_WORDS] = {0};
-  resume(head);
+  resume(head, kept);
   uint64_t salt = 0;
   require(getrandom(&salt, sizeof salt, 0) == sizeof salt, "no salt");
   salt = greatest(salt);
   if (rank == 0) {
-    printf("kept: version %s with salt %" PRIx64 " begins from step %" PRIu64 " of %" PRIx64 "\n",
-           getenv("PSET_VERSION"), salt, head[STEP], head[SALT]);
+    printf("kept: version %" PRIu64 " with salt %" PRIx64 " begins from step %" PRIu64
+           " of %" PRIx64 "\n",
+           version, salt, head[STEP], head[SALT]);
   }
   head[SALT] = salt;
   while (!greatest(access("stop", F_OK) == 0)) {
@@ -92,7 +99,46 @@ int main(int argc, char** argv) {
     } else {
       printf("kept: rank %d cannot write %" PRIu64 "\n", rank, head[STEP]);
     }
-    usleep(1000 * strtoul(argv[2], NULL, 10));
+    usleep(1000 * step_ms);
   }
+}
+
+static uint64_t number_in(const char* text) { return text ? strtoull(text, NULL, 10) : 0; }
+
+#ifdef IN_PLACE
+static int run(unsigned step_ms) {
+  static pset_process* me;
+  static pset_mpi* mpi;
+  static pset_result met;
+  if (pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
+      pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
+    return 1;
+  }
+  setjmp(rebuild);
+  for (;;) {
+    pset_result_clear(&met);
+    const pset_status status = pset_mpi_rebuild(mpi, PSET_NO_VALUE, PSET_FOREVER, &world, &met);
+    if (status == PSET_NO_QUORUM || status == PSET_UNKNOWN) continue;
+    if (status != PSET_OK) return status != PSET_ENDED;
+    const int64_t kept = pset_mpi_kept(mpi);
+    run_world(pset_set_version(met.set), kept == PSET_NO_VALUE ? 0 : kept, step_ms);
+    if (pset_meet(me, met.set, PSET_NO_VALUE, PSET_FOREVER, NULL) == PSET_OK)
+      pset_end(me, 0, "it was told to stop", PSET_FOREVER);
+  }
+}
+#else
+static int run(unsigned step_ms) {
+  MPI_Init(NULL, NULL);
+  world = MPI_COMM_WORLD;
+  run_world(number_in(getenv("PSET_VERSION")), number_in(getenv("PSET_KEPT")), step_ms);
   return MPI_Finalize();
+}
+#endif
+
+int main(int argc, char** argv) {
+  if (argc != 3) return 2;
+  setlinebuf(stdout);
+  count = number_in(argv[1]) / sizeof *words;
+  words = calloc(count, sizeof *words);
+  return run(number_in(argv[2]));
 }

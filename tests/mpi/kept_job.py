@@ -40,12 +40,15 @@ def held(node, pattern):
 
 
 class KeptJob(LaunchedJob):
+    flags = ()
+
     def __init__(self, link_mbit):
         super().__init__()
         self._link_mbit = link_mbit
 
     def start_model(self, program, rank_bytes, step_ms, nodes):
-        self.start([program, rank_bytes, step_ms], nodes, flags=["--keep", str(rank_bytes + 16)])
+        self.start([program, rank_bytes, step_ms], nodes,
+                   flags=["--keep", str(rank_bytes + 16), *self.flags])
 
     def add_node(self):
         node = super().add_node()
@@ -71,3 +74,25 @@ class KeptJob(LaunchedJob):
             newest = self.worlds(1)[-1]["version"]
             return [int(step) for version, step in self.commits() if version == newest]
         return eventually(steps, "the world commits a checkpoint")[-1]
+
+
+class KeptInPlaceJob(KeptJob):
+    """The same with the MPI library. A node's ranks() are its members, by rank in the set."""
+
+    program = BIN / "mpi-kept"
+    flags = ("--wrapped", program)
+
+    def add_node(self):
+        node = super().add_node()
+        processes = node.ranks
+
+        def members():
+            found = {}
+            for number, pid in processes().items():
+                for link in held(node, "rank.*"):
+                    with contextlib.suppress(FileNotFoundError):  # a rebuild is turning it
+                        if link.suffix == f".{number}":
+                            found[int(link.readlink().name)] = pid
+            return found
+        node.ranks = members
+        return node

@@ -1,6 +1,5 @@
 """Unit tests of faults that are still there. GoogleTest can't expect a failure."""
 
-import os
 import subprocess
 
 import pytest
@@ -36,17 +35,6 @@ def test_open_fault(name):
 @pytest.mark.xfail(reason="a beat's age is the sum of the clock's lead and its time on the way")
 def test_a_clocks_lead_is_told_from_late_beats():
     check(SCRIPTS.with_name("test_node"), "AClocksLead")
-
-
-@pytest.mark.xfail(reason="launchers learn of each other's pauses only late")
-def test_a_step_as_long_as_the_progress_limit_is_no_hang():
-    check(SCRIPTS.with_name("test_launch"), "StepsAsLongAsTheLimit")
-
-
-@pytest.mark.xfail(reason="ranks that skip checkpoints never seal the same one, as in seed 340")
-def test_ranks_that_drift_far_apart_still_commit_in_memory():
-    subprocess.run([SCRIPTS.with_name("test_keep"), "--gtest_filter=*EveryWorldGetsTheLast*"],
-                   env=os.environ | {"PSET_KEEP_SEEDS": "341"}, check=True)
 
 
 @pytest.mark.parametrize("seed", ["42035480", "42045024"])

@@ -49,6 +49,12 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
 pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, MPI_Comm* comms,
                              pset_result* result);
 
+/* Under `pset launch --keep`, if `whole` is the launcher's set: the number of the checkpoint that
+ * the last rebuild has put in $PSET_KEEP/last. It is the same on all ranks, survivors and spares
+ * alike. PSET_NO_VALUE if there is none. After a fault pset_keep may give PSET_SUPERSEDED: rebuild
+ * then. */
+int64_t pset_mpi_kept(const pset_mpi* mpi);
+
 /* Revokes the communicators and frees the handle. */
 void pset_mpi_close(pset_mpi* mpi);
 

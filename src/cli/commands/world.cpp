@@ -29,8 +29,8 @@ const SetName& last_world(const admin::Status& status) {
   if (status.ended || status.ending) throw Failure(PSET_ENDED, "the job has ended");
   if (!status.world.set.name.empty()) return status.world.set;
   throw Failure(PSET_CONFLICT,
-                "this job has no world of pset launch yet; one that is repaired in place, by "
-                "libpset or the MPI library, never has");
+                "this job has no world of pset launch yet; one whose processes are started "
+                "without the launcher never has");
 }
 
 Result<admin::Status> send(const Daemon& daemon, const WorldNote& note) {

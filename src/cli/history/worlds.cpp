@@ -38,6 +38,8 @@ std::string explain_note(const WorldNote& note) {
                                                     format_duration(hang.limit));
                                },
                                [&](const RestartAsked& asked) {
+                                 if (asked.reason == launch::kRestartAfterHang)
+                                   return std::string();
                                  return fmt::format("{} was asked to restart{}{}", world,
                                                     asked.reason.empty() ? "" : ": ", asked.reason);
                                },
@@ -66,6 +68,16 @@ std::vector<WorldEnd> Worlds::advance(Duration time, const Change& change,
     if (world != last_.end() && !world->second.superseded) world->second.superseded = time;
   }
   std::vector<WorldEnd> ends;
+  if (const WorldState& state = directory.world(); state.in_place) {
+    last_.try_emplace(state.set.name);
+    // Its other faults are told as its processes' departures.
+    if (!state.hung || !change.note || !std::holds_alternative<RestartAsked>(change.note->what))
+      return ends;
+    const Ending hang{Ending::Kind::kHung};
+    ends.push_back({state.set, hang, std::nullopt, hang.explain("")});
+    ends.back().time = time;
+    return ends;
+  }
   for (const Met& met : change.met) {
     const SetPointer set = directory.view().find(met.set.name);
     if (!set || set->members.size() == 0 || !is_launcher(directory, set->members.at(0))) continue;

@@ -176,12 +176,6 @@ std::vector<launch::Program> LaunchFlags::all_programs(
                   "the MPI library needs one program for all ranks, since a spare starts before it "
                   "has a set");
   }
-  if (keep_bytes != 0 && is_linked_to_library(all[0])) {
-    throw Failure(PSET_BAD_ARGUMENT,
-                  "--keep serves only programs that are restarted after a fault, and {} is linked "
-                  "to the MPI library",
-                  all[0].file);
-  }
   unattended.check(is_linked_to_library(all[0]));
   binding.check();
   return all;

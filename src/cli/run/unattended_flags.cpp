@@ -69,10 +69,10 @@ std::vector<std::string> UnattendedFlags::words() const {
 }
 
 void UnattendedFlags::check(bool in_place) const {
-  if (const std::vector<std::string> given = words(); in_place && !given.empty()) {
+  if (in_place && (retry_for_ != kDefaultRetryTime || !restart_on_.empty())) {
     throw Failure(PSET_BAD_ARGUMENT,
                   "{} is for worlds that restart, and this program is linked to the MPI library",
-                  given[0].substr(0, given[0].find('=')));
+                  restart_on_.empty() ? "--retry-for" : "--restart-on");
   }
   const bool needs_limit =
       watch_.progress_output || !watch_.progress_file.empty() || !watch_.on_hang.empty();

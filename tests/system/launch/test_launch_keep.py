@@ -232,13 +232,6 @@ def test_a_seal_outside_a_rank_says_what_is_missing():
     assert done.returncode != 0 and "launch --keep" in json.dumps(json.loads(done.stdout))
 
 
-def test_a_program_of_the_mpi_library_is_refused(tmp_path):
-    if not (BIN / "one-loop-mpi").exists():
-        pytest.skip("the MPI library is not built")
-    done = run_pset("launch", "--dir", tmp_path, "--keep", "1M", "--", BIN / "one-loop-mpi")
-    assert done.returncode == 2 and "--keep serves only programs that are restarted" in done.stderr
-
-
 def test_a_checkpoint_in_memory_lets_a_planned_drain_go_ahead(start_world):
     world = start_world("--keep", "1M", "--spare-nodes", 1, env=WITH_PSET,
                         script="trap 'save 7' USR1" + RANK)

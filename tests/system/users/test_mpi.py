@@ -474,5 +474,5 @@ def test_programs_build_against_the_installed_library(job, compiler, package, so
 
 
 def test_a_flag_for_worlds_that_restart_is_refused(job):
-    ran = run_one_loop(job, "--mpi", "--progress-limit", "1m", "--")
-    assert ran.returncode == 2 and "--progress-limit is for worlds that restart" in ran.stderr
+    ran = run_one_loop(job, "--mpi", "--restart-on", "any", "--")
+    assert ran.returncode == 2 and "--restart-on is for worlds that restart" in ran.stderr

@@ -7,14 +7,13 @@ import pytest
 from harness import BIN, ROOT
 
 sys.path.append(str(ROOT / "tests/mpi"))
-from in_place_faults import FAULTS  # noqa: E402
+from in_place_faults import FAULTS, HANGS  # noqa: E402
 from launched_job import UNSHARE  # noqa: E402
 
 pytestmark = pytest.mark.skipif(not (BIN / "mpi-diskless").exists(), reason="Open MPI 5 is missing")
 
 
-@pytest.mark.parametrize("fault", [
-    *FAULTS, pytest.param("mute", marks=pytest.mark.xfail(reason="only TCP's timeout ends it"))])
+@pytest.mark.parametrize("fault", [*FAULTS, *HANGS])
 def test_the_other_nodes_ranks_keep_their_memory(fault, tmp_path):
     if subprocess.run([*UNSHARE, "true"]).returncode != 0:
         pytest.skip("this user can't make namespaces")

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "directory/world_state.hpp"
 #include "launch/hang_clock.hpp"
 #include "launch/retries.hpp"
 #include "launch/suspicion.hpp"
@@ -24,15 +25,16 @@ struct Launchers {
   // True if rank 0's launcher has declared a hang.
   bool run_for(Duration time, std::optional<size_t> stopped = std::nullopt) {
     for (; time > Duration(); time -= kTick) {
-      Duration least = Duration::max();
+      std::vector<ProgressSeen> logged;
       for (size_t node = 0; node < clocks.size(); ++node) {
         clocks[node].pass(kTick, node != stopped);
-        if (!clocks[node].owes_report()) continue;
-        ++reports;
-        least = std::min(least, clocks[node].quiet());
+        if (clocks[node].owes_report()) logged.push_back(clocks[node].report());
       }
+      reports += logged.size();
       if (clocks[0].is_past_limit()) return true;
-      for (HangClock& clock : clocks) clock.note_report(least);
+      for (const ProgressSeen& report : logged) {
+        for (HangClock& clock : clocks) clock.note_report(report);
+      }
     }
     return false;
   }
@@ -60,7 +62,7 @@ TEST(HangClock, ADayOfUnevenStepsAndPausesHasNoHangUntilProgressStops) {
   play_a_day_of_steps_and_pauses(540);
 }
 
-TEST(OpenFaults, DISABLED_StepsAsLongAsTheLimitAreNoHang) { play_a_day_of_steps_and_pauses(600); }
+TEST(HangClock, StepsAsLongAsTheLimitAreNoHang) { play_a_day_of_steps_and_pauses(600); }
 
 TEST(HangClock, FrequentShortPausesDoNotHideAHang) {
   Launchers world(3);
@@ -77,6 +79,14 @@ TEST(HangClock, AHundredBusyNodesLogTwoReportsForEachLimit) {
     ASSERT_FALSE(world.run_for(1s));
   }
   EXPECT_EQ(world.reports, 20);
+}
+
+TEST(WorldState, KeepsTheNewestProgressAndTheLeastRunningTime) {
+  WorldState state;
+  state.apply(0s, {.note = WorldNote{{}, ProgressSeen{.quiet = 30s, .paused = 5s}}});
+  state.apply(1s, {.note = WorldNote{{}, ProgressSeen{.quiet = 34s}}});
+  EXPECT_EQ(state.quiet, 31s);
+  EXPECT_EQ(state.paused, 3s);
 }
 
 const Ending kFailure{Kind::kExited, 0, 3};

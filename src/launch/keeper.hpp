@@ -1,0 +1,43 @@
+// Joins a launcher's checkpoints in memory to its worlds, its output and its events.
+#pragma once
+
+#include <deque>
+
+#include "fence/client.hpp"
+#include "launch/output.hpp"
+#include "launch/plan.hpp"
+#include "launch/poller.hpp"
+
+namespace pset::launch {
+
+class Keeper {
+ public:
+  // `root` is as for keep::Service.
+  Keeper(const Plan& plan, std::filesystem::path root, Output& output, std::deque<Event>& events);
+
+  // Before a world's ranks start. In place, also for each version once they have met on it.
+  [[nodiscard]] Result<> begin(const World& world);
+  void end() { service_.end(); }
+
+  void watch(Poller& poller);
+  // Returns what to give to the ranks' fence, whose result goes to gathered(). In place the PMIx
+  // server has that fence, so we have one of our own.
+  [[nodiscard]] std::optional<std::string> serve(Time now);
+  void gathered(const std::vector<std::string_view>& parts) { service_.gathered(parts); }
+
+  // Whether ranks may start.
+  [[nodiscard]] bool is_ready() const { return plan_.in_place || service_.is_ready(); }
+  [[nodiscard]] Variables variables_for(uint32_t rank) const;
+
+ private:
+  void serve_fence();
+
+  const Plan& plan_;
+  std::filesystem::path root_;
+  Output& output_;
+  std::deque<Event>& events_;
+  keep::Service service_;
+  std::optional<fence::Client> fence_;
+};
+
+}  // namespace pset::launch

@@ -1,0 +1,81 @@
+"""Checkpoints in memory with the MPI library."""
+
+import signal
+import subprocess
+import sys
+
+import pytest
+from harness import BIN, ROOT, eventually
+
+sys.path.append(str(ROOT / "tests/mpi"))
+import mpi_job  # noqa: E402
+from kept_job import BEGAN  # noqa: E402
+from launched_job import UNSHARE  # noqa: E402
+
+pytestmark = pytest.mark.skipif(not (BIN / "mpi-kept").exists(), reason="Open MPI 5 is missing")
+
+KEEP = ["--keep", "1M"]
+
+
+@pytest.fixture
+def job():
+    with mpi_job.Tidewater() as job:
+        yield job
+        print(job.story())
+
+
+def start_model(job, ranks):
+    job.start([BIN / "mpi-kept", 4096, 20], ranks, mpi_job.SMALL_LAYOUT, flags=KEEP)
+    await_commit(job)
+
+
+def await_commit(job):
+    eventually(lambda: "in memory" in job.pset("log", "--all").stdout)
+    job.await_spares()
+
+
+def test_survivors_and_spares_go_on_from_the_last_commit_after_faults_in_every_phase(tmp_path):
+    if subprocess.run([*UNSHARE, "true"]).returncode != 0:
+        pytest.skip("this user can't make namespaces")
+    trial = subprocess.run([sys.executable, ROOT / "tests/mpi/keep-trials", "--faults", "4",
+                            "--runs", "1", "--logs", tmp_path])
+    assert trial.returncode == 0, "".join(log.read_text() for log in tmp_path.iterdir())
+
+
+def test_a_checkpoint_outlives_the_crash_of_all_ranks(job):
+    start_model(job, 6)
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for rank in range(6):
+            job.send(rank, number)
+    first, second = job.await_lines(BEGAN, 2, unless="WRONG")
+    assert second["origin"] == first["salt"]
+    (job.folder / "stop").touch()
+    assert job.await_exit() == 0
+
+
+def test_a_commit_in_memory_lets_a_planned_drain_go_ahead(job):
+    start_model(job, 8)
+    job.pset("drain", "0", "--after-checkpoint").check_returncode()
+    first, second = job.await_lines(BEGAN, 2, unless="WRONG")
+    assert second["origin"] == first["salt"]
+
+
+def test_a_launcher_without_the_flag_is_refused(job):
+    start_model(job, 8)
+    job.launchers[3].kill()
+    job.launchers[3].wait()
+    late = subprocess.run([BIN / "pset", "launch", "--dir", job.folder / "state/node3", "--",
+                           BIN / "mpi-kept"], capture_output=True, text=True, timeout=60,
+                          stdin=subprocess.DEVNULL, start_new_session=True)
+    assert late.returncode == 1 and "only some launchers have --keep" in late.stderr
+
+
+@pytest.mark.skipif(not (BIN / "tidewater-mpi").exists(), reason="Fortran is missing")
+def test_tidewater_goes_on_from_memory_with_the_same_bits(job):
+    steps = 9  # too few for a checkpoint on disk
+    with mpi_job.Tidewater() as undisturbed:
+        result = mpi_job.without_faults(undisturbed, steps)
+    await_commit(job.launch(steps, step_ms=1000, flags=KEEP))
+    job.send(5, signal.SIGKILL)
+    assert job.verdict([5]) == result
+    assert len(job.find("in coupled@2 from step [1-9]")) == len(mpi_job.ROLES)
