@@ -30,6 +30,7 @@ constexpr Timeout kTimeToAnswer{1000};
 struct Connection {
   static constexpr int kAwaitsGreeting = 1;  // a `state`
   static constexpr int kFailed = 3;
+  static constexpr int kConnected = 4;
 
   void* transport;
   void* tcp_peer;
@@ -55,6 +56,8 @@ auto& by_rank = lasting<std::unordered_map<int, std::vector<Connection*>>>();
 auto& closing = lasting<std::unordered_multiset<Connection*>>();  // `socket` may be another's
 auto& disconnected = lasting<std::vector<Connection*>>();
 thread_local const void* last_closed = nullptr;
+thread_local const void* sending_to = nullptr;  // an endpoint
+thread_local bool is_writing = false;
 
 Peer peer_of(void* tcp_peer) { return Peer(after_list_item<void*>(tcp_peer)); }
 
@@ -173,15 +176,31 @@ int mca_btl_tcp_endpoint_send(void* endpoint, void* fragment) {
   static const auto send = original(mca_btl_tcp_endpoint_send, __func__);
   if (!peer_of(after_list_item<Connection>(endpoint).tcp_peer).is_alive()) return kUnreachable;
   last_closed = nullptr;
+  const void* const outer = std::exchange(sending_to, endpoint);
   const int outcome = send(endpoint, fragment);
+  sending_to = outer;
   // If connect() fails at once, the close has already failed the fragment's request, and freed the
   // fragment. At an error the caller would free it again.
   return outcome < 0 && last_closed == endpoint ? MPI_SUCCESS : outcome;
 }
 
+bool mca_btl_tcp_frag_send(void* fragment, int socket) {
+  static const auto write = original(mca_btl_tcp_frag_send, __func__);
+  is_writing = true;
+  const bool is_whole = write(fragment, socket);
+  is_writing = false;
+  return is_whole;
+}
+
 void mca_btl_tcp_endpoint_close(void* endpoint) {
   static const auto close = original(mca_btl_tcp_endpoint_close, __func__);
   Connection* const connection = &after_list_item<Connection>(endpoint);
+  // A sender holds the connection's lock. The close would wait for a polling thread that has found
+  // the same error and waits for that lock. So the fragment is queued, and the next poll closes.
+  if (std::exchange(is_writing, false) && sending_to == endpoint) {
+    connection->state = Connection::kConnected;
+    return;
+  }
   std::unique_lock lock(mutex);
   closing.insert(connection);
   lock.unlock();

@@ -3,7 +3,8 @@
  *
  * long   long sums
  * idle   wait for a message from anybody, which no broken connection fails
- * exit   the same with standing offers; either signal is then the start of a slow exit */
+ * exit   the same with standing offers; either signal is then the start of a slow exit
+ * stall  barriers; either signal then holds up the rank inside its next write to a peer */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <netinet/in.h>
@@ -12,6 +13,7 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 enum { CELLS = 1 << 17, MOST_FILES = 1024, MOST_RANKS = 1 << 20, KEPT_VALUE = 42 };
@@ -20,6 +22,7 @@ static char is_older[MOST_FILES]; /* than the first rebuild: PMIx's own */
 static atomic_char is_fetched[MOST_RANKS];
 static atomic_int addresses;
 static int exits;
+static volatile sig_atomic_t stalls;
 
 struct PmixProcess {
   char job[256];
@@ -51,6 +54,19 @@ static void break_connections(int signal_number) {
   raise(SIGKILL);
 }
 
+static void stall_next_write(int signal_number) { stalls = signal_number; }
+
+__attribute__((visibility("default"))) ssize_t writev(int file, const struct iovec* pieces,
+                                                      int count) {
+  if (stalls && gettid() == getpid() && is_to_peer(file)) {
+    stalls = 0;
+    dprintf(1, "a write stalls\n");
+    sleep(2);
+    shutdown(file, SHUT_WR); /* as after the peer's reset */
+  }
+  return ((__typeof__(writev)*)dlsym(RTLD_NEXT, __func__))(file, pieces, count);
+}
+
 static void report(const pset_result* met, int place) {
   int rank = 0;
   int connections = 0;
@@ -78,8 +94,9 @@ int main(int argc, char** argv) {
   }
   for (int file = 0; file < MOST_FILES; ++file) is_older[file] = (char)is_to_peer(file);
   exits = strcmp(argv[1], "exit") == 0;
-  signal(SIGUSR1, break_connections);
-  signal(SIGUSR2, break_connections);
+  const int plays_stall = strcmp(argv[1], "stall") == 0;
+  signal(SIGUSR1, plays_stall ? stall_next_write : break_connections);
+  signal(SIGUSR2, plays_stall ? stall_next_write : break_connections);
   MPI_Comm comms[4];
   pset_result met;
   while (pset_mpi_rebuild(mpi, PSET_NO_VALUE, PSET_FOREVER, comms, &met) == PSET_OK) {
@@ -88,6 +105,7 @@ int main(int argc, char** argv) {
     if (exits) pset_offer(me, "coupled");
     report(&met, place);
     pset_result_clear(&met);
+    while (plays_stall && MPI_Barrier(comms[0]) == MPI_SUCCESS) continue;
     if (strcmp(argv[1], "long") != 0) {
       MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, 0, comms[0], MPI_STATUS_IGNORE);
       continue;

@@ -35,7 +35,7 @@ def expected():
 def job():
     with mpi_job.Tidewater() as job:
         yield job
-        print(*job.lines, sep="\n")
+        print(job.story())
 
 
 def start_one_loop(job, *names, program=BIN / "one-loop-mpi", ranks=6, **options):

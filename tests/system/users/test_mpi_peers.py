@@ -47,6 +47,14 @@ def test_a_rank_that_is_exiting_is_not_taken_for_a_broken_link(job):
     assert replaced(before, job.await_version()) == [0]
 
 
+def test_a_rank_survives_its_peers_death_inside_a_write(job):
+    before = job.begin("stall", size=2, slots=1)
+    job.send(0, signal.SIGUSR1)
+    job.await_lines("a write stalls")
+    job.send(1, signal.SIGKILL)
+    assert replaced(before, job.await_version()) == [1]
+
+
 def test_a_rank_fetches_only_the_addresses_that_it_uses(job):
     holders = job.begin("idle", size=16, slots=4)
     on_its_node = job.slots
