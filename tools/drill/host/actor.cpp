@@ -270,6 +270,12 @@ void Actor::meet_with_held(Meeting& meeting, uint32_t set) {
 
 void Actor::wake_up() {
   if (!held_) return;
+  // The README's loop goes on after a short stall. A meeting that only this process came to would
+  // stay open, and so deny the next repair its alarm.
+  if (const pset_set* set = checked_set()) {
+    const pset_state state = pset_check(process(), set);
+    if (state == PSET_STATE_UNCHANGED || state == PSET_STATE_CHANGED) return;
+  }
   const std::vector<uint32_t>& groups = stage_.job().groups;
   for (size_t group = 0; group < groups.size(); ++group)
     meet_with_held(meetings_[group], groups[group]);
