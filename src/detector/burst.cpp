@@ -7,6 +7,9 @@ namespace {
 
 // Deaths with one cause reach the coordinator within this part of the quiet time.
 constexpr int kLullsInAQuietTime = 30;
+// A repair takes about ten Beats' time, and one that a second death overtakes half as much again.
+// So a first death waits for this part of a Beat's time.
+constexpr int kFirstLullsInABeat = 4;
 // Each look-up walks all sets, and each step walks the deaths that were looked up.
 constexpr size_t kMostLookedUp = 256;
 
@@ -32,8 +35,10 @@ void Burst::extend(Streak& streak, Time now) const {
 }
 
 Time Burst::calm_at(const Streak& streak) const {
-  if (streak.publications == 0) return streak.last;
-  return streak.last + (streak.publications == 1 ? quiet_ / kLullsInAQuietTime : quiet_);
+  const Duration lull = quiet_ / kLullsInAQuietTime;
+  if (streak.publications == 0)
+    return streak.last + std::min(beat_time_, lull) / kFirstLullsInABeat;
+  return streak.last + (streak.publications == 1 ? lull : quiet_);
 }
 
 // Only a burst that has shown itself waits for silent nodes, which at peak are mostly just stalled.

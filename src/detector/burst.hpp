@@ -1,6 +1,6 @@
 // When to publish deaths. Each set has bursts of its own, so one set's crashes hold up no other's.
-// A set's first death goes out at once, and the next ones after a short lull. Any that follow wait
-// while more seem to be coming, so that the loss of a rack is three versions at most.
+// A set's first death goes out almost at once, and the next ones after a short lull. Any that
+// follow wait while more seem to be coming, so that the loss of a rack is three versions at most.
 #pragma once
 
 #include <functional>
@@ -23,6 +23,8 @@ class Burst {
   Burst(const Settings& settings, SetsOf sets_of)
       : quiet_(settings.burst_quiet), limit_(settings.burst_limit), sets_of_(std::move(sets_of)) {}
 
+  // A Beat has taken this long to find its quorum.
+  void note_beat(Duration time) { beat_time_ = time; }
   // A repeat of one that is held, or in the round under way, is not a further death.
   void add(Time now, const Death& death);
 
@@ -60,6 +62,7 @@ class Burst {
 
   Duration quiet_;
   Duration limit_;
+  Duration beat_time_{};
   SetsOf sets_of_;
   std::map<ProcessId, Held> held_;
   std::set<ProcessId> taken_;

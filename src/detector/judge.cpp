@@ -44,6 +44,11 @@ void Judge::beat(Time now, bool has_quorum) {
   shift_ += lapses_.empty() ? 1 : 8;
 }
 
+void Judge::backed(Time now, Time started) {
+  if (started > silence_.backed_at()) burst_.note_beat(now - started);
+  silence_.backed(now, started);
+}
+
 Bulletin Judge::bulletin() const {
   Bitmap late = evidence_.unwatched();
   late.merge(silence_.late());
@@ -64,24 +69,26 @@ std::optional<Verdicts> Judge::take_verdicts(Time now) {
   Evidence::Findings findings = evidence_.weigh(now, membership_.committed().voters());
   beat_after_ = findings.beat_after;
   weigh_at_ = findings.next_at;
-  Verdicts verdicts;
-  Burst::Signs signs;
+  std::vector<NodeId> dead;
+  bool suspects = false;
   if (!is_spared(Cause::kNodeSilent)) {
     findings.dead.merge(silence_.broken());
     findings.dead.for_each([&](NodeId node) {
-      if (matters(node)) verdicts.nodes.push_back(node);
+      if (matters(node)) dead.push_back(node);
     });
-    (findings.suspects - findings.dead).for_each([&](NodeId node) {
-      signs.suspects |= matters(node);
-    });
-    signs.suspects |= is_rack_failing(now, verdicts.nodes);
+    (findings.suspects - findings.dead).for_each([&](NodeId node) { suspects |= matters(node); });
+    suspects |= is_rack_failing(now, dead);
   }
-  signs.judged = !verdicts.nodes.empty();
+  return release(now, std::move(dead), suspects);
+}
+
+std::optional<Verdicts> Judge::take_deaths(Time now) { return release(now, {}, true); }
+
+std::optional<Verdicts> Judge::release(Time now, std::vector<NodeId> nodes, bool suspects) {
   burst_.drop([&](Cause cause) { return is_spared(cause); });
-  auto deaths = burst_.take(now, signs);
+  auto deaths = burst_.take(now, {.judged = !nodes.empty(), .suspects = suspects});
   if (!deaths) return std::nullopt;
-  verdicts.deaths = *std::move(deaths);
-  verdicts.since = burst_.taken_since();
+  Verdicts verdicts{*std::move(deaths), std::move(nodes), burst_.taken_since()};
   for (const NodeId node : verdicts.nodes) {
     const Time unheard_since = std::min(silence_.unanswered_since(node), verdicts.since);
     verdicts.silence =

@@ -39,7 +39,7 @@ class Judge {
 
   // A routine beat goes out.
   void beat(Time now, bool has_quorum);
-  void backed(Time now, Time started) { silence_.backed(now, started); }
+  void backed(Time now, Time started);
   // The detector's part of any beat.
   [[nodiscard]] Bulletin bulletin() const;
   [[nodiscard]] const Silence& silence() const { return silence_; }
@@ -50,10 +50,14 @@ class Judge {
   // Those verdicts wait for a routine beat from this time on.
   [[nodiscard]] Time beat_after() const { return beat_after_; }
   [[nodiscard]] Time deadline(Time now) const {
-    return std::min(burst_.deadline(now), now < weigh_at_ ? weigh_at_ : kNever);
+    return std::min(deaths_due(now), now < weigh_at_ ? weigh_at_ : kNever);
   }
+  // In their place while a planned entry waits. Nodes that it evicts would be judged again.
+  [[nodiscard]] std::optional<Verdicts> take_deaths(Time now);
+  [[nodiscard]] Time deaths_due(Time now) const { return burst_.deadline(now); }
 
  private:
+  [[nodiscard]] std::optional<Verdicts> release(Time now, std::vector<NodeId> nodes, bool suspects);
   [[nodiscard]] bool is_spared(Cause cause) const;
   [[nodiscard]] bool matters(NodeId node) const { return directory_.has_live_processes(node); }
   [[nodiscard]] bool is_rack_failing(Time now, const std::vector<NodeId>& dead);

@@ -28,8 +28,7 @@ void Coordinator::inherit(const Bulletin& last, Duration age) {
 
 void Coordinator::receive(Time now, Upward upward) {
   if (upward.ask) replicator_.ask(now, upward.ask->ticket, upward.ask->last);
-  // The meeting that a repair waits for may need the dead.
-  if (upward.hurry > log_.last() || !upward.deaths.empty()) next_entry_.hurry();
+  if (upward.hurry > log_.last()) next_entry_.hurry();
   roster_queue_.add(now, upward.roster);
   move_onto(inbox_.requests, upward.requests);
   move_onto(inbox_.arrivals, upward.arrivals);
@@ -164,7 +163,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
   roster_queue_.drop_settled(now, membership.committed());
   scheduler_.end_round(now, has_bulk());
   repair_timer_.end_round(now);
-  if (next_entry_.empty()) release_deaths(now);
+  release_deaths(now);
   evict_retired();
   give_up_on_supervisors(now);
 
@@ -266,8 +265,11 @@ bool Coordinator::has_many_applicants() const {
          8 * roster_queue_.applicants(roster).count() > roster.voters().count();
 }
 
+// A death ends an earlier repair's wait for arrivals, which may need the dead, and shares its
+// entry.
 void Coordinator::release_deaths(Time now) {
-  const std::optional<Verdicts> verdicts = judge_.take_verdicts(now);
+  const std::optional<Verdicts> verdicts =
+      next_entry_.empty() ? judge_.take_verdicts(now) : judge_.take_deaths(now);
   replicator_.beat_after(judge_.beat_after());
   if (!verdicts) return;
   repair_timer_.note(now, *verdicts);
@@ -320,8 +322,9 @@ Time Coordinator::deadline(Time now) const {
   if (!planner_ || !can_propose()) return routine;
   // A roster request that could not be granted in its turn is looked at again with the next beat.
   const bool waiting = planner_->has_bulk() || (has_bulk() && now < scheduler_.turn());
-  return std::min({routine, next_entry_.empty() ? judge_.deadline(now) : next_entry_.deadline(),
-                   planner_->deadline(), waiting ? scheduler_.turn() : kNever});
+  return std::min({routine, next_entry_.empty() ? judge_.deadline(now) : judge_.deaths_due(now),
+                   next_entry_.deadline(), planner_->deadline(),
+                   waiting ? scheduler_.turn() : kNever});
 }
 
 }  // namespace pset

@@ -64,6 +64,22 @@ TEST_F(Bursts, ABurstWaitsForSilentNodesButNotPastTheLimit) {
   EXPECT_EQ(take(3100ms, {.suspects = true}), Ids{1003});
 }
 
+TEST_F(Bursts, DeathsAQuarterOfABeatApartShareTheFirstVersion) {
+  burst_.note_beat(8ms);
+  die(0ms, 1001);
+  EXPECT_FALSE(take(0ms));
+  die(1ms, 1002);
+  EXPECT_EQ(burst_.deadline(kStart + 1ms), kStart + 3ms);
+  EXPECT_EQ(take(3ms), (Ids{1001, 1002}));
+  EXPECT_EQ(burst_.taken_since(), kStart);
+}
+
+TEST_F(Bursts, ASlowBeatHoldsAFirstDeathForUnderThreeMilliseconds) {
+  burst_.note_beat(400ms);
+  die(0ms, 1001);
+  EXPECT_EQ(take(2500us), Ids{1001});
+}
+
 TEST_F(Bursts, ACrowdThatDiesAtOnceGoesOutAtOnce) {
   for (uint32_t id = 1000; id < 3000; ++id) die(0ms, id);
   EXPECT_EQ(take(0ms).value_or(Ids()).size(), 2000U);

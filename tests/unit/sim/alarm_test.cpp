@@ -153,6 +153,14 @@ TEST_F(Alarms, AnotherChangeTakesTheRepairAlong) {
   EXPECT_EQ(stage_.version("ocean"), 2);
 }
 
+TEST_F(Alarms, ASecondDeathSharesTheEntryOfTheFirst) {
+  const uint64_t before = entries();
+  kill_rank_2();
+  ranks_[1]->program().kill();
+  EXPECT_TRUE(stage_.eventually([&] { return stage_.version("ocean") == 3; }, kAtOnce));
+  EXPECT_EQ(entries(), before + 1);
+}
+
 TEST_F(Alarms, MembersThatWaitForVersionsGetNoSecondAlarm) {
   stage_.start(stage_.attach(0, 4), RebuildCall{"ocean"});
   ranks_[2]->program().kill();
