@@ -33,10 +33,15 @@ struct Attachment {
   SubmissionPointer leaving;
   Retries retries;
   bool checks = false;   // it has called pset_check
+  bool told = false;     // the last one said PSET_STATE_CHANGED
+  Epoch sought;          // the newest that it has been given by a call that was not casual
   uint64_t promise = 0;  // the last that a check has made it: see Forewarning
   Duration away{};       // see Absentees
   Duration unheard{};    // since its last manual heartbeat
   int64_t order = 0;     // of the values that it brings to meetings: see take_least()
+
+  [[nodiscard]] bool relies_on_checks() const { return checks && !told; }
+  void note_sought(Epoch epoch) { sought = std::max(sought, epoch); }
 };
 using AttachmentPointer = std::shared_ptr<Attachment>;
 
@@ -111,6 +116,9 @@ struct OpenCall {
   uint64_t ask = 0;
   uint64_t recall = 0;
   const std::string* meeting_name = nullptr;  // into `call`, if it waits for a meeting
+  // It waits for no version, and its caller, who checks, has not been told of one. If it gives a
+  // new version, that is chance, and no sign that the caller would not stop on an alarm.
+  bool casual = false;
 };
 
 }  // namespace pset

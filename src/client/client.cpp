@@ -283,6 +283,7 @@ pset_state Client::check(const Attachment& attachment, const SetName& set) const
 pset_state Client::advise(Time now, Attachment& attachment, const SetName& set) {
   const pset_state state = check(attachment, set);
   attachment.checks = true;
+  attachment.told = state == PSET_STATE_CHANGED;
   if (state == PSET_STATE_CHANGED && !session_.closed && session_.forewarning.dooms(set)) {
     attachment.promise = session_.forewarning.promise(set);
   }

@@ -6,6 +6,21 @@
 #include "client/client.hpp"
 
 namespace pset {
+namespace {
+
+// Its caller also waits in a rebuild of a doomed set, so this call keeps nobody from the meeting.
+bool is_beside_rebuild(const OpenCall& open, const Alarm& alarm) {
+  const auto is_awaited = [&](const Alarm::Doomed& doomed) {
+    return open.attachment->attendance.is_called(doomed.set.name);
+  };
+  const bool patient = std::holds_alternative<LatestCall>(open.call) ||
+                       std::holds_alternative<LookupCall>(open.call) ||
+                       std::holds_alternative<PublishCall>(open.call) ||
+                       std::holds_alternative<RebuildCall>(open.call);
+  return patient && std::ranges::any_of(alarm.sets, is_awaited);
+}
+
+}  // namespace
 
 // Only a replica that holds all before the alarm's entry is sure to know the outcomes of earlier
 // meetings. So one that is behind puts the alarm aside.
@@ -58,17 +73,19 @@ bool Client::is_concerned(const Attachment& attachment) const {
 // A member that checks will hear of the repair from that, whatever else it reads meanwhile. One
 // that never does may be polling for the new version, and the meeting can't hold without it.
 bool Client::needs_foretold(const OpenCall& open) const {
+  if (is_beside_rebuild(open, *session_.forewarning.alarm())) return false;
   const Attachment& attachment = *open.attachment;
   const bool owed = session_.owes(attachment);
   const auto is_curious = [&] { return owed || (!attachment.checks && is_concerned(attachment)); };
-  return std::visit(Overloaded{
-                        [&](const WaitCall&) { return owed || is_concerned(attachment); },
-                        [&](const LatestCall&) { return is_curious(); },
-                        [&](const LookupCall&) { return is_curious(); },
-                        [&](const MeetCall& call) { return session_.forewarning.dooms(call.set); },
-                        [](const auto&) { return false; },
-                    },
-                    open.call);
+  return std::visit(
+      Overloaded{
+          [&](const WaitCall&) { return owed || (!open.casual && is_concerned(attachment)); },
+          [&](const LatestCall&) { return is_curious(); },
+          [&](const LookupCall&) { return is_curious(); },
+          [&](const MeetCall& call) { return session_.forewarning.dooms(call.set); },
+          [](const auto&) { return false; },
+      },
+      open.call);
 }
 
 void Client::arrive_early(Time now, Attachment& attachment, const Set& doomed,

@@ -29,12 +29,21 @@ bool outlives_its_call(const OpenCall& open) {
          (state == State::kEvicted || state == State::kLeft) && open.submission->callers == 1;
 }
 
+bool is_casual(const OpenCall& open) {
+  const bool polls = std::holds_alternative<WaitCall>(open.call) && open.deadline <= open.started;
+  const bool prompt = std::holds_alternative<LatestCall>(open.call) ||
+                      std::holds_alternative<LookupCall>(open.call) ||
+                      std::holds_alternative<PublishCall>(open.call);
+  return (polls || prompt) && open.attachment->relies_on_checks();
+}
+
 }  // namespace
 
 CallId Client::start(Time now, AttachmentPointer attachment, Call call, Time deadline) {
   last_call_ = last_call_.next();
   OpenCall& open = calls_[last_call_] = {std::move(attachment), std::move(call), now, deadline};
   open.caller = open.attachment->id;
+  open.casual = is_casual(open);
   const State state = open.attachment->state;
   if (state == State::kClosed ||
       (state == State::kOutside && !std::holds_alternative<JoinCall>(open.call))) {
@@ -198,7 +207,8 @@ void Client::arrive(Time now, Attachment& attachment, const Set& set, int64_t va
   if (attachment.attendance.find(set.id.name) || !set.members.rank_of(attachment.id)) return;
   // Every meeting on this version needed this attachment, so the view's count is also its own.
   const uint64_t meeting = session_.replica.view().meetings(set.id.name) + 1;
-  const bool informed = attachment.marks.newest(set.id.name) >= set.id.version;
+  const bool informed =
+      attachment.marks.newest(set.id.name) >= set.id.version && attachment.sought >= set.epoch;
   visit(now, attachment, {.set = set.id, .meeting = meeting, .value = value, .informed = informed});
 }
 
@@ -226,6 +236,8 @@ std::optional<Answer> Client::poll(Time now, CallId id) {
     open.submission->hopeless = true;
   }
   give(attachment, *answer);
+  if (!open.casual && (answer->view || answer->set))
+    attachment.note_sought(answer->view ? answer->view->epoch() : answer->set->epoch);
   end_call(id, open.submission && open.submission->outcome);
   return answer;
 }
@@ -272,6 +284,7 @@ SetPointer Client::look_up_current(Attachment& attachment, std::string_view name
   SetPointer set = session_.replica.find(name, version);
   if (!set || attachment.attendance.met_before(set->epoch)) return nullptr;
   attachment.marks.give(*set);
+  if (!attachment.relies_on_checks()) attachment.note_sought(set->epoch);
   return set;
 }
 

@@ -35,6 +35,16 @@ class Alarms : public ::testing::Test {
     stage_.run_for(1ms);
     ASSERT_EQ(stage_.version("ocean"), 1);
   }
+  // The reader is given the first repair's version before it meets on it.
+  void repair_twice_with_a_latest_by(uint32_t reader) {
+    stage_.start(stage_.attach(0, 4), RebuildCall{"ocean"});
+    kill_rank_2();
+    stage_.run_for(1s);
+    ASSERT_EQ(stage_.call(*ranks_[reader], LatestCall{}).view->last_version("ocean"), Version(2));
+    for (const Pending& met : {rebuild(0, 1), rebuild(1, 1)}) stage_.finish(met);
+    ranks_[1]->program().kill();
+    ASSERT_TRUE(stage_.eventually([&] { return stage_.version("ocean") == 3; }));
+  }
   [[nodiscard]] bool answered_at_once(const Pending& pending) {
     return stage_.eventually([&] { return pending->has_value(); }, kAtOnce);
   }
@@ -124,6 +134,39 @@ TEST_F(Alarms, OtherReadersCostTheRepairNoRound) {
   }
   for (const Pending& met : {rebuild(0, 1), rebuild(1, 1)}) stage_.finish(met);
   EXPECT_EQ(entries(), before + 1);
+}
+
+TEST_F(Alarms, ALatestBesideARebuildWaitsForTheMeetingsEntry) {
+  const uint64_t before = entries();
+  kill_rank_2();
+  rebuild(0, 1);
+  const Pending latest = stage_.start(*ranks_[0], LatestCall{});
+  stage_.run_for(5ms);
+  stage_.finish(rebuild(1, 1));
+  ASSERT_TRUE(answered_at_once(latest));
+  EXPECT_EQ(stage_.finish(latest).view->last_version("ocean"), Version(2));
+  EXPECT_EQ(entries(), before + 1);
+}
+
+TEST_F(Alarms, APollByAMemberThatChecksCostsTheRepairNoRound) {
+  ASSERT_EQ(ranks_[1]->check(kFirst), PSET_STATE_UNCHANGED);
+  const uint64_t before = entries();
+  kill_rank_2();
+  stage_.call(*ranks_[1], WaitCall{}, 0ms);
+  stage_.run_for(5ms);
+  for (const Pending& met : {rebuild(0, 1), rebuild(1, 1)}) stage_.finish(met);
+  EXPECT_EQ(entries(), before + 1);
+}
+
+TEST_F(Alarms, AMemberThatReadsAVersionByChanceGetsTheNextAlarm) {
+  ASSERT_EQ(ranks_[1]->check(kFirst), PSET_STATE_UNCHANGED);
+  repair_twice_with_a_latest_by(1);
+  EXPECT_EQ(alarms_.size(), 2);
+}
+
+TEST_F(Alarms, AMemberThatReadsAVersionAfterItsCheckGetsNoSecondAlarm) {
+  repair_twice_with_a_latest_by(0);
+  EXPECT_EQ(alarms_.size(), 1);
 }
 
 TEST_F(Alarms, WhoeverWasToldFindsTheVersionInALatest) {
