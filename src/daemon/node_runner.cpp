@@ -181,20 +181,26 @@ void NodeRunner::watch_work(Time began) {
 }
 
 void NodeRunner::send(Time now, const std::vector<Send>& sends) {
+  const bool large = node_->roster().voters().count() > 4 * node_->settings().fanout;
   for (const auto& [to, message] : sends) {
+    pace_copies(message);
     if (is_parents_beat(message)) transport_->keep_standby(to);
     encode_to(body_, message);
     const std::optional<Topic> topic = topic_of(message);
     if (body_.size() > (topic ? kMaxFreightBytes : kMaxFrameBytes)) {
       around_.logger.complain(now, "dropped a message to " + to_string(to), "it is too long");
     } else if (topic) {
-      transport_->send_freight(now, to, topic->packed(), body_, triage_.haste_of(message));
+      transport_->send_freight(now, to, topic->packed(), body_, triage_.haste_of(message, large));
     } else {
-      transport_->send(now, to, body_, triage_.haste_of(message));
+      transport_->send(now, to, body_, triage_.haste_of(message, large));
     }
     recycle(body_);
   }
   transport_->flush(now);
+}
+
+void NodeRunner::pace_copies(const Message& message) {
+  if (const auto time = beat_time_in(message)) transport_->note_beat_time(*time);
 }
 
 Time NodeRunner::deadline() const {
@@ -242,6 +248,7 @@ void NodeRunner::on_message(Time now, Address from, std::string_view body) {
   } else if (*admitted) {
     if (is_parents_beat(*message)) transport_->keep_standby(from);
     triage_.note_received(*message);
+    pace_copies(*message);
     node_->receive(now, from, *message);
     if (message->job == node_->job()) withdraw_entries(from, commit_of(*message));
   }

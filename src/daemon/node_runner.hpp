@@ -89,6 +89,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
 
   void flush_node(Time now);
   void send(Time now, const std::vector<Send>& sends);
+  void pace_copies(const Message& message);
   void probe(Time now, Address target);
   void withdraw_entries(Address peer, Index through);
   void watch_work(Time began);

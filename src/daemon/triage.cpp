@@ -1,6 +1,7 @@
 #include "daemon/triage.hpp"
 
 #include "base/overloaded.hpp"
+#include "overlay/tree_link.hpp"
 
 namespace pset {
 namespace {
@@ -16,11 +17,14 @@ Haste haste_of_wave(const Wave& wave) {
       wave.question);
 }
 
-// A leaf's lost Beat delays nobody else, and most daemons are leaves.
-Haste haste_of_down(const Down& down) {
+bool brings_entry(const Wave& wave) { return wave.segment() && !wave.segment()->entries.empty(); }
+
+// Most daemons are leaves, and each watch costs a timer. A leaf's lost Beat delays nobody else, and
+// its lost entry is copied with the Decision that follows.
+Haste haste_of_down(const Down& down, bool large) {
   const Haste haste = haste_of_wave(*down.wave);
-  const bool to_relay = down.arc.end - down.arc.begin > 1;
-  return haste == Haste::kAlways || to_relay ? haste : Haste::kNone;
+  if (down.arc.end - down.arc.begin > 1) return haste;
+  return haste == Haste::kAlways && !(large && brings_entry(*down.wave)) ? haste : Haste::kNone;
 }
 
 Haste haste_of_parcel(const Upward& upward) {
@@ -34,22 +38,30 @@ void Triage::note_received(const Message& message) {
   const auto* down = std::get_if<Down>(&message.body);
   if (down == nullptr || !down->wave->wants_reply()) return;
   const Haste haste = haste_of_wave(*down->wave);
+  if (brings_entry(*down->wave)) entry_ = down->wave->id;
   if (haste == Haste::kUnderLoss) beat_ = down->wave->id;
   if (haste == Haste::kAlways) rounds_[rounds_noted_++ % rounds_.size()] = down->wave->id;
 }
 
-Haste Triage::haste_of_reply(const Up& up) const {
+Haste Triage::haste_of_reply(const Up& up, bool large) const {
+  const bool of_leaf = up.tally.alive.count() <= 1;
+  if (of_leaf && large && up.wave == entry_) return Haste::kNone;
   if (std::ranges::count(rounds_, up.wave) != 0) return Haste::kAlways;
-  return up.wave == beat_ && up.tally.alive.count() > 1 ? Haste::kUnderLoss : Haste::kNone;
+  return up.wave == beat_ && !of_leaf ? Haste::kUnderLoss : Haste::kNone;
 }
 
-Haste Triage::haste_of(const Message& message) const {
-  return std::visit(Overloaded{[](const Down& down) { return haste_of_down(down); },
-                               [&](const Up& up) { return haste_of_reply(up); },
+Haste Triage::haste_of(const Message& message, bool large) const {
+  return std::visit(Overloaded{[&](const Down& down) { return haste_of_down(down, large); },
+                               [&](const Up& up) { return haste_of_reply(up, large); },
                                [](const Upward& upward) { return haste_of_parcel(upward); },
                                [](const Testimonies&) { return Haste::kUnderLoss; },
                                [](const auto&) { return Haste::kNone; }},
                     message.body);
+}
+
+std::optional<Duration> beat_time_in(const Message& message) {
+  if (!is_parents_beat(message)) return std::nullopt;
+  return std::get<Beat>(std::get<Down>(message.body).wave->question).bulletin.round_trip;
 }
 
 }  // namespace pset

@@ -5,16 +5,18 @@
 namespace pset {
 namespace {
 
-constexpr Duration kWaitUnderLoss = std::chrono::milliseconds(2);
-constexpr Duration kUsualWait = std::chrono::milliseconds(16);
+constexpr Duration kLeastWait = std::chrono::milliseconds(2);
+constexpr Duration kLongestWait = std::chrono::milliseconds(8);
+constexpr int kWaitsWithoutLoss = 8;
 constexpr size_t kPacketHeaderBytes = 28 + Datagram::kHeaderBytes;  // with those of IP and UDP
 
 }  // namespace
 
 std::optional<Duration> LossMemory::wait_for(Time now, Haste haste) const {
   if (haste == Haste::kNone) return std::nullopt;
-  if (now < std::max(seen_until_, reported_until_)) return kWaitUnderLoss;
-  return haste == Haste::kAlways ? std::optional(kUsualWait) : std::nullopt;
+  const Duration wait = std::clamp(beat_time_, kLeastWait, kLongestWait);
+  if (now < std::max(seen_until_, reported_until_)) return wait;
+  return haste == Haste::kAlways ? std::optional(kWaitsWithoutLoss * wait) : std::nullopt;
 }
 
 void Copier::wrote(std::string_view bytes) {

@@ -22,6 +22,9 @@ class LossMemory {
   void note_loss(Time now) { seen_until_ = now + kLasts; }
   // A peer with many links learns of loss sooner than a leaf.
   void note_report(Time now) { reported_until_ = now + kLasts; }
+  // A peer acknowledges only once it runs, and a Beat's time to its quorum shows how long that
+  // takes.
+  void note_beat_time(Duration time) { beat_time_ = time; }
   // Reports don't count, or two daemons would keep each other's alive.
   [[nodiscard]] bool has_seen_loss(Time now) const { return now < seen_until_; }
   // How long such a message may go unacknowledged. Nothing if it is not to be watched.
@@ -30,6 +33,7 @@ class LossMemory {
  private:
   Time seen_until_{};
   Time reported_until_{};
+  Duration beat_time_{};
 };
 
 class Copier {

@@ -79,6 +79,8 @@ class Transport final : private Link::Owner {
   // poll, and no later than deadline().
   void flush(Time now);
   [[nodiscard]] Time deadline() const;
+  // See LossMemory.
+  void note_beat_time(Duration time) { losses_.note_beat_time(time); }
   // libuv's error if there is no UDP port, and 0 otherwise. Links work without one.
   [[nodiscard]] int datagram_error() const { return datagrams_.error(); }
   // Whether all that was sent has been handed to the kernel, or given up.

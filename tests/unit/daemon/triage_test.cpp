@@ -31,6 +31,21 @@ TEST(Triage, EveryTripOfARepairIsWorthACopy) {
   EXPECT_EQ(triage.haste_of(down(3, Decision{}, kLeaf)), kAlways);
 }
 
+TEST(Triage, ALargeJobsLeavesAreWatchedOnlyInARoundThatIsRepeated) {
+  Triage triage;
+  const Append first{{.entries = {std::make_shared<const Entry>()}}};
+  triage.note_received(down(1, first, kLeaf));
+  triage.note_received(down(2, Append{}, kLeaf));
+  for (const bool large : {false, true}) {
+    EXPECT_EQ(triage.haste_of(down(1, first, kLeaf), large), large ? kNone : kAlways);
+    EXPECT_EQ(triage.haste_of(reply(1, 1), large), large ? kNone : kAlways);
+    EXPECT_EQ(triage.haste_of(down(1, first, kWholeRing), large), kAlways);
+    EXPECT_EQ(triage.haste_of(reply(1, 2), large), kAlways);
+    EXPECT_EQ(triage.haste_of(down(2, Append{}, kLeaf), large), kAlways);
+    EXPECT_EQ(triage.haste_of(reply(2, 1), large), kAlways);
+  }
+}
+
 TEST(Triage, BeatsAreCopiedOnlyBetweenRelaysAndUnderLoss) {
   Triage triage;
   triage.note_received(down(1, Beat{}, kWholeRing));

@@ -108,6 +108,17 @@ TEST(LossMemories, LossShortensTheWaitAndHasBeatsWatchedForAWhile) {
   EXPECT_FALSE(memory.wait_for(now + LossMemory::kLasts, Haste::kUnderLoss));
 }
 
+TEST(LossMemories, SlowBeatsLengthenTheWaitUpToALimit) {
+  const Time now(1h);
+  LossMemory memory;
+  memory.note_beat_time(5ms);
+  EXPECT_EQ(memory.wait_for(now, Haste::kAlways), 40ms);
+  memory.note_loss(now);
+  EXPECT_EQ(memory.wait_for(now, Haste::kAlways), 5ms);
+  memory.note_beat_time(1s);
+  EXPECT_EQ(memory.wait_for(now, Haste::kAlways), 8ms);
+}
+
 TEST(LossMemories, APeersReportShortensTheWaitAndIsNotPassedOn) {
   const Time now(1h);
   LossMemory memory;
