@@ -26,9 +26,11 @@ bool has_had_members(const Set& set, const Directory& directory) {
   return set.members.size() != 0 || is_emptied(set, directory);
 }
 
-bool is_empty(const SetChange& change) {
-  static const uint64_t kEmptyDigest = digest_of({});
-  return change.digest == kEmptyDigest;
+bool is_empty(const SetChange& change, const Directory& before) {
+  const SetPointer set = change.whole ? nullptr : before.view().find(change.set.name);
+  uint64_t size = set ? set->members.size() : 0;
+  for (const Splice& splice : change.splices) size += length(splice.inserted) - splice.removed;
+  return size == 0;
 }
 
 // A union only follows its parents, even when they are deleted.
@@ -36,7 +38,7 @@ bool shows_work(const SetChange& change, const Directory& before) {
   if (change.deleted || !change.parents.empty()) return false;
   const SetPointer set = before.view().find(change.set.name);
   if (set && !set->parents.empty()) return false;
-  return !is_empty(change) || (set && set->members.size() != 0);
+  return !is_empty(change, before) || (set && set->members.size() != 0);
 }
 
 // Where the sets no longer show who their members were.
@@ -57,7 +59,7 @@ Hindrance hindrance_after_deletions(const Directory& directory) {
 }  // namespace
 
 std::optional<Emptied> emptied_by(const SetChange& change, const Directory& before) {
-  if (change.deleted || !is_empty(change)) return std::nullopt;
+  if (change.deleted || !is_empty(change, before)) return std::nullopt;
   const std::string& name = change.set.name;
   if (const Emptied* already = before.emptied(name)) return *already;
   const Slots last = members_before(name, before);

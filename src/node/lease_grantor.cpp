@@ -3,18 +3,12 @@
 #include <algorithm>
 #include <set>
 
-#include "directory/id_set.hpp"
+#include "directory/holders.hpp"
 
 namespace pset {
 namespace {
 
-template <class Visit>
-void for_each_member(const SetPointer& set, Visit visit) {
-  if (!set) return;
-  set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
-    if (!is_vacant(slot)) visit(holder(slot));
-  });
-}
+IdSet members_of(const SetPointer& set) { return set ? holders_of(set->members) : IdSet(); }
 
 Bitmap nodes_ousted_by(const Batch& batch, const Directory& before, const View& after,
                        Family family) {
@@ -28,10 +22,9 @@ Bitmap nodes_ousted_by(const Batch& batch, const Directory& before, const View& 
   }
   Bitmap nodes;
   for (const std::string_view name : changed) {
-    IdSet staying;
-    for_each_member(after.find(name), [&](ProcessId member) { staying.insert(member); });
-    for_each_member(before.view().find(name), [&](ProcessId member) {
-      if (staying.contains(member) || before.family_of(member) != family) return;
+    const IdSet staying = members_of(after.find(name));
+    members_of(before.view().find(name)).for_each_apart(staying, [&](ProcessId member) {
+      if (before.family_of(member) != family) return;
       if (const auto process = before.process(member)) nodes.set(process->node);
     });
   }

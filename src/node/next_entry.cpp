@@ -4,7 +4,7 @@
 
 #include "base/lists.hpp"
 #include "directory/offer.hpp"
-#include "directory/slot.hpp"
+#include "planning/holes.hpp"
 
 namespace pset {
 namespace {
@@ -73,17 +73,21 @@ std::optional<Alarm> NextEntry::foretell(Index index, const Batch& batch) const 
   if (batch.changes.size() != 1 || !is_bare_epoch(batch.changes[0])) return std::nullopt;
   const Change& change = batch.changes[0];
   Alarm alarm{index};
+  IdSet spares;
+  for (const Enlisted& pairs : change.enlisted)
+    spares.insert_run({pairs.spare.value, pairs.followers + 1});
+  const HoleFinder finder(spares);
   bool meeting_follows = false;
   for (const SetChange& next : change.sets) {
     const SetPointer current = directory_.view().find(next.set.name);
     if (!current || would_be_hurried(current->id)) return std::nullopt;
     Alarm::Doomed& doomed = alarm.sets.emplace_back(Alarm::Doomed{current->id});
     bool vacant = false;
-    for (const Splice& splice : next.splices) {
-      for_each_number(splice.inserted, [&](Slot slot) {
-        vacant |= is_vacant(slot);
-        if (directory_.processes().is_spare(holder(slot))) append(doomed.joining, slot);
-      });
+    Holes places;
+    for (const Splice& splice : next.splices) finder.add(splice.inserted, splice.rank, places);
+    for (const Hole& place : places) {
+      vacant |= is_vacant(place.slot);
+      if (!is_vacant(place.slot)) append(doomed.joining, place.slot);
     }
     meeting_follows |= !vacant && directory_.view().meetings(next.set.name) != 0;
   }

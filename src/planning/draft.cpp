@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "directory/history.hpp"
-#include "directory/id_set.hpp"
+#include "directory/id_table.hpp"
 #include "planning/diff.hpp"
 
 namespace pset {
@@ -12,6 +12,17 @@ namespace {
 
 // Fewer are short enough in any case.
 constexpr size_t kManySplices = 256;
+
+Members after_splices(const Members& list, std::span<const Splice> splices) {
+  Result<Members> after = list.spliced(splices);
+  PSET_ASSERT(after.has_value());
+  return *std::move(after);
+}
+
+std::vector<Splice> whole_list(const Members& list) {
+  if (list.size() == 0) return {};
+  return {{0, 0, list.tree().slice(0, list.size())}};
+}
 
 }  // namespace
 
@@ -56,7 +67,7 @@ UnionLoad Draft::union_load() const {
     if (followers.empty()) continue;
     const Working* set = find(parent);
     load.parents += followers.size();
-    load.ranks += followers.size() * (set ? set->slots.size() : view_.find(parent)->members.size());
+    load.ranks += followers.size() * (set ? set->size() : view_.find(parent)->members.size());
   }
   return load;
 }
@@ -89,6 +100,28 @@ Draft::Working& Draft::edit(std::string_view name) {
   spend(kNameEffort);
   changed_.insert(found->first);
   return found->second;
+}
+
+void Draft::mend(std::string_view name, Holes holes) {
+  const auto created = working_.find(name);
+  if (created == working_.end()) {
+    changed_.insert(add_mended(name, std::move(holes))->first);
+    return;
+  }
+  Slots& slots = created->second.slots;
+  for (const Hole& hole : holes) slots[hole.rank] = hole.filling;
+  std::erase(slots, 0);
+}
+
+Draft::WorkingSets::iterator Draft::add_mended(std::string_view name, Holes holes) {
+  const SetPointer set = view_.find(name);
+  std::vector<Splice> splices = splices_for(holes);
+  Members list = after_splices(set->members, splices);
+  spend(holes.size() * kEditEffort + kNameEffort);
+  Working made{.repair = set->repair,
+               .parents = set->parents,
+               .mended = Mended{std::move(holes), std::move(splices), std::move(list)}};
+  return working_.emplace(name, std::move(made)).first;
 }
 
 void Draft::erase(std::string_view name) {
@@ -128,11 +161,39 @@ void Draft::follow(std::string_view name, Names& stale) {
   for (const std::string& parent : sources) follow(parent, stale);
   if (exhausted()) return;
   const SetPointer before = view_.find(name);
+  if (std::optional<Holes> holes = find(name) ? std::nullopt : inherit_holes(*before)) {
+    add_mended(name, *std::move(holes));
+    return;
+  }
   Slots merged = merge(sources, before ? before->members.size() : 0);
   spend(merged.size() * (kEditEffort - 1));
   Working& set = working_[std::string(name)];
   set.slots = std::move(merged);
   if (set.parents.empty()) set.parents = sources;
+}
+
+// A member has its place in a union from the first parent that has it, and shares its fate there.
+// Nothing if the union must be merged anew: a parent was edited, or that first one drops a member
+// whose place a later one may keep.
+std::optional<Holes> Draft::inherit_holes(const Set& set) {
+  IdSet mended;
+  IdTable<Slot> fillings;
+  for (const std::string& name : set.parents) {
+    const Working* parent = find(name);
+    if (parent == nullptr) continue;
+    if (!parent->mended) return std::nullopt;
+    spend(parent->mended->holes.size());
+    for (const auto& [rank, slot, filling] : parent->mended->holes) {
+      if (mended.insert(owner(slot))) fillings[owner(slot)] = filling;
+      if (fillings.get(owner(slot)) == 0 && (filling != 0 || is_vacant(slot))) return std::nullopt;
+    }
+  }
+  if (mended.empty()) return Holes();
+  spend(set.members.tree().run_count());
+  Holes holes = HoleFinder(mended).in(set.members);
+  std::erase_if(holes, [&](const Hole& hole) { return !mended.contains(owner(hole.slot)); });
+  for (Hole& hole : holes) hole.filling = fillings.get(owner(hole.slot));
+  return holes;
 }
 
 Slots Draft::merge(const std::vector<std::string>& parents, size_t expected_size) {
@@ -144,11 +205,13 @@ Slots Draft::merge(const std::vector<std::string>& parents, size_t expected_size
   };
   for (const std::string& parent : parents) {
     if (exhausted()) break;
-    if (const Working* set = find(parent)) {
+    const Working* set = find(parent);
+    if (set != nullptr && !set->mended) {
       std::ranges::for_each(set->slots, add);
       spend(set->slots.size());
     } else {
-      const RunTree& tree = view_.find(parent)->members.tree();
+      const RunTree& tree =
+          (set != nullptr ? set->mended->list : view_.find(parent)->members).tree();
       tree.for_each_slot([&](uint32_t /*rank*/, Slot slot) { add(slot); });
       spend(tree.size());
     }
@@ -165,23 +228,32 @@ SetChange Draft::describe(const std::string& name, Working set) {
   if (set.deleted) return change;
   change.set.version = change.set.version.next();
   const SetPointer before = view_.find(name);
-  change.whole =
-      set.created || is_due_whole(change.set.version, before->members.tree().run_count());
-  change.splices = diff(change.whole ? Slots() : before->members.slots(), set.slots);
-  spend(change.splices.size() * kSpliceEffort);
-  // So no repair takes more of an entry than the lists themselves, which kMaxTotalRanks bounds.
-  if (change.splices.size() >= kManySplices) {
-    std::vector<Splice> list = diff({}, set.slots);
-    change.whole = encode(SetChange{.splices = list}).size() < encode(change).size();
-    if (change.whole) change.splices = std::move(list);
+  if (set.created) {
+    change.whole = true;
+    change.splices = diff({}, set.slots);
+    change.parents = std::move(set.parents);
+    const bool same = before && before->members.slots() == set.slots;
+    change.digest = same ? before->digest : digest_of(std::move(set.slots));
+    spend(change.splices.size() * kSpliceEffort);
+    return change;
   }
-  if (!change.whole)
-    change.excerpt =
-        excerpt_for(change, before->members, before->members.spliced(change.splices).value());
+  change.splices =
+      set.mended ? std::move(set.mended->splices) : diff(before->members.slots(), set.slots);
+  change.digest = digest_after(before->digest, change.splices);
+  spend(change.splices.size() * kSpliceEffort);
+  const Members after =
+      set.mended ? set.mended->list : after_splices(before->members, change.splices);
+  change.whole = is_due_whole(change.set.version, before->members.tree().run_count());
+  // So no repair takes more of an entry than the lists themselves, which kMaxTotalRanks bounds.
+  if (change.whole || change.splices.size() >= kManySplices) {
+    SetChange list{.splices = whole_list(after)};
+    change.whole = change.whole || encode(list).size() < encode(change).size();
+    if (change.whole) change.splices = std::move(list.splices);
+  }
+  if (!change.whole) change.excerpt = excerpt_for(change, before->members, after);
   if (change.whole || (change.excerpt && change.excerpt->rank == 0)) {
     change.parents = std::move(set.parents);
   }
-  change.digest = digest_of(std::move(set.slots));
   return change;
 }
 

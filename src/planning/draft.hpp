@@ -1,4 +1,6 @@
-// One epoch in the making: the sets that it changes, as plain lists over an unchanged view.
+// One epoch in the making, over an unchanged view. The sets that it creates or edits are plain
+// lists. Those that it only mends stay runs, so a repair's work follows its deaths and not its
+// sets' sizes.
 #pragma once
 
 #include <map>
@@ -11,17 +13,26 @@
 #include "directory/lineage.hpp"
 #include "directory/view.hpp"
 #include "planning/effort.hpp"
+#include "planning/holes.hpp"
 
 namespace pset {
 
 class Draft {
  public:
+  struct Mended {
+    Holes holes;
+    std::vector<Splice> splices;
+    Members list;
+  };
   struct Working {
     Slots slots;
     pset_repair repair = PSET_REPAIR_REPLACE;
     std::vector<std::string> parents;
     bool created = false;  // in this draft
     bool deleted = false;
+    std::optional<Mended> mended;  // in place of `slots`
+
+    [[nodiscard]] size_t size() const { return mended ? mended->list.size() : slots.size(); }
   };
   using WorkingSets = std::map<std::string, Working, std::less<>>;
 
@@ -41,7 +52,7 @@ class Draft {
   // One of the unions that have this parent, if there is any.
   [[nodiscard]] std::optional<std::string_view> follower(const std::string& parent) const;
   [[nodiscard]] UnionLoad union_load() const;
-  // A copy of the list of a set that exists.
+  // A copy of the list of a set that exists, and has not been mended.
   [[nodiscard]] Slots read(std::string_view name);
 
   // A union's list is left to follow_unions().
@@ -49,6 +60,8 @@ class Draft {
               std::vector<std::string> parents = {});
   // Gives a set that exists a new version, whether or not its list is then changed.
   Working& edit(std::string_view name);
+  // The same, with these holes filled. No edit() or mend() of that set may come before or after.
+  void mend(std::string_view name, Holes holes);
   void erase(std::string_view name);
   // Brings up to date each union that descends from a changed set.
   void follow_unions();
@@ -68,6 +81,8 @@ class Draft {
   void mark_followers(std::string_view name, Names& stale);
   [[nodiscard]] const Working* find(std::string_view name) const;
   void follow(std::string_view name, Names& stale);
+  WorkingSets::iterator add_mended(std::string_view name, Holes holes);
+  [[nodiscard]] std::optional<Holes> inherit_holes(const Set& set);
   [[nodiscard]] Slots merge(const std::vector<std::string>& parents, size_t expected_size);
   [[nodiscard]] SetChange describe(const std::string& name, Working set);
 

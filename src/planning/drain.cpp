@@ -23,7 +23,7 @@ Harm rehearse(const Bitmap& nodes, const Directory& directory, const Startup& st
   startup.rehearse(draft);
   Harm harm{Repair(directory, draft, leaving).run(spares, wall_time).unfilled};
   for (const auto& [name, set] : draft.working()) {
-    if (set.slots.empty()) harm.empty.insert(name);
+    if (set.size() == 0) harm.empty.insert(name);
   }
   return harm;
 }

@@ -10,18 +10,17 @@ namespace pset {
 Repair::Repair(const Directory& directory, Draft& draft, const IdSet& departed)
     : directory_(directory), draft_(draft), departed_(departed), needs_(directory) {
   draft.spend(draft.view().name_count() * kVisitEffort);
-  draft.view().for_each([&](const SetPointer& set) { inspect(*set); });
+  const HoleFinder finder(departed);
+  draft.view().for_each([&](const SetPointer& set) { inspect(*set, finder); });
   for (const auto& [name, created] : draft.working()) inspect(name, created);
 }
 
-void Repair::inspect(const Set& set) {
+void Repair::inspect(const Set& set, const HoleFinder& finder) {
   if (!set.parents.empty() || (departed_.empty() && set.members.vacancies() == 0)) return;
-  Damage damage{set.id.name, set.repair};
-  draft_.spend(set.members.size());
-  set.members.tree().for_each_slot([&](uint32_t rank, Slot slot) {
-    const bool hole =
-        is_vacant(slot) ? !has_left(owner(slot)) : departed_.contains(ProcessId(slot));
-    if (hole) damage.holes.emplace_back(rank, slot);
+  Damage damage{set.id.name, set.repair, finder.in(set.members)};
+  draft_.spend(set.members.tree().run_count() + damage.holes.size());
+  std::erase_if(damage.holes, [&](const Hole& hole) {
+    return is_vacant(hole.slot) && has_left(owner(hole.slot));
   });
   note(std::move(damage));
 }
@@ -32,7 +31,7 @@ void Repair::inspect(std::string_view name, const Draft::Working& created) {
     const Slot slot = created.slots[rank];
     const bool hole =
         !directory_.processes().is_live(holder(slot)) || departed_.contains(holder(slot));
-    if (hole) damage.holes.emplace_back(rank, slot);
+    if (hole) damage.holes.push_back({rank, slot});
   }
   note(std::move(damage));
 }
@@ -44,11 +43,12 @@ bool Repair::has_left(ProcessId process) const {
 void Repair::note(Damage damage) {
   if (damage.holes.empty()) return;
   if (damage.repair != PSET_REPAIR_SHRINK) {
-    for (const auto& [rank, slot] : damage.holes) {
-      Slot& filling = fillings_[owner(slot)];
-      if (filling == 0) formers_.push_back(owner(slot));
-      filling = vacancy_of(owner(slot));
-      needs_.note(owner(slot), damage.name, damage.repair);
+    for (const Hole& hole : damage.holes) {
+      const ProcessId former = owner(hole.slot);
+      Slot& filling = fillings_[former];
+      if (filling == 0) formers_.push_back(former);
+      filling = vacancy_of(former);
+      needs_.note(former, damage.name, damage.repair);
     }
   }
   damage_.push_back(std::move(damage));
@@ -120,25 +120,18 @@ void Repair::fill(const Group& group, std::optional<NodeId> node, SparePicker& s
   }
 }
 
-void Repair::mend(const Damage& damage) {
-  if (damage.repair == PSET_REPAIR_SHRINK) {
-    Slots& slots = draft_.edit(damage.name).slots;
-    for (const auto& [rank, slot] : damage.holes) slots[rank] = 0;
-    std::erase(slots, 0);
-    return;
+void Repair::mend(Damage damage) {
+  if (damage.repair != PSET_REPAIR_SHRINK) {
+    for (Hole& hole : damage.holes) hole.filling = fillings_.get(owner(hole.slot));
+    std::erase_if(damage.holes, [](const Hole& hole) { return hole.filling == hole.slot; });
   }
-  Slots* slots = nullptr;  // a set that is not edited gets no new version
-  for (const auto& [rank, slot] : damage.holes) {
-    const Slot filling = fillings_.get(owner(slot));
-    if (filling == slot) continue;
-    if (slots == nullptr) slots = &draft_.edit(damage.name).slots;
-    (*slots)[rank] = filling;
-  }
+  // A set whose vacancies all stay gets no new version.
+  if (!damage.holes.empty()) draft_.mend(damage.name, std::move(damage.holes));
 }
 
 Repair::Verdict Repair::run(SparePicker& spares, Duration wall_time) && {
   fill(group_places(wall_time), spares);
-  for (const Damage& damage : damage_) mend(damage);
+  for (Damage& damage : damage_) mend(std::move(damage));
   return std::move(verdict_);
 }
 

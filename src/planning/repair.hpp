@@ -31,14 +31,14 @@ class Repair {
   struct Damage {
     std::string_view name;
     pset_repair repair;
-    std::vector<std::pair<uint32_t, Slot>> holes;
+    Holes holes;
   };
   struct Group {
     Order order;
     std::vector<ProcessId> formers;  // rising
   };
 
-  void inspect(const Set& set);
+  void inspect(const Set& set, const HoleFinder& finder);
   void inspect(std::string_view name, const Draft::Working& created);
   // Its ranks are given up for good, and use no spare.
   [[nodiscard]] bool has_left(ProcessId process) const;
@@ -46,7 +46,7 @@ class Repair {
   [[nodiscard]] std::vector<Group> group_places(Duration wall_time);
   void fill(const std::vector<Group>& groups, SparePicker& spares);
   void fill(const Group& group, std::optional<NodeId> node, SparePicker& spares);
-  void mend(const Damage& damage);
+  void mend(Damage damage);
 
   const Directory& directory_;
   Draft& draft_;

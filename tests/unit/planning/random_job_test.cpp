@@ -37,6 +37,7 @@ class Twin {
     for (const SetPointer& set : job.view().sets()) {
       check(*set);
       const auto old = before.find(set->id.name);
+      check_digest(*set, old == before.end() ? nullptr : &old->second);
       if (change.outcomes.empty() && old != before.end())
         check_repair(*set, old->second, successors);
     }
@@ -66,7 +67,6 @@ class Twin {
   void check(const Set& set) const {
     const Slots& list = lists_.at(set.id.name);
     RC_ASSERT(set.members.slots() == list);
-    RC_ASSERT(set.digest == digest_of(ids_of(set)));
     RC_ASSERT(std::set(list.begin(), list.end()).size() == list.size());
     for (const Slot slot : list) {
       RC_ASSERT(live_.contains(owner(slot).value) != is_vacant(slot));
@@ -81,6 +81,17 @@ class Twin {
       }
     }
     RC_ASSERT(list == merged);
+  }
+
+  // A digest stays while its list does, and no two lists ever share one.
+  void check_digest(const Set& set, const Slots* before) {
+    const uint64_t last = std::exchange(digests_[set.id.name], set.digest);
+    if (before == nullptr) {
+      RC_ASSERT(set.digest == digest_of(ids_of(set)));
+    } else if (*before == lists_.at(set.id.name)) {
+      RC_ASSERT(set.digest == last);
+    }
+    RC_ASSERT(digested_.try_emplace(set.digest, ids_of(set)).first->second == ids_of(set));
   }
 
   // Survivors stay, and each of the dead has one fate in all sets.
@@ -108,6 +119,8 @@ class Twin {
   }
 
   std::map<std::string, Slots> lists_;
+  std::map<std::string, uint64_t> digests_;
+  std::map<uint64_t, Ids> digested_;
   std::set<uint32_t> ever_attached_;
   std::set<uint32_t> live_;
   std::set<uint32_t> spares_;
