@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "directory/holders.hpp"
 #include "directory/offer.hpp"
 
 namespace pset {
@@ -15,28 +16,62 @@ constexpr std::chrono::milliseconds kStuckAfter{200};
 constexpr size_t kOldestStuck = 4;
 constexpr size_t kOtherStuck = 28;
 constexpr size_t kMaxMissingRuns = 32;
+constexpr uint32_t kPieceRanks = 512;  // are looked at one by one, if only some of them are missing
+
+Arrival offered_to(const std::string& name, const View& view, Runs processes = {}) {
+  return {{name, view.last_version(name)}, 1, std::move(processes)};
+}
+
+// Appends the ranks whose holders have not arrived, of a run that begins at `rank`.
+void append_missing(Runs& ranks, const Run& run, uint32_t rank, const IdSet& arrived) {
+  bool some = false;
+  bool all = true;
+  for_each_word(run, [&](WordNumber word, uint64_t ids) {
+    const uint64_t present = arrived.word(word) & ids;
+    some |= present != 0;
+    all &= present == ids;
+  });
+  if (!some) append_run(ranks, {rank, run.count});
+  for (uint32_t position = 0; some && !all && position < run.count; ++position) {
+    if (!arrived.contains(holder(run.at(position)))) append(ranks, rank + position);
+  }
+}
 
 }  // namespace
 
 Meetings::Open::Open(SetPointer version, uint64_t number)
-    : set(std::move(version)), meeting(number), missing(set->members.size()) {
-  set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
-    if (!is_vacant(slot)) members.insert(holder(slot));
-  });
+    : set(std::move(version)),
+      meeting(number),
+      members(holders_of(set->members)),
+      missing(set->members.size()) {}
+
+inline bool Meetings::Open::admit(WordNumber word, uint64_t ids) {
+  const uint64_t guests = ids & members.word(word);
+  if (guests == 0) return false;
+  uint64_t& present = arrived.word_at(word);
+  const uint64_t fresh = guests & ~present;
+  missing -=
+      ~fresh == 0 ? kWordIds : std::popcount(fresh);  // popcount is a call on baseline x86-64
+  present |= fresh;
+  return true;
 }
 
-StuckMeeting Meetings::Open::describe() const {
-  StuckMeeting stuck{set->id, meeting, missing};
-  const Slots slots = set->members.slots();
-  for (uint32_t rank = 0; rank < slots.size(); ++rank) {
-    if (arrived.contains(holder(slots[rank]))) continue;
-    append(stuck.missing_ranks, rank);
-    if (stuck.missing_ranks.size() > kMaxMissingRuns) {
-      stuck.missing_ranks.pop_back();
-      break;
+const StuckMeeting& Meetings::Open::describe() {
+  if (described.missing_count == missing) return described;
+  described = {set->id, meeting, missing};
+  Runs& ranks = described.missing_ranks;
+  set->members.tree().for_each_leaf([&](std::span<const Run> runs, uint32_t rank) {
+    for (const Run& run : runs) {
+      for (uint32_t from = 0; from < run.count; from += kPieceRanks) {
+        if (ranks.size() > kMaxMissingRuns) return;
+        const Run piece{run.at(from), std::min(kPieceRanks, run.count - from), run.stride};
+        append_missing(ranks, piece, rank + from, arrived);
+      }
+      rank += run.count;
     }
-  }
-  return stuck;
+  });
+  ranks.resize(std::min(ranks.size(), kMaxMissingRuns));
+  return described;
 }
 
 void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
@@ -44,10 +79,8 @@ void Meetings::arrive(const Arrival& arrival, const View& view, Time now) {
   if (is_truancy(arrival)) return note_truants(arrival.processes, now);
   if (!is_offer(arrival)) return count(arrival, view, now);
   IdSet& offers = offers_[arrival.set.name];
-  for_each_number(arrival.processes, [&](uint32_t id) {
-    if (id <= kMaxProcessId) offers.insert(ProcessId(id));
-  });
-  count_offers(arrival.set.name, arrival.processes, view, now);
+  for (const Run& run : arrival.processes) offers.insert_run(run);
+  count(offered_to(arrival.set.name, view, arrival.processes), view, now);
 }
 
 void Meetings::note_truants(const Runs& processes, Time now) {
@@ -64,12 +97,21 @@ void Meetings::note_truants(const Runs& processes, Time now) {
 
 void Meetings::close(std::map<std::string, Open>::iterator open, Time now) {
   if (limit_ != Duration() && open_.size() > 1) {
-    open->second.set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
-      if (!is_vacant(slot) && open->second.arrived.contains(holder(slot)))
-        let_go_at_[holder(slot)] = clock(now);
+    open->second.arrived.for_each_word_apart({}, [&](WordNumber word, uint64_t ids) {
+      std::vector<Release>& releases = releases_[word];
+      for (Release& earlier : releases) earlier.ids &= ~ids;
+      std::erase_if(releases, [](const Release& earlier) { return earlier.ids == 0; });
+      releases.push_back({ids, clock(now)});
     });
   }
   open_.erase(open);
+}
+
+Time Meetings::let_go_at(ProcessId process) const {
+  for (const Release& release : releases_.get(word_of(process))) {
+    if ((release.ids >> place_in_word(process) & 1) != 0) return release.at;
+  }
+  return {};
 }
 
 void Meetings::cancel(const std::string& name, Time now) {
@@ -79,22 +121,11 @@ void Meetings::cancel(const std::string& name, Time now) {
 
 void Meetings::redeem_offers(const View& view, Time now) {
   for (const std::string& name : std::exchange(unredeemed_, {})) {
-    const SetPointer set = view.find(name);
-    if (!set) continue;
-    const IdSet& offers = offers_.at(name);
-    Runs offered;
-    set->members.tree().for_each_slot([&](uint32_t /*rank*/, Slot slot) {
-      if (!is_vacant(slot) && offers.contains(holder(slot))) append(offered, slot);
-    });
-    count_offers(name, std::move(offered), view, now);
+    count(offered_to(name, view), view, now, offers_.at(name));
   }
 }
 
-void Meetings::count_offers(const std::string& name, Runs processes, const View& view, Time now) {
-  count({{name, view.last_version(name)}, 1, std::move(processes)}, view, now);
-}
-
-void Meetings::count(const Arrival& arrival, const View& view, Time now) {
+void Meetings::count(const Arrival& arrival, const View& view, Time now, const IdSet& more) {
   const std::string& name = arrival.set.name;
   const SetPointer set = view.find(name);
   if (!set || set->id != arrival.set || arrival.meeting != view.meetings(name) + 1) return;
@@ -103,11 +134,9 @@ void Meetings::count(const Arrival& arrival, const View& view, Time now) {
   Open& open = open_.try_emplace(name, set, arrival.meeting).first->second;
   const uint32_t missing_before = open.missing;
   bool any_member = false;
-  for_each_number(arrival.processes, [&](uint32_t number) {
-    if (!open.members.contains(ProcessId(number))) return;
-    any_member = true;
-    if (open.arrived.insert(ProcessId(number))) --open.missing;
-  });
+  const auto admit = [&](WordNumber word, uint64_t ids) { any_member |= open.admit(word, ids); };
+  for (const Run& run : arrival.processes) for_each_word(run, admit);
+  more.for_each_word_apart({}, admit);
   if (!any_member) return;
   take_least(open, arrival);
   if (open.opened == kNever) start_clock(open, now);
@@ -184,9 +213,9 @@ std::vector<ProcessId> Meetings::find_absent(Open& open, const IdSet& waiting, T
     if (open.arrived.contains(member)) return;
     if (!truants_.contains(member)) {
       if (waiting.contains(member)) return;
-      const Time let_go_at = let_go_at_.get(member);
-      if (let_go_at != Time() && now < let_go_at + limit_) {
-        open.due = std::min(open.due, let_go_at + limit_);
+      const Time released = let_go_at(member);
+      if (released != Time() && now < released + limit_) {
+        open.due = std::min(open.due, released + limit_);
         return;
       }
     }
@@ -196,8 +225,8 @@ std::vector<ProcessId> Meetings::find_absent(Open& open, const IdSet& waiting, T
 }
 
 std::vector<StuckMeeting> Meetings::stuck(Time now) {
-  std::vector<const Open*> old;
-  for (const auto& [name, open] : open_) {
+  std::vector<Open*> old;
+  for (auto& [name, open] : open_) {
     if (open.missing > 0 && open.opened < now - kStuckAfter) old.push_back(&open);
   }
   std::ranges::stable_sort(old, {}, &Open::opened);

@@ -1,4 +1,5 @@
 // Who has come to each open meeting. A new coordinator starts with none: daemons repeat arrivals.
+// Members are counted by runs and by words of 64 ids, and one by one only in an overdue meeting.
 #pragma once
 
 #include <algorithm>
@@ -62,7 +63,9 @@ class Meetings {
  private:
   struct Open {
     Open(SetPointer version, uint64_t number);
-    [[nodiscard]] StuckMeeting describe() const;
+    // Counts those of these ids that are members. False if there are none.
+    bool admit(WordNumber word, uint64_t ids);
+    [[nodiscard]] const StuckMeeting& describe();
 
     SetPointer set;
     uint64_t meeting;
@@ -74,11 +77,17 @@ class Meetings {
     uint32_t missing;  // vacant ranks count, so it never falls to 0 while there is one
     int64_t value = PSET_NO_VALUE;
     int64_t order = 0;
+    StuckMeeting described;  // when it was last asked for
+  };
+  // Some ids of one word, whom a meeting let go while others were open.
+  struct Release {
+    uint64_t ids = 0;
+    Time at;
   };
 
   [[nodiscard]] Time clock(Time now) const { return std::min(now, paused_at_) - paused_for_; }
-  void count(const Arrival& arrival, const View& view, Time now);
-  void count_offers(const std::string& name, Runs processes, const View& view, Time now);
+  void count(const Arrival& arrival, const View& view, Time now, const IdSet& more = {});
+  [[nodiscard]] Time let_go_at(ProcessId process) const;
   void start_clock(Open& open, Time now);
   void close(std::map<std::string, Open>::iterator open, Time now);
   void note_truants(const Runs& processes, Time now);
@@ -88,12 +97,12 @@ class Meetings {
   Duration limit_;
   Time paused_at_ = kNever;
   Duration paused_for_{};
-  Time deadline_ = kNever;  // by clock(), like `due` and `let_go_at_`
+  Time deadline_ = kNever;  // by clock(), like `due` and `releases_`
   size_t stuck_turn_ = 0;
   std::map<std::string, Open> open_;
   std::map<std::string, IdSet> offers_;
-  IdTable<Time> let_go_at_;  // by a meeting, while others were open
-  IdSet truants_;            // who have been named since overdue meetings were last judged
+  IdTable<std::vector<Release>, WordNumber> releases_;  // the last of each process
+  IdSet truants_;  // who have been named since overdue meetings were last judged
   std::set<std::string> unredeemed_;
   std::vector<std::string> complete_;  // some may have been cancelled since
 };
