@@ -18,7 +18,7 @@ Upstream::Upstream(const Membership& membership, const Patience& patience,
                    const Directory& directory, Tree& tree, Address self, Outbox& outbox)
     : membership_(membership),
       patience_(patience),
-      directory_(directory),
+      guest_nodes_(directory),
       tree_(tree),
       self_(self),
       outbox_(outbox),
@@ -166,14 +166,8 @@ Time Upstream::deadline() const {
 
 std::optional<Address> Upstream::find_awaited(Time now, const SetName& name,
                                               std::span<const Address> senders) {
-  const std::optional<Guests> guests = Guests::of(name, directory_.view(), alarm());
-  if (!guests) return std::nullopt;
-  const auto has_members = [&](NodeId node) {
-    return std::ranges::any_of(directory_.live_processes_on(node), [&](ProcessId process) {
-      return directory_.processes().is_spare(process) ? guests->has_spare(process)
-                                                      : guests->has(process);
-    });
-  };
+  const std::function<bool(NodeId)> has_members = guest_nodes_.test_for(name, alarm());
+  if (!has_members) return std::nullopt;
   if (const auto child = tree_.find_child(now, senders, has_members)) return child;
   const auto seat = membership_.self();
   const bool own = seat && std::ranges::count(senders, self_) == 0 && has_members(*seat);

@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "agreement/replicator.hpp"
-#include "directory/directory.hpp"
+#include "directory/guest_nodes.hpp"
 #include "overlay/backlog.hpp"
 #include "overlay/tree.hpp"
 #include "overlay/uplink.hpp"
@@ -82,7 +82,7 @@ class Upstream {
 
   const Membership& membership_;
   const Patience& patience_;
-  const Directory& directory_;
+  GuestNodes guest_nodes_;
   Tree& tree_;
   Address self_;
   Outbox& outbox_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/lists.hpp"
+#include "overlay/join_runs.hpp"
 
 namespace pset {
 namespace {
@@ -118,6 +119,7 @@ std::optional<Parcel> Uplink::take_all(Time now) {
   due_ = gathered_at_ = kNever;
   sent_at_ = now;
   pending_.ask = tickets_.cover(now);
+  for (Arrival& arrival : pending_.arrivals) join_runs(arrival.processes);
   return Parcel{std::exchange(pending_, {}), std::exchange(covers_, {})};
 }
 

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/runs.hpp"
+
+namespace pset {
+
+// Sorts runs of ids, and joins those that follow on. Neighbouring nodes' arrivals thus go up as one
+// run. The set of ids stays the same, and valid runs stay valid.
+void join_runs(Runs& runs);
+
+}  // namespace pset
