@@ -2,16 +2,14 @@
 
 #include <algorithm>
 
+#include "directory/run_math.hpp"
+
 namespace pset {
 namespace {
 
 bool holds(const Runs& runs, ProcessId process) {
-  return std::ranges::any_of(runs, [&](const Run& run) {
-    const int64_t distance = int64_t{process.value} - run.first;
-    if (run.stride == 0) return distance == 0;
-    const int64_t position = distance / run.stride;
-    return distance % run.stride == 0 && position >= 0 && position < run.count;
-  });
+  return std::ranges::any_of(
+      runs, [&](const Run& run) { return position_in(run, process.value).has_value(); });
 }
 
 }  // namespace

@@ -1,11 +1,9 @@
 #include "directory/members.hpp"
 
 #include <algorithm>
-#include <atomic>
-#include <mutex>
 
 #include "base/hash.hpp"
-#include "directory/id_table.hpp"
+#include "directory/rank_index.hpp"
 #include "directory/splices.hpp"
 
 namespace pset {
@@ -13,31 +11,15 @@ namespace {
 
 // A list of fewer runs is scanned in under a microsecond, and never gets an index.
 constexpr uint32_t kMinIndexedRuns = 512;
-constexpr size_t kMaxNewcomers = 512;
-constexpr uint32_t kNoRank = UINT32_MAX;
+constexpr size_t kMaxNewcomers = 512;  // in runs
 
-struct Placed {
-  Slot slot = 0;
-  uint32_t rank = 0;
-};
-
-uint32_t position_in(const Run& run, Slot slot) {
-  if (slot == run.first) return 0;
-  // Irregular lists are all pairs, which need no division.
-  if (run.count <= 2) return run.count == 2 && slot == run.at(1) ? 1 : kNoRank;
-  const int64_t offset = int64_t{slot} - run.first;
-  if (run.stride == 0 || offset % run.stride != 0) return kNoRank;
-  const int64_t position = offset / run.stride;
-  return position > 0 && position < run.count ? position : kNoRank;
-}
-
-uint32_t scan(const RunTree& tree, Slot slot) {
-  uint32_t found = kNoRank;
+std::optional<uint32_t> scan(const RunTree& tree, Slot slot) {
+  std::optional<uint32_t> found;
   tree.for_each_leaf([&](std::span<const Run> runs, uint32_t rank) {
-    if (found != kNoRank) return;
+    if (found) return;
     for (const Run& run : runs) {
-      if (const uint32_t position = position_in(run, slot); position != kNoRank) {
-        found = rank + position;
+      if (const std::optional<uint32_t> position = position_in(run, slot)) {
+        found = rank + *position;
         return;
       }
       rank += run.count;
@@ -46,45 +28,13 @@ uint32_t scan(const RunTree& tree, Slot slot) {
   return found;
 }
 
-// Each rank plus one, so that an id that is not there gives kNoRank.
-IdTable<uint32_t> ranks_by_id(const RunTree& tree) {
-  IdTable<uint32_t> ranks;
-  tree.for_each_slot([&](uint32_t rank, Slot slot) {
-    if (slot <= kMaxProcessId) ranks[ProcessId(slot)] = rank + 1;
-  });
-  return ranks;
-}
-
-// Where each process is in one list. It is built once scans have cost about as much as that will.
-class RankIndex {
- public:
-  explicit RankIndex(RunTree list) : list_(std::move(list)) {}
-
-  [[nodiscard]] bool pays() const {
-    if (scans_.load(std::memory_order_relaxed) > list_.size() / list_.run_count()) return true;
-    scans_.fetch_add(1, std::memory_order_relaxed);
-    return false;
-  }
-
-  [[nodiscard]] uint32_t look_up(Slot slot) const {
-    std::call_once(built_, [this] { ranks_ = ranks_by_id(list_); });
-    return ranks_.get(ProcessId(slot)) - 1;
-  }
-
- private:
-  RunTree list_;
-  mutable std::atomic<uint32_t> scans_ = 0;
-  mutable std::once_flag built_;
-  mutable IdTable<uint32_t> ranks_;
-};
-
-bool keeps_ranks(std::span<const Splice> splices, size_t most_replaced) {
-  uint64_t replaced = 0;
+bool keeps_ranks(std::span<const Splice> splices, size_t most_runs) {
+  size_t runs = 0;
   for (const Splice& splice : splices) {
     if (splice.removed != length(splice.inserted)) return false;
-    replaced += splice.removed;
+    runs += splice.inserted.size();
   }
-  return replaced <= most_replaced;
+  return runs <= most_runs;
 }
 
 }  // namespace
@@ -94,23 +44,26 @@ bool keeps_ranks(std::span<const Splice> splices, size_t most_replaced) {
 struct Members::Storage {
   RunTree tree;
   std::shared_ptr<const RankIndex> index;  // null if the list has few runs
-  std::vector<Placed> newcomers;           // since the indexed list
+  std::vector<PlacedRun> newcomers;        // since the indexed list
 
   void inherit_index(const Storage& before, std::span<const Splice> splices) {
     index = before.index;
     newcomers = before.newcomers;
     for (const Splice& splice : splices) {
       uint32_t rank = splice.rank;
-      for_each_number(splice.inserted, [&](Slot slot) { newcomers.push_back({slot, rank++}); });
+      for (const Run& run : splice.inserted) {
+        newcomers.push_back({run, rank});
+        rank += run.count;
+      }
     }
   }
 
-  [[nodiscard]] uint32_t look_up(Slot slot) const {
-    for (const Placed& placed : newcomers) {
-      if (placed.slot == slot && tree.at(placed.rank) == slot) return placed.rank;
+  [[nodiscard]] std::optional<uint32_t> look_up(Slot slot) const {
+    for (const PlacedRun& placed : newcomers) {
+      if (const auto rank = placed.rank_of(slot); rank && tree.at(*rank) == slot) return rank;
     }
-    const uint32_t rank = index->look_up(slot);
-    return rank != kNoRank && tree.at(rank) == slot ? rank : kNoRank;
+    const std::optional<uint32_t> rank = index->look_up(ProcessId(slot));
+    return rank && tree.at(*rank) == slot ? rank : std::nullopt;
   }
 };
 
@@ -137,15 +90,20 @@ ProcessId Members::at(uint32_t rank) const {
 std::optional<uint32_t> Members::rank_of(ProcessId process) const {
   if (!storage_ || is_vacant(process.value)) return std::nullopt;
   const bool indexed = process.value <= kMaxProcessId && storage_->index && storage_->index->pays();
-  const uint32_t rank = indexed ? storage_->look_up(process.value) : scan(tree(), process.value);
-  return rank == kNoRank ? std::nullopt : std::optional(rank);
+  return indexed ? storage_->look_up(process.value) : scan(tree(), process.value);
 }
 
 Runs Members::runs() const {
   Runs stored = slot_runs();
   if (vacancies() == 0) return stored;
   Runs shown;
-  for_each_number(stored, [&](Slot slot) { append(shown, holder(slot).value); });
+  for (const Run& run : stored) {
+    if (is_vacant(highest_of(run))) {
+      for_each_number({&run, 1}, [&](Slot slot) { append(shown, holder(slot).value); });
+    } else {
+      append_run(shown, run);
+    }
+  }
   return shown;
 }
 

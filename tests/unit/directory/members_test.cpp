@@ -1,6 +1,7 @@
 #include "directory/members.hpp"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 #include <rapidcheck/gtest.h>
 
 #include <numeric>
@@ -115,6 +116,43 @@ RC_GTEST_PROP(Members, KnowRanksThroughRepairsAndExchanges, (uint64_t seed)) {
       RC_ASSERT(members.rank_of(owner(slot)).value_or(twin.size()) == place);
     }
   }
+}
+
+RC_GTEST_PROP(Members, KnowEveryRankAmongStripesFallingRunsAndSpares, (uint64_t seed)) {
+  SlotSource source(seed);
+  const auto step = static_cast<int32_t>(2 + source.up_to(3));
+  Slots twin = expand({{1, 4000, step}, {2, 4000, step}, {30000, 4000, -2}, {30001, 4000, 1}});
+  Members members(to_runs(twin));
+  for (Slot spare = 34001; spare < 36000; spare += 2) {
+    const uint32_t rank = source.up_to(twin.size() - 2);
+    const uint32_t count = 1 + source.up_to(1);
+    const Slot first = source.up_to(9) == 0 ? spare | kVacantBit : spare;
+    std::iota(&twin[rank], &twin[rank] + count, first);
+    const Splice splice{rank, count, {{first, count}}};
+    members = members.spliced({&splice, 1}).value();
+  }
+  std::vector<std::optional<uint32_t>> ranks(36002);
+  for (uint32_t rank = 0; rank < twin.size(); ++rank) ranks[holder(twin[rank]).value] = rank;
+  uint32_t wrong = 0;
+  for (uint32_t id = 1; id < ranks.size(); ++id) {
+    if (members.rank_of(ProcessId(id)) != ranks[id]) wrong = id;
+  }
+  RC_ASSERT(wrong == 0U);
+  check(members, twin, source);
+}
+
+TEST(Members, IndexAnAgedListInMemoryThatFollowsItsRuns) {
+  Runs runs;
+  for (uint32_t spare = 0; spare < 3000; ++spare) {
+    runs.insert(runs.end(), {{512 * spare + 1, 511}, {2'000'000 + spare, 1}});
+  }
+  const Members members(runs);
+  const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t before = allocated();
+  for (uint32_t spare = 0; spare < 3000; ++spare) {
+    ASSERT_EQ(members.rank_of(ProcessId(2'000'000 + spare)), 512 * spare + 511);
+  }
+  EXPECT_LE(allocated(), before + 64 * runs.size());
 }
 
 RC_GTEST_PROP(Members, WearDownToNothingAndGrowAgain, (uint64_t seed)) {
