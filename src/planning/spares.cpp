@@ -5,6 +5,11 @@
 #include <tuple>
 
 namespace pset {
+namespace {
+
+ProcessId lowest_spare(const Runs& falling) { return ProcessId(lowest_of(falling.back())); }
+
+}  // namespace
 
 NodeId SparePicker::node_of(ProcessId spare) const {
   return directory_.process(spare).value_or(ProcessRecord()).node;
@@ -15,17 +20,31 @@ bool SparePicker::is_idle(NodeId node) const {
   return barred_.test(node) || directory_.processes().live_count_on(node) == spares;
 }
 
+void SparePicker::stock(ProcessId first, uint32_t count) {
+  const NodeId node = node_of(first);
+  if (barred_.test(node)) return;
+  if (node.value >= spares_on_.size()) spares_on_.resize(node.value + 1);
+  spares_on_[node.value] += count;
+  kinds_[kind_of(directory_, first)].push_back({first.value + count - 1, count, -1});
+}
+
 void SparePicker::take_stock() {
-  std::erase_if(pool_, [&](ProcessId id) { return !directory_.processes().is_spare(id); });
-  for (const ProcessId id : pool_) {
-    const NodeId node = node_of(id);
-    if (barred_.test(node)) continue;
+  directory_.processes().for_each_spare_run([&](const Run& run) {
+    const ProcessId first(run.first);
     // Used as they came, a block's ranks would make a version each, and be split among places.
-    if (directory_.blocks().is_starting(node) && directory_.is_in_block(id)) continue;
-    if (node.value >= spares_on_.size()) spares_on_.resize(node.value + 1);
-    ++spares_on_[node.value];
-    kinds_[kind_of(directory_, id)].push_back(id);
-  }
+    if (directory_.blocks().is_starting(node_of(first))) {
+      return for_each_number({&run, 1}, [&](uint32_t id) {
+        if (!directory_.is_in_block(ProcessId(id))) stock(ProcessId(id), 1);
+      });
+    }
+    const uint32_t end = place_in_word(first) + run.count;
+    const uint64_t borders = directory_.families().starts(word_of(first)) | ~bits_below(end);
+    for (uint32_t from = place_in_word(first); from < end;) {
+      const uint32_t to = std::countr_zero(borders & ~bits_below(from + 1));
+      stock(id_at(word_of(first), from), to - from);
+      from = to;
+    }
+  });
 }
 
 SparePicker::Market& SparePicker::market_for(const Need& need) {
@@ -33,18 +52,26 @@ SparePicker::Market& SparePicker::market_for(const Need& need) {
   const auto [place, fresh] = markets_.try_emplace(need);
   Market& market = place->second;
   if (!fresh) return market;
-  need.for_each_match(kinds_, [&](const std::vector<ProcessId>& spares) {
-    for (const ProcessId id : spares) {
-      if (!taken_.contains(id)) market.lots[node_of(id)].spares.push_back(id);
+  need.for_each_match(kinds_, [&](const Runs& runs) {
+    for (const Run& run : runs) {
+      Runs& spares = market.lots[node_of(ProcessId(run.first))].spares;
+      if (taken_.word(word_of(ProcessId(run.first))) == 0) {
+        spares.push_back(run);
+        continue;
+      }
+      for_each_number({&run, 1}, [&](uint32_t id) {
+        if (!taken_.contains(ProcessId(id))) spares.push_back({id, 1});
+      });
     }
   });
+  std::erase_if(market.lots, [](const auto& lot) { return lot.second.spares.empty(); });
   for (auto& [node, lot] : market.lots) {
-    std::ranges::sort(lot.spares, std::greater());
+    std::ranges::sort(lot.spares, std::greater(), &Run::first);
     // Under a hold nothing would put right the choice of a dead spare.
     const Doubt late{directory_.held() ? Doubt::Reason::kHeldSilence : Doubt::Reason::kSilence};
     const Doubt doubt =
         std::max(directory_.faults().doubt(node, wall_time_), late_.test(node) ? late : Doubt());
-    lot.offer = {doubt, is_idle(node), lot.spares.size(), lot.spares.back(), node};
+    lot.offer = {doubt, is_idle(node), length(lot.spares), lowest_spare(lot.spares), node};
     market.offers.insert(lot.offer);
   }
   return market;
@@ -65,9 +92,10 @@ bool SparePicker::can_meet(NodeId node, const std::vector<Order>& orders) {
       return false;
     }
     size_t lacking = order.count;
-    for (const ProcessId spare : lot->second.spares) {
+    for_each_number(lot->second.spares, [&](uint32_t id) {
+      const ProcessId spare(id);
       if (lacking > 0 && !taken_.contains(spare) && used.insert(spare).second) --lacking;
-    }
+    });
     return lacking == 0;
   });
 }
@@ -130,13 +158,13 @@ std::vector<ProcessId> SparePicker::take(const Order& order, std::optional<NodeI
     auto& [offer, spares] = market.lots.at(*node);
     market.offers.erase(offer);
     // Some may have gone to meet another need.
-    for (; !spares.empty() && taken.size() < order.count; spares.pop_back()) {
-      if (reserve(spares.back())) taken.push_back(spares.back());
+    for (; !spares.empty() && taken.size() < order.count; --offer.count) {
+      if (const ProcessId spare = lowest_spare(spares); reserve(spare)) taken.push_back(spare);
+      if (--spares.back().count == 0) spares.pop_back();
     }
-    offer.count = spares.size();
     if (spares.empty()) continue;
     offer.idle = false;
-    offer.lowest = spares.back();
+    offer.lowest = lowest_spare(spares);
     market.offers.insert(offer);
   }
   return taken;

@@ -58,7 +58,7 @@ class SparePicker {
   };
   struct Lot {
     Offer offer;
-    std::vector<ProcessId> spares;  // falling
+    Runs spares;  // falling, as is each run
   };
   struct Market {
     std::map<NodeId, Lot> lots;
@@ -66,6 +66,7 @@ class SparePicker {
   };
 
   void take_stock();
+  void stock(ProcessId first, uint32_t count);
   [[nodiscard]] Market& market_for(const Need& need);
   [[nodiscard]] NodeId node_of(ProcessId spare) const;
   [[nodiscard]] bool is_idle(NodeId node) const;
@@ -80,7 +81,7 @@ class SparePicker {
   Duration wall_time_;
   Bitmap barred_;
   // These are made when first needed.
-  std::map<Kind, std::vector<ProcessId>> kinds_;
+  std::map<Kind, Runs> kinds_;       // each run is of neighbours on one node
   std::vector<uint32_t> spares_on_;  // by node
   std::map<Need, Market> markets_;
   IdSet taken_;
