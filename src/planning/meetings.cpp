@@ -7,6 +7,7 @@
 
 #include "directory/holders.hpp"
 #include "directory/offer.hpp"
+#include "planning/interleaved.hpp"
 
 namespace pset {
 namespace {
@@ -135,7 +136,13 @@ void Meetings::count(const Arrival& arrival, const View& view, Time now, const I
   const uint32_t missing_before = open.missing;
   bool any_member = false;
   const auto admit = [&](WordNumber word, uint64_t ids) { any_member |= open.admit(word, ids); };
-  for (const Run& run : arrival.processes) for_each_word(run, admit);
+  const Interleaved dealt = interleave(arrival.processes);
+  for (uint32_t word = 0; word < dealt.words.size(); ++word) {
+    if (dealt.words[word] != 0) admit(WordNumber(dealt.first.value + word), dealt.words[word]);
+  }
+  for (const Run& run : arrival.processes) {
+    if (!dealt.covers(run)) for_each_word(run, admit);
+  }
   more.for_each_word_apart({}, admit);
   if (!any_member) return;
   take_least(open, arrival);

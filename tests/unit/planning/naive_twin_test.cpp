@@ -187,7 +187,7 @@ RC_GTEST_PROP(NaiveTwin, MissesTheSameRanksAtAMeeting, (uint64_t seed)) {
   std::vector<Runs> arrivals{{{members[0], 3, 0}}};
   while (arrivals.size() < 10) arrivals.push_back({tangle.any_run(), tangle.any_run()});
   // Nodes to which ranks were dealt in turn, and ids that no process can have.
-  arrivals.push_back({{1, 9, 7}, {2, 9, 7}, {3, 9, 7}, {4, 8, 7}, {UINT32_MAX - 99, 100}});
+  arrivals.push_back({{1, 9, 70}, {2, 9, 70}, {3, 9, 70}, {4, 8, 70}, {UINT32_MAX - 4, 5}});
   arrivals.push_back(to_runs(members));
   std::set<uint32_t> arrived;
   for (const Runs& runs : arrivals) {
