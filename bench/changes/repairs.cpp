@@ -4,6 +4,7 @@
 #include <random>
 
 #include "directory/family.hpp"
+#include "directory/holders.hpp"
 #include "job.hpp"
 #include "node/lease_grantor.hpp"
 #include "node/next_entry.hpp"
@@ -113,12 +114,11 @@ class World {
       arrival.set.version = arrival.set.version.next();
       arrival.foretold = alarm->entry;
     }
-    const std::optional<Guests> guests =
-        Guests::of(arrival.set, job_.directory.view(), alarm.get());
+    const IdSet guests = holders_of(job_.planner.view().find(meets_on_)->members);
     const auto arrival_of = [&](NodeId node) {
       Arrival own = arrival;
       for (const ProcessId id : job_.directory.live_processes_on(node)) {
-        if (guests && guests->has(id)) append(own.processes, id.value);
+        if (guests.contains(id)) append(own.processes, id.value);
       }
       return own;
     };

@@ -66,10 +66,9 @@ Result<> check_drain(const Bitmap& nodes, const Directory& directory, const Star
 
 Result<> check_drain(const Bitmap& nodes, const Directory& directory, Duration wall_time,
                      const Bitmap& late) {
-  std::vector<ProcessId> pool = directory.processes().spares();
   Effort spent = 0;
-  return check_drain(nodes, directory, Startup(directory), {pool, directory, late, wall_time},
-                     wall_time, spent);
+  return check_drain(nodes, directory, Startup(directory), {directory, late, wall_time}, wall_time,
+                     spent);
 }
 
 }  // namespace pset

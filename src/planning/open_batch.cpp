@@ -128,7 +128,7 @@ void OpenBatch::renew(const std::string& name, ProcessId author) {
 }
 
 SparePicker OpenBatch::spare_picker() {
-  return {state_.spares, directory_, moment_.late, moment_.wall_time};
+  return {directory_, moment_.late, moment_.wall_time};
 }
 
 Time OpenBatch::steady_time(std::optional<Duration> wall_time) const {

@@ -20,7 +20,6 @@ uint32_t most_vacancies(const View& view) {
 PlannerState::PlannerState(const Directory& directory, Time now)
     : ahead(directory),
       startup(ahead),
-      spares(ahead.processes().spares()),
       inbox(directory.last_outcome()),
       meetings(directory.layout().meeting_limit),
       began(now),

@@ -28,7 +28,6 @@ struct PlannerState {
 
   Directory ahead;  // with every planned batch applied
   Startup startup;
-  std::vector<ProcessId> spares;
   Inbox inbox;
   Meetings meetings;
   std::map<ProcessId, Cause> deaths;

@@ -85,7 +85,6 @@ class Server {
       batch_.writer().add({.attached = {attached},
                            .boots = shared_by(attached.process, attach.boot),
                            .families = shared_by(attached.process, attach.family)});
-      if (attached.spare) state_.spares.push_back(attached.process);
       if (!attached.spare && directory_.drained().test(request.node)) drain_late(request.node);
       batch_.unsettle();
     });
@@ -113,9 +112,7 @@ class Server {
     return plan_publish(publish, directory_, state_.startup, spares, batch_.spent())
         .map([&](Change change) {
           change.author = request.author;
-          const bool adds_spares = !change.released.empty();
           batch_.add_epoch(std::move(change));
-          if (adds_spares) state_.spares = directory_.processes().spares();
         });
   }
 

@@ -25,14 +25,8 @@ struct Order {
 // first, which keeps lists regular.
 class SparePicker {
  public:
-  // `pool` holds every spare, and may hold former ones, which this removes.
-  SparePicker(std::vector<ProcessId>& pool, const Directory& directory, const Bitmap& late,
-              Duration wall_time)
-      : pool_(pool),
-        directory_(directory),
-        late_(late),
-        wall_time_(wall_time),
-        barred_(directory.drained()) {}
+  SparePicker(const Directory& directory, const Bitmap& late, Duration wall_time)
+      : directory_(directory), late_(late), wall_time_(wall_time), barred_(directory.drained()) {}
 
   // These two come before any is taken.
   void bar(const Bitmap& nodes) { barred_.merge(nodes); }
@@ -75,7 +69,6 @@ class SparePicker {
   [[nodiscard]] std::optional<NodeId> choose(const Market& market, const Order& order, size_t count,
                                              std::optional<NodeId> wished) const;
 
-  std::vector<ProcessId>& pool_;
   const Directory& directory_;
   const Bitmap& late_;
   Duration wall_time_;
