@@ -9,16 +9,16 @@
 namespace pset::test {
 namespace {
 
-TEST(Uplink, SendsTheArrivalsOfNeighbouringNodesAsOneRun) {
+TEST(Uplink, JoinsTheArrivalsOfNeighboursAndKeepsTheNewestLast) {
   Outbox outbox;
   Tickets tickets(address_of(0), Incarnation(1), outbox);
   Uplink uplink(tickets);
-  for (const uint32_t node : {2, 0, 7, 1}) {
+  for (const uint32_t node : {2, 0, 7, 1, 3}) {
     const Arrival arrival{{"ocean", Version(1)}, 1, {{16 * node + 1, 8, 2}}};
     uplink.add(kStart, address_of(node), {{.arrivals = {arrival}}});
   }
   EXPECT_EQ(uplink.take_all(kStart).value_or(Parcel()).upward.arrivals.at(0).processes,
-            (Runs{{1, 24, 2}, {113, 8, 2}}));
+            (Runs{{1, 24, 2}, {113, 8, 2}, {49, 8, 2}}));
 }
 
 RC_GTEST_PROP(JoinRuns, KeepsEveryIdAndAddsNone, ()) {
