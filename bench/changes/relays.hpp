@@ -1,6 +1,7 @@
 // A job's tree with no network: real relays, which merge the arrivals of their parts of it.
 #pragma once
 
+#include <ctime>
 #include <functional>
 #include <memory>
 
@@ -8,13 +9,12 @@
 
 namespace pset {
 
-// Adds the microseconds that `step` takes.
+// Adds the microseconds of CPU that `step` takes.
 template <class Step>
 void add_time(double& total_us, Step step) {
-  const auto began = std::chrono::steady_clock::now();
+  const std::clock_t began = std::clock();
   step();
-  const std::chrono::duration<double, std::micro> taken = std::chrono::steady_clock::now() - began;
-  total_us += taken.count();
+  total_us += 1e6 * static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
 }
 
 class Relays {

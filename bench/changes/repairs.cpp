@@ -114,12 +114,13 @@ class World {
       arrival.set.version = arrival.set.version.next();
       arrival.foretold = alarm->entry;
     }
-    const IdSet guests = holders_of(job_.planner.view().find(meets_on_)->members);
+    IdTable<Runs, NodeId> guests;
+    holders_of(job_.planner.view().find(meets_on_)->members).for_each_apart({}, [&](ProcessId id) {
+      append(guests[job_.directory.process(id).value_or(ProcessRecord()).node], id.value);
+    });
     const auto arrival_of = [&](NodeId node) {
       Arrival own = arrival;
-      for (const ProcessId id : job_.directory.live_processes_on(node)) {
-        if (guests.contains(id)) append(own.processes, id.value);
-      }
+      own.processes = guests.get(node);
       return own;
     };
     double relay_us = 0;

@@ -122,14 +122,12 @@ void OpenBatch::add_epoch(Change change) {
 
 void OpenBatch::renew(const std::string& name, ProcessId author) {
   Draft draft(directory_.view(), spent_);
-  draft.edit(name);
+  draft.mend(name, {});
   draft.follow_unions();
   add_epoch({.sets = draft.finish(), .author = author});
 }
 
-SparePicker OpenBatch::spare_picker() {
-  return {directory_, moment_.late, moment_.wall_time};
-}
+SparePicker OpenBatch::spare_picker() { return {directory_, moment_.late, moment_.wall_time}; }
 
 Time OpenBatch::steady_time(std::optional<Duration> wall_time) const {
   return wall_time ? moment_.now + (*wall_time - moment_.wall_time) : kNever;
