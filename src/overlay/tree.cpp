@@ -113,11 +113,14 @@ void Tree::await(Time now, Arc arc, bool beat) {
   const auto branch = std::ranges::find(branches_, arc, &Branch::arc);
   if (branch == branches_.end()) return;
   if (!branch->late) branch->due = std::min(branch->due, now + patience_.for_path());
-  if (!beat) return;
+  if (!beat || branch->doubt_at != kNever) return;
   // A leaf waits for no children, so a short ride-through need not give it as long as a relay.
   const Settings& settings = patience_.settings();
   const Duration longest = arc.end - arc.begin > 1 ? Duration::max() : settings.ride_through() / 20;
-  branch->doubt_at = std::min(branch->doubt_at, now + std::min(settings.doubt_delay(), longest));
+  branch->asked_at = now;
+  // A far child would otherwise be probed after every beat.
+  branch->doubt_at =
+      now + std::max(std::min(settings.doubt_delay(), longest), 2 * branch->round_trip);
 }
 
 std::vector<NodeId> Tree::take_doubts(Time now) {
@@ -130,9 +133,13 @@ std::vector<NodeId> Tree::take_doubts(Time now) {
   return doubts;
 }
 
-void Tree::heard(Address peer) {
+void Tree::heard(Time now, Address peer) {
   for (Branch& branch : branches_) {
     if (branch.address != peer) continue;
+    if (const Time asked_at = std::exchange(branch.asked_at, kNever); asked_at != kNever) {
+      const Duration most_growth = patience_.settings().beat_interval() / 50;
+      branch.round_trip = std::min(now - asked_at, branch.round_trip + most_growth);
+    }
     branch.doubt_at = kNever;
     if (branch.stuck) continue;
     branch.late = false;

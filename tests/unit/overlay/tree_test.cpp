@@ -66,6 +66,24 @@ TEST(Tree, KeepsMostLinksAmongNeighboursAndSpreadsTheTopRelays) {
   EXPECT_GE(shape.top_cabinets.size(), 8U);
 }
 
+TEST(Tree, AFarChildIsDoubtedOnlyWhenItFailsToAnswer) {
+  using namespace std::chrono_literals;
+  MemoryDisk disk;
+  const Log log = disk.found(0, genesis(2));
+  const Patience patience(log.genesis().settings);
+  Outbox outbox;
+  Tree tree(log.membership(), patience, outbox);
+  const Child child = tree.children(kStart, kWholeRing, NodeId(0)).at(0);
+  Time now = kStart;
+  for (; now < kStart + 5s; now += 100ms) {
+    tree.await(now, child.arc, true);
+    EXPECT_TRUE(tree.take_doubts(now + 40ms).empty() || now < kStart + 2s);
+    tree.heard(now + 40ms, child.address);
+  }
+  tree.await(now, child.arc, true);
+  EXPECT_EQ(tree.take_doubts(now + 80ms).size(), 1U);
+}
+
 TEST(Tree, ARelayThatWasPassedOverForItsOwnWaveGetsTheNextOne) {
   MemoryDisk disk;
   const Log log = disk.found(0, genesis(100));
