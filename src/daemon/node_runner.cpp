@@ -114,6 +114,7 @@ void NodeRunner::flush_node(Time now) {
     verdict_ = own.error();
     return halt();
   }
+  for (const Address peer : effects.nudges) transport_->nudge_standby(now, peer);
   send(now, effects.sends);
   if (effects.write) disk_->start(*effects.write);
   if (const std::optional<End>& end = node_->directory().concluded()) {
@@ -167,7 +168,8 @@ void NodeRunner::probe(Time now, Address target) {
     node_->probed(now, target, Probed::kUnsent);
   }
   if (const auto ages = transport_->link_ages(target)) {
-    node_->link_open(now, target, ages->acknowledged, ages->sent);
+    node_->link_open(now, target, ages->acknowledged, ages->sent,
+                     transport_->standby_silence(now, target));
   }
 }
 

@@ -63,14 +63,16 @@ void Witness::heard(Time now, Address peer) {
   end(now, peer);
 }
 
-void Witness::link_open(Time now, Address peer, Time acknowledged, Time sent) {
+void Witness::link_open(Time now, Address peer, Time acknowledged, Time sent, Duration overdue) {
   walls_.heard(acknowledged, peer);
   // Beats keep the link busy, so the outage began within one of the last acknowledgement.
-  const Time ridden_through = acknowledged + settings_.beat_interval() + settings_.ride_through();
+  const Time missed = acknowledged + settings_.beat_interval() + settings_.doubt_delay();
   for (auto& [node, watch] : watches_) {
     if (watch.address != peer) continue;
     if (watch.told && acknowledged > watch.began) return heard(now, peer);
-    watch.retry_failed |= sent >= ridden_through && now >= sent + kAcknowledgementDelay;
+    watch.ridden_through = std::min(missed, watch.began) + settings_.ride_through();
+    watch.retry_failed |= sent >= watch.ridden_through && now >= sent + kAcknowledgementDelay;
+    watch.retry_failed |= now - overdue >= watch.ridden_through && overdue >= sampling();
     watch.retry_due = !watch.retry_failed;
   }
 }
@@ -81,6 +83,13 @@ void Witness::link_open(Time now, Address peer, Time acknowledged, Time sent) {
 bool Witness::awaits_retry(Time now, const Watch& watch) const {
   const Duration longest = 2 * (settings_.beat_interval() + settings_.ride_through()) + kFirstRetry;
   return watch.alone && watch.retry_due && now < watch.began + longest;
+}
+
+// Nudges stand in for that retry. TCP sends only the first few, so they wait for a beat, which
+// shows that this daemon is not cut off itself.
+bool Witness::wants_nudge(Time now, const Watch& watch) const {
+  return beat_at_ >= watch.ridden_through && now < beat_at_ + 2 * sampling() &&
+         awaits_retry(now, watch);
 }
 
 void Witness::failed_to_probe(Address peer) {
@@ -181,27 +190,32 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
     }
     const bool due = now >= watch.probe_at;
     // Between a probe and the link's report there is no news of the retry.
-    word.awaits_retry = due ? awaits_retry(now, watch) : watch.told_of_retry;
+    word.awaits_retry = due || watch.retry_failed ? awaits_retry(now, watch) : watch.told_of_retry;
     const bool first = due && !watch.told && now >= tell_at(watch);
     if (word.sample || first || (watch.told && word.awaits_retry != watch.told_of_retry)) {
       watch.told = true;
       watch.told_of_retry = word.awaits_retry;
       testimony.push_back(word);
     }
-    if (!due) continue;
-    probes.push_back(watch.address);
-    watch.retry_due = false;
-    const bool close = is_at_an_end(now, watch);
-    if (watch.told && (close || now >= watch.ping_at)) {
-      pings_.push_back(watch.address);
-      watch.ping_at = now + 2 * sampling();
-    }
-    // A usual gap is shorter than a sample, which therefore makes up for it.
-    watch.probe_at = now + (close                       ? sampling() / kProbesInASample
-                            : has_outlasted(now, watch) ? 2 * settings_.beat_interval()
-                                                        : sampling() * 3 / 4);
-    if (!watch.told) watch.probe_at = std::min(watch.probe_at, tell_at(watch));
+    if (due) send_probe(now, watch, probes);
   }
+}
+
+void Witness::send_probe(Time now, Watch& watch, std::vector<Address>& probes) {
+  probes.push_back(watch.address);
+  const bool nudging = wants_nudge(now, watch);
+  if (nudging) nudges_.push_back(watch.address);
+  watch.retry_due = false;
+  const bool close = nudging || is_at_an_end(now, watch);
+  if (watch.told && (close || now >= watch.ping_at)) {
+    pings_.push_back(watch.address);
+    watch.ping_at = now + 2 * sampling();
+  }
+  // A usual gap is shorter than a sample, which therefore makes up for it.
+  watch.probe_at = now + (close                       ? sampling() / kProbesInASample
+                          : has_outlasted(now, watch) ? 2 * settings_.beat_interval()
+                                                      : sampling() * 3 / 4);
+  if (!watch.told) watch.probe_at = std::min(watch.probe_at, tell_at(watch));
 }
 
 // Lost probes at either end of a ride-through would lengthen an outage.
@@ -219,7 +233,10 @@ bool Witness::has_outlasted(Time now, const Watch& watch) const {
 
 Time Witness::deadline() const {
   Time earliest = sample_ && !watches_.empty() ? beat_at_ + sampling() : kNever;
-  for (const auto& [node, watch] : watches_) earliest = std::min(earliest, watch.probe_at);
+  for (const auto& [node, watch] : watches_) {
+    const bool has_news = watch.told_of_retry && watch.retry_failed;
+    earliest = std::min(earliest, has_news ? watch.began : watch.probe_at);
+  }
   return std::min(earliest, membership_.self() ? walls_.deadline() : kNever);
 }
 

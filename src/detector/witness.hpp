@@ -35,8 +35,8 @@ class Witness {
   void heard(Time now, Address peer);
   void accepted(Time now, Address peer);
   // With each probe: when its kernel last acknowledged something on an open link, and when TCP last
-  // sent or resent something there.
-  void link_open(Time now, Address peer, Time acknowledged, Time sent);
+  // sent or resent something there; and for how long the answer to a nudge is `overdue`.
+  void link_open(Time now, Address peer, Time acknowledged, Time sent, Duration overdue);
   // A probe could not be sent, so the node's silence shows nothing.
   void failed_to_probe(Address peer);
   // Looks for a firewall in front of a node that is not in doubt.
@@ -58,6 +58,8 @@ class Witness {
   void flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony);
   // The daemons to ask as well, since a firewall may keep their kernels from answering.
   [[nodiscard]] std::vector<Address> take_pings() { return std::exchange(pings_, {}); }
+  // The kernels to ask on a standby link, which no new firewall bars and TCP does not hold back.
+  [[nodiscard]] std::vector<Address> take_nudges() { return std::exchange(nudges_, {}); }
   [[nodiscard]] Time deadline() const;
 
  private:
@@ -70,7 +72,8 @@ class Witness {
     bool told = false;
     bool alone = false;
     Time ping_at{};
-    bool retry_due = false;  // as the link has said since the last probe
+    Time ridden_through = kNever;  // an outage within the ride-through is well over by then
+    bool retry_due = false;        // as the link has said since the last probe
     bool retry_failed = false;
     bool told_of_retry = false;  // by the last word
   };
@@ -85,7 +88,9 @@ class Witness {
   // Nothing if the node is this one, or can't be probed.
   [[nodiscard]] std::optional<Address> address_of(NodeId node) const;
   void send_knocks(Time now, std::vector<Address>& probes);
+  void send_probe(Time now, Watch& watch, std::vector<Address>& probes);
   [[nodiscard]] bool awaits_retry(Time now, const Watch& watch) const;
+  [[nodiscard]] bool wants_nudge(Time now, const Watch& watch) const;
   [[nodiscard]] bool is_at_an_end(Time now, const Watch& watch) const;
   [[nodiscard]] bool has_outlasted(Time now, const Watch& watch) const;
   // For how long a sample's probes go out.
@@ -102,6 +107,7 @@ class Witness {
   std::map<Address, Time> spared_until_;
   std::vector<Testimony> ended_;
   std::vector<Address> pings_;
+  std::vector<Address> nudges_;
   std::vector<std::string> notes_;
   Term term_;
   Time term_since_{};

@@ -28,8 +28,8 @@ class Lookout {
   void beat(Time now, Address from, const Wave& wave, bool heir);
   void heard(Time now, Address peer) { witness_.heard(now, peer); }
   void accepted(Time now, Address peer) { witness_.accepted(now, peer); }
-  void link_open(Time now, Address peer, Time acknowledged, Time sent) {
-    witness_.link_open(now, peer, acknowledged, sent);
+  void link_open(Time now, Address peer, Time acknowledged, Time sent, Duration overdue) {
+    witness_.link_open(now, peer, acknowledged, sent, overdue);
   }
   void failed_to_probe(Address peer) { witness_.failed_to_probe(peer); }
   // After a long stall of this daemon's, what it finds may be another outage.
@@ -40,6 +40,7 @@ class Lookout {
   // Adds the probes that are due, and returns what is to go up.
   [[nodiscard]] Testimonies flush(Time now, bool in_touch, std::vector<Address>& probes);
   [[nodiscard]] std::vector<Address> take_pings() { return witness_.take_pings(); }
+  [[nodiscard]] std::vector<Address> take_nudges() { return witness_.take_nudges(); }
   // The coordinator, if its beat is overdue and its kernel silent.
   [[nodiscard]] std::optional<NodeId> silent_coordinator(Time now) const;
   [[nodiscard]] std::vector<std::string> take_notes() { return witness_.take_notes(); }

@@ -298,6 +298,7 @@ void Node::Machine::look_out(Time now) {
     if (coordinator_) coordinator_->judge().add(now, testimony);
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
+  effects_.nudges = lookout_.take_nudges();
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
   if (const auto peer = keepalive_.take_greeting(now)) outbox_.send(*peer, Ping{.orphan = true});
   if (keepalive_.misses_beats(now)) deny_lapse();

@@ -35,9 +35,10 @@ void Node::probed(Time now, Address peer, Probed answer) {
   if (answer == Probed::kUnsent) machine_->lookout_.failed_to_probe(peer);
 }
 
-void Node::link_open(Time now, Address peer, Duration acknowledged, Duration sent) {
+void Node::link_open(Time now, Address peer, Duration acknowledged, Duration sent,
+                     Duration overdue) {
   const Time running = machine_->enter(now);
-  machine_->lookout_.link_open(running, peer, running - acknowledged, running - sent);
+  machine_->lookout_.link_open(running, peer, running - acknowledged, running - sent, overdue);
 }
 
 void Node::write_finished(Time /*now*/) { machine_->log_.write_finished(); }

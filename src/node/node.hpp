@@ -76,6 +76,7 @@ struct Effects {
   std::vector<Send> sends;      // carry these out first: relays forward before they sync
   std::optional<Write> write;   // make it durable, then call write_finished(); one at a time
   std::vector<Address> probes;  // begin a TCP connection to each, and tell probed() what answers
+  std::vector<Address> nudges;  // write to the idle standby link to each, if there is one
   std::optional<CompactionOrder> compact;  // carry it out elsewhere, then call compacted()
   std::optional<Restored> restored;        // it comes before `applied`
   // Committed entries, in order and each once from index 1 or a snapshot, all now in directory().
@@ -135,8 +136,9 @@ class Node {
   void carrier_returned(Time now);
   void probed(Time now, Address peer, Probed answer);
   // With each probe: on an open link, the peer's kernel last acknowledged something so long ago,
-  // and TCP last sent or resent something so long ago.
-  void link_open(Time now, Address peer, Duration acknowledged, Duration sent);
+  // and TCP last sent or resent something so long ago. The acknowledgement of a nudge is so long
+  // `overdue`, or else that is 0.
+  void link_open(Time now, Address peer, Duration acknowledged, Duration sent, Duration overdue);
   void write_finished(Time now);
   // In its place, or whenever the disk is found wanting. It still holds its first `intact` entries.
   // The node goes on without a vote, and writes again twice a second.

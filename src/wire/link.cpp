@@ -176,6 +176,8 @@ void Link::nudge(Time now) {
   owner_.on_changed(*this);
 }
 
+void Link::acknowledge_at_once() { set_tcp_option(descriptor(), TCP_QUICKACK, 1); }
+
 void Link::promote() {
   promoted_ = true;
   owner_.on_changed(*this);
@@ -261,7 +263,8 @@ bool Link::holds_long_packets() {
 Link::Ages Link::ages() const {
   const tcp_info facts = facts_of(descriptor());
   return {std::chrono::milliseconds(facts.tcpi_last_ack_recv),
-          std::chrono::milliseconds(facts.tcpi_last_data_sent)};
+          std::chrono::milliseconds(facts.tcpi_last_data_sent),
+          std::chrono::microseconds(facts.tcpi_rtt)};
 }
 
 uint32_t Link::retransmissions() const {

@@ -58,6 +58,7 @@ class Link final : private Stream, private Channel::Listener {
   struct Ages {
     Duration acknowledged{};
     Duration sent{};
+    Duration round_trip{};  // as TCP has measured it
   };
 
   // It may be called from any of the link's methods, and must not destroy the link there.
@@ -94,6 +95,8 @@ class Link final : private Stream, private Channel::Listener {
   void send(const Piece& piece, Time now);
   // Sends a frame that the peer ignores, and its kernel acknowledges.
   void nudge(Time now);
+  // Until this end next answers a message, its kernel delays no acknowledgement.
+  void acknowledge_at_once();
   // A standby becomes a link like any other.
   void promote();
   void flush();

@@ -12,8 +12,12 @@ class Standby {
   // The peer has just been heard on `current`. True if a standby is to be dialled now.
   [[nodiscard]] bool heard(Time now, const Link& current, const LinkTimes& times);
   // One has opened. Of two, the one that is not kept goes idle.
-  void keep(Link& link) { link_ = &link; }
+  void keep(Link& link);
   void forget(const Link& link);
+  // Asks the peer's kernel for an acknowledgement.
+  void nudge(Time now);
+  // For how long one is overdue; 0 if none is, or there is no link.
+  [[nodiscard]] Duration silence(Time now) const;
 
   // Null unless it is open.
   [[nodiscard]] Link* link() const { return link_; }
@@ -22,7 +26,9 @@ class Standby {
  private:
   Link* link_ = nullptr;
   Time dial_at_ = kNever;
+  Time nudged_at_ = kNever;  // first, since the link last held nothing
   bool wanted_ = false;
+  bool delays_acknowledgements_ = false;  // it may, since it has written
 };
 
 }  // namespace pset

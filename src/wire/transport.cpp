@@ -199,7 +199,10 @@ void Transport::path_works(Time now, Address address, Time asked) {
 std::optional<Link::Ages> Transport::link_ages(Address peer) const {
   const auto known = peers_.find(peer);
   if (known == peers_.end() || !known->second.reachable()) return std::nullopt;
-  return known->second.current->ages();
+  Link::Ages ages = known->second.current->ages();
+  if (const Link* standby = known->second.standby.link())
+    ages.acknowledged = std::min(ages.acknowledged, standby->ages().acknowledged);
+  return ages;
 }
 
 uint64_t Transport::count_retransmissions() const {

@@ -69,6 +69,11 @@ class Transport final : private Link::Owner {
   void path_works(Time now, Address peer, Time asked);
   // For as long as there is a link to that peer, there is to be a Standby too.
   void keep_standby(Address peer) { peers_[peer].standby.want(); }
+  // As Standby's nudge() and silence().
+  void nudge_standby(Time now, Address peer) { peers_[peer].standby.nudge(now); }
+  [[nodiscard]] Duration standby_silence(Time now, Address peer) {
+    return peers_[peer].standby.silence(now);
+  }
   // Nothing at all must be sent to such a peer: see Carrier.
   [[nodiscard]] bool lacks_carrier(Address peer) const { return carrier_.is_lost_towards(peer); }
   // Nothing without an open link.

@@ -1,5 +1,6 @@
 #include "sim/daemon.hpp"
 
+#include "overlay/tree_link.hpp"
 #include "sim/cluster.hpp"
 #include "sim/violation.hpp"
 
@@ -92,6 +93,7 @@ void Daemon::crash(Exit how) {
   backlog_.clear();
   link_.clear();
   links_.clear();
+  standbys_.clear();
   reset_links();
   cluster_.reach_changed();
 }
@@ -203,6 +205,7 @@ void Daemon::step() {
   }
   if (effects.compact) compact(*effects.compact);
   for (Send& message : effects.sends) send(std::move(message));
+  for (const Address address : effects.nudges) standbys_.nudge(machine_at(address));
   for (const Address address : effects.probes) probe(machine_at(address));
   if (!giant) local_->after_flush(now(), effects);
   if (!giant) cluster_.leases().shown(timeline_.now(), machine_, clock_, node_->lease());
@@ -243,9 +246,24 @@ void Daemon::send(Send send) {
   link_.send(peer, std::move(send.message));
 }
 
+bool Daemon::reaches(Machine peer) const {
+  const Network& network = cluster_.network();
+  return cluster_.daemon(peer).running() && network.passes(machine_, peer) &&
+         network.passes(peer, machine_);
+}
+
+void Daemon::tend_standby(Machine peer) {
+  if (cluster_.shape().giant || !reaches(peer)) return;
+  Daemon& other = cluster_.daemon(peer);
+  standbys_.tend(peer, !firewall_ || !other.firewall_);
+  other.standbys_.tend(machine_, !firewall_ || !other.firewall_);
+}
+
+// A machine without power resets nothing.
 bool Daemon::has_link(Machine peer) const {
   const auto link = links_.find(peer);
-  return link != links_.end() && link->second.peer == cluster_.daemon(peer).incarnation() &&
+  const Daemon& other = cluster_.daemon(peer);
+  return link != links_.end() && (link->second.peer == other.incarnation_ || !other.powered_) &&
          timeline_.now() < link->second.used_at + kLinkIdleTime;
 }
 
@@ -253,9 +271,7 @@ bool Daemon::use_link(Machine peer) {
   Daemon& other = cluster_.daemon(peer);
   const bool open = has_link(peer);
   if (!open && other.firewall_) return false;
-  const Network& network = cluster_.network();
-  const bool answers =
-      other.running() && network.passes(machine_, peer) && network.passes(peer, machine_);
+  const bool answers = reaches(peer);
   if (cluster_.shape().giant) return true;
   if (open && !answers && links_.at(peer).stalled_at == kNever) {
     links_.at(peer).stalled_at = links_.at(peer).tried_at = timeline_.now();
@@ -276,8 +292,7 @@ void Daemon::retry_link(Machine peer) {
     if (!has_link(peer) || links_.at(peer).stalled_at != since) return;
     OpenLink& link = links_.at(peer);
     link.tried_at = timeline_.now();
-    const Network& network = cluster_.network();
-    if (!network.passes(machine_, peer) || !network.passes(peer, machine_)) return retry_link(peer);
+    if (!reaches(peer)) return retry_link(peer);
     link = {link.peer, timeline_.now()};
   });
 }
@@ -292,6 +307,7 @@ void Daemon::transmit(Machine peer, Message message) {
     timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");
   }
   if (!delay) return;
+  if (is_parents_beat(message)) tend_standby(peer);
   timeline_.after(*delay, [this, peer, message = std::move(message)] {
     cluster_.daemon(peer).deliver(machine_, message);
   });
@@ -329,8 +345,10 @@ void Daemon::probe(Machine peer) {
   require(peer < cluster_.size(), "{} probes a machine that nobody named", name());
   if (has_link(peer)) {
     const OpenLink& link = links_.at(peer);
-    node_->link_open(now(), address_of(peer), timeline_.now() - link.used_at,
-                     timeline_.now() - std::max(link.used_at, link.tried_at));
+    node_->link_open(now(), address_of(peer),
+                     timeline_.now() - std::max(link.used_at, standbys_.acknowledged_at(peer)),
+                     timeline_.now() - std::max(link.used_at, link.tried_at),
+                     standbys_.silence(peer));
   }
   Network& network = cluster_.network();
   const std::optional<Duration> there = network.delay(machine_, peer);

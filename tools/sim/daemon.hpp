@@ -10,6 +10,7 @@
 #include "sim/local_links.hpp"
 #include "sim/network.hpp"
 #include "sim/slow_link.hpp"
+#include "sim/standby_links.hpp"
 
 namespace pset::sim {
 
@@ -115,6 +116,9 @@ class Daemon : private LogReader {
   // False if there is none, and none can be opened.
   [[nodiscard]] bool use_link(Machine peer);
   void retry_link(Machine peer);
+  void tend_standby(Machine peer);
+  // Its daemon runs, and no cut lies between.
+  [[nodiscard]] bool reaches(Machine peer) const;
   void probe(Machine peer);
   [[nodiscard]] std::optional<Probed> answer_probe() const;
   void lose_link(Machine peer);
@@ -161,6 +165,7 @@ class Daemon : private LogReader {
     Time tried_at{};
   };
   std::map<Machine, OpenLink> links_;
+  StandbyLinks standbys_{cluster_, machine_};
   std::map<uint64_t, bool> pages_;  // of the log, that it has asked for: whether each has come
   Index applied_;
   uint32_t hurried_steps_ = 0;

@@ -49,6 +49,33 @@ TEST_F(Paths, AShortCutJustAfterANewFirewallEvictsNobody) {
   }
 }
 
+TEST_F(Paths, ANodeThatIsPausedThroughAShortCutBehindANewFirewallStays) {
+  for (Duration phase{}; phase < 100ms; phase += 10ms) {
+    Stage& stage = begin(40);
+    stage.run_for(phase);
+    const Machine node = stage.leaves().at(0);
+    for (Daemon& daemon : stage.cluster.daemons()) daemon.set_firewall(true);
+    stage.cluster.timeline().after(
+        500ms, [&stage, cut = stage.cluster.isolate({node})] { stage.cluster.mend(cut); });
+    pause(node, 2s);
+    stage.run_for(2s);
+    EXPECT_EQ(stage.version("ocean"), 1) << phase.count();
+  }
+}
+
+TEST_F(Paths, AStandbyLinkSparesAVerdictTheWaitForTcpsRetry) {
+  for (Duration phase{}; phase < 100ms; phase += 25ms) {
+    for (const int role : {0, 1, 2}) {
+      Stage& stage = begin(40);
+      stage.run_for(phase);
+      const Machines lost{stage.leaves().at(0), stage.relays().at(0), stage.coordinator()};
+      stage.power_off(lost[role]);
+      stage.run_for(670ms);
+      EXPECT_EQ(stage.version("ocean"), 2) << role << " " << phase.count();
+    }
+  }
+}
+
 TEST_F(Paths, ALongCutIsJudgedAsSoonAsTheRetryHasFailed) {
   Stage& stage = begin(5);
   const Machine lost = stage.leaves().at(0);
