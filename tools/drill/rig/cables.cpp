@@ -9,6 +9,7 @@
 namespace pset::drill {
 
 void Cables::run_ip(const std::string& script) const {
+  if (script.empty()) return;
   write_file(folder_ / "cables.ip", script);
   run_to_end({{"ip", "-batch", folder_ / "cables.ip"}, folder_ / "ip.log"});
 }
@@ -33,17 +34,23 @@ void Cables::lay(uint32_t address) {
                   address, dotted(address)));
 }
 
-void Cables::unplug_only(const std::set<uint32_t>& addresses) {
-  if (addresses == unplugged_) return;
+void Cables::plug_all_but(const std::set<uint32_t>& addresses) {
   for (const uint32_t address : addresses) lay(address);
   std::string script;
   for (const uint32_t address : laid_) {
-    const bool out = addresses.contains(address);
-    if (out == unplugged_.contains(address)) continue;
-    script += fmt::format("link set port{:x} {}\n", address, out ? "down" : "up");
+    if (!addresses.contains(address) && unplugged_.erase(address) != 0)
+      script += fmt::format("link set port{:x} up\n", address);
   }
   run_ip(script);
-  unplugged_ = addresses;
+}
+
+void Cables::unplug(const std::set<uint32_t>& addresses) {
+  std::string script;
+  for (const uint32_t address : addresses) {
+    if (unplugged_.insert(address).second)
+      script += fmt::format("link set port{:x} down\n", address);
+  }
+  run_ip(script);
 }
 
 }  // namespace pset::drill

@@ -14,8 +14,10 @@ class Cables {
   // Its script and ip's output go into `folder`.
   explicit Cables(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  // Exactly these addresses are without a carrier. Packets to them still arrive, so cut those too.
-  void unplug_only(const std::set<uint32_t>& addresses);
+  // Packets still arrive without a carrier, and the answers would spoil neighbour entries. So set
+  // the cuts between these two calls.
+  void plug_all_but(const std::set<uint32_t>& addresses);
+  void unplug(const std::set<uint32_t>& addresses);
 
  private:
   void lay(uint32_t address);

@@ -266,9 +266,10 @@ Moment Injector::enforce() {
     controls().nodes[node].sync_delay_ns = delays[node];
     controls().nodes[node].full = full[node];
   }
+  cables_.plug_all_but(unplugged);
   // As on real hardware, packets are lost a little before the kernel learns why.
   firewall_.enforce(drops);
-  cables_.unplug_only(unplugged);
+  cables_.unplug(unplugged);
   if (!busy) spinners_.reset();
   if (busy && !spinners_) spinners_.emplace();
   return {from, now()};
