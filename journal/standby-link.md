@@ -10,5 +10,5 @@ The link can be given up, but behind a firewall no other opens.
 | Give up every busy link, unless a ping has said that the node is walled | Not built: behind a firewall that has only just begun, the node would be cut off for good |
 | A second, authenticated link that stays idle | Built |
 
-The standby is dialled once a pair has exchanged Beats for 150 ms, by either end in turn. It is nudged every 1.5 s, but only just after the peer was heard, so no outage finds anything on it.
+The standby is dialled with a pair's first Beat, by either end in turn. It is nudged every 1.5 s, but only just after the peer was heard, so no outage finds anything on it.
 It takes over whenever the busy link ends.

@@ -21,7 +21,7 @@ struct LinkTimes {
   Duration unacknowledged = std::chrono::seconds(10);
   Duration idle = std::chrono::seconds(3);
   Duration hold_down = std::chrono::milliseconds(50);  // between dials of a peer that refuses
-  // A standby is dialled once the peer has been heard for so long, and so not in mid-election.
+  // The end that accepted a link leaves the other so long to dial its standby.
   Duration standby_dial = std::chrono::milliseconds(150);
   Duration standby_nudge = std::chrono::milliseconds(1500);
 };

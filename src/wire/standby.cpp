@@ -16,7 +16,7 @@ bool Standby::heard(Time now, const Link& current, const LinkTimes& times) {
   }
   if (!wanted_) return false;
   // The ends try in turn, since a firewall may let only one of them call.
-  if (dial_at_ == kNever) dial_at_ = now + times.standby_dial * (current.dialed() ? 1 : 2);
+  if (dial_at_ == kNever) dial_at_ = current.dialed() ? now : now + times.standby_dial;
   if (now < dial_at_) return false;
   dial_at_ = now + times.standby_nudge;
   return true;

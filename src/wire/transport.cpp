@@ -382,9 +382,9 @@ bool Transport::supersedes(const Link& fresh, const Link& current) const {
 }
 
 void Transport::on_message(Link& link, const Frame& frame, Time now) {
-  tend_standby(now, link);
   if (frame.kind == FrameKind::kPiece) return assemble(now, link, frame.body);
   deliver(now, link.peer(), frame.body, frame.digest);
+  tend_standby(now, link);
 }
 
 void Transport::assemble(Time now, Link& link, std::string_view body) {

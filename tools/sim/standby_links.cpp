@@ -5,7 +5,6 @@
 namespace pset::sim {
 namespace {
 
-constexpr Duration kOpening = 200ms;
 constexpr Duration kIdleTime = 10s;
 constexpr uint32_t kCongestionWindow = 10;  // further packets wait for TCP's retry
 
@@ -16,8 +15,8 @@ void StandbyLinks::tend(Machine peer, bool can_open) {
   const Incarnation incarnation = cluster_.daemon(peer).incarnation();
   Standby& link = links_[peer];
   const bool known = link.peer == incarnation && now < link.tended_at + kIdleTime;
-  const Time open_at = std::min(known ? link.open_at : kNever, can_open ? now + kOpening : kNever);
-  link = {incarnation, open_at, now};
+  link = {incarnation, now};
+  if (!known && !can_open) links_.erase(peer);
 }
 
 void StandbyLinks::nudge(Machine peer) {
@@ -25,7 +24,7 @@ void StandbyLinks::nudge(Machine peer) {
   const auto found = links_.find(peer);
   if (found == links_.end()) return;
   Standby& link = found->second;
-  if (link.tended_at < link.open_at || timeline.now() >= link.tended_at + kIdleTime) return;
+  if (timeline.now() >= link.tended_at + kIdleTime) return;
   link.answer_due = std::min(link.answer_due, timeline.now() + 4 * cluster_.shape().latency);
   if (++link.in_flight > kCongestionWindow) return;
   const std::optional<Duration> there = cluster_.network().delay(self_, peer);
@@ -37,7 +36,7 @@ void StandbyLinks::nudge(Machine peer) {
     const auto known = links_.find(peer);
     if (known == links_.end()) return;
     Standby& open = known->second;
-    open = {open.peer, open.open_at, open.tended_at, cluster_.timeline().now()};
+    open = {open.peer, open.tended_at, cluster_.timeline().now()};
   });
 }
 

@@ -25,7 +25,6 @@ class StandbyLinks {
  private:
   struct Standby {
     Incarnation peer;
-    Time open_at;
     Time tended_at{};
     Time acknowledged_at{};
     Time answer_due = kNever;
