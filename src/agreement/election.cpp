@@ -134,7 +134,7 @@ void Election::stand(Time now, Questions& questions, std::optional<NodeId> depos
 void Election::ask_early(Time now, PreVoting& pre_voting, Questions& questions) {
   const Duration beat = patience_.settings().beat_interval();
   pre_voting.repeat_at = now < pre_voting.since + beat ? now + beat / 2 : kNever;
-  questions.push_back({pre_vote({}, true)});
+  questions.push_back({pre_vote(after_, true)});
 }
 
 void Election::suspect(Time now, NodeId coordinator) {
@@ -145,6 +145,12 @@ void Election::suspect(Time now, NodeId coordinator) {
 bool Election::is_heir(NodeId coordinator, const Bitmap& late) const {
   const auto self = log_.membership().self();
   return self && rank(*self, coordinator, late, kHeirs) < kHeirs;
+}
+
+bool Election::is_candidates_heir(const Wave& wave, const Bitmap& late) const {
+  const bool stands =
+      std::holds_alternative<PreVote>(wave.question) || std::holds_alternative<Vote>(wave.question);
+  return stands && after_ == wave.origin && is_heir(wave.origin, late);
 }
 
 std::vector<NodeId> Election::heirs(NodeId coordinator, const Bitmap& late) const {

@@ -29,7 +29,10 @@ class Election {
   // Whether it is among the first to stand if that coordinator fails.
   [[nodiscard]] bool is_heir(NodeId coordinator, const Bitmap& late) const;
   [[nodiscard]] std::vector<NodeId> heirs(NodeId coordinator, const Bitmap& late) const;
-  // That coordinator's kernel is silent, so the turns begin now. Elections evict nobody.
+  // The same, for the origin of a wave that it has just heard, if that is a candidate.
+  [[nodiscard]] bool is_candidates_heir(const Wave& wave, const Bitmap& late) const;
+  // The coordinator's or candidate's kernel is silent, so the turns begin now. Elections evict
+  // nobody.
   void suspect(Time now, NodeId coordinator);
   [[nodiscard]] bool is_standing() const { return !std::holds_alternative<Waiting>(phase_); }
   // `late` daemons are passed over in the order.
@@ -37,6 +40,8 @@ class Election {
   // Takes the tally so far of one of this daemon's waves. True if it is elected.
   [[nodiscard]] bool count(Time now, Duration wall_time, const Wave& wave, const Tally& tally,
                            Questions& questions);
+  // Once it is elected: when its pre-vote had found a quorum.
+  [[nodiscard]] Time polled_at() const { return std::get<Voting>(phase_).since; }
   [[nodiscard]] Time deadline() const;
 
  private:

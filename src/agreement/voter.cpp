@@ -213,12 +213,13 @@ Voter::Answer Voter::vote(const Vote& vote, Incarnation candidate) {
 bool Voter::loyal(Time now, const Wave& challenge) const {
   if (!contact_ || contact_->coordinator == challenge.origin) return false;
   const auto* pre_vote = std::get_if<PreVote>(&challenge.question);
-  if (pre_vote && pre_vote->deposes == contact_->coordinator) return false;
+  if (pre_vote && !pre_vote->early && pre_vote->deposes == contact_->coordinator) return false;
   const Duration missed_beat = settings_.beat_interval() + settings_.doubt_delay() / 4;
   // A long entry on its way makes beats late.
   const bool early = pre_vote && pre_vote->early && now >= log_.expected_until();
-  // A term without an entry has a candidate already, whom this one has failed to hear.
-  if (early && log_.term() > log_.end().term) return true;
+  // A term without an entry has a candidate already, whom this one may have failed to hear.
+  const NodeId candidate(log_.term().value % kMaxNodes);
+  if (early && log_.term() > log_.end().term && pre_vote->deposes != candidate) return true;
   return now < contact_->at + (early ? missed_beat : settings_.election_timeout * 3 / 4);
 }
 

@@ -37,7 +37,7 @@ Bitmap Evidence::unwatched() const {
   return nodes;
 }
 
-Bitmap Evidence::accused(Time by) {
+Bitmap Evidence::accuse(Time by) {
   Bitmap nodes;
   for (auto& [node, file] : files_) {
     Time since = kNever;
@@ -62,8 +62,12 @@ void Evidence::forget_old(Time now) {
 }
 
 Time Evidence::due(NodeId node, const File& file, Time since) const {
-  since = std::max(
-      {silence_.with_quorum(since), counts_from_, file.alive_at, silence_.unanswered_since(node)});
+  since = silence_.with_quorum(since);
+  if (inherited_ && inherited_->node == node &&
+      since < inherited_->at + 2 * patience_.settings().beat_interval()) {
+    since = std::min(since, inherited_->at);
+  }
+  since = std::max({since, counts_from_, file.alive_at, silence_.unanswered_since(node)});
   return since == kNever ? kNever : since + patience_.for_kernel();
 }
 

@@ -15,6 +15,7 @@
 #include <map>
 
 #include "agreement/patience.hpp"
+#include "detector/outage.hpp"
 #include "detector/silence.hpp"
 #include "detector/testimony.hpp"
 
@@ -27,13 +28,15 @@ class Evidence {
       : self_(self), term_(term), silence_(silence), patience_(patience) {}
 
   void add(Time now, const Testimony& testimony);
+  // A silence that begins soon after that is the same outage, so the election counts towards it.
+  void inherit(const Outage& outage) { inherited_ = outage; }
   // No silence counts from before then.
   void start_afresh(Time now) { counts_from_ = now; }
   // Silent to this daemon, which can't vouch for itself. A beat should call others to watch them.
   [[nodiscard]] Bitmap unwatched() const;
   // Those whose silence will be long enough for a verdict `by` that time. The routine beat that is
   // going out must name them to their bystanders, and only such a beat can end a silence.
-  [[nodiscard]] Bitmap accused(Time by);
+  [[nodiscard]] Bitmap accuse(Time by);
 
   struct Findings {
     Bitmap dead;
@@ -81,6 +84,7 @@ class Evidence {
   const Silence& silence_;
   Patience& patience_;
   Time counts_from_ = Time::min();
+  std::optional<Outage> inherited_;
   std::map<NodeId, File> files_;
   std::map<NodeId, Time> walled_until_;
 };

@@ -40,7 +40,7 @@ void Judge::add(Time now, const Death& death) {
 void Judge::beat(Time now, bool has_quorum) {
   silence_.beat(now, membership_.committed().voters(), has_quorum);
   lapses_ = silence_.lapses([&](NodeId node) { return matters(node); });
-  accused_ = evidence_.accused(now + settings_.beat_interval() / 2);
+  accused_ = evidence_.accuse(now + settings_.beat_interval() / 2);
   shift_ += lapses_.empty() ? 1 : 8;
 }
 

@@ -31,6 +31,7 @@ class Judge {
   void inherit(const Bulletin& last, Duration age) {
     silence_.inherit(last.lapses, last.late, age);
   }
+  void inherit(const Outage& outage) { evidence_.inherit(outage); }
   // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& fresh) { silence_.heard(fresh); }
   void add(Time now, const Testimony& testimony) { evidence_.add(now, testimony); }

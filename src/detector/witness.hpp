@@ -14,6 +14,7 @@
 
 #include "agreement/membership.hpp"
 #include "agreement/patience.hpp"
+#include "detector/outage.hpp"
 #include "detector/walls.hpp"
 
 namespace pset {

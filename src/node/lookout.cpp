@@ -47,11 +47,29 @@ void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
   }
 
   coordinator_ = coordinator;
+  candidate_.reset();
+  candidate_due_ = kNever;
   const bool watches = coordinator != *self && (heir || from == address);
   overdue_at_ = watches ? now + settings_.beat_interval() + settings_.doubt_delay() / 2 : kNever;
 }
 
+void Lookout::await_candidate(Time now, NodeId candidate) {
+  candidate_ = candidate;
+  candidate_due_ = now + settings_.beat_interval() / 2;
+}
+
+// It counts from no sooner after the missed beat than another node's would.
+std::optional<Outage> Lookout::coordinators_outage(Time polled_at) const {
+  if (!coordinator_ || !witness_.finds_silent(polled_at, *coordinator_)) return std::nullopt;
+  const Duration margin = settings_.doubt_delay() / 3;
+  const bool has_margin = witness_.finds_silent(polled_at - margin, *coordinator_);
+  return Outage{*coordinator_, has_margin ? polled_at : polled_at + margin};
+}
+
+// No beat keeps voters loyal to a candidate, so a far one's kernel is given time to answer.
 std::optional<NodeId> Lookout::silent_coordinator(Time now) const {
+  if (candidate_ && witness_.finds_silent(now - patience_.for_reply(), *candidate_))
+    return candidate_;
   return coordinator_ && witness_.finds_silent(now, *coordinator_) ? coordinator_ : std::nullopt;
 }
 
@@ -66,9 +84,13 @@ Testimonies Lookout::flush(Time now, bool in_touch, std::vector<Address>& probes
     witness_.doubt(now, *coordinator_, true);  // for the election's sake, if it has no processes
     overdue_at_ = now + settings_.beat_interval() / 2;
   }
+  if (now >= candidate_due_) {
+    witness_.doubt(now, *candidate_, false);
+    await_candidate(now, *candidate_);
+  }
   if (!in_touch) {
     witness_.forget();
-    overdue_at_ = kNever;
+    overdue_at_ = candidate_due_ = kNever;
   }
   witness_.flush(now, probes, upward_.given);
   return std::exchange(upward_, {});

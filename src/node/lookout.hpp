@@ -1,7 +1,8 @@
 // A daemon's part in finding the dead: whom it doubts, and how testimony gets to the coordinator.
 //
 // It doubts a child that has not answered a beat, a late node that it observes, and, as the
-// coordinator's child or heir, a coordinator whose beat is overdue.
+// coordinator's child or heir, a coordinator whose beat is overdue. A candidate's heirs doubt it
+// likewise.
 #pragma once
 
 #include <optional>
@@ -19,6 +20,7 @@ class Lookout {
   Lookout(const Membership& membership, const Patience& patience, const Directory& directory,
           Tree& tree)
       : membership_(membership),
+        patience_(patience),
         settings_(patience.settings()),
         directory_(directory),
         tree_(tree),
@@ -26,6 +28,8 @@ class Lookout {
 
   // Takes each new routine beat of the present coordinator. An `heir` is among the first to stand.
   void beat(Time now, Address from, const Wave& wave, bool heir);
+  // This daemon is among the first to stand if that candidate fails.
+  void await_candidate(Time now, NodeId candidate);
   void heard(Time now, Address peer) { witness_.heard(now, peer); }
   void accepted(Time now, Address peer) { witness_.accepted(now, peer); }
   void link_open(Time now, Address peer, Time acknowledged, Time sent, Duration overdue) {
@@ -41,21 +45,28 @@ class Lookout {
   [[nodiscard]] Testimonies flush(Time now, bool in_touch, std::vector<Address>& probes);
   [[nodiscard]] std::vector<Address> take_pings() { return witness_.take_pings(); }
   [[nodiscard]] std::vector<Address> take_nudges() { return witness_.take_nudges(); }
-  // The coordinator, if its beat is overdue and its kernel silent.
+  // The coordinator or candidate, if its beat is overdue and its kernel silent.
   [[nodiscard]] std::optional<NodeId> silent_coordinator(Time now) const;
+  // This daemon reached a majority at `polled_at`. Tells whether the last coordinator was out then.
+  [[nodiscard]] std::optional<Outage> coordinators_outage(Time polled_at) const;
   [[nodiscard]] std::vector<std::string> take_notes() { return witness_.take_notes(); }
-  [[nodiscard]] Time deadline() const { return std::min(witness_.deadline(), overdue_at_); }
+  [[nodiscard]] Time deadline() const {
+    return std::min({witness_.deadline(), overdue_at_, candidate_due_});
+  }
 
  private:
   void doubt(Time now, NodeId node, bool alone = false);
 
   const Membership& membership_;
+  const Patience& patience_;
   const Settings& settings_;
   const Directory& directory_;
   Tree& tree_;
   Witness witness_;
   std::optional<NodeId> coordinator_;
   Time overdue_at_ = kNever;
+  std::optional<NodeId> candidate_;
+  Time candidate_due_ = kNever;
   uint32_t beats_ = 0;
   Testimonies upward_;
 };

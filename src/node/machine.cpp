@@ -159,6 +159,8 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
   }
   note_vote(wave);
   election_.heard(now, wave);  // last, since a Beat may have lengthened the patience
+  if (in_touch() && election_.is_candidates_heir(wave, bulletin_.late))
+    lookout_.await_candidate(now, wave.origin);
 }
 
 void Node::Machine::note_count(Time now, Shortfall count) {
@@ -391,6 +393,8 @@ void Node::Machine::take_office(Time now) {
   drop_lapse(self_.address);
   // Counts from before a longer gap may be of another silence.
   if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);
+  if (const auto outage = lookout_.coordinators_outage(election_.polled_at()))
+    coordinator_->judge().inherit(*outage);
   ++elections_won_;
   effects_.notes.push_back(fmt::format("elected coordinator at entry {}", log_.last().value));
 }
