@@ -138,7 +138,7 @@ void Witness::contact(Time now) {
   const bool broken = now >= std::exchange(contact_at_, now) + rest;
   for (auto& [node, watch] : watches_) {
     if (broken) watch = {watch.address, now, now, now};
-    if (!watch.in_touch_at && watch.told) watch.in_touch_at = now;
+    if (!watch.in_touch_at && watch.told && !watch.refuted) watch.in_touch_at = now;
   }
 }
 
@@ -156,11 +156,9 @@ void Witness::review(Time now, Term term, const Bitmap& late,
   const bool informed = now >= term_since_ + patience_.for_reply() + settings_.beat_interval();
   walls_.beat(matters);
   for (auto& [node, watch] : watches_) {
-    if (late.test(node)) {
-      watch.named_at = now;
-    } else if (informed && watch.in_touch_at) {
-      watch.in_touch_at = now;
-    }
+    if (late.test(node)) watch.named_at = now;
+    watch.refuted = informed && !late.test(node);
+    if (watch.refuted) watch.in_touch_at.reset();
   }
   std::erase_if(watches_, [&](const auto& item) {
     return now > item.second.named_at + 2 * settings_.election_timeout || !matters(item.first);

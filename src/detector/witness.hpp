@@ -72,6 +72,7 @@ class Witness {
     std::optional<Time> in_touch_at;  // its first contact since it was told of
     bool told = false;
     bool alone = false;
+    bool refuted = false;  // by the last beat: others hear the node, and may until the next
     Time ping_at{};
     Time ridden_through = kNever;  // an outage within the ride-through is well over by then
     bool retry_due = false;        // as the link has said since the last probe

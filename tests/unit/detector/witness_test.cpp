@@ -1,0 +1,36 @@
+#include "detector/witness.hpp"
+
+#include <gtest/gtest.h>
+
+#include "../agreement/fixtures.hpp"
+
+namespace pset::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The witness alone can't reach the node, until that is cut off with the coordinator.
+TEST(Witness, ASilenceDoesNotCountFromABeatThatTheNodeMayHaveAnswered) {
+  MemoryDisk disk;
+  const Log log = disk.found(1, genesis(5));
+  const Patience patience(log.genesis().settings);
+  Witness witness(log.membership(), patience);
+  std::vector<Address> probes;
+  std::vector<Testimony> words;
+  const auto beat = [&](Duration at, Term term) {
+    witness.flush(kStart + at, probes, words);
+    witness.review(kStart + at, term, {}, [](NodeId) { return true; });
+    witness.contact(kStart + at);
+    witness.beat(kStart + at, term, at);
+  };
+  beat(0ms, Term(1));
+  witness.doubt(kStart + 25ms, NodeId(2), true);
+  for (const Duration at : {100ms, 200ms, 300ms}) beat(at, Term(1));
+  beat(500ms, Term(2));
+  beat(600ms, Term(2));
+  witness.flush(kStart + 620ms, probes, words);
+  EXPECT_EQ(words.back().sample.value_or(Sample()).watched, 100ms);
+}
+
+}  // namespace
+}  // namespace pset::test
