@@ -1,4 +1,5 @@
 // Repairs and meetings are worked out on runs. These check them against twins that go rank by rank.
+#include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include <random>
