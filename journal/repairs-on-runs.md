@@ -30,7 +30,7 @@ A process's index of an aged list of 1,536,000 had four bytes for each rank. It 
 | Blocks | 1,104 | 10,775 | 304 | 477 | 1.6 | 2,563 |
 | Every other rank | 914 | 4,939 | 242 | 370 | 1.5 | 1,669 |
 | Each node split between two sets | 1,402 | 7,696 | 408 | 552 | 1.4 | 3,054 |
-| Ranks dealt to nodes in turn | 1,045 | 5,478 | 380 | 649 | 1.7; 2.3 in another run | |
+| Ranks dealt to nodes in turn | 1,045 | 5,478 | 380 | 649 | 1.7; 2.3 in another run | 4,088 |
 | 3,072 scattered spares | 1,993 | 7,951 | 1,146 | 1,531 | 1.3 | 2,470 |
 
 The busiest relay takes 60 to 330 at the first two sizes, at ratios of 1.3 at most (1.9 and 2.1 in two earlier runs), and up to 570 at the third.
