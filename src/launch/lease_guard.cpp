@@ -20,6 +20,7 @@ constexpr Duration kLongestSleep = std::chrono::hours(1);
 struct PermitLayout {
   std::atomic<Time> until;
   std::atomic<bool> asked;
+  std::atomic<bool> starts_cancelled;
 };
 
 timespec to_timespec(Duration time) {
@@ -49,6 +50,10 @@ bool Permit::holds() const { return current_time() < until(); }
 void Permit::await() const {
   while (!holds()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
+
+void Permit::cancel_starts() { memory_.as<PermitLayout>().starts_cancelled = true; }
+
+bool Permit::are_starts_cancelled() const { return memory_.as<PermitLayout>().starts_cancelled; }
 
 void Permit::ask_to_continue() { memory_.as<PermitLayout>().asked = true; }
 

@@ -24,6 +24,10 @@ class Permit {
   // Returns once it holds. It is safe between fork and exec.
   void await() const;
 
+  // No further rank may start, though the warden may still have orders.
+  void cancel_starts();
+  [[nodiscard]] bool are_starts_cancelled() const;
+
   // Asks the guard for SIGCONT, even if it has stopped nothing. A launcher that sent that itself
   // might stall just before, and so send it after the lease's end.
   void ask_to_continue();

@@ -129,6 +129,7 @@ void Ranks::give_warnings(Rank& rank) {
 void Ranks::kill_living(Time now) {
   hear_warden();
   killing_ = true;
+  permit_->cancel_starts();  // the walk below finds a child that has passed this already
   owe_to_starting(SIGKILL);
   const auto is_dying = [](pid_t pid) { return state_of(pid).dying; };
   // What has died already may tell why the world ends. What we kill must tell nothing.

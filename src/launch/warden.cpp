@@ -167,7 +167,8 @@ class Warden {
       // The child looks at the permit itself. If it holds then, the guard will find the child.
       command.before_exec = [&] {
         permit_.await();
-        return tie.bind(getpid());
+        errno = ECANCELED;
+        return !permit_.are_starts_cancelled() && tie.bind(getpid());
       };
       return spawn(command).map([&](pid_t pid) {
         ties_.keep(pid, std::move(tie));
