@@ -99,3 +99,16 @@ def test_the_ring_has_the_right_result_after_a_lost_machine(mode):
     said = run_benchmark("ring/rehearse", f"3 1 --mode {mode} --ranks 8 --nodes 2 --slots 2 "
                          "--steps 80 --step-ms 100")
     assert "world@2" in said and f"checksum {ring_checksum(ranks=8, steps=80):08x};" in said
+
+
+def test_the_ring_tells_why_its_daemons_have_failed(tmp_path):
+    (tmp_path / "open").mkdir()
+    (tmp_path / "open").chmod(0o777)
+    (tmp_path / "bin").mkdir()
+    for name, file in [("pset", BIN / "pset"), ("psetd", BIN / "psetd"),
+                       ("bench-ring-restart", "/bin/true")]:
+        (tmp_path / "bin" / name).symlink_to(file)
+    flags = "--hosts 127.0.0.1 --index 0 --job j --ranks 4 --dir open --out out --bin bin"
+    done = subprocess.run([ROOT / "bench/ring/machine", *flags.split()], cwd=tmp_path, text=True,
+                          capture_output=True, timeout=PATIENCE_S)
+    assert done.returncode == 1 and str(tmp_path / "open") in done.stderr.split("has failed")[1]
