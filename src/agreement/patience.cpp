@@ -6,13 +6,17 @@
 namespace pset {
 namespace {
 
-constexpr Duration kPromptRemembered = std::chrono::seconds(2);  // several of TCP's retries
+constexpr Duration kQuickestRemembered = std::chrono::seconds(2);  // several of TCP's retries
+// Load slows every beat, and some up to so many times more than others. A lost packet slows only
+// one.
+constexpr int kSpreadUnderLoad = 4;
 
 }  // namespace
 
 void Patience::tick(Time now) {
   const Duration elapsed = now - std::exchange(ticked_at_, now);
-  for (Delay* delay : {&seen_.reply, &seen_.outage, &seen_.prompt, &stall_, &overrun_}) {
+  for (Delay* delay :
+       {&seen_.reply, &seen_.outage, &seen_.quickest, &seen_.slowest, &stall_, &overrun_}) {
     delay->lasts -= elapsed;
     if (delay->lasts <= Duration()) *delay = {};
   }
@@ -26,7 +30,22 @@ void Patience::note(Delay& longest, Delay seen) {
 
 void Patience::note_reply(Duration delay) {
   note(seen_.reply, {delay, Delay::kRemembered});
-  if (2 * delay <= settings_.beat_interval()) seen_.prompt = {delay, kPromptRemembered};
+  // By its running clock a starved coordinator's beats are prompt. Every daemon would then take
+  // each gap for its own loss, and their calls for help would keep the coordinator starved.
+  const bool stalled = std::exchange(stalled_, false);
+  const Duration whole = stalled ? delay + stall_.length : delay;
+  note(seen_.slowest, {whole, Delay::kRemembered});
+  Delay& quickest = seen_.quickest;
+  if (stalled || quickest.lasts == Duration() ||
+      allow_for(kSpreadUnderLoad * whole) <= allow_for(kSpreadUnderLoad * quickest.length)) {
+    quickest = {whole, kQuickestRemembered};
+  }
+}
+
+// A suspension of a week must not make a Delay that is not valid().
+void Patience::note_stall(Duration length) {
+  note(stall_, {std::min<Duration>(length, std::chrono::days(1)), Delay::kRemembered});
+  stalled_ = true;
 }
 
 // It must outlast the successor's turn at the same work.
@@ -38,7 +57,13 @@ void Patience::note_overrun(Duration length) {
 void Patience::adopt(const Delays& told) {
   note(seen_.reply, told.reply);
   note(seen_.outage, told.outage);
-  if (told.prompt.lasts > seen_.prompt.lasts) seen_.prompt = told.prompt;
+  note(seen_.slowest, told.slowest);
+  if (told.quickest.lasts >= seen_.quickest.lasts) seen_.quickest = told.quickest;
+}
+
+Duration Patience::load() const {
+  if (seen_.quickest.lasts == Duration()) return seen_.slowest.length;
+  return std::min(seen_.slowest.length, kSpreadUnderLoad * seen_.quickest.length);
 }
 
 Duration Patience::allow_for(Duration delay) const {
@@ -47,14 +72,12 @@ Duration Patience::allow_for(Duration delay) const {
 }
 
 Duration Patience::for_reply() const {
-  return allow_for(std::max(seen_.reply.length, stall_.length));
+  return allow_for(std::max({seen_.reply.length, load(), stall_.length}));
 }
 
 Duration Patience::for_path() const { return std::max(of_others(), allow_for(stall_.length)); }
 
-Duration Patience::of_others() const {
-  return allow_for((seen_.prompt.lasts > Duration() ? seen_.prompt : seen_.reply).length);
-}
+Duration Patience::of_others() const { return allow_for(load()); }
 
 Duration Patience::for_election() const {
   return std::max(settings_.election_timeout, 2 * for_reply());

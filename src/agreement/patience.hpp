@@ -23,9 +23,11 @@ struct Delay {
 struct Delays {
   Delay reply;   // a beat's wait for its quorum
   Delay outage;  // a kernel's silence
-  Delay prompt;  // the last beat whose wait was too short to call for any patience
+  // These two count the coordinator's own stalls too.
+  Delay quickest;  // the shortest wait of a beat, since the last stall
+  Delay slowest;
 
-  PSET_FIELDS(reply, outage, prompt)
+  PSET_FIELDS(reply, outage, quickest, slowest)
 };
 
 class Patience {
@@ -38,9 +40,8 @@ class Patience {
   void tick(Time now);
   void note_reply(Duration delay);
   void note_outage(Duration length) { note(seen_.outage, {length, Delay::kRemembered}); }
-  // This daemon was stalled. That may be all of them, but it is no reason for others to wait for
-  // it.
-  void note_stall(Duration length) { note(stall_, {length, Delay::kRemembered}); }
+  // This daemon was stalled. Others allow for a coordinator's stall until its next prompt beat.
+  void note_stall(Duration length);
   // A coordinator has worked for so long at a stretch.
   void note_overrun(Duration length);
   void adopt(const Delays& told);
@@ -67,6 +68,8 @@ class Patience {
 
  private:
   static void note(Delay& longest, Delay seen);
+  // The part of beats' delay that may come from a shortage of CPU.
+  [[nodiscard]] Duration load() const;
   [[nodiscard]] Duration allow_for(Duration delay) const;
 
   const Settings& settings_;
@@ -74,6 +77,7 @@ class Patience {
   Delay stall_;
   Delay overrun_;
   Time ticked_at_{};
+  bool stalled_ = false;  // since the last beat found its quorum
 };
 
 }  // namespace pset
