@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agreement/entry.hpp"
+#include "agreement/lapses.hpp"
 #include "agreement/patience.hpp"
 #include "agreement/roster.hpp"
 #include "base/bitmap.hpp"
@@ -45,18 +46,6 @@ struct Turnout {
   PSET_FIELDS(answering, standing, readable)
 };
 
-// For how long a daemon has been silent or ailing.
-struct Lapse {
-  NodeId node;
-  Duration length{};
-
-  static constexpr bool kPacked = true;
-  [[nodiscard]] bool valid() const {
-    return node.value < kMaxNodes && length >= Duration() && length <= std::chrono::years(10);
-  }
-  PSET_FIELDS(node, length)
-};
-
 // Renews the leases of seats whose replies to an earlier beat of the same origin have come.
 struct Grant {
   uint64_t beat = 0;      // its number
@@ -77,7 +66,7 @@ struct Bulletin {
   Turnout turnout;
   uint32_t shift = 0;  // which of its candidates now observe each late daemon
   Delays delays;
-  std::vector<Lapse> lapses;    // for its successor
+  Lapses lapses;                // for its successor
   Bitmap accused;               // a verdict on them is near, so bystanders should try them
   Duration backlog{};           // about how long a new change would wait behind others
   std::vector<Lapse> silences;  // for its successor: see Expiry::longest()
