@@ -13,6 +13,7 @@ constexpr ptrdiff_t kTermsInAPreVote = 64;
 constexpr uint32_t kHeirs = 7;  // the first three groups
 constexpr int kCrowd = 12;      // candidates in one timeout
 constexpr int kWidestSpacing = 16;
+constexpr Duration kFoundersLeadForASeat = std::chrono::milliseconds(1);
 
 // Candidates stand in this order, round and round. Steps of the golden ratio put neighbours in the
 // host list, which share racks, far apart.
@@ -176,9 +177,13 @@ uint32_t Election::rank(NodeId self, NodeId after, const Bitmap& late, uint32_t 
 
 Duration Election::delay_for_rank(NodeId self, const Bitmap& late) const {
   const uint32_t rank = this->rank(self, after_, late, UINT32_MAX);
-  // The second term bounds the rate of new candidates: on a machine too busy to spread the first
+  // The job's first entry names every seat, and all must fetch it before they can answer its
+  // founder. Each rival's waves would slow that further.
+  const uint32_t fetching = log_.last() == Index(1) ? log_.membership().latest().seats() : 0;
+  // The last term bounds the rate of new candidates: on a machine too busy to spread the first
   // one's wave in time, doubling alone would have every daemon send a wave to every other.
-  return timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1) +
+  return kFoundersLeadForASeat * fetching +
+         timeout() / 8 * static_cast<int>(std::bit_width(rank + 1) - 1) +
          timeout() * (timeout() / patience_.settings().election_timeout) * crowd_.spacing * rank /
              64;
 }

@@ -24,6 +24,19 @@ TEST(ElectionTest, ACoordinatorThatGaveWayStandsAtOnceIfItsLogBarsAnother) {
   EXPECT_TRUE(election.is_standing());
 }
 
+TEST(ElectionTest, TheFounderOfALargeJobHasNoRivalWhileItsFirstEntryIsFetched) {
+  MemoryDisk disk;
+  const Log log = disk.found(0, genesis(2000));
+  const Patience patience(log.genesis().settings);
+  for (NodeId founder(1); founder.value < 2000; founder = founder.next()) {
+    Election election(log, patience, kStart);
+    election.heard(kStart, {.origin = founder, .question = PreVote{log.end()}});
+    Questions questions;
+    election.tick(kStart + std::chrono::milliseconds(1900), {}, questions);
+    ASSERT_FALSE(election.is_standing());
+  }
+}
+
 TEST(ElectionTest, TurnsAreFurtherApartOnceACrowdHasStood) {
   MemoryDisk disk;
   const Log log = disk.found(0, genesis(1000));
