@@ -196,9 +196,9 @@ Result<> interpret_hosts(const Flags& flags, DaemonOptions& options) {
   const Result<HostList> list = read_hosts(flags, port);
   if (!list) return tl::unexpected(list.error());
   options.job.hosts = digest_of(*list);
-  const Result<ResolvedHosts> resolved = locate_hosts(flags, *list, options.job);
+  Result<ResolvedHosts> resolved = locate_hosts(flags, *list, options.job);
   if (!resolved) return tl::unexpected(resolved.error());
-  options.hosts = resolved->hosts;
+  options.hosts = std::exchange(resolved->hosts, {});
   return describe_self(flags, port, *list, options.hosts).and_then([&](Host self) {
     options.self = std::move(self);
     options.remarks = remarks_on(options, *resolved);

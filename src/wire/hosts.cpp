@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <cctype>
 #include <charconv>
 #include <optional>
@@ -17,6 +18,7 @@ namespace {
 
 using Names = std::vector<std::string>;
 constexpr auto kNowhere = std::string_view::npos;
+constexpr size_t kUsualParts = 4;
 
 auto too_many() { return fail(PSET_BAD_ARGUMENT, "there are more than {} hosts", kMaxHosts); }
 auto too_long() { return fail(PSET_BAD_ARGUMENT, "a name is longer than {} bytes", kMaxNameBytes); }
@@ -36,11 +38,14 @@ std::optional<uint32_t> parse_number(std::string_view text) {
 // Splits at any of `separators`, except inside brackets.
 std::vector<std::string_view> split(std::string_view text, std::string_view separators) {
   std::vector<std::string_view> parts;
+  parts.reserve(kUsualParts);
+  std::bitset<256> separates;
+  for (const unsigned char letter : separators) separates[letter] = true;
   size_t start = 0;
   bool inside = false;
   for (size_t at = 0; at < text.size(); ++at) {
     if (text[at] == '[' || text[at] == ']') inside = text[at] == '[';
-    if (inside || separators.find(text[at]) == kNowhere) continue;
+    if (inside || !separates[static_cast<unsigned char>(text[at])]) continue;
     parts.push_back(text.substr(start, at - start));
     start = at + 1;
   }
@@ -88,6 +93,9 @@ Result<Names> combine(const Names& heads, std::string_view between, const Names&
 }
 
 Result<Names> expand_pattern(std::string_view pattern) {
+  if (pattern.find('[') == kNowhere && pattern.find(']') == kNowhere &&
+      pattern.size() <= kMaxNameBytes)
+    return Names(&pattern, &pattern + 1);
   Result<Names> names = Names{""};
   while (names) {
     const size_t open = pattern.find('[');
@@ -103,9 +111,13 @@ Result<Names> expand_pattern(std::string_view pattern) {
 }
 
 // Names are the same in any case.
+char lowered(char letter) { return letter >= 'A' && letter <= 'Z' ? letter - 'A' + 'a' : letter; }
+
 std::string place_of(const ListedHost& host) {
-  std::string place = fmt::format("{}:{}", host.host, host.port);
-  for (char& letter : place) letter = std::tolower(static_cast<unsigned char>(letter));
+  std::string place = host.host;
+  std::ranges::transform(place, place.begin(), lowered);
+  place += ':';
+  place += std::to_string(host.port);
   return place;
 }
 
@@ -188,6 +200,11 @@ class HostCollector {
   HostCollector(uint16_t default_port, bool merges_repeats)
       : default_port_(default_port), merges_repeats_(merges_repeats) {}
 
+  void reserve(size_t hosts) {
+    hosts_.reserve(std::min<size_t>(hosts, kMaxHosts));
+    positions_.reserve(hosts_.capacity());
+  }
+
   Result<> add_list(std::string_view list, const Details& details = {}) {
     const Result<Names> names = expand_hosts(list);
     if (!names) return tl::unexpected(names.error());
@@ -196,7 +213,7 @@ class HostCollector {
     if (from_ranges_ > 16 * kMaxHosts)
       return fail(PSET_BAD_ARGUMENT, "its ranges repeat too many hosts");
     for (const std::string& name : *names) {
-      Result<> added = parse_host(name, default_port_).and_then([&](ListedHost host) {
+      Result<> added = parse_host(name, default_port_).and_then([&](ListedHost&& host) {
         host.rack = details.rack;
         if (!details.address.empty()) host.address = details.address;
         if (!details.number.empty()) numbers_.try_emplace(place_of(host), details.number);
@@ -208,8 +225,10 @@ class HostCollector {
   }
 
   Result<> add_line(std::string_view line) {
-    const std::string text = close_up(line.substr(0, std::min(line.find('#'), line.find("//"))));
-    const auto words = split_words(text, " ");
+    line = line.substr(0, std::min(line.find('#'), line.find("//")));
+    std::string closed;
+    if (line.find('=') != kNowhere) line = closed = close_up(line);
+    const auto words = split_words(line, " \t\r");
     if (words.empty()) return {};
     if (words.size() > 1 && words[0].ends_with(',')) {
       return fail(PSET_BAD_ARGUMENT, "a list has no spaces in it, and {:?} is no rack", words[1]);
@@ -244,7 +263,7 @@ class HostCollector {
     }
   }
 
-  Result<> add(ListedHost host) {
+  Result<> add(ListedHost&& host) {
     const auto [known, fresh] = positions_.emplace(place_of(host), hosts_.size());
     if (fresh) {
       if (hosts_.size() == kMaxHosts) return too_many();
@@ -299,7 +318,7 @@ Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
 }
 
 bool same_place(const ListedHost& one, const ListedHost& other) {
-  return place_of(one) == place_of(other);
+  return one.port == other.port && std::ranges::equal(one.host, other.host, {}, lowered, lowered);
 }
 
 uint64_t digest_of(const HostList& hosts) {
@@ -316,6 +335,7 @@ Result<HostList> parse_host_list(std::string_view list, uint16_t default_port) {
 Result<HostList> parse_hosts_file(std::string_view text, std::string_view origin,
                                   uint16_t default_port) {
   HostCollector hosts(default_port, true);
+  hosts.reserve(std::ranges::count(text, '\n') + 1);
   for (size_t number = 1; !text.empty(); ++number) {
     const std::string_view line = text.substr(0, text.find('\n'));
     if (const Result<> added = hosts.add_line(line); !added) {

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <bit>
 #include <memory>
-#include <unordered_map>
 
 namespace pset {
 namespace {
@@ -54,17 +53,20 @@ uint32_t choose(const ListedHost& host, const Ips& ips, uint32_t landmark,
 }
 
 Result<> check_distinct(const std::vector<Host>& hosts) {
-  std::unordered_map<Address, const Host*> seen;
+  std::vector<std::pair<Address, const Host*>> sorted;
+  sorted.reserve(hosts.size());
   for (const Host& host : hosts) {
     if (ip_of(host.address) == INADDR_ANY) {
       return fail(PSET_BAD_ARGUMENT, "{:?} is not one host's address", host.name);
     }
-    if (const auto [known, fresh] = seen.emplace(host.address, &host); !fresh) {
-      return fail(PSET_BAD_ARGUMENT, "{} is listed twice, as {:?} and as {:?}",
-                  to_string(host.address), known->second->name, host.name);
-    }
+    sorted.emplace_back(host.address, &host);
   }
-  return {};
+  if (!std::ranges::is_sorted(sorted)) std::ranges::sort(sorted);
+  const auto twin =
+      std::ranges::adjacent_find(sorted, {}, [](const auto& one) { return one.first; });
+  if (twin == sorted.end()) return {};
+  return fail(PSET_BAD_ARGUMENT, "{} is listed twice, as {:?} and as {:?}", to_string(twin->first),
+              twin[0].second->name, twin[1].second->name);
 }
 
 bool has_ipv6_address(const std::string& name) {
@@ -120,11 +122,13 @@ Ips addresses_of_this_machine() {
 Result<ResolvedHosts> resolve_hosts(const HostList& list, const NameService& names) {
   ResolvedHosts resolved;
   std::vector<Ips> found;
+  found.reserve(list.size());
+  resolved.hosts.reserve(list.size());
   for (const ListedHost& host : list) {
-    const Result<Ips> ips = names.look_up(host.address);
+    Result<Ips> ips = names.look_up(host.address);
     if (!ips && ips.error().status != PSET_NOT_FOUND) return tl::unexpected(ips.error());
     if (!ips) resolved.failures.push_back(ips.error().message);
-    found.push_back(usable(ips.value_or(Ips())));
+    found.push_back(ips ? usable(*std::move(ips)) : Ips());
   }
   if (resolved.failures.size() == list.size()) {
     return fail(PSET_BAD_ARGUMENT, "{}", resolved.failures.at(0));
