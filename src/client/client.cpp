@@ -19,7 +19,9 @@ Answer ended(int32_t status, std::string message) {
 
 void Client::connected(TetherId tether, BootId boot) {
   session_.stage = Stage::kGreeting;
-  outbox_.emplace_back(Hello{session_.job, session_.replica.index(), tether, session_.mark, boot});
+  Hello hello{session_.job, session_.replica.index(), tether, session_.mark, boot};
+  if (joining_.size() == 1) hello.rank = joining_.begin()->second->options.label.rank;
+  outbox_.emplace_back(hello);
   for (const ProcessId process : member_ids_) outbox_.emplace_back(Claim{process});
 }
 
@@ -73,6 +75,7 @@ void Client::welcome(Time now, Welcome welcome) {
   session_.node_timeout = welcome.node_timeout;
   session_.meeting_limit = welcome.meeting_limit;
   observe(welcome.index, now);
+  take_attach_id(welcome.attach);
   moved_ = true;
 
   for (const AttachmentPointer& observer : std::exchange(early_observers_, {})) {
@@ -86,6 +89,14 @@ void Client::welcome(Time now, Welcome welcome) {
       if (!visit.view) gatherings_.add(now, visit.arrival(), id);
     }
   }
+}
+
+// Several attaches of one OS process have neighbouring ids already. Only the daemon can give such
+// ids to ranks that each have an OS process of their own.
+void Client::take_attach_id(RequestId id) {
+  if (id == RequestId() || joining_.size() != 1) return;
+  const auto [request, attachment] = *joining_.begin();
+  if (submissions_.renumber(request, id)) joining_ = {{id, attachment}};
 }
 
 // The entries before it may hold the outcomes of meetings and requests.

@@ -91,6 +91,7 @@ class Client {
 
   // client.cpp
   void welcome(Time now, Welcome welcome);
+  void take_attach_id(RequestId id);
   void farewell(Farewell farewell);
   void part();
   void apply(const Change& change);

@@ -13,7 +13,10 @@ void Submissions::pursue(const SubmissionPointer& submission, Duration timeout) 
     const ProcessId author = submission->author.value_or(ProcessId());
     *submission = Submission(std::move(submission->request.action));
     submission->author = submission->request.author = author;
-    submission->request.id = RequestId(hash_number(++minted_, seed_));
+    const auto* attach = std::get_if<Attach>(&submission->request.action);
+    ++minted_;
+    submission->request.id =
+        attach ? attach_ids_.next(attach->label.rank) : RequestId(hash_number(minted_, seed_));
     // Holders may drop submissions that never settled. Sweeping now and then keeps this cheap.
     if (minted_ % 1024 == 0) {
       std::erase_if(unsettled_, [](const auto& item) { return item.second.expired(); });
@@ -33,6 +36,14 @@ void Submissions::abandon(Submission& submission) {
   if (--submission.callers != 0) return;
   if (std::exchange(submission.at_desk, false)) withdrawn_.push_back(submission.request.id);
   std::erase_if(unsent_, [&](const auto& unsent) { return unsent.lock().get() == &submission; });
+}
+
+bool Submissions::renumber(RequestId request, RequestId id) {
+  const SubmissionPointer submission = find_unsettled(request);
+  if (!submission || submission->attempt != 0) return false;
+  unsettled_.erase(std::exchange(submission->request.id, id));
+  unsettled_[id] = submission;
+  return true;
 }
 
 void Submissions::settle(RequestId request, const Result<>& outcome, const ViewPointer& view) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/replica.hpp"
+#include "local/attach_ids.hpp"
 #include "local/messages.hpp"
 
 namespace pset {
@@ -39,11 +40,13 @@ using SubmissionPointer = std::shared_ptr<Submission>;
 
 class Submissions {
  public:
-  explicit Submissions(uint64_t seed) : seed_(seed) {}
+  explicit Submissions(uint64_t seed) : seed_(seed), attach_ids_(seed) {}
 
   // A call begins to wait for the outcome. A submission that failed for certain starts afresh.
   void pursue(const SubmissionPointer& submission, Duration timeout = {});
   void abandon(Submission& submission);
+  // Gives a request another id, unless a desk has ever been sent it.
+  [[nodiscard]] bool renumber(RequestId request, RequestId id);
 
   // `view` is the one at that point of the log.
   void settle(RequestId request, const Result<>& outcome, const ViewPointer& view = nullptr);
@@ -58,6 +61,7 @@ class Submissions {
   [[nodiscard]] SubmissionPointer find_unsettled(RequestId request) const;
 
   uint64_t seed_;
+  AttachIds attach_ids_;
   uint64_t minted_ = 0;
   std::map<RequestId, std::weak_ptr<Submission>> unsettled_;
   std::vector<std::weak_ptr<Submission>> unsent_;

@@ -23,7 +23,11 @@ News to_news(const Alarm& alarm) {
 }  // namespace
 
 Desk::Desk(Node& node, Kernel kernel)
-    : node_(node), residents_(node, std::move(kernel)), requests_(node), meetings_(node) {}
+    : node_(node),
+      residents_(node, std::move(kernel)),
+      requests_(node),
+      meetings_(node),
+      attach_ids_(node.incarnation().value) {}
 
 void Desk::receive(Time now, ConnectionId from, ToDesk message) {
   if (const auto* hello = std::get_if<Hello>(&message)) {
@@ -52,6 +56,7 @@ void Desk::serve(Time now, ConnectionId from, ToDesk message) {
                  [&](Submit& submit) {
                    if (auto* attach = std::get_if<Attach>(&submit.request.action)) {
                      attach->boot = residents_.vouch_for(connections_.at(from).hello.boot);
+                     attach->followers = 0;  // no connection would answer for them
                      residents_.expect(from, submit.request.id);
                    }
                    requests_.submit(now, from, std::move(submit), replies_);
@@ -173,11 +178,12 @@ void Desk::attend(ConnectionId id, Connection& connection) {
   if (!connection.welcomed && ready) {
     has_audience_ = connection.welcomed = true;
     told_stuck_.clear();
+    const std::optional<uint32_t> rank = connection.hello.rank;
     replies_.push_back(
-        {id,
-         Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
-                 node_.directory().layout_names(), node_.settings().process_timeout,
-                 node_.settings().node_timeout, mark_, node_.directory().layout().meeting_limit}});
+        {id, Welcome{job, node_.applied(), newcomer ? node_.directory().view().snapshot() : "",
+                     node_.directory().layout_names(), node_.settings().process_timeout,
+                     node_.settings().node_timeout, mark_, node_.directory().layout().meeting_limit,
+                     rank ? attach_ids_.next(*rank) : RequestId()}});
   }
   answer_recalls(id, connection.recalls);
   // The client may have heard of the entry from an earlier daemon, before this one has it.

@@ -12,6 +12,7 @@
 #include "desk/recent_recalls.hpp"
 #include "desk/requests.hpp"
 #include "desk/residents.hpp"
+#include "local/attach_ids.hpp"
 #include "node/node.hpp"
 
 namespace pset {
@@ -80,6 +81,7 @@ class Desk {
   Residents residents_;
   DeskRequests requests_;
   DeskMeetings meetings_;
+  AttachIds attach_ids_;
   std::map<ConnectionId, Connection> connections_;
   std::set<ConnectionId> unattended_;  // those that wait for a Welcome, a recall or a fetch
   RecentRecalls recent_;

@@ -12,6 +12,10 @@ constexpr size_t kReadsInAFlush = 2048;
 // A publish may spend one part in so many of its timeout behind others. A queue as long as the
 // timeout would leave every caller in doubt, and outlast the overload by as long.
 constexpr int kBacklogsInATimeout = 8;
+// A further request costs each daemon of the job about this much, so an attach waits as long for
+// the next of its node's, in whole milliseconds.
+constexpr Duration kGatheringForASeat = std::chrono::microseconds(2);
+constexpr int kLullsInAGathering = 10;
 
 bool can_be_refused(const Request& request) {
   return !std::holds_alternative<Attach>(request.action);
@@ -42,12 +46,21 @@ void DeskRequests::submit(Time now, ConnectionId from, Submit submit, DeskReplie
     return replies.push_back({from, Refused{id, submit.attempt, false, true}});
   }
   pending_bytes_ += sizeof(Pending) + weight_of(submit.request);
+  at_rest_in_.reset();
+  if (std::holds_alternative<Attach>(submit.request.action)) gather_attaches(now);
   const Index read_through = submit.exposed ? submit.request.base : seen_;
   pending_.emplace(id, Pending{.from = from,
                                .submit = std::move(submit),
                                .since = now,
                                .read_through = read_through,
                                .came_at = seen_});
+}
+
+void DeskRequests::gather_attaches(Time now) {
+  const Duration lull = std::chrono::floor<std::chrono::milliseconds>(
+      kGatheringForASeat * node_.roster().voters().count());
+  gathering_since_ = std::min(gathering_since_, now);
+  gathered_at_ = std::min(now + lull, gathering_since_ + kLullsInAGathering * lull);
 }
 
 bool DeskRequests::is_too_much(const Submit& submit) const {
@@ -100,11 +113,10 @@ void DeskRequests::closed(ConnectionId connection) {
 void DeskRequests::absorb(const Applied& applied, const std::set<ProcessId>& locals) {
   seen_ = applied.index;
   if (pending_.empty()) return;
+  at_rest_in_.reset();
+  const auto is_own = [&](NodeId seat) { return node_.is_own(seat); };
   for (const Change& change : applied.batch.changes) {
-    change.attached.for_each_on([&](NodeId seat) { return node_.is_own(seat); },
-                                [&](const Cohort& /*cohort*/, ProcessId /*process*/, size_t row) {
-                                  withdraw(change.attached.requests()[row]);
-                                });
+    for (const Attached& attached : change.attached.rows_on(is_own)) withdraw(attached.request);
     for (const Outcome& outcome : change.outcomes) withdraw(outcome.request);
     outcomes_ += change.attached.size() + change.outcomes.size();
   }
@@ -126,6 +138,7 @@ void DeskRequests::skip_through(Index index) {
     pending.sent_in = {};
   }
   seen_ = index;
+  at_rest_in_.reset();
 }
 
 void DeskRequests::confirm(Ticket ticket, DeskReplies& replies) {
@@ -148,6 +161,12 @@ void DeskRequests::flush(Time now, DeskReplies& replies) {
   lost_touch_ = node_.in_touch(now) ? kNever : std::min(lost_touch_, now);
   reads_left_ = kReadsInAFlush;
   slow_ = !asks_.empty() && now >= asks_.front().since + kPatience / kProbesInAPatience;
+  if (now >= gathered_at_) gathering_since_ = gathered_at_ = kNever;
+  if (at_rest_in_ != node_.spell()) flush_pending(now, replies);
+  flush_asks(now, replies);
+}
+
+void DeskRequests::flush_pending(Time now, DeskReplies& replies) {
   std::vector<Pending*> due;
   for (auto item = pending_.begin(); item != pending_.end();) {
     Pending& pending = item->second;
@@ -162,14 +181,17 @@ void DeskRequests::flush(Time now, DeskReplies& replies) {
       ++item;
     }
   }
-  // Attaches in the order of their ranks make cohorts, which cost every daemon less.
+  // Attaches in the order of their ranks go as one request.
   std::ranges::stable_sort(due, {}, [](const Pending* pending) {
     return std::pair(place_in_order(pending->submit.request), pending->since);
   });
-  for (Pending* pending : due) {
-    if (is_due(*pending)) send(now, *pending);
-  }
-  flush_asks(now, replies);
+  send(now, due);
+  const auto rests = [&](const auto& item) {
+    const Pending& pending = item.second;
+    return !can_be_refused(pending.submit.request) && pending.sent_in == node_.spell() &&
+           pending.read_through >= pending.came_at;
+  };
+  if (std::ranges::all_of(pending_, rests)) at_rest_in_ = node_.spell();
 }
 
 bool DeskRequests::is_due(const Pending& pending) const {
@@ -181,16 +203,25 @@ bool DeskRequests::is_due(const Pending& pending) const {
 // that came after them. If it does not, they are refused, and their callers know that none was
 // sent.
 bool DeskRequests::is_held_back(const Pending& pending) const {
+  if (std::holds_alternative<Attach>(pending.submit.request.action)) return gathered_at_ != kNever;
   return slow_ && pending.since >= proven_ &&
          urgency_of(pending.submit.request) == Urgency::kChange;
 }
 
-void DeskRequests::send(Time now, Pending& pending) {
-  pending.submit.request.base = seen_;
-  node_.submit(now, pending.submit.request);
-  pending.sent = true;
-  pending.sent_in = node_.spell();
-  pending.sent_after = outcomes_;
+void DeskRequests::send(Time now, const std::vector<Pending*>& due) {
+  for (auto first = due.begin(), end = first; first != due.end(); first = end) {
+    ++end;
+    if (!is_due(**first)) continue;
+    Request request = (*first)->submit.request;
+    while (end != due.end() && add_follower(request, (*end)->submit.request)) ++end;
+    request.base = seen_;
+    node_.submit(now, std::move(request));
+    for (Pending* pending : std::span(first, end)) {
+      pending->sent = true;
+      pending->sent_in = node_.spell();
+      pending->sent_after = outcomes_;
+    }
+  }
 }
 
 // Hearing a coordinator does not show that it hears us. A 'latest' does, and so tells a slow disk
@@ -227,9 +258,10 @@ Time DeskRequests::refusal_time(Time since) const {
 Time DeskRequests::deadline() const {
   if (reads_left_ == 0) return {};
   Time earliest = asks_.empty() ? kNever : refusal_time(asks_.front().since);
+  if (at_rest_in_ == node_.spell()) return earliest;
   for (const auto& [id, pending] : pending_) {
     if (is_due(pending)) return {};
-    earliest = std::min({earliest, probe_time(pending), refusal_time(pending)});
+    earliest = std::min({earliest, gathered_at_, probe_time(pending), refusal_time(pending)});
   }
   return earliest;
 }

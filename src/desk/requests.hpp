@@ -64,7 +64,9 @@ class DeskRequests {
   [[nodiscard]] bool is_too_much(const Submit& submit) const;
   [[nodiscard]] bool is_due(const Pending& pending) const;
   [[nodiscard]] bool is_held_back(const Pending& pending) const;
-  void send(Time now, Pending& pending);
+  void gather_attaches(Time now);
+  void flush_pending(Time now, DeskReplies& replies);
+  void send(Time now, const std::vector<Pending*>& due);
   [[nodiscard]] Time probe_time(const Pending& pending) const;
   void flush_asks(Time now, DeskReplies& replies);
   [[nodiscard]] Time refusal_time(const Pending& pending) const;
@@ -80,6 +82,10 @@ class DeskRequests {
   Time probed_{};
   size_t reads_left_ = 1;  // in this flush
   Time lost_touch_ = kNever;
+  Time gathering_since_ = kNever;  // new attaches wait for their neighbours
+  Time gathered_at_ = kNever;
+  // While this spell lasts, only attaches that have been sent are pending, and they need no look.
+  std::optional<Spell> at_rest_in_;
   bool slow_ = false;  // an ask had waited for long at the last flush
 };
 

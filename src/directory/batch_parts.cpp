@@ -35,7 +35,7 @@ template <class Attached>
 Result<bool> has_outcome(std::string_view batch, RequestId request) {
   const auto has_it = [&](const auto& change) {
     if constexpr (std::is_same_v<Attached, Attachments>) {
-      if (std::ranges::count(change.attached.requests(), request) != 0) return true;
+      if (change.attached.has(request)) return true;
     }
     return std::ranges::count(change.outcomes, request, &Outcome::request) != 0;
   };

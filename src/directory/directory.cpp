@@ -20,9 +20,9 @@ void assign(RunTable<Value>& table, const Runs& ids, const Value& value) {
 template <class Value>
 Result<> note_shared(const std::vector<Shared<Value>>& groups, const Attachments& attached,
                      const ProcessTable& processes, RunTable<Value>& table) {
-  const auto is_live = [&](uint32_t id) { return processes.is_live(ProcessId(id)); };
+  const auto are_live = [&](const Run& ids) { return processes.are_live(ids); };
   for (const auto& [value, ids] : groups) {
-    if (length(ids) > attached.size() || !std::ranges::all_of(expand(ids), is_live)) {
+    if (length(ids) > attached.size() || !std::ranges::all_of(ids, are_live)) {
       return fail(PSET_BAD_ARGUMENT, "an entry describes processes that did not attach");
     }
     assign(table, ids, value);

@@ -35,6 +35,18 @@ Result<> ProcessTable::check_free(ProcessId first, uint32_t count) const {
   return fail(PSET_BAD_ARGUMENT, "the process id {} is not free", taken.value);
 }
 
+bool ProcessTable::are_live(const Run& ids) const {
+  const uint32_t neighbours = ids.stride == 1 ? ids.count : 1;
+  uint64_t others = 0;
+  for (uint32_t position = 0; position < ids.count; position += neighbours) {
+    for_each_word(ProcessId(ids.at(position)), neighbours,
+                  [&](WordNumber word, uint32_t from, uint32_t to) {
+                    others |= bits_between(from, to) & ~records_.states.get(word).live();
+                  });
+  }
+  return others == 0;
+}
+
 Result<> ProcessTable::attach(const Cohort& cohort) {
   if (cohort.node.value >= kMaxNodes) {
     return fail(PSET_BAD_ARGUMENT, "there is no node {}", cohort.node.value);

@@ -33,6 +33,11 @@ class ProcessTable {
   [[nodiscard]] bool is_spare(ProcessId id) const { return has(states(id).spare, id); }
   // It has neither attached nor been given up on.
   [[nodiscard]] bool is_unused(ProcessId id) const { return !has(states(id).used(), id); }
+  // The same, as a bit for each id of a word.
+  [[nodiscard]] uint64_t unused_in(WordNumber word) const {
+    return ~records_.states.get(word).used();
+  }
+  [[nodiscard]] bool are_live(const Run& ids) const;
   // Why it is out of the job, if it is.
   [[nodiscard]] std::optional<Cause> departure(ProcessId id) const {
     return has(states(id).gone, id) ? std::optional(records_.causes.get(id)) : std::nullopt;

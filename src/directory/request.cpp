@@ -10,6 +10,45 @@ Bitmap Drain::nodes() const {
   return all;
 }
 
+uint32_t count_of(const Request& request) {
+  const auto* attach = std::get_if<Attach>(&request.action);
+  return attach ? 1 + attach->followers : 1;
+}
+
+Request part_of(Request request, uint32_t skipped, uint32_t count) {
+  auto& attach = std::get<Attach>(request.action);
+  request.id.value += skipped;
+  attach.label.rank += skipped;
+  attach.followers = count - 1;
+  std::vector<std::string>& contacts = attach.contacts;
+  if (!contacts.empty()) contacts.resize(skipped + attach.followers);
+  if (skipped == 0) return request;
+  attach.previous = {};
+  attach.contact = contacts.empty() ? "" : contacts[skipped - 1];
+  if (!contacts.empty()) contacts.erase(contacts.begin(), contacts.begin() + skipped);
+  return request;
+}
+
+bool add_follower(Request& request, const Request& next) {
+  auto* first = std::get_if<Attach>(&request.action);
+  const auto* other = std::get_if<Attach>(&next.action);
+  if (!first || !other || other->previous != ProcessId()) return false;
+  const auto kind = [](const Attach& attach) {
+    return std::tuple(attach.label.launch, attach.spare, attach.boot, attach.family);
+  };
+  const uint64_t count = count_of(request);
+  const bool follows = count < Attach::kMostProcesses && kind(*first) == kind(*other) &&
+                       next.id.value == request.id.value + count &&
+                       other->label.rank == first->label.rank + count;
+  if (!follows) return false;
+  if (!other->contact.empty()) {
+    first->contacts.resize(first->followers);
+    first->contacts.push_back(other->contact);
+  }
+  ++first->followers;
+  return true;
+}
+
 Urgency urgency_of(const Request& request) {
   return std::visit(Overloaded{[](const Attach&) { return Urgency::kComingOrGoing; },
                                [](const Leave&) { return Urgency::kComingOrGoing; },
@@ -24,7 +63,11 @@ Urgency urgency_of(const Request& request) {
 
 size_t weight_of(const Request& request) {
   size_t bytes = sizeof(Request);
-  if (const auto* attach = std::get_if<Attach>(&request.action)) bytes += attach->contact.size();
+  if (const auto* attach = std::get_if<Attach>(&request.action)) {
+    bytes += attach->contact.size();
+    for (const std::string& contact : attach->contacts)
+      bytes += sizeof(std::string) + contact.size();
+  }
   if (const auto* publish = std::get_if<Publish>(&request.action)) {
     for (const Edit& edit : publish->edits) {
       bytes += sizeof(Edit) + edit.set.name.size() + edit.members.size() * sizeof(Run) +

@@ -25,13 +25,22 @@ using BootId = Tagged<struct BootTag, uint32_t>;
 using Family = Tagged<struct FamilyTag, uint32_t>;
 
 struct Attach {
+  static constexpr uint32_t kMostProcesses = UINT8_MAX;
+
   Label label;
   std::string contact;
   bool spare = false;
   ProcessId previous;  // when rejoining: leaves first, if it is still in the job
   BootId boot;         // the desk fills this in
   Family family;
-  PSET_FIELDS(label, contact, spare, previous, boot, family)
+  // So many more attaches, each with a request id and a rank one higher than the last. They have
+  // no `previous`. Each takes effect at most once, however they are grouped.
+  uint32_t followers = 0;
+  std::vector<std::string> contacts;  // theirs, up to the last that has one
+  [[nodiscard]] bool valid() const {
+    return followers < kMostProcesses && contacts.size() <= followers;
+  }
+  PSET_FIELDS(label, contact, spare, previous, boot, family, followers, contacts)
 };
 
 // The author leaves.
@@ -286,6 +295,13 @@ struct Request {
 };
 
 constexpr size_t kRememberedOutcomes = 1U << 16;  // three full batches
+
+// How many requests it stands for: one, and an attach's followers.
+[[nodiscard]] uint32_t count_of(const Request& request);
+// `count` of those, after the first `skipped`.
+[[nodiscard]] Request part_of(Request request, uint32_t skipped, uint32_t count);
+// Makes `next` a follower of `request`, if it can be one.
+[[nodiscard]] bool add_follower(Request& request, const Request& next);
 
 // Renewals and operators' words never wait behind the other two kinds, which are bulk.
 enum class Urgency : uint8_t { kUrgent, kComingOrGoing, kChange };

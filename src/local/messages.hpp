@@ -34,12 +34,13 @@ using TetherId = Tagged<struct TetherTag, uint64_t>;  // see local/tether.hpp
 
 // Comes first. Only Claim and Recall may follow before the Welcome.
 struct Hello {
-  JobId job;        // 0 from a newcomer
-  Index index;      // that the client has applied
-  TetherId tether;  // 0 if the process has none
-  EntryMark mark;   // of the entry at `index`
-  BootId boot;      // as the process sees it
-  PSET_FIELDS(job, index, tether, mark, boot)
+  JobId job;                     // 0 from a newcomer
+  Index index;                   // that the client has applied
+  TetherId tether;               // 0 if the process has none
+  EntryMark mark;                // of the entry at `index`
+  BootId boot;                   // as the process sees it
+  std::optional<uint32_t> rank;  // of its one attach that waits, for Welcome::attach
+  PSET_FIELDS(job, index, tether, mark, boot, rank)
 };
 
 // The process lives and dies with this connection.
@@ -116,8 +117,9 @@ struct Welcome {
   Duration node_timeout{};
   EntryMark mark;  // of the entry at `index`, for a newcomer
   Duration meeting_limit{};
+  RequestId attach;  // an id that is this client's alone, if its Hello has a rank: see AttachIds
   PSET_FIELDS(job, index, snapshot, layout_names, process_timeout, node_timeout, mark,
-              meeting_limit)
+              meeting_limit, attach)
 };
 
 // The daemon will never serve this client again.

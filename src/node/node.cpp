@@ -173,6 +173,8 @@ std::optional<NodeId> Node::self() const {
   return job() == JobId() || membership.seat_is_new() ? std::nullopt : membership.self();
 }
 
+Incarnation Node::incarnation() const { return machine_->log_.membership().incarnation(); }
+
 bool Node::is_own(NodeId seat) const {
   return seat.value < roster().seats() && roster().host(seat).address == machine_->self_.address;
 }

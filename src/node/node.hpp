@@ -218,6 +218,7 @@ class Node {
   [[nodiscard]] const Roster& roster() const;
   [[nodiscard]] const Settings& settings() const;
   [[nodiscard]] JobId job() const;
+  [[nodiscard]] Incarnation incarnation() const;
   // This daemon's seat, once that is committed.
   [[nodiscard]] std::optional<NodeId> self() const;
   // Whether the seat is, or once was, this node's: a retired node can join again in a new one.

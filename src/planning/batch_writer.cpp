@@ -8,7 +8,7 @@ namespace pset {
 namespace {
 
 constexpr size_t kFullBytes = 60 << 10;
-// Each round costs every daemon a sync, and two hold 40,000 attaches without contacts.
+// Each round costs every daemon a sync, and one holds 20,000 requests to attach.
 constexpr size_t kFullAttachBytes = 240 << 10;
 constexpr size_t kLeastSpliceBytes = 6;
 
@@ -39,7 +39,7 @@ size_t size_of(const Change& part) {
 }
 
 void merge(Change& change, Change& part) {
-  for (const Attached& attached : part.attached.rows()) change.attached.push_back(attached);
+  change.attached.append(part.attached);
   for (const Departed& departed : part.departed) merge_departed(change.departed, departed);
   merge_shared(change.boots, part.boots);
   merge_shared(change.families, part.families);

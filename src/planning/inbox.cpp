@@ -1,5 +1,7 @@
 #include "planning/inbox.hpp"
 
+#include <utility>
+
 namespace pset {
 namespace {
 
@@ -10,10 +12,37 @@ bool is_forced_drain(const Request& request) {
   return drain != nullptr && drain->forced;
 }
 
+uint64_t bit_of(RequestId id) { return uint64_t{1} << id.value % 64; }
+
 }  // namespace
 
 void Inbox::push(Request request) {
-  if (request.base < floor_ || !known_.insert(request.id).second) return;
+  if (request.base < floor_) return;
+  const uint32_t count = count_of(request);
+  if (count == 1) {
+    if (learn(request.id)) enqueue(std::move(request));
+    return;
+  }
+  // A node that repeats its attaches may group them anew, with others that are no repeats.
+  for (uint32_t begin = 0, end = 0; begin < count; begin = ++end) {
+    while (end < count && learn(RequestId(request.id.value + end))) ++end;
+    if (end > begin) enqueue(part_of(request, begin, end - begin));
+  }
+}
+
+bool Inbox::learn(RequestId id) {
+  uint64_t& bits = known_[id.value / 64];
+  return (std::exchange(bits, bits | bit_of(id)) & bit_of(id)) == 0;
+}
+
+void Inbox::forget(RequestId first, uint32_t count) {
+  for (RequestId id = first; count > 0; --count, id = id.next()) {
+    if ((known_[id.value / 64] &= ~bit_of(id)) == 0) known_.erase(id.value / 64);
+  }
+}
+
+void Inbox::enqueue(Request request) {
+  followers_ += count_of(request) - 1;
   waiting_bytes_ += weight_of(request);
   if (is_forced_drain(request)) ++forced_drains_;
   queue(urgency_of(request)).push_back(std::move(request));
@@ -26,11 +55,12 @@ Request Inbox::pop(Urgency kind, Index index) {
   queue(kind).pop_front();
   waiting_bytes_ -= weight_of(oldest);
   if (is_forced_drain(oldest)) --forced_drains_;
-  answered_.push_back({oldest.id, index});
+  followers_ -= count_of(oldest) - 1;
+  answered_.push_back({oldest.id, count_of(oldest), index});
   if (answered_.size() > kRememberedOutcomes) {
     // Whoever has seen that entry without finding an outcome in it is not repeating this request.
     floor_ = answered_.front().index;
-    known_.erase(answered_.front().id);
+    forget(answered_.front().id, answered_.front().count);
     answered_.pop_front();
   }
   return oldest;
@@ -39,7 +69,8 @@ Request Inbox::pop(Urgency kind, Index index) {
 void Inbox::drop_attaches(NodeId node) {
   std::erase_if(queue(Urgency::kComingOrGoing), [&](const Request& request) {
     if (request.node != node || !std::holds_alternative<Attach>(request.action)) return false;
-    known_.erase(request.id);
+    forget(request.id, count_of(request));
+    followers_ -= count_of(request) - 1;
     waiting_bytes_ -= weight_of(request);
     return true;
   });

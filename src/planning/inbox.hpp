@@ -3,7 +3,7 @@
 
 #include <array>
 #include <deque>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "directory/request.hpp"
 
@@ -17,13 +17,15 @@ class Inbox {
   // No entry after `floor` holds an outcome yet.
   explicit Inbox(Index floor) : floor_(floor) {}
 
-  // Drops a request only if it is a repeat, or might be one.
+  // Drops a request, or one of its followers, only if it is a repeat or might be one.
   void push(Request request);
   // In bytes. Bulk that finds none is left on the way up, and so slows its senders.
   [[nodiscard]] size_t room() const;
   [[nodiscard]] size_t size(Urgency kind) const {
     return waiting_[static_cast<size_t>(kind)].size();
   }
+  // The comings and goings that wait, with their followers.
+  [[nodiscard]] size_t crowd() const { return size(Urgency::kComingOrGoing) + followers_; }
   [[nodiscard]] bool has_forced_drain() const { return forced_drains_ != 0; }
   // Takes the oldest request of its kind, whose outcome will be in entry `index`.
   [[nodiscard]] Request pop(Urgency kind, Index index);
@@ -33,6 +35,7 @@ class Inbox {
  private:
   struct Answered {
     RequestId id;
+    uint32_t count = 1;
     Index index;
   };
 
@@ -40,11 +43,18 @@ class Inbox {
     return waiting_[static_cast<size_t>(kind)];
   }
 
+  void enqueue(Request request);
+  // False if it was known.
+  [[nodiscard]] bool learn(RequestId id);
+  void forget(RequestId first, uint32_t count);
+
   std::array<std::deque<Request>, 3> waiting_;
   size_t waiting_bytes_ = 0;
+  size_t followers_ = 0;
   size_t forced_drains_ = 0;
-  std::deque<Answered> answered_;        // every outcome in an entry after floor_, and maybe more
-  std::unordered_set<RequestId> known_;  // those waiting and those answered
+  std::deque<Answered> answered_;  // every outcome in an entry after floor_, and maybe more
+  // Those waiting and those answered: a bit for each, by the id's upper 58 bits.
+  std::unordered_map<uint64_t, uint64_t> known_;
   Index floor_;
 };
 

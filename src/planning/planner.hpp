@@ -48,9 +48,9 @@ class Planner {
     uint32_t epochs = kMaxEpochsPerBatch;
     Bitmap unready;  // nodes whose daemons may be keeping arrivals waiting
   };
-  // About 64 KiB and 20,480 attaches at most, unless one change is larger; the rest waits for the
-  // next call. Empty, and quickly so, if there is nothing to do yet. Call it as soon as the last
-  // batch is applied.
+  // About 64 KiB and 20,480 nodes' attaches at most, unless one change is larger; the rest waits
+  // for the next call. Empty, and quickly so, if there is nothing to do yet. Call it as soon as the
+  // last batch is applied.
   [[nodiscard]] Batch plan(const Moment& moment);
   // Until the next plan(), members may be waiting for the entry, and not late for a meeting.
   void begin_round(Time now);

@@ -5,7 +5,7 @@
 namespace pset {
 namespace {
 
-// However many processes the job lacks, so many are worth a round.
+// However many processes the job lacks, so many requests are worth a round.
 constexpr size_t kAmpleCrowd = 4096;
 
 uint32_t most_vacancies(const View& view) {
@@ -43,10 +43,10 @@ size_t PlannerState::unfilled(size_t more_vacancies) const {
 }
 
 bool PlannerState::has_awaited_crowd() {
-  const size_t crowd = inbox.size(Urgency::kComingOrGoing);
-  if (crowd == 0) return false;
-  if (!lacking) lacking = std::max<size_t>(length(startup.missing()), unfilled());
-  return *lacking != 0 && crowd >= std::min(*lacking, kAmpleCrowd);
+  if (inbox.crowd() == 0) return false;
+  if (!lacking) lacking = std::max<size_t>(startup.missing_count(), unfilled());
+  return *lacking != 0 &&
+         (inbox.crowd() >= *lacking || inbox.size(Urgency::kComingOrGoing) >= kAmpleCrowd);
 }
 
 bool PlannerState::is_current(const SetName& set) const {

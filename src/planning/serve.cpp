@@ -11,9 +11,9 @@ namespace pset {
 namespace {
 
 template <class Value>
-std::vector<Shared<Value>> shared_by(ProcessId process, Value value) {
+std::vector<Shared<Value>> shared_by(Run processes, Value value) {
   if (value == Value()) return {};
-  return {{value, {{process.value, 1, 1}}}};
+  return {{value, {processes}}};
 }
 
 // Once suspicion has used up the spares, the program or the health check is the likelier culprit.
@@ -52,6 +52,24 @@ class Server {
     }
   }
 
+  // How many of an attach's processes can be served at one go, from the first on. One that may be
+  // refused or drained is served alone.
+  [[nodiscard]] uint32_t count_alike(const Request& request) const {
+    const auto& attach = std::get<Attach>(request.action);
+    if (directory_.ended() || !state_.startup.admit(request, attach) ||
+        directory_.drained().test(request.node)) {
+      return 1;
+    }
+    const auto is_in_block = [&](uint32_t member) {
+      return directory_.blocks().holds(request.node,
+                                       {attach.label.launch, attach.label.rank + member});
+    };
+    const uint32_t most = 1 + state_.startup.like_followers(attach);
+    uint32_t count = 1;
+    while (count < most && is_in_block(count) == is_in_block(0)) ++count;
+    return count;
+  }
+
  private:
   [[nodiscard]] bool bears_on_pending_status(const Request& request) const {
     const auto* end = std::get_if<End>(&request.action);
@@ -82,9 +100,11 @@ class Server {
     }
     return state_.startup.admit(request, attach).map([&](const Attached& attached) {
       batch_.depart(attach.previous, Cause::kRejoined);
-      batch_.writer().add({.attached = {attached},
-                           .boots = shared_by(attached.process, attach.boot),
-                           .families = shared_by(attached.process, attach.family)});
+      const Run ids{attached.process.value, count_of(request), 1};
+      Change change{.boots = shared_by(ids, attach.boot),
+                    .families = shared_by(ids, attach.family)};
+      change.attached.push_back(attached, attach.followers, attach.contacts);
+      batch_.writer().add(std::move(change));
       if (!attached.spare && directory_.drained().test(request.node)) drain_late(request.node);
       batch_.unsettle();
     });
@@ -308,7 +328,14 @@ class Server {
 
 void serve(const Request& request, PlannerState& state, const Planner::Moment& moment,
            OpenBatch& batch) {
-  Server(state, moment, batch).serve(request);
+  Server server(state, moment, batch);
+  const uint32_t all = count_of(request);
+  if (all == 1) return server.serve(request);
+  for (uint32_t done = 0; done < all;) {
+    const uint32_t count = server.count_alike(part_of(request, done, all - done));
+    server.serve(part_of(request, done, count));
+    done += count;
+  }
 }
 
 }  // namespace pset

@@ -36,38 +36,72 @@ Result<Attached> Startup::admit(const Request& request, const Attach& attach) co
     return fail(PSET_BAD_ARGUMENT, "a contact has {} bytes at most, not {}", PSET_MAX_CONTACT,
                 attach.contact.size());
   }
-  const ProcessTable& processes = directory_.processes();
-  if (processes.live_count() >= kMaxProcesses) {
+  if (directory_.processes().live_count() >= kMaxProcesses) {
     return fail(PSET_SYSTEM_ERROR, "a job has at most {} processes at one time", kMaxProcesses);
   }
-  const ProcessId kept = id_of_rank(attach.label.rank);
-  const bool in_layout = attach.label.launch == 0 && attach.label.rank < directory_.layout_ranks();
-  if (in_layout && !attach.spare && attach.previous == ProcessId() && processes.is_unused(kept)) {
-    const bool idle_slot = !listed_.contains(kept) && is_launched(attach.family);
-    return Attached{request.id,   kept,           request.node,
-                    attach.label, attach.contact, spares_.contains(kept) || idle_slot};
+  if (const Place place = place_of(attach, attach.label.rank); place != Place::kOutsideLayout) {
+    return Attached{request.id,     id_of_rank(attach.label.rank), request.node, attach.label,
+                    attach.contact, place == Place::kSpare};
   }
-  const ProcessId fresh =
-      std::max(processes.highest(), ProcessId(directory_.layout_ranks())).next();
+  const ProcessId fresh = fresh_id();
   if (fresh.value > kMaxProcessId) {
     return fail(PSET_SYSTEM_ERROR, "the job has used all of its {} process ids", kMaxProcessId);
   }
   return Attached{request.id, fresh, request.node, attach.label, attach.contact, true};
 }
 
+Startup::Place Startup::place_of(const Attach& attach, uint32_t rank) const {
+  const ProcessId kept = id_of_rank(rank);
+  if (attach.label.launch != 0 || rank >= directory_.layout_ranks() || attach.spare ||
+      attach.previous != ProcessId() || !directory_.processes().is_unused(kept)) {
+    return Place::kOutsideLayout;
+  }
+  const bool idle_slot = !listed_.contains(kept) && is_launched(attach.family);
+  return spares_.contains(kept) || idle_slot ? Place::kSpare : Place::kMember;
+}
+
+ProcessId Startup::fresh_id() const {
+  return std::max(directory_.processes().highest(), ProcessId(directory_.layout_ranks())).next();
+}
+
+uint32_t Startup::like_followers(const Attach& attach) const {
+  const uint32_t rank = attach.label.rank;
+  const auto is_short = [](const std::string& contact) {
+    return contact.size() <= PSET_MAX_CONTACT;
+  };
+  const bool fit = std::ranges::all_of(attach.contacts, is_short) &&
+                   directory_.live_count() + attach.followers < kMaxProcesses &&
+                   fresh_id().value + attach.followers <= kMaxProcessId &&
+                   attach.followers <= UINT32_MAX - rank;
+  if (!fit || attach.previous != ProcessId()) return 0;
+  const Place place = place_of(attach, rank);
+  uint32_t count = 0;
+  while (count < attach.followers && place_of(attach, rank + count + 1) == place) ++count;
+  return count;
+}
+
 bool Startup::is_under_way() const { return !waiting_.empty() && directory_.first_attach_time(); }
 
+// A set that has been made lacks none of its ranks.
+template <class Visit>
+void Startup::for_each_missing(Visit visit) const {
+  if (waiting_.empty()) return;
+  for (WordNumber word; word <= word_of(ProcessId(directory_.layout_ranks())); word = word.next())
+    visit(word, listed_.word(word) & directory_.processes().unused_in(word));
+}
+
 Runs Startup::missing() const {
-  std::vector<uint32_t> ids;
-  IdSet seen;
-  for (const Waiting& waiting : waiting_) {
-    for_each_number(waiting.set.ranks, [&](uint32_t rank) {
-      const ProcessId id = id_of_rank(rank);
-      if (directory_.processes().is_unused(id) && seen.insert(id)) ids.push_back(id.value);
-    });
-  }
-  std::ranges::sort(ids);
-  return to_runs(ids);
+  Runs ids;
+  for_each_missing([&](WordNumber word, uint64_t bits) {
+    for (; bits != 0; bits &= bits - 1) append(ids, id_at(word, std::countr_zero(bits)).value);
+  });
+  return ids;
+}
+
+size_t Startup::missing_count() const {
+  size_t count = 0;
+  for_each_missing([&](WordNumber /*word*/, uint64_t bits) { count += std::popcount(bits); });
+  return count;
 }
 
 bool Startup::is_ready(Waiting& waiting, const Draft& draft) const {

@@ -19,11 +19,14 @@ class Startup {
 
   // Gives a new process its id and its role.
   [[nodiscard]] Result<Attached> admit(const Request& request, const Attach& attach) const;
+  // How many of its followers would get the next ids, and the same role.
+  [[nodiscard]] uint32_t like_followers(const Attach& attach) const;
 
   // Whether the start-up limit runs: some process has attached, and some set waits for a rank.
   [[nodiscard]] bool is_under_way() const;
   // The ids of the ranks that the waiting sets lack, in rising order.
   [[nodiscard]] Runs missing() const;
+  [[nodiscard]] size_t missing_count() const;
   // Creates the sets that lack no rank, with their dead still in them, and the unions of those.
   void make_ready_sets(Draft& draft);
 
@@ -43,6 +46,13 @@ class Startup {
     uint32_t ranks_complete = 0;
   };
 
+  enum class Place { kMember, kSpare, kOutsideLayout };
+
+  [[nodiscard]] Place place_of(const Attach& attach, uint32_t rank) const;
+  [[nodiscard]] ProcessId fresh_id() const;
+  // Calls `visit(WordNumber, uint64_t bits)`.
+  template <class Visit>
+  void for_each_missing(Visit visit) const;
   void index_waiting();
   [[nodiscard]] bool is_ready(Waiting& waiting, const Draft& draft) const;
 

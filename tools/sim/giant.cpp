@@ -63,7 +63,7 @@ class Giant {
     uint32_t launch;
     Spell sent_in;
     size_t sent_after = 0;  // outcomes
-    std::vector<RequestId> requests;
+    RequestId request;
   };
 
   void stage(const std::string& name, const std::function<void()>& play) {
@@ -112,8 +112,7 @@ class Giant {
   void start(Daemon& daemon, uint32_t launch) {
     daemon.start();
     Launcher& launcher = launchers_.emplace_back(Launcher{daemon.machine(), launch});
-    launcher.requests.resize(options_.processes_per_node);
-    for (RequestId& request : launcher.requests) request = RequestId(cluster_.random().next());
+    launcher.request = RequestId(cluster_.random().next());
   }
 
   // Just the living have processes; ranks are vacant, and dead seats left, only for want of nodes;
@@ -157,12 +156,10 @@ class Giant {
     launcher.sent_in = node.spell();
     launcher.sent_after = outcomes_;
     daemon.post([&] {
-      uint32_t rank = launcher.machine * options_.processes_per_node;
-      for (const RequestId request : launcher.requests) {
-        const Attach attach{{launcher.launch, rank++}};
-        if (attached > 0 && cluster_.sets().fate(request)) continue;
-        node.submit(daemon.now(), {.id = request, .base = node.applied(), .action = attach});
-      }
+      const Attach attach{
+          .label = {launcher.launch, launcher.machine * options_.processes_per_node},
+          .followers = options_.processes_per_node - 1};
+      node.submit(daemon.now(), {.id = launcher.request, .base = node.applied(), .action = attach});
     });
     return false;
   }

@@ -32,6 +32,18 @@ class ClientInDoubt : public ClientTest {
   const MeetCall meet{{"a", Version(1)}};
 };
 
+TEST_F(ClientInDoubt, AnAttachTakesItsFirstDaemonsIdAndKeepsItUnderTheNext) {
+  Client alone(2);
+  std::ignore = alone.start(now, Client::open({.label = {0, 7}}), JoinCall{}, kNever);
+  for (const RequestId offered : {RequestId(507), RequestId(907)}) {
+    alone.connected();
+    EXPECT_EQ(std::get<Hello>(alone.flush(now).at(0)).rank, 7);
+    alone.receive(now, Welcome{.job = JobId(1), .snapshot = View().snapshot(), .attach = offered});
+    EXPECT_EQ(std::get<Submit>(alone.flush(now).at(0)).request.id, RequestId(507));
+    alone.disconnected(now, "gone");
+  }
+}
+
 TEST_F(ClientInDoubt, ACommitLearnsItsFateWhateverWasCommittedSince) {
   const RequestId fifth = leave_in_doubt(commit(5));
   const RequestId sixth = leave_in_doubt(commit(6));

@@ -44,15 +44,16 @@ std::vector<Attached> some_attached() {
   const int odds = *rc::gen::element(2, 20, 2000);
   const auto breaks = [&] { return *rc::gen::resize(100, rc::gen::inRange(0, odds)) == 1; };
   std::vector<Attached> rows(*rc::gen::inRange(0U, 600U));
+  const bool numbered = *rc::gen::arbitrary<bool>();
   Attached last;
   for (Attached& row : rows) {
-    last =
-        row = {RequestId(*rc::gen::arbitrary<uint64_t>()),
-               breaks() ? ProcessId(*number) : last.process.next(),
-               breaks() ? NodeId(*number) : last.node,
-               {breaks() ? *number : last.label.launch, breaks() ? *number : last.label.rank + 1},
-               breaks() ? *rc::gen::arbitrary<std::string>() : "",
-               breaks() != last.spare};
+    last = row = {
+        numbered && !breaks() ? last.request.next() : RequestId(*rc::gen::arbitrary<uint64_t>()),
+        breaks() ? ProcessId(*number) : last.process.next(),
+        breaks() ? NodeId(*number) : last.node,
+        {breaks() ? *number : last.label.launch, breaks() ? *number : last.label.rank + 1},
+        breaks() ? *rc::gen::arbitrary<std::string>() : "",
+        breaks() != last.spare};
   }
   return rows;
 }
@@ -81,6 +82,22 @@ TEST(AttachedTable, IsRefusedIfItsColumnsDisagree) {
   EXPECT_FALSE(decodes_after([](auto& table) { table.contacts.pop_back(); }));
   EXPECT_FALSE(decodes_after([](auto& table) { ++table.nodes.front().count; }));
   EXPECT_FALSE(decodes_after([](auto& table) { table.spares.clear(); }));
+  EXPECT_FALSE(decodes_after([](auto& table) { ++table.sharers.front().first; }));
+  EXPECT_FALSE(decodes_after([](auto& table) { table.sharers.clear(); }));
+}
+
+TEST(AttachedTable, OfAnEarlierFormatHasEachRequestsId) {
+  Attachments rows;
+  rows.push_back({.process = ProcessId(1), .label = {0, 7}}, 1);
+  Attachments::Table table = Attachments::Table::of(rows);
+  table.sharers.clear();
+  table.requests.assign("\x09\0\0\0\0\0\0\0\x05\0\0\0\0\0\0\0", 16);
+  Attachments read;
+  read.push_back(decode<Attachments::Table>(encode(table)).value());
+  EXPECT_EQ(read.rows().at(0).request, RequestId(9));
+  EXPECT_EQ(read.rows().at(1).request, RequestId(5));
+  EXPECT_TRUE(read.has(RequestId(5)));
+  EXPECT_FALSE(read.has(RequestId(10)));
 }
 
 }  // namespace

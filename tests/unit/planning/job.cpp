@@ -17,6 +17,7 @@ Job::Job(std::string_view layout_toml, uint32_t count) : Job(layout_toml) {
 Request Job::send(Action action, uint32_t author, uint32_t node) {
   last_request_ = last_request_.next();
   Request request{last_request_, applied(), NodeId(node), ProcessId(author), std::move(action)};
+  last_request_.value += count_of(request) - 1;  // its followers have the next ids
   planner->submit(request);
   return request;
 }

@@ -154,6 +154,27 @@ TEST_F(Flood, DoesNotHoldTheVerdictOnANodeWhoseAttachIsInIt) {
   EXPECT_TRUE(is_out_within(2s));
 }
 
+TEST(Launch, ANodeOfALargeJobSendsOneRequestForItsRanks) {
+  constexpr uint32_t kRanks = 12;
+  Stage stage({.nodes = kNodes}, ocean_of(2 * kRanks));
+  std::set<RequestId> sent;
+  stage.cluster.on_send = [&](const Message& message) {
+    if (const auto* upward = std::get_if<Upward>(&message.body)) {
+      for (const Request& request : upward->requests) sent.insert(request.id);
+    }
+  };
+  const Machines leaves = stage.leaves();
+  Program& launcher = stage.observer(leaves[0]).program();
+  for (uint32_t turn = 0; turn < kRanks; ++turn) {
+    stage.start(launcher.open(turn, PSET_ROLE_LAYOUT), JoinCall{});
+    Program& alone = stage.population.start_program(leaves[1]);
+    stage.start(alone.open(kRanks + turn * 5 % kRanks, PSET_ROLE_LAYOUT), JoinCall{});
+    stage.run_for(500us);
+  }
+  ASSERT_TRUE(stage.eventually([&] { return stage.version("ocean") == 1; }));
+  EXPECT_EQ(sent.size(), 2);
+}
+
 TEST(Launch, RanksThatWaitedOutAnOutageSurviveALostAttach) {
   Layout layout = ocean_of(3);
   layout.startup_limit = 3s;
