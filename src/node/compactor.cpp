@@ -3,7 +3,8 @@
 namespace pset {
 namespace {
 
-constexpr size_t kRecordBytes = 64;  // about what the log adds to a batch
+constexpr size_t kRecordBytes = 64;   // about what the log adds to a batch
+constexpr size_t kSeatsForAByte = 2;  // so many are copied in the time that it takes to replay one
 
 // What a snapshot would save. A process's record stays until it departs, so a launch costs no work.
 size_t weight_of(const Entry& entry, const Batch& batch) {
@@ -32,6 +33,9 @@ void Compactor::note_snapshot(size_t bytes) {
 void Compactor::note(Time now, Index index, const Entry& entry, const Batch& batch) {
   noted_ = index;
   bytes_ += weight_of(entry, batch);
+  // A restart copies the whole roster for each join that it replays.
+  if (entry.roster && !entry.roster->added.empty())
+    bytes_ += log_.membership().latest().seats() / kSeatsForAByte;
   if (bytes_ < period_bytes_) return;
   bytes_ = 0;
   ripe_ = std::exchange(period_end_, index);
