@@ -5,7 +5,13 @@ Each was written here before any machine was borrowed, and rehearsed in network 
 ## Does a real MPI program of 4,096 ranks come through lost machines?
 
 Stand-in ranks show the launcher's own costs, but not libpmix's or Open MPI's with thousands of real addresses. Real ranks spin, so 32 cores carry about 2,000 at most.
-`bench/ring` checks its own result, by restart and in place. The smallest cluster that keeps a start within seconds has 16 ranks on a core: 64 machines of four cores, and four spare ones.
+`bench/ring` checks its own result, by restart and in place. The smallest cluster that keeps a start within seconds has 16 ranks on a core: 64 machines of four cores, and a few spare ones.
+
+**Yes,** both ways, at the first try ([figures](../docs/real-machines.md#an-mpi-program)). It took 41 core-hours on 67 machines. I had feared libpmix, and it took 17 MiB.
+What grows is Open MPI's own work on crowded cores: from 256 to 4,096 ranks, `MPI_Init` went from 0.4 to 1.1 s, the first collective's connections from 0.6 to 1.8 s,
+and a communicator in place from 0.3 to 1.2 s. That split is by stage only; nothing was profiled. The default timeouts were not tried.
+
+One start was lost to the rig. The daemons refused a folder that anyone could write to, and the script waited for them in silence.
 
 ## What made a repair take 2 s under load, and is it gone?
 
