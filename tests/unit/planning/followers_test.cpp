@@ -1,4 +1,5 @@
 // Requests that attach several processes of a node.
+#include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include "directory/family.hpp"
