@@ -13,6 +13,9 @@ constexpr size_t kReplyEntries = 4096;
 constexpr size_t kMaxWaiters = 256;
 // A seated daemon asks the same few peers over and over, so that a long cut opens few links.
 constexpr uint32_t kUsualPeers = 12;
+// Each pull of a daemon that waits for `pset init` opens a link, and may cost an ARP broadcast. So
+// all of them together make only so many in an interval. A job that runs sends them its waves.
+constexpr uint32_t kIdlePullsInAJob = 256;
 
 Topic::Kind kind_of(const Pull& pull) {
   if (pull.loan) return Topic::Kind::kLoan;
@@ -234,7 +237,10 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
   // turns.
   const bool rota_first = source_ && attempts_ % 2 == 1 && !behind();
   const auto peer = source_ && !rota_first ? std::exchange(source_, {}) : next_peer(turn_);
-  pull_at_ = rota_first ? now : now + interval * std::min(attempts_ + 1, longest_pause());
+  const bool idle = log_.empty() && log_.membership().self() && !behind();
+  const uint32_t pause = std::max(std::min(attempts_ + 1, longest_pause()),
+                                  idle ? log_.membership().latest().seats() / kIdlePullsInAJob : 0);
+  pull_at_ = rota_first ? now : now + interval * pause;
   if (++attempts_ > 2) more_ = false;
   if (!peer) return std::nullopt;
   const bool seatless = !log_.empty() && !log_.membership().self();

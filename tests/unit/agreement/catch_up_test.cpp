@@ -11,19 +11,33 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kSeats = 1000;
 
-// How long a joiner takes to pull from a seat outside the first `dead` ones.
-Duration time_to_reach_the_living(uint32_t joiner, uint32_t dead) {
+Log empty_log(uint32_t self, MemoryDisk& disk) {
   std::vector<Host> hosts;
   hosts.reserve(kSeats);
   for (uint32_t seat = 0; seat < kSeats; ++seat) hosts.push_back(new_seat(seat).host);
+  return {Membership(address_of(self), first_incarnation_of(self), hosts), {}, disk};
+}
+
+// How long a joiner takes to pull from a seat outside the first `dead` ones.
+Duration time_to_reach_the_living(uint32_t joiner, uint32_t dead) {
   MemoryDisk disk;
-  Log log(Membership(address_of(joiner), first_incarnation_of(joiner), hosts), {}, disk);
+  Log log = empty_log(joiner, disk);
   CatchUp catch_up(log, log.genesis().settings, address_of(joiner), kStart);
   while (true) {
     const Time now = catch_up.deadline();
     const auto pull = catch_up.take_pull(now, false);
     if (pull && pull->first >= address_of(dead)) return now - kStart;
   }
+}
+
+TEST(CatchUpTest, ALargeJobsEmptyDaemonPullsSeldomUntilAWaveComes) {
+  MemoryDisk disk;
+  Log log = empty_log(7, disk);
+  CatchUp catch_up(log, log.genesis().settings, address_of(7), kStart);
+  ASSERT_TRUE(catch_up.take_pull(kStart, false));
+  EXPECT_GE(catch_up.deadline(), kStart + 600ms);
+  catch_up.want(kStart + 1ms, address_of(3), Index(1), Index(1));
+  EXPECT_EQ(catch_up.take_pull(kStart + 1ms, false).value().first, address_of(3));
 }
 
 TEST(CatchUpTest, AJoinerIsNotHeldUpByARowOfDeadRacks) {
