@@ -55,7 +55,7 @@ class Server {
   // How many of an attach's processes can be served at one go, from the first on. One that may be
   // refused or drained is served alone.
   [[nodiscard]] uint32_t count_alike(const Request& request) const {
-    const auto& attach = std::get<Attach>(request.action);
+    const Attach attach = with_blocks_family(request.node, std::get<Attach>(request.action));
     if (directory_.ended() || !state_.startup.admit(request, attach) ||
         directory_.drained().test(request.node)) {
       return 1;
@@ -71,6 +71,12 @@ class Server {
   }
 
  private:
+  // The family decides whether a rank that no set names is a spare.
+  [[nodiscard]] Attach with_blocks_family(NodeId node, Attach attach) const {
+    if (directory_.blocks().holds(node, attach.label)) attach.family = family_named(kBlocksFamily);
+    return attach;
+  }
+
   [[nodiscard]] bool bears_on_pending_status(const Request& request) const {
     const auto* end = std::get_if<End>(&request.action);
     return directory_.job_status().is_pending() &&
@@ -94,10 +100,8 @@ class Server {
     return fail(PSET_SUPERSEDED, "{} is no longer current", to_string(set));
   }
 
-  Result<> carry_out(const Request& request, Attach attach) {
-    if (directory_.blocks().holds(request.node, attach.label)) {
-      attach.family = family_named(kBlocksFamily);
-    }
+  Result<> carry_out(const Request& request, const Attach& asked) {
+    const Attach attach = with_blocks_family(request.node, asked);
     return state_.startup.admit(request, attach).map([&](const Attached& attached) {
       batch_.depart(attach.previous, Cause::kRejoined);
       const Run ids{attached.process.value, count_of(request), 1};

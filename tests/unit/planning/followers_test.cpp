@@ -63,6 +63,18 @@ TEST(Followers, AreUrgentOnceTheyAreAllThatTheJobLacks) {
   EXPECT_TRUE(job.step(0));
 }
 
+TEST(Followers, OfALaunchersBlockAreSparesOnlyIfNoSetNamesThem) {
+  for (const uint32_t first : {0U, 2U}) {
+    Job job(R"(set = [{name = "ocean", ranks = "0-1,3-4"}])");
+    ASSERT_THAT(job.ask(Reserve{{0, 5}}), IsOk());
+    job.planner->submit(attaches(job, first, 5 - first));
+    job.planner->submit(attaches(job, 0, 2));
+    job.settle();
+    EXPECT_THAT(job.directory.processes().spares(), testing::ElementsAre(ProcessId(3)));
+    EXPECT_EQ(job.show("ocean"), "ocean@1: 1 2 4 5");
+  }
+}
+
 RC_GTEST_PROP(Followers, LogWhatSingleAttachesWould, ()) {
   Job grouped(kLayout);
   Job single(kLayout);
