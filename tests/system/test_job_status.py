@@ -223,6 +223,16 @@ def test_a_static_wrapper_hides_no_failure_on_a_kernel_without_pidfds(start, las
     assert job.status() == status
 
 
+@pytest.mark.xfail(strict=True, reason="it passes for a kill, since no exit handler runs")
+@only_tasks
+def test_a_raw_exit_with_0_is_a_success_behind_a_static_wrapper_without_pidfds(start):
+    exit_group = 231 if os.uname().machine == "x86_64" else 94
+    job = without_pidfds(start, last=f"import ctypes; ctypes.CDLL(None).syscall({exit_group}, 0)",
+                         wrapper=STATIC)
+    job.go()
+    assert job.status() == 0
+
+
 @pytest.mark.xfail(strict=True, reason="only the wrapper learns the status")
 @only_tasks
 def test_a_kill_is_seen_without_pidfds_and_without_the_preloaded_library(start):

@@ -211,18 +211,21 @@ def test_a_missed_folders_daemon_gives_its_log_to_no_emptied_node(site):
     assert not (second.dir(4) / "earlier").exists()
 
 
-@pytest.mark.xfail(reason="nothing tells this from a look at the first run's status", strict=True)
-def test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_name(site):
+def ended_job(site):
     job = Job(site, [1]).begin()
     assert job.pset(1, "end").returncode == 0
     job.daemons[1].wait(PATIENCE_S)
+    return job
+
+
+@pytest.mark.xfail(reason="nothing tells this from a look at the first run's status", strict=True)
+def test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_name(site):
+    job = ended_job(site)
     assert job.pset(1, "wait", "--patience=200ms").returncode != 0
 
 
 def test_a_process_that_starts_before_its_daemon_does_not_take_the_last_runs_end(site):
-    job = Job(site, [1]).begin()
-    assert job.pset(1, "end").returncode == 0
-    job.daemons[1].wait(PATIENCE_S)
+    job = ended_job(site)
     rank = job.start_rank(1)
     with pytest.raises(subprocess.TimeoutExpired):
         rank.wait(0.5)
@@ -231,10 +234,14 @@ def test_a_process_that_starts_before_its_daemon_does_not_take_the_last_runs_end
     eventually(lambda: job.status(1)["processes"] == 1)
 
 
+@pytest.mark.xfail(reason="nothing tells it from a process of the first run", strict=True)
+def test_no_process_takes_the_last_runs_end_however_late_its_daemon_is(site):
+    with pytest.raises(pset.Unreachable):
+        pset.attach(ended_job(site).dir(1), rank=0, timeout=1)
+
+
 def test_no_process_takes_an_end_whose_status_was_collected(site):
-    job = Job(site, [1]).begin()
-    assert job.pset(1, "end").returncode == 0
-    job.daemons[1].wait(PATIENCE_S)
+    job = ended_job(site)
     assert job.pset(1, "wait", "--patience=0").returncode == 0
     with pytest.raises(pset.Unreachable, match="no new daemon has come"):
         pset.attach(job.dir(1), rank=0, timeout=PATIENCE_S)

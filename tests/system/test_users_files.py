@@ -83,3 +83,13 @@ def test_a_users_later_node_folder_is_no_part_of_a_local_cluster(make_cluster, n
     refused = cluster.pset("up", "--nodes=2")
     assert refused.returncode == 2 and "node1 is in the way" in refused.stderr
     assert results.read_text() == TEXT and (cluster.node(0) / "log").exists()
+
+
+@pytest.mark.xfail(reason="a daemon's folder is deleted whole", strict=True)
+def test_a_local_cluster_deletes_no_users_file_inside_a_daemons_folder(make_cluster):
+    cluster = make_cluster().up(1)
+    (cluster.node(0) / "results").write_text(TEXT)
+    for _ in range(2):
+        cluster.pset("down")
+        cluster.pset("up", "--nodes=1")  # which may refuse instead
+    assert list(cluster.dir.rglob("results"))

@@ -104,7 +104,10 @@ def test_a_killed_warden_leaves_no_orphan_of_another_session(make_cluster, victi
 
 @pytest.mark.parametrize("wrapper, wait_s", [
     ("timeout 30", 0), ("setsid", 0), ("""setsid sh -c '"$@" &' sh""", 0),
-    ("env -u LD_PRELOAD setsid", 2)], ids=["timeout", "setsid", "daemon", "without-the-library"])
+    ("env -u LD_PRELOAD setsid", 2),
+    pytest.param("env -u LD_PRELOAD setsid", 0,
+                 marks=pytest.mark.xfail(reason="the warden looks for groups once a second"))],
+    ids=["timeout", "setsid", "daemon", "without-the-library", "at-once"])
 def test_a_kill_of_all_of_pset_takes_a_helper_with_a_group_of_its_own(make_cluster, wrapper,
                                                                       wait_s):
     cluster = make_cluster().up(1, ONE_RANK)

@@ -6,6 +6,7 @@ import sys
 
 import pytest
 from harness import BIN, PATIENCE_S
+from test_job_status import without_pidfds
 from test_launch_program import SOURCE, WHOLE, each_wrapper, only, start, static_model  # noqa: F401
 
 ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
@@ -18,15 +19,27 @@ def test_a_static_program_that_ignores_the_launcher_writes_nothing(
     assert world.status() == 1 and "result" not in world.output.read_text()
 
 
-@pytest.mark.parametrize("direct", [False, True], ids=["wrapped", "direct"])
+@pytest.mark.parametrize("script", [
+    pytest.param("sleep 0.3; {}; :", id="wrapped"), pytest.param("", id="direct"),
+    pytest.param("env -u LD_PRELOAD sh -c 'sleep 0.3; {}; :'", id="unseen",
+                 marks=pytest.mark.xfail(reason="no code of pset's runs in either process"))])
 def test_a_static_mpi_that_never_calls_fails_the_job_however_briefly_it_runs(start_world, tmp_path,
-                                                                             direct):
+                                                                             script):
     program = tmp_path / "model"
     subprocess.run(["cc", "-static", "-xc", "-", "-o", program], text=True, check=True, input=(
         'const char as_in_mpich[] = "Attempting to use an MPI routine"; int main() {}'))
     world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0-1"\n',
-                        program=[program] if direct else None, script=f"sleep 0.3; {program}; :")
+                        program=None if script else [program], script=script.format(program))
     assert world.status() == 1 and "world of size 1" in world.errors.read_text()
+
+
+@pytest.mark.xfail(reason="only the wrapper learns the status")
+@only("mpich")
+def test_a_kill_after_finalize_is_seen_behind_a_static_wrapper_without_pidfds(
+        start, model):  # noqa: F811
+    world = without_pidfds(start, script=f"""exec env -u LD_PRELOAD sh -c '
+        LD_PRELOAD=$0 {model} {WHOLE} !raise=9 say=result$PSET_WORLD_RANK; :' "$LD_PRELOAD" """)
+    assert world.status() != 0 or "result1" in world.output.read_text()
 
 
 @pytest.fixture(scope="module")
