@@ -99,8 +99,7 @@ void Faults::lose_carrier(const Machines& victims) {
   if (std::ranges::any_of(needed, is_booked)) return;
   for (const Machine one : needed) std::ignore = book(one, unresolved_for);
   std::erase_if(others, [&](Machine one) { return std::ranges::count(written_to, one) != 0; });
-  if (!written_to.empty())
-    population_.confine(machine, others, cluster_.timeline().now() + unresolved_for);
+  if (!written_to.empty()) population_.confine(machine, others, unresolved_for);
   later(unresolved_for,
         [this, cut = cluster_.cut({machine}, written_to, false)] { cluster_.mend(cut); });
   later(length, [this, &daemon = cluster_.daemon(machine), cut = cluster_.isolate({machine})] {

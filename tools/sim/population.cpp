@@ -77,13 +77,19 @@ std::optional<std::string> Population::disagreement() const {
   return std::nullopt;
 }
 
+void Population::confine(Machine machine, Machines peers, Duration span) {
+  const auto confinement = confinements_.emplace(machine, std::move(peers));
+  cluster_.timeline().after(span, [this, confinement] {
+    excuse_cut_off();
+    confinements_.erase(confinement);
+  });
+}
+
 void Population::excuse_cut_off() {
   const auto is_retired = [&](Machine peer) { return cluster_.was_retired(peer); };
-  for (const auto& [machine, confinement] : confinements_) {
-    if (std::ranges::all_of(confinement.peers, is_retired)) excuse(machine);
+  for (const auto& [machine, peers] : confinements_) {
+    if (std::ranges::all_of(peers, is_retired)) excuse(machine);
   }
-  const Time now = cluster_.timeline().now();
-  std::erase_if(confinements_, [&](const auto& item) { return now >= item.second.until; });
 }
 
 void Population::check(const Change& change) {

@@ -22,10 +22,8 @@ class Population {
 
   // An eviction fails the simulation unless the program was harmed or its machine is excused.
   void excuse(Machine machine) { excused_.insert(machine); }
-  // Until then the machine can answer only those peers. It is cut off if all have been retired.
-  void confine(Machine machine, Machines peers, Time until) {
-    confinements_[machine] = {std::move(peers), until};
-  }
+  // For `span` the machine can answer only `peers`. It is cut off if all are retired within that.
+  void confine(Machine machine, Machines peers, Duration span);
   void excuse_all() { all_excused_ = true; }
 
   // A process in the job whose program is one of those; nothing if there is none.
@@ -36,11 +34,6 @@ class Population {
   [[nodiscard]] std::optional<std::string> disagreement() const;
 
  private:
-  struct Confinement {
-    Machines peers;
-    Time until;
-  };
-
   void excuse_cut_off();
   void check(const Change& change);
   void check_eviction(ProcessId process, Cause cause) const;
@@ -53,7 +46,7 @@ class Population {
   std::multimap<Machine, Program*> by_machine_;
   std::map<ProcessId, const Program*> owners_;
   std::set<Machine> excused_;
-  std::map<Machine, Confinement> confinements_;
+  std::multimap<Machine, Machines> confinements_;
   std::set<Machine> drained_;  // ever
   Duration meeting_limit_{};
   bool all_excused_ = false;
