@@ -247,7 +247,9 @@ def test_a_second_strike_on_the_coordinator_in_one_round_waits_for_the_next(dril
     assert first["victims"] != second["victims"]
 
 
-def test_a_sleeper_meets_with_what_it_held(drill):
+@pytest.mark.parametrize("checks", ["false", "true"])
+def test_a_sleeper_meets_with_what_it_held(drill, checks):
+    drill.cluster_table += f"\nchecks = {checks}"
     drill.play(2, event(0.5, "pause_process", count=1, set="ocean", for_s=0.3),
                event(1.5, "publish", set="ocean", count=1))
     meeting, = [call for call in drill.records("call") if call.get("op") == "meet"]

@@ -270,9 +270,9 @@ void Actor::meet_with_held(Meeting& meeting, uint32_t set) {
 
 void Actor::wake_up() {
   if (!held_) return;
-  // The README's loop goes on after a short stall. A meeting that only this process came to would
-  // stay open, and so deny the next repair its alarm.
-  if (const pset_set* set = checked_set()) {
+  // The README's loop goes on after its node's short stall. A meeting that only this process came
+  // to would stay open, and so deny the next repair its alarm. pause_process asks for that meeting.
+  if (const pset_set* set = checked_set(); set != nullptr && !stage_.board.slot(slot_).alone) {
     const pset_state state = pset_check(process(), set);
     if (state == PSET_STATE_UNCHANGED || state == PSET_STATE_CHANGED) return;
   }

@@ -51,6 +51,7 @@ struct SlotState {
   std::atomic<bool> finished;
   // ---- Written by the drill ----
   std::atomic<bool> woken;    // from a freeze; the host clears it
+  std::atomic<bool> alone;    // that freeze spared its daemon
   std::atomic<bool> protect;  // a publish or a change should swap out another, if it can
 };
 

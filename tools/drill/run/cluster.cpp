@@ -214,11 +214,15 @@ Nanos Cluster::freeze(const Children& children) {
 }
 
 Nanos Cluster::thaw(const Children& children) {
+  const bool alone = std::ranges::none_of(children, &Child::is_daemon);
   Children waking;
   for (const ChildPointer& child : children) {
     if (!child->alive || --child->freezes > 0) continue;
     waking.push_back(child);
-    for (const uint32_t slot : child->slots) board_.slot(slot).woken = true;
+    for (const uint32_t slot : child->slots) {
+      board_.slot(slot).alone = alone;
+      board_.slot(slot).woken = true;
+    }
     if (!child->is_daemon()) ring({child});
   }
   const Nanos from = now();
