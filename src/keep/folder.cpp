@@ -40,6 +40,9 @@ Result<Listing> list(const fs::path& folder) {
 Result<> check_closed(const fs::path& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (!file) return fail_errno("read " + path.string());
+  // A write by its other name would put a later step's bytes into the checkpoint.
+  if (struct stat facts{}; fstat(file.get(), &facts) == 0 && facts.st_nlink > 1)
+    return fail(PSET_BAD_ARGUMENT, "{} is a hard link; copy or move the file", path.string());
   fcntl(file.get(), F_SETSIG, SIGURG);  // a broken lease would otherwise kill us with SIGIO
   if (fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0 || errno != EAGAIN) return {};
   return fail(PSET_BAD_ARGUMENT, "{} is still open for writing; close it first", path.string());

@@ -29,7 +29,7 @@ struct Listing {
 };
 
 // Fails with PSET_BAD_ARGUMENT if it holds more than `limit_bytes`, anything but files and folders,
-// or a file that is open for writing, whose end may still be in a program's buffer.
+// a hard link, or a file that is open for writing, whose end may still be in a program's buffer.
 [[nodiscard]] Result<Listing> list_finished(const std::filesystem::path& folder,
                                             uint64_t limit_bytes);
 // Makes `to`, and leaves `from` empty. It moves the files one by one, so that a program whose

@@ -16,8 +16,8 @@ std::string describe(const MemoryCheckpoint& checkpoint) {
                      checkpoint.id.number, checkpoint.why.empty() ? "" : ": ", checkpoint.why);
 }
 
-Machine::Machine(World world, Holdings holdings)
-    : world_(std::move(world)), holdings_(std::move(holdings)) {
+Machine::Machine(World world, Holdings holdings, uint64_t held_roles)
+    : world_(std::move(world)), holdings_(std::move(holdings)), held_roles_(held_roles) {
   for (const uint32_t rank : world_.ranks) ranks_[rank];
 }
 
@@ -70,6 +70,8 @@ void Machine::give_inventory() {
   phase_ = Phase::kListing;
   Inventory inventory{world_.address, world_.rack, to_runs(world_.ranks), recalled_};
   for (const auto& [part, checksum] : holdings_) append(inventory.held, part.rank);
+  inventory.roles = world_.roles;
+  inventory.held_roles = held_roles_;
   effects_.emplace_back(Give{encode(inventory)});
 }
 
@@ -86,6 +88,7 @@ void Machine::begin_fetching(const std::vector<std::string_view>& parts) {
     if (Result<Inventory> node = decode<Inventory>(part)) nodes.push_back(std::move(*node));
   }
   placement_ = place(std::move(nodes), world_.ranks, world_.size);
+  held_roles_ = placement_.roles;  // parts for other roles are given up below
   if (!placement_.last) return start_ranks();
   if (!placement_.loss.empty()) return give_up(placement_.loss);
   phase_ = Phase::kFetching;

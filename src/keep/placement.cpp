@@ -43,6 +43,10 @@ void find_last(const std::vector<Inventory>& nodes, const std::vector<uint32_t>&
   std::vector<bool> found(size);
   for (const Inventory& node : nodes) {
     if (!node.last || node.last->id != last->id) continue;
+    if (!node.held.empty() && node.held_roles != placement.roles) {
+      placement.loss = "ranks of the world have changed their sets";
+      return;
+    }
     for_each_number(node.held, [&](uint32_t rank) {
       if (rank < size) found[rank] = true;
       if (first_rank(node) != ranks.front() && std::ranges::binary_search(ranks, rank))
@@ -57,6 +61,7 @@ void find_last(const std::vector<Inventory>& nodes, const std::vector<uint32_t>&
 Placement place(std::vector<Inventory> nodes, const std::vector<uint32_t>& ranks, uint32_t size) {
   Placement placement;
   std::ranges::sort(nodes, {}, first_rank);
+  for (const Inventory& node : nodes) placement.roles += node.roles;
   find_last(nodes, ranks, size, placement);
 
   const size_t count = nodes.size();

@@ -12,9 +12,12 @@ Service::Service(Settings settings, std::filesystem::path root)
 
 Service::~Service() = default;
 
-Result<> Service::begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks) {
+Result<> Service::begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks,
+                        uint64_t roles) {
   end();
-  const World world{.set = set, .size = size, .ranks = std::move(ranks), .rack = settings_.rack};
+  version_ = set.version;
+  const World world{
+      .set = set, .size = size, .ranks = std::move(ranks), .rack = settings_.rack, .roles = roles};
   return Runner::open(settings_, root_, world, runners_.empty() ? nullptr : runners_.back().get())
       .map([&](std::unique_ptr<Runner> runner) { runners_.push_back(std::move(runner)); });
 }
@@ -35,9 +38,11 @@ News Service::take_news(Time now) {
   runners_.remove_if(
       [&](const auto& runner) { return runner->reap() && runner != runners_.back(); });
   News news = runners_.back()->take_news(elapsed);
-  // Restoring a checkpoint that we have told of before is no progress.
-  if (news.committed && news.committed == std::exchange(committed_, news.committed))
-    news.committed.reset();
+  if (const std::optional<CheckpointId> id = std::exchange(news.committed, std::nullopt);
+      id && id->number > greatest_) {
+    greatest_ = id->number;
+    if (id->version == version_) news.committed = id;
+  }
   return news;
 }
 

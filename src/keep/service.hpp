@@ -25,6 +25,8 @@ struct Settings {
 struct News {
   std::optional<std::string> give;  // to the world's next fence, before any of the ranks'
   std::vector<std::string> lines;   // for the user
+  // By this world, with a greater number than any before. Otherwise a program that seals its first
+  // step again and then always crashes would never end.
   std::optional<CheckpointId> committed;
   std::string failure;  // why this node can't take part
 };
@@ -38,8 +40,9 @@ class Service {
   ~Service();
 
   // The last world's ranks must be gone from this node, or have met on the new one. `ranks` are the
-  // node's in that, rising.
-  [[nodiscard]] Result<> begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks);
+  // node's in that, rising. `roles` is as in World.
+  [[nodiscard]] Result<> begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks,
+                               uint64_t roles);
   // Stops the world's copies at once.
   void end();
   void gathered(const std::vector<std::string_view>& parts);
@@ -58,7 +61,8 @@ class Service {
   std::filesystem::path root_;
   // The last is the present world's. The others wait for their threads to end.
   std::list<std::unique_ptr<Runner>> runners_;
-  std::optional<CheckpointId> committed_;
+  Version version_;
+  std::optional<int64_t> greatest_;
   Time served_;
 };
 

@@ -74,7 +74,7 @@ void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
   }
   if (change.kept) note_value(change.kept->set.name, change.kept->value);
   if (change.in_memory && change.in_memory->fate == MemoryCheckpoint::Fate::kCommitted)
-    crashes_.note_progress();
+    note_value("in memory", change.in_memory->id.number);  // no set can have that name
   if (change.note) learn(now, *change.note);
   for (const Outcome& outcome : change.outcomes) {
     if (!outcome.block) continue;

@@ -2,7 +2,26 @@
 
 #include <sys/stat.h>
 
+#include "base/hash.hpp"
+
 namespace pset::launch {
+namespace {
+
+// A world of the same size may have made an ocean's rank the atmosphere's. Sets that the layout
+// lacks don't count, since a program may publish those as it runs.
+uint64_t roles_in(const World& world, const Plan& plan) {
+  uint64_t sum = 0;
+  for (const LocalRank& rank : world.local) {
+    uint64_t digest = hash_number(rank.program, hash_number(rank.rank));
+    for (const std::string& set : rank.sets) {
+      if (std::ranges::count(plan.layout_sets, set) > 0) digest = hash_bytes(set, digest);
+    }
+    sum += digest;
+  }
+  return sum;
+}
+
+}  // namespace
 
 Keeper::Keeper(const Plan& plan, std::filesystem::path root, Output& output,
                std::deque<Event>& events)
@@ -23,7 +42,7 @@ Result<> Keeper::begin(const World& world) {
   }
   std::vector<uint32_t> ranks(world.local.size());
   std::ranges::transform(world.local, ranks.begin(), &LocalRank::rank);
-  return service_.begin(world.set, world.size(), std::move(ranks));
+  return service_.begin(world.set, world.size(), std::move(ranks), roles_in(world, plan_));
 }
 
 void Keeper::watch(Poller& poller) {

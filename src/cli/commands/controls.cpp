@@ -85,7 +85,7 @@ class Target {
 
 int drain(const Context& context, const NodesOptions& options) {
   Target target(context, options);
-  options.move.await_checkpoint(context.dir);
+  options.move.await_checkpoint(context.dir, target.nodes());
   const Drain request{target.list()[0], !options.undo, options.force, target.nodes()};
   const admin::Status& status = target.ask(admin::Submit{request});
   target.report({{"drained", ranges_of(status.drained)}}, options.undo ? "undrained" : "drained");

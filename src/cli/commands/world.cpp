@@ -5,8 +5,10 @@
 
 #include "base/duration.hpp"
 #include "cli/daemons.hpp"
+#include "cli/history/job_log.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
+#include "client/handles.hpp"
 #include "launch/process.hpp"
 
 namespace pset::cli {
@@ -67,6 +69,33 @@ Index last_commit(const admin::Status& status) {
   return status.checkpoint.value_or(WorldCheckpoint()).index;
 }
 
+// Its two copies are on two of the world's nodes, and fit no world in which a set has shrunk.
+bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::string& world) {
+  if (drained.count() != 1) return false;
+  const ViewHandle view = observer.latest();
+  const auto goes = [&](uint32_t member) {
+    return member != PSET_VACANT && drained.test(NodeId(observer.describe(member).node));
+  };
+  const auto shrinks = [&](const std::string& name) {
+    const SetHandle set = set_in(*view, name);
+    return set->set->repair == PSET_REPAIR_SHRINK && std::ranges::any_of(members_of(*set), goes);
+  };
+  return std::ranges::none_of(names_in(*view), shrinks) &&
+         !std::ranges::all_of(members_of(*set_in(*view, world)), goes);
+}
+
+// Reads on from `read`, since a daemon's status has only the last commit of either kind.
+bool finds_commit_on_disk(const std::filesystem::path& dir, Index& read) {
+  JobLog log(dir);
+  while (const std::optional<IndexedEntry> next = log.after(read)) {
+    read = next->index;
+    for (const Change& change : JobLog::batch_of(*next->entry).changes) {
+      if (change.kept) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void PlannedMove::add_flags(CLI::App& app) {
@@ -78,16 +107,23 @@ void PlannedMove::add_flags(CLI::App& app) {
       ->needs(after);
 }
 
-void PlannedMove::await_checkpoint(const std::filesystem::path& dir) const {
+void PlannedMove::await_checkpoint(const std::filesystem::path& dir, const Bitmap& drained) const {
   if (!asked_) return;
   const int warning = signal_ ? parse_warning(*signal_) : 0;
   const Daemon daemon = find_job(dir);
-  std::ignore = Observer(daemon).latest();  // or an old commit could pass for the next
-  const Index before = must(admin::call(daemon.dir, admin::GetStatus{})).applied;
+  Observer observer(daemon);
+  const bool memory_serves = outlives_in_memory(drained, observer, last_world(daemon.status).name);
+  std::ignore = observer.latest();  // or an old commit could pass for the next
+  bool told = false;
+  Index before = must(admin::call(daemon.dir, admin::GetStatus{})).applied;
   const Time deadline = current_time() + timeout_;
   for (SetName warned; current_time() < deadline; std::this_thread::sleep_for(kCheckpointPoll)) {
     const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{}));
-    if (last_commit(status) > before) return;
+    if (last_commit(status) > before) {
+      if (memory_serves || !status.in_memory || finds_commit_on_disk(daemon.dir, before)) return;
+      if (!std::exchange(told, true))
+        progress("this move could lose a checkpoint in memory, so it waits for one on disk");
+    }
     const SetName& world = last_world(status);
     // A fault may take the world that was warned, and then its successor is.
     if (warning == 0 || !status.world.current || world == warned) continue;
@@ -95,8 +131,8 @@ void PlannedMove::await_checkpoint(const std::filesystem::path& dir) const {
     if (!sent && sent.error().status != PSET_SUPERSEDED) throw Failure(sent.error());
     warned = world;
   }
-  throw Failure(PSET_TIMED_OUT, "no checkpoint was committed within {}; nothing changed",
-                format_duration(timeout_));
+  throw Failure(PSET_TIMED_OUT, "no checkpoint was committed{} within {}; nothing changed",
+                told ? " on disk" : "", format_duration(timeout_));
 }
 
 void add_world(Commands& commands) {

@@ -1,6 +1,7 @@
 // The flags with which a command that restarts a world first waits for its next checkpoint.
 #pragma once
 
+#include "base/bitmap.hpp"
 #include "cli/commands.hpp"
 
 namespace pset::cli {
@@ -9,8 +10,9 @@ class PlannedMove {
  public:
   void add_flags(CLI::App& app);
   [[nodiscard]] bool is_asked() const { return asked_; }
-  // Returns when the move may be made: at once, without the flags.
-  void await_checkpoint(const std::filesystem::path& dir) const;
+  // Returns when the move may be made: at once, without the flags. `drained` are the nodes that it
+  // takes out, if it does no more.
+  void await_checkpoint(const std::filesystem::path& dir, const Bitmap& drained = {}) const;
 
  private:
   bool asked_ = false;

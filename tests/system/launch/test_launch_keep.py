@@ -130,6 +130,17 @@ def test_a_world_of_another_size_gets_nothing_and_nor_does_a_later_one_of_the_ol
     assert job.next_world() == 6 * [("none/none", "")]
 
 
+def test_no_rank_gets_files_once_a_rank_has_become_another_components(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 1)
+    eventually(lambda: job.cluster.status()["spares"] == 2)
+    job.commit(10)
+    job.cluster.json("publish", "create", "io", "ocean/0-1")
+    assert job.crash() == restored(10)
+    job.cluster.json("publish", "remove", "ocean", "ocean/3", "add", "atmosphere", "spare")
+    assert job.next_world() == 6 * [("none/none", "")]
+    job.await_log("ranks of the world have changed their sets")
+
+
 def test_a_damaged_copy_is_replaced_by_the_other_and_two_are_given_to_nobody(start_job):
     job = start_job()
     job.commit(10)
@@ -143,6 +154,8 @@ def test_a_damaged_copy_is_replaced_by_the_other_and_two_are_given_to_nobody(sta
 @pytest.mark.parametrize("spoil, complaint", [
     ("head -c 65536 /dev/zero >$PSET_KEEP/next/more; save 20", "and --keep allows 65536"),
     ("save 20 5>$PSET_KEEP/next/more", "next/more is still open for writing"),
+    ("touch $PSET_KEEP_NODE/more; ln $PSET_KEEP_NODE/more $PSET_KEEP/next; save 20",
+     "next/more is a hard link"),
     ("save 10", "already sealed checkpoint 10")])
 def test_a_refused_seal_says_why_and_leaves_the_last_checkpoint_whole(start_job, spoil, complaint):
     job = start_job()
@@ -163,9 +176,30 @@ def test_a_checkpoint_that_one_rank_leaves_out_is_dropped_and_the_next_is_kept(s
 def test_checkpoints_in_memory_count_as_progress_between_crashes(start_job):
     job = start_job("--nodes", 1, "--max-crashes", 2)
     for world in range(3):
-        job.commit(10)
-        job.commit(20)  # so the launcher has heard of the first
-        assert job.crash() == restored(20, world)
+        job.commit(20 * world + 10)
+        job.commit(20 * world + 20)  # so the launcher has heard of the first
+        assert job.crash() == restored(20 * world + 20, world)
+
+
+def test_a_program_that_seals_its_first_step_again_and_always_crashes_ends(start_world):
+    script = """pset keep ${PSET_KEPT-10}
+        until pset log --all | grep -q "@$PSET_VERSION committed"; do sleep 0.05; done
+        [ $PSET_WORLD_RANK = 0 ] || exec sleep 600
+        pset keep 20  # returns once the launcher has heard of the first
+        echo crash; kill -SEGV $$"""
+    world = start_world("--keep", "1K", "--nodes", 1, "--max-crashes", 3, script=script,
+                        env=WITH_PSET, layout='[[set]]\nname = "all"\nranks = "0-1"\n')
+    assert (world.status(), world.output.read_text()) == (139, 3 * "crash\n")
+
+
+def test_a_world_that_restores_on_a_spare_and_then_fails_is_tried_again(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 1)
+    job.commit(10)
+    job.world.lose_node(1)
+    assert job.next_world() == restored(10)
+    job.order("exit 3")
+    assert job.next_world() == restored(10)
+    job.world.finish()
 
 
 def test_the_nodes_folder_outlives_a_world(start_job):
@@ -240,3 +274,18 @@ def test_a_checkpoint_in_memory_lets_a_planned_drain_go_ahead(start_world):
     world.cluster.json("drain", 1, "--after-checkpoint", "--signal", "USR1")
     assert {rank["kept"] for rank in world.ranks(restarts=1)} == {"7/none"}
     world.finish()
+
+
+@pytest.mark.parametrize("nodes, move, size", [
+    (1, "drain 0", 6), (3, "drain 1-2", 6), (3, "publish remove atmosphere atmosphere/1", 5)])
+def test_a_planned_move_that_would_lose_the_memory_waits_for_the_disk(start_world, nodes, move,
+                                                                      size):
+    job = Job(start_world("--keep", "1M", "--nodes", nodes, "--spare-nodes", 2, env=WITH_PSET,
+                          script="trap 'save 7' USR1" + RANK))
+    eventually(lambda: job.cluster.status()["spares"] == 12 // nodes)
+    mover = job.cluster.start([BIN / "pset", *move.split(), "--dir", job.cluster.dir,
+                               "--after-checkpoint", "--signal", "USR1"], stderr=subprocess.PIPE)
+    assert "waits for one on disk" in mover.stderr.readline()
+    job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8; save 9")
+    assert mover.wait(PATIENCE_S) == 0
+    assert job.next_world(size) == size * [("none/8", "")]

@@ -153,5 +153,12 @@ TEST_F(InPlaceMachineTest, OnlyAGreaterValueAtAMeetingClearsTheCount) {
   EXPECT_EQ(fail_after(10), "end:7");
 }
 
+TEST_F(InPlaceMachineTest, ACheckpointInMemoryThatIsSealedAgainDoesNotClearTheCount) {
+  for (uint64_t version = 1; version <= 5; ++version) {
+    learn({.in_memory = MemoryCheckpoint{.id = {Version(version), version < 3 ? 10 : 20}}});
+    ASSERT_EQ(hear(2, version), version == 5 ? "end:7" : "");
+  }
+}
+
 }  // namespace
 }  // namespace pset::launch
