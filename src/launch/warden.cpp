@@ -153,6 +153,8 @@ class Warden {
   }
 
   [[nodiscard]] Result<RankStarted> start(const Order& order) {
+    // The child would wait for a permit that an ousted node never gets, and hold up the next world.
+    if (permit_.are_starts_cancelled()) return fail(PSET_SUPERSEDED, "the world is over");
     Command command{.arguments = order.arguments,
                     .descriptors = {{0, -1}, {1, -1}, {2, -1}},
                     .shares_session = true};

@@ -1,9 +1,13 @@
 """Failed restarts, bad nodes, planned moves and pset signal."""
 
+import fcntl
 import re
+import signal
+import time
 
 import pytest
 from harness import BIN, eventually
+from test_launch_lease import waits_for_a_file
 
 NODE_1_KILLS = 'case $PSET_DIR in */node1) kill -KILL $$;; esac\n'
 NODE_1_IS_SICK = ("--health-check", "[[ $PSET_DIR != */node1 ]]")
@@ -116,3 +120,25 @@ def test_a_planned_move_waits_for_the_next_checkpoint(start_world, shell_rank, m
     world.cluster.json(*move, "--after-checkpoint", "--signal", "USR1")
     assert {rank["checkpoint"] for rank in world.ranks(restarts=1, size=size)} == {"2"}
     world.finish()
+
+
+def test_a_drained_nodes_queued_ranks_neither_start_nor_hold_up_the_next_world(
+        start_world, shell_rank, tmp_path):
+    program = tmp_path / "slow"
+    program.write_text("#!/bin/sh" + shell_rank)
+    program.chmod(0o755)
+    with open(program) as file:
+        # Rank 0 waits in exec for this lease, and the other ranks' orders queue behind it.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGWINCH)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        world = start_world("--nodes", 1, "--spare-nodes", 1, "--node-timeout", "1h",
+                            "--grace", "30s", "--wrapped", "true", program=[program])
+        eventually(lambda: (world.cluster.node(0) / "launcher.pid").exists())
+        eventually(lambda: world.cluster.status()["spares"] == 6)
+        eventually(lambda: waits_for_a_file(world.launcher_pid(0)))
+        drained = time.monotonic()
+        world.cluster.json("drain", 0)
+        eventually(lambda: not waits_for_a_file(world.launcher_pid(0)))
+    world.ranks(restarts=1)
+    assert time.monotonic() - drained < 30, "it waited for the kill that follows the grace"
+    assert '"restarts": 0' not in world.output.read_text()
