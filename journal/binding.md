@@ -12,7 +12,9 @@ divides the machine among pretend nodes.
 | A share for each slot | Not built. Slots default to the node's CPUs, so that is one CPU again. Shares go by the ranks that the world has on the node. |
 | `hwloc_distrib` | Not built. It keeps a rank within a socket, but three ranks on two sockets of eight get 4, 4 and 8 cores, and the slowest sets the pace. |
 | Equal shares, spread evenly | Taken. A share crosses a socket only if the ranks are no multiple of the sockets. |
-| A hidden flag by which `pset run` tells each launcher its part | Not built: it would miss `pset up`. A loopback address and the log's first entry say the same. Nodes in network namespaces of one machine can't be told from real ones, and need `--bind none` or an affinity of their own. |
+| A hidden flag by which `pset run` tells each launcher its part | Not built: it would miss `pset up`. A loopback address and the log's first entry say the same. |
+| Binding nodes in network namespaces as real ones | Taken at first, and all of a machine's picked the same cores. Now a node whose address is on a veth binds only on request. Those on a macvlan or a bridge of their own still bind. |
+| Comparing boot ids through the log, to share such a machine out | Not built. The first launcher would have to wait for the last. |
 
 The topology is read once, before the launcher attaches, so a restart does not wait for it. It is not read if there are fewer
 CPUs than slots. hwloc's x86 component is off, since it moves the thread to every CPU.

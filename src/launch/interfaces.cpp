@@ -1,9 +1,12 @@
 #include "launch/interfaces.hpp"
 
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
 #include <linux/rtnetlink.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <memory>
@@ -13,17 +16,23 @@
 namespace pset::launch {
 namespace {
 
-std::set<uint32_t> working_addresses() {
+// Calls `visit(const ifaddrs&, uint32_t)` for each IPv4 address, which is in network order.
+template <class Visit>
+void for_each_address(Visit visit) {
   ifaddrs* first = nullptr;
   getifaddrs(&first);
   const std::unique_ptr<ifaddrs, FreeWith<freeifaddrs>> owner(first);
-  std::set<uint32_t> addresses;
   for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
     const auto* name = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
-    if (name != nullptr && name->sin_family == AF_INET && (one->ifa_flags & IFF_RUNNING) != 0) {
-      addresses.insert(name->sin_addr.s_addr);
-    }
+    if (name != nullptr && name->sin_family == AF_INET) visit(*one, name->sin_addr.s_addr);
   }
+}
+
+std::set<uint32_t> working_addresses() {
+  std::set<uint32_t> addresses;
+  for_each_address([&](const ifaddrs& interface, uint32_t address) {
+    if ((interface.ifa_flags & IFF_RUNNING) != 0) addresses.insert(address);
+  });
   return addresses;
 }
 
@@ -42,6 +51,19 @@ bool Interfaces::take_change() {
   if (!has_news) return false;
   const std::set<uint32_t> before = std::exchange(working_, working_addresses());
   return working_ != before;
+}
+
+bool is_on_veth(uint32_t ip) {
+  ethtool_drvinfo facts{.cmd = ETHTOOL_GDRVINFO};
+  for_each_address([&](const ifaddrs& interface, uint32_t address) {
+    if (ntohl(address) != ip) return;
+    ifreq question{};
+    std::string_view(interface.ifa_name).copy(question.ifr_name, IFNAMSIZ - 1);
+    question.ifr_data = reinterpret_cast<char*>(&facts);
+    const Descriptor kernel(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    ioctl(kernel.get(), SIOCETHTOOL, &question);
+  });
+  return std::string_view(facts.driver) == "veth";
 }
 
 }  // namespace pset::launch

@@ -22,4 +22,7 @@ class Interfaces {
   std::set<uint32_t> working_;
 };
 
+// Whether this address of ours is on a virtual cable, as in a container or a network namespace.
+[[nodiscard]] bool is_on_veth(uint32_t ip);
+
 }  // namespace pset::launch

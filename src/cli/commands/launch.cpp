@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/address.hpp"
 #include "base/api_handles.hpp"
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
@@ -16,6 +17,7 @@
 #include "cli/run/local_cluster.hpp"
 #include "cli/which_run.hpp"
 #include "launch/environment.hpp"
+#include "launch/interfaces.hpp"
 #include "launch/launcher.hpp"
 #include "launch/libraries.hpp"
 #include "launch/peer_watch.hpp"
@@ -102,7 +104,8 @@ int launch(const Context& context, const LaunchOptions& options) {
   const Layout layout = layout_in(*first);
   JobHosts hosts(context.dir, *std::exchange(first, nullptr));
   launch::Plan plan = flags.plan(layout, context.program);
-  plan.binder = flags.binding.binder(hosts.part_of(status), flags.slots);
+  plan.binder = flags.binding.binder(hosts.part_of(status), flags.slots,
+                                     launch::is_on_veth(ip_of(status.host.address)));
   if (plan.slots == 0) plan.slots = std::min(plan.binder.usual_slots(), launch::kMaxSlots);
   plan.address_of = [&](NodeId node) { return hosts.address_of(node); };
   plan.dir = context.dir;

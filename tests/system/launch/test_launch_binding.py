@@ -78,6 +78,24 @@ def test_a_launcher_has_as_many_slots_as_its_cpus_serve(make_cluster):
     assert (cpus, json.loads(status)["spares"]) == ("2", 0)
 
 
+@pytest.mark.parametrize("flags, cpus", [("", 2), ("--bind core", 1), ("--cpus-per-rank 1", 1)])
+def test_a_node_in_a_network_namespace_binds_only_on_request(tmp_path, flags, cpus):
+    private = "unshare --map-root-user --net --pid --mount-proc --kill-child sh -ec".split()
+    cable = "ip link add eth0 up type veth peer far"
+    settings = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}:/usr/sbin", "PSET_JOB": "test"}
+    if subprocess.run([*private, cable], env=settings).returncode != 0:
+        pytest.skip("it takes a namespace with a veth")
+    (tmp_path / "layout.toml").write_text(layout_of(2))
+    script = f"""{cable}; ip link set lo up; ip link set far up; ip address add 10.0.0.1/24 dev eth0
+        psetd --dir node --listen 10.0.0.1 --hosts 10.0.0.1 --key key &
+        until pset init --dir node --layout layout.toml >&2; do sleep 0.05; done
+        pset launch --dir node --slots 2 {flags} -- nproc"""
+    done = subprocess.run([*private, script], env=settings, cwd=tmp_path, text=True,
+                          stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, timeout=PATIENCE_S,
+                          preexec_fn=take_two_cpus)
+    assert done.stdout == 2 * f"{cpus}\n"
+
+
 def machine_with(gpu, folder):
     """An hwloc file of two sockets. GPUs 2 and 3 are on the first, and 0 and 1 on the second."""
     def sets(cpus, nodes):
