@@ -12,3 +12,31 @@ The link can be given up, but behind a firewall no other opens.
 
 The standby is dialled with a pair's first Beat, by either end in turn. It is nudged every 1.5 s, but only just after the peer was heard, so no outage finds anything on it.
 It takes over whenever the busy link ends.
+
+Eight nodes with a tap device each, behind a firewall on all that was 0.1 or 2.5 s old, had 16 pairs of flaps of 0.3 s, half of them the coordinator's. Nobody was evicted, and no first flap rolled the job back.
+The coordinator's second did in 6 of 8, since no new standby can open.
+
+## No wait for TCP's retry
+
+A verdict used to wait for [TCP's retry](bugs/cut-behind-a-new-firewall.md). The parent now writes to the standby for 20 ms, once the verdict's Beat has reached it, and the wait stays only where there is none.
+
+Medians in ms of 20 losses, from the power cut until all have rebuilt, with 200 nodes of 16 on three cores of a busy machine. The scenarios are those of `scenarios/tail`, cut short.
+
+| | A node | The coordinator | At peak; worst |
+| --- | --- | --- | --- |
+| Before | 888, 862, 870 | 902 | |
+| With the standby, still waiting | 882 | 934 | |
+| With nudges | 704 | 743, 707 | 916; 1,311 |
+| And datagram copies, and [the succession](a-lost-coordinator.md) | 744, 710 | 750 | 918; 1,223 |
+
+Of the 710, the phase of the Beat takes about 58, the silence 561 and the repair 85. At peak the silence takes 605 in the mean, and the longest was 758; no verdict was 480 ms late any more.
+
+**Wrong guesses.**
+
+- The standby was first dialled after 150 ms, to keep out of an election's way. Once the simulator kept the links of a node without power, two scripts showed the old wait for a death just after a start.
+- The end of the ride-through was reckoned from the last acknowledgement and a beat. With traffic between Beats that can be after the verdict's Beat, so the first doubt bounds it too.
+
+| Not done | Why |
+| --- | --- |
+| Doubt after 10 ms, not 25 | It would gain 15 ms, out of a slack of 55. The drill's cuts of 0.5 s lasted 524 to 574 ms |
+| Fewer bystanders | They probe beside the last sample, so they add no wait. A stalled node's kernel answers, so it is never accused |

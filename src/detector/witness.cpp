@@ -165,9 +165,9 @@ void Witness::review(Time now, Term term, const Bitmap& late,
   });
 }
 
-bool Witness::finds_silent(Time now, NodeId node) const {
+Time Witness::silent_from(NodeId node) const {
   const auto watch = watches_.find(node);
-  return watch != watches_.end() && now >= tell_at(watch->second) + sampling() / 4;
+  return watch != watches_.end() ? tell_at(watch->second) + sampling() / 4 : kNever;
 }
 
 void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimony>& testimony) {

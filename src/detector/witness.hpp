@@ -50,8 +50,8 @@ class Witness {
   void review(Time now, Term term, const Bitmap& late, const std::function<bool(NodeId)>& matters);
   void forget() { watches_.clear(); }
 
-  // Whether the node has left several probes unanswered.
-  [[nodiscard]] bool finds_silent(Time now, NodeId node) const;
+  // From when the node has left several probes unanswered; kNever if it is not in doubt.
+  [[nodiscard]] Time silent_from(NodeId node) const;
   // The outages that have ended since the last call, for the daemon's log.
   [[nodiscard]] std::vector<std::string> take_notes() { return std::exchange(notes_, {}); }
 

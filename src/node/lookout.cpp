@@ -58,19 +58,20 @@ void Lookout::await_candidate(Time now, NodeId candidate) {
   candidate_due_ = now + settings_.beat_interval() / 2;
 }
 
-// It counts from no sooner after the missed beat than another node's would.
+// The majority had missed a beat by `polled_at`, and a verdict's sample makes up for counting from
+// a little before. But that is no sooner after the missed beat than for any other node.
 std::optional<Outage> Lookout::coordinators_outage(Time polled_at) const {
-  if (!coordinator_ || !witness_.finds_silent(polled_at, *coordinator_)) return std::nullopt;
-  const Duration margin = settings_.doubt_delay() / 3;
-  const bool has_margin = witness_.finds_silent(polled_at - margin, *coordinator_);
-  return Outage{*coordinator_, has_margin ? polled_at : polled_at + margin};
+  if (!coordinator_ || polled_at < witness_.silent_from(*coordinator_)) return std::nullopt;
+  const Duration delay = settings_.doubt_delay();
+  return Outage{*coordinator_, std::max(polled_at - delay * 4 / 5,
+                                        witness_.silent_from(*coordinator_) + delay / 3)};
 }
 
 // No beat keeps voters loyal to a candidate, so a far one's kernel is given time to answer.
 std::optional<NodeId> Lookout::silent_coordinator(Time now) const {
-  if (candidate_ && witness_.finds_silent(now - patience_.for_reply(), *candidate_))
+  if (candidate_ && now - patience_.for_reply() >= witness_.silent_from(*candidate_))
     return candidate_;
-  return coordinator_ && witness_.finds_silent(now, *coordinator_) ? coordinator_ : std::nullopt;
+  return coordinator_ && now >= witness_.silent_from(*coordinator_) ? coordinator_ : std::nullopt;
 }
 
 void Lookout::pass_on(Testimonies testimonies) {
