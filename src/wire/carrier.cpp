@@ -72,7 +72,8 @@ void Carrier::read_news() {
 }
 
 bool Carrier::is_lost_towards(Address peer) const {
-  if (!has_changed_) return false;
+  // The loop may not have come to the news yet.
+  if (!has_changed_ && ::recv(news_.get(), nullptr, 0, MSG_PEEK) < 0) return false;
   const Descriptor netlink = open_netlink();
   ifreq interface {};
   interface.ifr_ifindex = interface_of_route(netlink.get(), self_, peer);
