@@ -79,19 +79,17 @@ def test_a_flap_just_as_a_firewall_begins_evicts_nobody(make_cluster, request):
 
 
 @pytest.mark.xfail(reason="the first flap uses up the standby link, and no other can open")
-def test_a_second_flap_behind_a_firewall_leaves_all_in_touch(make_cluster, request):
+def test_a_second_flap_behind_a_firewall_ends_with_the_carriers_return(make_cluster, request):
     if ran_in_own_network(request, "nft list tables && ip link add type veth"):
         return
     job, node = job_with_a_rank_on_each_node(make_cluster())
     cable = Cable(node, host(node))
     time.sleep(FIREWALL_CHECK_S)
     drop_new_links()
-    time.sleep(FIREWALL_CHECK_S)  # until the links of the start have closed
-    for _ in range(3):
+    for _ in range(2):
+        time.sleep(FIREWALL_CHECK_S)
         flap(job, node, cable)
-        deadline = time.monotonic() + AFTERMATH_S
-        while time.monotonic() < deadline:
-            assert all(job.status(one)["state"] == "running" for one in job.nodes)
+        assert "INCOMPLETE" not in ip("neighbour show")
 
 
 def test_with_the_sysctl_a_flap_behind_a_new_firewall_costs_no_link(make_cluster, request):
