@@ -21,3 +21,7 @@ each repair now records its stages, and TCP's retransmissions are counted.
 ## Do 10,000 daemons keep every promise?
 
 At peak they need about 64 cores for the load alone. With 20 daemons on a core, as in the other runs, they take 500, and a quarter of those machines gives 2,500 daemons at the same density.
+
+**Yes,** in one run of the three failures and one of a total stop ([figures](../docs/real-machines.md#10000-nodes)). It took 63 core-hours on 128 machines of four cores.
+The target of 1.5 times the smaller job's repair is not settled: the scenario has one plain crash, which took 241 ms against 117, 120, 375 and 388. Whether a stalled node falls into a repair
+probably decides more than the size does. The machine that I watched was only a quarter busy, so half the cores would have done. The blackout was the drill's, so no unsynced write was dropped.
