@@ -311,7 +311,8 @@ void Client::send(ToDesk message) {
 
 Time Client::deadline() const {
   const bool served = session_.stage == Stage::kWelcomed && !session_.closed;
-  return std::min(gatherings_.deadline(), served ? absentees_.deadline() : kNever);
+  return std::min(gatherings_.deadline(),
+                  served ? std::min(absentees_.deadline(), held_until_) : kNever);
 }
 
 std::vector<ToDesk> Client::flush(Time now) {
@@ -330,8 +331,12 @@ std::vector<ToDesk> Client::flush(Time now) {
         !absentees.empty()) {
       send(make_truancy(std::move(absentees)));
     }
-    session_.queries.flush_asks(outbox_);
-    submissions_.flush(session_.replica.index(), outbox_);
+    held_until_ = hold_requests_until();
+    if (now >= held_until_) {
+      held_until_ = kNever;
+      session_.queries.flush_asks(outbox_);
+      submissions_.flush(session_.replica.index(), outbox_);
+    }
     for (Arrival& arrival : gatherings_.take_ready(now, session_.replica.view(),
                                                    session_.forewarning.alarm(), member_ids_)) {
       send(std::move(arrival));

@@ -105,6 +105,7 @@ class Client {
   void hurry();
   [[nodiscard]] bool is_concerned(const Attachment& attachment) const;
   [[nodiscard]] bool needs_foretold(const OpenCall& open) const;
+  [[nodiscard]] Time hold_requests_until() const;
   void arrive_early(Time now, Attachment& attachment, const Set& doomed, const RebuildCall& call);
   void keep_promises();
 
@@ -148,7 +149,8 @@ class Client {
   std::optional<News> untimely_alarm_;
   std::optional<LateTouch> late_touch_;
   std::optional<Farewell> farewell_;
-  Index hurried_;  // the last entry that it has asked for
+  Index hurried_;             // the last entry that it has asked for
+  Time held_until_ = kNever;  // asks and publishes, if the last flush kept them back
   bool fetching_ = false;
   bool moved_ = false;     // open calls may have a next step to take
   bool deferred_ = false;  // one of them waits for the client to catch up

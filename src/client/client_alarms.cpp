@@ -8,6 +8,9 @@
 namespace pset {
 namespace {
 
+// On slow disks the entry takes seconds, and a call that no majority has answered is refused.
+constexpr Duration kLongestHold = std::chrono::milliseconds(300);
+
 // Its caller also waits in a rebuild of a doomed set, so this call keeps nobody from the meeting.
 bool is_beside_rebuild(const OpenCall& open, const Alarm& alarm) {
   const auto is_awaited = [&](const Alarm::Doomed& doomed) {
@@ -86,6 +89,19 @@ bool Client::needs_foretold(const OpenCall& open) const {
           [](const auto&) { return false; },
       },
       open.call);
+}
+
+// Sent before the foretold entry, an ask would compete with the arrivals, and a publish would cost
+// the repair a second round.
+Time Client::hold_requests_until() const {
+  const Alarm* alarm = session_.forewarning.alarm();
+  if (!alarm) return {};
+  Time oldest = kNever;
+  for (const auto& [id, open] : calls_) {
+    if (!is_beside_rebuild(open, *alarm)) return {};
+    if (!open.meeting_name) oldest = std::min(oldest, open.started);
+  }
+  return oldest == kNever ? Time() : oldest + kLongestHold;
 }
 
 void Client::arrive_early(Time now, Attachment& attachment, const Set& doomed,

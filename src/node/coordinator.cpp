@@ -167,8 +167,8 @@ void Coordinator::propose(Time now, Duration wall_time) {
   evict_retired();
   give_up_on_supervisors(now);
 
-  const bool turn =
-      !planner_->has_deaths() && scheduler_.take_turn(now, now >= planner_->deadline());
+  const bool turn = now >= bulk_after() && !planner_->has_deaths() &&
+                    scheduler_.take_turn(now, now >= planner_->deadline());
   const Duration time = next_entry_.time(wall_time);
   auto roster = turn || has_many_applicants() ? plan_roster(time) : nullptr;
   const bool bulk = turn && (roster || planner_->has_bulk());
@@ -192,6 +192,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
                          .stages = repair_timer_.begin_round(now)});
     planner_->begin_round(now);
   } else if (alarm) {
+    alarm_at_ = now;
     replicator_.sound(std::move(*alarm));
   }
 }
@@ -216,6 +217,13 @@ Bitmap Coordinator::unready() const {
 Duration Coordinator::longest_wait_for_arrivals() const {
   return std::min(patience_.settings().doubt_delay() + 4 * replicator_.beat_time(),
                   patience_.for_reply());
+}
+
+// Bulk would take the repair along, and so cost it a second round. But a member may be waiting for
+// its own change before it arrives, so bulk gives way only for about the time of a prompt repair.
+Time Coordinator::bulk_after() const {
+  if (next_entry_.empty()) return {};
+  return alarm_at_ + std::min(10 * replicator_.beat_time(), patience_.settings().beat_interval());
 }
 
 // A seat expires only after its processes have gone by the detector's verdict.
@@ -324,7 +332,7 @@ Time Coordinator::deadline(Time now) const {
   const bool waiting = planner_->has_bulk() || (has_bulk() && now < scheduler_.turn());
   return std::min({routine, next_entry_.empty() ? judge_.deadline(now) : judge_.deaths_due(now),
                    next_entry_.deadline(), planner_->deadline(),
-                   waiting ? scheduler_.turn() : kNever});
+                   waiting ? std::max(scheduler_.turn(), bulk_after()) : kNever});
 }
 
 }  // namespace pset

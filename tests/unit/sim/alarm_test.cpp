@@ -148,6 +148,39 @@ TEST_F(Alarms, ALatestBesideARebuildWaitsForTheMeetingsEntry) {
   EXPECT_EQ(entries(), before + 1);
 }
 
+TEST_F(Alarms, APublishBesideARebuildFollowsTheMeetingsEntry) {
+  kill_rank_2();
+  const Pending met = rebuild(0, 1);
+  const Pending published = stage_.start(*ranks_[0], create("other"));
+  stage_.run_for(kAtOnce);
+  EXPECT_EQ(stage_.version("ocean"), 1);
+  for (const Pending& pending : {rebuild(1, 1), met, published}) {
+    ASSERT_TRUE(answered_at_once(pending));
+    EXPECT_EQ(stage_.finish(pending).status, PSET_OK);
+  }
+}
+
+TEST_F(Alarms, APublishBesideARebuildIsNotRefusedWhenDisksAreSlow) {
+  kill_rank_2();
+  for (Daemon& daemon : stage_.cluster.daemons()) daemon.set_sync_time(2500ms);
+  rebuild(0, 1);
+  EXPECT_EQ(stage_.call(*ranks_[0], create("other")).status, PSET_OK);
+}
+
+TEST_F(Alarms, AnOnlookersChangeGivesWayToPromptMembers) {
+  Process& onlooker = stage_.observer(stage_.coordinator());
+  stage_.run_for(1s);
+  ranks_[2]->program().kill();
+  ASSERT_TRUE(stage_.eventually([&] {
+    return ranks_[0]->check(kFirst) == PSET_STATE_CHANGED &&
+           ranks_[1]->check(kFirst) == PSET_STATE_CHANGED;
+  }));
+  const Pending published = stage_.start(onlooker, create("other"));
+  rebuild(0, 1);
+  EXPECT_FALSE(stage_.finish(rebuild(1, 1)).view->find("other"));
+  EXPECT_TRUE(answered_at_once(published));
+}
+
 TEST_F(Alarms, APollByAMemberThatChecksCostsTheRepairNoRound) {
   ASSERT_EQ(ranks_[1]->check(kFirst), PSET_STATE_UNCHANGED);
   const uint64_t before = entries();
