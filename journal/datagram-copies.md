@@ -24,8 +24,8 @@ Each entry is one run's median / worst `repaired_ms`. Versions ran in turn, and 
 Under loss the median is now 1.5 to 1.6 times idle, and the worst 2.3 times at most. The drill lost datagrams too: 120 of 12,056.
 
 2 and 6 ms can't be told apart here. Under loss, 2 ms sent 12,000 datagrams and 6 ms 4,800, beside 250,000 segments and 1,500 of TCP's own repeats:
-a daemon that waits for a core acknowledges late. 2 ms stays, since a daemon on its own node seldom waits. Without loss the wait is 16 ms,
+a daemon that waits for a core acknowledges late. At 2,500 nodes that mattered, so the wait [now follows the Beats](repair-at-peak.md). Without loss the wait is 16 ms,
 and a run sent 210 datagrams, and 11% more segments for the prompt acknowledgements.
 
-**Not covered.** A new link's handshake, freight, 'latest' and fences still wait for TCP. Thirty crashes give no p99, and bursts of loss were not tried.
+**Not covered.** A new link's handshake, freight, 'latest' and fences still wait for TCP. Thirty crashes give no p99. Bursts of 10 ms (`crash-bursts.toml`) took 65 ms at 260 nodes, as plain loss did, in one run of ten.
 The simulator has no copies, so it shows the job with UDP blocked.
