@@ -4,7 +4,7 @@
 A lost node also seemed 370 ms slower. That did not recur: 1,215 to 1,308 ms without copies, and 1,131 to 1,321 with them.
 
 **The rig.** Unless stated, 2,500 nodes of 16 on 32 virtual cores, with members that check. Each run is `speed/peak.toml` with some of its ingredients, and 6 to 22 crashes 0.713 s apart, so there is no p99.
-Cells are each run's median in ms, and a figure in brackets is its worst. Every run passed the drill's checks.
+Cells are each run's median in ms, and a figure in brackets is its worst. Every run at that size passed the drill's checks.
 
 ## Where the time went
 
@@ -58,6 +58,18 @@ The two runs of the last commit without a †:
 | 1% loss | 122 (203), 124 (175) | 1.5, 1.7 (2.6, 2.4) | 1.5 (2.5) | **No** |
 | Two crashes | 76 (124), 85 (94) | 1.0, 1.2 | 1.5 | In the median |
 | Peak ‡ | 286 (484), 269 (506) | | (350) | **No**; the p90 is 369 and 359 |
+
+With 260 nodes on 6 cores of a busy machine, 2b073e3 and c207ed5 took turns. Other work lies between them too.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Peak without checks, whose workload has not changed | 276 (545), 304 (578), 210 (591) | 182 (344), 137 (276), 106 (290) |
+| `tail/disjoint-sets.toml` with 10 sets: a lone crash | 115, 92 | 137, 96 |
+| Beside three crash loops | 1,754 (2,784), 1,729 (2,784) | 220 (605), 110 (140) |
+| Just after another set has lost 60 | 511 (587), 443 (490) | 239 (357), 198 (212) |
+
+The first of those two runs after the change **failed** its `agreed_within_s`. A full test run shared the cores, and the set with a crash every 100 ms did not meet for 10.2 s.
+Its meetings then took longer than that gap, so probably each lacked a member who had died since. Nothing was changed for it. `speed/rack.toml` at that size made 2 versions for each rack.
 
 **The roofline.** An idle repair keeps every core busy for its 75 ms. Loss adds a copy's wait to each of three trips that need every node, and makes it 123. The load leaves a repair 0.6 of the cores, which makes that 200.
 A stall that begins just before a member's release adds its whole 200 ms. So the worst case is 400 ms or more here, and the goal needs a loaded, lossy repair of 150. With a machine for each node the second term should go.
