@@ -24,6 +24,7 @@ bool Tally::merge(const Tally& other) {
   diverged.merge(other.diverged);
   current.merge(other.current);
   stopping.merge(other.stopping);
+  if (other.cleared) (cleared ? *cleared : cleared.emplace()).merge(*other.cleared);
   best = std::max(best, other.best);
   best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;

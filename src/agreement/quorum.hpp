@@ -1,6 +1,7 @@
 // The one rule that decides elections, commits and 'latest'.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "agreement/roster.hpp"
@@ -48,6 +49,8 @@ struct Tally {
   Bitmap assent;    // would say yes, but their disks have yet to take the write
   Bitmap current;   // for a Beat: lack only history, and their processes wait for none of it
   Bitmap stopping;  // for a Beat: have been signalled, and would like to exit
+  // For a Beat that tells of a wait for leases: extend none for slots ousted up to its `upheaval`.
+  std::optional<Bitmap> cleared;  // absent, and so no cost, in all other replies
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -63,7 +66,7 @@ struct Tally {
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
-              ballots, voteless, best, best_voteless, diverged, assent, current, stopping)
+              ballots, voteless, best, best_voteless, diverged, assent, current, stopping, cleared)
 };
 struct Tally::Encoded : Tally {};
 

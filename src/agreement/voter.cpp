@@ -67,6 +67,8 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
                     (wave.segment() && log_.matched() < wave.segment()->commit);
   if ((progress_.stuck && lags) || unadmitted || untold) tally.ailing = tally.alive;
   if (beat && stopping_) tally.stopping = tally.alive;
+  if (beat && beat->bulletin.lease_left > Duration() && beat->bulletin.upheaval <= cleared_)
+    tally.cleared = tally.alive;
   const bool polled = std::holds_alternative<Vouch>(wave.question);
   if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
   if (log_.voteless() && (!wave.segment() || (beat && !log_.lacks_history())))

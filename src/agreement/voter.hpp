@@ -40,6 +40,8 @@ class Voter {
   void presume_stuck() { presumed_stuck_ = true; }
   // From now on it answers beats with Tally::stopping.
   void ask_to_stop() { stopping_ = true; }
+  // For Tally::cleared: no extension of this daemon's serves slots that these entries have ousted.
+  void clear_through(Index entry) { cleared_ = entry; }
   // Whether it has long had beats, but none of the entries that they tell of.
   [[nodiscard]] bool is_stuck() const {
     return progress_.stuck && progress_.term == log_.term() && log_.matched() < progress_.goal;
@@ -88,6 +90,7 @@ class Voter {
   Progress progress_;
   bool presumed_stuck_ = false;
   bool stopping_ = false;
+  Index cleared_;
   Index backlog_;  // what was committed by its first beat
   std::optional<Time> awaits_admission_since_;
   Time beat_at_{};

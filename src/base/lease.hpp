@@ -12,6 +12,7 @@ struct Lease {
   // From then on no rank runs whose slot an entry up to `index` has ousted.
   Time clear_at;
   Index index;
+  NodeId seat{};  // `until` is only for slots of this one
   bool operator==(const Lease&) const = default;
 };
 

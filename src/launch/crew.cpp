@@ -81,11 +81,14 @@ Ranks Crew::make_ranks(Kit& kit, const World& world) {
   return ranks;
 }
 
-void Crew::release() {
-  if (present_) present_->held = false;
+void Crew::release(ReleaseRanks how) {
+  if (!present_) return;
+  present_->held = false;
+  present_->wire_up.hold_fences(how.early);
 }
 
 void Crew::run_until(Time until) {
+  leased_until_ = until;
   if (present_) present_->ranks.run_until(until);
   if (last_ranks_) last_ranks_->run_until(until);
   // Their world is replaced, and this node may have no part in the next.
@@ -305,7 +308,7 @@ Result<> Crew::start_rank(size_t position) {
 void Crew::look(Time now) {
   // Time in which we did not run, as when the whole job is suspended, counts against nobody.
   const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
-  if (present_->stopped) return;
+  if (present_->stopped || now >= leased_until_) return;
   if (const Helper* helper = present_->wire_up.helper()) helper->wake();
   const World& world = present_->world;
   size_t position = 0;

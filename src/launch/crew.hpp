@@ -23,7 +23,7 @@ class Crew {
   // `world` must stay as it is until RanksGone, which always follows. No rank starts before
   // release(). `last_status` is that of StartRanks.
   void start(const World& world, const Descriptor& world_file, int last_status);
-  void release();
+  void release(ReleaseRanks how);
   // The end of the lease, for all that the last world has started.
   void run_until(Time until);
   // `latest` is the number of the world that is running or is to come, wherever that is.
@@ -103,6 +103,7 @@ class Crew {
   std::vector<std::filesystem::path> litter_;
   std::map<int, uint64_t> warnings_;  // since our last world began; for which world each was
   uint64_t next_world_ = 0;           // the number after that of our last
+  Time leased_until_;
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };

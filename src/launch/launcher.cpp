@@ -152,7 +152,7 @@ class Launcher {
               gate_.begin(machine_.world(), start, current_time());
               crew_.start(machine_.world(), membership_->world_file(), start.last_status);
             },
-            [&](ReleaseRanks) { crew_.release(); },
+            [&](ReleaseRanks ranks) { crew_.release(ranks); },
             [&](SignalRanks ranks) { crew_.signal(ranks.signal, membership_->latest_world()); },
             [&](KillRanks) { crew_.kill(current_time(), membership_->spare_leavers()); },
             [&](const Arrive& arrive) {

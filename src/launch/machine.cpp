@@ -34,16 +34,19 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   if (!slept) in_phase_ += gap;
   if (!slept && has_ranks() && !has_lease()) unleased_for_ += gap;
   // Before the event, which the ranks' stop may explain.
-  if (!held_until_ && !has_lease()) lose_touch();
+  if (released_ && clocks_.now - kBriefStop >= leased_until_) lose_touch();
   std::visit([&](auto& alternative) { on(alternative); }, event);
   return std::exchange(effects_, {});
 }
 
-// No bell rings for a lease, and a job's first world may meet before its first.
+// No bell rings for a lease. A job's first world may meet before its first, and a renewal may come
+// at the last moment.
 Time Machine::deadline() const {
   const Time tick = clocks_.now + kTickInterval;
-  if (phase_ != Phase::kRunning || !held_until_) return tick;
-  return std::min(tick, has_lease() ? *held_until_ : clocks_.now + kTickInterval / 10);
+  if (phase_ != Phase::kRunning) return tick;
+  const Time running_out = leased_until_ - std::max(kTickInterval, policy_.ride_through * 3 / 4);
+  const Time look = std::clamp(running_out, clocks_.now + kTickInterval / 10, tick);
+  return has_lease() ? std::min(look, held_until_.value_or(kNever)) : look;
 }
 
 void Machine::on(Met& met) {
@@ -57,6 +60,7 @@ void Machine::on(Met& met) {
   const std::string cause = cause_of(met, has_same_members(met.world));
   if (met.world.restarts > 0 && !has_same_members(met.world)) has_newcomers_ = true;
   held_until_ = kNever;
+  released_ = false;
   world_ = std::move(met.world);
   if (++worlds_ == 1) in_first_world_ = world_.restarts == 0;
   phase_ = Phase::kRunning;
@@ -169,15 +173,22 @@ void Machine::on(Confirmed /*confirmed*/) {
 void Machine::follow_lease() {
   if (!has_lease()) return;
   unleased_for_ = {};
-  if (phase_ == Phase::kRunning && held_until_ && clocks_.now >= *held_until_) {
-    held_until_.reset();
-    started_ = clocks_.now;
-    effects_.emplace_back(ReleaseRanks{});
-  }
+  if (phase_ == Phase::kRunning && held_until_) release_ranks();
   if (phase_ != Phase::kStopped || !confirmed_) return;
   if (std::exchange(lost_touch_, false) && uses_network_)
     doubtful_until_ = clocks_.now + kAftermath;
   continue_ranks();
+}
+
+void Machine::release_ranks() {
+  const Time held_until = held_until_.value_or(kNever);
+  const bool early = clocks_.now < held_until;
+  // A PMIx server finishes the fence of a world of one node by itself, so that can't be held.
+  const bool has_fence = world_.local.size() < world_.size();
+  if (early && (released_ || !policy_.starts_early || !has_fence || held_until == kNever)) return;
+  if (!early) held_until_.reset();
+  if (!std::exchange(released_, true)) started_ = clocks_.now;
+  effects_.emplace_back(ReleaseRanks{early});
 }
 
 // Connections that were being made have failed by now, and an MPI library may wait for ever on one.

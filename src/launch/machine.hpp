@@ -118,7 +118,9 @@ struct StartRanks {
   std::string suspicion;  // why this node should give way to a spare, if it should
 };
 
-struct ReleaseRanks {};
+struct ReleaseRanks {
+  bool early = false;  // only as far as their first fence, until the next ReleaseRanks
+};
 
 struct SignalRanks {
   int signal = 0;
@@ -162,6 +164,10 @@ struct Policy {
   bool tells_end = true;
   Duration stall = std::chrono::minutes(10);  // with ranks and no lease; 0 is for ever
   RetryPolicy retries;
+  // Hides a slow start, such as MPI's search for fabrics, behind the wait for a lost node's lease.
+  // It is off because wrappers, and all code before MPI_Init, then run beside old ranks. Turn it on
+  // if those write nothing that is shared. See journal/short-lease.md.
+  bool starts_early = false;
 
   // A launcher that has not run for this long may have been replaced.
   [[nodiscard]] Duration longest_nap() const { return kTickInterval + ride_through; }
@@ -180,6 +186,10 @@ class Machine {
   // Ranks that go on after an outage may take so long to find that it has broken their connections.
   static constexpr Duration kAftermath = std::chrono::seconds(5);
 
+  // The LeaseGuard stops ranks when their lease ends, and continues them when it is renewed. That
+  // is no outage, and excuses no failure, unless it lasts this long.
+  static constexpr Duration kBriefStop = std::chrono::milliseconds(500);
+
   explicit Machine(const Policy& policy)
       : policy_(policy),
         crashes_(policy.max_crashes),
@@ -193,7 +203,7 @@ class Machine {
   [[nodiscard]] Time deadline() const;
   // The ranks are held, stopped or asked to exit, so no progress can be expected of them.
   [[nodiscard]] bool holds_up_ranks() const {
-    return held_until_ || phase_ == Phase::kStopped || exit_status_;
+    return held_until_ || !has_lease() || phase_ == Phase::kStopped || exit_status_;
   }
 
  private:
@@ -234,6 +244,7 @@ class Machine {
   void arrive();
   void lose_touch();
   void follow_lease();
+  void release_ranks();
   void stop_ranks();
   void continue_ranks();
   void kill_ranks();
@@ -264,6 +275,7 @@ class Machine {
   Time doubtful_until_;             // the aftermath of that
   Time unsettled_until_;            // that of Flapped, in whichever world
   std::optional<Time> held_until_;  // no rank of an earlier world runs after this
+  bool released_ = false;           // the ranks may have started
   Time leased_until_;               // as of the last Tick, which is all that the LeaseGuard knows
   Duration unleased_for_{};         // of running time with ranks, since the last lease
   bool confirmed_ = false;          // their world, since they were last stopped

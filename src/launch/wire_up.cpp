@@ -174,8 +174,18 @@ void WireUp::enter_fence(Speaker speaker, std::string_view bytes) {
   if (parts_.size() == 1) give_next();
 }
 
+void WireUp::hold_fences(bool held) {
+  const bool waiting = is_next_held();
+  held_ = held;
+  if (waiting) give_next();
+}
+
+bool WireUp::is_next_held() const {
+  return held_ && !parts_.empty() && !parts_.front().starts_with(static_cast<char>(Speaker::kKeep));
+}
+
 void WireUp::give_next() {
-  if (fence_ && !parts_.empty() && !fence_->give(parts_.front())) {
+  if (fence_ && !parts_.empty() && !is_next_held() && !fence_->give(parts_.front())) {
     report(Kind::kTooMuchData, world_.local[0].rank);
   }
 }

@@ -35,6 +35,8 @@ class WireUp {
   void gather(std::string_view bytes) { enter_fence(Speaker::kKeep, bytes); }
   // Is given every node's bytes of such a fence.
   std::function<void(const std::vector<std::string_view>& parts)> on_gathered;
+  // While the ranks' fences are held, no rank of the world can finish MPI_Init.
+  void hold_fences(bool held);
 
   void watch(Poller& poller);
   // Takes in what the rank said last, and returns how far it came.
@@ -69,6 +71,7 @@ class WireUp {
   void serve_fence();
   void handle(Speaker speaker, const ProtocolEvent& event);
   void enter_fence(Speaker speaker, std::string_view bytes);
+  [[nodiscard]] bool is_next_held() const;
   void give_next();
   void finish_fence(const fence::Gathered& gathered);
   void report(Ending::Kind kind, uint32_t rank, int status = 1);
@@ -85,8 +88,9 @@ class WireUp {
   std::vector<Stage> stages_;
   std::deque<Abort> aborts_;
   Speaker speaker_ = Speaker::kNone;
+  bool held_ = false;
   std::optional<uint32_t> without_mpi_;    // a rank that has exited before MPI_Init
-  std::deque<std::string> parts_;          // for our open fences; the first has been given
+  std::deque<std::string> parts_;          // for our open fences; the first is given, or held
   std::vector<fence::Gathered> gathered_;  // which pmi_ points into
 };
 

@@ -26,6 +26,9 @@ void WorldLease::begin(pset_process& observer, const pset_set& set,
   for (const uint32_t id : slot_ids) {
     if (set_->members.rank_of(ProcessId(id))) slots_.emplace_back(id);
   }
+  pset_member_info slot{};
+  const bool known = !slots_.empty() && pset_describe(&observer, slots_[0].value, &slot) == PSET_OK;
+  seat_ = known ? std::optional(NodeId(slot.node)) : std::nullopt;
 }
 
 Lease WorldLease::read() {
@@ -37,7 +40,8 @@ Lease WorldLease::read() {
   if (ranks_gone_ && std::exchange(owes_surrender_, false)) surrender(reading.index);
 
   const Lease& lease = reading.lease;
-  until_ = extend_lease(until_, reading);
+  // A daemon that has moved to another address has a new seat, for whose lease nobody would wait.
+  if (lease.seat == seat_ || reading.last) until_ = extend_lease(until_, reading);
   if (slots_.empty()) until_ = {};
   // A daemon that has restarted may have yet to apply the entries before this world.
   return {until_, lease.index >= set_->index ? lease.clear_at : kNever, lease.index};

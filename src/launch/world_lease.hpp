@@ -39,6 +39,7 @@ class WorldLease {
   SetPointer set_;
   uint64_t meetings_ = 0;         // on all of the set's versions, with this world's
   std::vector<ProcessId> slots_;  // that have a rank in it, and have not been ousted
+  std::optional<NodeId> seat_;    // of those slots
   Version followed_;              // slots_ is as of this version
   Time until_;                    // it lasts through a restart of the daemon
   bool ranks_gone_ = false;

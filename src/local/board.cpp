@@ -74,18 +74,20 @@ void BoardWriter::stamp(Time now, Time in_touch_until) {
   board().alive.store(now, std::memory_order_release);
 }
 
-// Readers take these in the opposite order. So `until` is never newer than the index that they get,
-// and `clear_at` is never older.
+// Readers take these in the opposite order. So `until` is never newer than the seat and index that
+// they get, and `clear_at` is never older.
 void BoardWriter::show(const Lease& lease) {
   board().clear_at.store(lease.clear_at - offset_, std::memory_order_release);
   board().lease_index.store(lease.index.value, std::memory_order_release);
+  board().lease_seat.store(lease.seat.value, std::memory_order_release);
   board().leased_until.store(lease.until - offset_, std::memory_order_release);
 }
 
 Lease BoardReader::lease() const {
   const Time until = board().leased_until.load() + clock_offset();
+  const NodeId seat(board().lease_seat.load());
   const Index index(board().lease_index.load());
-  return {until, board().clear_at.load() + clock_offset(), index};
+  return {until, board().clear_at.load() + clock_offset(), index, seat};
 }
 
 Result<BoardReader> BoardReader::open(int file) {

@@ -27,6 +27,7 @@ struct BoardLayout {
   std::atomic<Time> leased_until;
   std::atomic<Time> clear_at;
   std::atomic<uint64_t> lease_index;
+  std::atomic<uint32_t> lease_seat;
   std::atomic<int32_t> job_status;
   std::atomic<bool> ended;
   std::atomic<uint64_t> reserved;  // bytes of `news` up to here may be half written

@@ -24,6 +24,9 @@ class Coordinator {
               Duration wall_time);
   [[nodiscard]] Term term() const { return replicator_.term(); }
   [[nodiscard]] Judge& judge() { return judge_; }
+  void shorten(OustedLeases& waits) {
+    grantor_.shorten(waits, applier_.index(), log_.membership().latest().seats());
+  }
 
   // Goes on from the last coordinator's beat, which is `age` old.
   void inherit(const Bulletin& last, Duration age);

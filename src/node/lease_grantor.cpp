@@ -4,6 +4,7 @@
 #include <set>
 
 #include "directory/holders.hpp"
+#include "node/lease_lengths.hpp"
 
 namespace pset {
 namespace {
@@ -40,6 +41,26 @@ void LeaseGrantor::count(const Wave& beat, const Tally& tally) {
   grant.seats.merge(tally.assent);
   for (const Admission& named : tally.incarnations) grant.unlisted.push_back(named.incarnation);
   counted_[beat.id.number] = {began, std::move(grant)};
+  for (Ousting& ousting : oustings_) {
+    if (tally.cleared && ousting.entry <= std::get<Beat>(beat.question).bulletin.upheaval)
+      ousting.cleared.merge(*tally.cleared);
+  }
+}
+
+void LeaseGrantor::shorten(OustedLeases& waits, Index applied, uint32_t seats) {
+  std::erase_if(oustings_, [&](const Ousting& ousting) {
+    return ousting.granted + settings_.lease_with_margin() <= clock_.real();
+  });
+  for (const Ousting& ousting : oustings_) {
+    if (ousting.entry > applied) continue;
+    Time end = ousting.granted + short_lease(settings_);
+    // Any other seat may be cut off with those nodes, and extend their leases to its own ceiling.
+    for (NodeId seat; seat.value < seats; seat = seat.next()) {
+      if (ousting.cleared.test(seat)) continue;
+      end = std::max(end, std::max(last_granted(seat), elected_at_) + settings_.lease());
+    }
+    waits.end_by(ousting.entry, end + lease_margin(settings_));
+  }
 }
 
 std::vector<Grant> LeaseGrantor::take_grants(Index applied) {
@@ -67,6 +88,8 @@ std::optional<Ousted> LeaseGrantor::oust(Index entry, const Batch& batch, const 
   nodes.for_each([&](NodeId node) { last = std::max(last, last_granted(node)); });
   withheld_ = nodes;
   withheld_until_ = entry;
+  // A lone node can't extend its own lease, but two can extend each other's.
+  oustings_.push_back({entry, last, nodes.count() == 1 ? nodes : Bitmap()});
   const Duration left = last + settings_.lease_with_margin() - clock_.real();
   return Ousted{std::move(nodes), std::max(left, Duration())};
 }

@@ -1,7 +1,8 @@
 // The coordinator's side of the leases: it grants them, and so knows by when each ends.
 //
 // A lease ends at most Settings::lease() after the start of a beat that found its quorum. An
-// earlier term's beat can have found one only if it began before this term's election.
+// earlier term's beat can have found one only if it began before this term's election. An entry
+// logs that bound, and the wait is shortened once no peer can be extending the lease.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 
 #include "agreement/quorum.hpp"
 #include "directory/directory.hpp"
+#include "node/ousted_leases.hpp"
 #include "node/running_clock.hpp"
 
 namespace pset {
@@ -30,11 +32,18 @@ class LeaseGrantor {
   // before.
   [[nodiscard]] std::optional<Ousted> oust(Index entry, const Batch& batch, const Directory& before,
                                            const View& after);
+  // By the replies so far. `seats` counts all that have ever been given out.
+  void shorten(OustedLeases& waits, Index applied, uint32_t seats);
 
  private:
   struct Counted {
     Time began;
     Grant grant;
+  };
+  struct Ousting {
+    Index entry;
+    Time granted;    // when the last beat began that its nodes can have had a lease for
+    Bitmap cleared;  // seats that extend none of those leases
   };
 
   [[nodiscard]] Time& last_granted(NodeId node);
@@ -47,6 +56,7 @@ class LeaseGrantor {
   std::vector<Time> granted_;  // by seat: when the beat of its newest grant began
   Bitmap withheld_;
   Index withheld_until_;
+  std::vector<Ousting> oustings_;  // of this term, until their ceilings are over
 };
 
 }  // namespace pset

@@ -1,6 +1,6 @@
 #include "node/lease_holder.hpp"
 
-#include <algorithm>
+#include "node/lease_lengths.hpp"
 
 namespace pset {
 namespace {
@@ -37,7 +37,7 @@ void LeaseHolder::renew(Incarnation origin, const Bulletin& bulletin) {
       continue;
     // The beat came before its reply was heard, so this is no later than its true start.
     const Time began = arrival->at - grant.round_trip;
-    add({bulletin.upheaval, began + settings_.lease()});
+    add({bulletin.upheaval, began + short_lease(settings_), began + settings_.lease()});
   }
 }
 
@@ -47,9 +47,12 @@ void LeaseHolder::add(Renewal renewal) {
 }
 
 void LeaseHolder::flush(Index applied) {
-  for (; !renewals_.empty() && renewals_.front().needs <= applied; renewals_.pop_front()) {
-    until_ = std::max(until_, renewals_.front().until);
-  }
+  std::erase_if(renewals_, [&](const Renewal& renewal) {
+    if (renewal.needs > applied) return false;
+    until_ = std::max(until_, renewal.until);
+    ceiling_ = std::max(ceiling_, renewal.ceiling);
+    return true;
+  });
 }
 
 }  // namespace pset

@@ -1,9 +1,11 @@
 // A daemon's own lease. It is renewed only by a grant, which shows that a coordinator with a quorum
 // has heard this daemon. Hearing the coordinator is not enough: that works through a one-way cut,
-// and behind any delay.
+// and behind any delay. Between grants, peers can extend it up to the last grant's ceiling.
 #pragma once
 
+#include <algorithm>
 #include <deque>
+#include <vector>
 
 #include "agreement/log.hpp"
 
@@ -18,10 +20,13 @@ class LeaseHolder {
   void note_arrival(Time real, const Wave& wave);
   // Takes the grants in a beat of that origin.
   void renew(Incarnation origin, const Bulletin& bulletin);
+  // Takes a peer's Extension.
+  void extend(Index needs, Time until) { add({needs, until}); }
   void flush(Index applied);
 
-  // Zero before the first grant.
-  [[nodiscard]] Time until() const { return until_; }
+  // Both are zero before the first grant.
+  [[nodiscard]] Time until() const { return std::min(until_, ceiling_); }
+  [[nodiscard]] Time ceiling() const { return ceiling_; }
 
  private:
   struct Arrival {
@@ -30,10 +35,11 @@ class LeaseHolder {
     Time at;
     bool listed = false;  // the beat's roster has this incarnation, so no earlier one answered it
   };
-  // A grant counts once the entries are applied that may have ousted this node's slots.
+  // A renewal counts once the entries are applied that may have ousted this node's slots.
   struct Renewal {
     Index needs;
     Time until;
+    Time ceiling{};
   };
 
   void add(Renewal renewal);
@@ -41,8 +47,9 @@ class LeaseHolder {
   const Log& log_;
   const Settings& settings_;
   std::deque<Arrival> arrivals_;  // oldest first
-  std::deque<Renewal> renewals_;  // likewise
+  std::vector<Renewal> renewals_;
   Time until_;
+  Time ceiling_;
 };
 
 }  // namespace pset

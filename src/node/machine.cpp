@@ -39,6 +39,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       upstream_(log_.membership(), patience_, applier_.directory(), tree_, self_.address, outbox_),
       freshness_(patience_.settings(), upstream_),
       lease_(log_, patience_.settings()),
+      extensions_(log_, applier_, lease_, voter_, outbox_, leased_family_, now),
       ousted_(patience_.settings()),
       enrolment_(log_, catch_up_, upstream_, self_,
                  {recovered.readable, config.reinstate,
@@ -69,6 +70,8 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
     effects_.ended_job = {message.job, *pong->ended};
     return;
   }
+  if (const auto* extension = std::get_if<Extension>(&message.body))
+    return extensions_.receive(clock_.real(), from, *extension);
   if (const auto* up = std::get_if<Up>(&message.body)) tree_.note_stuck(now, from, up->stuck);
   // A relay that hears no waves may still be a witness, and must be replaced all the same.
   if (!std::holds_alternative<Ping>(message.body) &&
@@ -108,6 +111,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                      outbox_.send(from, Ping{.orphan = true});
                  },
                  [&](const Testimonies& testimonies) { lookout_.pass_on(testimonies); },
+                 [](const Extension&) {},
              },
              message.body);
 }
@@ -191,6 +195,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     bulletin_ = beat->bulletin;
     bulletin_at_ = now;
     lease_.renew(wave.id.origin, bulletin_);
+    extensions_.note_parent(from);
     ousted_.shorten(clock_.real(), bulletin_.upheaval, bulletin_.lease_left);
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
@@ -280,6 +285,8 @@ Effects Node::Machine::flush(Time now) {
   if (auto reason = enrolment_.reason_to_stop(now, effects_.farewell))
     effects_.stop = std::move(reason);
 
+  lease_.flush(applier_.index());
+  extensions_.flush(clock_.real(), effects_);
   upstream_.hand_out_receipts(now);
   effects_.sends = outbox_.take(log_.genesis().job);
   effects_.write = log_.take_write(now);
@@ -289,7 +296,6 @@ Effects Node::Machine::flush(Time now) {
   effects_.compact = compactor_.take_order(now);
   effects_.confirmed = upstream_.take_confirmed(applier_.index());
   freshness_.flush(now, clock_.real(), applier_.index());
-  lease_.flush(applier_.index());
   clock_.expect(unfinished || applier_.busy() ? clock_.real() : next_deadline(now));
   return std::exchange(effects_, {});
 }
@@ -351,6 +357,7 @@ bool Node::Machine::step(Time now) {
     started.stalled = clock_.stalled();
     if (auto* beat = std::get_if<Beat>(&started.question)) {
       if (beat->routine) beat->bulletin.wall_time -= clock_lead_.get();
+      if (coordinator_ && beat->routine) coordinator_->shorten(ousted_);
       beat->bulletin.lease_left = std::max(ousted_.clear_at() - clock_.real(), Duration());
     }
     started.date = freshness_.date(clock_.real(), log_.membership().incarnation());
@@ -443,7 +450,7 @@ Time Node::Machine::next_deadline(Time now) const {
                              coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
                              enrolment_.deadline(now), compactor_.deadline(), lookout_.deadline(),
                              keepalive_.deadline()});
-  return std::min({clock_.to_real(due), freshness_.deadline(clock_.real()),
+  return std::min({clock_.to_real(due), freshness_.deadline(clock_.real()), extensions_.deadline(),
                    founding_ ? founding_->deadline() : kNever});
 }
 

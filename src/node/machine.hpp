@@ -14,6 +14,7 @@
 #include "node/enrolment.hpp"
 #include "node/freshness.hpp"
 #include "node/keepalive.hpp"
+#include "node/lease_extensions.hpp"
 #include "node/lease_holder.hpp"
 #include "node/lookout.hpp"
 #include "node/node.hpp"
@@ -85,6 +86,7 @@ class Node::Machine {
   Upstream upstream_;
   Freshness freshness_;
   LeaseHolder lease_;
+  LeaseExtensions extensions_;
   OustedLeases ousted_;
   Enrolment enrolment_;
   Lookout lookout_;

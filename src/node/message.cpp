@@ -96,6 +96,11 @@ std::string describe(const Message& message) {
             return fmt::format("answer {} index {}", answer.ask.ticket.value, answer.index.value);
           },
           [](const Receipt& receipt) { return text(receipt); },
+          [](const Extension& extension) {
+            return fmt::format("extension by {} ms needs {}",
+                               extension.length / std::chrono::milliseconds(1),
+                               extension.needs.value);
+          },
           [](const Pull& pull) {
             if (pull.part) return fmt::format("pull snapshot part {}", pull.part->number);
             return fmt::format("pull {}after {}", pull.archive ? "archive " : "", pull.after.value);

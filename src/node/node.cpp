@@ -184,7 +184,8 @@ bool Node::in_touch(Time now) const { return machine_->in_touch(now); }
 Time Node::in_touch_until(Time now) const { return machine_->freshness_.until(now); }
 
 Lease Node::lease() const {
-  return {machine_->lease_.until(), machine_->ousted_.clear_at(), applied()};
+  return {machine_->lease_.until(), machine_->ousted_.clear_at(), applied(),
+          self().value_or(NodeId(kMaxNodes))};
 }
 
 const std::vector<StuckMeeting>& Node::stuck_meetings() const { return machine_->bulletin_.stuck; }

@@ -37,6 +37,12 @@ void OustedLeases::shorten(Time real, Index through, Duration left) {
   }
 }
 
+void OustedLeases::end_by(Index entry, Time until) {
+  for (Wait& wait : waits_) {
+    if (wait.entry == entry) wait.until = std::min(wait.until, until);
+  }
+}
+
 Time OustedLeases::clear_at() const {
   Time last;
   for (const Wait& wait : waits_) last = std::max(last, wait.until);

@@ -18,6 +18,8 @@ class OustedLeases {
   // The coordinator says how much is left for the entries up to `through`. A daemon that has
   // applied them late, as a joiner does, would otherwise wait for leases that ended long ago.
   void shorten(Time real, Index through, Duration left);
+  // For the coordinator, which has found that the leases of one entry are over sooner.
+  void end_by(Index entry, Time until);
 
   [[nodiscard]] Time clear_at() const;
 

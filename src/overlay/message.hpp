@@ -108,8 +108,22 @@ struct Upward {
   PSET_FIELDS(requests, arrivals, deaths, roster, ask, hops, urgent, number, pressing, term, hurry)
 };
 
-using Body =
-    std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled, Testimonies, Receipt>;
+// Asks a peer to extend the sender's lease, or answers that: see LeaseExtensions. It is no sign of
+// life, or a node that hears nobody could put its own verdict off.
+struct Extension {
+  Incarnation asker;
+  Duration asked_at{};  // by the asker's clock
+  Duration length{};    // from then on; 0 in an ask
+  Index needs;          // the last entry that has ousted any slots, which the asker must have
+
+  [[nodiscard]] bool valid() const {
+    return is_clock_reading(asked_at) && is_clock_reading(length);
+  }
+  PSET_FIELDS(asker, asked_at, length, needs)
+};
+
+using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled, Testimonies,
+                          Receipt, Extension>;
 
 struct Message {
   JobId job;  // 0 from a daemon that has no log yet

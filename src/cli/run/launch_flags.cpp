@@ -124,6 +124,9 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
       app.add_option("--wrapped", wrapped, "The MPI program, if a script or a tool starts it")
           ->type_name("FILE"),
       app.add_flag("--label", label, "Begin each line of output with its rank"),
+      app.add_flag(
+          "--start-early", start_early,
+          "After a node's loss, let ranks run up to MPI_Init while old ones may still run"),
       app.add_option("--max-crashes", max_crashes, "Crashes without progress that end the job")
           ->check(CLI::Range(1U, 1'000'000U))
           ->capture_default_str(),
@@ -148,6 +151,7 @@ std::vector<std::string> LaunchFlags::words() const {
   if (warn_wrapper) words.emplace_back("--warn-wrapper");
   if (!wrapped.empty()) words.push_back("--wrapped=" + wrapped);
   if (label) words.emplace_back("--label");
+  if (start_early) words.emplace_back("--start-early");
   std::ranges::copy(unattended.words(), std::back_inserter(words));
   std::ranges::copy(binding.words(), std::back_inserter(words));
   return words;
@@ -189,7 +193,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .slots = slots,
                     .programs = all_programs(program),
                     .label = label,
-                    .policy = {.max_crashes = max_crashes},
+                    .policy = {.max_crashes = max_crashes, .starts_early = start_early},
                     .init_limit = init_limit,
                     .linger = linger,
                     .warn_wrapper = warn_wrapper};

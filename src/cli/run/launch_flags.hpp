@@ -19,6 +19,7 @@ struct LaunchFlags {
   std::string wrapped;
   uint64_t keep_bytes = 0;  // 0 for no checkpoints in memory
   bool label = false;
+  bool start_early = false;
   uint32_t max_crashes = launch::Policy().max_crashes;
   Duration init_limit = launch::Plan().init_limit;
   Duration linger = launch::kDefaultLinger;

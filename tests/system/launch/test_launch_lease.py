@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import time
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, is_running, is_stopped, stat_fields
+from test_launch import PMI_BARRIER, PMI_INIT
 from test_launch_pauses import QUIET_RANK, filter_packets, send
 from test_shortage import ran_in_own_network
 
@@ -86,6 +88,50 @@ def test_a_restart_of_daemons_does_not_cut_the_wait_short(start_world, total):
         for node in nodes:
             act(node)
     check_worlds_are_apart(world)
+
+
+def test_a_daemon_that_has_moved_gives_no_lease_to_the_slots_of_its_old_seat(start_world):
+    world, pids = start_ticking(start_world)
+    cluster, rank = world.cluster, world.ranks()[5]["pid"]
+    cluster.json("hold")
+    os.kill(world.run.pid, signal.SIGSTOP)  # or it would restart the daemon where it was
+    cluster.kill_daemon(2)
+    eventually(lambda: is_stopped(rank))
+    shutil.rmtree(cluster.node(2))  # a log is tied to its address
+    host, port = (cluster.dir / "hosts").read_text().splitlines()[2].split()[0].split(":")
+    cluster.start([BIN / "psetd", "--dir", cluster.node(2), "--listen", f"{host}:{int(port) + 1}",
+                   "--hosts-file", cluster.dir / "hosts", "--key", cluster.dir / "key",
+                   "--name", "moved", "--allow-unnamed"])
+    eventually(lambda: cluster.pset("get", "coupled", node=2).returncode == 0)
+    count = len(ticks_of(world, 0))
+    eventually(lambda: len(ticks_of(world, 0)) > count + 600)
+    os.kill(pids["launcher"], signal.SIGSTOP)
+    declare_dead(world)
+    check_worlds_are_apart(world)
+
+
+def test_an_early_start_runs_wrappers_at_once_and_holds_the_first_fence(start_world):
+    script = f"touch began.$PSET_RESTARTS; {PMI_INIT}; {PMI_BARRIER}; {TICKING_RANK}"
+    world, pids = start_ticking(start_world, "--start-early", "--node-timeout", "8s",
+                                program=["bash", "-c", script])
+    old = world.ranks()[5]["pid"]
+    os.kill(pids["launcher"], signal.SIGSTOP)
+    declare_dead(world)
+    eventually((world.cluster.folder / "began.1").exists)
+    assert is_running(old) and not is_stopped(old)
+    check_worlds_are_apart(world)
+
+
+def test_after_an_early_start_mpi_init_returns_only_once_old_ranks_are_stopped(start_world, probe):
+    world = start_world("--spare-nodes", 1, "--start-early", "--node-timeout", "6s",
+                        program=[probe])
+    old = world.ranks()[5]["pid"]
+    eventually(lambda: world.cluster.status()["spares"] == 2)
+    os.kill(world.launcher_pid(2), signal.SIGSTOP)
+    declare_dead(world)
+    eventually(lambda: '"restarts": 1' in world.output.read_text())
+    assert is_stopped(old)
+    world.ranks(restarts=1)
 
 
 def write_anew(program):

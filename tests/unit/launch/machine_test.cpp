@@ -18,16 +18,17 @@ constexpr uint64_t kOtherShape = 2;
 
 std::string word_for(const Effect& effect) {
   return std::visit(
-      Overloaded{[](const StartRanks&) -> std::string { return "start"; },
-                 [](ReleaseRanks) -> std::string { return "release"; },
-                 [](SignalRanks ranks) -> std::string { return sigabbrev_np(ranks.signal); },
-                 [](KillRanks) -> std::string { return "kill"; },
-                 [](const Arrive&) -> std::string { return "arrive"; },
-                 [](Linger) -> std::string { return "linger"; },
-                 [](Confirm) -> std::string { return "confirm"; },
-                 [](const EndJob& job) { return fmt::format("end:{}", job.end.status); },
-                 [](const Say&) -> std::string { return "say"; },
-                 [](Quit quit) { return fmt::format("quit:{}", quit.status); }},
+      Overloaded{
+          [](const StartRanks&) -> std::string { return "start"; },
+          [](ReleaseRanks ranks) -> std::string { return ranks.early ? "early" : "release"; },
+          [](SignalRanks ranks) -> std::string { return sigabbrev_np(ranks.signal); },
+          [](KillRanks) -> std::string { return "kill"; },
+          [](const Arrive&) -> std::string { return "arrive"; },
+          [](Linger) -> std::string { return "linger"; },
+          [](Confirm) -> std::string { return "confirm"; },
+          [](const EndJob& job) { return fmt::format("end:{}", job.end.status); },
+          [](const Say&) -> std::string { return "say"; },
+          [](Quit quit) { return fmt::format("quit:{}", quit.status); }},
       effect);
 }
 
@@ -84,7 +85,7 @@ class MachineTest : public testing::Test {
   }
 
   std::string lose_lease() {
-    leased_until_ = clocks_.now + 1500ms;
+    leased_until_ = clocks_.now + 1500ms - Machine::kBriefStop;
     EXPECT_EQ(run_for(1400ms), "");
     return run_for(100ms);
   }
@@ -285,6 +286,49 @@ TEST_F(MachineTest, AWorldStartsOnlyUnderItsOwnLease) {
   EXPECT_EQ(run_for(5s) + step(Confirmed{}), "");
   leased_until_.reset();
   EXPECT_EQ(tick(), "release");
+}
+
+TEST_F(MachineTest, ALeaseThatIsRunningOutIsLookedAtBeforeItsEnd) {
+  begin();
+  EXPECT_EQ(machine_.deadline(), clocks_.now + kTickInterval);
+  const Time end = clocks_.now + 50ms;
+  leased_until_ = end;
+  EXPECT_EQ(tick(), "");
+  EXPECT_LT(machine_.deadline(), end);
+}
+
+TEST_F(MachineTest, ABriefStopNeedsNoMajorityAndExcusesNoFailure) {
+  begin();
+  step(MpiBegan{});
+  leased_until_ = clocks_.now;
+  EXPECT_EQ(run_for(400ms), "");
+  EXPECT_TRUE(machine_.holds_up_ranks());
+  leased_until_.reset();
+  EXPECT_EQ(tick(), "");
+  end_with(RankFailed{Kind::kAborted, 2, 7});
+  EXPECT_EQ(meet(brought_), "end:7");
+}
+
+TEST_F(MachineTest, AnEarlyStartNeedsALeaseAndAnOpenGateAndHoldsTheFence) {
+  machine_ = Machine(Policy{.starts_early = true});
+  clear_at_ = kNever;
+  begin();
+  EXPECT_EQ(run_for(1s), "");
+  clear_at_ = clocks_.now + 2s;
+  leased_until_ = Time();
+  EXPECT_EQ(run_for(1s), "");
+  leased_until_.reset();
+  EXPECT_EQ(run_for(900ms), "early");
+  EXPECT_TRUE(machine_.holds_up_ranks());
+  EXPECT_EQ(run_for(100ms), "release");
+  EXPECT_EQ(run_for(1s), "");
+}
+
+TEST_F(MachineTest, RanksThatHaveStartedEarlyStopWithTheLease) {
+  machine_ = Machine(Policy{.starts_early = true});
+  clear_at_ = clocks_.now + 1min;
+  begin();
+  EXPECT_EQ(lose_lease(), "STOP confirm");
 }
 
 TEST_F(MachineTest, ANodeThatNeverGetsItsLeaseBackLeaves) {

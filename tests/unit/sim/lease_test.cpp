@@ -1,8 +1,11 @@
 // When a node has its lease, and how long the others wait for it. LeaseCheck is on throughout.
+#include "node/lease_lengths.hpp"
 #include "stage.hpp"
 
 namespace pset::sim {
 namespace {
+
+const Duration kShort = short_lease(Settings());
 
 // Five ranks have met, one on each node. The parameter is how far into a beat the fault comes.
 class Leases : public testing::TestWithParam<int> {
@@ -32,6 +35,7 @@ class Leases : public testing::TestWithParam<int> {
     stage.staff.submit(other, DeclareDead{Drain{NodeId(machine)}.nodes()});
     await_version(other, version + 1);
   }
+  Machine peer() { return stage.cluster.all_but({chief, victim, other}).at(0); }
   void hold() {
     stage.staff.submit(other, Hold{true});
     ASSERT_TRUE(stage.eventually([&] { return stage.cluster.held(); }));
@@ -61,6 +65,19 @@ TEST_P(Leases, LastThroughACutWithinTheRideThrough) {
   }
 }
 
+TEST_P(Leases, LastThroughACoordinatorsStallAndAnElectionOnSlowDisks) {
+  for (const Machine machine : all) stage.daemon(machine).set_sync_time(150ms);
+  stage.daemon(chief).pause();
+  expect_leases_for(3s, stage.cluster.all_but({chief}));
+}
+
+TEST_P(Leases, EndSoonOnANodeThatReachesNobody) {
+  hold();
+  stage.cluster.isolate({victim});
+  stage.run_for(kShort);
+  EXPECT_LE(left(victim), 0s);
+}
+
 TEST_P(Leases, LastThroughAnElectionOnSlowDisks) {
   for (const Machine machine : all) stage.daemon(machine).set_sync_time(150ms);
   stage.power_off(chief);
@@ -73,7 +90,7 @@ TEST_P(Leases, EndOnANodeThatHearsButIsNotHeardAndComeBackWithItsReplies) {
   stage.run_for(Settings().lease());
   EXPECT_LE(left(victim), 0s);
   stage.cluster.mend(cut);
-  EXPECT_TRUE(stage.eventually([&] { return left(victim) > 1s; }));
+  EXPECT_TRUE(stage.eventually([&] { return left(victim) > kShort - 200ms; }));
 }
 
 TEST_P(Leases, EndOnTheCoordinatorsSideOfACut) {
@@ -103,6 +120,35 @@ TEST_P(Leases, TheWaitForASilentNodeCountsFromItsLastReply) {
   await_version(other, 2);
   EXPECT_GT(lease(other).clear_at - struck, 1600ms);
   EXPECT_LT(lease(other).clear_at - struck, 1800ms);
+  ASSERT_TRUE(stage.eventually([&] { return wait(other) == 0s; }));
+  EXPECT_LT(stage.daemon(other).now() - struck, 1s);
+}
+
+TEST_P(Leases, APeerThatIsCutOffWithAnOustedNodeIsWaitedForToo) {
+  hold();
+  stage.cluster.isolate({victim, peer()});
+  declare_dead(victim);
+  expect_leases_for(1100ms, {victim});
+  EXPECT_GE(wait(other), left(victim) + LeaseCheck::kGap);
+}
+
+// The peer hears the job throughout, and has extended the lease before it learns of the entry.
+TEST_P(Leases, AnExtensionIsWaitedForEvenIfItsDaemonRestarts) {
+  const Machine giver = peer();
+  hold();
+  stage.cluster.cut({victim}, stage.cluster.all_but({victim, giver}));
+  const Network::CutId cut = stage.cluster.isolate({victim, giver});
+  stage.run_for(550ms);
+  ASSERT_GT(left(victim), 200ms);
+  stage.cluster.isolate({victim});
+  stage.cluster.mend(cut);
+  if (GetParam() > 0) {
+    stage.kill_daemon(giver);
+    stage.daemon(giver).start();
+  }
+  declare_dead(victim);
+  ASSERT_TRUE(stage.eventually([&] { return wait(other) == 0s; }));
+  EXPECT_LE(left(victim), -LeaseCheck::kGap);
 }
 
 TEST_P(Leases, ANodeThatIsDeclaredDeadWhileItIsHeardIsWaitedForInFull) {
@@ -111,6 +157,7 @@ TEST_P(Leases, ANodeThatIsDeclaredDeadWhileItIsHeardIsWaitedForInFull) {
 }
 
 TEST_P(Leases, NeitherAnotherChangeNorAnElectionMovesTheWait) {
+  stage.daemon(peer()).pause();  // or the wait would be over before the election
   declare_dead(victim);
   stage.run_for(200ms);
   const Time clear_at = lease(other).clear_at;
