@@ -74,7 +74,7 @@ class Job:
                   "--nodes", shape.nodes + shape.spares + shape.phantoms,
                   "--nodes-per-rack", shape.nodes_per_rack)
 
-    def launch(self, program: Path) -> int:
+    def launch(self, program: Path, options: Sequence[str] = ()) -> int:
         """Returns when it began, like each fault."""
         began, shape, self._program = time.time_ns(), self.shape, program
         for node in range(shape.nodes + shape.spares):
@@ -83,7 +83,8 @@ class Job:
             flags = ["--first-rank", str(first_rank)] if shape.phantoms else []
             self.launchers[node] = self._start(
                 [self._pset, "launch", "--dir", self._dir(node), "--slots", shape.slots,
-                 "--max-crashes", 1000, *flags, "--", program], preexec_fn=mount_own_shared_memory,
+                 "--max-crashes", 1000, "--bind=none", *flags, *options, "--", program],
+                preexec_fn=mount_own_shared_memory,
                 env=os.environ | {"BENCH_RECORDS": self._records.path, "BENCH_NODE": str(node)})
         for number in range(shape.phantoms):
             self._phantoms.append(self._start(
