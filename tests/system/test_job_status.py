@@ -113,6 +113,10 @@ class Job:
     def go(self):
         (self.cluster.folder / "go").touch()
 
+    def await_orphan(self):
+        """Until the writer's parent is no longer the leader of its session."""
+        eventually(lambda: stat_fields(self.writer)[1] != stat_fields(self.writer)[3])
+
     def await_reports_but_from(self, node):
         eventually(lambda: self.cluster.status(node)["unreported"] == str(node))
 
@@ -198,8 +202,23 @@ def test_a_pipe_does_not_hide_that_the_program_was_killed(start):
 def test_no_wrapper_hides_a_failure_on_a_kernel_without_pidfds(start, wrapper):
     job = without_pidfds(start, last="sys.exit(3)", wrapper=wrapper)
     if wrapper is DETACHING:  # until its parent is no longer the leader of its session
-        eventually(lambda: stat_fields(job.writer)[1] != stat_fields(job.writer)[3])
+        job.await_orphan()
     job.go()
+    assert job.status() == 3
+
+
+def test_an_orphans_failure_counts_though_it_is_slow_to_be_reaped(start):
+    job = without_pidfds(start, last="sys.exit(3)", wrapper=DETACHING)
+    job.await_orphan()
+    seize = 0x4206  # a tracer keeps a zombie from its parent, as a thread does that frees memory
+    if ctypes.CDLL(None).ptrace(seize, job.writer, None, None) != 0:
+        pytest.skip("ptrace is not allowed")
+    job.go()
+    os.waitid(os.P_PID, job.writer, os.WEXITED | os.WNOWAIT)
+    try:
+        job.stays_open(1)
+    finally:
+        os.waitpid(job.writer, 0)
     assert job.status() == 3
 
 

@@ -1,5 +1,7 @@
 #include "cli/run/tasks.hpp"
 
+#include <sys/wait.h>
+
 #include <algorithm>
 
 #include "cli/output.hpp"
@@ -33,6 +35,11 @@ std::vector<pid_t> living_programs(const Rank& rank) {
   std::set<pid_t> pids;
   for (const Program& program : rank.programs) pids.insert(program.pid);
   return launch::living_in({pids.begin(), pids.end()}, {rank.session});
+}
+
+bool is_our_child(pid_t pid) {
+  siginfo_t info{};
+  return waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
 }  // namespace
@@ -106,9 +113,11 @@ std::map<pid_t, std::vector<pid_t>> Tasks::find_leftovers() const {
   }
   std::map<pid_t, std::vector<pid_t>> leftovers;
   if (sessions.empty()) return leftovers;
-  for (const pid_t pid : launch::living_in(launch::all_processes(), sessions)) {
+  for (const pid_t pid : launch::all_processes()) {
     const pid_t session = getsid(pid);
-    if (sessions.contains(session)) leftovers[session].push_back(pid);
+    // A dead orphan counts until it is reaped, since only that gives its status.
+    if (sessions.contains(session) && (!launch::state_of(pid).dead || is_our_child(pid)))
+      leftovers[session].push_back(pid);
   }
   return leftovers;
 }
@@ -133,7 +142,6 @@ void Tasks::await_programs(Task& task, const std::vector<pid_t>& left) const {
     return;
   }
   launch::SupervisorLink& link = task.link;
-  // An orphan that has just died is reaped before the next call.
   if (std::exchange(task.phase, Phase::kAsking) == Phase::kOrphaned) return link.ask();
   if (!link.is_current() && link.descriptor() >= 0 && link.out_of_touch_for() < kTimeToAnswer)
     return;
