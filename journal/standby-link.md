@@ -31,6 +31,15 @@ Medians in ms of 20 losses, from the power cut until all have rebuilt, with 200 
 
 Of the 710, the phase of the Beat takes about 58, the silence 561 and the repair 85. At peak the silence takes 605 in the mean, and the longest was 758; no verdict was 480 ms late any more.
 
+With 2,500 nodes of 16 on 32 idle cores, 7db46b40 and 31694074 ran in turn, with 8 nodes and 9 coordinators lost in each run. The later commit has other work too.
+
+| | A node; worst | The coordinator; worst |
+| --- | --- | --- |
+| Before | 881, 838, 858; 1,129 | 870, 859, 872; 916 |
+| After | 720, 682, 700; 804 | 703, 729, 733; 794 |
+
+That misses the aim of 660. The silence takes 564, the phase about 55, and the repair 73.
+
 **Wrong guesses.**
 
 - The standby was first dialled after 150 ms, to keep out of an election's way. Once the simulator kept the links of a node without power, two scripts showed the old wait for a death just after a start.
