@@ -53,6 +53,14 @@ def test_a_blackout_under_a_flood_ends_in_time():
 
 
 @whole_machine
+@pytest.mark.xfail(reason="on full cores, rounds and meetings take too long")
+@pytest.mark.parametrize("name", ["scale/5000x12", "tail/disjoint-sets"])
+def test_a_job_that_fills_every_core_keeps_its_limits(name):
+    scenario = ROOT / f"scenarios/{name}.toml"
+    subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=600)
+
+
+@whole_machine
 def test_an_hour_of_hiccups_evicts_nobody():
     scenario = ROOT / "scenarios/long/hiccups.toml"
     subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=4000)
