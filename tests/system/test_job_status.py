@@ -16,6 +16,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, Cluster, eventually, is_running, run_pset, stat_fields
+from zombies import slow_to_go
 
 LAYOUT = '[[set]]\nname = "ocean"\nranks = "0-1"\n'
 # Ranks 0 and 1 meet, and do the first argument. Rank 1 then waits for `go`, and does the second.
@@ -210,15 +211,10 @@ def test_no_wrapper_hides_a_failure_on_a_kernel_without_pidfds(start, wrapper):
 def test_an_orphans_failure_counts_though_it_is_slow_to_be_reaped(start):
     job = without_pidfds(start, last="sys.exit(3)", wrapper=DETACHING)
     job.await_orphan()
-    seize = 0x4206  # a tracer keeps a zombie from its parent, as a thread does that frees memory
-    if ctypes.CDLL(None).ptrace(seize, job.writer, None, None) != 0:
-        pytest.skip("ptrace is not allowed")
-    job.go()
-    os.waitid(os.P_PID, job.writer, os.WEXITED | os.WNOWAIT)
-    try:
+    with slow_to_go(job.writer):
+        job.go()
+        os.waitid(os.P_PID, job.writer, os.WEXITED | os.WNOWAIT)
         job.stays_open(1)
-    finally:
-        os.waitpid(job.writer, 0)
     assert job.status() == 3
 
 

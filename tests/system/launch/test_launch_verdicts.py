@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, run_pset, stat_fields
+from zombies import slow_to_go
 
 PMI_INIT = "echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -r _ <&$PMI_FD"
 PMI_BARRIER = "echo cmd=barrier_in >&$PMI_FD; read -r _ <&$PMI_FD"
@@ -31,17 +32,19 @@ def test_a_change_of_another_set_does_not_run_the_program_again(start_world):
 
 def test_a_world_that_a_node_was_too_slow_for_does_not_come_back(start_world):
     script = """echo $PSET_VERSION; [ $PSET_RESTARTS = 0 ] || exit 0
-        exec 3> >(until [ -e stop ]; do sleep 0.05; done); echo $$ >rank"""
+        echo $$ >rank; exec sleep 600"""
     world = start_world("--nodes", 1, "--slots", 3, "--grace", "30s",
                         layout='[[set]]\nname = "all"\nranks = "0"\n',
                         program=["bash", "-c", script])
     cluster = world.cluster
     rank = cluster.folder / "rank"
     pid = int(eventually(lambda: rank.exists() and rank.read_text()))
-    eventually(lambda: not stat_fields(pid) and cluster.status()["spares"] == 2)
-    for version, spare in (2, 3), (3, 2):
-        cluster.json("publish", "replace", "all", 0, spare)
-        eventually(lambda: f"of all@{version} held" in cluster.pset("log", "--all").stdout)
+    eventually(lambda: cluster.status()["spares"] == 2)
+    with slow_to_go(pid):
+        for version, spare in (2, 3), (3, 2):
+            cluster.json("publish", "replace", "all", 0, spare)
+            eventually(lambda: f"of all@{version} held" in cluster.pset("log", "--all").stdout)
+            time.sleep(1)  # in which a node that was not slow would run that world
     world.finish()
     assert world.output.read_text().split() == ["1", "3"]
 
