@@ -3,6 +3,7 @@
 #include "client/client.hpp"
 
 #include "base/overloaded.hpp"
+#include "directory/batch_parts.hpp"
 #include "directory/offer.hpp"
 
 namespace pset {
@@ -144,12 +145,14 @@ void Client::learn(const News& news) {
 
 void Client::apply(const News& news) {
   session_.replica.skip_through(news.index.previous());
-  const Result<Batch> batch = decode<Batch>(news.batch);
-  if (!batch) return shut({PSET_SYSTEM_ERROR, batch.error().message});
-  for (const Change& change : batch->changes) {
-    const Result<> applied = session_.replica.apply(change);
+  const auto changes = split_batch(news.batch);
+  if (!changes) return shut({PSET_SYSTEM_ERROR, changes.error().message});
+  for (const std::string_view encoded : *changes) {
+    const Result<Change> change = decode<Change>(encoded);
+    if (!change) return shut({PSET_SYSTEM_ERROR, change.error().message});
+    const Result<> applied = session_.replica.apply(*change);
     if (!applied) return shut({PSET_SYSTEM_ERROR, applied.error().message});
-    apply(change);
+    apply(*change);
   }
   session_.replica.finish_entry();
   session_.mark = news.mark;
@@ -203,7 +206,7 @@ void Client::apply(const Change& change) {
     const bool done = outcome.status == PSET_OK;
     submissions_.settle(outcome.request,
                         done ? Result<>() : fail(outcome.status, "{}", outcome.message),
-                        session_.replica.current());
+                        &session_.replica);
     joining_.erase(outcome.request);
   }
   if (const auto& end = change.end) {

@@ -13,10 +13,16 @@ void Replica::reset(Index index, View view) {
   index_ = index;
   view_ = std::move(view);
   renewed_from_.clear();
-  recent_ = {std::make_shared<SharedView>(view_)};
+  recent_ = {Kept()};
 }
 
 Result<> Replica::apply(const Change& change) {
+  if (change.sets.empty() && change.met.empty()) return {};
+  if (auto undo = recent_.back().view ? std::nullopt : view_.undo_of(change)) {
+    recent_.back().undo = std::move(*undo);
+  } else {
+    make_view(recent_.size() - 1);
+  }
   if (auto applied = view_.apply(index_.next(), change); !applied) return applied;
   if (change.sets.empty()) return {};
   const bool renewal =
@@ -28,15 +34,28 @@ Result<> Replica::apply(const Change& change) {
       renewed_from_.erase(next.set.name);
     }
   }
-  recent_.push_back(std::make_shared<SharedView>(view_));
+  recent_.emplace_back();
   if (recent_.size() > kKeptViews) recent_.pop_front();
   return {};
 }
 
 ViewPointer Replica::first_from(Epoch epoch) const {
   if (epoch > view_.epoch()) return nullptr;
-  const Epoch oldest = recent_.front()->epoch();
-  return recent_[std::max(epoch, oldest).value - oldest.value];
+  const size_t newest = recent_.size() - 1;
+  return make_view(newest - std::min<uint64_t>(newest, view_.epoch().value - epoch.value));
+}
+
+// It keeps the views on its way, since a waiter asks for them next.
+const ViewPointer& Replica::make_view(size_t position) const {
+  size_t made = position;
+  while (!recent_[made].view && made + 1 < recent_.size()) ++made;
+  if (!recent_[made].view) recent_[made].view = std::make_shared<SharedView>(view_);
+  for (; made > position; --made) {
+    auto earlier = std::make_shared<SharedView>(static_cast<const View&>(*recent_[made].view));
+    earlier->revert(recent_[made - 1].undo);
+    recent_[made - 1] = {std::move(earlier)};
+  }
+  return recent_[position].view;
 }
 
 SetPointer Replica::find(std::string_view name, Version version) const {

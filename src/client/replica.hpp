@@ -1,4 +1,7 @@
 // An OS process's copy of the sets: the current view and the last few before it.
+//
+// A copy of the view makes the next change copy part of its table, and most processes look at few
+// epochs. So a view is made only when it is asked for, by undoing the later changes.
 #pragma once
 
 #include <deque>
@@ -39,7 +42,7 @@ class Replica {
   [[nodiscard]] Index index() const { return index_; }
   // Unlike current(), it also counts the meetings since its epoch began.
   [[nodiscard]] const View& view() const { return view_; }
-  [[nodiscard]] const ViewPointer& current() const { return recent_.back(); }
+  [[nodiscard]] const ViewPointer& current() const { return make_view(recent_.size() - 1); }
   // The oldest view still kept from `epoch` on; null if that epoch is yet to come.
   [[nodiscard]] ViewPointer first_from(Epoch epoch) const;
   // Null unless this is the set's current version.
@@ -48,11 +51,19 @@ class Replica {
   [[nodiscard]] bool is_overtaken(const SetName& set) const;
 
  private:
+  // An epoch. One that has ended has a view or an undo.
+  struct Kept {
+    ViewPointer view;
+    View::Undo undo;  // of the next epoch's change
+  };
+
+  const ViewPointer& make_view(size_t position) const;
+
   // For each name whose current version is a renewal's: the version that was first renewed.
   std::map<std::string, Version, std::less<>> renewed_from_;
   Index index_;
   View view_;
-  std::deque<ViewPointer> recent_;  // of consecutive epochs
+  mutable std::deque<Kept> recent_;  // of consecutive epochs
 };
 
 }  // namespace pset

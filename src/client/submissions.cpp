@@ -46,13 +46,13 @@ bool Submissions::renumber(RequestId request, RequestId id) {
   return true;
 }
 
-void Submissions::settle(RequestId request, const Result<>& outcome, const ViewPointer& view) {
+void Submissions::settle(RequestId request, const Result<>& outcome, const Replica* replica) {
   const auto found = unsettled_.extract(request);
   if (const SubmissionPointer submission = found ? found.mapped().lock() : nullptr) {
     submission->outcome = outcome;
     submission->at_desk = false;
-    if (outcome && std::holds_alternative<Publish>(submission->request.action))
-      submission->view = view;
+    if (outcome && replica && std::holds_alternative<Publish>(submission->request.action))
+      submission->view = replica->current();
   }
 }
 

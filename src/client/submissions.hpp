@@ -48,8 +48,8 @@ class Submissions {
   // Gives a request another id, unless a desk has ever been sent it.
   [[nodiscard]] bool renumber(RequestId request, RequestId id);
 
-  // `view` is the one at that point of the log.
-  void settle(RequestId request, const Result<>& outcome, const ViewPointer& view = nullptr);
+  // `replica` is at that point of the log.
+  void settle(RequestId request, const Result<>& outcome, const Replica* replica = nullptr);
   void refuse(const Refused& refused);
   void reassure(RequestId request);
   void disconnected();

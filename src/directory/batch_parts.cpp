@@ -45,6 +45,20 @@ Result<bool> has_outcome(std::string_view batch, RequestId request) {
 
 }  // namespace
 
+Result<std::vector<std::string_view>> split_batch(std::string_view batch) {
+  try {
+    std::vector<std::string_view> changes;
+    for (protozero::pbf_reader in(batch.data(), batch.size()); in.next(1);) {
+      codec::require(in.wire_type() == protozero::pbf_wire_type::length_delimited);
+      const protozero::data_view change = in.get_view();
+      changes.emplace_back(change.data(), change.size());
+    }
+    return changes;
+  } catch (const protozero::exception&) {
+    return fail(PSET_BAD_ARGUMENT, "malformed encoding in {} bytes", batch.size());
+  }
+}
+
 Result<Batch> decode_versions_of(std::string_view name, std::string_view batch) {
   const auto parts = decode<Parts<Part<Skipped, std::vector<std::string>, Skipped>>>(batch);
   if (!parts) return tl::unexpected(parts.error());

@@ -8,6 +8,9 @@
 
 namespace pset {
 
+// Its changes, each still encoded. A Change is large, so a reader that decodes them one at a time
+// keeps to memory that is in the cache.
+[[nodiscard]] Result<std::vector<std::string_view>> split_batch(std::string_view batch);
 // A batch with a change for each thing that the whole one did to this name, and nothing else.
 [[nodiscard]] Result<Batch> decode_versions_of(std::string_view name, std::string_view batch);
 // Whether it has the request's outcome.

@@ -161,6 +161,22 @@ Result<> View::apply(Index index, const Change& change) {
   return {};
 }
 
+std::optional<View::Undo> View::undo_of(const Change& change) const {
+  if (!change.met.empty()) return std::nullopt;
+  Undo undo;
+  for (const SetChange& set : change.sets) {
+    const Name* name = look_up(set.set.name);
+    if (name == nullptr) return std::nullopt;
+    undo.push_back(*name);
+  }
+  return undo;
+}
+
+void View::revert(const Undo& undo) {
+  for (const Name& name : undo) store(name);
+  epoch_ = epoch_.previous();
+}
+
 std::string View::snapshot() const {
   Snapshot snapshot{epoch_};
   for_each_name([&](const Name& name) {

@@ -14,6 +14,8 @@ struct Lineage;
 
 // A copy is cheap, and is not affected by changes to the original, even in another thread.
 class View {
+  struct Name;
+
  public:
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   // Null if there is no such set now.
@@ -49,6 +51,11 @@ class View {
 
   // Takes the change's `sets` and `met`. After an error the view is as it was.
   [[nodiscard]] Result<> apply(Index index, const Change& change);
+  // What a change is about to replace. Nothing if it has meetings or a new name.
+  using Undo = std::vector<Name>;
+  [[nodiscard]] std::optional<Undo> undo_of(const Change& change) const;
+  // Takes that change back. It must have begun the present epoch, and nothing may have followed it.
+  void revert(const Undo& undo);
 
   // The whole view as bytes, for a process that has just come.
   [[nodiscard]] std::string snapshot() const;
