@@ -39,8 +39,10 @@ void Cluster::init(Machine machine, const Layout& layout) {
   require(begin_init(machine, layout), "init was refused");
   const Daemon& founder = daemon(machine);
   std::optional<Result<>> fate;
+  // It takes up to three syncs in a row, each drawn up to twice the usual time.
+  const Duration limit = std::max<Duration>(10s, 1s + 6 * shape_.sync_time);
   std::ignore =
-      timeline_.run_until([&] { return (fate = founder.status().init).has_value(); }, 10s);
+      timeline_.run_until([&] { return (fate = founder.status().init).has_value(); }, limit);
   if (!fate) throw Violation("init did not finish");
   if (!*fate) throw Violation("init failed: " + fate->error().message);
   require(ledger_.last() > Index(), "init succeeded, but nothing is committed");
