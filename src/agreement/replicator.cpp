@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // A beat wakes every daemon, so under steady asks the beats take at most one part of the time in
-// this many. A few may come back to back.
+// this many. A few may come back to back, and so may those for a crowd.
 constexpr int kRestFactor = 5;
 constexpr Duration kRestCredit = 100ms;
 // A gathering of asks ends early after a lull of one part in this many of its longest time.
@@ -37,12 +37,27 @@ void Replicator::propose(Entry entry) {
 }
 
 // While asks keep coming, as in a storm, one beat can serve them all.
-void Replicator::ask(Time now, Ticket ticket, bool last) {
-  if (asked_ == in_beat_) first_ask_at_ = now;
+void Replicator::ask(Time now, Ticket ticket, bool last, uint32_t readers) {
+  asked_ = std::max(asked_, ticket);
+  if (readers == 0) return;
+  if (readers_ == 0) first_ask_at_ = now;
+  readers_ += readers;
   const Duration longest = longest_gathering();
   gathered_at_ =
       last ? now : std::min(now + longest / kQuietsInAGathering, first_ask_at_ + longest);
-  asked_ = std::max(asked_, ticket);
+  // A crowd's own asks cost the job several times what their beat does. On overloaded machines
+  // readers pile up by themselves, and more beats would only add to the load.
+  const Settings& settings = patience_.settings();
+  const bool prompt = std::max(now - first_ask_at_, beat_time_) < settings.doubt_delay() &&
+                      patience_.for_path() == settings.beat_interval();
+  crowd_waits_ |= prompt && now >= repair_until_ &&
+                  2 * readers_ + settings.fanout >= log_.membership().audience().count();
+}
+
+void Replicator::carry_asks() {
+  in_beat_ = asked_;
+  readers_ = 0;
+  crowd_in_beat_ = std::exchange(crowd_waits_, false);
 }
 
 // Also about how long a storm lasts after its beat has begun.
@@ -54,6 +69,8 @@ void Replicator::make_way(Time now) {
   const Duration interval = patience_.settings().beat_interval();
   const Time until = now + std::min(interval, 10 * beat_time_);
   if (now >= way_until_ + 2 * interval && until > routine_beat_due()) way_until_ = until;
+  repair_until_ = now + interval;
+  crowd_waits_ = false;
 }
 
 // Beats that came faster than they are answered would only queue.
@@ -66,12 +83,7 @@ std::optional<Confirmation> Replicator::count(Time now, const Wave& wave) {
   const Segment* sent = wave.segment();
   if (!sent || sent->term != term_ || log_.term() != term_) return std::nullopt;
   const auto* beat = std::get_if<Beat>(&wave.question);
-  if (!beat) {
-    // Every append ends in an entry of this term.
-    if (sent->last() > log_.commit()) quorum_at_ = now;
-    log_.commit_through(sent->last());
-    return std::nullopt;
-  }
+  if (!beat) return count_round(now, *sent);
   if (wave.id.number > last_timed_beat_) {
     last_timed_beat_ = wave.id.number;
     beat_time_ = now - Time(wave.started);
@@ -81,8 +93,21 @@ std::optional<Confirmation> Replicator::count(Time now, const Wave& wave) {
   if (beat->ticket <= confirmed_) return std::nullopt;
   confirmed_ = beat->ticket;
   const Duration cost = kRestFactor * std::min(beat_time_, kRestCredit);
-  rested_at_ = std::max(rested_at_, now - kRestCredit) + cost;
+  // Rests that a crowd has skipped don't add up, or the next lone reader would wait for them all.
+  rested_at_ = crowd_in_beat_ ? now + cost : std::max(rested_at_, now - kRestCredit) + cost;
   return Confirmation{beat->ticket, sent->commit};
+}
+
+// Every append ends in an entry of this term. Its quorum proves as much as a beat's, but it needs
+// disks, so no beat is put off for it.
+std::optional<Confirmation> Replicator::count_round(Time now, const Segment& sent) {
+  if (sent.last() <= log_.commit()) return std::nullopt;
+  quorum_at_ = now;
+  log_.commit_through(sent.last());
+  if (in_round_ <= confirmed_) return std::nullopt;
+  confirmed_ = in_round_;
+  if (confirmed_ == asked_) carry_asks();
+  return Confirmation{confirmed_, log_.commit()};
 }
 
 // After a total restart a wave needs every seat, and under loss few have that. A successor would do
@@ -104,8 +129,8 @@ void Replicator::gather(Time now, Time started, const Tally& tally) {
 // is due meanwhile comes a little late or early, and is the storm's own beat.
 Time Replicator::beat_due() const {
   const Time routine = routine_beat_due();
-  if (asked_ == in_beat_ || in_beat_ > confirmed_ || log_.commit() < first_) return routine;
-  return std::max(gathered_at_, std::min(routine, rested_at_));
+  if (readers_ == 0 || in_beat_ > confirmed_ || log_.commit() < first_) return routine;
+  return crowd_waits_ ? gathered_at_ : std::max(gathered_at_, std::min(routine, rested_at_));
 }
 
 void Replicator::tick(Time now, uint32_t standing, const std::function<Bulletin(bool)>& bulletin,
@@ -115,7 +140,7 @@ void Replicator::tick(Time now, uint32_t standing, const std::function<Bulletin(
 
   const bool routine = now + longest_gathering() >= routine_beat_due();
   if (routine) routine_beat_at_ = now;
-  if (log_.commit() >= first_) in_beat_ = asked_;
+  if (log_.commit() >= first_ && asked_ > in_beat_) carry_asks();
   // With nearly all of a large roster in good standing, a part of it is enough for a quorum.
   const uint32_t voters = log_.membership().audience().count();
   const bool ample = voters > 4 * patience_.settings().fanout && 8 * standing >= 7 * voters;
@@ -130,6 +155,7 @@ void Replicator::tick_round(Time now, Questions& questions) {
     Segment round = segment();
     if (unsent_) {
       round_began_ = now;
+      in_round_ = asked_;
       round.after = log_.position(log_.last().previous());
       round.entries.push_back(std::exchange(unsent_, nullptr));
     }

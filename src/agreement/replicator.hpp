@@ -38,13 +38,15 @@ class Replicator {
   void propose(Entry entry);
   // Only when idle. It goes to everyone with the next tick.
   void sound(Alarm alarm) { unsounded_ = std::make_shared<const Alarm>(std::move(alarm)); }
+  // The ask stands for so many `readers`; with none, it waits for a wave that goes out anyway.
   // `last` says that no more asks are expected, so that the beat need not wait for any.
-  void ask(Time now, Ticket ticket, bool last);
+  void ask(Time now, Ticket ticket, bool last, uint32_t readers = 1);
   // Makes a routine beat due now, unless one has gone out since `time`.
   void beat_after(Time time) {
     if (routine_beat_at_ < time) routine_beat_at_ = Time::min();
   }
-  // Puts the next routine beat off by up to one interval, so that it won't compete with a repair.
+  // Keeps beats from competing with a repair: puts the next routine one off by up to an interval,
+  // and for one interval has every beat for 'latest' wait out its rest.
   void make_way(Time now);
   // Takes the tally so far of one of this daemon's waves, which has a quorum.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave);
@@ -58,6 +60,8 @@ class Replicator {
  private:
   [[nodiscard]] Segment segment() const { return {term_, log_.end(), {}, log_.commit()}; }
   void tick_round(Time now, Questions& questions);
+  [[nodiscard]] std::optional<Confirmation> count_round(Time now, const Segment& sent);
+  void carry_asks();
   [[nodiscard]] Time routine_beat_due() const;
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration longest_gathering() const;
@@ -82,11 +86,16 @@ class Replicator {
   uint64_t last_timed_beat_ = 0;
 
   Ticket asked_;
-  Ticket in_beat_;  // the newest ticket that a beat carries
+  Ticket in_beat_;   // the newest ticket that a beat carries
+  Ticket in_round_;  // the newest when the last round began
   Ticket confirmed_;
-  Time first_ask_at_{};  // of those that no beat carries yet
-  Time gathered_at_{};   // when to stop waiting for more of them
-  Time rested_at_{};     // when the roster has had its rest from earlier beats for 'latest'
+  uint64_t readers_ = 0;        // that no beat carries yet
+  Time first_ask_at_{};         // of those
+  Time gathered_at_{};          // when to stop waiting for more of them
+  Time rested_at_{};            // when the roster has had its rest from earlier beats for 'latest'
+  bool crowd_waits_ = false;    // those readers are so many that their beat needs no rest
+  bool crowd_in_beat_ = false;  // so were the last beat's
+  Time repair_until_{};
 };
 
 }  // namespace pset

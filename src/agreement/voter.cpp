@@ -112,7 +112,6 @@ bool Voter::counts_in(const Wave& wave) const {
 }
 
 Voter::Answer Voter::answer(Time now, const Wave& wave) {
-  const auto yes_if = [](bool condition) { return condition ? Answer::kYes : Answer::kNo; };
   if (const auto* census = std::get_if<Census>(&wave.question)) return enlist(now, *census);
   if (log_.empty()) return Answer::kNotYet;
   if (wave.job != log_.genesis().job) return Answer::kAbstain;
@@ -122,9 +121,7 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
     log_.accept(*segment);
   }
   return std::visit(Overloaded{
-                        [&](const PreVote& asked) {
-                          return yes_if(!loyal(now, wave) && asked.last >= log_.end());
-                        },
+                        [&](const PreVote& asked) { return answer_pre_vote(now, wave, asked); },
                         [&](const Vote& asked) { return vote(asked, wave.id.origin); },
                         [&](const Append& asked) {
                           const bool synced = log_.durable() >= asked.log.last();
@@ -139,6 +136,18 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
                         [](const auto&) { return Answer::kAbstain; },
                     },
                     wave.question);
+}
+
+// A coordinator that finds itself deposed stands at once, and a gray one could win its office back
+// before its successor has begun.
+Voter::Answer Voter::answer_pre_vote(Time now, const Wave& wave, const PreVote& asked) {
+  const bool deposed = wave.origin == deposed_ && now < deposed_until_;
+  if (deposed || loyal(now, wave) || asked.last < log_.end()) return Answer::kNo;
+  if (asked.deposes) {
+    deposed_ = *asked.deposes;
+    deposed_until_ = now + settings_.election_timeout;
+  }
+  return Answer::kYes;
 }
 
 // One that gets beats but no entries is of no use to its processes. Nor is a coordinator whose

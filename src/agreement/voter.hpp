@@ -62,6 +62,7 @@ class Voter {
     bool first_beat = false;  // the last beat was the first that it had in this term
   };
 
+  [[nodiscard]] Answer answer_pre_vote(Time now, const Wave& wave, const PreVote& asked);
   Answer answer_beat(Time now, const Beat& beat);
   Answer answer(Time now, const Wave& wave);
   Answer enlist(Time now, const Census& census);
@@ -94,6 +95,8 @@ class Voter {
   Index backlog_;  // what was committed by its first beat
   std::optional<Time> awaits_admission_since_;
   Time beat_at_{};
+  NodeId deposed_;  // by a candidate that this daemon has agreed to
+  Time deposed_until_{};
 };
 
 }  // namespace pset

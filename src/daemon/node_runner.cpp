@@ -22,7 +22,8 @@ NodeConfig make_config(const DaemonOptions& options) {
       .incarnation = Incarnation(random_id()),
       .wall_offset = std::chrono::duration_cast<Duration>(wall) - current_time().time_since_epoch(),
       .contacts = options.contacts,
-      .reinstate = options.reinstate};
+      .reinstate = options.reinstate,
+      .processor_time = [] { return processor_time(CLOCK_PROCESS_CPUTIME_ID); }};
 }
 
 }  // namespace

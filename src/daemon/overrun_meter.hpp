@@ -8,15 +8,18 @@
 
 namespace pset {
 
+inline Duration processor_time(clockid_t clock) {
+  timespec used{};
+  ::clock_gettime(clock, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::microseconds(used.tv_nsec / 1000);
+}
+
 class OverrunMeter {
  public:
   // Takes each step, which `began` then. True if it has used over `least` of the processor.
   [[nodiscard]] bool overran(Time began, Time now, Duration least) {
     if (now < read_at_ + least / 2) return false;
-    timespec used{};
-    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-    const Duration total =
-        std::chrono::seconds(used.tv_sec) + std::chrono::microseconds(used.tv_nsec / 1000);
+    const Duration total = processor_time(CLOCK_THREAD_CPUTIME_ID);
     // The steps between the last reading and this one can have used half of `least` at most.
     const Duration work = total - std::exchange(used_, total);
     read_at_ = now;

@@ -234,7 +234,9 @@ Time DeskRequests::probe_time(const Pending& pending) const {
 void DeskRequests::flush_asks(Time now, DeskReplies& replies) {
   // One ticket serves all who have asked since the last, and nobody who asks later.
   if (!asks_.empty() && asks_.back().ticket == Ticket()) {
-    const Ticket ticket = node_.ask_latest(now);
+    const bool only_probes =
+        std::ranges::all_of(asks_, [](const Ask& ask) { return ask.from == ConnectionId(); });
+    const Ticket ticket = node_.ask_latest(now, only_probes);
     for (auto ask = asks_.rbegin(); ask != asks_.rend() && ask->ticket == Ticket(); ++ask) {
       ask->ticket = ticket;
     }

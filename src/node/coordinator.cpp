@@ -27,7 +27,7 @@ void Coordinator::inherit(const Bulletin& last, Duration age) {
 }
 
 void Coordinator::receive(Time now, Upward upward) {
-  if (upward.ask) replicator_.ask(now, upward.ask->ticket, upward.ask->last);
+  if (const auto& ask = upward.ask) replicator_.ask(now, ask->ticket, ask->last, ask->readers);
   if (upward.hurry > log_.last()) next_entry_.hurry();
   roster_queue_.add(now, upward.roster);
   move_onto(inbox_.requests, upward.requests);

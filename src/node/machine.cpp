@@ -9,7 +9,6 @@ namespace pset {
 namespace {
 
 constexpr int kStepsInAFlush = 8;
-constexpr Duration kCountLasts = std::chrono::seconds(5);
 
 // Of a wave that comes before an election.
 LogPosition last_of_origin(const Wave& wave) {
@@ -45,7 +44,8 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
                  {recovered.readable, config.reinstate,
                   std::ranges::count(config.hosts, self_.address, &Host::address) != 0}),
       lookout_(log_.membership(), patience_, applier_.directory(), tree_),
-      keepalive_(log_.membership(), patience_) {}
+      keepalive_(log_.membership(), patience_),
+      checkup_(log_, patience_, election_, outbox_, std::move(config.processor_time)) {}
 
 Time Node::Machine::enter(Time real) {
   const Duration stall = clock_.advance(real, patience_.settings().beat_interval());
@@ -72,6 +72,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
   }
   if (const auto* extension = std::get_if<Extension>(&message.body))
     return extensions_.receive(clock_.real(), from, *extension);
+  if (const auto* echo = std::get_if<Echo>(&message.body)) return checkup_.receive(now, *echo);
   if (const auto* up = std::get_if<Up>(&message.body)) tree_.note_stuck(now, from, up->stuck);
   // A relay that hears no waves may still be a witness, and must be replaced all the same.
   if (!std::holds_alternative<Ping>(message.body) &&
@@ -94,6 +95,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                    keepalive_.pong(from, pong.has_beat);
                    drop_lapse(from);
                  },
+                 [](const Echo&) {},
                  [&](const Upward& upward) { upstream_.receive(now, from, upward); },
                  [&](const Receipt& receipt) { upstream_.receive(now, receipt); },
                  [&](const AskAnswer& answer) { upstream_.answer(answer); },
@@ -200,7 +202,9 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
       clock_lead_.note(wave.id, bulletin_, wall_time(), log_.membership().self());
-      lookout_.beat(now, from, wave, election_.is_heir(wave.origin, bulletin_.late));
+      const bool heir = election_.is_heir(wave.origin, bulletin_.late);
+      lookout_.beat(now, from, wave, heir);
+      checkup_.beat(now, wave, heir);
       keepalive_.beat(now, from, wave.origin);
     }
     note_count(now, {.turnout = bulletin_.turnout, .voteless = bulletin_.voteless});
@@ -266,6 +270,7 @@ void Node::Machine::pull_from_one_of(Time now, const Bitmap& seats) {
 Effects Node::Machine::flush(Time now) {
   enrolment_.ask_for_seat(now, in_touch());
   look_out(now);
+  check_coordinator(now);
   bool unfinished = true;
   for (int steps = 0; unfinished && steps < kStepsInAFlush; ++steps) unfinished = step(now);
 
@@ -289,6 +294,7 @@ Effects Node::Machine::flush(Time now) {
   extensions_.flush(clock_.real(), effects_);
   upstream_.hand_out_receipts(now);
   effects_.sends = outbox_.take(log_.genesis().job);
+  if (coordinator_) checkup_.note_sent(effects_.sends);
   effects_.write = log_.take_write(now);
   if (effects_.restored) compactor_.note_snapshot(applier_.snapshot_bytes());
   for (const auto& [index, entry, batch] : effects_.applied)
@@ -317,6 +323,15 @@ void Node::Machine::look_out(Time now) {
   // Answers to probes wait in the same queue as a long entry.
   const auto silent = lookout_.silent_coordinator(now);
   if (silent && now >= log_.expected_until()) election_.suspect(now, *silent);
+}
+
+void Node::Machine::check_coordinator(Time now) {
+  const std::optional<NodeId> gray = checkup_.tick(now);
+  if (!gray || election_.is_standing()) return;
+  effects_.notes.push_back(
+      fmt::format("stands for election: {} answers far more slowly than other daemons",
+                  log_.membership().latest().host(*gray).name));
+  election_.stand(now, questions_, gray);
 }
 
 // Beats have stopped, and the last one told of an outage of this daemon's that its reply has ended.
@@ -449,7 +464,7 @@ Time Node::Machine::next_deadline(Time now) const {
                              relay_.deadline(), upstream_.deadline(),
                              coordinator_ ? coordinator_->deadline(now) : election_.deadline(),
                              enrolment_.deadline(now), compactor_.deadline(), lookout_.deadline(),
-                             keepalive_.deadline()});
+                             keepalive_.deadline(), checkup_.deadline()});
   return std::min({clock_.to_real(due), freshness_.deadline(clock_.real()), extensions_.deadline(),
                    founding_ ? founding_->deadline() : kNever});
 }
@@ -466,35 +481,6 @@ std::optional<NodeId> Node::Machine::heard_within(Time real, Duration span) cons
   const std::optional<Contact>& contact = voter_.contact();
   return contact && real < contact->real_at + span ? std::optional(contact->coordinator)
                                                    : std::nullopt;
-}
-
-NodeStatus Node::Machine::status(Time real) const {
-  const bool founding = founding_ && log_.empty();
-  // Only candidates count, and a daemon that can't write never stands. If none can write, the last
-  // count is from before the trouble.
-  const bool outdated = log_.voteless() && !in_touch(real) &&
-                        (counted_at_ == bulletin_at_ || clock_.now() - counted_at_ > kCountLasts);
-  const Turnout counted = outdated ? Turnout() : last_count_.turnout;
-  const Turnout turnout = founding ? founding_->turnout() : counted;
-  return {.job = log_.genesis().job,
-          .self = log_.membership().self(),
-          .good_standing = log_.membership().good_standing(),
-          .in_touch = in_touch(real),
-          .coordinator = heard_within(real, patience_.settings().election_timeout),
-          .term = log_.term(),
-          .last = log_.last(),
-          .commit = log_.commit(),
-          .applied = applier_.index(),
-          .children = tree_.working_children(clock_.now()),
-          .late = bulletin_.late,
-          .stuck = bulletin_.stuck,
-          .answering = std::max(turnout.answering, recovery_.answered(clock_.now())),
-          .standing = turnout.standing,
-          .readable = turnout.readable,
-          .awaited = last_count_.awaited,
-          .voteless = last_count_.voteless,
-          .elections_won = elections_won_,
-          .init = founding_ ? founding_->fate() : std::nullopt};
 }
 
 }  // namespace pset

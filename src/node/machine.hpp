@@ -9,6 +9,7 @@
 #include "agreement/recovery.hpp"
 #include "agreement/voter.hpp"
 #include "node/applier.hpp"
+#include "node/checkup.hpp"
 #include "node/clock_lead.hpp"
 #include "node/coordinator.hpp"
 #include "node/enrolment.hpp"
@@ -55,6 +56,7 @@ class Node::Machine {
   void note_vote(const Wave& wave);
   void pull_from_one_of(Time now, const Bitmap& seats);
   void look_out(Time now);
+  void check_coordinator(Time now);
   void deny_lapse();
   void drop_lapse(Address peer);
   void take_office(Time now);
@@ -91,6 +93,7 @@ class Node::Machine {
   Enrolment enrolment_;
   Lookout lookout_;
   Keepalive keepalive_;
+  Checkup checkup_;
   std::optional<Coordinator> coordinator_;
   std::optional<Founding> founding_;
 

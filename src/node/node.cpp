@@ -87,7 +87,9 @@ void Node::hurry(Time now, Index entry) {
   machine_->upstream_.add(machine_->enter(now), {.hurry = entry});
 }
 
-Ticket Node::ask_latest(Time now) { return machine_->upstream_.ask(machine_->enter(now)); }
+Ticket Node::ask_latest(Time now, bool patient) {
+  return machine_->upstream_.ask(machine_->enter(now), patient);
+}
 
 void Node::await_processes(bool any) {
   machine_->enrolment_.await_processes(any);

@@ -45,6 +45,8 @@ struct NodeConfig {
   RosterMaker roster_maker = {};
   // Whose leases an entry tells of. The simulator has no launchers, and names its own processes.
   Family leased_family = family_named(kLaunchersFamily);
+  // That the daemon has used since its start. It tells a busy coordinator from a starved one.
+  std::function<Duration()> processor_time = [] { return Duration(); };
 };
 
 struct Applied {
@@ -158,7 +160,8 @@ class Node {
   // A process waits to see this entry, of which there has been an alarm. It is only a hint.
   void hurry(Time now, Index entry);
   // The node repeats this one itself, until Effects::confirmed reaches the ticket.
-  [[nodiscard]] Ticket ask_latest(Time now);
+  // A `patient` ask starts no wave, and so may wait for the next routine beat.
+  [[nodiscard]] Ticket ask_latest(Time now, bool patient = false);
 
   // While some are connected, it puts off its stop after the job's end or its own retirement, since
   // they may have yet to fetch the last entries. That has a limit.

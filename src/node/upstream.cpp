@@ -96,7 +96,8 @@ void Upstream::receive(Time now, const Receipt& receipt) {
 
 std::vector<Upward> Upstream::flush(Time now, size_t room) {
   if (now >= ask_at_) {
-    add(now, {.ask = Ask{membership_.incarnation(), asked_}});
+    add(now,
+        {.ask = Ask{membership_.incarnation(), asked_, false, awaited_ > answered_ ? 1U : 0U}});
     ask_at_ = now + 3 * patience_.settings().beat_interval();
   }
   std::vector<Upward> delivered;
@@ -180,9 +181,11 @@ std::vector<Testimony> Upstream::pass_on(Testimonies testimonies) {
   return {};
 }
 
-Ticket Upstream::ask(Time now) {
+Ticket Upstream::ask(Time now, bool patient) {
   ask_at_ = now;
-  return asked_ = asked_.next();
+  asked_ = asked_.next();
+  if (!patient) awaited_ = asked_;
+  return asked_;
 }
 
 void Upstream::answer(const AskAnswer& answer) {

@@ -47,7 +47,8 @@ class Upstream {
   // Sends them on at once. At the coordinator, returns them instead.
   [[nodiscard]] std::vector<Testimony> pass_on(Testimonies testimonies);
 
-  [[nodiscard]] Ticket ask(Time now);
+  // A `patient` ask starts no wave of its own.
+  [[nodiscard]] Ticket ask(Time now, bool patient = false);
   void answer(const AskAnswer& answer);
   // The newest answered ask whose index has been applied, once.
   [[nodiscard]] std::optional<Ticket> take_confirmed(Index applied);
@@ -100,6 +101,7 @@ class Upstream {
   uint64_t last_parcel_;
 
   Ticket asked_;
+  Ticket awaited_;  // the last that was not patient
   Ticket confirmed_;
   Ticket answered_;
   Time ask_at_ = kNever;

@@ -73,12 +73,27 @@ struct Pong {
   PSET_FIELDS(has_beat, ended)
 };
 
+// Goes from path[0] along the path and back, so that its round trip can be timed: see Checkup.
+// Like an Extension, it is no sign of life.
+struct Echo {
+  std::vector<NodeId> path;
+  Duration sent{};  // by the clock of path[0]
+  // On the way back: how long the daemon at the path's end has worked since its start.
+  std::optional<Duration> worked;
+
+  [[nodiscard]] bool valid() const {
+    return is_clock_reading(sent) && is_clock_reading(worked.value_or(Duration()));
+  }
+  PSET_FIELDS(path, sent, worked)
+};
+
 // An ask for 'latest', on behalf of every ask that its sender had when it took the ticket.
 struct Ask {
   Incarnation asker;
   Ticket ticket;
-  bool last = false;  // a hint: its sender expects no more asks, so none need be waited for
-  PSET_FIELDS(asker, ticket, last)
+  bool last = false;     // a hint: its sender expects no more asks, so none need be waited for
+  uint32_t readers = 0;  // how many of those asks are new, and have a caller who waits for them
+  PSET_FIELDS(asker, ticket, last, readers)
 };
 
 struct AskAnswer {
@@ -123,7 +138,7 @@ struct Extension {
 };
 
 using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled, Testimonies,
-                          Receipt, Extension>;
+                          Receipt, Extension, Echo>;
 
 struct Message {
   JobId job;  // 0 from a daemon that has no log yet

@@ -1,6 +1,7 @@
 #include "overlay/tickets.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace pset {
 namespace {
@@ -39,14 +40,16 @@ Time Tickets::cover_at() const {
 
 std::optional<Ask> Tickets::cover(Time now) {
   if (cover_at() == kNever) return std::nullopt;
-  uncovered_ = false;
+  const bool again = std::exchange(uncovered_, false);
   covered_at_ = now;
   last_ = last_.next();
-  for (auto waiting = asks_.rbegin(); waiting != asks_.rend() && waiting->covered_by == Ticket();
-       ++waiting) {
-    waiting->covered_by = last_;
+  Ask ask{incarnation_, last_, all_in()};
+  for (auto waiting = asks_.rbegin();
+       waiting != asks_.rend() && (again || waiting->covered_by == Ticket()); ++waiting) {
+    if (waiting->covered_by == Ticket()) waiting->covered_by = last_;
+    ask.readers += waiting->ask.readers;
   }
-  return Ask{incarnation_, last_, all_in()};
+  return ask;
 }
 
 std::optional<Ticket> Tickets::answer(const AskAnswer& answer) {

@@ -25,6 +25,9 @@ void Network::set_weather(const Weather& weather) {
 
 std::optional<Duration> Network::delay(Machine from, Machine to) {
   if (!passes(from, to) || random_.chance(weather_.loss)) return std::nullopt;
+  for (const auto& [machine, share] : losses_) {
+    if ((machine == from || machine == to) && random_.chance(share)) return std::nullopt;
+  }
   Duration delay = latency_ + Duration(hash_number(from, to) % latency_.count());
   if (weather_.jitter > 0s) delay += random_.between(0s, weather_.jitter);
   if (random_.chance(weather_.stragglers)) delay += random_.spread(10ms, kLongestStraggle);
@@ -42,6 +45,7 @@ Network::CutId Network::cut(const Machines& from, const Machines& to, bool both_
 void Network::mend_all() {
   cuts_.clear();
   narrow_.clear();
+  losses_.clear();
   queues_.clear();
 }
 

@@ -54,6 +54,9 @@ class Network {
   void set_narrow(Machine machine, bool narrow);
   [[nodiscard]] bool is_narrow(Machine machine) const { return narrow_.contains(machine); }
 
+  // That share of the machine's messages is lost, each way.
+  void set_loss(Machine machine, double share) { losses_[machine] = share; }
+
   // Whatever goes to the machine waits so long in a queue; or whatever it sends.
   void set_queue(Machine machine, bool inbound, Duration wait);
 
@@ -71,6 +74,7 @@ class Network {
   std::map<CutId, Cut> cuts_;
   CutId last_cut_ = 0;
   std::set<Machine> narrow_;
+  std::map<Machine, double> losses_;
   std::map<std::pair<Machine, bool>, Duration> queues_;
 };
 

@@ -65,6 +65,19 @@ TEST_F(ReplicatorTest, WaitsForMoreAsksUntilTheLastOne) {
   EXPECT_FALSE(sent.routine);
 }
 
+TEST_F(ReplicatorTest, ARoundAnswersOnlyTheAsksThatCameBeforeIt) {
+  replicator_->ask(kStart + 20ms, Ticket(1), true, 0);
+  replicator_->propose({});
+  const Questions sent = tick(20ms);
+  ASSERT_EQ(sent.size(), 1);
+  replicator_->ask(kStart + 21ms, Ticket(2), true, 0);
+  const auto confirmed = replicator_->count(kStart + 22ms, {.question = sent[0].question});
+  EXPECT_EQ(confirmed.value_or(Confirmation()).ticket, Ticket(1));
+  tick(22ms);
+  EXPECT_EQ(due(), 100ms);
+  EXPECT_EQ(beat(100ms).ticket, Ticket(2));
+}
+
 TEST_F(ReplicatorTest, AStormsBeatStandsInForARoutineOneThatIsNearlyDue) {
   ask(80ms, true);
   EXPECT_TRUE(beat(80ms).routine);

@@ -38,7 +38,7 @@ const std::vector<const char*> kNames;
 PSET_NAMES(Run, "", "first", "count", "stride");
 PSET_NAMES(PlannedSet, "", "name", "kind", "parents");
 PSET_NAMES(Expectations, "", "max_versions", "max_rounds", "agreed_within", "max_elections",
-           "max_refusals", "evict_only_killed", "may_evict_nodes");
+           "max_refusals", "evict_only_killed", "may_evict_nodes", "min_elections");
 PSET_NAMES(ClusterSpec, "", "nodes", "spare_nodes", "processes_per_node", "nodes_per_rack",
            "node_timeout", "process_timeout", "checks");
 PSET_NAMES(ProposedEdit, "", "kind", "set", "version", "rank", "outgoing", "incoming");

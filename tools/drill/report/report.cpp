@@ -149,6 +149,8 @@ Report judge(const History& history) {
   Json events = report_events(evidence, findings);
   const uint32_t elections =
       expect_at_most("max_elections", job.expect.max_elections, count_elections(history), findings);
+  if (const uint32_t least = job.expect.min_elections.value_or(0); elections < least)
+    findings.add("min_elections", "there were {}, under {}", elections, least);
   const uint32_t refusals =
       expect_at_most("max_refusals", job.expect.max_refusals, count_refusals(evidence), findings);
   const auto impossible = [](const Json& event) {

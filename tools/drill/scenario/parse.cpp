@@ -115,7 +115,7 @@ Load parse_load(const Section& section, const Scenario& scenario) {
 
 Expectations parse_expectations(const Section& section, const Scenario& scenario) {
   section.allow({"max_versions", "max_rounds", "agreed_within_s", "max_elections", "max_refusals",
-                 "evict_only_killed", "may_evict_nodes"},
+                 "evict_only_killed", "may_evict_nodes", "min_elections"},
                 "[expect]");
   return {section.integer("max_versions", 0, UINT32_MAX),
           section.integer("max_rounds", 0, UINT32_MAX),
@@ -123,7 +123,8 @@ Expectations parse_expectations(const Section& section, const Scenario& scenario
           section.integer("max_elections", 0, UINT32_MAX),
           section.integer("max_refusals", 0, UINT32_MAX),
           section.flag("evict_only_killed").value_or(section.has("may_evict_nodes")),
-          section.integers("may_evict_nodes", scenario.all_nodes() - 1)};
+          section.integers("may_evict_nodes", scenario.all_nodes() - 1),
+          section.integer("min_elections", 0, UINT32_MAX)};
 }
 
 Scenario parse_document(const Section& top, const std::string& file) {

@@ -151,9 +151,10 @@ struct Expectations {
   // Whatever the timeouts, only killed processes may be evicted, and those of `may_evict_nodes`.
   bool evict_only_killed = false;
   std::vector<uint32_t> may_evict_nodes;
+  std::optional<uint32_t> min_elections;
 
   PSET_FIELDS(max_versions, max_rounds, agreed_within, max_elections, max_refusals,
-              evict_only_killed, may_evict_nodes)
+              evict_only_killed, may_evict_nodes, min_elections)
 };
 
 struct Scenario {
