@@ -139,11 +139,11 @@ Voter::Answer Voter::answer(Time now, const Wave& wave) {
 }
 
 // A coordinator that finds itself deposed stands at once, and a gray one could win its office back
-// before its successor has begun.
+// before its successor has begun. One that is only suspected of being dead may.
 Voter::Answer Voter::answer_pre_vote(Time now, const Wave& wave, const PreVote& asked) {
   const bool deposed = wave.origin == deposed_ && now < deposed_until_;
   if (deposed || loyal(now, wave) || asked.last < log_.end()) return Answer::kNo;
-  if (asked.deposes) {
+  if (asked.deposes && !asked.early) {
     deposed_ = *asked.deposes;
     deposed_until_ = now + settings_.election_timeout;
   }

@@ -236,7 +236,10 @@ void DeskRequests::flush_asks(Time now, DeskReplies& replies) {
   if (!asks_.empty() && asks_.back().ticket == Ticket()) {
     const bool only_probes =
         std::ranges::all_of(asks_, [](const Ask& ask) { return ask.from == ConnectionId(); });
-    const Ticket ticket = node_.ask_latest(now, only_probes);
+    // With a long election timeout, a probe that waited for a beat would get requests refused.
+    const bool beats_suffice =
+        2 * node_.settings().beat_interval() < kPatience / kProbesInAPatience;
+    const Ticket ticket = node_.ask_latest(now, only_probes && beats_suffice);
     for (auto ask = asks_.rbegin(); ask != asks_.rend() && ask->ticket == Ticket(); ++ask) {
       ask->ticket = ticket;
     }

@@ -54,5 +54,15 @@ TEST_F(ReadWaves, ACrowdsBeatsHaveRestsOnlyDuringARepair) {
   EXPECT_GT(beats_in(100ms), 21);
 }
 
+TEST(Probes, KeepAPublishBehindSlowDisksAliveWhenBeatsAreRare) {
+  Stage stage({.nodes = 3, .settings = {.node_timeout = 20s, .election_timeout = 8s}}, ocean_of(1));
+  Process& author = stage.observer(stage.leaves().at(0));
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(3s);
+  for (const char* name : {"ice", "land", "sky", "river"}) {
+    EXPECT_EQ(stage.call(author, create(name)).status, PSET_OK);
+    stage.run_for(6500ms);
+  }
+}
+
 }  // namespace
 }  // namespace pset::sim
