@@ -20,6 +20,7 @@ So **a coordinator that is both gray and busy stays**, as does one among peers t
   loses messages. Now the voters refuse it for one election timeout.
 - With real TCP, a peer's new link to it took up to 0.8 s. Those rounds counted as prompt, which is probably why one drill of two had no hand-over. They now count for nothing.
 - A starved coordinator names nearly everyone late. Each daemon left its own name out, so over a dozen in fifty took themselves for the first heir.
+- An echo's link had no standby, so a lost coordinator's verdict waited for TCP's retry: 713 ms, where under 680 is due.
 
 ## Results
 

@@ -187,7 +187,7 @@ void NodeRunner::send(Time now, const std::vector<Send>& sends) {
   const bool large = node_->roster().voters().count() > 4 * node_->settings().fanout;
   for (const auto& [to, message] : sends) {
     pace_copies(message);
-    if (is_parents_beat(message)) transport_->keep_standby(to);
+    if (needs_standby(message)) transport_->keep_standby(to);
     encode_to(body_, message);
     const std::optional<Topic> topic = topic_of(message);
     if (body_.size() > (topic ? kMaxFreightBytes : kMaxFrameBytes)) {
@@ -249,7 +249,7 @@ void NodeRunner::on_message(Time now, Address from, std::string_view body) {
     verdict_ = admitted.error();
     halt();
   } else if (*admitted) {
-    if (is_parents_beat(*message)) transport_->keep_standby(from);
+    if (needs_standby(*message)) transport_->keep_standby(from);
     triage_.note_received(*message);
     pace_copies(*message);
     node_->receive(now, from, *message);

@@ -307,7 +307,7 @@ void Daemon::transmit(Machine peer, Message message) {
     timeline_.trace(name(), "-> n{} {}{}", peer, describe(message), delay ? "" : " (lost)");
   }
   if (!delay) return;
-  if (is_parents_beat(message)) tend_standby(peer);
+  if (needs_standby(message)) tend_standby(peer);
   timeline_.after(*delay, [this, peer, message = std::move(message)] {
     cluster_.daemon(peer).deliver(machine_, message);
   });

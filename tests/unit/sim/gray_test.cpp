@@ -12,7 +12,7 @@ class Gray : public testing::TestWithParam<uint32_t> {
     stage_.cluster.on_send = [this](const Message& message) {
       const auto* down = std::get_if<Down>(&message.body);
       const auto* pre_vote = down ? std::get_if<PreVote>(&down->wave->question) : nullptr;
-      challenged_ |= pre_vote && pre_vote->deposes;
+      challenged_ |= pre_vote && pre_vote->deposes && !pre_vote->early;
       echoes_ += std::holds_alternative<Echo>(message.body);
     };
   }
