@@ -17,7 +17,7 @@ and whatever goes wrong with those replies only brings the long wait back.
 
 ## Hiccups
 
-The plain short lease, without extensions, is the branch `plain-short-lease`. These runs had 0.7 s as the short length, and 32 nodes with a fan-out of 4.
+The plain short lease, without extensions, is commit 55b2abeb, on the branch `plain-short-lease`. These runs had 0.7 s as the short length, and 32 nodes with a fan-out of 4.
 
 | Lease | Simulated, `LeasesInHiccups` | `bench/world/hiccups`, side by side for 400 s: stops on a hiccup's nodes, and on others |
 | --- | --- | --- |
@@ -39,11 +39,23 @@ So a node that stalls for about half a second now has its ranks stopped for a mo
 ## Safety
 
 `bench/world/overlaps` played 1,001 faults of eleven kinds, at 0.7 s, in 20 jobs on 2 busy cores. No old rank ran beside a later world, and the least gap was 309 ms.
-Busy cores delay new ranks: in 33 faults on quieter ones it was 277 ms.
+Busy cores delay new ranks: in 110 faults on quieter ones, at 0.75 s, it was 256 ms.
 
 ## Time
 
+`bench/world/lost-node --rest 1.2`, with all nodes on 2 cores. Each entry is the median / worst, in ms.
+
+| Nodes × ranks | Faults | New version | First `main` | Last `main` |
+| --- | --- | --- | --- | --- |
+| 16 × 16 | 91 of other nodes | 596 / 724 | 940 / 1,025 | 1,224 / 1,376 |
+| | 9 of the coordinator's | 609 / 665 | 1,814 / 1,869 | 2,071 / 2,226 |
+| 16 × 1 | 24 of other nodes | 599 / 630 | 940 / 973 | 956 / 1,014 |
+| | 1 of the coordinator's | 595 | 1,787 | 1,823 |
+
+So the target is missed there: the median of all 100 is 1,237 ms, of which two cores take 0.29 s to start 256 ranks. It was not run with cores to spare.
+
 **The long wait remains** if another node has fallen silent within 1.5 s, as in a rack's loss, or if the lost node is deaf but still asks its peers.
 It also remains for 1.5 s after an election if any seat is dead or retired, since a new coordinator can't tell when that one last had a grant.
+The benchmark gives each job five faults, so most of its coordinators are lost beside such a seat.
 
 `--start-early` spends either wait inside `MPI_Init`, by holding the first fence. Its gain for a program that is slow to start was not measured.
