@@ -90,7 +90,7 @@ std::optional<Ousted> LeaseGrantor::oust(Index entry, const Batch& batch, const 
   withheld_until_ = entry;
   // A lone node can't extend its own lease, but two can extend each other's.
   oustings_.push_back({entry, last, nodes.count() == 1 ? nodes : Bitmap()});
-  const Duration left = last + settings_.lease_with_margin() - clock_.real();
+  const Duration left = last + short_lease(settings_) + lease_margin(settings_) - clock_.real();
   return Ousted{std::move(nodes), std::max(left, Duration())};
 }
 

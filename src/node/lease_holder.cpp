@@ -37,7 +37,7 @@ void LeaseHolder::renew(Incarnation origin, const Bulletin& bulletin) {
       continue;
     // The beat came before its reply was heard, so this is no later than its true start.
     const Time began = arrival->at - grant.round_trip;
-    add({bulletin.upheaval, began + short_lease(settings_), began + settings_.lease()});
+    add({bulletin.upheaval, began + short_lease(settings_), began + short_lease(settings_)});
   }
 }
 
