@@ -180,8 +180,11 @@ void WireUp::hold_fences(bool held) {
   if (waiting) give_next();
 }
 
+// Only MPI's parts are held. Word of a rank without MPI would be lost with the node's last rank.
 bool WireUp::is_next_held() const {
-  return held_ && !parts_.empty() && !parts_.front().starts_with(static_cast<char>(Speaker::kKeep));
+  if (!held_ || parts_.empty()) return false;
+  const auto speaker = static_cast<Speaker>(parts_.front()[0]);
+  return speaker == Speaker::kPmi || speaker == Speaker::kPmix;
 }
 
 void WireUp::give_next() {

@@ -134,6 +134,18 @@ def test_after_an_early_start_mpi_init_returns_only_once_old_ranks_are_stopped(s
     world.ranks(restarts=1)
 
 
+def test_ranks_that_exit_without_mpi_in_an_early_start_leave_nobody_waiting(start_world):
+    script = ('[ $PSET_RESTARTS = 1 ] && [ $PSET_WORLD_RANK -ge 4 ] && exit; '
+              f"{PMI_INIT}; {PMI_BARRIER}; {TICKING_RANK}")
+    world, pids = start_ticking(start_world, "--start-early", "--node-timeout", "4s",
+                                program=["bash", "-c", script])
+    os.kill(pids["launcher"], signal.SIGSTOP)
+    declare_dead(world)
+    eventually(lambda: "exited without calling MPI_Init" in world.errors.read_text())
+    assert world.status() == 1
+    assert not ticks_of(world, 1)
+
+
 def write_anew(program):
     program.unlink(missing_ok=True)
     program.write_text("#!/bin/sh" + TICKING_RANK)
