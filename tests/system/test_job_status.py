@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, Cluster, eventually, is_running, run_pset, stat_fields
-from zombies import slow_to_go
+from zombies import await_zombie, slow_to_go
 
 LAYOUT = '[[set]]\nname = "ocean"\nranks = "0-1"\n'
 # Ranks 0 and 1 meet, and do the first argument. Rank 1 then waits for `go`, and does the second.
@@ -213,7 +213,7 @@ def test_an_orphans_failure_counts_though_it_is_slow_to_be_reaped(start):
     job.await_orphan()
     with slow_to_go(job.writer):
         job.go()
-        os.waitid(os.P_PID, job.writer, os.WEXITED | os.WNOWAIT)
+        await_zombie(job.writer)
         job.stays_open(1)
     assert job.status() == 3
 

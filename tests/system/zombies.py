@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-PTRACE_SEIZE = 0x4206
+PTRACE_CONT, PTRACE_SEIZE = 7, 0x4206
 
 
 @contextlib.contextmanager
@@ -19,3 +19,9 @@ def slow_to_go(pid):
     finally:
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
+
+
+def await_zombie(pid):
+    """Inside slow_to_go, where any signal stops the process for us, even SIGCONT."""
+    while os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT).si_code == os.CLD_TRAPPED:
+        ctypes.CDLL(None).ptrace(PTRACE_CONT, pid, None, None)
