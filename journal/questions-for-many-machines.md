@@ -18,6 +18,25 @@ One start was lost to the rig. The daemons refused a folder that anyone could wr
 That was seen on 128 machines, and never on one. Loss in the machines' tunnels is the guess. The same 128 machines, with etcd and ZooKeeper in the same run, will show it;
 each repair now records its stages, and TCP's retransmissions are counted.
 
+**Not answered, and the target was missed.** The run was of commit 959f23e beside 4e19038, with an OS process for each rank and 8.5 reads a second on each node. It took 44 core-hours.
+The hosts were busy: they stole over a quarter of the time that 28 machines wanted, and over half for seven.
+
+With 2,500 nodes both builds failed both passes that were played. Processes on the most starved machines found that their daemon did not answer, and in one pass the new build took 31 of them
+out of their sets. The other passes' logs were not kept. The peers, whose clients need no sign of life there, finished their one pass.
+
+With 1,250 nodes, in three passes of 20 crashes:
+
+| System | Median, ms | Worst | Reads served a second, of 10,500 |
+| --- | --- | --- | --- |
+| 959f23e | 298 | 1,694 | 6,400 |
+| 4e19038, which failed one pass in the same way | 220 | 839 | 6,500 |
+| etcd | 565 | 1,338 | 5,000 |
+| ZooKeeper | 314 | 995 | 9,100 |
+| The floor | 85 | 286 | |
+
+**So the new build may be slower than 0.4.0 here.** Datagram copies towards starved receivers and the quicker read waves are the suspects, but the hosts' load varied, and agents were late in half of the rounds.
+The benchmark drops the stages and the retransmissions with its daemons' folders, which I should have seen before I began. Next time play `machines/loaded.toml` too, whose report has both.
+
 ## Do 10,000 daemons keep every promise?
 
 At peak they need about 64 cores for the load alone. With 20 daemons on a core, as in the other runs, they take 500, and a quarter of those machines gives 2,500 daemons at the same density.
