@@ -34,7 +34,7 @@ With 1,250 nodes, in three passes of 20 crashes:
 | ZooKeeper | 314 | 995 | 9,100 |
 | The floor | 85 | 286 | |
 
-**So the new build may be slower than 0.4.0 here.** Datagram copies towards starved receivers and the quicker read waves are the suspects, but the hosts' load varied, and agents were late in half of the rounds.
+**So the new build is probably slower than 0.4.0 here:** its passes had medians of 372, 274 and 280, against 226 and 208. Datagram copies towards starved receivers and the quicker read waves are the suspects, but the hosts' load varied, and agents were late in half of the rounds.
 The benchmark drops the stages and the retransmissions with its daemons' folders, which I should have seen before I began. Next time play `machines/loaded.toml` too, whose report has both.
 
 ## Do 10,000 daemons keep every promise?

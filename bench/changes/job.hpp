@@ -22,9 +22,11 @@ void time_step(double& longest_ms, Step step) {
 class Job {
  public:
   // Sixteen on each node.
-  explicit Job(uint32_t processes) : Job(processes, {}, {}, [](uint32_t rank) { return rank / 16; }) {}
+  explicit Job(uint32_t processes)
+      : Job(processes, {}, {}, [](uint32_t rank) { return rank / 16; }) {}
   template <class NodeOf>
-  Job(uint32_t processes, const Layout& layout, Family family, NodeOf node_of) : directory(founded(layout)) {
+  Job(uint32_t processes, const Layout& layout, Family family, NodeOf node_of)
+      : directory(founded(layout)) {
     for (uint32_t rank = 0; rank < processes; ++rank) {
       send(Attach{.label = {0, rank}, .family = family}, node_of(rank));
       // Not settle(), which would wait out the layout's start-up limit.
@@ -76,7 +78,9 @@ class Job {
       time_step(worst_.apply_ms, [&] { apply(entry); });
     }
   }
-  [[nodiscard]] Batch plan() { return planner.plan({index.next(), now, now.time_since_epoch(), {}}); }
+  [[nodiscard]] Batch plan() {
+    return planner.plan({index.next(), now, now.time_since_epoch(), {}});
+  }
   void apply(const std::string& entry) {
     const Batch batch = decode<Batch>(entry).value();
     index = index.next();
